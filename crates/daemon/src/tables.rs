@@ -102,7 +102,7 @@ pub fn peers(peers: &[Peer]) -> String {
             .and(peer.capacity_mbit)
             .map(|capacity| excess_share(peer.load_mbit, capacity))
         {
-            Some(share) if share > 0.0 => format!("{state}, overloaded: drops {:.0}%", share * 100.0),
+            Some(share) if share > 0.0 => format!("{state}, overloaded: {:.0}% does not fit", share * 100.0),
             _ => state,
         };
         let state = match peer.size_limit {

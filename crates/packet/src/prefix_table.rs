@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use ipnet::IpNet;
-use neap_core::NodeId;
+use neap_core::{NodeId, Time};
 use smallvec::SmallVec;
 
 use crate::directory::Anycast;
@@ -179,6 +179,11 @@ impl PrefixTable {
     /// Each anycast address, and the node that was last chosen for its new connections.
     pub fn anycast_choices(&self) -> impl Iterator<Item = (IpAddr, NodeId)> {
         self.anycast.iter().map(|(&address, anycast)| (address, anycast.chosen))
+    }
+
+    /// Each anycast address with each node that keeps its running connections.
+    pub fn anycast_keepers(&self, now: Time) -> impl Iterator<Item = (IpAddr, NodeId)> {
+        self.anycast.iter().flat_map(move |(&address, it)| it.keepers(now).map(move |node| (address, node)))
     }
 
     /// Says whether that is a change.

@@ -12,7 +12,11 @@ use crate::{Metric, NodeId};
 pub struct MapSnapshot(Vec<(NodeId, Arc<[Adjacency]>)>);
 
 /// The shortest paths from one neighbour that do not come back through this node.
-pub struct OnwardPaths(Vec<Branch>);
+pub struct OnwardPaths {
+    tree: Vec<Branch>,
+    /// By node: how much longer than the shortest path another is at least, which comes to it from another node.
+    rivals: Vec<Metric>,
+}
 
 impl Map {
     pub fn snapshot(&self, me: NodeId) -> MapSnapshot {
@@ -26,26 +30,75 @@ impl MapSnapshot {
     pub fn paths_from(&self, neighbour: NodeId) -> OnwardPaths {
         let mut lists = vec![&[][..]; self.0.last().map_or(0, |(node, _)| usize::from(node.0) + 1)];
         self.0.iter().for_each(|(node, list)| lists[usize::from(node.0)] = list);
-        OnwardPaths(dijkstra(neighbour, |node| {
+        let tunnels = |node: NodeId| {
             let list = lists.get(usize::from(node.0)).copied().unwrap_or_default();
             list.iter().filter(|it| it.cost < LAST_RESORT).map(|it| (it.to, it.cost))
-        }))
+        };
+        let tree = dijkstra(neighbour, tunnels);
+        let mut paths = OnwardPaths { rivals: vec![Metric::INFINITE; tree.len()], tree };
+        let mut turning_back = Vec::new();
+        for from in self.0.iter().map(|it| it.0) {
+            let Some(length) = paths.length(from) else { continue };
+            for (to, cost) in tunnels(from) {
+                let branch = paths.tree[usize::from(to.0)];
+                let longer = Metric((length + cost).0.saturating_sub(branch.length.0));
+                if paths.backwards(from).any(|it| it == to) {
+                    turning_back.push((from, to, longer));
+                } else if branch.previous != Some(from) {
+                    paths.note_rival(to, longer);
+                }
+            }
+        }
+        // A path visits no node twice. So it can come to a node from one behind it only if it got there another way.
+        for (from, to, longer) in turning_back {
+            let other_way = paths.least_rival(paths.backwards(from).take_while(|&it| it != to));
+            paths.note_rival(to, other_way + longer);
+        }
+        paths
     }
 }
 
+/// Lists and announcements both leave out small changes.
+fn slack(hops: usize, announced: Metric) -> u32 {
+    80 * hops as u32 + announced.0 / 16
+}
+
 impl OnwardPaths {
-    /// The nodes after the neighbour on its path to `dest`, if that path is as long as the neighbour has
+    fn length(&self, node: NodeId) -> Option<Metric> {
+        Some(self.tree.get(usize::from(node.0))?.length).filter(|length| length.is_finite())
+    }
+
+    /// The shortest path from its end to the neighbour.
+    fn backwards(&self, from: NodeId) -> impl Iterator<Item = NodeId> {
+        std::iter::successors(Some(from), |node| self.tree[usize::from(node.0)].previous)
+    }
+
+    fn note_rival(&mut self, node: NodeId, longer: Metric) {
+        let least = &mut self.rivals[usize::from(node.0)];
+        *least = longer.min(*least);
+    }
+
+    fn least_rival(&self, nodes: impl Iterator<Item = NodeId>) -> Metric {
+        nodes.map(|it| self.rivals[usize::from(it.0)]).min().unwrap_or(Metric::INFINITE)
+    }
+
+    /// The nodes after the neighbour on its shortest path to `dest`, if that path is as long as the neighbour has
     /// `announced`. If the lengths differ, the map is behind or ahead of the vector, or a hold keeps the
     /// route on another path.
-    pub fn to(&self, dest: NodeId, announced: Metric) -> Option<Vec<NodeId>> {
-        let length = Some(self.0.get(usize::from(dest.0))?.length).filter(|length| length.is_finite())?;
-        let backwards = std::iter::successors(Some(dest), |node| self.0[usize::from(node.0)].previous);
-        let mut path: Vec<_> = backwards.collect();
+    pub fn shortest(&self, dest: NodeId, announced: Metric) -> Option<Vec<NodeId>> {
+        let length = self.length(dest)?;
+        let mut path: Vec<_> = self.backwards(dest).collect();
         path.pop();
         path.reverse();
-        // Lists and announcements both leave out small changes.
-        let slack = 80 * path.len() as u32 + announced.0 / 16;
-        (path.len() <= MAX_HOPS && length.0.abs_diff(announced.0) <= slack).then_some(path)
+        let fits = length.0.abs_diff(announced.0) <= slack(path.len(), announced);
+        (path.len() <= MAX_HOPS && fits).then_some(path)
+    }
+
+    /// The same, unless another path may have that length too.
+    pub fn to(&self, dest: NodeId, announced: Metric) -> Option<Vec<NodeId>> {
+        let path = self.shortest(dest, announced)?;
+        let second = self.length(dest)? + self.least_rival(path.iter().copied());
+        (second.0.saturating_sub(announced.0) > slack(path.len() + 1, announced)).then_some(path)
     }
 }
 
@@ -76,7 +129,6 @@ mod tests {
 
     /// Node 2 announces just the length of its way by 4, where a hold keeps it. The way by 3 is a little shorter.
     #[test]
-    #[should_panic(expected = "known issue: the wrong one of two near-equal paths")]
     fn a_path_that_the_neighbour_does_not_use_is_never_named() {
         let mut map = Map::default();
         let adjacency = |&(to, cost): &(u16, u32)| Adjacency {
@@ -92,10 +144,37 @@ mod tests {
         }
         let paths = map.snapshot(NodeId(1)).paths_from(NodeId(2));
         let by_3 = Some(vec![NodeId(3), NodeId(5)]);
-        assert_eq!(paths.to(NodeId(5), Metric(10_000)), by_3);
-        assert!(
-            paths.to(NodeId(5), Metric(10_200)) != by_3,
-            "known issue: the wrong one of two near-equal paths"
-        );
+        assert_eq!(paths.shortest(NodeId(5), Metric(10_000)), by_3);
+        // An announcement leaves out small changes, so even the very length of the way by 3 may be the other's.
+        assert_eq!([10_000, 10_200].map(|it| paths.to(NodeId(5), Metric(it))), [None, None]);
+        assert_eq!(paths.to(NodeId(3), Metric(5_000)), Some(vec![NodeId(3)]));
+    }
+
+    #[test]
+    fn a_path_is_named_only_if_a_search_of_all_paths_finds_no_other_that_fits() {
+        use rand::{RngExt, SeedableRng};
+
+        let (mut rng, mut named) = (rand_chacha::ChaCha8Rng::seed_from_u64(1), 0);
+        for _ in 0..2000 {
+            let (mut map, mut lists) = (Map::default(), vec![Vec::new(); 8]);
+            for (from, to) in (2..8).flat_map(|from| (2..8).map(move |to| (from, to))) {
+                let cost = Metric([100, 300, 5_000, 5_100, 20_000][rng.random_range(0..5)]);
+                let tunnel = Adjacency { link: LinkId(to), to: NodeId(to), cost, fits: None };
+                lists[usize::from(from)].extend((from != to && rng.random_bool(0.4)).then_some(tunnel));
+                map.set_list(NodeId(from), Some(lists[usize::from(from)].clone().into()));
+            }
+            let paths = map.snapshot(NodeId(1)).paths_from(NodeId(2));
+            let Some(length) = paths.length(NodeId(7)) else { continue };
+            let Some(path) = paths.to(NodeId(7), length) else { continue };
+            let mut open = vec![(vec![NodeId(2)], 0)];
+            while let Some((nodes, sum)) = open.pop() {
+                let last = nodes[nodes.len() - 1];
+                assert!(last.0 != 7 || nodes[1..] == path || sum > length.0 + slack(path.len(), length));
+                let onward = lists[usize::from(last.0)].iter().filter(|it| !nodes.contains(&it.to));
+                open.extend(onward.map(|it| ([&nodes[..], &[it.to]].concat(), sum + it.cost.0)));
+            }
+            named += 1;
+        }
+        assert!(named > 1000, "{named}");
     }
 }

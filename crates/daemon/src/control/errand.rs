@@ -32,6 +32,12 @@ pub enum Errand {
     Links { peer: String },
     /// Whose traffic this link carries, or with none given, whose the node relays. Answered with [`Senders`].
     Senders { link: Option<u16>, limit: usize },
+    /// Who would get the traffic for the prefixes that this node gives up when it is drained. Answered with [`Heir`]s.
+    Heirs { node: u16 },
+    /// What the node sends from the prefixes that it would give up. Answered with [`Replies`].
+    Replies,
+    /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
+    Turn { drain: String, seconds: u8 },
 }
 
 /// Asks for the part of a node's history that bears on some traffic.
@@ -78,10 +84,11 @@ pub struct Recalled {
     pub former: Option<Vec<String>>,
     /// The nodes that served the prefix, unless that was the one which does now.
     pub servers: Vec<String>,
-    /// The nodes that had served it earlier, and so may still have had connections.
+    /// The nodes that had served it earlier, and may still have had connections.
     pub earlier_servers: Vec<String>,
-    /// What the node cannot vouch for. Each continues a sentence that begins with its name.
-    pub gaps: Vec<String>,
+    /// What the node cannot vouch for. Each continues a sentence that begins with its name. A node that
+    /// does not say vouches for nothing.
+    pub gaps: Option<Vec<String>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -104,6 +111,22 @@ pub struct Senders {
 pub struct Sender {
     pub link: u16,
     pub from: u16,
+    pub to: u16,
+    pub mbit: f64,
+}
+
+/// The node that would serve a prefix next, and the traffic for it that the present one gets from the node that was asked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Heir {
+    pub prefix: IpNet,
+    pub node: u16,
+    pub mbit: f64,
+}
+
+/// All that is sent from one prefix to one node.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Replies {
+    pub prefix: IpNet,
     pub to: u16,
     pub mbit: f64,
 }

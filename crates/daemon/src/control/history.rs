@@ -135,10 +135,12 @@ pub enum Event {
         version: String,
     },
     Stopped,
-    /// So many entries came too fast to be kept, from this time on.
+    /// So many entries came too fast to be kept, from this time on. They span over ten seconds only if the disk failed.
     LeftOut {
         count: u64,
         of: Class,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        lasted_s: Option<f64>,
     },
 }
 
@@ -175,11 +177,21 @@ pub struct Path {
     /// The nodes after this one. Unless the path is `complete`, only the first is known.
     pub nodes: Vec<String>,
     pub complete: bool,
+    /// If it is not, because several paths fit its metric: the nodes of the shortest.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub guess: Vec<String>,
     /// For a path that was left, as it was when it was last steady.
     pub metric_ms: Option<f64>,
     /// What the metric of a path that was left had become by then, if that is far from it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub became_ms: Option<f64>,
+}
+
+impl Path {
+    /// The nodes that are worth asking about it.
+    pub(crate) fn likeliest(&self) -> &Vec<String> {
+        if self.guess.is_empty() { &self.nodes } else { &self.guess }
+    }
 }
 
 impl Class {

@@ -40,7 +40,7 @@ pub(super) struct EntryBuilder<'a> {
     searched: HashMap<(*const MapSnapshot, NodeId), OnwardPaths>,
 }
 
-/// Bounds the memory of those searches: each has eight bytes for every node.
+/// Bounds the memory of those searches: each has twelve bytes for every node.
 const MOST_SEARCHES: usize = 256;
 
 impl<'a> EntryBuilder<'a> {
@@ -69,18 +69,25 @@ impl<'a> EntryBuilder<'a> {
     }
 
     fn path(&mut self, draft: &Draft, path: &DraftPath, is_new: bool) -> Path {
-        let mut nodes = path.nodes.clone();
+        let (mut nodes, mut guess) = (path.nodes.clone(), Vec::new());
         if let (Some((announced, then)), &[neighbour], Some(dest)) = (&path.onward, &nodes[..], draft.node) {
             let mut maps = [Some(then), draft.later.as_ref()];
             maps.rotate_left(is_new.into());
-            let rest =
-                maps.into_iter().flatten().find_map(|map| self.search(map, neighbour).to(dest, *announced));
-            nodes.extend(rest.into_iter().flatten());
+            let fits = |map| {
+                let paths = self.search(map, neighbour);
+                Some((paths.shortest(dest, *announced)?, paths.to(dest, *announced).is_some()))
+            };
+            match maps.into_iter().flatten().find_map(fits) {
+                Some((rest, true)) => nodes.extend(rest),
+                Some((rest, false)) => guess = [vec![neighbour], rest].concat(),
+                None => {}
+            }
         }
         Path {
             tunnel: path.tunnel.clone(),
             complete: nodes.last() == draft.node.as_ref(),
             nodes: nodes.into_iter().map(self.name).collect(),
+            guess: guess.into_iter().map(self.name).collect(),
             metric_ms: path.metric_ms,
             became_ms: path.became_ms,
         }

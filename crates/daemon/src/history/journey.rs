@@ -78,10 +78,7 @@ pub fn follow(
     walk.note(&first, walk.nodes[0].clone(), &recalled);
     let mut servers = Some(recalled.servers).filter(|it| !it.is_empty()).unwrap_or_else(|| vec![dest.into()]);
     // A connection stays with its node for as long as that announces the address.
-    let announces = |name: &String| {
-        name == dest || today.is_some_and(|it| it.other_announcers.iter().any(|other| other.name == *name))
-    };
-    servers.extend(recalled.earlier_servers.into_iter().filter(announces));
+    servers.extend(recalled.earlier_servers);
     for server in &servers {
         for id in walk.called(server).into_iter().map(|it| it.id) {
             walk.plan(Visit { traffic: Traffic::Entering(id), ..first.clone() }, &[]);
@@ -174,7 +171,9 @@ impl Walk<'_> {
 
     fn note(&mut self, visit: &Visit, at: Named, recalled: &Recalled) {
         if !visit.former {
-            self.journey.gaps.extend(recalled.gaps.iter().map(|gap| format!("{} {gap}.", at.name)));
+            let unsaid = ["runs an older release, which does not say what its history lacks".into()];
+            let gaps = recalled.gaps.as_deref().unwrap_or(&unsaid);
+            self.journey.gaps.extend(gaps.iter().map(|gap| format!("{} {gap}.", at.name)));
         }
         if recalled.earlier > 0 && !visit.former {
             self.journey.gaps.push(format!("{} has earlier entries too; narrow the time.", at.name));
@@ -194,5 +193,24 @@ impl Walk<'_> {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_does_not_say_what_its_history_lacks_gives_no_all_clear() {
+        let gaps = |answer: &str| {
+            let (nodes, visited, pending, journey) = Default::default();
+            let (socket, query) = (Path::new(""), &Query::default());
+            let mut walk = Walk { socket, query, nodes, visited, pending, journey };
+            let visit =
+                Visit { node: "b".into(), way: Direction::Out, traffic: Traffic::Leaving, former: false };
+            walk.note(&visit, Named { id: 2, name: "b".into() }, &serde_json::from_str(answer).unwrap());
+            walk.journey.gaps.len()
+        };
+        assert_eq!([r#"{"entries":[]}"#, r#"{"entries":[],"gaps":[]}"#].map(gaps), [1, 0]);
     }
 }

@@ -49,11 +49,7 @@ impl Archive {
     /// The directory has the id in its name, since a disk may be cloned from another node's, or shared with it.
     pub fn new(state_dir: Option<&Path>, id: NodeId) -> Self {
         let dir = state_dir.map(|dir| dir.join(format!("history-{id}")));
-        Self(
-            ["tunnels", "busy-routes", "idle-routes", "overloads"]
-                .map(|name| Ring::new(dir.as_deref(), name))
-                .into(),
-        )
+        Self(Class::ALL.map(|class| Ring::new(dir.as_deref(), class)).into())
     }
 
     pub fn writer(self: Arc<Self>, name: impl Fn(NodeId) -> String + Send + 'static) -> io::Result<Writer> {
@@ -63,7 +59,7 @@ impl Archive {
             loop {
                 match batches.recv_timeout(RETRY_EVERY) {
                     Ok(batch) => self.add(batch, EntryBuilder::new(&name)),
-                    Err(RecvTimeoutError::Timeout) => self.0.lock().iter_mut().for_each(Ring::save),
+                    Err(RecvTimeoutError::Timeout) => ring::save(&mut *self.0.lock()),
                     Err(RecvTimeoutError::Disconnected) => return,
                 }
             }
@@ -75,8 +71,8 @@ impl Archive {
         let entries: Vec<(Class, _)> =
             batch.iter().map(|draft| (draft.class, builder.entry(draft))).collect();
         let mut rings = self.0.lock();
-        entries.iter().for_each(|(class, entry)| rings[*class as usize].push(entry));
-        rings.iter_mut().for_each(Ring::save);
+        entries.iter().for_each(|(class, entry)| ring::push(&mut *rings, *class as usize, entry));
+        ring::save(&mut *rings);
     }
 
     /// Whether any entry is about what the query names. So it may be, if the history cannot be read.
@@ -95,7 +91,9 @@ impl Archive {
     /// The earliest entries give way until the answer fits so many bytes.
     pub fn recall(&self, question: &Recall, present: &Present, most_bytes: usize) -> Answer {
         let selected = self.select(|entry| recall::may_bear_on(&question.traffic, entry));
-        selected.map_or_else(Answer::refused, |(History { entries, .. }, whole_from)| {
+        selected.map_or_else(Answer::refused, |(History { mut entries, .. }, whole_from)| {
+            entries.extend_from_slice(&present.left_out);
+            entries.sort_by_key(|entry| entry.time);
             let mut recalled = recall::recall(entries, whole_from.unwrap_or(present.time), question, present);
             while !recalled.entries.is_empty()
                 && serde_json::to_vec(&recalled).is_ok_and(|it| it.len() > most_bytes)

@@ -1,4 +1,6 @@
 //! One class of the history: two files of JSON lines, of which the older makes way, and what has yet to reach them.
+//!
+//! The classes are saved together or not at all. So an entry on disk shows that no class lacks a much earlier one.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -9,43 +11,96 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use jiff::Timestamp;
 
-use crate::control::history::Entry;
+use crate::control::history::{Class, Entry, Event};
 
 const FILE_BYTES: u64 = 4 << 20;
 /// What stays in memory while there is no disk.
 const UNSAVED_BYTES: usize = 512 << 10;
 
 pub(super) struct Ring {
+    class: Class,
     /// The older and the newer.
     files: Option<[PathBuf; 2]>,
     unsaved: VecDeque<u8>,
     failure: Option<String>,
     /// When entries last had to make way in memory, the time of the oldest that stayed.
     kept_from: Option<Timestamp>,
+    /// The time of the first that did, and how many did, unless the files say so.
+    lost: Option<(Timestamp, u64)>,
+}
+
+/// Adds an entry to one of the rings.
+pub(super) fn push(rings: &mut [Ring], index: usize, entry: &Entry) {
+    write_line(&mut rings[index].unsaved, entry);
+    if rings[index].unsaved.len() > UNSAVED_BYTES && rings.iter().all(|it| it.failure.is_none()) {
+        save(rings);
+    }
+    rings[index].make_way(entry.time);
+}
+
+/// The first of a run of failures is logged.
+pub(super) fn save(rings: &mut [Ring]) {
+    let mut written = Vec::new();
+    let had_failed = rings.iter().any(|it| it.failure.is_some());
+    for ring in rings.iter_mut().filter(|it| !it.unsaved.is_empty()) {
+        let Some(files) = &ring.files else { return };
+        match append(files, &ring.lines()) {
+            Ok(undo) => written.push(undo),
+            Err(error) => {
+                let why = format!("{}: {error}", files[1].display());
+                if !had_failed {
+                    tracing::warn!("keeping the history in memory: {why}");
+                }
+                ring.failure = Some(why);
+                return written.into_iter().for_each(|(file, length)| drop(file.set_len(length)));
+            }
+        }
+    }
+    for ring in rings.iter_mut().filter(|it| it.files.is_some()) {
+        (ring.unsaved, ring.failure, ring.lost) = (VecDeque::new(), None, None);
+    }
+}
+
+fn write_line(lines: &mut VecDeque<u8>, entry: &Entry) {
+    serde_json::to_writer(&mut *lines, entry).expect("plain data serialises");
+    lines.push_back(b'\n');
 }
 
 impl Ring {
-    pub fn new(dir: Option<&Path>, name: &str) -> Self {
+    pub fn new(dir: Option<&Path>, class: Class) -> Self {
+        let name = ["tunnels", "busy-routes", "idle-routes", "overloads"][class as usize];
         let files = dir.map(|dir| ["1.jsonl", "jsonl"].map(|ending| dir.join(format!("{name}.{ending}"))));
         let failure = files.is_none().then(|| "the configuration has no state_dir".into());
-        Self { files, unsaved: VecDeque::new(), failure, kept_from: None }
+        Self { class, files, unsaved: VecDeque::new(), failure, kept_from: None, lost: None }
     }
 
     pub fn failure(&self) -> Option<String> {
         self.failure.clone()
     }
 
-    pub fn push(&mut self, entry: &Entry) {
-        serde_json::to_writer(&mut self.unsaved, entry).expect("plain data serialises");
-        self.unsaved.push_back(b'\n');
-        if self.unsaved.len() > UNSAVED_BYTES && self.failure.is_none() {
-            self.save();
-        }
+    /// Keeps what is in memory within its bound. The `latest` entry has this time.
+    fn make_way(&mut self, latest: Timestamp) {
+        let first = |unsaved: &VecDeque<u8>| {
+            let (front, back) = unsaved.as_slices();
+            first_time(front.chain(back)).unwrap_or(latest)
+        };
         while self.unsaved.len() > UNSAVED_BYTES {
+            self.lost.get_or_insert_with(|| (first(&self.unsaved), 0)).1 += 1;
             while self.unsaved.pop_front().is_some_and(|byte| byte != b'\n') {}
-            let (front, back) = self.unsaved.as_slices();
-            self.kept_from = first_time(front.chain(back)).or(Some(entry.time));
+            self.kept_from = Some(first(&self.unsaved));
         }
+    }
+
+    /// What is to be saved. It begins with a count of any entries that have made way.
+    fn lines(&self) -> Vec<u8> {
+        let mut lines = VecDeque::new();
+        if let Some(((time, count), end)) = self.lost.zip(self.kept_from) {
+            let lasted_s = Some(end.duration_since(time).as_secs_f64().max(0.0));
+            let event = Event::LeftOut { count, of: self.class, lasted_s };
+            write_line(&mut lines, &Entry { time, tunnel: None, node: None, event });
+        }
+        lines.extend(&self.unsaved);
+        lines.into()
     }
 
     /// The time before which entries may have made way, if any may have.
@@ -54,19 +109,6 @@ impl Ring {
         let rolled =
             older.and_then(|path| first_time(BufReader::new(File::open(path).ok()?.take(FILE_BYTES))));
         rolled.max(self.kept_from)
-    }
-
-    /// The first of a run of failures is logged.
-    pub fn save(&mut self) {
-        let Some(files) = self.files.as_ref().filter(|_| !self.unsaved.is_empty()) else { return };
-        let result = append(files, self.unsaved.make_contiguous());
-        let failure = result.err().map(|error| format!("{}: {error}", files[1].display()));
-        match &failure {
-            None => self.unsaved = VecDeque::new(),
-            Some(why) if self.failure.is_none() => tracing::warn!("keeping the history in memory: {why}"),
-            Some(_) => {}
-        }
-        self.failure = failure;
     }
 
     /// Skips a line that a power cut tore, or that a later version wrote.
@@ -93,7 +135,8 @@ fn first_time(lines: impl BufRead) -> Option<Timestamp> {
 }
 
 /// Writes all of the lines or none. The files are opened anew each time, so they may be deleted at any time.
-fn append([older, newer]: &[PathBuf; 2], lines: &[u8]) -> io::Result<()> {
+/// Gives the file and its former length.
+fn append([older, newer]: &[PathBuf; 2], lines: &[u8]) -> io::Result<(File, u64)> {
     newer.parent().map(fs::create_dir_all).transpose()?;
     if fs::metadata(newer).is_ok_and(|file| file.len() + lines.len() as u64 >= FILE_BYTES) {
         fs::rename(newer, older)?;
@@ -102,13 +145,13 @@ fn append([older, newer]: &[PathBuf; 2], lines: &[u8]) -> io::Result<()> {
     let (length, mut last) = (file.metadata()?.len(), [b'\n']);
     length.checked_sub(1).map(|end| file.read_exact_at(&mut last, end)).transpose()?;
     let mend: &[u8] = if last == [b'\n'] { b"" } else { b"\n" };
-    file.write_all(&[mend, lines].concat()).inspect_err(|_| drop(file.set_len(length)))
+    file.write_all(&[mend, lines].concat()).inspect_err(|_| drop(file.set_len(length)))?;
+    Ok((file, length))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::control::history::Event;
 
     fn entry(second: i64) -> Entry {
         let time = jiff::Timestamp::from_second(second).unwrap();
@@ -125,9 +168,10 @@ mod tests {
     fn the_latest_entries_are_kept_without_a_gap_within_the_bounds() {
         let dir = tempfile::tempdir().unwrap();
         for (dir, least, most) in [(Some(dir.path()), 3_600, 8_800), (None, 500, 550)] {
-            let mut ring = Ring::new(dir, "a");
-            (0..20_000).for_each(|second| ring.push(&entry(second)));
-            ring.save();
+            let mut rings = [Ring::new(dir, Class::Tunnels)];
+            (0..20_000).for_each(|second| push(&mut rings, 0, &entry(second)));
+            save(&mut rings);
+            let [ring] = rings;
             let kept = seconds(&ring);
             assert!((least..most).contains(&kept.len()), "{}", kept.len());
             assert_eq!(ring.whole_from().map(|it| it.as_second()), kept.first().copied());
@@ -141,10 +185,30 @@ mod tests {
     fn a_torn_line_costs_no_other() {
         let dir = tempfile::tempdir().unwrap();
         let whole = serde_json::to_string(&entry(1)).unwrap();
-        fs::write(dir.path().join("a.jsonl"), format!("{whole}\n\0\0\n{}", &whole[..40])).unwrap();
-        let mut ring = Ring::new(Some(dir.path()), "a");
-        ring.push(&entry(2));
-        ring.save();
-        assert_eq!(seconds(&Ring::new(Some(dir.path()), "a")), [1, 2]);
+        fs::write(dir.path().join("tunnels.jsonl"), format!("{whole}\n\0\0\n{}", &whole[..40])).unwrap();
+        let mut rings = [Ring::new(Some(dir.path()), Class::Tunnels)];
+        push(&mut rings, 0, &entry(2));
+        save(&mut rings);
+        assert_eq!(seconds(&Ring::new(Some(dir.path()), Class::Tunnels)), [1, 2]);
+    }
+
+    #[test]
+    fn no_class_is_saved_while_one_cannot_be_and_what_made_way_meanwhile_is_counted_on_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || [Class::Tunnels, Class::Overloads].map(|class| Ring::new(Some(dir.path()), class));
+        let (mut rings, blocker) = (open(), dir.path().join("overloads.jsonl"));
+        fs::create_dir(&blocker).unwrap();
+        (0..1000).for_each(|second| push(&mut rings, 1, &entry(second)));
+        push(&mut rings, 0, &entry(1000));
+        save(&mut rings);
+        assert!(open().iter().all(|ring| seconds(ring).is_empty()));
+
+        fs::remove_dir(&blocker).unwrap();
+        save(&mut rings);
+        let ([tunnels, overloads], mut events) = (open(), Vec::new());
+        overloads.read(|entry| events.push(entry.event)).unwrap();
+        let count = 1001 - events.len() as u64;
+        assert_eq!(events[0], Event::LeftOut { count, of: Class::Overloads, lasted_s: Some(count as f64) });
+        assert_eq!(seconds(&tunnels), [1000]);
     }
 }

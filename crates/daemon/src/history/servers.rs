@@ -4,6 +4,7 @@
 //! the entries alone would credit such times to its next server.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
@@ -18,6 +19,23 @@ const SPARE: usize = 4096;
 pub(crate) struct Servers {
     prefixes: BTreeMap<IpNet, Served>,
     after_pruning: usize,
+    /// When each node was last seen to keep its connections to an anycast address.
+    keepers: BTreeMap<(IpAddr, NodeId), Timestamp>,
+    /// Before this, others may have kept theirs too.
+    keepers_from: Option<Timestamp>,
+}
+
+/// Until when the nodes that have served an address may have had connections to it.
+#[derive(Default)]
+pub(crate) struct Keepers {
+    known: BTreeMap<u16, Timestamp>,
+    others: Timestamp,
+}
+
+impl Keepers {
+    pub fn until(&self, node: u16) -> Timestamp {
+        self.known.get(&node).copied().unwrap_or(self.others)
+    }
 }
 
 struct Served {
@@ -70,6 +88,24 @@ impl Servers {
         if !has_entry {
             let appeared = served.unknown[0].into_iter().find(|&it| it != Timestamp::MIN);
             served.unknown = vec![[appeared.unwrap_or(Timestamp::MIN), time]];
+        }
+    }
+
+    /// Notes which nodes keep their connections to each anycast address now.
+    pub fn note_keepers(&mut self, time: Timestamp, keepers: impl Iterator<Item = (IpAddr, NodeId)>) {
+        let present = keepers.map(|it| self.keepers.insert(it, time)).count();
+        self.keepers_from.get_or_insert(time);
+        if self.keepers.len() > 2 * present + SPARE {
+            self.keepers.retain(|_, seen| *seen == time);
+            self.keepers_from = Some(time);
+        }
+    }
+
+    pub fn keepers(&self, address: IpAddr) -> Keepers {
+        let known = self.keepers.range((address, NodeId(0))..=(address, NodeId(u16::MAX)));
+        Keepers {
+            known: known.map(|(&(_, node), &seen)| (node.0, seen)).collect(),
+            others: self.keepers_from.unwrap_or(Timestamp::MAX),
         }
     }
 

@@ -34,6 +34,8 @@ pub struct Errands {
     /// The reader's answers for other nodes.
     recalled: Receiver<(ErrandId, Answer)>,
     pub measurements: Measurements,
+    /// The drain whose turn it is, and until when.
+    turn: (String, Time),
 }
 
 impl Errands {
@@ -53,7 +55,13 @@ impl Errands {
             }
         };
         thread::Builder::new().name("recall".into()).spawn(read)?;
-        Ok(Self { sent: Vec::new(), recalls, recalled, measurements: Measurements::default() })
+        Ok(Self {
+            sent: Vec::new(),
+            recalls,
+            recalled,
+            measurements: Measurements::default(),
+            turn: Default::default(),
+        })
     }
 }
 
@@ -138,6 +146,15 @@ impl Node {
                 (asker, self.links_called(peer.trim()).map_or_else(Answer::refused, Answer::Links))
             }
             Errand::Senders { link, limit } => (asker, Answer::Senders(self.senders(now, link, limit))),
+            Errand::Heirs { node } => (asker, Answer::Heirs(self.heirs(now, NodeId(node)))),
+            Errand::Replies => (asker, Answer::Replies(self.replies(now))),
+            Errand::Turn { drain, seconds } => {
+                let turn = &mut self.errands.turn;
+                if now >= turn.1 || turn.0 == drain {
+                    *turn = (drain, now + Span::secs(seconds.into()));
+                }
+                (asker, Answer::Turn(turn.0.clone()))
+            }
         };
         self.tell(now, asker, answer);
     }
@@ -146,10 +163,13 @@ impl Node {
         let mut present = Present {
             time: jiff::Timestamp::now(),
             has_just_changed: self.recorder.holds_change_for(traffic),
+            left_out: self.recorder.left_out(),
+            undecided: self.recorder.undecided(&self.peers),
             ..Present::default()
         };
         if let Traffic::ToPrefix(address) = *traffic {
             present.unserved = self.recorder.servers.unknown(address);
+            present.keepers = self.recorder.servers.keepers(address.addr());
         }
         if let Traffic::Entering(dest) | Traffic::Passing(dest) = *traffic {
             let path = |link, nodes: &[NodeId]| Path {

@@ -11,6 +11,7 @@ mod errands;
 mod event_log;
 mod flows;
 mod handshakes;
+mod heirs;
 mod links;
 mod measuring;
 mod memory;
@@ -217,7 +218,8 @@ impl Node {
         }
         let _ = self.bequest().write(&self.notes.bequest);
         self.remember_anycast(true);
-        self.recorder.stop(sys::now());
+        let (recorder, context) = self.recording(sys::now());
+        recorder.stop(context);
         self.save_last();
         Ok(())
     }

@@ -12,8 +12,8 @@ use neap_core::{Cause, Condition, Event, LinkId, MapSnapshot, NextHopView, NodeI
 use neap_packet::{PrefixTable, RateLimit};
 
 use super::overloads::Overloads;
-use super::peers::Peers;
-use super::steps::{DelayLevel, Level, Step, Threshold};
+use super::peers::{Peer, Peers};
+use super::steps::{DelayLevel, Level, QueueLevel, Step, Threshold, Wait};
 use crate::control::errand::Traffic;
 use crate::control::history::{self as entry, Class, LEAST_LOSS, LEAST_QUEUE_MS, Named};
 use crate::forward::Plane;
@@ -71,14 +71,23 @@ struct Tunnel {
     serial: u64,
     delay: DelayLevel,
     loss: Level,
-    queue: Level,
+    queue: QueueLevel,
     capacity: Level,
 }
 
 struct Allowance {
     limit: RateLimit,
-    /// When entries began to be left out, and how many have been.
-    left_out: Option<(Timestamp, u64)>,
+    /// The times of the first and the last entry that have been left out, and how many have been.
+    left_out: Option<([Timestamp; 2], u64)>,
+}
+
+fn left_out(of: Class, ([first, last], count): ([Timestamp; 2], u64)) -> entry::Event {
+    let lasted_s = Some(last.duration_since(first).as_secs_f64());
+    entry::Event::LeftOut { count, of, lasted_s: lasted_s.filter(|&it| it > 2.0 * LEFT_OUT_EVERY.as_secs()) }
+}
+
+fn queue_step(Step { from, to, .. }: Step) -> entry::Event {
+    entry::Event::Queue { from_ms: rounded(from), to_ms: rounded(to) }
 }
 
 pub struct Recorder {
@@ -165,7 +174,8 @@ impl Recorder {
     }
 
     fn leave_out(&mut self, class: Class, time: Timestamp, count: u64) {
-        self.allowances[class as usize].left_out.get_or_insert((time, 0)).1 += count;
+        let ([first, last], sum) = self.allowances[class as usize].left_out.get_or_insert(([time; 2], 0));
+        (*first, *last, *sum) = (time.min(*first), time.max(*last), *sum + count);
     }
 
     fn allow(&mut self, now: Time, class: Class) -> bool {
@@ -190,25 +200,28 @@ impl Recorder {
         self.note_tunnel_at(wall_clock(), context, (link, neighbour), event);
     }
 
+    /// Says whether the entry was made.
     fn note_tunnel_at(
         &mut self,
         time: Timestamp,
         context: Context<'_>,
         (link, neighbour): (LinkId, Option<NodeId>),
         event: entry::Event,
-    ) {
+    ) -> bool {
         let class = match event {
             entry::Event::Overload { .. }
             | entry::Event::OverloadOver { .. }
             | entry::Event::Queue { .. } => Class::Overloads,
             _ => Class::Tunnels,
         };
-        if self.allow(context.now, class) {
+        let is_allowed = self.allow(context.now, class);
+        if is_allowed {
             let draft = self.draft(class, neighbour, Subject::Complete(event));
             let tunnel = Some(context.peers.get(link).name.clone());
             // The neighbour's name may still be on its way.
             self.drafts.push_back((context.now + MAP_LAG, Draft { time, tunnel, ..draft }));
         }
+        is_allowed
     }
 
     /// Notes which of these prefixes another node now serves. One that is new, and that a single node announces,
@@ -359,6 +372,8 @@ impl Recorder {
             self.look_at_tunnels(context);
             self.look_at_routes(context);
             self.look_at_host(context);
+            self.servers
+                .note_keepers(self.time, context.plane.snapshot.load().prefixes.anycast_keepers(context.now));
             self.map = context.router.map().into();
             self.hand_over(context.now);
         }
@@ -378,7 +393,37 @@ impl Recorder {
         })
     }
 
-    pub fn stop(&mut self, now: Time) {
+    /// The counts of entries that were left out, as far as they have yet to be handed to the history.
+    pub fn left_out(&self) -> Vec<entry::Entry> {
+        let count = |of: Class| {
+            let it = self.allowances[of as usize].left_out?;
+            Some(entry::Entry { time: it.0[0], tunnel: None, node: None, event: left_out(of, it) })
+        };
+        Class::ALL.into_iter().filter_map(count).collect()
+    }
+
+    /// The tunnels that have a new queue or a longer path, and since when, until the history has which.
+    pub fn undecided(&self, peers: &Peers) -> Vec<(String, Timestamp)> {
+        let of_peer = |(link, peer): (LinkId, &Peer)| {
+            let tunnel = self.tunnels.get(&link).filter(|it| it.serial == peer.serial)?;
+            Some((peer.name.clone(), tunnel.queue.undecided_since()?))
+        };
+        let drafted = self.drafts.iter().filter_map(|(_, draft)| match &draft.subject {
+            Subject::Complete(it @ (entry::Event::Queue { .. } | entry::Event::Delay { .. }))
+                if it.is_trouble() =>
+            {
+                Some((draft.tunnel.clone()?, draft.time))
+            }
+            _ => None,
+        });
+        peers.iter().filter_map(of_peer).chain(drafted).collect()
+    }
+
+    pub fn stop(&mut self, context: Context<'_>) {
+        let now = context.now;
+        for (link, _) in context.peers.iter() {
+            self.release_queue(context, link);
+        }
         let draft = self.draft(Class::Tunnels, None, Subject::Complete(entry::Event::Stopped));
         self.drafts.push_back((now, Draft { time: wall_clock(), ..draft }));
         self.next_count = now;
@@ -405,16 +450,33 @@ impl Recorder {
         }
     }
 
+    /// Notes a rise that can no longer be watched as the queue that it seemed to be.
+    fn release_queue(&mut self, context: Context<'_>, link: LinkId) {
+        let serial = context.peers.get(link).serial;
+        let tunnel = self.tunnels.get_mut(&link).filter(|it| it.serial == serial);
+        if let Some(step) = tunnel.and_then(|it| it.queue.release()) {
+            self.note_tunnel_at(
+                step.began,
+                context,
+                (link, context.router.last_neighbour(link)),
+                queue_step(step),
+            );
+        }
+    }
+
     fn look_at_tunnels(&mut self, context: Context<'_>) {
         for (link, peer) in context.peers.iter() {
             let view = context.router.link_view(context.now, link);
-            let Some(distance) = millis(view.distance) else { continue };
+            let Some(distance) = millis(view.distance) else {
+                self.release_queue(context, link);
+                continue;
+            };
             let ways = view.directions.and_then(|it| Some([millis(it.out)?, millis(it.back)?]));
             let new = || Tunnel {
                 serial: peer.serial,
                 delay: DelayLevel::new(distance),
                 loss: Level::new(0.0),
-                queue: Level::new(0.0),
+                queue: QueueLevel::new(distance),
                 capacity: Level::new(f64::INFINITY),
             };
             let tunnel = self.tunnels.entry(link).or_insert_with(new);
@@ -422,21 +484,25 @@ impl Recorder {
                 *tunnel = new();
             }
             let mut steps = Vec::new();
-            for (direction, Step { began, from, to }) in
-                tunnel.delay.read(self.time, distance, ways, DELAY_MS)
-            {
-                steps.push((
-                    began,
-                    entry::Event::Delay { direction, from_ms: rounded(from), to_ms: rounded(to) },
-                ));
+            let delay = |direction, Step { from, to, .. }| entry::Event::Delay {
+                direction,
+                from_ms: rounded(from),
+                to_ms: rounded(to),
+            };
+            for wait in tunnel.queue.read(self.time, view.queue.as_secs() * 1e3, distance, QUEUE_MS) {
+                match wait {
+                    Wait::Queue(step) => steps.push((step.began, queue_step(step))),
+                    Wait::LongerPath(step) if DELAY_MS.parts(step.from, step.to) => {}
+                    // It makes no step in the delay, but was enough to count as a queue.
+                    Wait::LongerPath(step) => steps.push((step.began, delay(None, step))),
+                }
+            }
+            for (direction, step) in tunnel.delay.read(self.time, distance, ways, DELAY_MS) {
+                let began = tunnel.queue.lengthened_since().filter(|_| step.to > step.from);
+                steps.push((began.unwrap_or(step.began), delay(direction, step)));
             }
             if let Some(Step { began, from, to }) = tunnel.loss.read(self.time, view.loss, LOSS) {
                 steps.push((began, entry::Event::Loss { from: rounded(from), to: rounded(to) }));
-            }
-            if let Some(Step { began, from, to }) =
-                tunnel.queue.read(self.time, view.queue.as_secs() * 1e3, QUEUE_MS)
-            {
-                steps.push((began, entry::Event::Queue { from_ms: rounded(from), to_ms: rounded(to) }));
             }
             let capacity = view.capacity.map_or(f64::INFINITY, |rate| rate / MBIT);
             if let Some(Step { began, from, to }) = tunnel.capacity.read(self.time, capacity, CAPACITY_MBIT) {
@@ -444,7 +510,16 @@ impl Recorder {
                 steps.push((began, entry::Event::Capacity { from_mbit, to_mbit }));
             }
             for (began, event) in steps {
-                self.note_tunnel_at(began, context, (link, view.neighbour), event);
+                if self.note_tunnel_at(began, context, (link, view.neighbour), event.clone()) {
+                    continue;
+                }
+                // A trouble that lasts would stay untold for good, so its step is taken again.
+                let tunnel = self.tunnels.get_mut(&link).expect("it has just been looked at");
+                match event {
+                    entry::Event::Loss { from, .. } => tunnel.loss = Level::new(from),
+                    entry::Event::Queue { from_ms, .. } => tunnel.queue.take_back(from_ms),
+                    _ => {}
+                }
             }
         }
     }
@@ -492,25 +567,24 @@ impl Recorder {
         let due = self.drafts.iter().take_while(|(due, _)| *due <= now).count();
         let later = |(_, draft)| Draft { later: Some(self.map.clone()), ..draft };
         let mut batch: Vec<_> = self.drafts.drain(..due).map(later).collect();
-        for of in Class::ALL.into_iter().filter(|_| now >= self.next_count) {
-            if let Some((time, count)) = self.allowances[of as usize].left_out.take() {
-                let subject = Subject::Complete(entry::Event::LeftOut { count, of });
-                batch.push(Draft { time, ..self.draft(of, None, subject) });
-            }
+        let entries = batch.len();
+        let counted = Class::ALL.into_iter().filter(|_| now >= self.next_count);
+        let counts: Vec<_> =
+            counted.filter_map(|of| Some((of, self.allowances[of as usize].left_out.take()?))).collect();
+        for &(of, count) in &counts {
+            batch.push(Draft {
+                time: count.0[0],
+                ..self.draft(of, None, Subject::Complete(left_out(of, count)))
+            });
         }
         if now >= self.next_count {
             self.next_count = now + LEFT_OUT_EVERY;
         }
-        if batch.is_empty() {
-            return;
-        }
-        for draft in self.writer.send(batch).err().into_iter().flatten() {
-            match draft.subject {
-                Subject::Complete(entry::Event::LeftOut { count, .. }) => {
-                    self.leave_out(draft.class, draft.time, count)
-                }
-                _ => self.leave_out(draft.class, draft.time, 1),
-            }
+        if !batch.is_empty()
+            && let Err(batch) = self.writer.send(batch)
+        {
+            counts.into_iter().for_each(|(of, count)| self.allowances[of as usize].left_out = Some(count));
+            batch[..entries].iter().for_each(|draft| self.leave_out(draft.class, draft.time, 1));
         }
     }
 }

@@ -8,6 +8,10 @@ use crate::control::history::Direction;
 const MOST_READINGS: u8 = 5;
 /// A tunnel's directions are measured anew within this many further readings of a change in its round trip.
 const SKEW_READINGS: u8 = 1;
+/// A longer path counts as distance within this many readings of seeming to be a queue.
+const RISE_READINGS: u8 = 6;
+/// The step in the distance is then given within this many more.
+const DELAY_READINGS: u8 = MOST_READINGS + SKEW_READINGS + 2;
 
 /// A step is larger than both of these: an amount, and a share of the smaller value.
 #[derive(Clone, Copy)]
@@ -113,9 +117,97 @@ impl DelayLevel {
     }
 }
 
+/// Why a tunnel's packets take longer, or no longer do.
+pub enum Wait {
+    Queue(Step),
+    /// The step is in the distance.
+    LongerPath(Step),
+}
+
+/// A tunnel's queue. Distance is the least recent round trip, so a longer path looks like a queue for some seconds. A
+/// rise is therefore held back until it has had time to turn into distance.
+pub struct QueueLevel {
+    queue: Level,
+    /// When the queue was last at its level.
+    distance: f64,
+    /// A rise, and for how many more readings it is held.
+    held: Option<(Step, u8)>,
+    /// When the path grew longer, and for how many more readings that is remembered.
+    lengthened: Option<(Timestamp, u8)>,
+}
+
+impl QueueLevel {
+    pub fn new(distance: f64) -> Self {
+        Self { queue: Level::new(0.0), distance, held: None, lengthened: None }
+    }
+
+    pub fn read(&mut self, time: Timestamp, queue: f64, distance: f64, threshold: Threshold) -> Vec<Wait> {
+        self.lengthened = self.lengthened.and_then(|(began, left)| Some((began, left.checked_sub(1)?)));
+        let mut waits = Vec::new();
+        // A queue on the way out lengthens the round trip by as much, and the distance is half of that.
+        let has_turned = |rise: &Step| {
+            distance - self.distance >= (rise.to - rise.from) / 4.0 && !threshold.parts(rise.from, queue)
+        };
+        if let Some((rise, _)) = self.held.take_if(|it| has_turned(&it.0)) {
+            (self.queue, self.lengthened) = (Level::new(rise.from), Some((rise.began, DELAY_READINGS)));
+            waits.push(Wait::LongerPath(Step { from: self.distance, to: distance, ..rise }));
+        }
+        let step = self.queue.read(time, queue, threshold);
+        match (step, &mut self.held) {
+            (Some(step), Some((rise, _))) if step.to > step.from => rise.to = step.to,
+            (Some(step), None) if step.to > step.from => self.held = Some((step, RISE_READINGS)),
+            (None, Some((_, left @ 1..))) => *left -= 1,
+            _ => waits.extend(self.release().into_iter().chain(step).map(Wait::Queue)),
+        }
+        if self.held.is_none() && self.queue.is_steady() {
+            self.distance = distance;
+        }
+        waits
+    }
+
+    pub fn release(&mut self) -> Option<Step> {
+        self.held.take().map(|it| it.0)
+    }
+
+    /// Goes back to the level before a step that could not be told.
+    pub fn take_back(&mut self, level: f64) {
+        self.queue = Level::new(level);
+    }
+
+    /// When the path grew longer, if it has just done so.
+    pub fn lengthened_since(&self) -> Option<Timestamp> {
+        self.lengthened.map(|it| it.0)
+    }
+
+    pub fn undecided_since(&self) -> Option<Timestamp> {
+        self.held.map(|it| it.0.began).or(self.lengthened_since())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_rise_that_turns_into_distance_is_no_queue_and_any_other_is_one_from_its_start() {
+        let told = |spells: &[([f64; 2], usize)]| {
+            let mut level = QueueLevel::new(1.0);
+            let readings = spells.iter().flat_map(|&(reading, count)| vec![reading; count]).zip(0..);
+            let waits = readings.flat_map(|([queue, distance], second)| {
+                level.read(Timestamp::from_second(second).unwrap(), queue, distance, Threshold(2.0, 1.0))
+            });
+            let words = |wait| match wait {
+                Wait::Queue(it) => ("queue", it.began.as_second(), it.to),
+                Wait::LongerPath(it) => ("path", it.began.as_second(), it.to),
+            };
+            waits.map(words).collect::<Vec<_>>()
+        };
+        let (calm, queued) = (([0.0, 1.0], 3), [40.0, 1.0]);
+        assert_eq!(told(&[calm, (queued, 5), ([0.0, 40.0], 20)]), [("path", 3, 40.0)]);
+        assert_eq!(told(&[calm, (queued, 20)]), [("queue", 3, 40.0)]);
+        assert_eq!(told(&[calm, (queued, 3), calm]), [("queue", 3, 40.0), ("queue", 6, 0.0)]);
+        assert_eq!(told(&[calm, (queued, 3), ([25.0, 12.0], 20)]), [("queue", 3, 40.0)]);
+    }
 
     fn steps(readings: &[f64]) -> Vec<(i64, f64, f64)> {
         let mut level = Level::new(readings[0]);

@@ -9,7 +9,6 @@ use crate::columns::{mbit, millis, or_dash, table};
 use crate::control::history::{Class, Direction, Entry, Event, History, Path, Sender};
 use crate::history::journey::{Journey, Sighting};
 use crate::text::{self, Plain};
-use crate::units::excess_share;
 
 const NOTHING: &str = "Nothing in the history matches.";
 
@@ -139,14 +138,11 @@ fn event(event: &Event, dest: &str) -> String {
             format!("queue from {} to {}", millis(Some(*from_ms)), millis(Some(*to_ms)))
         }
         Event::Overload { offered_mbit, capacity_mbit, uplink, senders } => {
-            let (state, fate) = match excess_share(*offered_mbit, *capacity_mbit) {
-                excess if excess > 0.0 => ("overloaded", format!(", so {} is dropped", percent(&excess))),
-                _ => ("full", String::new()),
-            };
+            let state = if offered_mbit > capacity_mbit { "overloaded" } else { "full" };
             let sender =
                 |it: &Sender| format!("{} to {} at {}", it.from.name, it.to.name, mbit(Some(it.mbit)));
             format!(
-                "{}{state}: offered {} of {}{fate}; heaviest: {}",
+                "{}{state}: offered {} of {}; heaviest: {}",
                 if *uplink { "its uplink is " } else { "" },
                 mbit(Some(*offered_mbit)),
                 mbit(Some(*capacity_mbit)),
@@ -168,14 +164,22 @@ fn event(event: &Event, dest: &str) -> String {
         Event::Started { version } => format!("started, at version {version}"),
         Event::Stopped => "stopped".into(),
         Event::Renamed { from } => format!("renamed; it was {from}"),
-        Event::LeftOut { count, of } => {
+        Event::LeftOut { count, of, lasted_s } => {
             let of = match of {
                 Class::Tunnels => "tunnels and this node",
                 Class::BusyRoutes => "routes with traffic",
                 Class::Overloads => "overloads",
                 Class::IdleRoutes => "routes without traffic",
             };
-            format!("{count} entries about {of} came too fast to be kept")
+            match lasted_s {
+                None => format!("{count} entries about {of} came too fast to be kept"),
+                Some(seconds) => {
+                    format!(
+                        "{count} entries about {of} were lost in {}, for want of a disk",
+                        age(seconds.ceil())
+                    )
+                }
+            }
         }
     }
 }

@@ -164,6 +164,7 @@ fn overload(owner: usize, next: usize, from: usize, to: usize, way: Direction) {
     });
     drop(flood);
     world.until("it is over", || game.ask("").contains("has room again"));
+    assert!(!game.ask("").contains("is dropped"), "only drops that were counted are told");
 }
 
 #[test]
@@ -319,4 +320,8 @@ fn the_path_under_a_tunnel_grows_longer() {
     delay_ms.store(40, Relaxed);
     let is_step = |it: &Event| matches!(it, Event::Delay { to_ms, .. } if (30.0..60.0).contains(to_ms));
     game.blames((3, Some("far4")), Some(Out), "delay ", is_step);
+    // A busy machine may add short queues.
+    let is_queue = |it: &Sighting| matches!(it.entry.event, Event::Queue { to_ms: 30.0.., .. });
+    let Journey { along, .. } = game.journey(&format!("--since {}", game.since));
+    assert!(!along.iter().any(|it| it.entry.tunnel.as_deref() == Some("far4") && is_queue(it)), "{along:?}");
 }

@@ -157,7 +157,7 @@ fn a_storm_is_counted_and_keeps_within_the_bounds_and_spares_the_past() {
         for entry in history(&world, 1, "--since 1h --limit 100000").entries {
             match entry.event {
                 Event::Drain { .. } => kept += 1,
-                Event::LeftOut { count, of: Class::Tunnels } => left_out += count,
+                Event::LeftOut { count, of: Class::Tunnels, .. } => left_out += count,
                 _ => {}
             }
         }

@@ -172,3 +172,45 @@ fn a_longer_prefix_that_came_and_went_is_not_credited_with_earlier_times() {
         journey.gaps.is_empty()
     });
 }
+
+#[test]
+fn a_node_that_has_since_given_up_the_address_is_followed_for_the_time_that_it_kept_connections() {
+    let _together = together();
+    let world = network();
+    world.reload(4, &with_service(&world.read(4, "toml"))).unwrap();
+    world.neap(3, "drain --force --wait 0");
+    world.until("the move is recorded", || world.neap(1, "history").contains("now served by node4"));
+    let time = incident(&world);
+    world.reload(3, &world.read(3, "toml").replace("'10.9.9.9', ", "")).unwrap();
+    world.until("only 4 has it", || !world.neap(1, "why --local 10.9.9.9").contains("node3"));
+    assert!(blames_drain(&journey(&world, &time)));
+    world.neap(2, "drain to3 --force --wait 0");
+    world
+        .until("2 has recorded that", || world.neap(2, "history --limit 1 --tunnel to3").contains("drained"));
+    world.until("the old way no longer counts", || {
+        !blames_drain(&journey(&world, &format!("--since {}", Timestamp::now())))
+    });
+}
+
+#[test]
+fn entries_that_a_failing_disk_and_a_restart_lost_are_a_gap() {
+    let _together = together();
+    let mut world = World::prepared(3, &[(1, 2), (2, 3)], |world| {
+        world.keep_state(3);
+        fs::write(world.path(3, "toml"), with_service(&world.read(3, "toml"))).unwrap();
+        // A full disk may still have room in one file's last block, and none in another's.
+        for class in ["idle-routes", "busy-routes"] {
+            fs::create_dir_all(world.path(3, "state").join(format!("history-3/{class}.jsonl"))).unwrap();
+        }
+    });
+    world.until("the start is saved", || world.neap(3, "history --tunnel to2").contains(" up"));
+    let since = Timestamp::now();
+    world.run(2, "ip link set to1 down");
+    world.until("3 has lost its route", || world.status(3).unwrap().reachable == 1);
+    world.run(2, "ip link set to1 up");
+    world.converge();
+    let time = format!("--since {since} --until {}", Timestamp::now());
+    world.until("the disk has failed", || world.neap(3, "history").contains("will not outlast a restart"));
+    restart(&mut world, 3);
+    assert_gap(&world, &time, "node3", "been running");
+}

@@ -73,6 +73,10 @@ impl Anycast {
         self.keepers.dedup_by_key(|it| it.0);
     }
 
+    pub fn keepers(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        self.keepers.iter().filter(move |it| now < it.1).map(|it| it.0)
+    }
+
     pub fn keeps(&self, now: Time, node: NodeId) -> bool {
         self.keepers.binary_search_by_key(&node, |it| it.0).is_ok_and(|index| now < self.keepers[index].1)
     }

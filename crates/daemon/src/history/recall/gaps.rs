@@ -10,6 +10,8 @@ use crate::control::history::{Class, Entry, Event};
 
 /// One count of entries that were left out covers ten seconds, and a lasting overload is noted again after a minute.
 const LEFT_OUT_HIDES: SignedDuration = SignedDuration::from_secs(70);
+/// An entry is written some seconds after its time, and a power cut takes half a minute of each file.
+const LAST_WORDS: SignedDuration = SignedDuration::from_secs(60);
 
 fn utc(time: Timestamp) -> String {
     time.strftime("%F %T UTC").to_string()
@@ -17,6 +19,33 @@ fn utc(time: Timestamp) -> String {
 
 fn leaves_out(entry: &Entry, classes: [Class; 2]) -> bool {
     matches!(entry.event, Event::LeftOut { of, .. } if classes.contains(&of))
+}
+
+/// When the last of the entries was that this one counts.
+fn end(entry: &Entry) -> Timestamp {
+    let Event::LeftOut { lasted_s: Some(seconds), .. } = entry.event else { return entry.time };
+    let lasted = SignedDuration::try_from_secs_f64(seconds).ok();
+    lasted.and_then(|it| entry.time.checked_add(it).ok()).unwrap_or(Timestamp::MAX)
+}
+
+/// The start after a run whose last entries may be missing and may have been about the time. That is any run without an
+/// entry for its stop, as one that was killed or whose disk was full.
+fn start_after_loss<'a>(parts: &Parts<'a>, begins: Timestamp, ends: Timestamp) -> Option<&'a Entry> {
+    let (mut last, mut has_stopped) = (None, false);
+    for entry in parts.before.iter().chain(parts.during).chain(parts.after) {
+        if is_start(entry) {
+            let is_near = |last| ends.duration_since(last) > -LAST_WORDS;
+            if !std::mem::take(&mut has_stopped) && entry.time >= begins && last.is_some_and(is_near) {
+                return Some(entry);
+            }
+            if entry.time > ends {
+                return None;
+            }
+        }
+        has_stopped |= entry.event == Event::Stopped;
+        last = Some(entry.time);
+    }
+    None
 }
 
 /// Each gap continues a sentence that begins with the node's name. `tunnels` are those of the next hops, by today's
@@ -41,8 +70,8 @@ pub(super) fn gaps(
     if present.has_just_changed {
         gaps.push("has just changed the traffic's way, and has yet to record that; ask again".into());
     }
-    let around =
-        || parts.leading_up().take_while(|it| parts.is_within(it, LEFT_OUT_HIDES)).chain(parts.during);
+    let is_recent = |it: &&Entry| parts.since.duration_since(end(it)) < LEFT_OUT_HIDES;
+    let around = || parts.leading_up().filter(is_recent).chain(parts.during);
     let is_route_left_out = |it: &Entry| leaves_out(it, [Class::BusyRoutes, Class::IdleRoutes]);
     if let Traffic::ToPrefix(address) = question.traffic {
         let until_next = parts.after.iter().take_while(|it| !matches!(it.event, Event::Anycast { .. }));
@@ -59,9 +88,14 @@ pub(super) fn gaps(
             "may not have been running, as it has no entry from then until it started at {}",
             utc(start.time)
         ));
+    } else if let Some(start) = start_after_loss(parts, begins, ends) {
+        gaps.push(format!(
+            "may have lost entries about that time, as it recorded no stop before it started at {}",
+            utc(start.time)
+        ));
     }
     if around().any(|it| leaves_out(it, [Class::Tunnels, Class::Overloads])) {
-        gaps.push("left out entries about that time, as they came too fast".into());
+        gaps.push("left out entries about that time, as they came too fast or its disk failed".into());
     }
     if !matches!(question.traffic, Traffic::Entering(_) | Traffic::Passing(_)) {
         return gaps;

@@ -9,6 +9,7 @@ use jiff::{SignedDuration, Timestamp};
 
 use self::gaps::gaps;
 use self::names::Names;
+use super::servers::Keepers;
 use crate::control::errand::{Recall, Recalled, Traffic};
 use crate::control::history::{Entry, Event, Path};
 
@@ -18,6 +19,8 @@ const SAME_CLOCK: SignedDuration = SignedDuration::from_secs(2);
 const USUAL_AFTER: SignedDuration = SignedDuration::from_hours(24);
 /// No entry says that a detour's flows have ended, so one that was last joined this long ago is taken to be over.
 const DETOUR_LASTS: SignedDuration = SignedDuration::from_mins(10);
+/// The nodes that keep an address's connections are noted once a second, or a little later on a busy host.
+const KEEPERS_LAG: SignedDuration = SignedDuration::from_secs(2);
 
 /// The node's clock and its ways to the destination, when the question came.
 #[derive(Default)]
@@ -29,6 +32,11 @@ pub(crate) struct Present {
     pub has_just_changed: bool,
     /// The spells for which no node is known to have served the address that is asked about.
     pub unserved: Vec<[Timestamp; 2]>,
+    pub keepers: Keepers,
+    /// The counts of entries that were left out, which have not been written yet.
+    pub left_out: Vec<Entry>,
+    /// The tunnels whose packets have begun to take longer, and since when, if the cause is not known yet.
+    pub undecided: Vec<(String, Timestamp)>,
 }
 
 /// The entries before, in and after the time that is asked about, each the earliest first.
@@ -120,9 +128,11 @@ impl<'a> Parts<'a> {
         BTreeSet::from_iter(all).into_iter().cloned().collect()
     }
 
-    fn earlier_servers(&self) -> Vec<String> {
+    /// Those that may still have had connections at the start.
+    fn earlier_servers(&self, keepers: &Keepers) -> Vec<String> {
+        let has_kept = |node| self.since.duration_since(keepers.until(node)) < KEEPERS_LAG;
         let left = self.before.iter().filter_map(|entry| match &entry.event {
-            Event::Anycast { from, .. } => Some(&from.name),
+            Event::Anycast { from, .. } if has_kept(from.id) => Some(&from.name),
             _ => None,
         });
         BTreeSet::from_iter(left).into_iter().cloned().collect()
@@ -196,18 +206,29 @@ pub(super) fn recall(
     let standing: Vec<_> = parts.standing().into_iter().filter(bears).cloned().collect();
     let during: Vec<_> = during.iter().filter(bears).collect();
     let earlier = during.len().saturating_sub(question.limit);
-    let names =
-        |paths: &[&Path]| BTreeSet::from_iter(paths.iter().map(|it| it.nodes.clone())).into_iter().collect();
+    let names = |paths: &[&Path]| {
+        BTreeSet::from_iter(paths.iter().map(|it| it.likeliest().clone())).into_iter().collect()
+    };
     let is_ingress = matches!(question.traffic, Traffic::Entering(_));
+    let mut gaps = gaps(&parts, question, present, whole_from, is_way_sure.then_some(&tunnels));
+    let is_asked_about = |(tunnel, since): &&(String, Timestamp)| {
+        let is_on_the_way =
+            matches!(question.traffic, Traffic::Crossing(_)) || tunnels.contains(&Some(tunnel));
+        let ago = |time, now: Timestamp| now.duration_since(time);
+        is_on_the_way && question.until.is_none_or(|end| ago(end, question.now) <= ago(*since, present.time))
+    };
+    gaps.extend(present.undecided.iter().filter(is_asked_about).map(|(tunnel, _)| {
+        format!("cannot tell yet whether its tunnel {tunnel} has a queue or a longer path; ask again")
+    }));
     Recalled {
         entries: during[earlier..].iter().copied().cloned().collect(),
         earlier,
         next_hops: names(&next_hops),
         detours: if is_ingress { names(&parts.detours(present)) } else { Vec::new() },
-        former: standing.iter().find_map(|it| Some(route(it)?[0].as_ref()?.nodes.clone())),
+        former: standing.iter().find_map(|it| Some(route(it)?[0].as_ref()?.likeliest().clone())),
         servers: parts.servers(),
-        earlier_servers: parts.earlier_servers(),
-        gaps: gaps(&parts, question, present, whole_from, is_way_sure.then_some(&tunnels)),
+        earlier_servers: parts.earlier_servers(&present.keepers),
+        gaps: Some(gaps),
         standing,
     }
 }
@@ -294,7 +315,9 @@ mod tests {
     fn a_time_that_the_entries_cannot_vouch_for_is_a_gap() {
         let own = |second, event| Entry { node: None, ..entry(second, None, event) };
         let started = |second| own(second, Event::Started { version: String::new() });
-        let left_out = |second, of| own(second, Event::LeftOut { count: 1, of });
+        let left_out = |second, of| own(second, Event::LeftOut { count: 1, of, lasted_s: None });
+        let lost =
+            |second, lasted_s| own(second, Event::LeftOut { count: 9, of: Class::Overloads, lasted_s });
         for (more, whole_from, words) in [
             (vec![], 110, ""),
             (vec![], 111, "no history from before"),
@@ -302,12 +325,16 @@ mod tests {
             (vec![own(105, Event::Stopped), started(131)], 0, "been running"),
             (vec![started(131)], 0, "been running"),
             (vec![started(105), own(130, Event::Stopped), started(131)], 0, "which way"),
+            (vec![started(210)], 0, ""),
             (vec![left_out(105, Class::Overloads)], 0, "left out"),
+            (vec![lost(10, None)], 0, ""),
+            (vec![lost(10, Some(105.0))], 0, "left out"),
+            (vec![started(170)], 0, "may have lost"),
             (vec![left_out(130, Class::Overloads), left_out(210, Class::IdleRoutes)], 0, ""),
             (vec![left_out(190, Class::IdleRoutes)], 0, "which way"),
             (vec![entry(130, Some("b"), Event::Up)], 0, "not up"),
         ] {
-            let gaps = asked(&more, whole_from).gaps;
+            let gaps = asked(&more, whole_from).gaps.unwrap();
             assert!(
                 gaps.len() == usize::from(!words.is_empty()) && gaps.concat().contains(words),
                 "{more:?} {gaps:?}"
