@@ -75,7 +75,8 @@ pub fn drain(mut args: Args) -> anyhow::Result<()> {
 
     let (drained, tickets) = target.change(|peer, _| Request::Drain { peer })?;
     turn.iter().for_each(|it| it.begin(wait == 0 && watch.is_some()));
-    if let Some(why) = drained.unsaved.as_ref().filter(|_| force || !drained.keeps_state) {
+    // This is said at once, since the command may end early, and leave the drain in force.
+    if let Some(why) = &drained.unsaved {
         warn(format!("the drain will not outlast a restart: {why}"));
     }
     let mut passage = Passage::new(target, Duration::from_secs(wait.into()))?;

@@ -131,3 +131,16 @@ fn two_drains_that_both_find_harm_leave_the_node_undrained() {
     let first = drain_and_then(&world, "drain", || drop(world.try_neap(2, "drain").unwrap_err()));
     assert!(first.is_err() && !world.status(2).unwrap().drained, "{first:?}");
 }
+
+#[test]
+fn a_drain_that_times_out_still_says_that_it_is_not_on_disk() {
+    let _together = together();
+    let world = World::prepared(3, &[(1, 2), (2, 3)], |world| world.keep_state(2));
+    world.neap(2, "undrain");
+    world.until("the disk fails", || fs::create_dir(world.path(2, "state").join("state.json.new")).is_ok());
+    let _load = Load::start(&world, 1, "10.9.0.3");
+    // With no other way, only a drain that is in force already gets past the check.
+    world.neap(2, "drain --force --wait 0");
+    let failure = world.try_neap(2, "drain --wait 1").unwrap_err();
+    assert!(failure.contains("still passes") && failure.contains("will not outlast a restart"), "{failure}");
+}
