@@ -279,7 +279,7 @@ mod tests {
             held: ["10.2.0.0/24".parse().unwrap()].into(),
             listed: ["10.3.0.0/24".parse().unwrap()].into(),
             paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None, spare: true })].into(),
-            peers: [("wg1".into(), KnownPeer { identities: vec!["interface wg1".into()], neighbour: None })].into(),
+            peers: [("wg1".into(), KnownPeer { identities: vec!["interface wg1".into()], ..KnownPeer::default() })].into(),
         };
         let [first, second] = [1, 2].map(|id| Store::open(Some(&dir), NodeId(id)));
         [&first, &second].iter().for_each(|store| store.with(|latest| *latest = state.clone()));

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use neap_core::{LinkId, Time};
+use neap_core::{LinkId, NodeId, Time};
 
 use super::Node;
 use crate::control::history::Event;
 use crate::control::{Answer, Drained};
+use crate::state::KnownPeer;
 use crate::text::{self, Plain};
 
 /// The requests that want each drain. It ends when all of them have been taken back. A drain that is not listed, as one
@@ -127,8 +128,22 @@ impl Node {
         self.router.set_link_drained(now, link, drained);
         let (recorder, context) = self.recording(now);
         recorder.note_tunnel(context, link, Event::Drain { drained });
-        if let Some(neighbour) = self.router.last_neighbour(link) {
-            self.log.drain(drained, Some((neighbour, &self.peers.get(link).name)));
+        match self.router.last_neighbour(link) {
+            Some(neighbour) => self.log.drain(drained, Some((neighbour, &self.peers.get(link).name))),
+            None => _ = self.replace_unlogged_undrain(link, !drained),
+        }
+    }
+
+    fn replace_unlogged_undrain(&self, link: LinkId, value: bool) -> bool {
+        let name = &self.peers.get(link).name;
+        let replace = |known: &mut KnownPeer| std::mem::replace(&mut known.unlogged_undrain, value);
+        self.kernel.store.with(|state| state.peers.get_mut(name).is_some_and(replace))
+    }
+
+    /// The change log names a tunnel by its neighbour's id, which a link that comes up has just shown.
+    pub(super) fn log_missed_undrain(&mut self, link: LinkId, neighbour: NodeId) {
+        if self.replace_unlogged_undrain(link, false) {
+            self.log.drain(false, Some((neighbour, &self.peers.get(link).name)));
         }
     }
 

@@ -347,7 +347,10 @@ impl Node {
                     self.read_record(now, node);
                     self.review_restarting(now, node);
                 }
-                Event::LinkUp { link, neighbour } => self.link_up(now, link, neighbour),
+                Event::LinkUp { link, neighbour } => {
+                    self.link_up(now, link, neighbour);
+                    self.log_missed_undrain(link, neighbour);
+                }
                 Event::LinkDown { link, neighbour, reason } => {
                     self.peers.get_mut(link).downs += 1;
                     self.restarts.link_down(now, link, neighbour, reason);

@@ -14,6 +14,9 @@ pub struct KnownPeer {
     pub identities: Vec<String>,
     /// The name of the node that was last at its far end.
     pub neighbour: Option<String>,
+    /// It was undrained while its neighbour's id was not known, so the change log has yet to say that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unlogged_undrain: bool,
 }
 
 fn identities(kind: &PeerKind) -> Vec<String> {

@@ -144,3 +144,16 @@ fn a_drain_that_times_out_still_says_that_it_is_not_on_disk() {
     let failure = world.try_neap(2, "drain --wait 1").unwrap_err();
     assert!(failure.contains("still passes") && failure.contains("will not outlast a restart"), "{failure}");
 }
+
+#[test]
+fn the_change_log_gets_the_undrain_of_a_tunnel_that_has_been_down_since_the_start() {
+    let _together = together();
+    let mut world = World::prepared(2, &[(1, 2)], |world| world.keep_state(1));
+    world.neap(1, "drain --wait 0 to2");
+    world.crash(2);
+    world.crash_and_start(1);
+    world.neap(1, "undrain to2");
+    world.crash_and_start(1);
+    world.start(2);
+    world.until("the change log has it", || world.read(1, "changes").contains("undrain 2"));
+}
