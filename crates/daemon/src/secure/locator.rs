@@ -238,7 +238,11 @@ impl Locator {
             None => Verdict::Follow,
             Some(found) if found.keys.is_some_and(|known| known != keys) => Verdict::Ignore,
             // It was sent before the peer learned of the path that our handshake took, or of our return from a spare.
-            Some(found) if found.keys.is_none() || path.socket != LISTENING => Verdict::Stay,
+            Some(found)
+                if found.keys.is_none() || ![LISTENING, found.inward.socket].contains(&path.socket) =>
+            {
+                Verdict::Stay
+            }
             // The same, of our move to an address of our own.
             Some(found)
                 if at - found.since < PROBATION

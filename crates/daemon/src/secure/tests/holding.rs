@@ -1,6 +1,7 @@
 //! Who holds a tunnel and from where, and whether its data then gets through.
 
 use std::net::SocketAddrV6;
+use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::Span;
 use rand::RngExt;
@@ -8,6 +9,7 @@ use rand::RngExt;
 use super::REPAIR;
 use super::hosts::{Hosts, Tunnel, ip};
 use crate::keys::PrivateKey;
+use crate::sys::udp::Path;
 
 pub fn for_many_seeds(seeds: u64, test: impl Fn(&mut Hosts)) {
     for seed in 0..seeds {
@@ -249,5 +251,28 @@ fn a_tunnel_whose_provider_fails_waits_for_it_and_takes_no_other_tunnels_source(
         hosts.stays(REPAIR);
         let second = &hosts.hosts[0].tunnels[1];
         assert!(second.up && second.dialer.locator.path().unwrap().local == Some(ip(32)));
+    });
+}
+
+#[test]
+fn a_tunnel_on_the_spare_port_follows_its_peer_to_a_new_address() {
+    for_many_seeds(10, |hosts| {
+        hosts.add(1, &[10]);
+        hosts.add(2, &[20]);
+        hosts.list(0, 1, Some(20), None);
+        hosts.list(1, 0, None, None);
+        hosts.hosts[0].is_port_broken = true;
+        hosts.run(REPAIR);
+        // Its answers come from the new address from now on.
+        let Tunnel { dialer, .. } = &mut hosts.hosts[1].tunnels[0];
+        let path = Path { local: Some(ip(21)), ..dialer.locator.path().unwrap() };
+        dialer.locator.follow(hosts.now, &path, Some(dialer.session.opened_with.load(Relaxed)));
+        hosts.hosts[1].addresses = vec![ip(21)];
+        hosts.run(Span::secs(1));
+        assert_eq!(
+            (*hosts.first(0).dialer.locator.path().unwrap().remote.ip(), hosts.first(0).downs),
+            (ip(21), 0)
+        );
+        hosts.stays(Span::secs(200));
     });
 }
