@@ -103,7 +103,9 @@ impl Node {
             |(_, dialer): &(_, &Dialer)| dialer.keys().any(|it| it == key) && dialer.locator.admits(path);
         let keyed: Vec<_> = self.dialers().filter(may_be).collect();
         let there = keyed.iter().find(|(_, dialer)| dialer.locator.lists(path.remote));
-        let link = there.or(keyed.first().filter(|_| keyed.len() == 1)).map(|(link, _)| *link);
+        // If all are up, any of them turns the call away, and finds out whether it is a clone's.
+        let is_clear = keyed.len() == 1 || keyed.iter().all(|&(link, _)| self.is_up(link));
+        let link = there.or(keyed.first().filter(|_| is_clear)).map(|(link, _)| *link);
         if link.is_none() {
             let from = unmapped(path.remote);
             self.log.refusal(now, format_args!("{from} calls with the key {key}, and no peer there has it"));

@@ -217,9 +217,11 @@ impl Locator {
 
     /// Whether a call that is turned away may be a parallel tunnel's, and so is no sign of a clone.
     pub fn may_be_parallel(&self, path: &Path) -> bool {
-        let is_holders =
-            |Found { inward, .. }| inward.remote.ip() == path.remote.ip() && inward.local != path.local;
-        self.parallel.is_some() || self.found.is_some_and(is_holders)
+        let (Some(Found { inward, .. }), from) = (self.found, path.remote.ip()) else { return false };
+        match &self.parallel {
+            Some(parallel) => parallel.remotes.contains(from) || self.addresses().any(|it| it.ip() == from),
+            None => inward.remote.ip() == from && inward.local != path.local,
+        }
     }
 
     /// Takes an authentic control packet that arrived `at` that time, and was opened with `keys`.

@@ -276,3 +276,26 @@ fn a_tunnel_on_the_spare_port_follows_its_peer_to_a_new_address() {
         hosts.stays(Span::secs(200));
     });
 }
+
+#[test]
+fn a_clone_of_a_peer_with_two_tunnels_is_named_and_the_peers_own_calls_are_not() {
+    for_many_seeds(10, |hosts| {
+        hosts.add(1, &[16, 32]);
+        hosts.add(2, &[17, 33]);
+        let lists_them = hosts.rng.random();
+        for (near, far) in [(16, 17), (32, 33)] {
+            hosts.list(1, 0, Some(near), Some(far));
+            hosts.list(0, 1, Some(far).filter(|_| lists_them), Some(near).filter(|_| !lists_them));
+        }
+        hosts.run(REPAIR);
+        hosts.failed = vec![ip(33)];
+        hosts.stays(REPAIR * 3);
+        assert_eq!(hosts.first(0).dialer.duplicate(hosts.now), None);
+        hosts.failed.clear();
+        hosts.run(REPAIR);
+        hosts.add(2, &[30]);
+        hosts.list(2, 0, Some(16), None);
+        hosts.stays(REPAIR * 2);
+        assert_eq!(hosts.first(0).dialer.duplicate(hosts.now).map(|at| *at.ip()), Some(ip(30)));
+    });
+}

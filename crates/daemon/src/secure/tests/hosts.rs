@@ -223,7 +223,9 @@ impl Hosts {
         let path = Path { remote, local: Some(*to.ip()), device: None, socket: to.port() as u8 };
         if let Some(message) = Handshake::parse(path, message) {
             let Ok(Some(vetted)) = guard.vet(now, &message, None, |_| {}) else { return };
-            let is_only = tunnels.iter().filter(|it| it.dialer.locator.admits(&path)).count() == 1;
+            let admitting: Vec<_> = tunnels.iter().filter(|it| it.dialer.locator.admits(&path)).collect();
+            let is_only =
+                admitting.len() == 1 || admitting.iter().all(|it| it.up && !it.dialer.locator.lists(remote));
             let is_for =
                 |(link, Tunnel { dialer: Dialer { locator, .. }, .. }): &(usize, &mut Tunnel)| match vetted {
                     Vetted::For(index) => index.link().index() == *link,
