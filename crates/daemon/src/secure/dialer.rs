@@ -73,6 +73,8 @@ pub struct Dialer {
     /// When the link was last in an epoch, and our tries since then.
     last_up: Time,
     tries: usize,
+    /// The first of them that could have used a spare port.
+    afresh_since: Option<usize>,
     duplicate: Duplicate,
     lanes: Lanes,
 }
@@ -106,6 +108,7 @@ impl Dialer {
             round_trip: Span::ZERO,
             last_up: now,
             tries: 0,
+            afresh_since: None,
             duplicate: Duplicate::default(),
             lanes: Lanes::new(link, random >> 16),
         };
@@ -228,8 +231,10 @@ impl Dialer {
     /// Sends a new initiation: to a lost peer by the next path, and for each key that it may have.
     fn dial(&mut self, now: Time, transmit: Transmit<'_>) {
         let lost = self.is_lost(now);
-        let to =
-            if lost { self.locator.attempt(self.tries, self.wants_spare(now)) } else { self.locator.path() };
+        if lost && self.wants_spare(now) && self.locator.spare.is_some() {
+            self.afresh_since.get_or_insert(self.tries);
+        }
+        let to = if lost { self.locator.attempt(self.tries, self.afresh_since) } else { self.locator.path() };
         let count = if lost || !self.pairings[0].is_current(self.ours) { usize::MAX } else { 1 };
         for pairing in self.pairings.iter_mut().filter(|pairing| pairing.is_current(self.ours)).take(count) {
             let initiation = pairing.initiate(now, to.map(|to| to.remote));
@@ -268,7 +273,7 @@ impl Dialer {
     pub fn poll(&mut self, now: Time, transmit: Transmit<'_>, up: bool, life: Span) -> bool {
         self.locator.up = up;
         if up {
-            (self.last_up, self.tries) = (now, 0);
+            (self.last_up, self.tries, self.afresh_since) = (now, 0, None);
         }
         let moved = self.locator.poll(now, self.is_lost(now), self.round_trip);
         let lost = self.is_lost(now);

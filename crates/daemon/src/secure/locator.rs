@@ -29,6 +29,8 @@ const PROBATION: Span = Span::secs(3);
 const HOMING: Span = Span::secs(1);
 /// A tunnel that has been silent on a spare port for less than this goes on there, without that test.
 const SPARE_KEPT_FOR: Span = Span::secs(5);
+/// Which tries take a spare port in any case, counted from the first that may. The second is for a lost message.
+const SPARE_FIRST: [usize; 2] = [0, 3];
 const LOOK_UP_EVERY: Span = Span::secs(5);
 /// For this long after a peer was last heard, the lookup of its name does not wait for those of peers that are long gone.
 const JUST_LOST: Span = Span::secs(300);
@@ -311,12 +313,14 @@ impl Locator {
 
     /// The path for a lost peer's `nth` try. Every other one takes the likeliest, and the rest go round.
     ///
-    /// A NAT can keep a flow's broken entry for as long as the flow lasts. So `afresh`, they include a spare port.
+    /// A NAT can keep a flow's broken entry for as long as the flow lasts. So from the try `afresh_since` on they
+    /// include a spare port, whose likeliest path does not wait for its turn at first.
     ///
     /// A source from which a parallel tunnel is up may serve this one too, if the peer tells them apart by its own
     /// addresses. That is only for a tunnel that has no source of its own to wait for. It is tried from the spare port,
     /// so that a peer whose tunnel is in use does not take the call for a change of keys.
-    pub fn attempt(&self, nth: usize, afresh: bool) -> Option<Path> {
+    pub fn attempt(&self, nth: usize, afresh_since: Option<usize>) -> Option<Path> {
+        let afresh = afresh_since.is_some();
         let (mut usual, mut spare) = (Vec::from_iter(self.path()), Vec::new());
         let taken = self.parallel.iter().filter(|_| self.bind.is_none()).flat_map(|it| &it.taken);
         for remote in self.addresses().filter(|_| self.is_ready()) {
@@ -331,6 +335,9 @@ impl Locator {
                 let locals = sources.iter().copied().take(1).chain(shared.map(Some));
                 spare.extend(locals.map(|local| from(local, socket)));
             }
+        }
+        if afresh_since.is_some_and(|first| SPARE_FIRST.contains(&(nth - first))) && !spare.is_empty() {
+            return Some(spare[0]);
         }
         let mut paths = Vec::new();
         for path in usual.into_iter().chain(spare) {

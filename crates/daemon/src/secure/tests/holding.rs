@@ -299,3 +299,21 @@ fn a_clone_of_a_peer_with_two_tunnels_is_named_and_the_peers_own_calls_are_not()
         assert_eq!(hosts.first(0).dialer.duplicate(hosts.now).map(|at| *at.ip()), Some(ip(30)));
     });
 }
+
+#[test]
+fn the_spare_port_is_found_in_time_however_many_addresses_the_peer_has() {
+    for_many_seeds(20, |hosts| {
+        let addresses = Vec::from_iter(20..hosts.rng.random_range(22..32));
+        hosts.add(1, &[10]);
+        hosts.add(2, &addresses);
+        hosts.list(0, 1, Some(20), None);
+        hosts.list(1, 0, None, None);
+        let configured = &mut hosts.hosts[0].tunnels[0].dialer.locator.configured;
+        *configured =
+            addresses.iter().map(|&it| SocketAddrV6::new(ip(it), configured[0].port(), 0, 0)).collect();
+        hosts.run(REPAIR);
+        hosts.hosts[0].is_port_broken = true;
+        hosts.run(Span::secs(8));
+        hosts.stays(REPAIR);
+    });
+}
