@@ -1,9 +1,15 @@
-# Bug 128: a provider that loses its address costs its tunnel that provider
+# Bug 128: a provider that lost its address cost its tunnel that provider
 
-Open, with no test in the project. Found by a tester of this round's fixes, a Claude model that had not written them. The fix of bug 67 caused it, and stays because a tunnel that is never called is worse.
+**Found by** a tester of this round's fixes, a Claude model that had not written them. The fix of bug 67 caused it.
 
-**How it shows.** A host has two tunnels without `bind` to a peer that lists no endpoints. Its second address goes for 15 s. The second tunnel comes up from the first address, and stays there when its own is back. Repair still holds.
+**How it showed.** A host has two tunnels without `bind` to a peer that lists no endpoints. Its second address went for 15 s. The second tunnel came up from the first address, and stayed there when its own was back.
 
-**Cause.** `Locator::attempt` lets a tunnel share a source if the host has no other at that moment, and nothing moves it back.
+**Cause.** `Locator::attempt` lets a tunnel share a source if the host has no other at that moment, and nothing moved it back. Two tunnels that start together could pick the same source too.
 
-**Set aside.** Refusing to share once a tunnel has had another source would bring bug 67 back on a host whose only address changes.
+**Fix.** While two tunnels are up from one address, the one that a free address suits best sends a size probe of no size from there (`secure/parallel.rs`). The peer follows it as it follows any roaming, and answers; the tunnel follows the answer. A second probe by the present path follows at once, so a peer whose answers cannot get back does not stay on the dead path. A peer of 0d14617 needs nothing new for this.
+
+**Set aside.** Refusing to share once a tunnel has had another source brings bug 67 back, and misses an address that is late at boot. Moving without a probe costs a working tunnel if the address leads nowhere. Asking the kernel which addresses have a way out of their own takes its routing lock on the control thread.
+
+**Tests.** `a_tunnel_that_had_to_share_an_address_goes_back_to_its_own_and_loses_nothing`, on real daemons, failed before. `secure/tests/providers.rs` has the case in virtual time, with an address that is back before its provider.
+
+**Cost.** Two tiny datagrams in 8 s for a tunnel that shares its source while the host has a free address. If that address works only outwards, and by a slower path, the peer can send into the void until the next hello, once in 8 s.

@@ -12,4 +12,4 @@ Wiping the link's beliefs would have been shorter, but would have lost a policer
 **Tests.** Both tests of `daemon/tests/operate/measuring.rs` fail with 0d14617.
 
 **Cost.** Every measurement sends trains. After a restart the map shows no capacity for a tunnel until it has been measured again.
-A drain's check still trusts a line that was once measured as wide enough; only its watch afterwards finds that it has slowed.
+A drain's check went on trusting a line that was once measured as wide enough, until [bug 57](bug-57-drain-check-misses.md) was fixed.

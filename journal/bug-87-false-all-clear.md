@@ -15,7 +15,13 @@ The asker keeps the spells in which a prefix had no known node, and makes an ent
 
 **Considered.** Matching a renamed peer by its neighbour needs no new entry, but blames a parallel tunnel. Writing every first route after a start would close most gaps, at 900 entries a start.
 
-**Left.** A node of 0d14617 names no gaps, and a rename that it made is in no file. `history NAME --local` lacks the entries from before that node took the name.
+**Left.** A rename that a node of 0d14617 made is in no file, and its files do not show what a full disk lost. `history NAME --local` lacks the entries from before that node took the name.
 
 **The fix caused a bug.** The tester of these fixes, a Claude model, found that a longer prefix which came and went was credited with all earlier times, since only its going made an entry. Now neither does while it is idle, and its lifetime is a gap: `a_longer_prefix_that_came_and_went_is_not_credited_with_earlier_times`.
-Still open from the same tester: entries that a full disk and a restart lost are not named as a gap, and neither is a relay of 0d14617.
+
+**Two more from the same tester.** A relay of 0d14617 names no gaps, which was read as having none. Its answer is now a gap in itself (`a_node_that_does_not_say_what_its_history_lacks_gives_no_all_clear`).
+And a full disk can have room in one file's last block and none in another's. So a run's `stopped` was saved and vouched for entries that were lost. The four files are now written together or not at all, and a run without a `stopped` does not vouch for the minute before its last entry. `entries_that_a_failing_disk_and_a_restart_lost_are_a_gap` failed before.
+
+**The same kind, found by reading.** Entries that made way in memory were forgotten once the disk was back and the daemon had restarted. Those that a stuck disk refused were counted under the last ten seconds alone. A count now says how long it spans, and counts that are not written yet are used too. A step in loss or queue that was left out is taken again, since it may last far beyond its gap. Only the first of these has a test, in `history/ring.rs`.
+
+**Their cost.** One file that cannot be written keeps all four in memory. While any node on the way runs 0d14617 there is no all-clear.

@@ -6,10 +6,10 @@
 
 **Cause.** Each command turned the address into the node that new connections get.
 
-**Fix.** Flows are matched by their address, whatever their node. `why` traces the node of the heaviest flow that matches. The history also follows each node that served the address earlier and still announces it.
+**Fix.** Flows are matched by their address, whatever their node. `why` traces the node of the heaviest flow that matches. The history also follows each node that served the address earlier and still announced it at the time.
 
 **Test.** `a_connection_that_stays_with_a_drained_node_is_found_and_followed`, on real daemons. It failed when the flow was not listed.
 
 **Cost.** The history does not know when an earlier node's last connection ended, so it may list a trouble on a way that none took any more.
 
-**Still open.** The tester of these fixes, a Claude model, found that once an earlier node has given up the address, the history neither follows it nor names a gap.
+**A second fix.** The tester of these fixes, a Claude model, found that once an earlier node had given up the address, the history neither followed it nor named a gap. Today's announcers stood in for those of the time. The asker now notes until when each node kept its connections. `a_node_that_has_since_given_up_the_address_is_followed_for_the_time_that_it_kept_connections` failed before.
