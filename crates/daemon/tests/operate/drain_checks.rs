@@ -1,5 +1,6 @@
 //! A drain's check counts all that the drain moves and nothing else, by what the lines carry now.
 
+use std::time::Duration;
 use std::{fs, thread};
 
 use crate::room::{narrow, ring_with_longer_way_round, traffic};
@@ -70,6 +71,10 @@ fn of_two_drains_that_count_on_each_other_one_is_refused_before_it_changes_anyth
     world.until("the way to 5 is by 3", || world.neap(1, "why node5").contains("All traffic, by to3"));
     let _others = world.iperf3(1, 5, "10.9.0.5", 5202, FLOWS);
     world.until("they flow", || world.counters(3).relayed > 2_000);
+    // Each would fit by itself.
+    [2, 3].into_iter().for_each(|node| drop(world.neap(node, "drain --check")));
+    // A node takes a census once a second at most, and the two are to take theirs together.
+    thread::sleep(Duration::from_secs(1));
     let [first, second] = thread::scope(|scope| {
         let first = scope.spawn(|| world.try_neap(2, "drain"));
         let second = world.try_neap(3, "drain");

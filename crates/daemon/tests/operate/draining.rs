@@ -151,9 +151,11 @@ fn the_change_log_gets_the_undrain_of_a_tunnel_that_has_been_down_since_the_star
     let mut world = World::prepared(2, &[(1, 2)], |world| world.keep_state(1));
     world.neap(1, "drain --wait 0 to2");
     world.crash(2);
-    world.crash_and_start(1);
-    world.neap(1, "undrain to2");
-    world.crash_and_start(1);
+    for command in ["undrain to2", "status"] {
+        world.crash(1);
+        world.start(1);
+        world.until("it answers", || world.try_neap(1, command).is_ok());
+    }
     world.start(2);
     world.until("the change log has it", || world.read(1, "changes").contains("undrain 2"));
 }
