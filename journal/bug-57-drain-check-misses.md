@@ -1,12 +1,20 @@
 # 57. A drain's check missed some traffic, and blamed other traffic
 
-Partly fixed. Found by the review of 0d14617, by a model that had not written the code, and in [a safe drain](safe-drain.md).
+Fixed but for shapers with large buckets. Found by the review of 0d14617, by a model that had not written the code, and in [a safe drain](safe-drain.md). Unless another file is named, the tests are in `operate/drain_checks.rs`. Each failed before its fix.
 
-**Fixed: tunnels that are down.** A neighbour's name matched only tunnels that were up, so one that came back was undrained. It now matches each tunnel's last neighbour, which the state keeps, and the other tunnels to the same key. `a_neighbours_name_stands_for_its_tunnels_that_are_down_too` failed before.
+**Tunnels that are down.** A neighbour's name matched only tunnels that were up, so one that came back was undrained. It now matches each tunnel's last neighbour, which the state keeps, and the other tunnels to the same key (`a_neighbours_name_stands_for_its_tunnels_that_are_down_too`, in `operate/draining.rs`).
 
-**Changed, with no test of its own: overload elsewhere.** Any tunnel whose load and loss rose during the watch undid the drain. A tunnel now counts only if its sender lists traffic with an end in common with what the drain moves, or does not answer.
+**A peer with its neighbour's name** hid the other tunnels to that node, as a tester found, a Claude model. A warning came first, which was no fix. The name now stands for all of them, and `--only` picks the one. The manual of 0d14617 lets either column of `neap peers` name a tunnel, and this way traffic leaves under both readings; a refusal would have broken both. The control socket still takes the peer first.
 
-**Not reached.** The check still leaves out shapers with large buckets, anycast traffic, and another drain at the same time. It also trusts an old measurement that is wide enough.
+**Anycast addresses and shared networks.** Only relayed traffic was counted. Each node that has traffic with the drained one is now asked which node would serve those prefixes next, and both directions are placed on the way there (`node/heirs.rs`, `map/shared.rs`). Running connections count too, as they move at the reboot.
 
-**The fix under test.** A new tester, a Claude model that had not written the fix, found that the first version, which wanted both ends to match, passed a drain whose traffic moved to another gateway and was lost there. Only the tester's script shows that. It also found that a peer which has its neighbour's name hides the other tunnels to that node; the command now warns of them.
-A second tester showed that an overload on another tunnel of the same ingress still undoes a harmless drain.
+**Another drain at the same time.** Two relays that each counted on the other both passed, and were both left drained with traffic passing. Drains now take turns, which the reachable node with the lowest id keeps for 5 s at a time (`map/turn.rs`). Reserving just the tunnels that a drain needs would let more run at once, but can deadlock, and asks hundreds of nodes. My first two tests passed on the old code, since one check happened to finish first.
+
+**An old measurement.** A line that had once been wide enough was trusted. The 32 tunnels that would gain the most are now measured again.
+
+**Overload elsewhere.** Any tunnel whose load and loss rose during the watch undid the drain. The first fix wanted both ends of a sender to match, and a tester, a Claude model, showed that it missed traffic that moved to another gateway. The second wanted either end, and another tester showed that any overload of the same ingress counted. Now one end must match, and the other must match or share a prefix with the one that it had.
+
+**Cost.** Drains that are started together run one after another, some 8 s each if they move traffic. A check takes longer by its measurements. The drain of a node with shared prefixes takes a census, and may be refused where it passed. Three errands are new, which 0d14617 refuses: its traffic is then named as not counted, and it keeps no turns.
+
+**Still open: a shaper with a large bucket.** A measurement lasts milliseconds, and a bucket of 1 MB lets it through. `--check` then says that the traffic fits, and the drain itself finds the loss and undoes itself. `a_shaper_with_a_large_bucket_fails_the_check` checks the second, and is expected to fail for the first.
+No test of bounded length can do it for every bucket: until the bucket is empty, such a line behaves exactly like a fast one. And one that empties it overloads the line as the drain would, for the traffic that is on it already.
