@@ -131,6 +131,8 @@ impl Metric {
     pub const ZERO: Self = Self(0);
     /// No route. Announcing it is a retraction.
     pub const INFINITE: Self = Self(u32::MAX);
+    /// Where sums end, so that no number of penalties takes a route away. It is a whole number of last resorts.
+    const WORST: Self = Self(4_290_000_000);
 
     pub fn is_finite(self) -> bool {
         self != Self::INFINITE
@@ -151,7 +153,8 @@ impl From<Span> for Metric {
 impl Add for Metric {
     type Output = Metric;
     fn add(self, other: Metric) -> Metric {
-        Metric(self.0.saturating_add(other.0))
+        let is_finite = self.is_finite() && other.is_finite();
+        if is_finite { Metric(self.0.saturating_add(other.0)).min(Self::WORST) } else { Self::INFINITE }
     }
 }
 

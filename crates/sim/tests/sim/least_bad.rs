@@ -20,3 +20,14 @@ fn news_of_a_wider_hole_waits_at_no_hop() {
     let report = run(&scenario(150, json!(tunnels), flows, events));
     assert!((0.1..10.0).contains(&report.rejoin_s.max), "{report}");
 }
+
+#[test]
+fn holes_never_add_up_to_no_route_for_packets_that_fit_them_all() {
+    let narrow = |hop: usize| {
+        let [a, b] = [hop, hop + 1].map(|node| format!("n{node}"));
+        json!({"a": a, "b": b, "delay_ms": 1, "rate_mbit": 100, "max_bytes": 450})
+    };
+    let small = json!([{"from": "n0", "to": "n20", "rate_mbit": 0.1, "packet_bytes": 100}]);
+    let report = run(&scenario(70, (0..20).map(narrow).collect(), small, json!([])));
+    assert_eq!(report.last_minute.loss, 0.0, "{report}");
+}
