@@ -7,6 +7,7 @@
 //! of an older version has no list, so no detour passes through it.
 
 mod graph;
+mod mute;
 mod reach;
 mod snapshot;
 
@@ -15,6 +16,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use self::graph::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
+pub(crate) use self::mute::DARK;
 pub use self::snapshot::{MapSnapshot, OnwardPaths};
 use crate::link::{FAILED, SHUNNED};
 use crate::node::Node;
@@ -72,6 +74,8 @@ pub(crate) struct Map {
     /// A list has changed since the graph was built.
     changed: bool,
     reach: reach::Reach,
+    /// The result of [`Self::mute_nodes`], until a list changes.
+    mute: Option<Arc<BTreeSet<NodeId>>>,
     /// When a list last showed a new tunnel that drops large packets.
     pub hole_found: Time,
     /// When any list last gained a usable tunnel.
@@ -155,6 +159,12 @@ impl Map {
         Arc::clone(&self.graph.get_or_insert_with(lay_out).0)
     }
 
+    /// The nodes from which next to no data can reach this one.
+    pub fn mute_nodes(&mut self, me: NodeId) -> Arc<BTreeSet<NodeId>> {
+        let lists = self.origins.iter().filter_map(|(&node, origin)| Some((node, origin.list.as_deref()?)));
+        Arc::clone(self.mute.get_or_insert_with(|| mute::mute_nodes(me, lists).into()))
+    }
+
     fn set_list(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>) {
         let origin = self.origins.entry(node).or_default();
         if origin.list != list {
@@ -174,7 +184,7 @@ impl Map {
             self.reach.note_list(origin.list.as_deref(), list.as_deref());
             self.adjacencies += list.as_ref().map_or(0, |it| it.len());
             self.adjacencies -= std::mem::replace(&mut origin.list, list).map_or(0, |it| it.len());
-            self.changed = true;
+            (self.changed, self.mute) = (true, None);
             for neighbour in self.neighbours.values_mut().filter(|it| it.subscribed.contains(node.0.into())) {
                 neighbour.owed.insert(node.0.into());
             }

@@ -3,7 +3,7 @@
 use super::Router;
 use crate::admission::Admission;
 use crate::ingress::Ingress;
-use crate::map::RECENT_MAP;
+use crate::map::{DARK, RECENT_MAP};
 use crate::node::Node;
 use crate::reroute::Rerouter;
 use crate::wire::{Body, Hop, MAX_HOPS, Message, Notice, Probe};
@@ -100,9 +100,11 @@ impl Router {
     /// Returns a function that gives half the round trip to any node, penalties included. Use it to compare
     /// different destinations: their metrics do not compare, because each includes the difference between two
     /// virtual clocks. Where the map shows no path there and back, the function gives the route's metric.
+    /// A node whose every way back is dark has the penalty of a dark path, unless its route has that already.
     pub fn nearness(&mut self, now: Time) -> impl Fn(NodeId) -> Metric {
         let skewed = self.links.iter().flatten().any(|link| link.skew().is_some());
         let (traffic, node) = self.traffic(now, &NoTraffic);
+        let mute = traffic.ingress.cx.map.mute_nodes(node.me());
         let graph = skewed.then(|| traffic.ingress.cx.map.graph(&node, RECENT_MAP));
         let ways = graph.map(|graph| (graph.distances_back(), graph));
         move |dest| {
@@ -112,7 +114,8 @@ impl Router {
             let skew = trip
                 .filter(|&(out, back)| (out + back).is_finite())
                 .map(|(out, back)| (i64::from(back.plain().0) - i64::from(out.plain().0)) / 2);
-            self.metric(dest).skewed(skew.unwrap_or(0) as i32)
+            let metric = self.metric(dest).skewed(skew.unwrap_or(0) as i32);
+            if mute.contains(&dest) && metric < DARK { metric + DARK } else { metric }
         }
     }
 

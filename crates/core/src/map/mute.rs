@@ -1,0 +1,38 @@
+//! Finds the nodes whose every way back to this one loses most of its data. The vector knows only the way there.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::link::FAILED;
+use crate::wire::Adjacency;
+use crate::{Metric, NodeId};
+
+/// A listed cost above this shows that the tunnel loses well over half. Drains and the surcharge of a node that is
+/// never transit stay below it.
+pub(crate) const DARK: Metric = Metric(3 * FAILED.0);
+
+fn is_dark(tunnel: &Adjacency) -> bool {
+    tunnel.cost > DARK
+}
+
+/// A node from which the lists show no way at all is not among them, as its list may only be late.
+pub(super) fn mute_nodes<'a>(
+    me: NodeId,
+    lists: impl Iterator<Item = (NodeId, &'a [Adjacency])> + Clone,
+) -> BTreeSet<NodeId> {
+    if !lists.clone().any(|(_, list)| list.iter().any(is_dark)) {
+        return BTreeSet::new();
+    }
+    let mut inward = BTreeMap::<_, Vec<_>>::new();
+    for (node, list) in lists {
+        list.iter().for_each(|tunnel| inward.entry(tunnel.to).or_default().push((node, is_dark(tunnel))));
+    }
+    let senders = |takes_dark: bool| {
+        let (mut found, mut ahead) = (BTreeSet::from([me]), vec![me]);
+        while let Some(node) = ahead.pop() {
+            let usable = inward.get(&node).into_iter().flatten().filter(|it| takes_dark || !it.1);
+            ahead.extend(usable.map(|it| it.0).filter(|&from| found.insert(from)));
+        }
+        found
+    };
+    &senders(true) - &senders(false)
+}
