@@ -5,7 +5,7 @@
 //! and otherwise only for a clear gain, at most once a minute.
 //!
 //! A drained node serves a prefix only if no other that is reachable does.
-//! An exit that is only stopping keeps its clients, whose connections it may translate, for as long as it is awaited.
+//! An exit that stops or is lost keeps its clients for [`AWAIT`], as it may translate their connections and soon be back.
 //! While a node has a prefix as its own address, nodes that announce it as a network do not count.
 
 mod anycast;
@@ -316,7 +316,10 @@ impl Directory {
             let is_awaited = |node| unheard.contains(&node) && entry.may_serve(node);
             let last_runs = self.recall.awaited.get(&prefix).copied().flatten();
             let is_waiting = last_runs.is_some_and(is_awaited) && !entry.may_serve(self.me);
-            let restarting = entry.chosen.filter(|node| is_default(prefix) && self.stopping.contains(node));
+            let is_exit = is_default(prefix) && entry.announcers() > 1;
+            let away = entry.awaited(now, metric).filter(|_| is_exit);
+            let restarting = away.or(entry.chosen.filter(|node| is_exit && self.stopping.contains(node)));
+            let metric = |node| if Some(node) == away { RESTARTING } else { metric(node) };
             last_runs
                 .or(restarting)
                 .into_iter()
@@ -329,6 +332,7 @@ impl Directory {
             }
             let before = std::mem::replace(&mut entry.chosen, chosen);
             let moved = before != chosen;
+            entry.missed.take_if(|_| moved);
             if chosen.is_some_and(|node| node != self.me) {
                 self.first_heard = self.first_heard.min(now);
             }

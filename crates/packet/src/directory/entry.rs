@@ -55,6 +55,8 @@ pub struct Entry {
     held_until: Time,
     /// A choice from before a restart stands until then, as a new daemon's first metrics are rough.
     resumed_until: Time,
+    /// Since when the chosen node has had no route.
+    pub missed: Option<Time>,
     /// The last node to go was forgotten, and did not withdraw the prefix.
     pub orphaned: bool,
 }
@@ -133,6 +135,13 @@ impl Entry {
     /// Keeps a choice through a restart of this node or of that one. Announcers that are heard of again are no news.
     pub fn resume(&mut self, now: Time, node: NodeId) {
         (self.chosen, self.resumed_until) = (Some(node), now + AWAIT + SETTLING);
+    }
+
+    /// The chosen node, if it has lost its route so lately that it may only be restarting.
+    pub fn awaited(&mut self, now: Time, metric: impl Fn(NodeId) -> Metric) -> Option<NodeId> {
+        let missing = self.chosen.filter(|&node| [RESTARTING, Metric::INFINITE].contains(&metric(node)));
+        self.missed = missing.map(|_| self.missed.unwrap_or(now));
+        missing.filter(|_| self.missed.is_some_and(|since| now - since < AWAIT))
     }
 
     pub fn choose(
