@@ -59,9 +59,13 @@ struct RawConfig {
 
 impl Config {
     pub fn load(file: &Path) -> Result<Self, Error> {
-        let mut config = Self::parse(file, &read(file, "name the configuration with --config")?)?;
+        let mut config = Self::load_without_key(file)?;
         config.load_key(file)?;
         Ok(config)
+    }
+
+    pub fn load_without_key(file: &Path) -> Result<Self, Error> {
+        Self::parse(file, &read(file, "name the configuration with --config")?)
     }
 
     /// `file` only names the text in errors. The private key is not read.

@@ -32,7 +32,7 @@ pub fn refit_guards(file: &Path) -> anyhow::Result<()> {
 }
 
 fn put_back(file: &Path, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<()> {
-    let (config, now) = (Config::load(file)?, sys::now());
+    let (config, now) = (Config::load_without_key(file)?, sys::now());
     let (mut netlink, mut interfaces) = (Netlink::open(0)?, Interfaces::default());
     interfaces.reload(&mut netlink)?;
     let mut routes = Routes::new(NO_DEVICE, config.table);

@@ -35,7 +35,9 @@ impl Node {
                 addresses.extend(single.filter(|_| !known.unreachable).map(|&address| (address, node)));
                 let away = known.last_reached.map_or(0, |then| today.saturating_sub(then));
                 let left = Span(CLAIMS_LAST.0.saturating_sub(away.saturating_mul(Span::secs(1).0)));
-                self.recalled.insert(node, now + left.max(AWAIT));
+                // A node that was reachable is awaited, however long this daemon was down.
+                let left = if known.unreachable { left } else { left.max(AWAIT) };
+                self.recalled.extend((left > Span::ZERO).then_some((node, now + left)));
             }
             state.chosen.clone()
         });

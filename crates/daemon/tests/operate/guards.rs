@@ -61,7 +61,7 @@ impl World {
         self.firewall(node, hook, &format!("ip daddr {address} counter"));
     }
 
-    fn server_of(&self, address: &str) -> usize {
+    pub fn server_of(&self, address: &str) -> usize {
         let why = self.try_neap(1, &format!("why --local {address}")).unwrap_or_default();
         why.strip_prefix("node").and_then(|rest| rest[..1].parse().ok()).unwrap_or(0)
     }

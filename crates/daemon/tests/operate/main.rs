@@ -3,6 +3,7 @@
 mod anycast;
 mod causes;
 mod changing;
+mod choosing;
 mod claims;
 mod delay;
 mod drain_checks;
