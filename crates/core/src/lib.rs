@@ -43,7 +43,7 @@ pub use label::Label;
 pub use law::Law;
 pub use link::{BULK_SHARE, FAILED, Shown, UNHINDERED, UplinkId, Usage};
 pub use map::{MapSnapshot, OnwardPaths};
-pub use meter::{Arrival, Count, Flow, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender, Waited};
+pub use meter::{Arrival, Count, Ended, Flow, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender, Waited};
 pub use record::{Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, PrefixDigest, Record, Roles};
 pub use rivals::Reading;
 #[cfg(feature = "rivals")]

@@ -40,6 +40,18 @@ pub struct Flow {
     pub largest: u16,
 }
 
+/// The flows that entered the overlay at this node, took one path, and have ended in the last ten seconds or so.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Ended {
+    pub dest: NodeId,
+    pub path: PathId,
+    pub flows: u32,
+    /// The sum of the rates that they had at their last packets.
+    pub rate: Rate,
+    /// When the last of them ended.
+    pub at: Time,
+}
+
 /// The traffic that one ingress, which may be this node, offers to a link for one destination.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sender {
@@ -94,6 +106,11 @@ pub trait Meter {
 
     /// The running flows, in any order. Some light ones may be missing, and they stay on the vector.
     fn flows(&self) -> Vec<Flow> {
+        Vec::new()
+    }
+
+    /// The flows that have ended lately, in any order. Many were too short ever to show in [`Self::flows`].
+    fn ended(&self) -> Vec<Ended> {
         Vec::new()
     }
 

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use crate::link::Link;
 use crate::routes::Routes;
 use crate::wire::{Body, MAX_HOPS, Message, Notice, Probe, Purpose};
-use crate::{Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
+use crate::{Ended, Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
 
 /// How long a reading of the flows or of a link's senders is reused. Each reading scans a table of the
 /// forwarding plane, which is too slow to do at every call.
 const READING_KEEPS: Span = Span::millis(100);
+/// The same for a reading of the flows that have ended, which are remembered for far longer.
+const ENDED_KEEPS: Span = Span::secs(2);
 
 /// The settling window that a link reports while its policer is newly found. Routes may retreat from the
 /// policer in that time, in spite of their holds.
@@ -33,6 +35,8 @@ pub(crate) struct Scratch {
     /// The [`typical_rate`] of `flows`.
     typical: Rate,
     senders: BTreeMap<LinkId, Arc<[Sender]>>,
+    /// This node's flows that have ended, sorted by destination, and when they were read.
+    ended: Option<(Arc<[Ended]>, Time)>,
 }
 
 pub(crate) struct Node<'a> {
@@ -95,6 +99,22 @@ impl Node<'_> {
             self.scratch.typical = typical_rate(&flows);
             flows.into()
         }))
+    }
+
+    /// All our flows that have ended lately, in order of destination.
+    pub fn all_ended(&mut self) -> Arc<[Ended]> {
+        self.scratch.ended.take_if(|(_, read)| self.now - *read > ENDED_KEEPS);
+        let read = || {
+            let mut ended = self.meter.ended();
+            ended.sort_by_key(|it| (it.dest, it.path));
+            (ended.into(), self.now)
+        };
+        Arc::clone(&self.scratch.ended.get_or_insert_with(read).0)
+    }
+
+    pub fn ended_to(&mut self, dest: NodeId) -> Vec<Ended> {
+        let all = self.all_ended();
+        all[all.partition_point(|it| it.dest < dest)..all.partition_point(|it| it.dest <= dest)].to_vec()
     }
 
     /// The rate that a new flow is expected to have, judged by all of this node's flows.

@@ -356,3 +356,16 @@ fn short_calls_fill_a_path_to_its_quota_and_each_keeps_to_one_path() {
         assert!(direct[8..].iter().all(within), "calls of {packets_each} packets: {direct:?}");
     }
 }
+
+#[test]
+fn flows_that_have_ended_are_summed_by_path_until_they_are_forgotten() {
+    let mut ingress = Ingress::new(1 << 16, detours(1));
+    ingress.send(1, 100);
+    ingress.stream(2, 1000, MS * 10, 50);
+    let at = ingress.now;
+    ingress.stream(3, 1000, MS * 10, 100);
+    let ended = neap_core::Ended { dest: DEST, path: PathId(1), flows: 2, rate: 100_100.0, at };
+    assert_eq!(ingress.traffic.ended(ingress.now), [ended]);
+    ingress.wait(Span::secs(11));
+    assert_eq!(ingress.traffic.ended(ingress.now), []);
+}

@@ -28,10 +28,10 @@ use self::plan::worth_taking;
 use self::probes::Probes;
 pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
-use crate::map::{FRESH_MAP, Map, RECENT_MAP, Tunnel, is_longer, length};
+use crate::map::{FRESH_MAP, Map, RECENT_MAP, Tunnel, is_longer};
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
-use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
+use crate::{DetourView, LinkId, NodeId, PathId, Span, Time};
 
 /// How often the paths of a route with few flows are probed. A detour then survives the loss of one probe,
 /// since it is dropped only after 7 s without an answer.
@@ -99,15 +99,6 @@ pub(crate) struct Ingress {
     traces: BTreeMap<(NodeId, PathId), Trace>,
 }
 
-/// The length of the path that the flow is on.
-fn path_length(node: &Node<'_>, route: &Route, flow: &Flow) -> Metric {
-    if flow.path == PathId::VECTOR {
-        node.routes.metric(route.dest)
-    } else {
-        length(&route.paths[&flow.path].steps)
-    }
-}
-
 impl Entry {
     /// Answers a tunnel's request for an offer, and starts a negotiation if none is running. Returns false if
     /// no offer will be made for now.
@@ -142,13 +133,14 @@ impl Entry {
             self.reviewed = now;
         }
         if now >= self.next_refresh {
+            route.note_calls(node);
             route.expire(node);
-            let flows = node.flows(route.dest);
+            let flows = route.flows_and_next_call(node, cx);
             let period =
                 (SLOWEST_REFRESH * FEW_FLOWS as u64 / flows.len().max(FEW_FLOWS) as u64).max(FASTEST_REFRESH);
             self.next_refresh = now + period;
 
-            let slowest = flows.iter().map(|flow| path_length(node, route, flow)).max().unwrap_or_default();
+            let slowest = flows.iter().map(|flow| route.length_of(node, flow.path)).max().unwrap_or_default();
             let shortest = cx.map.graph(node, RECENT_MAP).distance(route.dest);
             let (held, urgent) = (route.hold_left(node), is_longer(slowest, URGENT, shortest));
             let review =
@@ -161,7 +153,7 @@ impl Entry {
             // topology. Only an urgently slow flow does so: a small gain is not worth the risk of a flap.
             let ago = |span: Span| Time(now.0.saturating_sub(span.0));
             let mended = self.mends_seen.max(ago(MEND_IS_NEWS.end))..ago(MEND_IS_NEWS.start);
-            let slow = flows.iter().rfind(|flow| path_length(node, route, flow) == slowest);
+            let slow = flows.iter().rfind(|flow| route.length_of(node, flow.path) == slowest);
             if let Some(flow) =
                 slow.filter(|_| review && urgent && held > Span::ZERO && cx.map.has_mended(mended.start))
                 && let Some(way) =
@@ -260,8 +252,10 @@ impl Ingress {
             return;
         }
         self.next_comparison = now + COMPARE_EVERY;
-        for flows in node.all_flows().chunk_by(|a, b| a.dest == b.dest) {
-            let (dest, metric) = (flows[0].dest, node.routes.metric(flows[0].dest));
+        let mut dests: BTreeSet<_> = node.all_flows().iter().map(|flow| flow.dest).collect();
+        dests.extend(node.all_ended().iter().map(|ended| ended.dest));
+        for dest in dests {
+            let metric = node.routes.metric(dest);
             let slow = metric.is_finite()
                 && is_longer(metric, 1.5, self.cx.map.graph(node, RECENT_MAP).distance(dest));
             if slow && !self.entries.contains_key(&dest) && !node.routes.may_settle(now, dest) {

@@ -1,5 +1,6 @@
 //! Tests of real routers through their public interface, in virtual time.
 
+mod calls;
 mod census;
 mod deaths;
 mod dice;

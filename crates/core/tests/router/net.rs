@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use neap_core::wire::{OUTER_HEADERS, Packet, Padding};
 use neap_core::{
-    Answers, Arrival, Count, Event, Flow, FlowId, LinkId, LinkView, MAX_CONTROL_PACKET, Meter, NodeId,
+    Answers, Arrival, Count, Ended, Event, Flow, FlowId, LinkId, LinkView, MAX_CONTROL_PACKET, Meter, NodeId,
     PathId, Record, Router, Sender, Span, Time, Verdict, is_control,
 };
 
@@ -55,6 +55,7 @@ pub struct Plane {
     /// What a busy node says that it sends, and relays on every link.
     pub flows: Vec<Flow>,
     pub senders: Vec<Sender>,
+    pub ended: Vec<Ended>,
 }
 
 impl Meter for Plane {
@@ -68,6 +69,10 @@ impl Meter for Plane {
 
     fn flows(&self) -> Vec<Flow> {
         self.flows.clone()
+    }
+
+    fn ended(&self) -> Vec<Ended> {
+        self.ended.clone()
     }
 
     fn senders(&self, _: LinkId) -> Vec<Sender> {

@@ -130,6 +130,10 @@ impl Meter for Meters<'_> {
         self.traffic.flows(self.now)
     }
 
+    fn ended(&self) -> Vec<neap_core::Ended> {
+        self.traffic.ended(self.now)
+    }
+
     fn senders(&self, link: LinkId) -> Vec<Sender> {
         self.traffic.senders(self.now, link)
     }

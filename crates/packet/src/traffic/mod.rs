@@ -11,14 +11,14 @@ mod quotas;
 mod rate;
 mod table;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Detours, Flow, FlowId, LinkId, NodeId, PathId, Rate, Sender, Span, Time};
+use neap_core::{Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Rate, Sender, Span, Time};
 use parking_lot::Mutex;
 
 pub use self::connections::{Connections, SavedAnycast};
@@ -114,6 +114,16 @@ impl Traffic {
             },
         );
         flows
+    }
+
+    /// For [`Meter::ended`](neap_core::Meter::ended).
+    pub fn ended(&self, now: Time) -> Vec<Ended> {
+        let mut sums = BTreeMap::new();
+        self.flows.stopped(now, |(dest, _), path, at, rate| {
+            let sum = sums.entry((dest, path)).or_insert(Ended { dest, path, flows: 0, rate: 0.0, at });
+            (sum.flows, sum.rate, sum.at) = (sum.flows + 1, sum.rate + rate, sum.at.max(at));
+        });
+        sums.into_values().collect()
     }
 
     /// The flows that are `wanted`, with those that have paused, at a rate of zero.

@@ -172,6 +172,19 @@ impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
         }
     }
 
+    /// Gives `visit` each key that has stopped, with the path and time of its last packet and the rate that it had then.
+    pub fn stopped(&self, now: Time, mut visit: impl FnMut(K, PathId, Time, Rate)) {
+        let mut reader = self.reader.lock();
+        for (&key, entry) in self.entries.pin().iter() {
+            let last = entry.meter.last_packet();
+            if entry.meter.rate(now, &mut reader).is_none()
+                && let Some(rate) = entry.meter.rate(last, &mut reader)
+            {
+                visit(key, entry.path(), last, rate);
+            }
+        }
+    }
+
     /// Moves all windows on, forgets the silent and evicts the light. Gives `visit` each key that was not silent.
     pub fn sweep(&self, now: Time, mut visit: impl FnMut(K)) {
         let (entries, crowded) = (self.entries.pin(), self.len() > self.limit);

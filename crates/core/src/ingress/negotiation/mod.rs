@@ -24,9 +24,9 @@ use self::offers::Offers;
 use self::vector::Reroute;
 use super::Context;
 use super::plan::Planner;
-use super::probes::links;
+use super::probes::{is_same, links};
 use super::refusals::Refusals;
-use super::route::Route;
+use super::route::{NEXT_CALL, Route};
 use crate::admission::room::FILL;
 use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel};
 use crate::node::Node;
@@ -113,7 +113,7 @@ impl Negotiation {
     /// Starts a negotiation that looks for shorter paths. A detour's tunnels are known, so only the vector's
     /// path may need a survey.
     pub fn review(node: &mut Node<'_>, cx: &mut Context, route: &Route) -> Self {
-        let on_vector = node.flows(route.dest).iter().any(|flow| flow.path == PathId::VECTOR);
+        let on_vector = route.flows_and_next_call(node, cx).iter().any(|flow| flow.path == PathId::VECTOR);
         let tickets = route
             .survey(node, &mut cx.probes, |id, age| id == PathId::VECTOR && on_vector && age > SURVEY_KEEPS);
         Self::awaiting(node, tickets)
@@ -241,7 +241,9 @@ impl Negotiation {
     }
 
     fn read_flows(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) {
-        let mut flows = node.flows(route.dest);
+        // The next call only looks for a shorter path. It is no load that could leave a full tunnel.
+        let shortening = self.stage == Stage::Claiming && self.offers.is_empty();
+        let mut flows = if shortening { route.flows_and_next_call(node, cx) } else { node.flows(route.dest) };
         // The vector leaves a tunnel that drops large packets even if all of this route's packets fit. For
         // these flows that was no repair, so going straight back would be a flap. They count as too large for
         // the tunnel until a hold has passed.
@@ -315,7 +317,9 @@ impl Negotiation {
             planner.shorten();
             planner.moves.retain(|it| !it.relieves.is_empty() || cx.map.has_mended_on(during, &it.to));
         }
-        let moves = planner.moves;
+        let mut moves = planner.moves;
+        let is_known = |way: &[Step]| self.survey.paths.values().any(|path| is_same(path, way));
+        moves.retain(|it| it.flow.id != NEXT_CALL || !is_known(&it.to));
         self.claims.send(node, &mut cx.probes, &self.survey, moves)
     }
 

@@ -51,6 +51,10 @@ pub(super) struct Offers {
 }
 
 impl Offers {
+    pub fn is_empty(&self) -> bool {
+        self.sent.is_empty()
+    }
+
     pub fn has_gone_to(&self, tunnel: Tunnel) -> bool {
         self.sent.contains_key(&tunnel)
     }

@@ -4,7 +4,7 @@
 //! A new flow takes the path that would overflow least. Among paths that would not overflow, it takes the one
 //! with the least sum of delay and tolls. A *toll* is a penalty for a nearly full tunnel.
 
-use super::{KEPT_UNUSED, Path, Route, carried};
+use super::{Path, Route, carried};
 use crate::admission::room::OVERFLOWING;
 use crate::ingress::plan::crosses;
 use crate::map::length;
@@ -40,12 +40,19 @@ fn toll(hop: &Hop, rate: Rate) -> f64 {
         + 1_000.0 * steps(REPELS_FROM, REPEL_STEP).powi(2)
 }
 
-/// The rate that a new flow is expected to have, on a route that has these `flows`.
-pub(super) fn expected_rate(node: &mut Node<'_>, flows: &[Flow]) -> Rate {
+/// The rate of a typical running flow, for a route that has these `flows`.
+pub(super) fn running_rate(node: &mut Node<'_>, flows: &[Flow]) -> Rate {
     if flows.len() >= FEW_FLOWS { typical_rate(flows) } else { node.typical_rate() }
 }
 
 impl Route {
+    /// The rate that a new flow is expected to have. Long flows are far commoner among the running ones than among
+    /// the new, so the flows that have ended are the better guide where they were lighter.
+    pub(super) fn expected_rate(&self, node: &mut Node<'_>, flows: &[Flow]) -> Rate {
+        let running = running_rate(node, flows);
+        self.call_rate().map_or(running, |ended| if running > 0.0 { ended.min(running) } else { ended })
+    }
+
     /// The path's tunnels as last reported, with their loads raised by `more` and by what this route has put
     /// on them since the report.
     fn hops_with(&self, path: &Path, flows: &[Flow], more: Rate) -> impl Iterator<Item = Hop> {
@@ -75,7 +82,7 @@ impl Route {
     /// The paths that new flows may take, which always include the vector's.
     fn cheapest_first(&self, node: &mut Node<'_>) -> Vec<PathId> {
         let (flows, vector) = (node.flows(self.dest), node.routes.metric(self.dest));
-        let typical = expected_rate(node, &flows);
+        let typical = self.expected_rate(node, &flows);
         let cost = |(&id, path): (&PathId, &Path)| {
             let (mut overflow, mut tolls) = (0.0, 0.0);
             for hop in self.hops_with(path, &flows, typical) {
@@ -88,7 +95,7 @@ impl Route {
         let open = |&(&id, path): &(&PathId, &Path)| {
             // The size of a new flow's packets is unknown, so it avoids a detour that drops large ones.
             let whole = path.hops.iter().all(|hop| hop.fits.is_none());
-            id == PathId::VECTOR || whole && node.now - path.used < KEPT_UNUSED
+            id == PathId::VECTOR || whole && node.now - path.used < self.kept_unused(node, path)
         };
         let mut costs: Vec<_> = self.paths.iter().filter(open).map(cost).collect();
         costs.sort_unstable();

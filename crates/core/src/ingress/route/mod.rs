@@ -1,6 +1,7 @@
 //! An ingress's paths to one destination, and the assignment of its flows to them.
 
 mod birth;
+mod calls;
 mod hold;
 mod quota;
 mod restart;
@@ -9,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 
 pub(super) use self::birth::FEW_FLOWS;
+use self::calls::Calls;
+pub(super) use self::calls::NEXT_CALL;
 use self::hold::Hold;
 use self::restart::Absence;
 pub use self::restart::SavedPath;
@@ -66,6 +69,7 @@ pub(super) struct Route {
     quotas: Vec<(PathId, Option<NonZeroU64>)>,
     hold: Hold,
     absence: Absence,
+    calls: Option<Calls>,
 }
 
 fn nodes(steps: &[Step]) -> Vec<NodeId> {
@@ -83,6 +87,7 @@ impl Route {
             quotas: Vec::new(),
             hold: Hold::default(),
             absence: Absence::default(),
+            calls: None,
         }
     }
 
@@ -92,6 +97,10 @@ impl Route {
 
     pub fn has_detours(&self) -> bool {
         self.paths.len() > 1
+    }
+
+    pub fn length_of(&self, node: &Node<'_>, id: PathId) -> Metric {
+        if id == PathId::VECTOR { node.routes.metric(self.dest) } else { length(&self.paths[&id].steps) }
     }
 
     pub fn views(&self) -> Vec<DetourView> {
@@ -218,7 +227,9 @@ impl Route {
     pub fn expire(&mut self, node: &mut Node<'_>) {
         let now = node.now;
         self.abandon(node, |_, path| now - path.confirmed > CONFIRMED_WITHIN);
-        self.retain(node, |_, path| now - path.used < KEPT_UNUSED + RETIRED_FOR);
+        let is_retired = |path: &Path| now - path.used >= self.kept_unused(node, path) + RETIRED_FOR;
+        let retired: Vec<_> = self.detours().filter(|(_, path)| is_retired(path)).map(|(id, _)| id).collect();
+        self.retain(node, |id, _| !retired.contains(&id));
         self.choose_newborn(node);
     }
 

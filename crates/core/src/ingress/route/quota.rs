@@ -6,7 +6,7 @@
 
 use std::num::NonZeroU64;
 
-use super::birth::expected_rate;
+use super::birth::running_rate;
 use super::{Path, Route, carried};
 use crate::admission::room::FULL;
 use crate::node::Node;
@@ -49,7 +49,7 @@ impl Route {
         let Some(Path { hops, quota: old, .. }) = self.paths.get(&id) else { return };
         let is_limited = hops.iter().any(|hop| hop.measured) && hops.iter().all(|hop| hop.bulk_flows == 0);
         let quota = is_limited.then(|| {
-            let (own, typical) = (self.sent_on(node, id, flows), expected_rate(node, flows));
+            let (own, typical) = (self.sent_on(node, id, flows), running_rate(node, flows));
             let quotas = hops.iter().filter(|hop| hop.measured).map(|hop| quota_on(hop, own, typical));
             NonZeroU64::new(quotas.fold(Rate::INFINITY, Rate::min) as u64).unwrap_or(NonZeroU64::MIN)
         });

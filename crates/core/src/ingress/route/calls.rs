@@ -1,0 +1,77 @@
+//! What a route knows of its *calls*: flows that may begin and end between two looks at the meter.
+//!
+//! A call is over before it can be moved, so only the path on which it starts matters. The flows that have ended
+//! tell what the next one will be like, and a stand-in for that one takes part in the search for shorter paths.
+
+use super::{KEPT_UNUSED, Path, Route};
+use crate::ingress::URGENT;
+use crate::map::{RECENT_MAP, is_longer, length};
+use crate::node::Node;
+use crate::ingress::Context;
+use crate::{Flow, FlowId, Rate, Span, Time};
+
+/// The id of the stand-in for a route's next call.
+pub(in crate::ingress) const NEXT_CALL: FlowId = FlowId(u32::MAX);
+/// The time constant with which earlier calls fade from the mean rate. Another call is also expected for this long.
+const FADING: Span = Span::secs(60);
+/// A detour that is far shorter than the vector's path waits this long for the next call. No call lasts long enough
+/// to gain by a detour that is made for it.
+const KEPT_FOR_CALLS: Span = Span::secs(600);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Calls {
+    /// When the last one ended.
+    ended: Time,
+    /// Their number and the sum of their rates, which fade alike.
+    count: f64,
+    rates: Rate,
+    noted: Time,
+}
+
+impl Route {
+    /// Takes note of the flows that have ended lately. Call it every few seconds.
+    pub fn note_calls(&mut self, node: &mut Node<'_>) {
+        for ended in node.ended_to(self.dest) {
+            self.paths.entry(ended.path).and_modify(|path| path.used = path.used.max(ended.at));
+            let calls = self.calls.get_or_insert_default();
+            let kept = (-(node.now - calls.noted).as_secs() / FADING.as_secs()).exp();
+            *calls = Calls {
+                ended: calls.ended.max(ended.at),
+                count: kept * calls.count + f64::from(ended.flows),
+                rates: kept * calls.rates + ended.rate,
+                noted: node.now,
+            };
+        }
+        self.calls.take_if(|calls| node.now - calls.ended > KEPT_FOR_CALLS);
+    }
+
+    /// The mean rate of the flows that have ended lately, if any have.
+    pub(super) fn call_rate(&self) -> Option<Rate> {
+        self.calls.map(|calls| calls.rates / calls.count)
+    }
+
+    /// For how long the detour is offered to new flows after it last had one.
+    pub(super) fn kept_unused(&self, node: &Node<'_>, path: &Path) -> Span {
+        let is_vital = is_longer(node.routes.metric(self.dest), URGENT, length(&path.steps));
+        if self.calls.is_some() && is_vital { KEPT_FOR_CALLS } else { KEPT_UNUSED }
+    }
+
+    /// The running flows, heaviest first. If a call is expected and would start on an urgently slow path, its
+    /// stand-in is among them.
+    pub fn flows_and_next_call(&self, node: &mut Node<'_>, cx: &mut Context) -> Vec<Flow> {
+        let mut flows = node.flows(self.dest);
+        if self.calls.is_some_and(|calls| node.now - calls.ended < FADING)
+            && let Some(rate) = self.call_rate()
+            && is_longer(
+                self.length_of(node, self.newborn),
+                URGENT,
+                cx.map.graph(node, RECENT_MAP).distance(self.dest),
+            )
+        {
+            let (dest, path) = (self.dest, self.newborn);
+            let call = Flow { dest, id: NEXT_CALL, path, rate, elastic: false, largest: u16::MAX };
+            flows.insert(flows.partition_point(|flow| flow.rate > rate), call);
+        }
+        flows
+    }
+}
