@@ -22,6 +22,8 @@ pub struct Detours {
     /// *quota*: the most bytes a second that the route should send on it. A new flow takes the first that is within
     /// its quota. The list is empty if `newborn` has none.
     pub quotas: Vec<(PathId, Option<NonZeroU64>)>,
+    /// The bytes a second that a new flow counts for against a quota, until its packets show its real rate.
+    pub expected: u64,
 }
 
 impl Detours {

@@ -369,3 +369,21 @@ fn flows_that_have_ended_are_summed_by_path_until_they_are_forgotten() {
     ingress.wait(Span::secs(11));
     assert_eq!(ingress.traffic.ended(ingress.now), []);
 }
+
+#[test]
+fn calls_that_start_together_stop_at_the_quota() {
+    for apart_ms in [0, 2, 10, 35] {
+        // The quota is for ten of the twenty calls, which each send 1,400 bytes every 40 ms.
+        let (quotas, expected) = (vec![(VECTOR, 350_000.try_into().ok()), (PathId(1), None)], 35_000);
+        let mut ingress = Ingress::new(1 << 16, detours(0).map(|it| Detours { quotas, expected, ..it }));
+        let mut direct = BTreeMap::new();
+        for ms in 0..1000 {
+            ingress.wait(MS);
+            for call in (0..20).filter(|call| ms >= call * apart_ms && (ms - call * apart_ms) % 40 == 0) {
+                direct.insert(call, ingress.send(call, 1400) == VECTOR);
+            }
+        }
+        let direct = direct.values().filter(|&&it| it).count();
+        assert!((7..=11).contains(&direct), "{direct} calls, {apart_ms} ms apart");
+    }
+}

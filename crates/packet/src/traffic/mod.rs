@@ -211,6 +211,8 @@ pub struct Placement<'a> {
     pub path: PathId,
     pub links: &'a [LinkId],
     quota: Option<NonZeroU64>,
+    /// The rate that the flow is expected to have, if this is its first packet.
+    expected: Option<u64>,
 }
 
 impl Recorder {
@@ -258,18 +260,20 @@ impl Recorder {
         detours: Option<&'a Detours>,
     ) -> Placement<'a> {
         let flow = self.traffic.fragments.flow_of(packet);
-        let (path, links) = detours.map_or((PathId::VECTOR, &[][..]), |detours| {
-            let last = self.flows.last_path(now, (dest, flow));
-            detours.path_of(flow, last.or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)))
-        });
-        let quota = detours.and_then(|detours| detours.quotas.iter().find(|it| it.0 == path)?.1);
-        Placement { dest, flow, path, links, quota }
+        let Some(detours) = detours else {
+            return Placement { dest, flow, path: PathId::VECTOR, links: &[], quota: None, expected: None };
+        };
+        let last = self.flows.last_path(now, (dest, flow));
+        let (path, links) =
+            detours.path_of(flow, last.or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)));
+        let quota = detours.quotas.iter().find(|it| it.0 == path).and_then(|it| it.1);
+        Placement { dest, flow, path, links, quota, expected: last.is_none().then_some(detours.expected) }
     }
 
     /// `bytes` is the packet's size on the tunnel, here and below.
     pub fn count_flow(&mut self, now: Time, placed: Placement<'_>, packet: &IpPacket<'_>, bytes: usize) {
         if let Some(quota) = placed.quota {
-            self.traffic.quotas.count(now, (placed.dest, placed.path), quota, bytes);
+            self.traffic.quotas.count(now, (placed.dest, placed.path), quota, bytes, placed.expected);
         }
         self.flows.count(now, (placed.dest, placed.flow), placed.path, bytes, || {
             (packet.five_tuple(), packet.is_elastic())

@@ -67,25 +67,29 @@ impl Route {
     /// Sets the path for new flows, and those that take them while it is over its quota. Returns whether that
     /// changed anything.
     pub(super) fn rank_for_births(&mut self, node: &mut Node<'_>) -> bool {
-        let ranked = self.cheapest_first(node);
+        let flows = node.flows(self.dest);
+        let typical = self.expected_rate(node, &flows);
+        let ranked = self.cheapest_first(node, &flows, typical);
         let mut quotas: Vec<_> = ranked.iter().map(|&id| (id, self.paths[&id].quota)).collect();
         match quotas.iter().position(|(_, quota)| quota.is_none()) {
             Some(0) => quotas.clear(),
             Some(unlimited) => quotas.truncate(unlimited + 1),
             None => {}
         }
-        let changed = (self.newborn, &self.quotas) != (ranked[0], &quotas);
-        (self.newborn, self.quotas) = (ranked[0], quotas);
+        let misjudged = !quotas.is_empty() && self.expected.abs_diff(typical as u64) > self.expected / 4;
+        let changed = misjudged || (self.newborn, &self.quotas) != (ranked[0], &quotas);
+        if changed {
+            (self.newborn, self.quotas, self.expected) = (ranked[0], quotas, typical as u64);
+        }
         changed
     }
 
     /// The paths that new flows may take, which always include the vector's.
-    fn cheapest_first(&self, node: &mut Node<'_>) -> Vec<PathId> {
-        let (flows, vector) = (node.flows(self.dest), node.routes.metric(self.dest));
-        let typical = self.expected_rate(node, &flows);
+    fn cheapest_first(&self, node: &Node<'_>, flows: &[Flow], typical: Rate) -> Vec<PathId> {
+        let vector = node.routes.metric(self.dest);
         let cost = |(&id, path): (&PathId, &Path)| {
             let (mut overflow, mut tolls) = (0.0, 0.0);
-            for hop in self.hops_with(path, &flows, typical) {
+            for hop in self.hops_with(path, flows, typical) {
                 overflow += (hop.fullness() - OVERFLOWING).max(0.0);
                 tolls += toll(&hop, typical);
             }

@@ -26,12 +26,17 @@ pub(super) struct Calls {
     count: f64,
     rates: Rate,
     noted: Time,
+    /// The sum of the rates of those that had just ended then.
+    turnover: Rate,
 }
 
 impl Route {
     /// Takes note of the flows that have ended lately. Call it every few seconds.
     pub fn note_calls(&mut self, node: &mut Node<'_>) {
-        for ended in node.ended_to(self.dest) {
+        let all = node.ended_to(self.dest);
+        let turnover = all.iter().map(|ended| ended.rate).sum();
+        self.calls.iter_mut().for_each(|calls| calls.turnover = turnover);
+        for ended in all {
             self.paths.entry(ended.path).and_modify(|path| path.used = path.used.max(ended.at));
             let calls = self.calls.get_or_insert_default();
             let kept = (-(node.now - calls.noted).as_secs() / FADING.as_secs()).exp();
@@ -40,6 +45,7 @@ impl Route {
                 count: kept * calls.count + f64::from(ended.flows),
                 rates: kept * calls.rates + ended.rate,
                 noted: node.now,
+                turnover,
             };
         }
         self.calls.take_if(|calls| node.now - calls.ended > KEPT_FOR_CALLS);
@@ -48,6 +54,17 @@ impl Route {
     /// The mean rate of the flows that have ended lately, if any have.
     pub(super) fn call_rate(&self) -> Option<Rate> {
         self.calls.map(|calls| calls.rates / calls.count)
+    }
+
+    /// The most that new flows can be said to have added to any tunnel since the route's last change.
+    ///
+    /// If most of the `flows` are replaced within seconds and the route's paths have room for them all, that is what
+    /// they have added to the route as a whole. The rest has only been placed badly, and the quotas put that right.
+    pub(super) fn most_growth(&self, flows: &[Flow]) -> Rate {
+        let total: Rate = flows.iter().map(|flow| flow.rate).sum();
+        let before: Rate = self.paths.values().map(|path| path.baseline).sum();
+        let is_brief = self.calls.is_some_and(|calls| calls.turnover > total);
+        if is_brief && self.quotas_hold(total) { total - before } else { Rate::INFINITY }
     }
 
     /// For how long the detour is offered to new flows after it last had one.

@@ -67,6 +67,8 @@ pub(super) struct Route {
     newborn: PathId,
     /// As in [`Detours::quotas`].
     quotas: Vec<(PathId, Option<NonZeroU64>)>,
+    /// As in [`Detours::expected`].
+    expected: u64,
     hold: Hold,
     absence: Absence,
     calls: Option<Calls>,
@@ -85,6 +87,7 @@ impl Route {
             moved: BTreeMap::new(),
             newborn: PathId::VECTOR,
             quotas: Vec::new(),
+            expected: 0,
             hold: Hold::default(),
             absence: Absence::default(),
             calls: None,
@@ -152,7 +155,9 @@ impl Route {
             // The vector's path needs no confirming. It is probed only for the loads that place new flows,
             // and so less often.
             if id != PathId::VECTOR || hurried || node.now - path.confirmed > period * 3 / 2 {
-                self.probe(node, probes, id, if hurried { Purpose::Survey } else { Purpose::Refresh });
+                // Only a survey brings the loads of tunnels that are under half full.
+                let whole = hurried || path.has_old_quota();
+                self.probe(node, probes, id, if whole { Purpose::Survey } else { Purpose::Refresh });
             }
         }
     }
@@ -278,6 +283,7 @@ impl Route {
             moved: self.moved.iter().map(|(&flow, &(path, _))| (flow, path)).collect(),
             newborn: self.newborn,
             quotas: self.quotas.clone(),
+            expected: self.expected,
         });
         node.routes.set_detours(self.dest, detours);
     }

@@ -15,7 +15,7 @@ use crate::{Flow, PathId, Rate};
 
 /// So many flows may start before an excess shows, and a quota leaves room for them below [`FULL`].
 const OVERSHOOT: f64 = 2.0;
-/// However large the flows are, a quota lets them fill a tunnel this far, as the promise of Locality asks.
+/// However large the flows are, a quota admits one that fills a tunnel this far, as the promise of Locality asks.
 const LEAST_FILL: f64 = 0.8;
 /// A route that has a tunnel to itself may take all its room. One of many takes this share, or they would all take
 /// the same room.
@@ -23,14 +23,28 @@ const LEAST_SHARE: f64 = 0.25;
 /// A quota changes only by more than this part of it, since each change makes a new table.
 const STEP: u64 = 32;
 
-/// The most that a route which sends `own` into the tunnel should send, in flows of the `typical` rate.
-fn quota_on(hop: &Hop, own: Rate, typical: Rate) -> Rate {
+/// The most that a route which sends `own` into the tunnel should send before it starts another flow there.
+/// That flow has the `expected` rate, and those that run have the `typical` one.
+fn quota_on(hop: &Hop, own: Rate, (typical, expected): (Rate, Rate)) -> Rate {
     let own = own.min(hop.firm);
-    let room = (FULL * hop.capacity - OVERSHOOT * typical).max(LEAST_FILL * hop.capacity) - hop.firm;
+    let room = (FULL * hop.capacity - OVERSHOOT * typical).max(LEAST_FILL * hop.capacity - expected) - hop.firm;
     own + room * (1.0 - (hop.firm - own) / hop.capacity).max(LEAST_SHARE)
 }
 
+impl Path {
+    /// Whether the path has a quota that its last probe could not renew.
+    pub(super) fn has_old_quota(&self) -> bool {
+        self.quota.is_some() && !self.hops.iter().any(|hop| hop.measured)
+    }
+}
+
 impl Route {
+    /// Whether the quotas of the route's paths leave room for this `total` rate.
+    pub(super) fn quotas_hold(&self, total: Rate) -> bool {
+        let quota = |path: &Path| path.quota.map_or(Rate::INFINITY, |quota| quota.get() as Rate);
+        self.has_detours() && self.paths.values().map(quota).sum::<Rate>() > total
+    }
+
     /// What the route sends on the path. Short flows are metered badly, so their rates only share out the total that
     /// the route sends into the path's first link.
     fn sent_on(&self, node: &mut Node<'_>, id: PathId, flows: &[Flow]) -> Rate {
@@ -47,10 +61,15 @@ impl Route {
     /// bulk fills any quota, and makes way for other flows.
     pub(super) fn review_quota(&mut self, node: &mut Node<'_>, id: PathId, flows: &[Flow]) {
         let Some(Path { hops, quota: old, .. }) = self.paths.get(&id) else { return };
+        // A report may leave out a tunnel that is under half full, as it is between two bursts of calls.
+        if self.calls.is_some() && hops.iter().all(|hop| hop.capacity == 0.0) {
+            return;
+        }
         let is_limited = hops.iter().any(|hop| hop.measured) && hops.iter().all(|hop| hop.bulk_flows == 0);
         let quota = is_limited.then(|| {
-            let (own, typical) = (self.sent_on(node, id, flows), running_rate(node, flows));
-            let quotas = hops.iter().filter(|hop| hop.measured).map(|hop| quota_on(hop, own, typical));
+            let own = self.sent_on(node, id, flows);
+            let sizes = (running_rate(node, flows), self.expected_rate(node, flows));
+            let quotas = hops.iter().filter(|hop| hop.measured).map(|hop| quota_on(hop, own, sizes));
             NonZeroU64::new(quotas.fold(Rate::INFINITY, Rate::min) as u64).unwrap_or(NonZeroU64::MIN)
         });
         if old.zip(quota).is_none_or(|(old, new)| old.get().abs_diff(new.get()) > old.get() / STEP) {
