@@ -192,8 +192,9 @@ impl Entry {
             }
         }
         let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline);
+        let silence = self.route.check_silence(node, &mut cx.probes);
         let route = self.route.finish_baseline(node).min(self.route.watch_births(node));
-        Some(negotiation.min(self.next_refresh).min(route).min(absence))
+        Some(negotiation.min(self.next_refresh).min(silence).min(route).min(absence))
     }
 }
 

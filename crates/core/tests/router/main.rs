@@ -3,6 +3,7 @@
 mod calls;
 mod census;
 mod deaths;
+mod detours;
 mod dice;
 mod directions;
 mod duplicates;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use neap_core::wire::{OUTER_HEADERS, Packet, Padding};
+use neap_core::wire::{Message, OUTER_HEADERS, Packet, Padding, Segment};
 use neap_core::{
     Answers, Arrival, Count, Ended, Event, Flow, FlowId, LinkId, LinkView, MAX_CONTROL_PACKET, Meter, NodeId,
     PathId, Record, Router, Sender, Span, Time, Verdict, is_control,
@@ -26,6 +26,8 @@ pub struct Tunnel {
     cut: bool,
     /// Its hellos lose what release 1788d2f neither sends nor reads.
     old: bool,
+    /// Probes and notices are taken out of what it carries.
+    pub loses_probes: bool,
     pub tap: Vec<Vec<u8>>,
     pub data_sent: Count,
     pub data_received: Count,
@@ -115,6 +117,21 @@ fn as_of_old(datagram: &[u8]) -> Vec<u8> {
         hello.echo.iter_mut().for_each(|echo| echo.padding = None);
     }
     packet.encode(&mut out);
+    out
+}
+
+fn without_probes(datagram: Vec<u8>) -> Vec<u8> {
+    let Ok(packet @ Packet { segment: Some(segment), .. }) = Packet::decode(&datagram) else {
+        return datagram;
+    };
+    let (mut messages, mut kept, mut out) = (Vec::new(), Vec::new(), Vec::new());
+    Message::decode_all(segment.messages, &mut messages).unwrap();
+    for message in messages {
+        // A segment cannot be empty, so a request that costs nothing takes their place.
+        let is_lost = matches!(message, Message::Probe(_) | Message::Notice(_));
+        if is_lost { Message::WantRecord(id(0)) } else { message }.encode(&mut kept);
+    }
+    Packet { segment: Some(Segment { messages: &kept, ..segment }), ..packet }.encode(&mut out);
     out
 }
 
@@ -282,6 +299,9 @@ impl Net {
                 tunnel.count_control(&datagram);
                 if tunnel.old {
                     datagram = as_of_old(&datagram);
+                }
+                if tunnel.loses_probes {
+                    datagram = without_probes(datagram);
                 }
                 match tunnel.far {
                     _ if tunnel.cut => {}

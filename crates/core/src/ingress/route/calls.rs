@@ -4,10 +4,10 @@
 //! tell what the next one will be like, and a stand-in for that one takes part in the search for shorter paths.
 
 use super::{KEPT_UNUSED, Path, Route};
+use crate::ingress::Context;
 use crate::ingress::URGENT;
 use crate::map::{RECENT_MAP, is_longer, length};
 use crate::node::Node;
-use crate::ingress::Context;
 use crate::{Flow, FlowId, Rate, Span, Time};
 
 /// The id of the stand-in for a route's next call.

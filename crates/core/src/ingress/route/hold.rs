@@ -106,7 +106,10 @@ impl Route {
         let age = node.routes.law.hold - self.hold_left(node);
         let noted = node.now - self.hold.changed <= age + METERED_WITHIN && !self.hold.baseline_is_open;
         let crossing = self.paths.iter().filter(|(_, path)| crosses(&path.steps, tunnel));
-        let rate = crossing.map(|(&id, path)| carried(flows, id) - path.baseline).sum::<f64>().min(self.most_growth(flows));
+        let rate = crossing
+            .map(|(&id, path)| carried(flows, id) - path.baseline)
+            .sum::<f64>()
+            .min(self.most_growth(flows));
         let seconds = age.min(node.now - self.hold.changed).as_secs().round() as u8;
         Growth { rate: if noted { rate } else { 0.0 }, seconds }
     }

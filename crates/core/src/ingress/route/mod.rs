@@ -30,6 +30,8 @@ pub(super) const MOST_DETOURS: usize = 15;
 /// A detour is dropped if no probe sent this recently has come back. Even if every notice of a failure is
 /// lost, its flows are then back on the vector within the 10 s that the promise of Repair allows.
 const CONFIRMED_WITHIN: Span = Span::secs(7);
+/// A detour that has gone unconfirmed for this long gets a last probe, which waits for no hello.
+const DOUBTED_AFTER: Span = Span::millis(4800);
 /// Probes that are at least this far apart wait for hellos and share their packets. More frequent ones cannot
 /// afford the wait.
 const LEISURELY: Span = Span::secs(1);
@@ -47,6 +49,8 @@ pub(super) struct Path {
     pub hops: Vec<Hop>,
     /// When that probe was sent.
     pub confirmed: Time,
+    /// When the path was last probed for being in doubt.
+    doubted: Time,
     /// How much of this route's traffic the loads in `hops` include.
     reported: Rate,
     /// When a flow was last seen on the path.
@@ -228,10 +232,23 @@ impl Route {
         }
     }
 
-    /// Drops the detours that go unconfirmed or unused.
+    /// Probes the detours that go unconfirmed, and drops them if that does not help. Returns when to call it again.
+    pub fn check_silence(&mut self, node: &mut Node<'_>, probes: &mut Probes) -> Time {
+        let now = node.now;
+        self.abandon(node, |_, path| now - path.confirmed >= CONFIRMED_WITHIN);
+        let due = |path: &Path| {
+            path.confirmed + if path.doubted > path.confirmed { CONFIRMED_WITHIN } else { DOUBTED_AFTER }
+        };
+        for id in self.detours().filter(|(_, path)| due(path) <= now).map(|it| it.0).collect::<Vec<_>>() {
+            self.probe(node, probes, id, Purpose::Survey);
+            self.paths.entry(id).and_modify(|path| path.doubted = now);
+        }
+        self.detours().map(|(_, path)| due(path)).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Drops the detours that go unused.
     pub fn expire(&mut self, node: &mut Node<'_>) {
         let now = node.now;
-        self.abandon(node, |_, path| now - path.confirmed > CONFIRMED_WITHIN);
         let is_retired = |path: &Path| now - path.used >= self.kept_unused(node, path) + RETIRED_FOR;
         let retired: Vec<_> = self.detours().filter(|(_, path)| is_retired(path)).map(|(id, _)| id).collect();
         self.retain(node, |id, _| !retired.contains(&id));

@@ -27,7 +27,8 @@ const STEP: u64 = 32;
 /// That flow has the `expected` rate, and those that run have the `typical` one.
 fn quota_on(hop: &Hop, own: Rate, (typical, expected): (Rate, Rate)) -> Rate {
     let own = own.min(hop.firm);
-    let room = (FULL * hop.capacity - OVERSHOOT * typical).max(LEAST_FILL * hop.capacity - expected) - hop.firm;
+    let room =
+        (FULL * hop.capacity - OVERSHOOT * typical).max(LEAST_FILL * hop.capacity - expected) - hop.firm;
     own + room * (1.0 - (hop.firm - own) / hop.capacity).max(LEAST_SHARE)
 }
 
