@@ -180,8 +180,12 @@ impl Epoch {
         let trip = round_trip(hello, now)
             .filter(|&(rtt, _)| outage.is_none() && !self.slew.doubts(now, held, shortest - rtt));
         let queue = trip.and_then(|(rtt, outbound)| {
-            let queue =
-                self.delay.sample(now, rtt, outbound, capacity.may_be_full(now) || self.neighbour_saturated);
+            let queue = self.delay.sample(
+                now,
+                rtt,
+                outbound,
+                capacity.may_keep_a_queue(now) || self.neighbour_saturated,
+            );
             (!capacity.hear_echo(left, queue)).then_some(queue)
         });
         capacity.trip_jitter = self.delay.jitter();

@@ -110,6 +110,11 @@ impl Bottleneck {
         self.limit.is_some() && self.met_at.is_some_and(|met| now - met < LINGER) && self.is_congested(now)
     }
 
+    /// Whether there is a limit that traffic has not run into for a good while.
+    pub fn is_unmet(&self, now: Time) -> bool {
+        self.limit.is_some() && self.met_at.is_some_and(|met| now - met > LEFT_ALONE) && !self.is_on_trial()
+    }
+
     /// Whether there is no limit, or only one that the line's own rate accounts for. A train would then show
     /// any gain of capacity.
     pub fn is_line_bound(&self) -> bool {

@@ -273,6 +273,13 @@ impl Capacity {
             || self.bottleneck.limit.is_some_and(taken) && self.meter.packets > BUSY
     }
 
+    /// Whether a lasting rise of the delay may be a queue that our traffic keeps up, and not a longer path. A limit
+    /// that nothing runs into does not show that. It may itself rest on the longer path, and would never be refuted.
+    pub fn may_keep_a_queue(&self, now: Time) -> bool {
+        self.may_be_full(now)
+            && (!self.bottleneck.is_unmet(now) || self.beside_jam || now < self.jammed_until)
+    }
+
     /// Whether the load is too small a part of the line to make it queue.
     pub fn is_load_light(&self) -> bool {
         self.load().offered() * LIGHT < self.bottleneck.line.rate || self.meter.packets < BUSY
