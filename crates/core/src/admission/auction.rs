@@ -78,6 +78,7 @@ pub(super) fn shed(
 /// The last half of the flows leave only for a far greater gain, since they may be limited by something else
 /// and then already have all that they want.
 pub(super) fn spread(hop: &Hop, offers: &[Offer], outcome: &mut Outcome) {
+    let hop = Hop { firm: hop.firm - outcome.released.iter().map(|it| it.0).sum::<Rate>(), ..*hop };
     let mut lots = lots(offers, |offer| offer.bulk && offer.growth.is_none());
     lots.sort_by(|(_, a), (_, b)| b.value.total_cmp(&a.value));
     let staying = (1..=hop.bulk_flows).rev();

@@ -82,7 +82,10 @@ impl Shedding {
         self.passed_over.retain(|_, until| now < *until);
         let is_last = |sender: &Sender| self.passed_over.contains_key(&(sender.ingress, sender.dest));
         senders.sort_by(|(a, _), (b, _)| is_last(a).cmp(&is_last(b)).then(b.rate.total_cmp(&a.rate)));
-        let (mut wanted, mut awaited) = (CHOICE * excess + hop.bulk, BTreeMap::new());
+        // If round after round has released nothing, the heaviest senders cannot leave, and all are asked.
+        let is_stuck = hop.full && self.backoff >= LONGEST_BACKOFF;
+        let mut wanted = if is_stuck { Rate::INFINITY } else { CHOICE * excess + hop.bulk };
+        let mut awaited = BTreeMap::new();
         for (Sender { ingress, dest, rate }, hop) in senders.into_iter().take(MOST_ASKED) {
             if wanted > 0.0 && awaited.insert((ingress, dest), rate).is_none() {
                 wanted -= rate;

@@ -242,7 +242,9 @@ impl<'a> Planner<'a> {
             let from = &this.paths[&flow.path];
             let worth_now = |tunnel| {
                 let hop = this.hop(tunnel).filter(|hop| hop.is_crowded() && is_bulk(&flow, hop))?;
-                Some(hop.worth(hop.bulk_flows.saturating_sub(*left.get(&tunnel).unwrap_or(&0))))
+                let worth = hop.worth(hop.bulk_flows.saturating_sub(*left.get(&tunnel).unwrap_or(&0)));
+                // In an overflow a flow may get more than is left, since senders take equal turns.
+                Some(if hop.is_overflowing() { worth.max(flow.rate) } else { worth })
             };
             let worths = from.iter().filter_map(|step| Some((step.tunnel, worth_now(step.tunnel)?)));
             let (bottleneck, present) = worths.min_by(|(_, a), (_, b)| a.total_cmp(b))?;
@@ -257,10 +259,10 @@ impl<'a> Planner<'a> {
             let (to, least_worth) = [(FAR_BETTER, near), (BULK_GAIN, near), (FAR_GAIN, Metric::INFINITE)]
                 .into_iter()
                 .find_map(|(gain, under)| {
-                    let least = gain * present;
+                    let least = (gain * present).max(1.0);
                     let admits = |tunnel| {
                         tunnel != bottleneck
-                            && !this.refusals.bars(tunnel, (Class::Bulk, false), flow.rate)
+                            && !this.refusals.bars(tunnel, (Class::Bulk, false), least)
                             && this.passes(&flow, tunnel)
                             && worth(tunnel).is_none_or(|it| it >= least)
                     };

@@ -15,14 +15,12 @@ use crate::wire::Class;
 pub(super) const ALIKE: f64 = 0.9;
 
 /// The rate of the lightest flow that each tunnel has refused, by the claim's class and whether it was pressing.
+/// For bulk, it is the least worth that has been asked in vain.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Refusals(BTreeMap<(Tunnel, Class, bool), Rate>);
 
 impl Refusals {
     pub fn add(&mut self, tunnel: Tunnel, (class, pressing): (Class, bool), rate: Rate) {
-        // A bulk flow is refused for the share of the tunnel that it would get, not for its rate. So the
-        // refusal stands for all bulk flows.
-        let rate = if class == Class::Bulk { 0.0 } else { rate };
         self.0.entry((tunnel, class, pressing)).and_modify(|it| *it = it.min(rate)).or_insert(rate);
     }
 

@@ -139,7 +139,7 @@ impl Claims {
             |(a, b): &(&Step, &Step)| (a.tunnel, a.to) != (b.tunnel, b.to) || has_jumped(a.cost, b.cost);
         let unplanned = to.iter().zip(&seen).find(differs).map(|(planned, _)| planned.tunnel);
         let mut granted = if unplanned.is_none() && is_same(&to, &seen) { probe.granted() } else { 0.0 };
-        let (before, least) = (self.secured.len(), lightest(&moves));
+        let (before, least) = (self.secured.len(), claim_for(&moves, 0).least);
         for it in moves {
             if granted > 0.0 && (class == Class::Bulk || granted >= ROUNDING * it.flow.rate) {
                 granted -= it.flow.rate;

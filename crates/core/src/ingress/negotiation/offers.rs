@@ -98,8 +98,11 @@ impl Offers {
             Some((*tunnel, Relief { rate: AMPLE * (load - FILL * hop.capacity), most_harm: f64::INFINITY }))
         };
         planner.shed(busy.iter().filter_map(excess).collect(), &BTreeMap::new());
-        let crowded = busy.iter().filter(|(_, hop)| !hop.full && !self.held);
-        planner.spread(crowded.map(|(&tunnel, hop)| (tunnel, hop.bulk)).collect());
+        // An offer is of one kind, and firm load goes first. Bulk is offered wherever none of ours can leave.
+        let is_shed = |tunnel| planner.moves.iter().any(|it| it.relieves.contains(tunnel));
+        let crowded = busy.iter().filter(|(tunnel, _)| !is_shed(*tunnel) && !self.held);
+        let crowded = crowded.map(|(&tunnel, hop)| (tunnel, hop.bulk)).collect();
+        planner.spread(crowded);
         Draft {
             offers,
             moves: planner.moves,
