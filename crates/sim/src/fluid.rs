@@ -402,10 +402,27 @@ impl<'a> Fluid<'a> {
         }
     }
 
+    /// The first path of a new flow's route that is within its quota, if the route has quotas.
+    fn path_with_room(&self, index: FlowIx, scenario: &Scenario, table: &Table) -> Option<PathId> {
+        let Flow { source, dest, .. } = self.flows[index];
+        let load = |path| -> f64 {
+            let others = self.sourced[source as usize].range((dest, 0)..=(dest, u32::MAX));
+            let others = others.map(|it| (&self.flows[it.1 as usize], &scenario.flows[it.1 as usize]));
+            let on_path = others.filter(|(flow, _)| flow.path_id == Some(path));
+            on_path.map(|(flow, spec)| if flow.tcp { flow.sent.bps } else { spec.rate_bps } * flow.inflation / 8.0).sum()
+        };
+        let mut quotas = table.detours(node_id(dest as NodeIx))?.quotas.iter();
+        quotas.find(|(path, quota)| quota.is_none_or(|it| load(*path) < it.get() as f64)).map(|it| it.0)
+    }
+
     /// Follows the tables from the flow's source. Returns whether its path changed.
     pub fn route(&mut self, now: Nanos, index: FlowIx, scenario: &Scenario, tables: &Tables) -> bool {
         let Flow { source, dest, running, bytes, .. } = self.flows[index];
         let (mut at, mut length, mut changed, mut lit) = (source as NodeIx, 0, false, false);
+        if self.flows[index].path_id.is_none() {
+            self.flows[index].path_id =
+                tables.table(at).and_then(|table| self.path_with_room(index, scenario, table));
+        }
         let chosen = tables.table(at).map(|table| self.flows[index].waypoints(table));
         self.flows[index].path_id = chosen.map(|chosen| chosen.0);
         let mut waypoints = chosen.map_or(&[][..], |chosen| chosen.1);
