@@ -34,10 +34,17 @@ pub struct Flow {
     pub path: PathId,
     /// Its rate over the last second or so, or since it began. Packets are sized as in [`Count`].
     pub rate: Rate,
+    /// When its first packet was sent. See [`Self::LEAST_METERED`].
+    pub began: Time,
     /// It is TCP or QUIC, so it slows down when it is held back.
     pub elastic: bool,
     /// Its largest packet, sized as in [`Count`].
     pub largest: u16,
+}
+
+impl Flow {
+    /// A flow's first packets are spread over this long, so a younger flow's rate may be far too low.
+    pub const LEAST_METERED: Span = Span::millis(100);
 }
 
 /// The flows that entered the overlay at this node, took one path, and have ended in the last ten seconds or so.

@@ -11,7 +11,11 @@ use crate::{Ended, Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time
 /// How long a reading of the flows or of a link's senders is reused. Each reading scans a table of the
 /// forwarding plane, which is too slow to do at every call.
 const READING_KEEPS: Span = Span::millis(100);
-/// The same for a reading of the flows that have ended, which are remembered for far longer.
+/// How long a reading of the flows will do where one that has just begun matters.
+const FRESH_READING: Span = Span::millis(10);
+/// That time grows by this for each flow, so that readings never take much of a busy node's time.
+const FRESH_FOR_EACH_FLOW: Span = Span(10);
+/// How long a reading of the flows that have ended is reused. They are remembered for far longer.
 const ENDED_KEEPS: Span = Span::secs(2);
 
 /// The settling window that a link reports while its policer is newly found. Routes may retreat from the
@@ -32,6 +36,7 @@ pub(crate) struct Scratch {
     read: Time,
     /// This node's running flows, sorted by destination and then heaviest first.
     flows: Option<Arc<[Flow]>>,
+    flows_read: Time,
     /// The [`typical_rate`] of `flows`.
     typical: Rate,
     senders: BTreeMap<LinkId, Arc<[Sender]>>,
@@ -84,6 +89,17 @@ impl Node<'_> {
         }
     }
 
+    /// Has the flows read anew, unless that has only just been done.
+    pub fn want_fresh_flows(&mut self) {
+        let age = self.now - self.scratch.flows_read;
+        self.scratch.flows.take_if(|flows| age > FRESH_READING + FRESH_FOR_EACH_FLOW * flows.len() as u64);
+    }
+
+    /// When the running flows were last read.
+    pub fn flows_read(&self) -> Time {
+        self.scratch.flows_read
+    }
+
     pub fn senders(&mut self, link: LinkId) -> Arc<[Sender]> {
         self.age_readings();
         Arc::clone(self.scratch.senders.entry(link).or_insert_with(|| self.meter.senders(link).into()))
@@ -96,7 +112,7 @@ impl Node<'_> {
             let mut flows = self.meter.flows();
             flows.retain(|flow| flow.rate > 0.0);
             flows.sort_by(|a, b| a.dest.cmp(&b.dest).then(b.rate.total_cmp(&a.rate)).then(a.id.cmp(&b.id)));
-            self.scratch.typical = typical_rate(&flows);
+            (self.scratch.typical, self.scratch.flows_read) = (typical_rate(&flows), self.now);
             flows.into()
         }))
     }

@@ -13,7 +13,7 @@ use std::time::Instant;
 use std::{env, fs};
 
 use neap::map::{self, Findings};
-use neap_core::{Flow, FlowId, LocalNames, PathId};
+use neap_core::{Flow, FlowId, LocalNames, PathId, Time};
 use neap_scenario::MILLISECOND;
 use neap_scenario::generate::Provider;
 
@@ -43,8 +43,15 @@ fn main() {
     }
     for (flow, number) in scenario.flows.iter().zip(0..) {
         let (dest, rate) = (id(flow.to), flow.rate_bps / 8.0);
-        let flow_seen =
-            Flow { dest, id: FlowId(number), path: PathId::VECTOR, rate, elastic: false, largest: 500 };
+        let flow_seen = Flow {
+            dest,
+            id: FlowId(number),
+            path: PathId::VECTOR,
+            rate,
+            began: Time(0),
+            elastic: false,
+            largest: 500,
+        };
         net.nodes[flow.from].plane.flows.push(flow_seen);
     }
     let leaf = net.add_node();

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use neap_core::{Flow, FlowId, NodeId, PathId, Rate, Sender};
+use neap_core::{Flow, FlowId, NodeId, PathId, Rate, Sender, Time};
 use neap_scenario::{DirIx, MILLISECOND, Nanos, NodeIx, Scenario, to_seconds};
 
 use crate::counts::Ramp;
@@ -44,10 +44,15 @@ impl Meters {
         self.0.write().expect("no writer has panicked")
     }
 
-    pub fn flows(&self, now: Nanos, node: NodeIx) -> Vec<Flow> {
-        let flow =
-            |((dest, id), (path, elastic, largest), rate)| Flow { dest, id, path, rate, elastic, largest };
-        self.read().flows.rates(now, node).map(flow).collect()
+    /// `local` is the node's own time at `now`.
+    pub fn flows(&self, (now, local): (Nanos, Time), node: NodeIx) -> Vec<Flow> {
+        let flows = &self.read().flows;
+        let flow = |((dest, id), (path, elastic, largest), rate)| {
+            let age = now - flows.places[node][&(dest, id)].0.began;
+            let began = Time(local.0.saturating_sub(age / 1000));
+            Flow { dest, id, path, rate, began, elastic, largest }
+        };
+        flows.rates(now, node).map(flow).collect()
     }
 
     pub fn senders(&self, now: Nanos, dir: DirIx) -> Vec<Sender> {

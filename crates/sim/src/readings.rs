@@ -1,6 +1,6 @@
 //! What a router reads of its node's counters and meters.
 
-use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Waited};
+use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Time, Waited};
 use neap_scenario::{DirIx, Nanos, NodeIx};
 
 use crate::counts::{LinkCounts, minus};
@@ -10,6 +10,8 @@ use crate::node::Link;
 /// One node's counters at one moment.
 pub struct Readings<'a> {
     pub now: Nanos,
+    /// The node's own time at `now`.
+    pub local: Time,
     pub node: NodeIx,
     pub links: &'a [Link],
     pub meters: &'a Meters,
@@ -41,7 +43,7 @@ impl Meter for Readings<'_> {
     }
 
     fn flows(&self) -> Vec<Flow> {
-        self.meters.flows(self.now, self.node)
+        self.meters.flows((self.now, self.local), self.node)
     }
 
     fn senders(&self, link: LinkId) -> Vec<Sender> {

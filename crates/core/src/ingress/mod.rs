@@ -14,6 +14,7 @@
 //! move. So the promise of Locality is met within one hold. A new flow starts on the cheapest path that the
 //! route already has, which does not count as a change.
 
+mod holes;
 mod negotiation;
 mod plan;
 mod probes;
@@ -28,10 +29,10 @@ use self::plan::worth_taking;
 use self::probes::Probes;
 pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
-use crate::map::{FRESH_MAP, Map, RECENT_MAP, Tunnel, is_longer};
+use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
-use crate::{DetourView, LinkId, NodeId, PathId, Span, Time};
+use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
 
 /// How often the paths of a route with few flows are probed. A detour then survives the loss of one probe,
 /// since it is dropped only after 7 s without an answer.
@@ -99,11 +100,31 @@ pub(crate) struct Ingress {
     traces: BTreeMap<(NodeId, PathId), Trace>,
 }
 
+/// Looks for a tunnel that has just come back, on the shortest path that is shorter than `under` and that `admits`
+/// accepts. If there is one, it returns the time in which that happened, and moves `seen` past it.
+fn fresh_mends(
+    node: &Node<'_>,
+    cx: &mut Context,
+    route: &Route,
+    (seen, under): (&mut Time, Metric),
+    admits: impl Fn(&Step) -> bool,
+) -> Option<Range<Time>> {
+    let ago = |span: Span| Time(node.now.0.saturating_sub(span.0));
+    let during = ago(MEND_IS_NEWS.end).max(*seen)..ago(MEND_IS_NEWS.start);
+    let graph = cx.map.has_mended(during.start).then(|| cx.map.graph(node, FRESH_MAP))?;
+    let way = graph.shortest(route.dest, under, |step| admits(step).then_some(step.cost))?;
+    cx.map.has_mended_on(&during, &way).then(|| {
+        *seen = during.end;
+        during
+    })
+}
+
 impl Entry {
     /// Answers a tunnel's request for an offer, and starts a negotiation if none is running. Returns false if
     /// no offer will be made for now.
     fn answer(&mut self, node: &mut Node<'_>, cx: &mut Context, tunnel: Tunnel) -> bool {
-        let (Self { route, negotiation, .. }, Some(&hop)) = (&mut *self, cx.probes.reports.get(tunnel))
+        let (Self { route, negotiation, mends_seen, .. }, Some(&hop)) =
+            (&mut *self, cx.probes.reports.get(tunnel))
         else {
             return false;
         };
@@ -114,6 +135,14 @@ impl Entry {
         }
         if negotiation.is_none() && hop.is_overflowing() && !route.is_held_on(node, &hop) {
             cx.probes.reports.forget(node.now);
+        }
+        // It may also leave the overflow for a tunnel that has just come back.
+        if negotiation.is_none() && route.is_held_on(node, &hop) {
+            let rate = node.flows(route.dest).last().map_or(0.0, |lightest| lightest.rate);
+            let mended = fresh_mends(node, cx, route, (mends_seen, Metric::INFINITE), |step| {
+                step.tunnel != tunnel && route.may_have_room(step.tunnel, rate)
+            });
+            *negotiation = mended.map(|during| Negotiation::after_mend(node, cx, route, during));
         }
         let negotiation =
             negotiation.get_or_insert_with(|| Negotiation::to_relieve(node, cx, route, tunnel, &hop));
@@ -146,33 +175,30 @@ impl Entry {
             let review =
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
             let rested = now - self.reviewed >= if urgent { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
-            if review && held == Span::ZERO && rested {
+            if review && held == Span::ZERO && rested && !holes::is_worth_waiting(node, cx, route.dest) {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }
             // A route on hold may move onto a tunnel that has just come back, since that is a change of
             // topology. Only an urgently slow flow does so: a small gain is not worth the risk of a flap.
-            let ago = |span: Span| Time(now.0.saturating_sub(span.0));
-            let mended = self.mends_seen.max(ago(MEND_IS_NEWS.end))..ago(MEND_IS_NEWS.start);
             let slow = flows.iter().rfind(|flow| route.length_of(node, flow.path) == slowest);
-            if let Some(flow) =
-                slow.filter(|_| review && urgent && held > Span::ZERO && cx.map.has_mended(mended.start))
-                && let Some(way) =
-                    cx.map.graph(node, FRESH_MAP).shortest(route.dest, worth_taking(slowest), |step| {
-                        route.may_have_room(step.tunnel, flow.rate).then_some(step.cost)
+            if let Some(flow) = slow.filter(|_| review && urgent && held > Span::ZERO)
+                && let Some(during) =
+                    fresh_mends(node, cx, route, (&mut self.mends_seen, worth_taking(slowest)), |step| {
+                        route.may_have_room(step.tunnel, flow.rate)
                     })
-                && cx.map.has_mended_on(&mended, &way)
             {
-                self.mends_seen = mended.end;
-                self.negotiation = Some(Negotiation::after_mend(node, cx, route, mended));
+                self.negotiation = Some(Negotiation::after_mend(node, cx, route, during));
             }
             // Whatever kept a slow flow off the shortest path may have passed. A query makes the owners along
             // that path measure their tunnels again.
             if urgent
-                && let Some(flow) = slow
                 && let Some(way) =
                     cx.map.graph(node, RECENT_MAP).shortest(route.dest, slowest, |step| Some(step.cost))
             {
-                cx.probes.send(node, (route.dest, None), probes::links(&way), Purpose::Query(flow.rate));
+                // They all have one move between them, so room for just one of them is not enough.
+                let is_urgent = |flow: &&Flow| is_longer(route.length_of(node, flow.path), URGENT, shortest);
+                let rate = flows.iter().filter(is_urgent).map(|flow| flow.rate).sum();
+                cx.probes.send(node, (route.dest, None), probes::links(&way), Purpose::Query(rate));
             }
             if route.has_detours() {
                 route.refresh(node, &mut cx.probes, period);
@@ -269,7 +295,10 @@ impl Ingress {
     /// the traffic.
     pub fn reroute(&mut self, node: &mut Node<'_>, dest: NodeId, link: LinkId) {
         self.with(node, dest, |entry, node, cx| {
-            if entry.negotiation.is_none() && entry.route.hold_left(node) == Span::ZERO {
+            if entry.negotiation.is_none()
+                && entry.route.hold_left(node) == Span::ZERO
+                && !holes::is_worth_waiting(node, cx, dest)
+            {
                 entry.negotiation = Some(Negotiation::begin(node, cx, &entry.route, Some(link)));
             }
         });

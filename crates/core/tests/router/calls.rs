@@ -1,6 +1,6 @@
 //! Flows that are over before any look at the meter finds them running.
 
-use neap_core::{Ended, Flow, FlowId, LinkId, PathId, Sender, Span};
+use neap_core::{Ended, Flow, FlowId, LinkId, PathId, Sender, Span, Time};
 
 use crate::net::{Net, id};
 
@@ -8,11 +8,19 @@ use crate::net::{Net, id};
 /// narrow for the stream.
 fn stream_beside_a_narrow_shortcut() -> Net {
     let mut net = Net::settled(&[(0, 1, 30), (0, 2, 40), (2, 1, 1)]);
-    let (dest, rate) = (id(1), 4e5);
-    let stream = Flow { dest, id: FlowId(0), path: PathId::VECTOR, rate, elastic: false, largest: 1000 };
+    let (dest, rate) = (id(1), 4e7);
+    let stream = Flow {
+        dest,
+        id: FlowId(0),
+        path: PathId::VECTOR,
+        rate,
+        began: Time(0),
+        elastic: false,
+        largest: 1000,
+    };
     net.nodes[0].plane.flows = vec![stream];
     net.nodes[0].plane.senders = vec![Sender { ingress: id(0), dest, rate }];
-    net.nodes[0].router.set_capacity(net.now, LinkId(1), Some(2.5e5));
+    net.nodes[0].router.set_capacity(net.now, LinkId(1), Some(2.5e7));
     for end in [net.end(0, 2), net.end(2, 0)] {
         net.tunnel(end).delay = Span::millis(1);
     }

@@ -1,6 +1,6 @@
 //! The life of a detour.
 
-use neap_core::{Flow, FlowId, LinkId, PathId, Sender, Span};
+use neap_core::{Flow, FlowId, LinkId, PathId, Sender, Span, Time};
 
 use crate::net::{Net, id};
 
@@ -10,7 +10,15 @@ fn a_detour_whose_failure_is_never_reported_is_dropped_within_seven_seconds() {
         let mut net = Net::settled(&[(0, 1, 2), (0, 2, 8), (2, 1, 8)]);
         net.busy = true;
         let (dest, path) = (id(1), PathId::VECTOR);
-        let flow = |nth| Flow { dest, id: FlowId(nth), path, rate: 2.5e5, elastic: false, largest: 1000 };
+        let flow = |nth| Flow {
+            dest,
+            id: FlowId(nth),
+            path,
+            rate: 2.5e5,
+            began: Time(0),
+            elastic: false,
+            largest: 1000,
+        };
         net.nodes[0].plane.flows = (0..4).map(flow).collect();
         net.nodes[0].plane.senders = vec![Sender { ingress: id(0), dest, rate: 1e6 }];
         net.nodes[0].router.set_capacity(net.now, LinkId(0), Some(1e6));

@@ -259,6 +259,7 @@ impl Net {
                     id: FlowId(n),
                     path: PathId::VECTOR,
                     rate,
+                    began: Time(0),
                     elastic: n == 0,
                     largest: 500,
                 };

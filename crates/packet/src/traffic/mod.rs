@@ -58,7 +58,15 @@ pub struct TrafficTotals {
 }
 
 fn flow((dest, id): FlowKey, entry: &Entry<FiveTuple>, rate: Rate) -> Flow {
-    Flow { dest, id, path: entry.path(), rate, elastic: entry.is_elastic(), largest: entry.largest() }
+    Flow {
+        dest,
+        id,
+        path: entry.path(),
+        rate,
+        began: entry.began,
+        elastic: entry.is_elastic(),
+        largest: entry.largest(),
+    }
 }
 
 impl Default for Traffic {

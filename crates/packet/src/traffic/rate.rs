@@ -7,12 +7,12 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Count, Rate, Span, Time};
+use neap_core::{Count, Flow, Rate, Span, Time};
 
 /// A rate is taken over at least this long once the flow is that old, and over little more than twice as long.
 const WINDOW: Span = Span::millis(500);
 /// A new flow's first burst is spread over this long.
-const SHORTEST: Span = Span::millis(100);
+const SHORTEST: Span = Flow::LEAST_METERED;
 /// So many packets show a flow's rate without the pause before them.
 const ENOUGH: u64 = 16;
 /// Many flows open with a handshake of under this many packets, and a pause. Metered across that, they would seem far

@@ -38,6 +38,7 @@ struct Run<K, L> {
 /// `L` says what the key stands for.
 pub struct Entry<L> {
     pub label: L,
+    pub began: Time,
     meter: RateMeter,
     path: AtomicU16,
     elastic: AtomicBool,
@@ -104,6 +105,7 @@ impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
                 let meter = RateMeter::new(run.at, run.count);
                 let entry = Entry {
                     label: run.label,
+                    began: run.at,
                     meter,
                     path: run.path.0.into(),
                     elastic: run.elastic.into(),

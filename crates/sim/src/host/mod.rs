@@ -324,8 +324,14 @@ impl Group {
         loop {
             let node = &mut self.nodes[usize::from(index)];
             let Some(router) = &mut node.router else { return };
-            let readings =
-                Readings { now, node: node.at, links: &node.links, waited: node.waited, meters: env.meters };
+            let readings = Readings {
+                now,
+                local,
+                node: node.at,
+                links: &node.links,
+                waited: node.waited,
+                meters: env.meters,
+            };
             let Some(id) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
             let (me, up) = (node_id(node.at), router.table().port(id).is_some());
             if node.gate.as_mut().is_some_and(|gate| gate.first_offer(me, &self.datagram)) {
@@ -411,7 +417,10 @@ fn receive_and_advance(now: Nanos, node: &mut Node, meters: &Meters, notes: &mut
         }
     }
     let Some(router) = &mut node.router else { return };
-    router.advance(local, &Readings { now, node: node.at, links: &node.links, waited: node.waited, meters });
+    router.advance(
+        local,
+        &Readings { now, local, node: node.at, links: &node.links, waited: node.waited, meters },
+    );
 
     let port = |link: usize| router.table().port(LinkId(link as u16));
     if let Some((gate, before)) = resumed

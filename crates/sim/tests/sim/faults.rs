@@ -81,8 +81,8 @@ fn bulk_leaves_a_queue_of_its_own_making_for_a_path_with_room() {
 }
 
 #[test]
-fn a_hold_that_is_spent_on_the_second_best_path_causes_no_severe_breach() {
-    replay("locality-hold-spent-on-second-best", &[("locality", 0.765)]);
+fn the_hold_is_not_spent_on_the_second_best_path_while_flows_wait_to_return_to_a_hole() {
+    replay("locality-hold-spent-on-second-best", &[("locality", 0.03)]);
 }
 
 #[test]
@@ -130,6 +130,16 @@ fn a_capacity_that_was_put_too_low_is_corrected() {
 #[test]
 fn one_move_sheds_enough() {
     replay("stuck-half-a-move-spends-the-hold", &[]);
+}
+
+#[test]
+fn the_tests_of_a_limit_do_not_keep_a_longer_path_passing_for_a_queue() {
+    replay("limit-beside-a-phantom-queue", &[]);
+}
+
+#[test]
+fn the_one_move_waits_for_a_tunnel_that_is_recovering() {
+    replay("spill-onto-a-recovering-tunnel", &[]);
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod model;
 mod pacing;
 mod parallel;
 mod rates;
+mod relief;
 mod room;
 mod sabotage;
 mod search;

@@ -15,13 +15,15 @@ use crate::ingress::route::MOST_DETOURS;
 use crate::map::{Step, Tunnel};
 use crate::node::Node;
 use crate::wire::{Claim, Class, Hop, Probe, Purpose};
-use crate::{Flow, FlowId, Rate, Span, Time};
+use crate::{Flow, FlowId, Metric, Rate, Span, Time};
 
 /// How long a negotiation keeps sending claims while none is granted.
 const SEARCH_FOR: Span = Span::secs(5);
 /// How long a negotiation may keep renewing its grants while it looks for more room. Its traffic is being
 /// lost meanwhile, but whatever it leaves behind would be lost for a whole hold.
 const GATHER_FOR: Span = Span::secs(10);
+/// A tunnel that costs more than this may be recovering from a failure, as a loss of 5% costs as much.
+const RECOVERING: Metric = Metric(200_000);
 /// The flows move at most this long after the first grant is heard. The other 0.7 s of the grant's life are
 /// for the grant to travel home and the traffic to reach the tunnel.
 pub(super) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
@@ -45,6 +47,8 @@ pub(super) struct Claims {
     /// Some grant is clearly larger than the flows that fit into it. The unused part keeps our other claims
     /// out until the grant is renewed.
     pub loose: bool,
+    /// No claim is out, but more room may appear before the grants must be renewed.
+    lingering: bool,
     pub refusals: Refusals,
 }
 
@@ -54,7 +58,15 @@ impl Claims {
     }
 
     pub fn is_waiting(&self) -> bool {
-        !self.awaited.is_empty()
+        !self.awaited.is_empty() || self.lingering
+    }
+
+    /// Waits until the grants must be renewed, if one is for a tunnel that may be recovering from heavy loss.
+    /// Such a tunnel grants little, and some seconds later all that it has. Returns whether it waits.
+    pub fn linger(&mut self, now: Time) -> bool {
+        let mut hops = self.secured.iter().flat_map(|(_, hops)| hops);
+        self.lingering = now - self.began < GATHER_FOR && hops.any(|hop| hop.cost.plain() > RECOVERING);
+        self.lingering
     }
 
     pub fn move_by(&self) -> Time {
@@ -70,6 +82,9 @@ impl Claims {
     pub fn renew(&mut self, node: &mut Node<'_>, probes: &mut Probes, survey: &Survey) -> bool {
         if self.secured.is_empty() || node.now - self.began > GATHER_FOR {
             return false;
+        }
+        if std::mem::take(&mut self.lingering) {
+            self.refusals = Refusals::default();
         }
         let mut renewed = BTreeMap::<_, Vec<_>>::new();
         for (it, _) in self.secured.drain(..) {
@@ -190,7 +205,7 @@ pub(super) fn claim_for(batch: &[Move], fresh: u64) -> Claim {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{FlowId, LinkId, Metric, NodeId, PathId};
+    use crate::{FlowId, LinkId, NodeId, PathId};
 
     const ME: NodeId = NodeId(1);
     const DEST: NodeId = NodeId(9);
@@ -203,7 +218,15 @@ mod tests {
     fn spill(number: u16) -> Move {
         let id = FlowId(number.into());
         Move {
-            flow: Flow { dest: DEST, id, path: PathId::VECTOR, rate: 10.0, elastic: false, largest: 500 },
+            flow: Flow {
+                dest: DEST,
+                id,
+                path: PathId::VECTOR,
+                rate: 10.0,
+                began: Time(0),
+                elastic: false,
+                largest: 500,
+            },
             to: steps(ME, &path(number)).into(),
             class: Class::Steady,
             pressing: false,

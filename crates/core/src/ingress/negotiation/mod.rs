@@ -22,11 +22,11 @@ use std::sync::Arc;
 use self::claims::{Claims, MOVE_WITHIN, batches, claim_for};
 use self::offers::Offers;
 use self::vector::Reroute;
-use super::Context;
 use super::plan::Planner;
 use super::probes::{is_same, links};
 use super::refusals::Refusals;
 use super::route::{NEXT_CALL, Route};
+use super::{Context, holes};
 use crate::admission::room::FILL;
 use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel};
 use crate::node::Node;
@@ -44,6 +44,8 @@ const CORRECTED_WITHIN: Span = Span::secs(3);
 /// After its first release, a hasty negotiation waits only this long for the other tunnels' releases, because
 /// traffic is being lost meanwhile.
 const OTHER_RELEASES_WITHIN: Span = Span::millis(50);
+/// A flow that is younger than this has sent too little to be judged by, and is not moved.
+const LEAST_AGE: Span = Span::millis(10);
 /// The most rounds of queries before the offers are made. Each round costs a round trip.
 const MOST_QUERY_ROUNDS: u8 = 3;
 
@@ -244,13 +246,14 @@ impl Negotiation {
         // The next call only looks for a shorter path. It is no load that could leave a full tunnel.
         let shortening = self.stage == Stage::Claiming && self.offers.is_empty();
         let mut flows = if shortening { route.flows_and_next_call(node, cx) } else { node.flows(route.dest) };
-        // The vector leaves a tunnel that drops large packets even if all of this route's packets fit. For
-        // these flows that was no repair, so going straight back would be a flap. They count as too large for
-        // the tunnel until a hold has passed.
-        if node.now - cx.map.hole_found.min(node.routes.changed(route.dest)) < node.routes.law.hold
-            && let Some(&widest) = self.graph(node, cx).holes.values().max()
-            && flows.iter().all(|flow| flow.largest <= widest)
-        {
+        // A flow that has only just begun would pass for a light one, and be left on a path that it overfills.
+        // TCP begins with a burst, which says nothing of what follows.
+        for flow in flows.iter_mut().filter(|flow| !flow.elastic) {
+            let age = (node.flows_read() - flow.began).clamp(LEAST_AGE, Flow::LEAST_METERED);
+            flow.rate *= Flow::LEAST_METERED.as_secs() / age.as_secs();
+        }
+        flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
+        if holes::must_stay_away(node, cx, &flows) {
             flows.iter_mut().for_each(|flow| flow.largest = u16::MAX);
         }
         self.survey.flows = flows;
@@ -265,9 +268,12 @@ impl Negotiation {
     fn query_or_offer(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route, rounds_left: u8) {
         let (graph, reports, refusals) = (self.graph(node, cx), &cx.probes.reports, Refusals::default());
         let Survey { flows, paths } = &self.survey;
-        let movable = flows.iter().copied().filter(|flow| route.may_move(node, flow.id));
+        let movable =
+            flows.iter().copied().filter(|flow| self.mended.is_some() || route.may_move(node, flow.id));
         let planner = Planner::new((&graph, reports, &refusals), route.dest, paths, movable);
         let draft = self.offers.draft(node, route, (&self.survey, reports), planner);
+        // The tunnel that came back is the excuse for this change, so the owners need not ask for another.
+        self.offers.held &= self.mended.is_none() || self.offers.asked_by.is_empty();
         if !draft.losing && rounds_left > 0 {
             for batch in batches(&draft.moves) {
                 self.query(node, cx, route, &batch[0].to, claim_for(batch, 0).rate);
@@ -282,24 +288,36 @@ impl Negotiation {
 
     /// Sends the next round of claims. Returns false if the time has come to move the flows.
     fn search_on(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
+        // No other change can follow for a minute after one that starts the hold. So while traffic is being
+        // lost, such a change waits for as long as more room is being found.
+        let gathers = route.excused_for(node) == Span::ZERO
+            && self.mended.is_none()
+            && self.offers.is_losing(&cx.probes.reports);
         let renew = if self.claims.is_over(node.now) {
-            // No other change can follow for a minute after one that starts the hold. So while traffic is
-            // being lost, such a change waits for as long as more room is being found.
-            route.excused_for(node) == Span::ZERO
-                && self.mended.is_none()
-                && self.offers.is_losing(&cx.probes.reports)
+            gathers
         } else if self.claim(node, cx, route) {
             return true;
         } else {
-            self.claims.loose && self.offers.is_short(|tunnel| self.claims.relief(&self.survey, tunnel))
+            let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
+            let is_loose = self.claims.loose && self.offers.is_short(relief);
+            let is_partial = gathers && self.offers.leaves_overflow(&cx.probes.reports, relief);
+            if !is_loose && is_partial && self.claims.linger(node.now) {
+                return true;
+            }
+            is_loose
         };
         renew && self.claims.renew(node, &mut cx.probes, &self.survey)
     }
 
     /// Claims room for the flows that should move and have no grant yet. Returns false if there are no such flows.
     fn claim(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
+        if route.excused_for(node) == Span::ZERO && self.offers.is_losing(&cx.probes.reports) {
+            // A flow that this change overlooks would not count as growth, and so be stuck for the whole hold.
+            node.want_fresh_flows();
+        }
         self.read_flows(node, cx, route);
-        let unplaced = self.claims.unplaced(&self.survey.flows);
+        let mut unplaced = self.claims.unplaced(&self.survey.flows);
+        unplaced.retain(|flow| node.flows_read() - flow.began >= LEAST_AGE);
         let (graph, reports) = (self.graph(node, cx), &cx.probes.reports);
         let knowledge = (&*graph, reports, &self.claims.refusals);
         let mut planner = Planner::new(
@@ -311,11 +329,16 @@ impl Negotiation {
         let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
         self.offers.carry_out(&mut planner, (&self.survey, reports), relief);
         let changing = !planner.moves.is_empty() || !self.claims.secured.is_empty();
-        if !self.offers.held && (changing || route.hold_left(node) == Span::ZERO) {
+        let is_free = route.hold_left(node) == Span::ZERO;
+        if let Some(during) = self.mended.as_ref().filter(|_| !is_free) {
+            // Only a move off a full tunnel that has been released for growth may go anywhere else.
+            let grown = self.offers.held;
             planner.shorten();
-        } else if let Some(during) = &self.mended {
+            planner
+                .moves
+                .retain(|it| grown && !it.relieves.is_empty() || cx.map.has_mended_on(during, &it.to));
+        } else if !self.offers.held && (changing || is_free) {
             planner.shorten();
-            planner.moves.retain(|it| !it.relieves.is_empty() || cx.map.has_mended_on(during, &it.to));
         }
         let mut moves = planner.moves;
         let is_known = |way: &[Step]| self.survey.paths.values().any(|path| is_same(path, way));
@@ -328,17 +351,16 @@ impl Negotiation {
         // A claim leaves out the tunnels that the flow already crosses. If the flow's detour has failed
         // since, it has left those tunnels and has no grant for them.
         secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
+        let window =
+            secured.iter().flat_map(|(_, hops)| hops).map(|hop| hop.window).max().unwrap_or_default();
+        let mended = self.mended.is_some() && window > MOVE_WITHIN;
         let changed = match &self.reroute {
             Some(reroute) => reroute.take(node, route),
             None if secured.iter().any(|(it, _)| !it.relieves.is_empty()) => {
-                route.begin_spill(node, self.offers.held)
+                route.begin_spill(node, self.offers.held || mended)
             }
             None if secured.is_empty() => false,
-            None => {
-                let window =
-                    secured.iter().flat_map(|(_, hops)| hops).map(|hop| hop.window).max().unwrap_or_default();
-                route.begin_shortcut(node) || self.mended.is_some() && window > MOVE_WITHIN
-            }
+            None => route.begin_shortcut(node) || mended,
         };
         if changed {
             route.change(node, secured, &mut cx.next_path);

@@ -137,6 +137,13 @@ impl Offers {
             .any(|(tunnel, sent, _)| !sent.bulk && reports.get(tunnel).is_none_or(Hop::is_overflowing))
     }
 
+    /// Whether a tunnel that has released firm load would still overflow without its `relief`.
+    pub fn leaves_overflow(&self, reports: &Reports, relief: impl Fn(Tunnel) -> Rate) -> bool {
+        let after = |tunnel| reports.get(tunnel).map(|hop| Hop { firm: hop.firm - relief(tunnel), ..*hop });
+        self.released()
+            .any(|(tunnel, sent, _)| !sent.bulk && after(tunnel).is_none_or(|it| it.is_overflowing()))
+    }
+
     /// Whether some tunnel's `relief`, the load that is sure to leave it, falls short of the firm load that
     /// it has released.
     pub fn is_short(&self, relief: impl Fn(Tunnel) -> Rate) -> bool {

@@ -43,6 +43,7 @@ fn moves(
     hops.into_iter().for_each(|hop| reports.learn(Time(0), NodeId(1), hop));
     let paths = BTreeMap::from([(PathId::VECTOR, road(on))]);
     let flow = |(id, rate)| Flow {
+        began: crate::Time(0),
         dest: DEST,
         id: FlowId(id),
         path: PathId::VECTOR,

@@ -86,7 +86,8 @@ impl Route {
             )
         {
             let (dest, path) = (self.dest, self.newborn);
-            let call = Flow { dest, id: NEXT_CALL, path, rate, elastic: false, largest: u16::MAX };
+            let call =
+                Flow { dest, id: NEXT_CALL, path, rate, began: Time(0), elastic: false, largest: u16::MAX };
             flows.insert(flows.partition_point(|flow| flow.rate > rate), call);
         }
         flows

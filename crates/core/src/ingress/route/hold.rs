@@ -118,7 +118,8 @@ impl Route {
     /// that those do not pass for growth. Returns when to call it again.
     pub fn finish_baseline(&mut self, node: &mut Node<'_>) -> Time {
         if self.hold.baseline_is_open && node.now >= self.hold.changed + METERED_WITHIN {
-            let flows = node.flows(self.dest);
+            let mut flows = node.flows(self.dest);
+            flows.retain(|flow| flow.began <= self.hold.changed);
             self.paths
                 .iter_mut()
                 .for_each(|(&id, path)| path.baseline = path.baseline.max(carried(&flows, id)));

@@ -30,6 +30,8 @@ pub(super) const MOST_DETOURS: usize = 15;
 /// A detour is dropped if no probe sent this recently has come back. Even if every notice of a failure is
 /// lost, its flows are then back on the vector within the 10 s that the promise of Repair allows.
 const CONFIRMED_WITHIN: Span = Span::secs(7);
+/// The same for a detour that awaits its destination. It has a shorter limit once that has a route again.
+const CONFIRMED_AFTER_RESTART: Span = Span::secs(10);
 /// A detour that has gone unconfirmed for this long gets a last probe, which waits for no hello.
 const DOUBTED_AFTER: Span = Span::millis(4800);
 /// Probes that are at least this far apart wait for hellos and share their packets. More frequent ones cannot
@@ -235,15 +237,17 @@ impl Route {
     /// Probes the detours that go unconfirmed, and drops them if that does not help. Returns when to call it again.
     pub fn check_silence(&mut self, node: &mut Node<'_>, probes: &mut Probes) -> Time {
         let now = node.now;
-        self.abandon(node, |_, path| now - path.confirmed >= CONFIRMED_WITHIN);
-        let due = |path: &Path| {
-            path.confirmed + if path.doubted > path.confirmed { CONFIRMED_WITHIN } else { DOUBTED_AFTER }
+        let absent = self.absence.paths.clone();
+        let limit = |id| if absent.contains(&id) { CONFIRMED_AFTER_RESTART } else { CONFIRMED_WITHIN };
+        self.abandon(node, |id, path| now - path.confirmed >= limit(id));
+        let due = |(id, path): (PathId, &Path)| {
+            path.confirmed + if path.doubted > path.confirmed { limit(id) } else { DOUBTED_AFTER }
         };
-        for id in self.detours().filter(|(_, path)| due(path) <= now).map(|it| it.0).collect::<Vec<_>>() {
+        for id in self.detours().filter(|&it| due(it) <= now).map(|it| it.0).collect::<Vec<_>>() {
             self.probe(node, probes, id, Purpose::Survey);
             self.paths.entry(id).and_modify(|path| path.doubted = now);
         }
-        self.detours().map(|(_, path)| due(path)).min().unwrap_or(Time::NEVER)
+        self.detours().map(due).min().unwrap_or(Time::NEVER)
     }
 
     /// Drops the detours that go unused.
