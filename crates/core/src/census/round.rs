@@ -12,6 +12,8 @@ use crate::{NodeId, Span, Time};
 const MOST_AWAITED: usize = 1024;
 /// Fewer nodes are awaited at once if they are asked for their flows too, since those answers are larger.
 const MOST_AWAITED_WITH_FLOWS: usize = 256;
+/// So many parts of answers fit one link's queue with room to spare, even if each is full.
+const MOST_PARTS: usize = 192;
 /// Once nothing has come for this long beyond the longest round trip, the nodes that are still awaited are
 /// asked again. They then get twice as long.
 const ANSWERED_WITHIN: Span = Span::millis(350);
@@ -39,6 +41,10 @@ pub(super) struct Round {
     unasked: Vec<(NodeId, Awaited)>,
     awaited: BTreeMap<NodeId, Awaited>,
     entries: usize,
+    /// How many answers have begun to come, and how many parts of them.
+    heard: (usize, usize),
+    /// Some nodes were awaited in vain, perhaps because their answers overflowed a queue.
+    has_missed: bool,
     start: Time,
     /// When a question last left or an answer last came.
     active: Time,
@@ -85,7 +91,10 @@ impl Round {
 
     fn may_ask(&self) -> bool {
         let most = if self.flows { MOST_AWAITED_WITH_FLOWS } else { MOST_AWAITED };
-        !self.unasked.is_empty() && self.awaited.len() < most
+        let (answers, parts) = self.heard;
+        let fitting =
+            (MOST_PARTS * answers).checked_div(parts).filter(|_| self.has_missed || parts >= 2 * answers);
+        !self.unasked.is_empty() && self.awaited.len() < fitting.unwrap_or(most).clamp(1, most)
     }
 
     fn silent_at(&self) -> Time {
@@ -102,6 +111,7 @@ impl Round {
 
     pub fn next_to_ask(&mut self, now: Time) -> Option<NodeId> {
         if now >= self.silent_at() {
+            self.has_missed |= !self.awaited.is_empty();
             self.unasked.extend(std::mem::take(&mut self.awaited));
             self.unasked.retain(|(_, it)| it.tries < TRIES && now < self.start + LONGEST);
             (self.round_trip, self.wait) = (Span::ZERO, ANSWERED_WITHIN);
@@ -125,6 +135,7 @@ impl Round {
             return;
         }
         self.entries -= entries(whole);
+        self.heard = (self.heard.0 + usize::from(part == 0), self.heard.1 + 1);
         (self.active, *next) = (now, part.wrapping_add(1));
         if part == 0 {
             *whole = facts;

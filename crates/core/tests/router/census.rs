@@ -292,3 +292,20 @@ fn a_node_that_returns_during_a_census_is_asked_too() {
     net.nodes[0].router.set_carrier(net.now, end.1, true);
     assert_eq!(answered(&net.census(0, false).0), [1, 2, 3]);
 }
+
+/// All answers come through one tunnel, and together they are several times what its queue holds.
+#[test]
+fn many_large_answers_all_reach_an_asker_with_one_tunnel() {
+    let hubs = (2..22).map(|hub| (1, hub, 2));
+    let leaves = (22..400).map(|leaf| (2 + leaf % 20, leaf, 2));
+    let mut net = Net::settled(&Vec::from_iter([(0, 1, 2)].into_iter().chain(hubs).chain(leaves)));
+    for leaf in 22..400 {
+        let peers = (0..40).map(|_| (net.open(leaf).1, "p".repeat(63))).collect();
+        net.nodes[leaf].router.set_local_names(LocalNames { site: "s".into(), peers });
+    }
+    net.run(5_000);
+    for flows in [true, false] {
+        let (answers, took) = net.census(0, flows);
+        assert_eq!(answers.len(), 400, "after {took:?}");
+    }
+}
