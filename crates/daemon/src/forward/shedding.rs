@@ -31,7 +31,9 @@ impl Backlogs {
         let all: u64 = self.0.iter().map(|bytes| u64::from(bytes.load(Relaxed))).sum();
         let divisor = if is_shedding { HYSTERESIS } else { 1 };
         let most = u64::from(backlog.limit) / 2 / divisor;
-        all > most && u64::from(backlog.bytes) > most / QUEUES as u64 || lag > LONGEST_LAG / divisor
+        // An empty queue is not read again before a control packet comes, and would refuse all data until then.
+        let lags = backlog.bytes > 0 && lag > LONGEST_LAG / divisor;
+        all > most && u64::from(backlog.bytes) > most / QUEUES as u64 || lags
     }
 
     pub fn emptied(&self, queue: usize) {
@@ -73,6 +75,12 @@ mod tests {
         assert!(behind(1, 300, false) && !behind(2, 90, false) && behind(0, 700, false));
         [1, 2].into_iter().for_each(|queue| backlogs.emptied(queue));
         assert!(behind(0, 300, true) && !behind(0, 200, true));
+    }
+
+    #[test]
+    fn shedding_ends_when_a_full_read_takes_the_last_packet_however_long_that_waited() {
+        let empty = Backlog { bytes: 0, limit: 1600, drops: 0 };
+        assert!(!Backlogs::default().is_behind(0, empty, Span::millis(200), true));
     }
 
     #[test]
