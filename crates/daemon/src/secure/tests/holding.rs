@@ -317,3 +317,18 @@ fn the_spare_port_is_found_in_time_however_many_addresses_the_peer_has() {
         hosts.stays(REPAIR);
     });
 }
+
+#[test]
+fn steps_of_either_wall_clock_cost_a_tunnel_neither_data_nor_its_changes_of_keys() {
+    for_many_seeds(12, |hosts| {
+        hosts.is_busy = true;
+        hosts.join();
+        let start = hosts.now;
+        for _ in 0..2 {
+            let clock = Span::secs(1_799_992_800 + 3600 * hosts.rng.random_range(0..5));
+            hosts.hosts[hosts.rng.random_range(0..2)].clock = clock;
+            hosts.stays(Span::secs(200));
+        }
+        assert!(hosts.lost_at < start, "loss after {:?}", hosts.lost_at - start);
+    });
+}
