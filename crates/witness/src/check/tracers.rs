@@ -49,6 +49,8 @@ impl Marks {
 #[derive(Default)]
 struct Sightings {
     steps: Vec<Step>,
+    /// Those of them that had the mark. The others may be padding.
+    marked: Vec<Step>,
     /// Those without the mark where marks pass, each with the time of the last that did.
     lookalikes: Vec<(Step, Micros)>,
     /// Those that had the mark as they left.
@@ -69,13 +71,13 @@ impl Sightings {
 
     /// The lookalikes without which the steps cannot be one packet's. The mark was then taken off before it was seen.
     fn filling_holes(&self, source: usize, destination: usize) -> Vec<(Step, Micros)> {
-        let entered = BTreeSet::from_iter(self.steps.iter().map(|it| it[1]));
+        let entered = BTreeSet::from_iter(self.marked.iter().map(|it| it[1]));
         let all: Vec<_> = self.steps.iter().copied().chain(self.lookalikes.iter().map(|it| it.0)).collect();
         let is_missed = |node: &usize| shortest_way(&self.steps, source, *node).is_none();
-        let visited = self.steps.iter().map(|it| it[0]).chain(self.has_arrived.then_some(destination));
+        let visited = self.marked.iter().map(|it| it[0]).chain(self.has_arrived.then_some(destination));
         let holes: Vec<_> =
             visited.filter(is_missed).filter_map(|it| shortest_way(&all, source, it)).flatten().collect();
-        let is_twice = entered.len() < self.steps.len();
+        let is_twice = entered.len() < self.marked.len();
         let fills = |(step, _): &(Step, _)| is_twice || holes.contains(step) && !self.steps.contains(step);
         self.lookalikes.iter().copied().filter(fills).collect()
     }
@@ -107,7 +109,11 @@ pub fn follow(history: &History, model: Option<&Model>) -> BTreeMap<(Micros, usi
             slot(at - model.and_then(|it| it.last_clock_offset(source, node, at)).unwrap_or(0), source)
         };
         match *event {
-            Event::Tracer { from, source } => slots.entry(seen(source)).or_default().steps.push([from, node]),
+            Event::Tracer { from, source } => {
+                let sightings = slots.entry(seen(source)).or_default();
+                sightings.steps.push([from, node]);
+                sightings.marked.push([from, node]);
+            }
             Event::Lookalike { from, source } => {
                 let (sightings, step) = (slots.entry(seen(source)).or_default(), [from, node]);
                 match marks.last_passed(step, at) {
