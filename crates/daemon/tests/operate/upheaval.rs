@@ -1,4 +1,4 @@
-//! Seeded runs of restarts, kills, reloads, flushes and failures, over two gateways to one LAN, a hub with a summary
+//! Seeded runs of restarts, kills, reloads, flushes, and ports and routes that come and go, over two gateways to one LAN, a hub with a summary
 //! around that, and two exits. `NEAP_SEED` and `NEAP_STEPS` choose another run.
 
 use std::collections::BTreeSet;
@@ -75,6 +75,7 @@ fn mend(world: &World, node: usize) {
         world.run(
             node,
             "set -e; ip address replace 10.60.1.9/24 dev lan; ip address replace fd60:0:1::9/64 dev lan nodad
+            ip route replace 10.60.1.0/24 dev lan proto kernel src 10.60.1.1; ip route replace fd60:0:1::/64 dev lan proto kernel metric 256
             ip route replace 10.60.1.0/24 dev lan table 100; ip route replace fd60:0:1::/64 dev lan table 100",
         );
     }
@@ -131,6 +132,50 @@ fn step(
     format!("node {node}: {action}")
 }
 
+/// The same for the routes of a gateway or of the hub, the hub's port, and the client's state and device.
+fn side_step(world: &mut World, rng: &mut ChaCha8Rng, out: &mut BTreeSet<usize>) -> String {
+    let (node, either) = (rng.random_range(CLIENT..=GATEWAYS[1]), rng.random_bool(0.5));
+    let script = match node {
+        CLIENT => {
+            world.signal(node, Signal::SIGTERM);
+            world.reap(node);
+            let (config, line) = (world.read(node, "toml"), "device = 'neap0-new'\n");
+            let new =
+                if config.contains(line) { config.replace(line, "") } else { format!("{line}{config}") };
+            match either {
+                true => std::fs::remove_dir_all(world.path(node, "state")).unwrap(),
+                false => std::fs::write(world.path(node, "toml"), new).unwrap(),
+            }
+            world.start(node);
+            return format!(
+                "node {node}: restart {}",
+                if either { "without state" } else { "on another device" }
+            );
+        }
+        HUB if out.remove(&node) => {
+            "set -e; ip link set to7 up; ip address replace fe80::2/64 dev to7 nodad
+            ip route replace 10.60.0.0/16 via 172.16.0.7; ip route replace fd60::/32 via fe80::7 dev to7"
+        }
+        _ if out.remove(&node) => {
+            mend(world, node);
+            return format!("node {node}: mend");
+        }
+        _ => {
+            out.insert(node);
+            match node {
+                HUB if either => "ip link set to7 down",
+                HUB => "ip route delete 10.60.0.0/16 && ip route delete fd60::/32",
+                _ if either => "ip address flush dev lan scope global && ip -6 route flush table 100",
+                _ => {
+                    "for it in main 100; do ip -4 route flush dev lan table $it; ip -6 route flush dev lan table $it; done"
+                }
+            }
+        }
+    };
+    world.run(node, script);
+    format!("node {node}: {script}")
+}
+
 #[test]
 fn nothing_leaks_or_circles_and_all_that_can_be_reached_is() {
     let _alone = alone();
@@ -138,8 +183,9 @@ fn nothing_leaks_or_circles_and_all_that_can_be_reached_is() {
     let (seed, steps) = (setting("NEAP_SEED", 3), setting("NEAP_STEPS", 20));
     let (mut world, mut rng) = (network(), ChaCha8Rng::seed_from_u64(seed));
     let (mut out, mut stopped, mut history) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-    let mut flood = Vec::new();
-    for _ in 0..=steps {
+    // Every third step is drawn apart from the others.
+    let (mut flood, mut side_rng, steps) = (Vec::new(), ChaCha8Rng::seed_from_u64(!seed), steps * 3 / 2);
+    for number in 0..=steps {
         let began = Instant::now();
         let story = format!("NEAP_SEED={seed}, after {history:#?}");
         for (nodes, addresses) in [(&GATEWAYS[..], LAN_HOSTS), (&EXITS, SERVERS), (&[HUB], BEHIND_HUB)] {
@@ -164,7 +210,9 @@ fn nothing_leaks_or_circles_and_all_that_can_be_reached_is() {
         let leaked: Vec<_> = (CLIENT..ROUTER).map(|node| world.leaked(node)).collect();
         assert_eq!(leaked, [0; 6], "pings took uplinks: {story}");
         assert_eq!(world.counted(ROUTER), [0, 0], "pings circled: {story}");
-        if history.len() < steps as usize {
+        if number < steps && number % 3 == 2 {
+            history.push(side_step(&mut world, &mut side_rng, &mut out));
+        } else if number < steps {
             history.push(step(&mut world, &mut rng, &mut out, &mut stopped));
         }
     }
