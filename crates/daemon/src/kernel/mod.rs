@@ -167,7 +167,7 @@ impl KernelThread {
             rules: Rules::default(),
             labels: Labels::default(),
             on_link,
-            published: Published::default(),
+            published: Published::new(config.table),
             neighbours: Neighbours::default(),
             file: file.to_owned(),
             unaddressable: BTreeSet::new(),

@@ -7,6 +7,9 @@
 //! meta mark 0 ct status dnat ct direction reply ct original daddr ADDRESS meta mark set 78
 //! ```
 //!
+//! In a table of the operator's, the tunnels pass all of the overlay's routes by. An answer may be for a caller in the
+//! overlay, so there it gets [`ANSWER_MARK`], which passes only the exit by.
+//!
 //! A strict reverse-path filter asks the same question of each caller's packet. So where there is one, those get the mark
 //! too, unless they are going to the overlay, and the interface is told to [count marks](super::settings::count_marks).
 
@@ -29,8 +32,10 @@ use netlink_packet_netfilter::{
 use netlink_sys::Socket;
 
 use super::settings;
+use crate::config::MAIN_TABLE;
 use crate::sys::udp::MARK;
 
+pub const ANSWER_MARK: u32 = MARK + 1;
 const TABLE: &str = "neap";
 const CHAIN: &str = "published";
 /// After DNAT, and after the chains in which an operator sets marks, so that those win.
@@ -47,6 +52,7 @@ const FIB_DADDR_OIF: [(u16, i32); 3] = [(1, libc::NFT_REG_1), (2, 1), (3, 2)];
 
 #[derive(Default)]
 pub struct Published {
+    mark: u32,
     /// The addresses that the table was last written for, and the device if it marks the callers' packets too.
     written: (Vec<IpAddr>, Option<u32>),
     /// The interfaces that count marks. `None` if the last run may have left some.
@@ -55,6 +61,11 @@ pub struct Published {
 }
 
 impl Published {
+    /// `table` is the configured one.
+    pub fn new(table: u32) -> Self {
+        Self { mark: if table == MAIN_TABLE { MARK } else { ANSWER_MARK }, ..Self::default() }
+    }
+
     /// Makes the table right for these addresses of the host's, also if a firewall's reload has flushed it. `outside` are the
     /// interfaces that may count marks.
     pub fn mend<'a>(&mut self, addresses: &[IpAddr], outside: impl Iterator<Item = &'a str>, device: u32) {
@@ -90,9 +101,11 @@ impl Published {
         let mut changes = vec![NfTablesMessage::NewTable(table()), NfTablesMessage::DeleteTable(table())];
         if !addresses.is_empty() {
             changes.extend([NfTablesMessage::NewTable(table()), NfTablesMessage::NewChain(chain())]);
-            changes.extend(addresses.iter().map(|&address| NfTablesMessage::NewRule(rule(address, None))));
+            changes.extend(
+                addresses.iter().map(|&address| NfTablesMessage::NewRule(rule(address, self.mark, None))),
+            );
             let called = addresses.iter().filter(|it| it.is_ipv4() && device.is_some());
-            changes.extend(called.map(|&address| NfTablesMessage::NewRule(rule(address, device))));
+            changes.extend(called.map(|&address| NfTablesMessage::NewRule(rule(address, self.mark, device))));
         }
         let last = changes.len() - 1;
         // The kernel makes a batch's changes all at once. It answers each failure, and is asked to confirm the last.
@@ -121,7 +134,7 @@ fn chain() -> ChainMessage {
 }
 
 /// It is for answers, or with the `device` for the callers' packets that are routed elsewhere.
-fn rule(address: IpAddr, device: Option<u32>) -> RuleMessage {
+fn rule(address: IpAddr, mark: u32, device: Option<u32>) -> RuleMessage {
     let value = |bytes: &[u8]| DataAttribute::Value(bytes.to_vec());
     let compare = |operator, bytes: &[u8]| {
         Expressions::Cmp(vec![
@@ -176,7 +189,7 @@ fn rule(address: IpAddr, device: Option<u32>) -> RuleMessage {
     expressions.extend([
         Expressions::Immediate(vec![
             Immediate::DestinationRegister(Register::Reg1),
-            Immediate::Data(value(&MARK.to_ne_bytes())),
+            Immediate::Data(value(&mark.to_ne_bytes())),
         ]),
         Expressions::Meta(vec![Meta::Key(MetaKey::Mark), Meta::SourceRegister(Register::Reg1)]),
     ]);

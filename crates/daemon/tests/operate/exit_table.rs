@@ -177,8 +177,8 @@ fn a_reverse_lookup_passes_an_exit_in_the_operators_table() {
 }
 
 /// A client that publishes a port of a container. The exit node's host stands for a caller on the Internet.
-fn publishing() -> (World, [Process; 2]) {
-    let world = network("", "30.0.3.9");
+fn publishing(lines: &str) -> (World, [Process; 2]) {
+    let world = network(lines, "30.0.3.9");
     // The container's namespace lasts as long as its server.
     let pid = world.path(1, "container");
     let server = "socat TCP6-LISTEN:80,fork SYSTEM:\"echo welcome\"";
@@ -209,7 +209,7 @@ fn answers(world: &World, address: &str) -> bool {
 #[test]
 fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
     let _together = together();
-    let (world, _servers) = publishing();
+    let (world, _servers) = publishing("");
     world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
     world.browses_by_the_exit();
     for _ in 0..2 {
@@ -222,10 +222,57 @@ fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
     assert!(!world.run(1, "nft list tables").contains("neap"));
 }
 
+/// The same with a table of the operator's. The port is published to the overlay too, at the LAN's address.
+fn publishing_with_a_table() -> (World, [Process; 2]) {
+    let (world, servers) = publishing("table = 78\nannounce = ['10.60.1.0/24', 'fd60::/64']");
+    world.run(1, "for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
+    world.run(1, &PUBLISH.replace("iifname to2 ", ""));
+    world.browses_by_the_exit();
+    world.until("it answers a caller outside", || answers(&world, "30.0.1.9:80"));
+    (world, servers)
+}
+
+#[test]
+fn a_published_port_answers_a_caller_in_the_overlay_by_the_overlay_with_a_table_of_the_operators() {
+    let _together = together();
+    let (world, _servers) = publishing_with_a_table();
+    world.firewall(
+        1,
+        "postrouting",
+        "oifname to2 ip daddr 10.9.0.3 counter; oifname to2 ip6 daddr fd00:9::3 counter",
+    );
+    for has_rule in [true, false] {
+        for address in ["10.60.1.1:80", "[fd60::1]:80", "30.0.1.9:80", "[2b00:1::9]:80"] {
+            world.until(address, || {
+                let is_answered = answers(&world, address);
+                assert_eq!(world.counted(1), [0, 0], "answers took the uplink");
+                is_answered
+            });
+        }
+        if has_rule {
+            world.run(1, "for v in -4 -6; do ip $v rule delete priority 100; done");
+            world.until("that is seen", || world.neap(1, "status").contains("rule"));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the exit's guard refuses a published port's answers")]
+fn a_published_port_answers_while_the_exit_in_the_operators_table_is_lost() {
+    let _together = together();
+    let (world, _servers) = publishing_with_a_table();
+    world.run(3, "ip route replace 30.0.1.0/24 via 30.0.3.2 && ip route delete default");
+    world.until_refused(1, &SERVERS[..1]);
+    assert!(
+        answers(&world, "30.0.1.9:80"),
+        "known issue: the exit's guard refuses a published port's answers"
+    );
+}
+
 #[test]
 fn a_published_port_answers_behind_a_strict_reverse_path_filter() {
     let _together = together();
-    let (world, _servers) = publishing();
+    let (world, _servers) = publishing("");
     world.browses_by_the_exit();
     world.run(1, PUBLISH);
     world.until("it answers over IPv6", || answers(&world, "[2b00:1::9]:80"));

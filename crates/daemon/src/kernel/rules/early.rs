@@ -36,17 +36,16 @@ impl<'a> Early<'a> {
         Rule { early: Some(self.priority), ..rule }
     }
 
-    /// The rules that take the tunnels' datagrams past `table`, to whatever rule comes next.
+    /// The rules that take the tunnels' datagrams past `table`, to whatever rule comes next, and a published port's
+    /// answers past its exit.
     pub fn jumps(&self, exit: &Exit, family: AddressFamily) -> Vec<Rule> {
         let is_next =
             |it: &&Found| !it.ours && it.rule.table != self.config.table && it.priority > self.priority + 1;
         let Some(next) = self.behind.iter().find(is_next) else { return Vec::new() };
-        let rules = [Rule { marks: Marks::Tunnels, ..Rule::default() }].into_iter().chain(calls(
-            self.config,
-            exit,
-            family,
-        ));
-        rules.map(|rule| Rule { jump: Some(next.priority), ..rule }).collect()
+        let marked = [Marks::Tunnels, Marks::Answers].map(|marks| Rule { marks, ..Rule::default() });
+        let jumps = marked.into_iter().chain(calls(self.config, exit, family));
+        let to_overlay = Rule { marks: Marks::Answers, ..Rule::specific(self.config.table, family) };
+        [to_overlay].into_iter().chain(jumps.map(|rule| Rule { jump: Some(next.priority), ..rule })).collect()
     }
 
     /// The host's other tables, in the order in which it looks there.

@@ -9,6 +9,7 @@ use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessa
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 
 use crate::kernel::netlink::Netlink;
+use crate::kernel::published::ANSWER_MARK;
 use crate::kernel::route_message::PROTOCOL;
 use crate::sys::udp::MARK;
 
@@ -23,6 +24,8 @@ pub enum Marks {
     /// Only packets without any mark.
     None,
     Tunnels,
+    /// The answers of a published port, with a table of the operator's.
+    Answers,
     /// All but the tunnels' datagrams. The kernel inverts the whole rule, so it can have no other condition.
     Others,
 }
@@ -120,13 +123,15 @@ fn read(message: &RuleMessage) -> Found {
         0 if found.by_mark => Marks::None,
         MARK if is_inverted => Marks::Others,
         MARK => Marks::Tunnels,
+        ANSWER_MARK => Marks::Answers,
         _ => Marks::All,
     };
     found.single_source = rule.from.is_some_and(|it| IpNet::from(it).prefix_len() == header.src_len);
     rule.early = Some(found.priority).filter(|&it| it != PRIORITY);
     found.ours &= rule.early.is_none()
         || rule.jump.is_some()
-        || (rule.from_device.is_some() || rule.to.is_some()) && rule.longer_than.is_some();
+        || (rule.from_device.is_some() || rule.to.is_some() || mark == ANSWER_MARK)
+            && rule.longer_than.is_some();
     found
 }
 
@@ -150,6 +155,7 @@ pub fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
         match rule.marks {
             Marks::All => None,
             Marks::None => Some(RuleAttribute::FwMask(u32::MAX)),
+            Marks::Answers => Some(RuleAttribute::FwMark(ANSWER_MARK)),
             Marks::Tunnels | Marks::Others => Some(RuleAttribute::FwMark(MARK)),
         },
         rule.to.map(|to| RuleAttribute::Destination(to.addr())),

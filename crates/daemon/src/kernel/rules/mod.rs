@@ -195,7 +195,9 @@ impl Family {
             let inbound = tables.chain([Rule::lookup(fence::TABLE)]);
             rules.extend(inbound.map(|rule| Rule { from_device: Some(config.device.clone()), ..rule }));
         }
-        if exit.serves(family) && !self.stand_ins.is_empty() {
+        if exit.serves(family) && self.stand_ins.contains(&None) {
+            let answers = [specific(config.table), Rule::lookup(MAIN_TABLE)];
+            rules.extend(answers.map(|rule| Rule { marks: Marks::Answers, ..rule }));
             rules.extend(to_exit::calls(config, exit, family).map(|rule| Rule { table: MAIN_TABLE, ..rule }));
         }
         rules.extend(self.stand_ins.iter().map(|&to| match to {
