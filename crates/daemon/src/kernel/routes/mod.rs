@@ -86,7 +86,7 @@ pub struct Routes {
     dirty: BTreeSet<IpNet>,
     /// Blocks that are routed as one. A member may have routes of its own too, and those win.
     blocks: BTreeSet<IpNet>,
-    /// Blocks that are no longer whole, and prefixes that are being split. Their routes stay until the parts have theirs.
+    /// Blocks that are no longer whole, and prefixes that are being split or replaced. Their routes stay until the parts have theirs.
     broken: BTreeSet<IpNet>,
     /// When the present backlog began, and when it last grew.
     gathering: Option<(Time, Time)>,
@@ -481,6 +481,15 @@ impl Routes {
             }
             let carrier = self.carrier(prefix);
             let (guarded, routed) = self.wants(carrier);
+            // What takes a prefix's place may lie inside it, and so come later.
+            if !guarded
+                && !self.split.contains(&carrier)
+                && self.kinds(carrier).any(Kind::is_guard)
+                && self.dirty.first().is_some_and(|next| carrier.contains(next))
+            {
+                self.broken.insert(carrier);
+                continue;
+            }
             let depth = carrier.prefix_len() - self.whole_of(carrier).prefix_len();
             // Routes are added before others go. A guard that came first would hide the block's route for a moment.
             let wanted = [

@@ -77,6 +77,28 @@ fn a_block_is_taken_apart_without_a_gap_for_those_that_stay() {
 
 proptest! {
     #[test]
+    fn an_address_that_is_in_two_lists_in_a_row_is_routed_throughout(
+        lists in prop::collection::vec(prop::collection::btree_set((0_u8..64, 26_u8..=32), 0..12), 2..6)
+    ) {
+        let (mut routes, mut kernel, mut before) = (Routes::new(1, MAIN_TABLE), BTreeSet::new(), BTreeSet::new());
+        for list in lists {
+            let list: BTreeSet<_> = list.into_iter().map(|(number, length)| IpNet::new_assert(host(number).addr(), length).trunc()).collect();
+            before.difference(&list).for_each(|&prefix| routes.set(at(1), prefix, Change::Gone));
+            list.iter().for_each(|&prefix| routes.set(at(1), prefix, Change::Remote));
+            let is_in = |list: &BTreeSet<IpNet>, address: &IpNet| list.iter().any(|it| it.contains(address));
+            let staying: Vec<_> = (0..64).map(host).filter(|it| is_in(&before, it) && is_in(&list, it)).collect();
+            while routes.backlog() > 0 {
+                for (route, add) in routes.plan().1 {
+                    _ = if add { kernel.insert(route) } else { kernel.remove(&route) };
+                    prop_assert!(staying.iter().all(|&it| fate(&kernel, it).is_some()), "after {:?}", route);
+                }
+            }
+            prop_assert_eq!(kernel.iter().map(|it| it.0).collect::<BTreeSet<_>>(), list.clone());
+            before = list;
+        }
+    }
+
+    #[test]
     fn blocks_treat_every_address_as_separate_routes_would(
         steps in prop::collection::vec((0_u8..48, prop::sample::select(vec![32, 32, 32, 30, 28]), 0..5_usize), 1..60)
     ) {
