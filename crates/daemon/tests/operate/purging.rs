@@ -24,22 +24,27 @@ fn purge(world: &World, programs: &[&str]) -> String {
 #[test]
 fn a_purge_leaves_nothing_or_says_that_it_lacks_iproute2() {
     let _together = together();
-    let mut world = network("", "30.0.3.9");
-    world.run(1, "nft 'table ip t { chain c { type filter hook output priority 0; ct state new; }; }'");
-    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
-    let traces = ["neap0", "proto 78", "label 632", "2001:10::78", "table inet neap", "src_valid_mark = 78"];
-    let left = |world: &World| {
-        let listing =
-            "for v in -4 -6; do ip $v route show table all; ip $v rule; done; ip address; ip addrlabel
-            nft list tables; sysctl net.ipv4.conf";
-        let host = world.run(1, listing);
-        traces.into_iter().filter(|it| host.contains(it)).collect::<Vec<_>>()
-    };
-    world.until("the daemon has made everything", || left(&world) == traces);
-    world.crash(1);
-    assert!(purge(&world, &["sed", "grep"]).contains("iproute2 is gone"));
-    assert_eq!(purge(&world, &["sed", "grep", "ip", "nft"]), "");
-    assert_eq!(left(&world), [""; 0]);
+    let labels = World::new(1, &[]).run(1, "ip addrlabel");
+    // A host without an IPv6 address in the overlay has other labels, and a decoy.
+    for (removed, address) in [("", "fd00:9::1"), (", 'fd00:9::1'", "2001:10::78")] {
+        let mut world = network("", "30.0.3.9");
+        world.run(1, "nft 'table ip t { chain c { type filter hook output priority 0; ct state new; }; }'");
+        world.reload(1, &world.read(1, "toml").replace(removed, "")).unwrap();
+        let traces = ["neap0", "proto 78", "label 632", address, "table inet neap", "src_valid_mark = 78"];
+        let left = |world: &World| {
+            let listing =
+                "for v in -4 -6; do ip $v route show table all; ip $v rule; done; ip address; ip addrlabel
+                nft list tables; sysctl net.ipv4.conf";
+            let host = world.run(1, listing);
+            traces.into_iter().filter(|it| host.contains(it)).collect::<Vec<_>>()
+        };
+        world.until("the daemon has made everything", || left(&world) == traces);
+        world.crash(1);
+        assert!(purge(&world, &["sed", "grep"]).contains("iproute2 is gone"));
+        assert_eq!(purge(&world, &["sed", "grep", "ip", "nft"]), "");
+        assert_eq!(left(&world), [""; 0]);
+        assert_eq!(world.run(1, "ip addrlabel"), labels);
+    }
 }
 
 #[test]
