@@ -54,7 +54,7 @@ fn put_back(file: &Path, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<
     fence.want(now, &config, std::iter::empty(), &exit);
     fence.install(&mut netlink, NO_DEVICE)?;
     let (mut rules, mut labels) = (Rules::default(), Labels::default());
-    rules.mend(now, &mut netlink, &config, false, &exit)?;
+    rules.mend(now, &mut netlink, &config, BTreeSet::new(), &exit)?;
     labels.source = Source::needed(&[], &rules, &routes, &interfaces);
     labels.mend(&mut netlink, NO_DEVICE, &interfaces)?;
     while routes.backlog() > 0 {

@@ -6,6 +6,7 @@
 //!
 //! The holes in an [`Exit`]'s default route are kept with them. So are the routes that lead past a LAN's own route
 //! while that has no carrier: the kernel goes on using it, so only longer ones let the host reach the LAN by a standby.
+//! None is longer than that to a single address, which therefore has its route in [`DIVERSIONS`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -23,6 +24,7 @@ use crate::config::{Config, MAIN_TABLE};
 
 /// The number of our UDP port.
 pub const TABLE: u32 = 6327;
+pub const DIVERSIONS: u32 = 6329;
 /// No other route of ours has it, so their audit passes these by.
 const METRIC: u32 = 2_000_000_001;
 /// Nor this, which is for a guard behind one of these routes.
@@ -48,8 +50,9 @@ pub struct Fence {
 }
 
 impl Fence {
-    pub fn is_in_use(&self) -> bool {
-        self.wanted.keys().any(|&(table, ..)| table == TABLE)
+    /// Those of [`TABLE`] and [`DIVERSIONS`] that need a rule.
+    pub fn tables(&self) -> BTreeSet<u32> {
+        self.wanted.keys().map(|it| it.0).filter(|table| [TABLE, DIVERSIONS].contains(table)).collect()
     }
 
     /// Fences the prefixes for a while.
@@ -71,6 +74,8 @@ impl Fence {
         self.wanted.extend(
             halves(&self.diverted).map(|half| ((MAIN_TABLE, half, METRIC), (RouteType::Unicast, now))),
         );
+        let single = self.diverted.iter().filter(|it| it.prefix_len() == it.max_prefix_len());
+        self.wanted.extend(single.map(|&address| ((DIVERSIONS, address, METRIC), (RouteType::Unicast, now))));
         for (&(table, prefix), &kind) in &self.returns {
             self.wanted.insert((table, prefix, METRIC), (kind, now));
             // Packets must not circle while a route into the device is flushed or dead.

@@ -382,11 +382,11 @@ impl KernelThread {
         (self.fence.diverted, self.fence.own) = (self.diverted(), self.routes.own_pieces());
         self.fence.want(now, &self.config, self.subnets.networks(), &self.exit);
         self.fence.install(&mut self.requests, self.device)?;
-        if self.fence.is_in_use() == self.rules.is_fenced() { Ok(()) } else { self.mend_rules(now) }
+        if self.fence.tables() == *self.rules.fenced() { Ok(()) } else { self.mend_rules(now) }
     }
 
     fn mend_rules(&mut self, now: Time) -> std::io::Result<()> {
-        self.rules.mend(now, &mut self.requests, &self.config, self.fence.is_in_use(), &self.exit)?;
+        self.rules.mend(now, &mut self.requests, &self.config, self.fence.tables(), &self.exit)?;
         let unused = self.config.table != MAIN_TABLE && !self.rules.consult_table();
         self.shared.faults.lock().unused_table = unused.then_some(self.config.table);
         self.mend_published();

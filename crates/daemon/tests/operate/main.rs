@@ -25,6 +25,7 @@ mod room;
 mod seeing;
 mod serving;
 mod sources;
+mod standby;
 mod standing_aside;
 mod stopping;
 mod stored;

@@ -58,7 +58,8 @@ pub struct Rules {
     pub wide: Vec<IpNet>,
     /// The networks that this node has lost its way to.
     lost: Vec<IpNet>,
-    fenced: bool,
+    /// The fence's tables.
+    fenced: BTreeSet<u32>,
     stale: bool,
     next_mend: Time,
     failing: bool,
@@ -81,8 +82,8 @@ impl Rules {
         std::mem::replace(&mut self.lost, lost) != self.lost
     }
 
-    pub fn is_fenced(&self) -> bool {
-        self.fenced
+    pub fn fenced(&self) -> &BTreeSet<u32> {
+        &self.fenced
     }
 
     /// Such a rule needs [`super::labels`].
@@ -101,13 +102,13 @@ impl Rules {
         self.families.iter().filter_map(|family| family.consulted).min() == Some(true)
     }
 
-    /// Makes the rules right, with those for the fence if it is `fenced`.
+    /// Makes the rules right, with those for these tables of the fence.
     pub fn mend(
         &mut self,
         now: Time,
         netlink: &mut Netlink,
         config: &Config,
-        fenced: bool,
+        fenced: BTreeSet<u32>,
         exit: &Exit,
     ) -> io::Result<()> {
         (self.stale, self.fenced) = (false, fenced);
@@ -128,7 +129,8 @@ impl Rules {
             }
             let from = |(name, table)| Rule { from_device: Some(name), ..Rule::lookup(table) };
             wanted.extend(self.to_routers.iter().cloned().map(from));
-            wanted.extend(state.wanted(family, config, fenced, exit));
+            wanted.extend(self.fenced.get(&fence::DIVERSIONS).copied().map(Rule::lookup));
+            wanted.extend(state.wanted(family, config, self.fenced.contains(&fence::TABLE), exit));
             let theirs = || found.iter().filter(|it| !it.ours);
             state.by_source = theirs().map(|it| &it.rule).chain(&wanted).any(|rule| rule.from.is_some());
             state.by_mark = theirs().any(|it| it.by_mark);
