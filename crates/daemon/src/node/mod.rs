@@ -126,12 +126,15 @@ impl Node {
         (inheritance, notes): (Option<Inheritance>, Arc<Notes>),
     ) -> anyhow::Result<Self> {
         let now = sys::now();
-        let mut router = Router::new(config.id, config.record(), getrandom::u64()?, now);
+        // The configuration may list networks that the host has lost, which must not seem to be withdrawn only now.
+        let host = kernel.take_host();
+        let record = host.as_ref().map_or_else(|| config.record(), |host| host.record.clone());
+        let mut router = Router::new(config.id, record.clone(), getrandom::u64()?, now);
         if !config.transit {
             router.refuse_transit();
         }
         let mut directory = Directory::new(config.id);
-        directory.set_record(config.id, Some(&config.record()), |_| true);
+        directory.set_record(config.id, Some(&record), |_| true);
         directory.set_filter(&config.filter);
         directory.set_own_addresses(&config.addresses);
         let snapshot = Snapshot {
@@ -189,7 +192,7 @@ impl Node {
         node.resume_prefixes(now);
         node.resume_anycast(now, inheritance.as_ref().map(|it| &it.connections[..]));
         node.resume_after_restart(now);
-        if let Some(host) = node.kernel.take_host() {
+        if let Some(host) = host {
             node.set_host(now, host);
         }
         if let Some(bequest) = inheritance.and_then(|it| Bequest::parse(&it.bequest)) {
