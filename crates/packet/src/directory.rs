@@ -142,6 +142,11 @@ impl Directory {
         self.entries.get(&prefix).is_some_and(|entry| entry.eligible().nth(1).is_some())
     }
 
+    /// This node's prefixes that would stay the overlay's without it.
+    pub fn claimed_by_others(&self) -> impl Iterator<Item = IpNet> {
+        self.prefixes(self.me).iter().copied().filter(|it| self.entries[it].claimants().nth(1).is_some())
+    }
+
     /// Like [`Self::set_record`], for a record without roles, all of which is accepted.
     pub fn set_prefixes(&mut self, node: NodeId, prefixes: Option<Vec<IpNet>>) {
         let record = prefixes.map(|prefixes| Record { prefixes, ..Record::default() });

@@ -27,7 +27,7 @@ pub const TABLE: u32 = 6327;
 pub const DIVERSIONS: u32 = 6329;
 /// No other route of ours has it, so their audit passes these by.
 const METRIC: u32 = 2_000_000_001;
-/// Nor this, which is for a guard behind one of these routes.
+/// Nor this, which is for a guard behind one of these routes or of the host's.
 const GUARD_METRIC: u32 = METRIC + 1;
 /// The forwarding threads stop delivering to a prefix well within this.
 const LINGER: Span = Span::secs(10);
@@ -46,6 +46,8 @@ pub struct Fence {
     pub returns: BTreeMap<(u32, IpNet), RouteType>,
     /// The networks of the device's addresses, or their pieces.
     pub own: Vec<IpNet>,
+    /// See [`super::backing`].
+    pub backing: BTreeSet<IpNet>,
     failing: bool,
 }
 
@@ -96,7 +98,15 @@ impl Fence {
         // The kernel puts the route to an address's network in the main table, whichever has ours.
         let own = self.own.iter().copied().filter(|_| config.table != MAIN_TABLE);
         self.wanted.extend(own.map(|prefix| ((MAIN_TABLE, prefix, METRIC), (RouteType::Unreachable, now))));
+        self.wanted.extend(
+            self.backing.iter().map(|&it| ((MAIN_TABLE, it, GUARD_METRIC), (RouteType::Unreachable, now))),
+        );
         self.wanted.retain(|_, (_, needed)| now - *needed < LINGER);
+    }
+
+    /// The guards that the kernel has behind the host's own routes.
+    pub fn present_backing(&self) -> impl Iterator<Item = IpNet> {
+        self.present.keys().filter(|it| (it.0, it.2) == (MAIN_TABLE, GUARD_METRIC)).map(|it| it.1)
     }
 
     /// Whether the notice says that someone else removed one of these routes.

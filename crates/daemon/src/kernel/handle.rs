@@ -23,6 +23,9 @@ use crate::state::Store;
 /// What a reload changed, or why nothing did.
 pub type Outcome = Result<Vec<String>, String>;
 
+/// The node's addresses that others serve too, and all its prefixes that others have a claim to.
+pub type Shared = (BTreeSet<IpAddr>, BTreeSet<IpNet>);
+
 /// The host as the kernel last described it.
 #[derive(Clone, PartialEq)]
 pub struct Host {
@@ -77,8 +80,8 @@ pub struct Kernel {
     pub inherited: Mutex<BTreeMap<IpNet, bool>>,
     pub(super) wake: Wake,
     pub(super) routes: Mutex<BTreeMap<IpNet, Change>>,
-    /// The node's addresses that others have too, if that has changed.
-    pub(super) shared_addresses: Mutex<Option<BTreeSet<IpAddr>>>,
+    /// It is there if it has changed.
+    pub(super) shared: Mutex<Option<Shared>>,
     pub faults: Mutex<Faults>,
     pub store: Store,
     pub(super) host: Mutex<Option<Host>>,
@@ -103,7 +106,7 @@ impl Kernel {
             },
             inherited: Mutex::default(),
             routes: Mutex::default(),
-            shared_addresses: Mutex::default(),
+            shared: Mutex::default(),
             faults: Mutex::default(),
             store,
             host: Mutex::default(),
@@ -129,8 +132,8 @@ impl Kernel {
         let _ = self.wake.write(1);
     }
 
-    pub fn set_shared_addresses(&self, addresses: BTreeSet<IpAddr>) {
-        *self.shared_addresses.lock() = Some(addresses);
+    pub fn set_shared(&self, shared: Shared) {
+        *self.shared.lock() = Some(shared);
         let _ = self.wake.write(1);
     }
 

@@ -1,5 +1,6 @@
 //! The kernel thread: everything that may wait for the kernel's routing lock.
 
+mod backing;
 mod boot;
 mod device;
 mod exit;
@@ -41,7 +42,7 @@ use nix::sys::signalfd::{SfdFlags, SignalFd};
 pub use self::boot::{guard, refit_guards};
 use self::exit::Exit;
 use self::fence::Fence;
-pub use self::handle::{Host, Kernel};
+pub use self::handle::{Host, Kernel, Shared};
 use self::interfaces::Interfaces;
 pub use self::interfaces::{Interface, rename_former_device};
 use self::labels::{Labels, Source};
@@ -100,6 +101,7 @@ pub struct KernelThread {
     last_endpoints: (BTreeSet<IpAddr>, Time),
     subnets: Subnets,
     surroundings: surroundings::Surroundings,
+    backing: backing::Backing,
     exit: Exit,
     fence: Fence,
     rules: Rules,
@@ -162,6 +164,7 @@ impl KernelThread {
             shared_addresses,
             last_endpoints,
             new_addresses: BTreeMap::new(),
+            backing: Default::default(),
             exit: Exit::default(),
             fence: Fence::default(),
             rules: Rules::default(),
@@ -185,6 +188,7 @@ impl KernelThread {
             routes,
         };
         kernel_thread.fence.audit(&mut kernel_thread.requests)?;
+        kernel_thread.backing.inherit(now, kernel_thread.fence.present_backing());
         *kernel_thread.shared.inherited.lock() = kernel_thread.routes.inherited();
         kernel_thread.take_over_routes(now)?;
         kernel_thread.mend_rules(now)?;
@@ -229,8 +233,9 @@ impl KernelThread {
                 settling = std::mem::take(&mut *self.shared.settling.lock());
                 let changes = std::mem::take(&mut *self.shared.routes.lock());
                 self.change_routes(plane, now, changes);
-                if let Some(shared) = { self.shared.shared_addresses.lock().take() } {
-                    self.shared_addresses = shared;
+                if let Some((addresses, prefixes)) = { self.shared.shared.lock().take() } {
+                    (self.shared_addresses, self.backing.shared) = (addresses, prefixes);
+                    self.surroundings.invalidate();
                     self.choose_sources(now, &self.config.clone());
                 }
                 if self.routes.backlog() > routes::MANY && self.notices.take().is_some() {
@@ -284,13 +289,16 @@ impl KernelThread {
                 self.route_neighbours(plane, true)?;
             }
             self.review_surroundings(now)?;
+            let has_backlog = self.routes.backlog() > 0;
             if settling.is_empty() {
                 self.install_routes(now)?
             } else {
                 self.install_all_routes(now)?
             }
             self.follow_split_networks(now)?;
-            if self.fence.diverted != self.diverted() {
+            if self.fence.diverted != self.diverted()
+                || has_backlog && self.fence.backing != self.backing.guards(&self.routes)
+            {
                 self.raise_fence(now)?;
             }
             settling.iter().for_each(|client| _ = client.send(()));
@@ -380,6 +388,7 @@ impl KernelThread {
 
     fn raise_fence(&mut self, now: Time) -> std::io::Result<()> {
         (self.fence.diverted, self.fence.own) = (self.diverted(), self.routes.own_pieces());
+        self.fence.backing = self.backing.guards(&self.routes);
         self.fence.want(now, &self.config, self.subnets.networks(), &self.exit);
         self.fence.install(&mut self.requests, self.device)?;
         if self.fence.tables() == *self.rules.fenced() { Ok(()) } else { self.mend_rules(now) }
@@ -536,6 +545,9 @@ impl KernelThread {
             filter,
         };
         if host != self.host {
+            if host.filter.attached != self.host.filter.attached {
+                self.surroundings.invalidate();
+            }
             self.host = host.clone();
             let unread = self.shared.host.lock().replace(host);
             if unread.is_none() {

@@ -7,7 +7,7 @@
 //! router's interface has a table that leads those into the device, where they are dropped. A router that has sent
 //! packets for a prefix by way of this host is known to do that, and is not given any.
 //!
-//! And [`super::rules`] must know which wider routes would take what arrives on a peer's interface for the overlay.
+//! [`super::backing`] must know the host's routes to what it shares. And [`super::rules`] must know which wider routes would take what arrives on a peer's interface for the overlay.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,8 +46,8 @@ struct Scope {
     device: u32,
     /// The prefixes that are in question, and all around them.
     around: BTreeSet<IpNet>,
-    /// The lost prefixes that are left to this node's networks.
-    left: BTreeSet<IpNet>,
+    /// Those for which the routes inside them matter too.
+    inside: BTreeSet<IpNet>,
     /// The tables that packets from a peer's interface try first, and those interfaces.
     passage_tables: BTreeSet<u32>,
     peers: BTreeSet<u32>,
@@ -57,7 +57,7 @@ impl Scope {
     fn is_way(&self, route: &Route) -> bool {
         [MAIN_TABLE, LOCAL_TABLE].contains(&route.table)
             && (self.around.contains(&route.prefix)
-                || !self.left.is_empty() && outwards(route.prefix).any(|it| self.left.contains(&it)))
+                || !self.inside.is_empty() && outwards(route.prefix).any(|it| self.inside.contains(&it)))
     }
 
     fn is_wide(&self, route: &Route, routes: &Routes) -> bool {
@@ -99,6 +99,10 @@ impl Surroundings {
             false if self.scope.is_empty() => Time::NEVER,
             false => self.last_read + READ_EVERY.max(self.spent * REST_PER_READ),
         }
+    }
+
+    pub fn invalidate(&mut self) {
+        self.is_behind = true;
     }
 
     pub fn notice(&mut self, notice: &Message, routes: &Routes) {
@@ -145,10 +149,14 @@ impl KernelThread {
             return Ok(());
         }
         let (covered, left) = (self.routes.covered_networks(), self.routes.left_to_networks());
-        let in_question = covered.iter().chain(&left).chain(it.senders.keys());
+        let attached = self.host.filter.attached.iter().filter(|&&network| self.routes.has(network));
+        let shared: BTreeSet<_> = attached.chain(&self.backing.shared).copied().collect();
+        let inside = &left | &shared;
+        let in_question =
+            covered.iter().chain(&inside).chain(self.backing.prefixes()).chain(it.senders.keys());
         let around: BTreeSet<_> = in_question.copied().flat_map(outwards).collect();
-        it.is_behind |= !around.is_subset(&it.scope.around) || !left.is_subset(&it.scope.left);
-        it.scope = Scope { device: self.device, around, left, passage_tables, peers };
+        it.is_behind |= !around.is_subset(&it.scope.around) || !inside.is_subset(&it.scope.inside);
+        it.scope = Scope { device: self.device, around, inside, passage_tables, peers };
         if now >= it.due() {
             let before = sys::thread_time();
             it.mirror
@@ -164,6 +172,24 @@ impl KernelThread {
         let length = |network| way(network).map_or(0, |(prefix, _)| prefix.prefix_len());
         self.routes.keep_clear_of(covered.into_iter().map(|network| (network, length(network))));
 
+        let mut own = BTreeMap::new();
+        for &prefix in &shared {
+            for (&part, routes) in ways.range(prefix..=prefix.broadcast().into()) {
+                let is_local = |route: &&Route| route.table == LOCAL_TABLE;
+                own.insert(part, part == prefix && routes.iter().any(is_local));
+            }
+            own.extend(
+                self.config.addresses.iter().any(|it| prefix == it.addr().into()).then_some((prefix, true)),
+            );
+        }
+        let has_wider = |prefix: IpNet| {
+            let via_default = &self.config.announce_via_default;
+            outwards(prefix).any(|it| {
+                !is_default(it) && (via_default.contains(&it) || it != prefix && ways.contains_key(&it))
+            })
+        };
+        self.backing.follow(now, own, has_wider);
+
         // The host's own route to just that prefix says that it is really there, so nothing will be sent back.
         let routers = |prefix| {
             let routes = way(prefix).filter(|it| *it.0 != prefix).into_iter().flat_map(|it| it.1);
@@ -178,7 +204,7 @@ impl KernelThread {
             }
         }
         let (mut returns, mut interfaces) = (BTreeMap::new(), BTreeSet::new());
-        for &prefix in &it.scope.left {
+        for &prefix in &left {
             for (index, _) in routers(prefix) {
                 let inside = prefix..=prefix.broadcast().into();
                 let longer =
@@ -196,7 +222,10 @@ impl KernelThread {
         let mut wide: Vec<_> = wide.into_iter().take(MAX_WIDE).map(|it| it.1).collect();
         wide.sort_by_key(|it| Reverse(it.prefix_len()));
 
-        if returns != self.fence.returns || self.routes.own_pieces() != self.fence.own {
+        if returns != self.fence.returns
+            || self.routes.own_pieces() != self.fence.own
+            || self.backing.guards(&self.routes) != self.fence.backing
+        {
             self.fence.returns = returns;
             self.raise_fence(now)?;
         }

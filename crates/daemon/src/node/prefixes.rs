@@ -11,6 +11,7 @@ use super::Node;
 use super::event_log::node_name;
 use crate::config;
 use crate::control::{self, Answer, Forgotten};
+use crate::kernel::Shared;
 use crate::state::KnownNode;
 use crate::text::{self, Plain};
 
@@ -27,7 +28,7 @@ pub struct Conflicts {
     /// Since the start. A shared prefix does not count.
     pub total: u64,
     /// As the kernel thread was last told.
-    shared_addresses: Option<BTreeSet<IpAddr>>,
+    shared: Option<Shared>,
 }
 
 /// It is a conflict only while its node is reachable. The record of one that has left the fleet lasts for a while.
@@ -158,9 +159,11 @@ impl Node {
             self.router.reissue_record(now);
         }
         let own = self.config.addresses.iter().map(IpNet::addr);
-        let shared: BTreeSet<_> = own.filter(|&address| self.directory.is_shared(address.into())).collect();
-        if self.conflicts.shared_addresses.replace(shared.clone()).as_ref() != Some(&shared) {
-            self.kernel.set_shared_addresses(shared);
+        let addresses = own.filter(|&address| self.directory.is_shared(address.into())).collect();
+        let shared: Shared =
+            (addresses, self.directory.claimed_by_others().filter(|&it| !is_default(it)).collect());
+        if self.conflicts.shared.replace(shared.clone()).as_ref() != Some(&shared) {
+            self.kernel.set_shared(shared);
         }
     }
 

@@ -37,3 +37,45 @@ fn a_restart_of_a_gateway_whose_lan_is_down_refuses_nothing_that_goes_to_its_sta
         world.is_served_by(2, "node3")
     });
 }
+
+#[test]
+fn what_a_host_loses_takes_no_uplink_before_another_node_takes_it_over() {
+    let _together = together();
+    let anycast = ["10.53.0.1", "fd53::1"];
+    let list = "for it in 10.53.0.1 fd53::1; do ip address add $it dev lo && ip route add $it dev lo table 100; done";
+    for table in ["", "table = 78"] {
+        let world = gateways(3, &format!("{LAN}\nannounce_table = 100\n{table}"));
+        world.raise_lan(1);
+        for node in [2, 3] {
+            world.run(node, &format!("{list}; ip rule add lookup 78 && ip -6 rule add lookup 78"));
+            world
+                .reload(
+                    node,
+                    &world.read(node, "toml").replace("addresses = [", "addresses = ['10.54.0.1', "),
+                )
+                .unwrap();
+        }
+        let is_guarded = |node, prefixes: &[&str]| {
+            let guards = world.run(node, "ip route show type unreachable; ip -6 route show type unreachable");
+            prefixes.iter().all(|it| guards.contains(it))
+        };
+        world.until("the guards stand", || {
+            is_guarded(2, &["10.53.0.1", "fd53::1", "10.54.0.1", "10.60.1.0/24", "fd60:0:1::/64"])
+                && is_guarded(1, &["10.60.1.0/24"])
+        });
+        assert!(world.run(2, "ip route get 10.60.1.9").contains("dev lan"));
+
+        let lost = [&anycast[..], &LAN_HOSTS, &["10.54.0.1"]].concat();
+        let _floods = (world.flood(2, lost.clone()), world.flood(1, LAN_HOSTS));
+        world.run(2, "for it in 10.53.0.1/32 fd53::1/128; do ip route delete $it table 100; ip address delete $it dev lo; done");
+        world.run(2, "ip link set lan down");
+        world.run(1, "ip link set lan down");
+        world.reload(2, &world.read(2, "toml").replace("'10.54.0.1', ", "")).unwrap();
+        world.until("the other node is used", || {
+            lost.iter().all(|it| world.way(2, it) == "overlay")
+                && LAN_HOSTS.map(|it| world.way(1, it)) == ["overlay"; 2]
+        });
+        assert_eq!([world.leaked(1), world.leaked(2)], [0, 0], "{table}");
+        assert!(!world.run(2, "ip route; ip -6 route").contains("2000000002"));
+    }
+}

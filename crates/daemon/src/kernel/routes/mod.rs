@@ -242,6 +242,10 @@ impl Routes {
         prefix.prefix_len() < prefix.max_prefix_len() && self.members(prefix).next().is_some()
     }
 
+    pub fn is_guarded(&self, prefix: IpNet) -> bool {
+        self.kinds(prefix).any(Kind::is_guard)
+    }
+
     pub fn has_ipv6(&self) -> bool {
         self.wanted.last_key_value().is_some_and(|(prefix, _)| prefix.addr().is_ipv6())
     }
@@ -284,7 +288,7 @@ impl Routes {
         let before = std::mem::replace(&mut self.split, networks.flat_map(around).collect());
         for prefix in &before ^ &self.split {
             self.dirty.extend(halves(prefix).chain([prefix]));
-            if self.split.contains(&prefix) && self.kinds(prefix).any(Kind::is_guard) {
+            if self.split.contains(&prefix) && self.is_guarded(prefix) {
                 self.broken.insert(prefix);
             }
         }
@@ -370,7 +374,7 @@ impl Routes {
 
     /// Whether the kernel leads the prefix into the device.
     fn is_routed(&self, prefix: IpNet) -> bool {
-        let by_block = || self.wanted.contains_key(&prefix) && !self.kinds(prefix).any(Kind::is_guard);
+        let by_block = || self.wanted.contains_key(&prefix) && !self.is_guarded(prefix);
         self.kinds(prefix).any(Kind::is_device)
             || self.split.contains(&prefix) && self.wants_whole(prefix).1
             || block_around(prefix).is_some_and(|block| self.kinds(block).any(Kind::is_device) && by_block())
@@ -484,7 +488,7 @@ impl Routes {
             // What takes a prefix's place may lie inside it, and so come later.
             if !guarded
                 && !self.split.contains(&carrier)
-                && self.kinds(carrier).any(Kind::is_guard)
+                && self.is_guarded(carrier)
                 && self.dirty.first().is_some_and(|next| carrier.contains(next))
             {
                 self.broken.insert(carrier);

@@ -1,0 +1,51 @@
+//! The guards behind the host's own routes to what other nodes announce too.
+//!
+//! Such a prefix has none of [`super::routes`] while the host has it. When the host loses it, they take a second to come, and
+//! its traffic must not take the default route meanwhile. A guard behind a route of the same length changes nothing until then.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ipnet::IpNet;
+use neap_core::{Span, Time};
+use neap_packet::is_default;
+
+use super::routes::Routes;
+use super::surroundings::outwards;
+
+/// By then the overlay has taken over, unless no other node has the prefix any more.
+const LINGER: Span = Span::secs(5);
+
+#[derive(Default)]
+pub struct Backing {
+    /// This node's prefixes that another node has a claim to.
+    pub shared: BTreeSet<IpNet>,
+    /// Each with the time when its route went, if it has, and whether that was an address of the host's.
+    guards: BTreeMap<IpNet, (Option<Time>, bool)>,
+}
+
+impl Backing {
+    /// The last run's guards stay until this run knows what is shared.
+    pub fn inherit(&mut self, now: Time, guards: impl Iterator<Item = IpNet>) {
+        self.guards.extend(guards.map(|prefix| (prefix, (Some(now), true))));
+    }
+
+    pub fn prefixes(&self) -> impl Iterator<Item = &IpNet> {
+        self.guards.keys()
+    }
+
+    /// Those of them that the overlay's own guards have not taken over.
+    pub fn guards(&self, routes: &Routes) -> BTreeSet<IpNet> {
+        let is_taken_over = |prefix| outwards(prefix).any(|it| !is_default(it) && routes.is_guarded(it));
+        self.prefixes().copied().filter(|&prefix| !is_taken_over(prefix)).collect()
+    }
+
+    /// Takes the host's present routes to such prefixes, each with whether it is an address. A wider route of the host's makes
+    /// up for any other, so where `has_wider` says that there is one, a guard would only hide it.
+    pub fn follow(&mut self, now: Time, own: BTreeMap<IpNet, bool>, has_wider: impl Fn(IpNet) -> bool) {
+        self.guards.values_mut().for_each(|(gone, _)| _ = gone.get_or_insert(now));
+        self.guards.extend(own.into_iter().map(|(prefix, is_address)| (prefix, (None, is_address))));
+        self.guards.retain(|&prefix, &mut (gone, is_address)| {
+            gone.is_none_or(|gone| now - gone < LINGER) && (is_address || !has_wider(prefix))
+        });
+    }
+}
