@@ -228,8 +228,15 @@ fn publishing_with_a_table() -> (World, [Process; 2]) {
     world.run(1, "for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
     world.run(1, &PUBLISH.replace("iifname to2 ", ""));
     world.browses_by_the_exit();
-    world.until("it answers a caller outside", || answers(&world, "30.0.1.9:80"));
+    world.until("it answers a caller outside", || answers_a_stranger(&world));
     (world, servers)
+}
+
+/// The exit's route has a hole for its own address.
+fn answers_a_stranger(world: &World) -> bool {
+    world
+        .attempt(2, "socat -u TCP:30.0.1.9:80,bind=20.0.0.2,connect-timeout=1 -")
+        .is_ok_and(|it| it == "welcome\n")
 }
 
 #[test]
@@ -249,8 +256,9 @@ fn a_published_port_answers_a_caller_in_the_overlay_by_the_overlay_with_a_table_
                 is_answered
             });
         }
+        assert!(answers_a_stranger(&world));
         if has_rule {
-            world.run(1, "for v in -4 -6; do ip $v rule delete priority 100; done");
+            world.run(1, "for v in -4 -6; do ip $v rule delete lookup 78; done");
             world.until("that is seen", || world.neap(1, "status").contains("rule"));
         }
     }
@@ -261,12 +269,9 @@ fn a_published_port_answers_a_caller_in_the_overlay_by_the_overlay_with_a_table_
 fn a_published_port_answers_while_the_exit_in_the_operators_table_is_lost() {
     let _together = together();
     let (world, _servers) = publishing_with_a_table();
-    world.run(3, "ip route replace 30.0.1.0/24 via 30.0.3.2 && ip route delete default");
+    world.run(3, "ip route delete default");
     world.until_refused(1, &SERVERS[..1]);
-    assert!(
-        answers(&world, "30.0.1.9:80"),
-        "known issue: the exit's guard refuses a published port's answers"
-    );
+    assert!(answers_a_stranger(&world), "known issue: the exit's guard refuses a published port's answers");
 }
 
 #[test]

@@ -378,6 +378,8 @@ fn what_arrives_on_a_peers_interface_for_the_overlay_does_not_take_a_wider_route
     }
     world.run(2, "ip route add 10.9.0.0/20 via 192.0.2.2");
     world.soon("a new route gives way too", || way("10.9.0.3").contains("dev neap0"));
+    world.run(2, "ip rule delete lookup 78");
+    world.soon("it was the operator's rule that went", || world.neap(2, "status").contains("rule"));
 }
 
 #[test]

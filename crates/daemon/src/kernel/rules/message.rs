@@ -15,6 +15,8 @@ use crate::sys::udp::MARK;
 
 /// Just before the main table's. Rules of one priority apply in the order of their making.
 pub const PRIORITY: u32 = 32765;
+/// Behind all the host's rules, for those that are reached by a jump.
+pub const LATE: u32 = 2_000_000_000;
 
 /// The firewall marks that a rule is for.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -32,8 +34,8 @@ pub enum Marks {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Rule {
-    /// Its priority, if that is not [`PRIORITY`].
-    pub early: Option<u32>,
+    /// `None` is [`PRIORITY`].
+    pub priority: Option<u32>,
     pub table: u32,
     /// Packets go on at the rule with this priority, instead of looking in a table.
     pub jump: Option<u32>,
@@ -127,11 +129,10 @@ fn read(message: &RuleMessage) -> Found {
         _ => Marks::All,
     };
     found.single_source = rule.from.is_some_and(|it| IpNet::from(it).prefix_len() == header.src_len);
-    rule.early = Some(found.priority).filter(|&it| it != PRIORITY);
-    found.ours &= rule.early.is_none()
+    rule.priority = Some(found.priority).filter(|&it| it != PRIORITY);
+    found.ours &= rule.priority.is_none_or(|it| it == LATE)
         || rule.jump.is_some()
-        || (rule.from_device.is_some() || rule.to.is_some() || mark == ANSWER_MARK)
-            && rule.longer_than.is_some();
+        || (rule.from_device.is_some() || rule.to.is_some()) && rule.longer_than.is_some();
     found
 }
 
@@ -144,7 +145,7 @@ pub fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
     message.header.flags.set(RuleFlags::Invert, rule.marks == Marks::Others);
     let range = |(first, last)| RulePortRange::new(first, last);
     let attributes = [
-        Some(RuleAttribute::Priority(rule.early.unwrap_or(PRIORITY))),
+        Some(RuleAttribute::Priority(rule.priority.unwrap_or(PRIORITY))),
         Some(RuleAttribute::Protocol(PROTOCOL.into())),
         Some(rule.jump.map_or(RuleAttribute::Table(rule.table), RuleAttribute::Goto)),
         rule.from_device.clone().map(RuleAttribute::IifName),

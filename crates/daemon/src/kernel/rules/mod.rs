@@ -125,6 +125,7 @@ impl Rules {
                 let lost = self.lost.iter().copied().filter(of_family).map(|to| Rule::within(MAIN_TABLE, to));
                 let passages = early.passages(family, self.wide.iter().copied().filter(of_family));
                 wanted.extend(jumps.into_iter().chain(lost).chain(passages).map(|rule| early.place(rule)));
+                wanted.sort_by_key(|rule| rule.priority);
                 self.passage_tables.extend(early.tables());
             }
             let from = |(name, table)| Rule { from_device: Some(name), ..Rule::lookup(table) };
@@ -198,8 +199,7 @@ impl Family {
             rules.extend(inbound.map(|rule| Rule { from_device: Some(config.device.clone()), ..rule }));
         }
         if exit.serves(family) && self.stand_ins.contains(&None) {
-            let answers = [specific(config.table), Rule::lookup(MAIN_TABLE)];
-            rules.extend(answers.map(|rule| Rule { marks: Marks::Answers, ..rule }));
+            rules.extend(to_exit::answers(config, family));
             rules.extend(to_exit::calls(config, exit, family).map(|rule| Rule { table: MAIN_TABLE, ..rule }));
         }
         rules.extend(self.stand_ins.iter().map(|&to| match to {

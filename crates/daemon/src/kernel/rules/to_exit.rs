@@ -75,3 +75,9 @@ pub fn calls(config: &Config, exit: &Exit, family: AddressFamily) -> impl Iterat
     let rule = Rule { protocol: Some(IpProtocol::Udp), source_ports: Some((port, port)), ..Rule::default() };
     exit.addresses(family).filter(move |_| applies).map(move |it| Rule { from: Some(it), ..rule.clone() })
 }
+
+/// A published port's answers take the overlay's routes in the operator's table, but not its exit.
+pub fn answers(config: &Config, family: AddressFamily) -> [Rule; 2] {
+    [Rule::specific(config.table, family), Rule::lookup(MAIN_TABLE)]
+        .map(|rule| Rule { marks: Marks::Answers, ..rule })
+}
