@@ -59,6 +59,15 @@ pub struct Marks {
 }
 
 impl Marks {
+    pub fn barred(&self) -> Vec<u8> {
+        self.barred.members().collect()
+    }
+
+    /// Bars a class that the last run had barred. It is tested again as soon as it is used.
+    pub fn bar(&self, class: u8) {
+        self.barred.set(class, true);
+    }
+
     /// The class that a datagram may show, if its packet has this one.
     pub(super) fn outer(&self, class: u8) -> u8 {
         self.used.set(class, true);

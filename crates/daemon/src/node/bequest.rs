@@ -28,6 +28,9 @@ pub struct Bequest {
     /// By peer: a size that its tunnel carries, and one that it does not.
     #[serde(default)]
     pub narrow: BTreeMap<String, (usize, usize)>,
+    /// By peer: the traffic classes that its path drops.
+    #[serde(default)]
+    pub barred: BTreeMap<String, Vec<u8>>,
     /// By peer: the share of its packets that a lossy tunnel loses.
     #[serde(default)]
     pub lossy: BTreeMap<String, f64>,

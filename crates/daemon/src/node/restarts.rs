@@ -432,6 +432,11 @@ impl Node {
             self.peers.iter().filter_map(|(link, it)| Some((it.name.clone(), self.router.loss(link)?)));
         Bequest {
             lossy: lossy.collect(),
+            barred: self
+                .peers
+                .iter()
+                .map(|(_, peer)| (peer.name.clone(), peer.meter.marks.barred()))
+                .collect(),
             written_us: sys::now().0,
             calls: answered.into_values().flatten().collect(),
             detours,
@@ -464,6 +469,12 @@ impl Node {
         }
         self.restarts.unsent = Some(bequest.unsent());
         for (_, peer) in self.peers.iter_mut() {
+            bequest
+                .barred
+                .get(&peer.name)
+                .into_iter()
+                .flatten()
+                .for_each(|&class| peer.meter.marks.bar(class));
             if let Some(&narrow) = bequest.narrow.get(&peer.name) {
                 peer.sizing = Sizing::resume(narrow);
                 peer.note_hole();

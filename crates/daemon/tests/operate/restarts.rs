@@ -338,6 +338,17 @@ fn a_restart_loses_nothing_on_a_path_that_silently_drops_large_packets() {
 }
 
 #[test]
+fn a_restart_loses_nothing_on_a_path_that_drops_marked_datagrams() {
+    let _alone = alone();
+    let mut world = World::chain(2);
+    world.firewall(1, "output", "ip daddr 10.9.0.2 ip ecn set ect0");
+    world.firewall(2, "input", "iifname to1 ip6 ecn != not-ect counter drop");
+    let streams = [Stream::start(&world, 1, 2, "10.9.0.2")];
+    assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
+    assert!(world.counted(2)[0] > 0, "no datagram had a mark");
+}
+
+#[test]
 fn a_restart_brings_no_traffic_back_to_a_tunnel_that_is_lossy_or_has_a_hole() {
     let _alone = alone();
     for fault in ["meta length > 500 numgen inc mod 8 0", "meta length > 500"] {
