@@ -301,9 +301,10 @@ impl Filler<'_> {
             _ => DataPacket::parse(bytes).ok().map(|packet| packet.header.dest),
         };
         // A daemon that has just started may not know whose the address is.
-        let is_restarting =
-            dest.map_or(!awaited.restarting.is_empty(), |it| awaited.restarting.contains(&it));
-        let until = self.now + if is_restarting { RESTART_WAIT } else { STALE_AFTER };
+        let given_up =
+            dest.map_or_else(|| awaited.restarting.values().max(), |it| awaited.restarting.get(&it));
+        let until =
+            self.now + given_up.map_or(STALE_AFTER, |&at| (at - self.now).clamp(STALE_AFTER, RESTART_WAIT));
         let has_arrived = source != Source::Host && dest == Some(table.me());
         waiting::Packet { since: self.read, until, fate, source, has_arrived, bytes: bytes.into() }
     }

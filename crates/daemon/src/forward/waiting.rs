@@ -3,7 +3,7 @@
 //! Each is tried again with every new snapshot, with the trail that it came with, so waiting can cause no loop. Once
 //! one has found a way, those of its [`Line`] follow it in order, and at about the pace at which they came.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
@@ -35,8 +35,9 @@ pub struct Awaited {
     pub own: bool,
     /// The nodes that have said that they may stop, until a moment after they are lost, and all that are `held`.
     pub nodes: BTreeSet<NodeId>,
-    /// Those of them that have only just said so. Their packets wait for [`RESTART_WAIT`], and others for a second.
-    pub restarting: BTreeSet<NodeId>,
+    /// Those of them that have only just said so, and when each is given up. Their packets wait until then, for
+    /// [`RESTART_WAIT`] at most. Others wait for a second.
+    pub restarting: BTreeMap<NodeId, Time>,
     /// Those of them that have asked for a pause, or have just said goodbye to this node. Any route to one is about to
     /// be lost, and a packet that took it might find that the only way back is along its trail. After a restart, also
     /// the nodes that so far have only a poor route.
@@ -230,9 +231,13 @@ impl Serving<'_> {
         let Queue { lines, moving, sizes, tried, served, next_expiry, due } = &mut *self.queue;
         let (mut fates, mut expired) = (Vec::new(), Vec::new());
         let mut place = |packet: &mut Packet| {
-            let fate = Some(forward(packet)).filter(|&fate| !may_mend(fate));
-            fates.extend(fate);
-            fate.is_some()
+            let fate = forward(packet);
+            if !may_mend(fate) {
+                fates.push(fate);
+            } else if !matches!(packet.source, Source::Early(_)) {
+                packet.fate = fate;
+            }
+            !may_mend(fate)
         };
         let is_new = !std::mem::replace(tried, Arc::downgrade(snapshot)).ptr_eq(tried);
         // The control thread has this called at each of its turns, so after such a gap the whole node has been paused.

@@ -13,7 +13,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use neap_core::{SavedPath, Span, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::forward::Unsent;
+use crate::forward::{RESTART_WAIT, Unsent};
 use crate::secure::Handshake;
 use crate::sys::udp::{LISTENING, Path};
 
@@ -83,10 +83,11 @@ impl Bequest {
         packets.into_iter().map(|(since, bytes)| (since.0, BASE64_STANDARD.encode(bytes))).collect()
     }
 
-    pub fn unsent(&self) -> Unsent {
+    pub fn unsent(&self, now: Time) -> Unsent {
         let decode = |(since, text): &(u64, String)| Some((Time(*since), BASE64_STANDARD.decode(text).ok()?));
         let unread_since = Time(self.unread_since_us.unwrap_or(self.written_us));
-        Unsent { packets: self.packets.iter().filter_map(decode).collect(), unread_since }
+        let recent = self.packets.iter().filter(|(since, _)| now - Time(*since) < RESTART_WAIT);
+        Unsent { packets: recent.filter_map(decode).collect(), unread_since }
     }
 
     /// Those that can still be answered.

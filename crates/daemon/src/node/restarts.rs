@@ -243,7 +243,10 @@ impl Node {
             returns,
             ..
         } = &mut self.restarts;
-        stopping.extract_if(.., |_, until| now >= *until).for_each(|(node, _)| self.directory.touch(node));
+        for (node, _) in stopping.extract_if(.., |_, until| now >= *until) {
+            restarting.remove(&node);
+            self.directory.touch(node);
+        }
         just_left.retain(|&node, until| {
             now < *until && self.plane.snapshot.load().tunnels.link_to(self.router.table(), node).is_none()
         });
@@ -271,7 +274,10 @@ impl Node {
         if old.own && !own {
             self.router.recall(&[]);
         }
-        let new = Awaited { own, nodes, restarting: restarting.keys().copied().collect(), held, back };
+        let given_up = |(&node, &until): (&NodeId, &Time)| {
+            (node, stopping.get(&node).map_or(until, |it| until.min(*it)))
+        };
+        let new = Awaited { own, nodes, restarting: restarting.iter().map(given_up).collect(), held, back };
         (new != **old).then(|| Arc::new(new))
     }
 
@@ -467,7 +473,7 @@ impl Node {
         for (dest, paths) in bequest.detours.clone() {
             self.restarts.detours.insert(NodeId(dest), paths.into_iter().filter_map(renumber).collect());
         }
-        self.restarts.unsent = Some(bequest.unsent());
+        self.restarts.unsent = Some(bequest.unsent(now));
         for (_, peer) in self.peers.iter_mut() {
             bequest
                 .barred

@@ -379,6 +379,34 @@ fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
 }
 
 #[test]
+fn restarts_lose_nothing_beside_tunnels_that_are_overloaded_nearly_full_drained_slow_and_narrow() {
+    let _alone = alone();
+    let plain = [(1, 2), (1, 3), (1, 5), (3, 5), (3, 6), (1, 7)];
+    let mut world = World::new(7, &plain);
+    plain.into_iter().for_each(|(a, b)| world.plug(a, b));
+    let _lines = [(2, 3, 5), (1, 4, 25), (1, 6, 40)].map(|(a, b, ms)| world.plug_delayed(a, b, ms));
+    for (node, device, kbit) in [(1, 2, 6000), (1, 4, 5200), (4, 1, 5200), (1, 5, 500), (1, 6, 500)] {
+        world.run(
+            node,
+            &format!("tc qdisc add dev to{device} root tbf rate {kbit}kbit burst 4kb latency 100ms"),
+        );
+    }
+    world.run(1, "ip link set to7 gso_max_segs 1");
+    world.firewall(7, "input", "iifname to1 meta length > 1300 drop");
+    world.keep_state(1);
+    (1..=7).for_each(|node| world.start(node));
+    world.converge();
+    world.neap(1, "drain --force --wait 0 to5");
+    world.until("the way to 6 is by 3", || world.neap(1, "why node6").contains("All traffic, by to3"));
+    let flows =
+        [(1, 2, 1100), (1, 2, 1100), (1, 4, 1100), (4, 1, 1100), (1, 5, 200), (1, 6, 200), (1, 7, 1280)];
+    let streams = flows.map(|(a, b, size)| Stream::of_size(&world, a, b, &format!("10.9.0.{b}"), size));
+    for _ in 0..2 {
+        assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
+    }
+}
+
+#[test]
 fn what_has_waited_for_a_restart_overflows_no_tunnel() {
     let _alone = alone();
     let mut world = World::new(2, &[]);

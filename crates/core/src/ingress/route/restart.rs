@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Path, Route, nodes};
 use crate::ingress::probes::{Probes, steps};
-use crate::map::Tunnel;
+use crate::map::{Tunnel, length};
 use crate::node::Node;
+use crate::routes::spans_last_resort;
 use crate::wire::{Hop, Purpose};
 use crate::{Cause, Event, FlowId, LinkId, Metric, NodeId, PathId, Span, Time};
 
@@ -101,8 +102,8 @@ impl Route {
     }
 
     /// Puts flows back on the paths that they had in the last run. A path is taken only if its first neighbour has
-    /// sent its table in this run. The vector is not touched. If it has chosen another next hop this time, which may
-    /// well be that of a detour, its flows keep their old path as a detour too.
+    /// sent its table in this run, and it is no last resort that the vector avoids. The vector is not touched. If it has
+    /// chosen another next hop this time, which may well be that of a detour, its flows keep their old path as a detour too.
     pub fn resume(&mut self, node: &mut Node<'_>, saved: &[SavedPath], next_id: &mut u16) {
         let (now, mut joined) = (node.now, Vec::new());
         for SavedPath { link, neighbour, onward, flows, is_detour } in saved {
@@ -114,6 +115,9 @@ impl Route {
                 let hops = [(*link, *neighbour, node.routes.cost(*link).0)].into_iter().chain(onward.clone());
                 let hop = |(link, to, cost)| Hop { cost: Metric(cost), ..Hop::dead(to, link) };
                 let steps = steps(node.me(), &hops.map(hop).collect::<Vec<_>>());
+                if spans_last_resort(length(&steps) - node.routes.metric(self.dest)) {
+                    continue;
+                }
                 *next_id = next_id.checked_add(1).unwrap_or(1);
                 id = PathId(*next_id);
                 joined.push(nodes(&steps));
