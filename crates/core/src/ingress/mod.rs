@@ -336,6 +336,10 @@ impl Ingress {
         self.cx.probes.reports.learn(node.now, owner, hop);
         let since = Time(node.now.0.saturating_sub(NOTICE_TAKES.0));
         self.entries.values_mut().for_each(|entry| entry.route.hear_report(node, since, owner, &hop));
+        let waiting = self.entries.iter().filter(|(_, entry)| entry.route.is_waiting());
+        for dest in waiting.map(|(&dest, _)| dest).collect::<Vec<_>>() {
+            self.with(node, dest, |_, _, _| {});
+        }
     }
 
     pub fn hear_solicit(&mut self, node: &mut Node<'_>, owner: NodeId, dest: NodeId, hop: Hop) {

@@ -376,6 +376,9 @@ fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
     let streams = [(); 4].map(|()| Stream::of_size(&world, 1, 2, "10.9.0.2", 1100));
     assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
     assert_eq!(lost_by_restart_of(&mut world, 2, &streams), 0);
+    let (since, changes) = (Instant::now(), || world.read(1, "changes"));
+    world.until("the detour has been probed again", || since.elapsed() > Duration::from_millis(2500));
+    assert!(!changes().contains("detour 2 repair"), "{}", changes());
 }
 
 #[test]

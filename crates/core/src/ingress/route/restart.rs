@@ -60,6 +60,11 @@ impl Route {
         awaits
     }
 
+    /// Whether [`Self::watch_absence`] has work to do.
+    pub fn is_waiting(&self) -> bool {
+        !self.absence.paths.is_empty()
+    }
+
     /// Probes the detours that await their destination, or gives them up. Returns when to call it again.
     pub fn watch_absence(&mut self, node: &mut Node<'_>, probes: &mut Probes) -> Time {
         let Self { absence, paths, .. } = self;
