@@ -1,13 +1,19 @@
 //! What a router is told of a neighbour's orderly restart, and what it hands on over its own.
 
 use super::Router;
-use crate::{LinkId, Meter, NodeId, SavedPath, Time};
+use crate::link::LAST_RESORT;
+use crate::{LinkId, Meter, Metric, NodeId, SavedPath, Time};
 
 impl Router {
     /// The neighbour has said that it is about to stop. If it then ends the epoch and is back by `until`, the link has
     /// not failed, so it is neither put on probation nor nearer to being shunned.
     pub fn expect_restart(&mut self, link: LinkId, until: Time) {
         self.link_mut(link).into_iter().for_each(|link| link.expect_restart(until));
+    }
+
+    /// What this node's own drain adds to each of its routes.
+    pub fn drain_penalty(&self) -> Metric {
+        if self.drained { LAST_RESORT } else { Metric::ZERO }
     }
 
     /// The share of its packets that the link loses through a fault of its own, if it is lossy.

@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use super::Router;
-use crate::link::{Grace, HELLO_INTERVAL, LAST_RESORT, Link, MOST_PATIENCE, TICK};
+use crate::link::{Grace, HELLO_INTERVAL, Link, MOST_PATIENCE, TICK};
 use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
 
 /// A tick that runs later than this is a *stall*. This node was not running, so its neighbours' silence
@@ -167,7 +167,7 @@ impl Router {
     }
 
     pub(super) fn cost(&mut self, now: Time, id: LinkId) -> Metric {
-        let penalty = if self.drained { LAST_RESORT } else { Metric::ZERO };
+        let penalty = self.drain_penalty();
         self.link_mut(id).map_or(Metric::INFINITE, |link| link.cost(now) + penalty)
     }
 

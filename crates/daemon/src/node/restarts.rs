@@ -150,7 +150,12 @@ fn wait_until(patience: Span, is_done: impl Fn() -> bool) {
 fn route(router: &Router, node: NodeId) -> Option<Route> {
     let NextHopView { link, neighbour, metric, .. } = router.next_hop_view(node)?;
     // A tunnel that was in use is on probation if the node did not ask for a pause, and that tells no way from another.
-    Some(Route { link, metric: metric.without_shunning(), is_direct: neighbour == node })
+    // Nor does this node's own drain.
+    Some(Route {
+        link,
+        metric: (metric - router.drain_penalty()).without_shunning(),
+        is_direct: neighbour == node,
+    })
 }
 
 /// Whether the way to the node is a last resort, or begins with a lossy tunnel. A drain of this node makes all its routes

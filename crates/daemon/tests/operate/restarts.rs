@@ -201,6 +201,17 @@ fn a_restart_sends_nothing_over_a_drained_tunnel_in_either_direction() {
 }
 
 #[test]
+fn a_drained_node_sends_nothing_over_a_drained_tunnel_when_its_neighbour_restarts() {
+    let _alone = alone();
+    let (mut world, _line) = drained_shortcut();
+    world.neap(2, "drain --force --wait 0");
+    let stream = Stream::start(&world, 2, 1, "10.9.0.1");
+    restart(&mut world, 1);
+    assert_eq!(stream.lost(&world), [0; 0]);
+    assert_eq!(peer(&world, 2, "to1").sent_packets, 0);
+}
+
+#[test]
 fn a_restart_loses_nothing_from_a_neighbour_whose_own_tunnel_is_the_slower_way() {
     let _alone = alone();
     let mut world = World::new(3, &[]);
