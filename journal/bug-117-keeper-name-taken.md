@@ -1,11 +1,14 @@
-# 117. A local user who holds the keeper's socket name spoils every restart
+# 117. A local user who held the keeper's socket name spoiled every restart
 
-Not reached. Found at 0d14617 by the first test of the operator's tools in this round, by a Claude model that had not written the code.
+Fixed. Found at 0d14617 by the first test of the operator's tools, by a Claude model that had not written the code.
 
-**How it shows.** With another program on the abstract socket `neap/keeper`, a restart takes 1.1 s, loses packets and gives programs errors.
+**How it showed.** With another program on the abstract socket `neap/keeper`, a restart took 1.1 s, lost packets and gave programs errors.
 
-**Cause.** An abstract name has no owner. Since bug 52's fix the daemon takes the name as soon as it is free, but not before.
+**Cause.** An abstract name has no owner. The daemon also waited for an answer before it looked whose socket it was.
 
-**Next to try.** A random name, kept in the device's alias, which only a privileged process can set. The old name must still be asked after an upgrade.
+**Fix.** If the name is taken, the keeper adds a random number to it. The next daemon finds such names in the kernel's list of sockets, and passes over other users' without waiting.
+The plain name stays in use where it is free, so that a daemon of 0d14617 finds the keeper after a downgrade. Keeping the name in the device's alias was the first idea, but operators may use that.
 
-**Test.** `a_program_that_has_the_keepers_name_does_not_keep_it_from_running`, which is expected to fail.
+**Cost.** Each start reads `/proc/self/net/unix`.
+
+**Test.** `a_program_that_has_the_keepers_name_does_not_keep_it_from_running`, which failed before. It now restarts the node too.

@@ -1,11 +1,22 @@
-# 50. What waited for a restart leaves in one burst
+# 50. What waited for a restart left in one burst
 
-Not reached. Found by the check of a record of clients' packets under faults at 0d14617, by a model that had not written the code.
+Fixed. Found by the check of a record of clients' packets under faults at 0d14617, by a model that had not written the code.
 
-**How it shows.** A tunnel that is 60% full loses 35 to 147 packets each way at every restart.
+**How it showed.** A tunnel that was 60% full lost 35 to 147 packets each way at every restart.
 
-**Cause.** `forward/waiting.rs` releases everything in one batch, and a link has no pace in a new epoch.
+**Cause.** `forward/waiting.rs` released everything in one batch.
 
-**Next to try.** Release at a little over the rate at which the packets came, with later packets for the same node behind them. A pace on the link alone would not do, as its queue drops what stands for so long.
+**Fix** (`forward/line.rs`). Packets wait in a line for each pair of hosts, with TCP apart. A line leaves with the gaps that its packets came with, less 5%, and later packets join it until it has caught up.
+The device keeps no times, so what gathered there is taken to have come evenly.
 
-**Test.** `what_has_waited_for_a_restart_overflows_no_tunnel`, which is expected to fail.
+| option | verdict |
+|---|---|
+| A pace on the link | Its queue drops what stands for so long, and the narrow place may be further on. Not built. |
+| Use the known capacity | Few tunnels are measured, and a sender knows only its first. Not built. |
+| Gaps cut by 8% | A tunnel that was 94% full lost up to 18 packets in five restarts of six. |
+| Gaps cut by 5% | At 94%, one restart of three still lost packets (88). At 90%, none of thirty did. Chosen. |
+
+**Cost.** The longest wait is as before, but the delay now fades over twenty times the wait, and 5 s at most, even on an empty tunnel. Meanwhile each source is read by one thread at a time.
+A wait of over 0.25 s is made up faster, as a game should not lag for longer. That can overflow a busy tunnel: a wait of 0.9 s lost 24 packets on one that was 85% full.
+
+**Tests.** `what_has_waited_for_a_restart_overflows_no_tunnel`, which failed before, and two beside the code.
