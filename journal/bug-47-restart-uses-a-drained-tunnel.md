@@ -17,9 +17,10 @@ Fixed. Found by the check of a record of clients' packets under faults at 0d1461
 **The slower tunnel.** After that fix the vector itself still chose an undrained, slower tunnel for 0.2 to 0.9 s. A tunnel that had carried data came back on probation, and an idle one did not. Each restart also counted as a failure towards shunning.
 The first guess was that news of the better way came late; sending it at once changed nothing, and was taken out again. Now an epoch that the neighbour ends after a Pause is no failure: its link gets no probation and no strike. It is still tested once.
 
-Two more causes showed under load, in the fixer's own runs:
+Three more causes showed under load, in the fixer's own runs:
 - Between a link's new epoch and its greeting nothing was held, so waiting packets could leave by a route that was about to be retracted.
 - A node's own drain was in its route's metric, but not in that of the direct tunnel. So a node that was drained, or stopping too, took any direct tunnel for a good one, and lost 80 packets on a thin one.
+- After a drain and a stop within one second, the better way came back only after 0.4 s, probably as the links gather their messages after much news. The wait had ended by then. Beside a last resort it now lasts the whole 0.5 s.
 
 **Cost.** Packets wait 0.5 s if the better way does not come back. A later tester found that they also did in the upgrade from 0d14617, if the only way was drained. The wait now ends once all neighbours' tables are in and none has a better route. Only that tester's script shows this.
 

@@ -80,10 +80,12 @@ impl Returns {
         self.0.retain(|_, former| former.left.is_none_or(|left| now < left + RESTART_WAIT + LONGEST_WAIT));
         let gone = self.0.iter_mut().filter(|(_, former)| former.left.is_some());
         let waits = |(&node, former): (&NodeId, &mut Former)| {
-            let is_worse =
-                route(node).is_some_and(|new| new.may_do_harm() && new.is_clearly_worse_than(former.route));
-            let wait = (Span(TRIPS * u64::from(former.route.delay().0)) + SLACK).min(LONGEST_WAIT);
-            former.patience = is_worse.then(|| former.patience.unwrap_or(now + wait));
+            let worse =
+                route(node).filter(|new| new.may_do_harm() && new.is_clearly_worse_than(former.route));
+            let usual = (Span(TRIPS * u64::from(former.route.delay().0)) + SLACK).min(LONGEST_WAIT);
+            // After much news a link gathers its messages, and the old route takes longer. A last resort is worth that wait.
+            let wait = |new: Route| if new.metric.without_last_resorts().1 { LONGEST_WAIT } else { usual };
+            former.patience = worse.map(|new| former.patience.unwrap_or(now + wait(new)));
             former.patience.is_some_and(|until| now < until).then_some(node)
         };
         gone.filter_map(waits).collect()

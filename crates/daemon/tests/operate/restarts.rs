@@ -204,7 +204,7 @@ fn a_restart_sends_nothing_over_a_drained_tunnel_in_either_direction() {
 fn a_drained_node_sends_nothing_over_a_drained_tunnel_when_its_neighbour_restarts() {
     let _alone = alone();
     let (mut world, _line) = drained_shortcut();
-    world.neap(2, "drain --force --wait 0");
+    world.neap(2, "drain --force");
     let stream = Stream::start(&world, 2, 1, "10.9.0.1");
     restart(&mut world, 1);
     assert_eq!(stream.lost(&world), [0; 0]);
