@@ -9,7 +9,7 @@ Fixed. Found by the check of a record of clients' packets under faults at 0d1461
 **Fix.** A daemon that stops leaves those sizes with the keeper. The next one cuts its packets from the start, and tests the tunnel again at once.
 
 It leaves each lossy tunnel's loss there too, and a hole follows from the sizes. The tunnel must then make up for its losses like any other. Packets wait up to 0.5 s while their only route begins with a lossy tunnel, unless it did before.
-Bug 147 is the same for marks.
+Bug 147 is the same for marks, and bug 157 for the kernel's MTU.
 
 **What is left.** All this is forgotten after a kill or a stop of over 3.5 s, which lose packets anyway.
 

@@ -28,6 +28,9 @@ pub struct Bequest {
     /// By peer: a size that its tunnel carries, and one that it does not.
     #[serde(default)]
     pub narrow: BTreeMap<String, (usize, usize)>,
+    /// By peer: the largest datagram that the kernel sent whole, where the tunnel had larger ones.
+    #[serde(default)]
+    pub mtu_limits: BTreeMap<String, usize>,
     /// By peer: the traffic classes that its path drops.
     #[serde(default)]
     pub barred: BTreeMap<String, Vec<u8>>,

@@ -443,6 +443,11 @@ impl Node {
             self.peers.iter().filter_map(|(link, it)| Some((it.name.clone(), self.router.loss(link)?)));
         Bequest {
             lossy: lossy.collect(),
+            mtu_limits: self
+                .peers
+                .iter()
+                .filter_map(|(_, it)| Some((it.name.clone(), it.mtu_limit?)))
+                .collect(),
             barred: self
                 .peers
                 .iter()
@@ -490,6 +495,8 @@ impl Node {
                 peer.sizing = Sizing::resume(narrow);
                 peer.note_hole();
             }
+            peer.mtu_limit = bequest.mtu_limits.get(&peer.name).copied();
+            peer.sizing.set_ceiling(peer.mtu_limit);
         }
         let meters = self.plane.meters(now, &self.peers.meters);
         for (link, peer) in self.peers.iter() {

@@ -349,6 +349,17 @@ fn a_restart_loses_nothing_on_a_path_that_silently_drops_large_packets() {
 }
 
 #[test]
+fn a_restart_loses_nothing_on_a_tunnel_with_a_small_mtu_that_drops_fragments() {
+    let _alone = alone();
+    let mut world = World::prepared(2, &[(1, 2)], |world| {
+        world.run(1, "ip link set to2 mtu 1300 gso_max_segs 1");
+        world.firewall(2, "input", "iifname to1 exthdr frag exists drop");
+    });
+    let streams = [Stream::of_size(&world, 1, 2, "10.9.0.2", 1280)];
+    assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
+}
+
+#[test]
 fn a_restart_loses_nothing_on_a_path_that_drops_marked_datagrams() {
     let _alone = alone();
     let mut world = World::chain(2);
