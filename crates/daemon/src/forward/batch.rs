@@ -10,8 +10,8 @@ use neap_core::wire::Padding;
 use neap_core::{Arrival, LinkId, MAX_CONTROL_PACKET, NodeId, Time, UNHINDERED, can_wait, is_control};
 use neap_packet::offload::{self, Joiner};
 use neap_packet::{
-    DataPacket, Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, Waypoints, bundle, ecn, kind,
-    pieces, sizing,
+    DataPacket, Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, Waypoints, bundle, ecn,
+    is_routable, kind, pieces, sizing,
 };
 
 use super::backlog::Datagrams;
@@ -316,6 +316,8 @@ impl Filler<'_> {
         packet.udp_source_port().is_some_and(|port| self.plane.sockets.seals_from(port))
             && self.snapshot.tunnels.endpoints.contains(&packet.destination())
             && packet.udp_payload().is_some_and(secure::is_message)
+            && (self.plane.host_addresses.load().contains(&packet.source())
+                || !is_routable(packet.source().into()))
     }
 
     pub fn take_plain(&mut self, message: Received<'_>, at: Time, switch: &mut Switch) {

@@ -23,6 +23,7 @@ mod tunnel;
 mod waiting;
 mod worker;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -61,6 +62,8 @@ pub struct Plane {
     pub snapshot: ArcSwap<Snapshot>,
     /// The time until which the snapshot may be forwarded by.
     good_until: AtomicU64,
+    /// The host's routable addresses on all its interfaces.
+    pub host_addresses: ArcSwap<BTreeSet<IpAddr>>,
     pub inbox: Arc<Inbox>,
     pub totals: Totals,
     kernel_drops: Mutex<KernelDrops>,
@@ -81,6 +84,7 @@ impl Plane {
             sockets,
             snapshot: ArcSwap::from_pointee(snapshot),
             good_until: 0.into(),
+            host_addresses: ArcSwap::default(),
             inbox,
             totals: Totals::default(),
             kernel_drops: Mutex::default(),

@@ -306,6 +306,9 @@ impl Node {
         if host.config != self.config {
             self.reconfigure(now, host.config);
         }
+        let single = host.filter.attached.iter().filter(|it| it.prefix_len() == it.max_prefix_len());
+        let addresses = single.chain(&self.config.addresses).map(|it| it.addr());
+        self.plane.host_addresses.store(Arc::new(addresses.collect()));
         let filter = host.filter.announcing(&host.record.prefixes);
         self.announce(now, host.record);
         self.peers.set_interfaces(now, &mut self.router, &host.interfaces);

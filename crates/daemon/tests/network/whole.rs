@@ -45,6 +45,19 @@ fn masqueraded_udp_passes_though_its_source_port_is_the_daemons() {
 }
 
 #[test]
+fn another_machines_tunnel_to_our_peer_is_not_taken_for_our_own() {
+    let world = World::pair("");
+    let nat = "chain n { type nat hook postrouting priority 100; udp sport 7000 snat to 192.168.7.5:6328; }";
+    world.run(1, &format!("nft 'table ip nat {{ {nat}; }}'"));
+    world.run(1, "ip route add 192.168.12.2 dev neap0 table 9; ip rule add pref 1 sport 7000 lookup 9");
+    let socket = world.within(1, || UdpSocket::bind("10.9.0.1:7000").unwrap());
+    socket.send_to(&[4, 0, 0, 0, 7, 7, 7, 7], "192.168.12.2:6328").unwrap();
+    // Nobody announces the peer's address, so a packet that passes finds no route.
+    world.until("it is counted", || world.counters(1).nested_drops + world.counters(1).no_route_drops > 0);
+    assert_eq!((world.counters(1).nested_drops, world.counters(1).no_route_drops), (0, 1));
+}
+
+#[test]
 fn a_packet_that_loses_a_piece_is_counted() {
     let world =
         World::prepared(2, &[(1, 2)], |world| (1..=2).for_each(|it| world.configure(it, "mtu = 2000")));
