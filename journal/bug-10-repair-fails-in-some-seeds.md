@@ -28,5 +28,27 @@ The judge blames any such spell on the flow's last event, here a start 14 s befo
 **7702771.** Other people's traffic offered the only tunnel 14 times its rate, so it lost 94% for three minutes, and the daemon once suspended it for 0.9 s.
 By the promise that tunnel had failed. The judge counts only a tunnel's own loss as failure, so it held the ends to be connected, and applied the same rule.
 
-**The rate has not fallen.** Of the fresh seeds 8800000 to 8801999, Repair failed in two at 0d14617 and in three afterwards. 8800586 and 8801107 fail on both, and were not examined.
-In 8801193 a flow is dark for 0.67 s on a detour, which the judge counts from an event 10.45 s before.
+**A ring that turns round on slow hops.** Of the fresh seeds 8800000 to 8801999, Repair failed in two at 0d14617 and in three after the fixes above. 8800586 and 8801107 failed on both, and had one cause.
+When a long path turns round, each node needs a rank under the one before it, so it waits for a round trip of its own until a request has been relayed six times. That count allowed for long links, but not for
+slow ones: a deep queue in the first seed, and nodes that had just restarted, and so spaced their segments, in the second. Each node then took 1.6 s.
+
+A relay whose own route has just changed now counts three times for a repair, so the third node of such a row asks the destination. The waits over 24 draws of each seed:
+
+| extra count | 8800586: mean, and draws that break Repair | 8801107 |
+|---|---|---|
+| none | 10.1 s, 13 | 4.5 s, 12 |
+| 1 | 5.1 s, 0 | 2.1 s, 2 |
+| 2, which is kept | 4.9 s, 0 | 2.1 s, 1 |
+| 5 | 7.7 s, 3 | 2.1 s, 0 |
+
+The first guess was the doubt of bug 7, which a print of every request ruled out. Counting a busy host's spacing as length, or asking for a seqno after a second, was rejected on paper: a fleet that is short of CPU would then send every request to its destination.
+`a_ring_turns_round_in_time_though_one_hop_is_slow` broke Repair in 113 of 200 draws before, and in none after. `tidewell-faults` raises 552 seqnos where it raised 15, with the same outages and control traffic. 400 simulated nodes on a busy host raise 7, where they raised 2.
+
+**The other seeds that were examined,** from 8801193 and the 6,000 from 8810000, before that fix:
+
+| seed | what happened | who was wrong |
+|---|---|---|
+| 8801193, 8810031, 8814350 | the flow is dark for 0.2 to 2.3 s in all, and the judge counts a late relapse from the first event | the daemon relapses, but no flow is dark for 10 s |
+| 8815104 | the only way crosses a full queue of 2 s | neither: the promise assumes a second for the whole way |
+| 8813665 | a tunnel that had healed was taken for lossy for 20 s more | the daemon |
+| 8811190 | a shared uplink falls to a 150th of its rate behind a deep queue, and its links are taken for lossy and not paced | the daemon, as in bug 85 |

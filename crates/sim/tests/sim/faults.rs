@@ -62,6 +62,11 @@ fn a_ring_of_ocean_tunnels_turns_round_in_time() {
 }
 
 #[test]
+fn a_ring_turns_round_in_time_though_one_hop_is_slow() {
+    replay("ring-turns-behind-a-queue", &[]);
+}
+
+#[test]
 fn our_own_overload_is_seldom_taken_for_a_failure() {
     replay(
         "flap-own-overload-taken-for-failure",
