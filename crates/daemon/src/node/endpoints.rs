@@ -12,6 +12,7 @@ use neap_packet::is_default;
 
 use super::Node;
 use crate::config::PeerKind;
+use crate::secure::Locator;
 
 #[derive(Default, PartialEq)]
 struct Addresses {
@@ -40,6 +41,14 @@ impl Node {
         has(certain) || has(possible) && !self.directory.remembers(prefix)
     }
 
+    /// Whether a lost peer's name now gives another address than it was heard at, inside a network that a live node
+    /// announces. A name server inside that network may well answer so, and the network matters more than one tunnel.
+    fn is_rival_answer(&self, locator: &Locator, ip: IpAddr) -> bool {
+        let mut live = self.router.records().filter(|(node, _)| self.routed.contains(node));
+        locator.path().is_some_and(|path| path.remote.ip().to_canonical() != ip)
+            && live.any(|(_, record)| record.prefixes.iter().any(|&it| !is_default(it) && it.contains(&ip)))
+    }
+
     pub(super) fn review_endpoints(&mut self, now: Time) {
         let mut addresses = Addresses::default();
         let before = std::mem::take(&mut self.endpoints.once_attached);
@@ -57,7 +66,7 @@ impl Node {
                     || lost_networks.iter().any(|it| !is_default(*it) && it.contains(&ip));
                 if was_attached || self.filter.is_attached(ip) {
                     self.endpoints.once_attached.insert(ip);
-                } else if is_current {
+                } else if is_current && (is_literal || !self.is_rival_answer(locator, ip)) {
                     addresses.certain.insert(ip);
                 }
             }

@@ -439,6 +439,27 @@ fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_but_against_the_tu
 }
 
 #[test]
+fn a_lost_peers_new_address_does_not_displace_a_network_that_a_live_node_serves() {
+    let _together = together();
+    let mut world = with_absent_peer("", "endpoint = 'localhost'");
+    fs::write(world.path(1, "hosts"), "10.70.0.3 desktop.test\n").unwrap();
+    let prelude = format!("mount --bind {:?} /etc/hosts", world.path(1, "hosts"));
+    fs::write(world.path(1, "prelude"), prelude).unwrap();
+    world.stop(1);
+    world.rewrite(1, "localhost", "desktop.test");
+    let mut state: serde_json::Value = serde_json::from_str(&world.read(1, "state/state.json")).unwrap();
+    state["paths"]["desktop"] = serde_json::json!({ "remote": "[::ffff:30.0.7.7]:6328" });
+    fs::write(world.path(1, "state/state.json"), state.to_string()).unwrap();
+    world.start(1);
+    world.converge();
+    world.until("the name has long been looked up", || {
+        assert!(!world.neap(1, "routes").contains("refused"));
+        world.status(1).unwrap().uptime_s > 3.0
+    });
+    assert!(world.server_of(HOST) == 3 && world.answers(1, HOST));
+}
+
+#[test]
 fn a_peer_whose_name_leads_into_a_prefix_of_the_overlay_can_be_called() {
     let _together = together();
     let mut world = with_absent_peer("", "endpoint = 'localhost'");
