@@ -1,8 +1,9 @@
 //! Connections to anycast addresses: those that enter here outlast a restart, and a drain can wait for those that end here.
 
+use std::net::IpAddr;
 use std::os::unix::fs::FileExt;
 
-use neap_core::Time;
+use neap_core::{NodeId, Time};
 use neap_packet::SavedAnycast;
 
 use super::Node;
@@ -27,7 +28,14 @@ impl Node {
         let write = move |offset, bytes: &[u8]| drop(notes.connections.write_all_at(bytes, offset));
         self.plane.traffic.connections.mirror_to(write);
         self.kernel.store.with(|state| {
-            mirrored.into_iter().for_each(|mirrored| SavedAnycast::complete(&mut state.anycast, mirrored));
+            let former = |address: IpAddr| {
+                let mut nodes = state.nodes.iter().filter(|(_, known)| !known.unreachable);
+                let (id, _) = nodes.find(|(_, known)| known.prefixes.contains(&address.into()))?;
+                id.parse().ok().map(NodeId)
+            };
+            if let Some(mirrored) = mirrored {
+                SavedAnycast::complete(&mut state.anycast, mirrored, former);
+            }
             if !self.kernel.restarted {
                 state.anycast.values_mut().for_each(SavedAnycast::close);
             }

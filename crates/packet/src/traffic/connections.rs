@@ -108,10 +108,21 @@ impl SavedAnycast {
         choices.eq(table.anycast_choices().take(SAVED_ADDRESSES)) && saved.values().all(|it| !it.is_complete)
     }
 
-    /// Adds what the last run had [mirrored](Connections::mirror_to) by its end, however that came.
-    pub fn complete(saved: &mut BTreeMap<IpAddr, Self>, mirrored: &[u8]) {
+    /// Adds what the last run had [mirrored](Connections::mirror_to) by its end, however that came. An address may have
+    /// got its second node too late to be saved, and `former` then gives the node that it had before.
+    pub fn complete(
+        saved: &mut BTreeMap<IpAddr, Self>,
+        mirrored: &[u8],
+        former: impl Fn(IpAddr) -> Option<NodeId>,
+    ) {
         let mut lists = Lists::default();
-        Record::decode_all(mirrored).for_each(|record| lists.add(&record));
+        for record in Record::decode_all(mirrored) {
+            lists.add(&record);
+            saved.entry(record.address).or_insert_with(|| {
+                let node = former(record.address).unwrap_or(record.node).0;
+                Self { node, former: None, is_complete: true, others: Vec::new() }
+            });
+        }
         for (address, it) in saved {
             it.others.extend(lists.take(address));
             it.is_complete = true;

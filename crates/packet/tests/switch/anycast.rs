@@ -265,13 +265,28 @@ fn an_idle_connection_from_before_the_second_node_outlasts_kills_and_so_do_those
     for port in 2..5 {
         let mut saved = ingress.traffic.connections.save(ingress.directory.table(), false);
         assert_eq!([ingress.open(port), [ingress.tcp(port + 10, SYN); 2]], [[2, 2]; 2]);
-        SavedAnycast::complete(&mut saved, &ingress.mirror.lock().unwrap());
+        SavedAnycast::complete(&mut saved, &ingress.mirror.lock().unwrap(), |_| None);
         ingress = Ingress::restored(&saved);
         [3, 2].into_iter().for_each(|node| ingress.announce(node, false));
         assert_eq!(ingress.tcp(port + 10, ACK), 2);
     }
     ingress.wait(3600);
     assert_eq!([1, 2, 3, 4].map(|port| ingress.tcp(port, ACK)), [3, 2, 2, 2]);
+}
+
+#[test]
+fn connections_outlast_a_kill_that_comes_before_their_address_was_ever_saved() {
+    let mut ingress = Ingress::new(&[3]);
+    ingress.open(1);
+    ingress.wait(60);
+    let mut saved = ingress.traffic.connections.save(ingress.directory.table(), false);
+    ingress.announce(2, false);
+    assert_eq!(ingress.open(2), [2, 2]);
+    SavedAnycast::complete(&mut saved, &ingress.mirror.lock().unwrap(), |_| Some(NodeId(3)));
+    ingress = Ingress::restored(&saved);
+    ingress.announce(3, false);
+    ingress.announce(2, true);
+    assert_eq!([ingress.running(2), [ingress.tcp(1, ACK); 2]], [[2, 2], [3, 3]]);
 }
 
 #[test]
