@@ -170,6 +170,28 @@ fn an_ids_file_that_is_out_of_date_renumbers_no_node_and_gives_no_id_twice() {
 }
 
 #[test]
+fn an_ids_file_from_before_a_renumbering_was_taken_back_renumbers_no_node() {
+    let desk = Desk::new();
+    desk.write(&nodes(&["a", "b"])).unwrap();
+    desk.write(&nodes(&["a", "b=3"])).unwrap();
+    let stale = fs::read(desk.path("fleet.toml.ids")).unwrap();
+    desk.write(&nodes(&["a", "b=2"])).unwrap();
+    fs::write(desk.path("fleet.toml.ids"), stale).unwrap();
+    assert!(desk.write(&nodes(&["a", "b"])).unwrap_err().contains("out of date"));
+    assert_eq!(desk.config("b").id.0, 2);
+}
+
+#[test]
+fn an_ids_file_that_is_a_link_stays_one() {
+    let desk = Desk::new();
+    desk.write(&nodes(&["a"])).unwrap();
+    fs::rename(desk.path("fleet.toml.ids"), desk.path("shared.ids")).unwrap();
+    std::os::unix::fs::symlink("shared.ids", desk.path("fleet.toml.ids")).unwrap();
+    desk.write(&nodes(&["a", "newcomer"])).unwrap();
+    assert!(fs::read_to_string(desk.path("shared.ids")).unwrap().contains("newcomer"));
+}
+
+#[test]
 fn the_id_of_a_node_that_left_while_the_ids_file_was_lost_goes_to_no_other() {
     let desk = Desk::new();
     desk.write(&nodes(&["a", "b"])).unwrap();

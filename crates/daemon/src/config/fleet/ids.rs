@@ -81,6 +81,13 @@ impl Ids {
             let id = asked.or_else(|| Some(self.ids.get(name)?.get())).or_else(|| free.next());
             let id =
                 id.and_then(NonZeroU16::new).ok_or("gets no id, as all 65535 have been used; give it one")?;
+            let in_use = self.seen.get(name).copied().filter(|&seen| seen != id.get() && asked.is_none());
+            if let Some(seen) = in_use.filter(|&seen| self.has_given(name, seen)) {
+                return Err(format!(
+                    "has the id {seen} in --out and {id} in the ids file, so one of those is out of date; \
+                     restore it, or give the node the id that it is to have"
+                ));
+            }
             if let Some(other) = owners.insert(id, name.to_owned()) {
                 return Err(format!("has the id {id}, and so has {other}; give one of them another"));
             }

@@ -60,7 +60,8 @@ pub fn write(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow
     }
 
     if known.as_ref().map(Ids::to_text) != Some(ids.to_text()) {
-        replace(&ids_file, &ids.to_text())?;
+        // It may be a link to a copy that others share.
+        replace(&ids_file.canonicalize().unwrap_or(ids_file.clone()), &ids.to_text())?;
     }
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     let mut written = Written::default();
