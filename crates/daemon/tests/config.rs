@@ -203,3 +203,20 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_relative_state_dir_starts_at_the_configurations_directory() {
+    let with =
+        |dir| Config::parse(Path::new("/etc/neap/neap.toml"), &format!("state_dir = '{dir}'\n{CLEAN}"));
+    for (dir, meant) in [("state", "/etc/neap/state"), ("/var/lib/neap", "/var/lib/neap")] {
+        assert_eq!(with(dir).unwrap().state_dir.unwrap(), Path::new(meant));
+    }
+    assert!(with("~/neap").unwrap_err().to_string().contains("only a shell"));
+}
+
+#[test]
+fn the_tables_that_the_daemon_fills_itself_are_refused() {
+    for line in ["table = 6327", "table = 6329", "announce_table = 6328"] {
+        assert!(parse(&format!("{line}\n{CLEAN}")).unwrap_err().contains("Neap's own"), "{line}");
+    }
+}

@@ -1,7 +1,8 @@
 //! From a configuration's text to a [`Config`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use neap_core::{MAX_PREFIXES, NodeId, Span};
@@ -197,7 +198,9 @@ impl Source<'_> {
             transit: raw.transit.unwrap_or(true),
             drained: raw.drained,
             copy_dscp: raw.copy_dscp.unwrap_or(false),
-            state_dir: file("state_dir", raw.state_dir)?,
+            state_dir: raw
+                .state_dir
+                .map_or(Ok(None), |it| self.check("state_dir", &it, |it| self.directory(it)))?,
             control_socket: file("control_socket", raw.control_socket)?,
             change_log: file("change_log", raw.change_log)?,
             peers: self.peers(&raw.peer, &device)?,
@@ -210,7 +213,17 @@ impl Source<'_> {
         }
         Ok(config)
     }
+
+    /// A relative one starts at the configuration's, so that it is the same wherever a command is typed.
+    fn directory(&self, text: &str) -> Result<Option<PathBuf>, String> {
+        if text.trim().starts_with('~') {
+            return Err("begins with `~`, which only a shell knows; write the path out".into());
+        }
+        Ok(path(text)?.map(|path| self.file.with_file_name("").join(path)))
+    }
 }
+
+const OWN_TABLES: RangeInclusive<u32> = 6327..=6329;
 
 fn table(value: &toml::Value) -> Result<u32, String> {
     let number = match value {
@@ -218,6 +231,9 @@ fn table(value: &toml::Value) -> Result<u32, String> {
         toml::Value::String(number) => number.trim().parse().ok(),
         other => other.as_integer().and_then(|number| number.try_into().ok()),
     };
+    if number.is_some_and(|number| OWN_TABLES.contains(&number)) {
+        return Err("is one of Neap's own tables, 6327 to 6329; use another".into());
+    }
     let number = number.filter(|&number| number != 0 && number != u32::from(libc::RT_TABLE_LOCAL));
     number.ok_or_else(|| "is no kernel table; use \"main\", or a table's number other than 0 and 255".into())
 }
