@@ -1,6 +1,6 @@
 //! What the state file says of other nodes' prefixes, and how a new daemon starts from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Span, Time};
@@ -61,11 +61,18 @@ impl Node {
         let own = record.prefixes.iter().take(record.roles.map_or(0, |roles| roles.addresses.into()));
         let addresses: Vec<IpNet> = own.copied().filter(|it| prefixes.contains(it)).collect();
         let (name, suspended) = (record.name.clone(), self.directory.suspended(node).to_vec());
-        self.kernel.store.with(|state| {
+        let has_new_guards = self.kernel.store.with(|state| {
             let known = state.nodes.entry(node.to_string()).or_default();
+            let guarded = BTreeSet::from_iter(&known.prefixes);
+            let has_new = prefixes.iter().any(|prefix| !guarded.contains(prefix));
             let unreachable = known.unreachable && !self.routed.contains(&node);
             *known = KnownNode { name, prefixes, addresses, suspended, unreachable, ..*known };
+            has_new
         });
+        // The kernel's guards outlast a kill, and only the file can then say whose they are.
+        if has_new_guards {
+            self.kernel.save();
+        }
     }
 
     /// Notes which nodes are reachable and which are in use, and ends the claims that have lasted long enough.
@@ -82,7 +89,11 @@ impl Node {
         let has_moved = self.kernel.store.with(|state| {
             for (node, known) in known_nodes(state) {
                 known.unreachable = !self.routed.contains(&node);
-                known.last_reached = known.unreachable.then(|| known.last_reached.unwrap_or(today));
+                known.last_reached = Some(match known.unreachable {
+                    true => known.last_reached.unwrap_or(today).min(today),
+                    // The file must tell its own age after a power cut, but should not be written every second.
+                    false => today.next_multiple_of(60),
+                });
             }
             std::mem::replace(&mut state.chosen, chosen) != state.chosen
         });
