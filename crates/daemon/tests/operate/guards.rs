@@ -697,3 +697,20 @@ fn a_prefix_that_is_withdrawn_while_a_daemon_without_state_is_down_loses_its_gua
     world.until("the new list is in force", || world.routes_to(1, "10.71.0.0/24"));
     assert_eq!(world.way(1, HOST), "default", "known issue: nothing says whose prefix it was");
 }
+
+/// Node 2 serves a prefix around node 3's branch.
+fn branch_inside_another() -> World {
+    let world = star(["", "announce = ['10.70.0.0/16']", BRANCH]);
+    world.run(2, &format!("ip address add {HOST}/16 dev lo"));
+    world
+}
+
+#[test]
+fn a_restart_refuses_nothing_of_a_lost_network_that_a_wider_prefix_serves() {
+    let _together = together();
+    let mut world = branch_inside_another();
+    world.run(3, &format!("ip address delete {HOST}/24 dev lo"));
+    world.until("the wider prefix stands in", || world.server_of(HOST) == 2);
+    world.stop(1);
+    world.start_unevenly(3, |world| assert_eq!(world.way(1, HOST), "overlay"));
+}

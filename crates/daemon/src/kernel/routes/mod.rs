@@ -181,7 +181,8 @@ impl Routes {
 
     fn release(&mut self, now: Time) {
         if now >= self.next_release {
-            self.dirty.extend(self.awaited.extract_if(.., |_, until| now >= *until).map(|it| it.0));
+            let ended: Vec<_> = self.awaited.extract_if(.., |_, until| now >= *until).collect();
+            ended.into_iter().for_each(|(prefix, _)| self.touch(prefix));
             self.next_release = self.awaited.values().copied().min().unwrap_or(Time::NEVER);
         }
     }
@@ -456,7 +457,7 @@ impl Routes {
                 (self.own.contains(&prefix), false)
             }
             Some(_) if self.awaited.contains_key(&prefix) => (true, true),
-            // A guard must not keep traffic from whoever serves a prefix around it, but must be there when that goes.
+            // A guard must not keep traffic from whoever serves a prefix around it or is awaited to, but must be there when that goes.
             // An exit node stands in only for another, as it would send that traffic to the Internet.
             Some(want) => outwards(prefix)
                 .find_map(|around| match self.wanted.get(&around) {
@@ -464,7 +465,9 @@ impl Routes {
                         true => (true, matches!(want, Want::Lingering(_))),
                         false => (self.own.contains(&prefix), false),
                     }),
-                    Some(Want::Routed) if is_default(around) == is_default(prefix) => Some((true, true)),
+                    Some(&want) if is_default(around) == is_default(prefix) => {
+                        (want == Want::Routed || self.awaited.contains_key(&around)).then_some((true, true))
+                    }
                     _ => None,
                 })
                 .unwrap_or((true, matches!(want, Want::Lingering(_)))),
