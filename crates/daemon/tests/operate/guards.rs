@@ -714,3 +714,34 @@ fn a_restart_refuses_nothing_of_a_lost_network_that_a_wider_prefix_serves() {
     world.stop(1);
     world.start_unevenly(3, |world| assert_eq!(world.way(1, HOST), "overlay"));
 }
+
+/// Whether a daemon that starts without its state sends a dead branch's packets to the wider prefix once it has heard of that.
+/// `change` is done to the last run's routes.
+fn uses_the_wider_prefix_at_once(change: &str) -> bool {
+    let _together = together();
+    let mut world = branch_inside_another();
+    world.run(3, &format!("ip address delete {HOST}/24 dev lo"));
+    world.until("the wider prefix stands in", || world.server_of(HOST) == 2);
+    world.crash(3);
+    world.stop(1);
+    fs::remove_dir_all(world.path(1, "state")).unwrap();
+    world.run(1, change);
+    world.start(1);
+    world.until("the wider prefix is heard of", || world.server_of("10.70.1.7") == 2);
+    world.server_of(HOST) == 2
+}
+
+#[test]
+fn a_start_without_state_does_not_wait_for_a_prefix_that_was_lost_already() {
+    assert!(uses_the_wider_prefix_at_once("true"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the last release does not say what was lost")]
+fn an_upgrade_does_not_wait_for_a_prefix_that_was_lost_already() {
+    let as_released = "ip route add 10.70.0.0/24 dev neap0 proto 78 metric 2048";
+    assert!(
+        uses_the_wider_prefix_at_once(as_released),
+        "known issue: the last release does not say what was lost"
+    );
+}

@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use neap_core::Time;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
-use super::message::{recognise, source_of, whole};
+use super::message::{Kind, recognise, source_of, whole};
 use super::{Routes, Want, block_around, networks_of, source};
 use crate::kernel::netlink::Netlink;
 use crate::kernel::route_message::{FAMILIES, ours};
@@ -74,7 +74,7 @@ impl Routes {
         let routes = self.present.iter().copied().chain(strays).map(|route| (whole(route), route.1));
         // A prefix's route into the device comes after its guard here, and so decides.
         for (prefix, kind) in routes.collect::<BTreeSet<_>>() {
-            if kind.is_device() {
+            if matches!(kind, Kind::Device(_)) {
                 self.await_node(now, prefix);
                 self.wanted.insert(prefix, Want::Lingering(now));
             } else if !self.own.contains(&prefix) {

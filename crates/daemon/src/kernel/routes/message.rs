@@ -13,6 +13,7 @@ use crate::kernel::route_message::{address, metric, place, route_to};
 
 /// Above what hosts give their own routes, so an equal prefix of theirs wins.
 const DEVICE_METRIC: u32 = 2048;
+const BORROWED_METRIC: u32 = 2304;
 const GUARD_METRIC: u32 = 2_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,12 +23,14 @@ pub enum Kind {
     /// The number says by how many bits the route is longer than the prefix that it is a piece of. It is part of the
     /// metric, so the next run knows that prefix from the kernel alone.
     Guard(u8),
+    /// A route into the device for a lost prefix that one around it serves. The next run need not wait for its node.
+    Borrowed(u8),
     Device(u8),
 }
 
 impl Kind {
     pub fn is_device(self) -> bool {
-        matches!(self, Self::Device(_))
+        matches!(self, Self::Device(_) | Self::Borrowed(_))
     }
 
     pub fn is_guard(self) -> bool {
@@ -37,7 +40,7 @@ impl Kind {
 
 /// The prefix that a route is there for.
 pub fn whole((prefix, kind): (IpNet, Kind)) -> IpNet {
-    let (Kind::Guard(depth) | Kind::Device(depth)) = kind else { return prefix };
+    let (Kind::Guard(depth) | Kind::Borrowed(depth) | Kind::Device(depth)) = kind else { return prefix };
     IpNet::new_assert(prefix.addr(), prefix.prefix_len() - depth).trunc()
 }
 
@@ -56,6 +59,9 @@ impl Routes {
             Kind::Sieve => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC),
             Kind::Guard(depth) => {
                 route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC - u32::from(depth))
+            }
+            Kind::Borrowed(depth) => {
+                route_to(table, prefix, RouteType::Unicast, BORROWED_METRIC + u32::from(depth))
             }
             Kind::Device(depth) => {
                 route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC + u32::from(depth))
@@ -87,6 +93,7 @@ pub fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {
     let kind = match depth(GUARD_METRIC.checked_sub(metric)) {
         Some(0) if table == exit::TABLE && !is_default(prefix) => Kind::Sieve,
         Some(depth) => Kind::Guard(depth),
+        None if metric >= BORROWED_METRIC => Kind::Borrowed(depth(Some(metric - BORROWED_METRIC))?),
         None => Kind::Device(depth(metric.checked_sub(DEVICE_METRIC))?),
     };
     Some((table, (prefix, kind)))

@@ -497,10 +497,13 @@ impl Routes {
                 self.broken.insert(carrier);
                 continue;
             }
-            let depth = carrier.prefix_len() - self.whole_of(carrier).prefix_len();
+            let whole = self.whole_of(carrier);
+            let depth = carrier.prefix_len() - whole.prefix_len();
+            let is_lost = matches!(self.wanted.get(&whole), Some(Want::Guarded(_) | Want::Suspended))
+                && !self.blocks.contains(&whole);
             // Routes are added before others go. A guard that came first would hide the block's route for a moment.
             let wanted = [
-                routed.then_some(Kind::Device(depth)),
+                routed.then_some(if is_lost { Kind::Borrowed(depth) } else { Kind::Device(depth) }),
                 guarded.then_some(Kind::Guard(depth)),
                 (!guarded && self.is_sieved(carrier)).then_some(Kind::Sieve),
             ];

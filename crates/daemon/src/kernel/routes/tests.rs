@@ -43,10 +43,10 @@ fn host(number: u8) -> IpNet {
 
 /// What the longest match among `routes` does with an address.
 fn fate(routes: &BTreeSet<(IpNet, Kind)>, address: IpNet) -> Option<Kind> {
-    let mut around = std::iter::successors(Some(address), IpNet::supernet);
-    around.find_map(|it| {
-        [Kind::Device(0), Kind::Guard(0)].into_iter().find(|&kind| routes.contains(&(it, kind)))
-    })
+    let kinds = [Kind::Device(0), Kind::Borrowed(0), Kind::Guard(0)];
+    let kind =
+        outwards(address).find_map(|it| kinds.into_iter().find(|&kind| routes.contains(&(it, kind))))?;
+    Some(if kind.is_device() { Kind::Device(0) } else { kind })
 }
 
 fn large_network() -> Routes {
