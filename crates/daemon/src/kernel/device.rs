@@ -10,7 +10,7 @@ use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType};
 
 use super::route_message::{FAMILIES, place, route_to};
-use super::{AUDIT_EVERY, KernelThread, MEND_AFTER, interfaces, settings};
+use super::{AUDIT_EVERY, KernelThread, MEND_AFTER, Netlink, interfaces, settings};
 use crate::config::MAIN_TABLE;
 
 /// Whether the notice says that the device may have lost routes that are not ours, or lost ours in silence.
@@ -56,6 +56,23 @@ impl KernelThread {
         if interfaces::set_up_device(&mut self.requests, self.device, &self.config).is_ok() {
             settings::apply(&self.config.device);
             self.next_audit = Time(0);
+        }
+    }
+
+    /// Masquerading ignores a route's source, and would choose a shared IPv6 address, whose answers may go to another node.
+    pub(super) fn deprecate_shared_addresses(&mut self) {
+        let all = || self.config.addresses.iter().filter(|it| it.addr().is_ipv6());
+        let has_own = all().any(|it| !self.shared_addresses.contains(&it.addr()));
+        for &address in all().filter(|it| self.interfaces.has(self.device, it.addr())) {
+            let is_unfit = has_own && self.shared_addresses.contains(&address.addr());
+            if is_unfit != self.interfaces.is_deprecated(self.device, address.addr()) {
+                let change = if is_unfit { Netlink::deprecate_address } else { Netlink::add_address };
+                // It fails if IPv6 has been turned off, which is dealt with where the address is missed.
+                let _ = change(&mut self.requests, self.device, address);
+                // Either brings back the route to its network.
+                self.device_check =
+                    self.device_check.or((!self.split_networks.is_empty()).then_some(Time(0)));
+            }
         }
     }
 

@@ -53,6 +53,7 @@ struct Entry {
     running: bool,
     /// Each address with its network, and whether it has passed duplicate detection.
     addresses: BTreeMap<(IpAddr, IpNet), bool>,
+    deprecated: BTreeSet<IpAddr>,
 }
 
 #[derive(Default)]
@@ -186,6 +187,10 @@ impl Interfaces {
         self.all.get(&index).is_some_and(|entry| entry.addresses.keys().any(|&(own, _)| own == address))
     }
 
+    pub fn is_deprecated(&self, index: u32, address: IpAddr) -> bool {
+        self.all.get(&index).is_some_and(|entry| entry.deprecated.contains(&address))
+    }
+
     fn set_address(&mut self, message: &AddressMessage, present: bool) {
         let (mut local, mut network) = (None, None);
         for attribute in &message.attributes {
@@ -199,6 +204,10 @@ impl Interfaces {
         }
         let (Some(entry), Some(network)) = (self.all.get_mut(&message.header.index), network) else { return };
         let key = (local.unwrap_or(network.addr()), network.trunc());
+        match present && message.header.flags.contains(AddressHeaderFlags::Deprecated) {
+            true => entry.deprecated.insert(key.0),
+            false => entry.deprecated.remove(&key.0),
+        };
         match present {
             true => {
                 entry.addresses.insert(key, !message.header.flags.contains(AddressHeaderFlags::Tentative))

@@ -235,6 +235,7 @@ impl KernelThread {
                 self.change_routes(plane, now, changes);
                 if let Some((addresses, prefixes)) = { self.shared.shared.lock().take() } {
                     (self.shared_addresses, self.backing.shared) = (addresses, prefixes);
+                    self.deprecate_shared_addresses();
                     self.surroundings.invalidate();
                     self.choose_sources(now, &self.config.clone());
                 }
@@ -516,6 +517,7 @@ impl KernelThread {
         self.unaddressable = unaddressable;
 
         self.restore_name();
+        self.deprecate_shared_addresses();
         // Taking the device down costs it its routes and IPv6 addresses, and its MTU sizes our buffers.
         let device = interfaces.values().find(|found| found.index == self.device);
         let bare = !self.config.addresses.iter().all(|it| self.interfaces.has(self.device, it.addr()));

@@ -8,7 +8,9 @@ use netlink_packet_core::{
     Emitable, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REPLACE,
     NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage, NetlinkPayload, NlasIterator,
 };
-use netlink_packet_route::address::{AddressAttribute, AddressFlags, AddressHeaderFlags, AddressMessage};
+use netlink_packet_route::address::{
+    AddressAttribute, AddressCacheInfo, AddressFlags, AddressHeaderFlags, AddressMessage,
+};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::RouteMessage;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
@@ -111,6 +113,14 @@ impl Netlink {
 
     pub fn add_address(&mut self, interface: u32, address: IpNet) -> io::Result<()> {
         self.change_one(Message::NewAddress(address_message(interface, address)))
+    }
+
+    /// The kernel then chooses this IPv6 address as a source only if it has no other.
+    pub fn deprecate_address(&mut self, interface: u32, address: IpNet) -> io::Result<()> {
+        let (mut message, mut lifetimes) = (address_message(interface, address), AddressCacheInfo::default());
+        (lifetimes.ifa_preferred, lifetimes.ifa_valid) = (0, u32::MAX);
+        message.attributes.push(AddressAttribute::CacheInfo(lifetimes));
+        self.change_one(Message::NewAddress(message))
     }
 
     /// The address gets no route in the main table, from where a routing daemon might announce it.

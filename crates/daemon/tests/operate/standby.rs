@@ -79,3 +79,31 @@ fn what_a_host_loses_takes_no_uplink_before_another_node_takes_it_over() {
         assert!(!world.run(2, "ip route; ip -6 route").contains("2000000002"));
     }
 }
+
+#[test]
+fn masquerading_does_not_choose_an_address_that_another_node_has_too() {
+    let _together = together();
+    let mut world = World::new(4, &[(1, 2), (1, 3)]);
+    (2..=4).for_each(|node| world.plug(1, node));
+    let share = |node| world.read(node, "toml").replace("']\ncontrol", "', 'fd53::1']\ncontrol");
+    [1, 2].into_iter().for_each(|node| std::fs::write(world.path(node, "toml"), share(node)).unwrap());
+    world.configure(3, "announce_via_default = ['fd52::/64']");
+    world.run(1, "sysctl -qw net.ipv6.conf.all.forwarding=1 && ip address add fd17::1/64 dev to4 nodad && ip address add fe80::1/64 dev to4 nodad");
+    world.run(
+        1,
+        "nft 'table inet n { chain c { type nat hook postrouting priority 100; iifname to4 masquerade; }; }'",
+    );
+    world.run(4, "ip address add fd17::2/64 dev to1 nodad && ip route add default via fd17::1");
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    let sends_from = |world: &World, source: &str| {
+        world.firewall(3, "prerouting", &format!("ip6 daddr fd52::7 ip6 saddr {source} counter"));
+        world
+            .until(source, || world.attempt(4, "ping -c1 -W0.2 fd52::7").is_err() && world.counted(3)[0] > 0);
+    };
+    sends_from(&world, "fd00:9::1");
+    world.crash_and_start(1);
+    sends_from(&world, "fd00:9::1");
+    world.reload(2, &world.read(2, "toml").replace(", 'fd53::1'", "")).unwrap();
+    sends_from(&world, "fd53::1");
+}
