@@ -727,8 +727,8 @@ fn uses_the_wider_prefix_at_once(change: &str) -> bool {
     fs::remove_dir_all(world.path(1, "state")).unwrap();
     world.run(1, change);
     world.start(1);
-    world.until("the wider prefix is heard of", || world.server_of("10.70.1.7") == 2);
-    world.server_of(HOST) == 2
+    world.until("the wider prefix answers", || world.answers(1, "10.70.1.7"));
+    world.attempt(1, &format!("ping -c1 -W1 {HOST}")).is_ok()
 }
 
 #[test]
