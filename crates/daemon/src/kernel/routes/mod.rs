@@ -393,9 +393,10 @@ impl Routes {
             // A guard that an earlier run left for the block would otherwise outlast a member that is withdrawn.
             if matches!(self.wanted.get(&block), Some(Want::Guarded(_) | Want::Lingering(_))) {
                 self.wanted.remove(&block);
+                self.touch(block);
             }
             self.blocks.insert(block);
-            return if is_new { block } else { prefix };
+            return if is_new && self.wants(prefix).1 { block } else { prefix };
         }
         if self.blocks.remove(&block) {
             self.broken.insert(block);
