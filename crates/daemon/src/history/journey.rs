@@ -96,6 +96,10 @@ pub fn follow(
     }
     let mut journey = walk.journey;
     journey.along.sort_by_key(|it| it.entry.time);
+    if let Some(since) = query.since.filter(|&since| since > Timestamp::now()) {
+        journey.gaps =
+            vec![format!("{} has not come yet; check the date and the zone.", since.strftime("%F %T UTC"))];
+    }
     journey.gaps.sort();
     journey.gaps.dedup();
     Ok(journey)

@@ -5,7 +5,7 @@
 use std::fs;
 use std::net::UdpSocket;
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use neap::control::history::Event;
 use neap::history::journey::Journey;
 use nix::sys::signal::Signal;
@@ -213,4 +213,14 @@ fn entries_that_a_failing_disk_and_a_restart_lost_are_a_gap() {
     world.until("the disk has failed", || world.neap(3, "history").contains("will not outlast a restart"));
     restart(&mut world, 3);
     assert_gap(&world, &time, "node3", "been running");
+}
+
+#[test]
+fn a_time_that_has_not_come_gets_no_all_clear() {
+    let _together = together();
+    let world = network();
+    incident(&world);
+    let answer = world
+        .neap(1, &format!("history {SERVICE} --at {}", Timestamp::now() + SignedDuration::from_hours(2)));
+    assert!(answer.contains("is incomplete") && answer.contains("has not come yet"), "{answer}");
 }
