@@ -328,7 +328,9 @@ impl<'a> Worker<'a> {
             from_host.enter(Contents { flows: self.reader.flow_hashes().collect(), weight: 0, is_full });
         self.begin(began, reads, from_host, ticket);
         // While waiting packets leave, one that joined them late could be overtaken, so threads fill in turn.
-        let turn = plane.waiting.is_moving().then_some(state);
+        // They do with fragments too, as those of the next read need the word that their datagram's first one leaves.
+        let has_fragments = self.reader.flow_hashes().any(|it| it.is_none());
+        let turn = (has_fragments || plane.waiting.is_moving()).then_some(state);
 
         let open = self.open.as_mut().expect("it has just begun");
         open.packets = open.batch.fill(plane, began, |filler| {

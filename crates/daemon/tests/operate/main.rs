@@ -12,6 +12,7 @@ mod exit_table;
 mod exits;
 mod fitting_in;
 mod flows;
+mod fragments;
 mod gateways;
 mod guards;
 mod history;
