@@ -81,3 +81,16 @@ fn a_false_limit_is_tested_for_all_the_flows_that_it_keeps_slow() {
     let report = run(&scenario(135, tunnels, vec![flow("a", "z", 0.1); 20].into(), events));
     assert!(report.last_minute.excess_ms.max < 1.0, "{report}");
 }
+
+#[test]
+fn a_new_flow_does_not_start_on_an_idle_detour_that_is_too_narrow_for_it() {
+    let tunnels = json!([sized("a", "z", 5, 100), sized("a", "b", 4, 5), sized("b", "z", 4, 5)]);
+    // A passing load sends the light flow onto the detour, which is empty again when the last two flows begin.
+    let mut flows = vec![starting(12.0, 9); 8];
+    for (rate_mbit, stop_s) in [(21, 20), (1, 25)] {
+        flows.push(json!({"from": "a", "to": "z", "rate_mbit": rate_mbit, "start_s": 12, "stop_s": stop_s}));
+    }
+    flows.extend([starting(30.0, 9), starting(40.0, 9)]);
+    let report = run(&scenario(100, tunnels, flows.into(), json!([])));
+    assert!(report.lost_gbit < 0.001, "{report}");
+}

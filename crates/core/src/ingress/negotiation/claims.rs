@@ -24,6 +24,8 @@ const SEARCH_FOR: Span = Span::secs(5);
 const GATHER_FOR: Span = Span::secs(10);
 /// A tunnel that costs more than this may be recovering from a failure, as a loss of 5% costs as much.
 const RECOVERING: Metric = Metric(200_000);
+/// How long such a tunnel is waited for.
+const RECOVERS_WITHIN: Span = Span::secs(5);
 /// The flows move at most this long after the first grant is heard. The other 0.7 s of the grant's life are
 /// for the grant to travel home and the traffic to reach the tunnel.
 pub(super) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
@@ -61,11 +63,12 @@ impl Claims {
         !self.awaited.is_empty() || self.lingering
     }
 
-    /// Waits until the grants must be renewed, if one is for a tunnel that may be recovering from heavy loss.
+    /// Waits until the grants must be renewed, if one is for most of the room on a tunnel that may be recovering.
     /// Such a tunnel grants little, and some seconds later all that it has. Returns whether it waits.
     pub fn linger(&mut self, now: Time) -> bool {
         let mut hops = self.secured.iter().flat_map(|(_, hops)| hops);
-        self.lingering = now - self.began < GATHER_FOR && hops.any(|hop| hop.cost.plain() > RECOVERING);
+        self.lingering = now - self.began < RECOVERS_WITHIN
+            && hops.any(|hop| hop.cost.plain() > RECOVERING && hop.fullness() > 0.5);
         self.lingering
     }
 

@@ -70,22 +70,27 @@ impl Route {
         let flows = node.flows(self.dest);
         let typical = self.expected_rate(node, &flows);
         let ranked = self.cheapest_first(node, &flows, typical);
-        let mut quotas: Vec<_> = ranked.iter().map(|&id| (id, self.paths[&id].quota)).collect();
-        match quotas.iter().position(|(_, quota)| quota.is_none()) {
-            Some(0) => quotas.clear(),
-            Some(unlimited) => quotas.truncate(unlimited + 1),
-            None => {}
+        // A quota keeps some room free. That is no reason to start a flow on a path that it would overflow.
+        let fitting = ranked.iter().filter(|&&(_, overflows)| !overflows);
+        let mut quotas: Vec<_> = fitting.map(|&(id, _)| (id, self.paths[&id].quota)).collect();
+        if let Some(unlimited) = quotas.iter().position(|(_, quota)| quota.is_none()) {
+            quotas.truncate(unlimited + 1);
         }
+        if quotas.first().is_some_and(|(_, quota)| quota.is_none()) {
+            quotas.clear();
+        }
+        let (newborn, _) = ranked[0];
         let misjudged = !quotas.is_empty() && self.expected.abs_diff(typical as u64) > self.expected / 4;
-        let changed = misjudged || (self.newborn, &self.quotas) != (ranked[0], &quotas);
+        let changed = misjudged || (self.newborn, &self.quotas) != (newborn, &quotas);
         if changed {
-            (self.newborn, self.quotas, self.expected) = (ranked[0], quotas, typical as u64);
+            (self.newborn, self.quotas, self.expected) = (newborn, quotas, typical as u64);
         }
         changed
     }
 
-    /// The paths that new flows may take, which always include the vector's.
-    fn cheapest_first(&self, node: &Node<'_>, flows: &[Flow], typical: Rate) -> Vec<PathId> {
+    /// The paths that new flows may take, which always include the vector's. Each comes with whether a flow
+    /// of the `typical` rate would overflow it.
+    fn cheapest_first(&self, node: &Node<'_>, flows: &[Flow], typical: Rate) -> Vec<(PathId, bool)> {
         let vector = node.routes.metric(self.dest);
         let cost = |(&id, path): (&PathId, &Path)| {
             let (mut overflow, mut tolls) = (0.0, 0.0);
@@ -103,7 +108,7 @@ impl Route {
         };
         let mut costs: Vec<_> = self.paths.iter().filter(open).map(cost).collect();
         costs.sort_unstable();
-        costs.into_iter().map(|(.., id)| id).collect()
+        costs.into_iter().map(|(overflow, _, id)| (id, overflow > 0)).collect()
     }
 
     pub(super) fn choose_newborn(&mut self, node: &mut Node<'_>) {

@@ -59,6 +59,8 @@ pub(super) struct Path {
     used: Time,
     /// What the path carried just after the route's last change. Growth is measured against it.
     baseline: Rate,
+    /// The least capacity in the last probe that told of any.
+    narrowest: Option<Rate>,
     /// See [`quota`].
     quota: Option<NonZeroU64>,
 }
@@ -78,6 +80,10 @@ pub(super) struct Route {
     hold: Hold,
     absence: Absence,
     calls: Option<Calls>,
+}
+
+fn narrowest(hops: &[Hop]) -> Option<Rate> {
+    hops.iter().filter(|hop| hop.measured).map(|hop| hop.capacity).reduce(Rate::min)
 }
 
 fn nodes(steps: &[Step]) -> Vec<NodeId> {
@@ -157,12 +163,15 @@ impl Route {
     /// Sends the regular probes that keep the paths confirmed. Call it once in each `period`.
     pub fn refresh(&self, node: &mut Node<'_>, probes: &mut Probes, period: Span) {
         let hurried = period < LEISURELY;
+        let heaviest = node.flows(self.dest).first().map_or(0.0, |flow| flow.rate);
         for (&id, path) in &self.paths {
             // The vector's path needs no confirming. It is probed only for the loads that place new flows,
             // and so less often.
             if id != PathId::VECTOR || hurried || node.now - path.confirmed > period * 3 / 2 {
-                // Only a survey brings the loads of tunnels that are under half full.
-                let whole = hurried || path.has_old_quota();
+                // Only a survey brings the loads of tunnels that are under half full. They matter if two new
+                // flows could fill the other half.
+                let is_narrow = path.narrowest.is_some_and(|capacity| capacity / 2.0 < 2.0 * heaviest);
+                let whole = hurried || is_narrow || path.has_old_quota();
                 self.probe(node, probes, id, if whole { Purpose::Survey } else { Purpose::Refresh });
             }
         }
@@ -199,7 +208,9 @@ impl Route {
             bore = self.abandon(node, |failed, _| failed == id);
         }
         let flows = node.flows(self.dest);
-        self.paths.entry(id).and_modify(|path| path.reported = carried(&flows, id));
+        self.paths.entry(id).and_modify(|path| {
+            (path.reported, path.narrowest) = (carried(&flows, id), narrowest(hops).or(path.narrowest));
+        });
         self.review_quota(node, id, &flows);
         let until = sent + hops.iter().map(|hop| hop.window).max().unwrap_or_default();
         if bore || self.bears(id, until) {
@@ -322,7 +333,14 @@ impl Route {
                 let (steps, hops) = (it.to.to_vec(), hops.clone());
                 self.paths.insert(
                     PathId(*next_id),
-                    Path { steps, hops, confirmed: now, used: now, ..Path::default() },
+                    Path {
+                        steps,
+                        narrowest: narrowest(&hops),
+                        hops,
+                        confirmed: now,
+                        used: now,
+                        ..Path::default()
+                    },
                 );
                 PathId(*next_id)
             });
