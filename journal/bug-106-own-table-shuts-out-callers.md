@@ -10,6 +10,7 @@
 
 **Test.** `the_tunnels_pass_an_exit_in_the_operators_table_to_any_address_and_by_the_operators_other_rules`, on real daemons. It fails on 0d14617.
 
-**Cost.** One rule. A strict reverse-path filter still drops such a caller, as the operator's rule decides that lookup.
+**Cost.** One rule, and one for each outside IPv4 address. The mark's jump also caused [bug 130](bug-130-published-port-leaks.md).
 
-**Still open.** That case of the filter, which a tester of the fix showed: `a_reverse_lookup_passes_an_exit_in_the_operators_table` is expected to fail. Passing it would take the host's own addresses past the operator's rule, which the manual leaves to the operator.
+**A strict reverse-path filter** still dropped such a caller, as a tester of the fix showed. Its lookup has no mark, but it has the ports. So UDP from the host's `listen_port` jumps too, and the host's other traffic stays with the operator's rule. A first version said `iif lo` in place of the addresses, and did nothing: the kernel reads a packet's ports only if some rule that is not for `lo` needs them.
+`a_reverse_lookup_passes_an_exit_in_the_operators_table` failed before. It now sends a real datagram through the filter. It used to ask for a lookup without ports, which would have needed all traffic from that address to pass the exit.

@@ -6,13 +6,15 @@
 
 **Cause.** A lost prefix inside a served network was left to that network, whose router led it back.
 
-**Fix.** Partly fixed. The hub's routes look the same whether the prefix really is behind the router or not, so the hub learns it: once a machine behind it has sent a packet for the prefix by way of the hub, the guard stays. That is saved. Without such a packet the router is tried, and what it sends back is led into the device and dropped, after one lap. A network that is reached by a wider route now counts as served.
+**Fix.** Partly fixed. The hub's routes look the same whether the prefix really is behind the router or not, so the hub learns it: once that router has sent a packet for the prefix by way of the hub, the guard stays. That is saved. Without such a packet the router is tried, and what it sends back is led into the device and dropped, after one lap. A network that is reached by a wider route now counts as served.
+A router at the far end of a tunnel, whose route has no gateway, was missed at first, and packets circled there as before.
 
-A probe of the router was considered and not built: IPv4 drops a packet that returns with the host's own address, so silence says nothing. Always keeping the guard would have broken repair for a network with two gateways.
+**Why the lap stays.** The two cases of this bug differ only inside the router. In both the hub has a wider route to it. Repair demands that the router be given the packets in one, and loop freedom that it not be in the other. Nothing that the hub can read tells them apart.
+A probe would say what the router did with one address at one moment. The router may have only a part of the prefix, or learn of it later, so a probe that came back could cut off a network that works, and one that did not would not keep the next packet from coming back. So no fix gives the router any packet and has none come twice. The probe was designed and not built.
+Learning from the first packet that comes back has the same flaw. What is left costs a packet that is lost anyway one lap on a LAN. An `unreachable` route for the branch on the hub or its router ends it.
 
-**Test.** `a_dead_branchs_packets_are_not_given_to_a_router_that_is_known_to_send_them_back` and `what_an_untried_router_sends_back_for_a_dead_branch_goes_no_further`. `a_dead_branchs_packet_comes_to_the_hub_only_once_whatever_its_router` is expected to fail.
+**Test.** `a_dead_branchs_packets_are_not_given_to_a_router_that_is_known_to_send_them_back`, `what_an_untried_router_sends_back_for_a_dead_branch_goes_no_further` and `what_a_router_behind_a_tunnel_sends_back_for_a_dead_branch_goes_no_further`. `a_dead_branchs_packet_comes_to_the_hub_only_once_whatever_its_router` is expected to fail.
 
-**Cost.** Table 6329, and a rule for each such router's interface. A prefix that really moves behind the router after its node has died may need `neap forget`.
+**Cost.** A table and a rule for each such router's interface: see [bug 126](bug-126-dead-gateway-cuts-lan-from-lan.md). A prefix that really moves behind the router after its node has died may need `neap forget`.
 
-The seeded test `nothing_leaks_or_circles_and_all_that_can_be_reached_is` later found that packets circled again for 0.2 s when the hub's routes into the device were flushed, with seeds 3 and 6.
-Table 6329 now leads a network's halves into the device, and has the network itself as `unreachable` behind them. A single address has no such guard.
+The seeded test `nothing_leaks_or_circles_and_all_that_can_be_reached_is` later found that packets circled again for 0.2 s when the hub's routes into the device were flushed, with seeds 3 and 6. Each of those routes now has a guard behind it.

@@ -14,4 +14,7 @@
 
 Rules that stand there beforehand would close that moment, but `ip rule add` puts a new rule ahead of all others. Adding `accept_sources` to the guide would have switched the check of sources off.
 
-**The fix has a price that is still open.** A rule cannot tell babeld's routes from the host's others. So a wider route, such as 10.0.0.0/8 to a router, now takes what arrives on a peer's interface for the overlay, as it did before the operator's rule was there. A tester of the fix saw that in the code, and `what_arrives_on_a_peers_interface_for_the_overlay_does_not_take_a_wider_route` is expected to fail. The fix stays, since the old bug hit every move through a relay.
+**The fix caused a leak.** A rule cannot tell babeld's routes from the host's others. So a wider route, such as 10.0.0.0/8 to a router, took what arrived on a peer's interface for the overlay. A tester of the fix saw that in the code.
+The daemon now reads which routes lie around a prefix of the overlay and lead to no peer. Packets for those jump to rules in which a longer route of any table wins. `what_arrives_on_a_peers_interface_for_the_overlay_does_not_take_a_wider_route` failed before. It costs a read of the host's tables every 5 s, and holds for the 16 widest such routes.
+
+A first version looked in `table` ahead of the operator's rule. `ip rule delete lookup 78` then deleted our rule instead of theirs, as two older tests showed once another fix did the same. Hence the jump.

@@ -12,7 +12,9 @@
 
 **Cost.** Three labels for each interface, which outlive the daemon, so the clean-up has one more line.
 
-**Still open.** A host with no IPv6 address in `addresses` has no source for the labels to prefer: `a_client_without_an_ipv6_address_refuses_a_socket_that_binds_first` is expected to fail. A decoy address would be chosen for real traffic too, and leaving the ephemeral ports out of the rule would lock out a server that listens there.
+**A host with no IPv6 address in `addresses`** had no source for the labels to prefer. It now gets a decoy, 2001:10::78 on `lo`, with the label that a failed lookup asks for. A decoy had been set aside, as it would be chosen for real traffic too. But the kernel prefers an address of the outgoing interface, then one with the destination's label, and then passes over one in the ORCHID range, so this one is chosen only after a failed lookup.
+`a_client_without_an_ipv6_address_refuses_a_socket_that_binds_first` failed before. `without_an_ipv6_address_in_the_overlay_a_source_rule_passes_no_guard_and_sources_stay_as_they_were` checks an operator's rule, and that real traffic keeps its sources.
+The decoy outlives the daemon, so the clean-up has one more line. By the kernel's rules it would also be chosen on a host whose other addresses are all deprecated.
 By the kernel's rules, the nearest address still wins for a destination with a label of its own, such as 6to4 or `fc00::/8`. That was not run.
 
 **A first version broke other traffic.** To keep the list short it left out the peers' unnumbered tunnels, so another daemon's traffic on them got the overlay's source. A tester of the fix, a Claude model, found that. Every interface now has the labels, and the second test checks it.

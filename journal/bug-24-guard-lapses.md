@@ -13,3 +13,5 @@ A tester of the fix, a Claude model, then showed that a restart brought back a l
 **Test.** `an_unreachable_prefix_lingers_and_is_then_guarded_for_good`, which replaces the test of the lapse, `a_restart_does_not_bring_back_a_lifted_guard_that_a_dead_node_once_shared` and `a_new_daemon_tells_what_was_withdrawn_meanwhile_from_what_is_suspended`. The cap has no test.
 
 **Cost.** A retired node's prefixes stay refused until `neap forget`. Without `state_dir`, so does a prefix that was withdrawn while the daemon was down, as nothing says whose it was.
+
+**Still open.** That last case: `a_prefix_that_is_withdrawn_while_a_daemon_without_state_is_down_loses_its_guard` is expected to fail. Without its owner, a withdrawn prefix looks like a dead node's, whose guard must stay. The owner could be kept in the guard's metric, but a block of hosts has sixteen, and each change of gateway would rewrite routes. That was not tried.

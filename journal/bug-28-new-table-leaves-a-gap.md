@@ -6,8 +6,8 @@
 
 **Cause.** The old table's routes were deleted first, and not adopted.
 
-**Fix.** They are adopted, made in the new table before the rules change, and deleted last. A change of `device` is still open, and was not attempted: the old device goes with its routes, so programs get errors until each node is heard.
+**Fix.** They are adopted, made in the new table before the rules change, and deleted last. A change of `device` deleted the old device with its routes, so programs got errors until each node was heard. The new daemon now renames it.
 
-**Test.** `a_restart_into_another_table_leaves_no_gap`. `a_restart_onto_another_device_refuses_nothing` is expected to fail.
+**Test.** `a_restart_into_another_table_leaves_no_gap` and `a_restart_onto_another_device_refuses_nothing`. Both failed before.
 
-**Cost.** None.
+**Cost.** None. Linux before 6.2 cannot rename a device that is up, so there, or if the new name is taken, the gap remains.

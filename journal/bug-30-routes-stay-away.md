@@ -6,8 +6,8 @@
 
 **Cause.** The daemon does not listen during a backlog, and audited nothing afterwards. It compared the device's state only before and after a batch of notices.
 
-**Fix.** It audits when it listens again, and after any notice that the device is down.
+**Fix.** It audits when it listens again, and after any notice that the device is down. That still left a route away until the backlog ended, for 3 s in a test. So while it does not listen, it now reads its routes each second and puts back those that are missing.
 
-**Test.** `routes_come_back_after_a_flush_during_a_backlog`, and `routes_come_back_after_a_bounce_of_the_device_that_the_daemon_hears_of_at_one_go`, on real daemons. They fail on 0d14617.
+**Test.** `routes_come_back_after_a_flush_during_a_backlog`, and `routes_come_back_after_a_bounce_of_the_device_that_the_daemon_hears_of_at_one_go`, on real daemons. They fail on 0d14617. `a_route_that_is_flushed_does_not_wait_for_a_backlog_to_end` failed before the second fix. Its first version passed without it, as one node cannot announce fast enough to keep a backlog going.
 
-**Cost.** One dump of our routes after each backlog. A route that is flushed during one is away until it ends, which may be 3 s for gathering alone.
+**Cost.** Dumps of our routes each second during a backlog, and one after it.

@@ -12,4 +12,7 @@
 
 **Cost.** A new dependency, `netlink-packet-netfilter`, and a table that outlives the daemon, so the clean-up has one more line.
 
-**Still open.** A strict IPv4 reverse-path filter drops the callers: `a_published_port_answers_behind_a_strict_reverse_path_filter` is expected to fail. Its lookup sees a mark only with `src_valid_mark`, which changes what the operator's own marks do, and could lock a host out. That was not built.
+**A strict IPv4 reverse-path filter** still dropped the callers, as its lookup sees a mark only with `src_valid_mark`. The callers' packets now get the mark too, unless they are bound for the overlay, and the daemon sets that on the interfaces with such a filter. It uses the value 78, by which a later run knows it as its own.
+The setting changes what the operator's marks do, and could lock a host out. So it is not made while an IPv4 rule of theirs looks at marks, and on such a host the filter must be loose. `a_published_port_answers_behind_a_strict_reverse_path_filter` failed before.
+
+The mark also caused [bug 130](bug-130-published-port-leaks.md).

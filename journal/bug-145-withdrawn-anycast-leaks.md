@@ -1,0 +1,13 @@
+# A node's own traffic to an anycast address that it had withdrawn left in the clear
+
+**Found by** a tester of the host, a Claude model that had not written the code.
+
+**How it showed.** Up to a second of it took the default route each time that the manual's health check failed. A LAN's port that went down did the same.
+
+**Cause.** What the host has itself had no guard. One came only after the next review, and a turn of the control thread.
+
+**Fix.** Where another node announces it too, a guard stands behind the host's own address or route from the start. It goes when the overlay's own has come. None stands where a wider route of the host's would take over, as it would hide that.
+
+**Test.** `what_a_host_loses_takes_no_uplink_before_another_node_takes_it_over`. Without the fix it fails at its wait for the guards. The tester's script shows the leak, and passes now.
+
+**Cost.** One route for each such prefix, and a read of the main table every 5 s on such a node.
