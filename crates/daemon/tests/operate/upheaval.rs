@@ -140,8 +140,11 @@ fn side_step(world: &mut World, rng: &mut ChaCha8Rng, out: &mut BTreeSet<usize>)
             world.signal(node, Signal::SIGTERM);
             world.reap(node);
             let (config, line) = (world.read(node, "toml"), "device = 'neap0-new'\n");
-            let new =
-                if config.contains(line) { config.replace(line, "") } else { format!("{line}{config}") };
+            let new = if config.contains(line) {
+                config.replace(line, "")
+            } else {
+                config.replacen("name =", &format!("{line}name ="), 1)
+            };
             match either {
                 true => std::fs::remove_dir_all(world.path(node, "state")).unwrap(),
                 false => std::fs::write(world.path(node, "toml"), new).unwrap(),
