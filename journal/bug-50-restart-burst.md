@@ -1,6 +1,6 @@
 # 50. What waited for a restart left in one burst
 
-Fixed. Found by the check of a record of clients' packets under faults at 0d14617, by a model that had not written the code.
+Fixed for waits of up to half a second. Found by the check of a record of clients' packets under faults at 0d14617, by a model that had not written the code.
 
 **How it showed.** A tunnel that was 60% full lost 35 to 147 packets each way at every restart.
 
@@ -17,6 +17,6 @@ The device keeps no times, so what gathered there is taken to have come evenly.
 | Gaps cut by 5% | At 94%, one restart of three still lost packets (88). At 90%, none of thirty did. Chosen. |
 
 **Cost.** The longest wait is as before, but the delay now fades over twenty times the wait, and 5 s at most, even on an empty tunnel. Meanwhile each source is read by one thread at a time.
-A wait of over 0.25 s is made up faster, as a game should not lag for longer. That can overflow a busy tunnel: a wait of 0.9 s lost 24 packets on one that was 85% full.
+A wait of over 0.25 s is made up faster, as a game should not lag for longer. That can overflow a busy tunnel: a wait of 0.9 s lost 24 packets on one that was 85% full. At 5% that lag would have lasted 18 s.
 
-**Tests.** `what_has_waited_for_a_restart_overflows_no_tunnel`, which failed before, and two beside the code.
+**Tests.** `what_has_waited_for_a_restart_overflows_no_tunnel`, which failed before, and three beside the code. One of those shows the long wait, and is expected to fail.

@@ -63,8 +63,26 @@ Nothing was lost in 60 restarts. Now and then one takes 60 ms longer, which at 2
 
 One round trip would need own packets to leave by the last run's routes and tags. Safe restart says that nothing heard earlier counts, so that was not built, and beyond about 250 ms the aim is missed.
 
+## Under load
+
+Seven daemons on four cores of a busy machine, with encrypted, shaped tunnels. Node 1 exchanges 11 Mbit/s each way with a neighbour over a tunnel of 8, so it needs a detour.
+Its other tunnels are 90% full, drained, 120 ms long, and narrow. The two that traffic should avoid carry 1 Mbit/s. There are 30 UDP flows, of both IP versions, and a restart every 8 s.
+
+| run | restarts | lost of the restarted node's own | lost of others | sent | overtaken | errors |
+|---|---|---|---|---|---|---|
+| node 1, again and again | 30 | 0 | 0 | 1,075,175 | 2 | 0 |
+| each node in turn | 7 | 0 | 3,185 | 250,878 | 0 | 0 |
+| each node in turn, upgraded from 0d14617 | 7 | 3,195 | 1,878 | 250,892 | 179 | 0 |
+| 0d14617, with no restart | 0 | 0 | 0 | 250,888 | 0 | 0 |
+
+An earlier build gave 0 of thirty too, and lost 4,185 and 4,157 in the upgrade. So the upgrade loses 2 to 3.3%. All that others lost was lost while the only relay was away, when no path had room.
+The own packets that the upgrade loses are those of flows with a detour, or on a narrow or full tunnel, where the daemon that stops or its neighbour is still the old one. The drain stayed in force. Guards and anycast connections were not part of these runs.
+
+Node 1 was also restarted 20 times together with a neighbour, up to 2.5 s apart. That found two faults (bugs 47 and 48), and then lost 13 packets in one restart, for which the wait beside a last resort was lengthened.
+On plain tunnels, five restarts under 60,000 datagrams a second and 300 Mbit/s of TCP lost and reordered nothing.
+
 ## Under systemd
 
 The package ran under systemd 252 in an emulated machine, with a round trip of 100 ms. Four restarts, three reinstalls and two kills gave no program an error, and the keeper worked inside the unit's sandbox.
-Emulated, systemd took 0.6 s or more to start the next daemon, so packets waited for up to 1.5 s, and all but one of those runs lost some that had waited too long. The time on real hardware under systemd is not measured.
+Emulated, systemd took 0.6 s or more to start the next daemon, so packets waited for up to 1.5 s, and all but one of those runs lost some that had waited too long, which was then 1 s (bug 59). The time on real hardware under systemd is not measured.
 systemd logs the keeper as a left-over process at each restart.

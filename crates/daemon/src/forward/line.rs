@@ -144,6 +144,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a long wait is made up too fast")]
+    fn a_tunnel_with_a_tenth_to_spare_carries_what_has_waited_for_a_second() {
+        let fits = departures(1, 1000).windows(111).all(|run| run[110].1 - run[0].1 >= 100);
+        assert!(fits, "known issue: a long wait is made up too fast for a busy tunnel");
+    }
+
+    #[test]
     fn a_line_has_caught_up_within_seconds_and_a_sparse_one_at_once() {
         for wait_ms in [50, 300, 1000, 3900] {
             assert!(departures(2, wait_ms).last().unwrap().1 < wait_ms + 5000);
