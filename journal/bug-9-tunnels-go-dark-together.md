@@ -10,4 +10,14 @@
 
 **Test.** The two `tunnels_of_a_*` tests in `sim/tests/sim/beliefs.rs` waited 13 and 16 s before the fix.
 
-**Cost.** One packet of padding for each link, at most every 4 s, from the node's allowance. The other half of this bug is still open: size probes share a budget, so sixteen tunnels that narrow together take 14 s to be measured.
+**Cost.** One packet of padding for each link, at most every 4 s, from the node's allowance.
+
+## Tunnels that narrow together
+
+**Cause.** Size probes share a budget, and each tunnel needed twelve misses. So the last of sixteen was measured after 14 s, or 26 s if they were holes.
+
+**Fix.** Once one of a node's tunnels is all but sure to be narrow, three misses do for the others, for 10 s. The last of sixteen then takes 4.8 or 5.2 s. The budget is the same.
+
+**Test.** `sixteen_tunnels_that_narrow_together_are_measured_within_ten_seconds` in `packet/tests/narrow.rs` was expected to fail.
+
+**Cost.** In those 10 s, a wide tunnel that loses half of everything is taken for a narrow one once in eight tests, until the next. A test may still not be due for 5 s, so the very last of sixteen can take just over 10 s, and more tunnels take longer.

@@ -22,6 +22,11 @@ pub const SAFE: usize = 512;
 const RUNGS: [usize; 4] = [1340, 1200, 900, SAFE];
 /// Chance explains this many misses in a row once in 4,000 tests even if half of all packets are lost.
 const MISSES: u8 = 12;
+/// Tunnels often narrow together, behind one provider, and the budget cannot pay for [`MISSES`] on each in
+/// time. So once one of a node's tunnels is all but sure to be narrow, this many misses do for the others.
+const FEW_MISSES: u8 = 3;
+/// For how long they do.
+const TOGETHER: Span = Span::secs(10);
 /// The longest step is 256 bytes.
 const STEPS: u32 = 9;
 /// The exact size is sought only under this, so that the steps to it stay cheap.
@@ -62,6 +67,8 @@ struct Test {
     tries: u8,
     last_try: Time,
     misses: u8,
+    /// The number of misses that shows the tunnel to be narrow.
+    needed: u8,
     passed: usize,
 }
 
@@ -123,7 +130,8 @@ impl Sizing {
             (self.tested, self.largest) = (self.wanted().min(ceiling), 0);
             let due = self.next_test.min(now);
             (self.number, self.next_test) = (self.number.wrapping_add(1), now + EVERY);
-            self.test = Some(Test { due, tries: 0, last_try: now, misses: 0, passed: LEAST_LIMIT });
+            self.test =
+                Some(Test { due, tries: 0, last_try: now, misses: 0, needed: MISSES, passed: LEAST_LIMIT });
         }
         let Some(test) = &mut self.test else { return };
         let overdue = now - test.last_try >= PATIENCE;
@@ -132,7 +140,7 @@ impl Sizing {
                 self.test.take_if(|_| overdue);
                 return;
             }
-            Test { misses: 1.., .. } => TRIES_AT_ONCE.min(MISSES - test.misses),
+            Test { misses: 1.., .. } => TRIES_AT_ONCE.min(test.needed - test.misses),
             Test { tries, .. } if tries == 0 || overdue => 1,
             _ => return,
         };
@@ -179,7 +187,7 @@ impl Sizing {
         match usize::from(u16::from_be_bytes([high, low])) {
             _ if number != self.number => {}
             size if size >= self.tested => (self.narrow, self.test) = (None, None),
-            HEADER if test.misses + 1 >= MISSES || known.is_some_and(|known| test.passed >= known) => {
+            HEADER if test.misses + 1 >= test.needed || known.is_some_and(|known| test.passed >= known) => {
                 self.closing_in = known != Some(test.passed);
                 self.next_test = test.last_try + if self.closing_in { Span::ZERO } else { NARROW_EVERY };
                 (self.narrow, self.test) = (Some((test.passed, self.tested)), None)
@@ -194,12 +202,21 @@ impl Sizing {
 #[derive(Clone, Default)]
 pub struct ProbeBudget {
     paid_until: Time,
+    /// Until this time, [`FEW_MISSES`] show a tunnel to be narrow.
+    hasty_until: Time,
 }
 
 impl ProbeBudget {
     /// Polls a tunnel that adds `overhead` to each datagram, and gives its probes. If they cannot be afforded yet,
-    /// nothing changes, and the tunnels that are due later must wait too.
+    /// nothing is sent, and the tunnels that are due later must wait too.
     pub fn poll(&mut self, now: Time, sizing: &mut Sizing, overhead: usize) -> Option<Vec<Vec<u8>>> {
+        match &mut sizing.test {
+            Some(test) if test.misses >= MISSES - TRIES_AT_ONCE => self.hasty_until = now + TOGETHER,
+            Some(test) if now < self.hasty_until && sizing.narrow.is_none() => {
+                test.needed = FEW_MISSES.max(test.misses + 1);
+            }
+            _ => {}
+        }
         let (mut polled, mut probes) = (sizing.clone(), Vec::new());
         polled.poll(now, 0, |probe| probes.push(probe.to_vec()));
         let charge: usize = probes.iter().map(|probe| (probe.len() + overhead).max(LEAST_CHARGE)).sum();

@@ -226,8 +226,9 @@ fn each_datagram_is_either_whole_or_counted_as_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: tunnels that narrow together are measured late")]
 fn sixteen_tunnels_that_narrow_together_are_measured_within_ten_seconds() {
-    let found = all_limits_found(16, 1331, 1232).unwrap();
-    assert!(found <= Time(0) + Span::secs(10), "known issue: tunnels that narrow together are measured late");
+    for most in [1232, 952, 352] {
+        let found = all_limits_found(16, 1331, most).unwrap();
+        assert!(found <= Time(0) + Span::secs(6), "{found:?} for {most} bytes");
+    }
 }
