@@ -10,4 +10,8 @@
 
 **Test.** `an_overloaded_slow_line_is_paced_and_not_lossy` in `sim/tests/capacity/narrow.rs`.
 
-**Cost.** It is only partly fixed. At 0.3 Mbit/s a trial has too few packets, and in 3 of 6 simulated runs took the line for a shared one, which then lost 36%. The test beside that one is expected to fail. Calling every such line our own was set aside, as it would pace a thin share of other people's jam down to nothing.
+**The slowest lines.** At 0.3 Mbit/s a trial still took the line for a shared one in most runs, and it then lost 35%. The first guess was that the trial had too few packets, but a longer one changed nothing.
+The other people were ourselves: hurried hellos, the beats that measure loss and padding took up the quarter that the trial had given up. They now pause during a trial of under 800 kbit/s.
+`a_flooded_line_of_thirty_packets_a_second_is_paced_to_its_rate` was expected to fail, and passes.
+
+**Cost.** Such a trial has a sample only every 0.2 s. Pausing beats and padding in every trial made a test of uplinks a second too slow, so faster lines are left as they were.

@@ -1,7 +1,14 @@
 # Bug 129: a slow line that is offered under 100 packets a second is never paced
 
-Not reached, with no test in the project. Found by a tester of this round's fixes, a Claude model that had not written them. 0d14617 does it too.
+**Found** by a tester of the fix for [bug 122](bug-122-slow-line-never-paced.md), a Claude model that had not written it. 0d14617 does it too.
 
-**How it shows.** The only tunnel carries 0.5 Mbit/s, and is offered 80 large packets a second beside a game of 10. No capacity is learned, the tunnel is called lossy, and the game loses 30 to 68%.
+**How it showed.** The only tunnel carried 0.5 Mbit/s, and was offered 80 large packets a second beside a game of 10. No capacity was learned, the tunnel was called lossy, and the game lost 30 to 68%.
 
-**Cause.** Since bug 122's fix, `fills` in `link/capacity/detector.rs` counts the packets that are sent, but it still wants 100 a second.
+**Cause.** Samples gave no sign of congestion unless 100 packets a second were sent.
+
+**Fix.** Behind a standing queue, 400 kbit/s count too, in however few packets.
+
+**Test.** `a_line_that_under_a_hundred_large_packets_a_second_overflow_is_paced` in `sim/tests/capacity/narrow.rs`.
+
+**What is left.** A line that less than that overflows is still not paced, and its test is expected to fail. A lower bound would put games on trial in other people's jams.
+One of four runs of 0.6 Mbit/s into 0.3 lost 14%, since the link was called lossy first and its padding filled the line.

@@ -1,14 +1,49 @@
-# Bug 75: routes flap and flows swing back with no event (with 76, 79 and 81 to 85)
+# Bug 75: routes flap and flows swing back with no event
 
-**Found** by the seeded search, the runs of real daemons and the check of the routing core, at 0d14617 or before, by Claude models.
+**Found** by the seeded search, the runs of real daemons and the check of the routing core, at 0d14617 or before, by Claude models. It is partly fixed.
 
-No fix has been tried yet: worse bugs and the testers' new finds went first. The other fixes to the link left the search about where it was. Seeds 1,000,000 to 1,001,999, before the far host's limit was shortened:
+**Method.** Of the first 600 seeds with hosts, 43 had a swing or a severe flap. A throwaway build wrote into the trace which excuse each change had used, and could switch each cure off.
+Nearly all had a window that no event had opened: the link had inferred a failure or a policer.
 
-| | failed | flapping | Locality | herding | Repair | swings |
-|---|---|---|---|---|---|---|
-| 0d14617 | 77 | 21 | 16 | 45 | 1 | 4 |
-| 163cc11 | 75 | 15 | 9 | 54 | 1 | 4 |
+## Causes and fixes
 
-**Tests.** `sim/tests/sim/known_issues.rs` has seeds that are expected to fail for 75, 81 and 82. The others have no test in the project yet.
+The last column counts the runs with a severe flap among three draws of those 43 seeds, with only that cure switched off. With none it was 87, and with all 27.
 
-**A lead for 79,** from reading only. A detour is made only for a flow that is running at a review, and dropped when no refresh sees one. Mending that may not be enough: a new flow is expected to be as large as the node's typical one, which here is the stream that does not fit.
+| the wrong belief | the fix | without it |
+|---|---|---|
+| A few bursts in a row are a new failure. The link's past was its last 400 packets, which on a busy link is a fifth of a second. | A minute's bursts are remembered. Loss like theirs opens no window. | 48 |
+| A lossy link has begun to lose over half. One burst had taken dozens of packets of padding, which leave 6 ms apart. | That takes four samples. | 44 |
+| A policer is new each time that it is met. A deep bucket had refuted its limit in between. | Only a link's first policer lifts holds. One that is met again has a deeper bucket. | 39 |
+| A shallow buffer on a swinging line is a policer. | No hello may have met a queue. | 32 |
+| A silence of 1.5 times the longest so far is a cut. Bursts and stalls have long tails. | It takes four times, up to the same 0.5 s. | 32 |
+| A policer's window excuses any number of moves. | It excuses one. | 30 |
+
+A shrunk scenario then showed the loop itself. A policer whose bucket lasts 17 s dropped 52% of a load that it had been carrying, which passed for a failure. The traffic left, padding passed, and 4 s later it
+returned inside the same window: 462 swings in 300 s. Now a link whose loss ends when its traffic leaves stays lossy for a minute, and its next such loss gets a trial. That has no swing.
+
+**Tests.** `sim/tests/sim/false_failures.rs`. With the earlier build its scenarios flapped in 5 and 6 of 8 draws with bursts, in 6 of 8 on the swinging line, and in every draw behind the policers.
+
+**Cost.** A flow that a deep bucket has drawn back now waits out its hold in the overflow, where it used to flap. A busy tunnel whose real loss happens to end just as its traffic leaves is avoided for a minute.
+On a tunnel that loses in bursts, a real new loss of under a half that is no worse than they are waits for the hold. A link that has had a lull of 50 ms or more is suspended up to 0.3 s later.
+
+## Tried, and not kept
+
+| attempt | result |
+|---|---|
+| Counting congestion's loss in the patience for silence | The same 27 runs. |
+| Suspecting a link only after four times its longest lull | 27 against 26. |
+| A new hold after a detour that went unconfirmed or failed without a window | 27 against 28. |
+| A new hold after a move onto a mended tunnel | The same 27. |
+| No spill after a false alarm | 10 seeds of 600 against 14, but it strands traffic on a narrow way round, which a test forbids. |
+| Only light room for a minute on any busy link that has failed | 13 against 14. |
+| Taking a second for a policer on every bursty link | The overload of a swinging line then passed for a failure, in 4 of 16 draws. It now applies only where no hello has met a queue. |
+
+## What is left
+
+- A false suspicion sends traffic round a way without room, and it spills back.
+- A silence of 0.2 s or more, from a stall or a long burst, suspends a link, and routes return when it resumes. A tunnel that loses 95% does that again and again.
+- A relay changes its next hop just after an ingress has, which puts a flow back on the path that it left.
+- Bursts in a link's first seconds have no history to be compared with.
+- Several seeds with cross traffic rest on the simulator's mean wait, which jumps to the whole buffer within a millisecond when the load touches 100%.
+
+`known_issues.rs` and `false_failures.rs` have tests for these that are expected to fail, though not one for each.

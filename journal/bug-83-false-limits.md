@@ -1,4 +1,15 @@
 # Bug 83: Neap drops traffic that fits
 
-Not reached. Found by the work on [small ports](small-ports.md) and [the independent check](independent-check.md), by models. It has no test yet.
-[Bug 75](bug-75-flaps-and-swings.md) has the search's present counts, and a lead for 79.
+**Found** by the work on [small ports](small-ports.md) and [the independent check](independent-check.md), by Claude models. One cause is fixed, which the work on [bug 75](bug-75-flaps-and-swings.md) came upon.
+
+**How it showed.** A line of 100 Mbit/s that lost 5% in bursts, and carried 5 Mbit/s, was paced for 791 s of 2,400.
+
+**Cause.** Two or three bursts in a row called for a trial. They ended during it, as a policer's loss would have.
+
+**Fix.** On a link that has had bursts in the last minute, loss without a queue must last a second. The same line is then paced for about 15 s.
+
+**Test.** `loss_in_bursts_seldom_sets_a_limit` in `sim/tests/sim/false_failures.rs`. The one beside it asks for no limit at all, and is expected to fail.
+
+**Cost.** A real policer on such a link is found 0.7 s later, and may pass for loss meanwhile.
+
+**Not reached.** Drops beside TCP on a busy host and at `herd-small`'s gateway, and TCP's share of a varying line.

@@ -263,6 +263,25 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a busy spell leaves a price")]
+    fn a_busy_spell_leaves_no_price_that_the_link_would_not_have_without_it() {
+        let cost_after = |spell: u64| {
+            // The path takes 250 µs, and the hosts add 220 µs outside the spell.
+            let delay = |second| 250 + if (20..80).contains(&second) { spell } else { 220 };
+            let mut cost = Cost::new(Time(0), Span(500));
+            for step in 1..3000 {
+                let (least, delay) = (Span(250), Span(delay(step / 5)));
+                cost.sample(
+                    Time(step * 200_000),
+                    Met { least, delay, jitter: Span(100), most_foreign: delay },
+                );
+            }
+            cost.total()
+        };
+        assert_eq!(cost_after(1500), cost_after(220), "known issue: a busy spell leaves a price");
+    }
+
+    #[test]
     fn a_longer_path_is_one_change_within_a_second_and_a_shorter_one_at_once() {
         let changes = changes(60, |second| if (20..40).contains(&second) { 40_000 } else { 5_000 });
         assert_eq!(changes, [(0, 5_020), (20, 40_020), (40, 5_020)]);

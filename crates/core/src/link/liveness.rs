@@ -54,6 +54,9 @@ const DENSE: u64 = 24;
 /// A link that has outlived a spike of delay is not suspended by another like it, provided that it is no
 /// longer than this.
 const LONGEST_SPIKE: Span = Span::millis(500);
+/// Bursts of loss and stalls vary widely in length, so the next may be several times the longest so far. A
+/// silence suspends a link only if it is this many times that, or [`LONGEST_SPIKE`].
+const TIMES_LULL: u64 = 4;
 /// Data that arrives at this many packets a tick seldom leaves a tick empty by chance.
 const STEADY: u64 = 4;
 const PINGS_PER_TICK: u8 = 2;
@@ -299,7 +302,8 @@ impl Liveness {
         let failure = 1.0 - (1.0 - loss.max(0.1)).powi(2);
         let answers_overdue =
             pinging_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PINGS_PER_TICK.into());
-        if (silence >= self.patience || answers_overdue) && self.overdue >= unremarkable.min(LONGEST_SPIKE) {
+        let outlived = unremarkable.max(self.usual_lull(now) * TIMES_LULL).min(LONGEST_SPIKE);
+        if (silence >= self.patience || answers_overdue) && self.overdue >= outlived {
             self.deaf_since.get_or_insert(now);
             self.suspended_at.get_or_insert(now);
             (self.pings_owed, self.deaf_at) = (0, now);

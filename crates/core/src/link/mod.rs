@@ -260,8 +260,16 @@ impl Link {
         self.hello_due
             .min(epoch.receiver.ack_due())
             .min(stream)
-            .min(self.health.padding_due().max(allowances.troubled.opens()))
+            .min(self.padding_due(allowances))
             .min(self.capacity.due())
+    }
+
+    fn padding_due(&self, allowances: &Allowances) -> Time {
+        if self.capacity.needs_quiet() {
+            Time::NEVER
+        } else {
+            self.health.padding_due().max(allowances.troubled.opens())
+        }
     }
 
     /// Writes the link's next packet over `out`. Call it only when [`Self::due`] has come. `messages` is
@@ -275,7 +283,7 @@ impl Link {
         allowances: &mut Allowances,
         out: &mut Vec<u8>,
     ) -> Written {
-        let pads = self.health.padding_due().max(allowances.troubled.opens()) <= now && now < self.hello_due;
+        let pads = self.padding_due(allowances) <= now && now < self.hello_due;
         if let Some(epoch) = self.epoch.as_mut().filter(|_| pads) {
             let length = meter.datagram_length(id, self.health.shape());
             Padding { tag: epoch.port.outbound, sender: me, number: epoch.padding_sent, length }.encode(out);
@@ -410,7 +418,7 @@ impl Link {
         let leeway = epoch.rest.leeway(epoch.liveness.last_heard(), epoch.delay.rtt());
         let grace = own_grace.max(epoch.liveness.grace) + leeway;
         let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), grace);
-        if epoch.liveness.beats_owed > 0 && !epoch.liveness.is_suspended() {
+        if epoch.liveness.beats_owed > 0 && !epoch.liveness.is_suspended() && !self.capacity.needs_quiet() {
             epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());
         }
         let alarmed = self.health.is_alarmed() && !epoch.liveness.is_deaf();
@@ -454,6 +462,8 @@ impl Link {
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
         self.capacity.slow = epoch.sender.budget.seems_slow(now);
         self.capacity.has_hole = self.health.fits().is_some();
+        self.capacity.failed_under_load = self.health.blames_load() && !self.health.is_lossy();
+        self.capacity.bursty = self.health.is_bursty(now);
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
             (false, true) => {

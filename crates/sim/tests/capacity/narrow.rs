@@ -5,8 +5,8 @@ use neap_scenario::{MILLISECOND, Params, SECOND};
 
 use crate::rig::{DELAY, Pair, steady};
 
-/// Overloads a line, which must stay sound and be kept busy. Returns the share of what is sent into it that it loses.
-fn loss_in_full_line(seed: u64, mbit: f64, load: f64) -> f64 {
+/// Overloads a line. Returns the share of what is sent into it that it loses, and whether it stays sound and busy.
+fn overload(seed: u64, mbit: f64, load: f64) -> (f64, bool) {
     let line = Params { buffer: 100 * MILLISECOND, ..Params::new(DELAY, mbit * 1e6) };
     let mut pair = Pair::with_tunnels(seed, &[line]);
     pair.tunnels[0].load = steady(load);
@@ -16,11 +16,14 @@ fn loss_in_full_line(seed: u64, mbit: f64, load: f64) -> f64 {
     let [sent, received] =
         [pair.sent(0).packets as f64 - before[0], pair.received(0).packets as f64 - before[1]];
     let view = pair.routers[0].link_view(pair.time(), LinkId(0));
-    assert!(
-        view.condition == Condition::Sound && received > 0.7 * 80.0 * 100.0 * mbit,
-        "{mbit}: {received}, {view:?}"
-    );
-    1.0 - received / sent
+    (1.0 - received / sent, view.condition == Condition::Sound && received > 0.7 * 80.0 * 100.0 * mbit)
+}
+
+/// The same for a line that must stay sound and be kept busy. Returns the loss.
+fn loss_in_full_line(seed: u64, mbit: f64, load: f64) -> f64 {
+    let (loss, works) = overload(seed, mbit, load);
+    assert!(works, "{load} Mbit/s into {mbit} left the line lossy or idle, with seed {seed}");
+    loss
 }
 
 #[test]
@@ -32,10 +35,24 @@ fn an_overloaded_slow_line_is_paced_and_not_lossy() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the slowest lines are paced too fast")]
 fn a_flooded_line_of_thirty_packets_a_second_is_paced_to_its_rate() {
     for seed in 0..20 {
         let loss = loss_in_full_line(seed, 0.3, 5.8);
-        assert!(loss < 0.03, "known issue: the slowest lines are paced too fast, and lose {loss}");
+        assert!(loss < 0.03, "{loss} with seed {seed}");
     }
+}
+
+#[test]
+fn a_line_that_under_a_hundred_large_packets_a_second_overflow_is_paced() {
+    for (seed, (mbit, load)) in (0..).zip([(0.5, 0.85), (0.7, 0.9)].repeat(4)) {
+        let loss = loss_in_full_line(seed, mbit, load);
+        assert!(loss < 0.03, "{loss} of {load} Mbit/s into {mbit}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a line that under 400 kbit/s overflow is not paced")]
+fn a_line_that_a_trickle_overflows_is_paced() {
+    let (loss, _) = overload(0, 0.2, 0.35);
+    assert!(loss < 0.03, "known issue: a line that under 400 kbit/s overflow is not paced, and loses {loss}");
 }

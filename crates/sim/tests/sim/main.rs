@@ -2,6 +2,7 @@
 
 mod beliefs;
 mod checkpoint;
+mod false_failures;
 mod faults;
 mod health;
 mod hosts;

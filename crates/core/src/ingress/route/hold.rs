@@ -27,6 +27,9 @@ pub(super) struct Hold {
     changed: Time,
     /// Flows that began just before that change are still being metered, so the paths' baselines may yet rise.
     baseline_is_open: bool,
+    /// The route has retreated from a policer, and until this time a window as short as a policer's excuses
+    /// nothing more.
+    retreated_until: Time,
 }
 
 impl Route {
@@ -47,8 +50,14 @@ impl Route {
         if self.bears(PathId::VECTOR, node.now + window) { window } else { Span::ZERO }
     }
 
+    /// What is left of the windows that the tunnels on the route's paths have reported.
+    fn reported_window(&self, now: Time) -> Span {
+        let window = self.hold.excused_until - now;
+        if window <= POLICER_WINDOW && now < self.hold.retreated_until { Span::ZERO } else { window }
+    }
+
     pub fn excused_for(&self, node: &Node<'_>) -> Span {
-        (self.hold.excused_until - node.now).max(self.window(node))
+        self.reported_window(node.now).max(self.window(node))
     }
 
     pub fn note_use(&mut self, node: &mut Node<'_>) {
@@ -68,7 +77,7 @@ impl Route {
     pub fn is_held_on(&self, node: &Node<'_>, hop: &Hop) -> bool {
         match hop.is_overflowing() {
             _ if self.window(node) > Span::ZERO => false,
-            true => node.now >= self.hold.excused_until && self.hold_left(node) > Span::ZERO,
+            true => self.reported_window(node.now) == Span::ZERO && self.hold_left(node) > Span::ZERO,
             false => self.hold_left(node) > Span::ZERO,
         }
     }
@@ -85,6 +94,9 @@ impl Route {
         if settling > Span::ZERO && self.bears(PathId::VECTOR, node.now + settling) {
             node.routes.end_hold(self.dest);
         } else if grown || self.excused_for(node) > Span::ZERO {
+            if !grown && self.excused_for(node) <= POLICER_WINDOW && self.hold_left(node) > Span::ZERO {
+                self.hold.retreated_until = node.now + node.routes.law.hold;
+            }
             node.routes.restart_hold(node.now, self.dest);
         } else {
             return self.begin_shortcut(node);

@@ -72,7 +72,8 @@ pub(super) struct Bottleneck {
     backoff: f64,
     congested_until: Time,
     next_trial: Time,
-    /// When traffic first ran into a policer, which no train could have revealed.
+    /// When traffic first ran into a policer, which no train could have revealed. A deep bucket lets
+    /// its limit be refuted again and again, but the policer is then no longer news.
     pub policed_at: Option<Time>,
 }
 
@@ -427,18 +428,19 @@ impl Bottleneck {
         let jammed = detector.is_jammed();
         match finding {
             Finding::Ours(limit) => {
-                // Loss without a queue points to a policer, provided that jitter is not just hiding the
-                // queue.
-                let clear = detector.noise() < NOTABLE_QUEUE / 2 || self.line.rate > 2.0 * limit.rate;
-                if self.limit.is_none()
+                // Loss without a queue points to a policer, provided that jitter hides no queue and that no
+                // hello has met one. A shallow buffer on a line whose rate swings is empty much of the time.
+                let clear = detector.noise() < NOTABLE_QUEUE / 2 && !detector.has_met_queue();
+                let policed = self.limit.is_none()
                     && !limit.is_shared()
                     && !trial.queued
                     && clear
-                    && detector.is_losing(trial.first.all)
-                {
-                    self.policed_at = Some(now);
-                }
+                    && detector.is_losing(trial.first.all);
                 self.meet(now, limit);
+                if policed {
+                    self.policed_at.get_or_insert(now);
+                    self.bucket.found_policer(limit.rate, trial.first.offered());
+                }
             }
             Finding::NotOurs(_) if jammed => {
                 // The queue is jammed although our load made no difference, so other traffic shares it. What
@@ -450,7 +452,7 @@ impl Bottleneck {
             }
             Finding::NotOurs(loss) => {
                 detector.excuse(loss);
-                (self.limit, self.congested_until, self.policed_at) = (trial.before, now, None);
+                (self.limit, self.congested_until) = (trial.before, now);
             }
         }
         if !matches!(finding, Finding::Ours(limit) if !limit.is_shared()) {

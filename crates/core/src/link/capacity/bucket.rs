@@ -1,12 +1,14 @@
 //! Tracks the tokens that a policer or a shaper may have saved up. Until they are spent, traffic that passes
 //! faster than a limit does not refute it.
 
-use super::estimate::GAIN;
+use super::estimate::{ALIKE, GAIN};
 use crate::link::sample::Sample;
 use crate::{Rate, Span};
 
-/// No bucket is assumed to hold more than this long a time's worth of its rate.
+/// A bucket is assumed to hold at most this long a time's worth of its rate, until it has shown itself deeper.
 const DEEPEST: Span = Span::millis(2500);
+/// A bucket that has shown itself deeper is assumed to hold this many times more.
+const DEEPER: f64 = 5.0;
 /// This long a time's worth of the rate can hide in a queue that is too short to notice.
 const UNNOTICED: Span = Span::millis(20);
 
@@ -20,11 +22,13 @@ pub(super) struct Bucket {
     tokens: f64,
     /// The least that has been taken out of the bucket since it was last full.
     drawn: f64,
+    /// The rate of the last policer that was found, and the depth that was then assumed.
+    policer: (Rate, f64),
 }
 
 impl Default for Bucket {
     fn default() -> Self {
-        Self { depth: DEEPEST.as_secs(), tokens: DEEPEST.as_secs(), drawn: 0.0 }
+        Self { depth: DEEPEST.as_secs(), tokens: DEEPEST.as_secs(), drawn: 0.0, policer: (0.0, 0.0) }
     }
 }
 
@@ -49,6 +53,16 @@ impl Bucket {
     /// policer.
     pub fn forget_depth(&mut self) {
         self.depth = DEEPEST.as_secs();
+    }
+
+    /// Notes that the `offered` load has run into a policer of this `rate`, where there was no limit. If it is
+    /// clearly the one whose limit was refuted, then it was its bucket that let so much pass.
+    pub fn found_policer(&mut self, rate: Rate, offered: Rate) {
+        let (known, depth) = self.policer;
+        if known.max(rate) < GAIN * known.min(rate) && offered > ALIKE * rate {
+            self.depth = DEEPER * depth;
+        }
+        self.policer = (rate, self.depth);
     }
 
     /// Whether more has passed than the limit and the bucket together can explain.

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::estimate::ALIKE;
+use crate::link::budget::LIGHT_DATA;
 use crate::link::sample::{ENOUGH_PACKETS, Sample, Tally};
 use crate::{Rate, Span, Time};
 
@@ -16,6 +17,9 @@ const MEMORY: Span = Span::secs(2);
 /// A measurement goes back about this far, so that it is of the present load. Loss must also last this long
 /// to be a sign.
 const RECENT: Span = Span::millis(330);
+/// On a tunnel that loses in bursts, loss without a queue must last this long. A few bursts in a row would end
+/// during the trial, and so pass for a policer.
+const OUTLASTS_BURSTS: Span = Span::secs(1);
 /// A queue must grow for this long to be a sign.
 const BRIEF: Span = Span::millis(45);
 /// A growing queue is proof of an overload once it is longer than this, which jitter and passing queues
@@ -32,7 +36,7 @@ const LEAST_NOISE: Span = Span(300);
 pub(super) const SIGNIFICANT: f64 = 3.0;
 /// A link that passes fewer packets a second than this is too lightly used for its own traffic to call for a
 /// measurement. Any loss on it counts as the path's own.
-pub(super) const BUSY: f64 = 100.0;
+pub(crate) const BUSY: f64 = 100.0;
 /// If fewer packets a second than this are lost, a trial could not tell whether the loss had eased.
 const TESTABLE_LOSS: f64 = 30.0;
 /// Lines lose up to this share of packets by themselves, so such a loss is no sign of congestion.
@@ -65,6 +69,9 @@ pub(super) struct Detector {
     pub ramping: bool,
     /// Our load may be what makes a short queue grow, so smooth growth is a sign.
     pub trusts_growth: bool,
+    pub bursty: bool,
+    /// Even the loss of over half of a usual load may be that load's doing.
+    pub doubts_failure: bool,
     /// The usual change of the queue between two hellos, in microseconds.
     jitter: f64,
     samples: f64,
@@ -175,6 +182,11 @@ impl Detector {
         all.lost > 1.0 + 2.0 * all.packets * self.unqueued_loss.max(SLIGHT_LOSS)
     }
 
+    /// Whether any hello has lately met a queue, even a short one.
+    pub fn has_met_queue(&self) -> bool {
+        self.history.iter().any(|it| it.queue >= NOTABLE_QUEUE / 4)
+    }
+
     /// The latest sample, if a queue stood in it well above the noise.
     pub fn standing(&self) -> Option<Sample> {
         self.history.back().filter(|it| it.standing() > self.noise() * 2).copied()
@@ -201,7 +213,9 @@ impl Detector {
         let latest = self.history.iter().enumerate().rev();
         for (_, it) in latest.take_while(|(index, it)| it.began >= self.since && test(*index, it)) {
             let joined = *run.insert(run.map_or(*it, |later| it.join(later)));
-            if joined.length >= RECENT && (joined.all.lost == 0.0 || joined.all.lost >= ENOUGH_PACKETS) {
+            if joined.length >= RECENT.max(least)
+                && (joined.all.lost == 0.0 || joined.all.lost >= ENOUGH_PACKETS)
+            {
                 break;
             }
         }
@@ -247,8 +261,10 @@ impl Detector {
         // A trickle of packets fills no line, so it gives no sign. But a very slow line passes only a trickle, even
         // of TCP, of a load that is being held back, or of one that overflows its queue.
         let fills = |run: &Sample| {
-            let lost = if self.is_busy(run) && run.standing() > NOTABLE_QUEUE { 0.0 } else { run.all.lost };
-            bulk || pressed || run.data.packets + run.filler.packets - lost > BUSY * run.length.as_secs()
+            let queued = self.is_busy(run) && run.standing() > NOTABLE_QUEUE;
+            let packets = run.data.packets + run.filler.packets - if queued { 0.0 } else { run.all.lost };
+            // A few large packets may be enough to overflow such a line.
+            bulk || pressed || packets > BUSY * run.length.as_secs() || queued && run.offered() > LIGHT_DATA
         };
         signs.into_iter().find_map(|(sign, run)| Some((sign, run.filter(fills)?)))
     }
@@ -270,7 +286,12 @@ impl Detector {
     fn policed(&self) -> Option<Sample> {
         let passed = |it: &Sample| it.arrived / it.length.as_secs();
         let latest = self.history.back().filter(|it| it.all.lost > 0.0)?;
-        let run = self.run(if self.ramping { BRIEF } else { RECENT }, |index, it| {
+        let least = match () {
+            () if self.ramping => BRIEF,
+            () if self.bursty && !self.has_met_queue() => OUTLASTS_BURSTS,
+            () => RECENT,
+        };
+        let run = self.run(least, |index, it| {
             let mut before =
                 self.history.range(..index).rev().take_while(|it2| it.began - it2.ended() < BRIEF * 2);
             let spread = 2.0 * (ALIKE - 1.0) + 1.0 / it.all.packets.sqrt();
@@ -292,7 +313,7 @@ impl Detector {
         let failed = 2.0 * it.all.share() > 1.0 && it.offered() < ALIKE * ALIKE * self.carried;
         let seconds = it.length.as_secs();
         self.is_losing(it.all)
-            && !failed
+            && (!failed || self.doubts_failure)
             && it.all.packets - it.all.lost > BUSY * seconds
             && it.all.lost > TESTABLE_LOSS * seconds
     }

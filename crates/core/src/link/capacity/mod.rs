@@ -49,6 +49,7 @@ mod trial;
 mod uplink;
 mod usage;
 
+pub(crate) use detector::BUSY;
 pub(crate) use estimate::LIGHT;
 pub use pace::UNHINDERED;
 pub(crate) use train::Arrivals;
@@ -56,7 +57,7 @@ pub(crate) use uplink::Uplinks;
 pub use usage::{Shown, UplinkId, Usage};
 
 use self::bottleneck::Bottleneck;
-use self::detector::{BUSY, Detector, NOTABLE_QUEUE};
+use self::detector::{Detector, NOTABLE_QUEUE};
 use self::estimate::{ALIKE, GAIN, Limit, Line};
 use self::far_host::FarHost;
 use self::load::{Load, LoadMeter};
@@ -66,6 +67,7 @@ use self::sending::Feeler;
 use self::survey::Survey;
 use self::train::Train;
 use self::uplink::Membership;
+use super::budget::LIGHT_DATA;
 use super::liveness::{HELLO_INTERVAL, TICK};
 use super::sample::{Diagnosis, FILLER_BYTES, Sample, Sent};
 use crate::{Count, Queued, Rate, Span, Time};
@@ -95,6 +97,11 @@ pub(crate) struct Capacity {
     pub slow: bool,
     /// The tunnel drops large packets, so loss without a queue says nothing of its rate.
     pub has_hole: bool,
+    /// The tunnel loses packets in bursts, so a short spell of loss says nothing of its rate.
+    pub bursty: bool,
+    /// The tunnel has lost packets under a load that it had been carrying, and stopped when that left. A policer
+    /// with a deep bucket does so. The next such loss gets a trial however heavy it is, and is no news.
+    pub failed_under_load: bool,
     bottleneck: Bottleneck,
     far_host: FarHost,
     schedule: Schedule,
@@ -225,7 +232,8 @@ impl Capacity {
                 && (self.bottleneck.is_measured() || self.schedule.may_show_more(self.bottleneck.line.rate))
                 || self.bottleneck.is_adjusting()
                 || self.beside_test && (self.membership.is_some() || self.bottleneck.left.is_some()),
-            policed: self.bottleneck.policed_at.is_some_and(|at| now - at < TROUBLED_FOR),
+            policed: !self.failed_under_load
+                && self.bottleneck.policed_at.is_some_and(|at| now - at < TROUBLED_FOR),
             offered: self.meter.load.offered(),
             bulk,
             bulk_flows,
@@ -260,6 +268,12 @@ impl Capacity {
     /// Whether our own load may be what makes the tunnel queue or lose just now.
     pub fn is_congested(&self, now: Time) -> bool {
         self.bottleneck.is_congested(now)
+    }
+
+    /// Whether a trial is under way on a very slow line. Hurried hellos, extra beats or padding would take up
+    /// all that the trial leaves there, and pass for other people's traffic.
+    pub fn needs_quiet(&self) -> bool {
+        self.bottleneck.is_on_trial() && self.pace.is_some_and(|pace| pace < 2.0 * LIGHT_DATA)
     }
 
     /// True if our traffic may be filling the tunnel: it is congested or jammed, or we use nearly all the
@@ -351,7 +365,7 @@ impl Capacity {
         self.bottleneck.tick(now, self.load());
         self.finish_train(now);
         self.tick_survey(now);
-        if self.is_hurried(now) && !self.passive {
+        if self.is_hurried(now) && !self.passive && !self.needs_quiet() {
             self.hello_at.get_or_insert(now);
         }
     }
@@ -423,7 +437,8 @@ impl Capacity {
         }
         (self.detector.ramping, self.detector.since) =
             (self.bottleneck.is_ramping(), self.bottleneck.acted_at);
-        self.detector.trip_jitter = self.trip_jitter;
+        (self.detector.trip_jitter, self.detector.bursty) = (self.trip_jitter, self.bursty);
+        self.detector.doubts_failure = self.failed_under_load;
         self.detector.trusts_growth = !self.is_load_light() && !self.bottleneck.leaves_alone(now);
         let filled = self.beside_filler.is_some_and(|at| it.began < at + LAG);
         if it.all.share() > 2.0 * self.detector.loss && self.detector.is_losing(it.all) {

@@ -5,7 +5,7 @@
 //! also in doubt while it cannot tell whether the link loses over half: where every path is bad, the promise
 //! of Repair needs traffic on one that loses less.
 
-use super::onset::{SURE, weight};
+use super::onset::{BURST, SURE, weight};
 use super::{TOLERATED, VERY_LOSSY};
 use crate::link::sample::Tally;
 
@@ -31,6 +31,8 @@ pub(super) struct Estimate {
     better: Tally,
     /// The latest packets, for as long as they have lost far more than the announced loss.
     worse: Tally,
+    /// The number of samples in `worse`. Padding leaves in quick succession, so one burst can take dozens.
+    worse_samples: usize,
     /// The announced loss, which follows the mean outside a dead band.
     loss: f64,
 }
@@ -38,7 +40,13 @@ pub(super) struct Estimate {
 impl Estimate {
     pub fn new(seen: Tally) -> Self {
         let mean = seen.scaled(FIRST_LOSSES / seen.lost.max(FIRST_LOSSES));
-        Self { mean, better: Tally::default(), worse: Tally::default(), loss: mean.share().max(TOLERATED) }
+        Self {
+            mean,
+            better: Tally::default(),
+            worse: Tally::default(),
+            worse_samples: 0,
+            loss: mean.share().max(TOLERATED),
+        }
     }
 
     pub fn add(&mut self, tally: Tally) {
@@ -47,13 +55,17 @@ impl Estimate {
         self.better =
             if loss >= VERY_LOSSY && better.share() <= loss / 2.0 { better } else { Tally::default() };
         let well_over = (loss * 2.0).max(VERY_LOSSY).min(loss.midpoint(1.0));
-        self.worse = if worse.share() > well_over { worse } else { Tally::default() };
+        (self.worse, self.worse_samples) = if worse.share() > well_over {
+            (worse, self.worse_samples + usize::from(tally.packets > 0.0))
+        } else {
+            Default::default()
+        };
         let sure =
             if self.is_near_half() && self.mean.packets > PACKETS_KEPT / 2.0 { SURE_NEAR_HALF } else { SURE };
         if self.surprise(self.better) >= sure {
             let share = (self.better + Tally { packets: 1.0, lost: 1.0 }).share().max(VERY_LOSSY / 2.0);
             return *self = Self::new(Tally { packets: FIRST_LOSSES / share, lost: FIRST_LOSSES });
-        } else if self.surprise(self.worse) >= sure {
+        } else if self.surprise(self.worse) >= sure && self.worse_samples > BURST {
             return *self = Self::new(self.worse);
         }
         let sum = self.mean + tally;

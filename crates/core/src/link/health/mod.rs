@@ -19,6 +19,7 @@
 //! 3. Padding is sent only after data or padding was lost, on a lossy link, once in an epoch, or after a
 //!    failure near by, and never faster than [`BUDGET`].
 
+mod bursts;
 mod estimate;
 mod onset;
 mod penalty;
@@ -28,6 +29,7 @@ mod shape;
 pub use self::penalty::FAILED;
 pub(crate) use self::penalty::of_hole as hole_penalty;
 
+use self::bursts::Bursts;
 use self::onset::{Finding, Onset};
 use self::recovery::Recovery;
 use self::shape::Shape;
@@ -87,6 +89,8 @@ pub(crate) struct Health {
     all: Onset,
     data: Onset,
     padding: Onset,
+    bursts: Bursts,
+    blames_load: bool,
     recovery: Option<Recovery>,
     shape: Shape,
     /// Data has been lost since padding last left.
@@ -164,6 +168,7 @@ impl Health {
             self.forget_suspicion();
             // The recent loss before the overload was recognised was of our making too.
             self.recent = Default::default();
+            self.bursts.forget_since(sample.began);
             return None;
         }
         if now - self.recent_since >= RECENT {
@@ -177,11 +182,13 @@ impl Health {
             self.shape.data_was_lost(sample, pursuing);
             self.untested = true;
         }
+        self.blames_load = self.recovery.as_ref().map_or(self.blames_load, Recovery::blames_load);
         if let Some(recovery) = self.recovery.take_if(|recovery| recovery.sample(now, sample)) {
             let before = self.misled.map_or(0, |(_, times)| times + 1);
             self.misled = recovery.padding_always_passed().then_some((now, before));
             self.forget_suspicion();
         }
+        self.bursts.sample(sample, self.allowed());
         // Where few hellos get through, a sample counts as several, or heavy loss would pass for a burst.
         let parts = (sample.length.0 / (HELLO_INTERVAL.0 * 2)).clamp(1, 8);
         let part = |tally: Tally| tally.scaled(1.0 / parts as f64);
@@ -204,7 +211,12 @@ impl Health {
         }
         let term = self.misled.map_or(Span::ZERO, |(_, times)| FIRST_TERM * (1 << times.min(MOST_DOUBLINGS)));
         self.recovery = Some(Recovery::new(finding.seen, now + term));
-        finding.changed_at.filter(|_| finding.seen.share() >= FAILURE).map(|at| at.min(known_until))
+        let share = finding.seen.share();
+        let began =
+            finding.changed_at.filter(|&at| share >= FAILURE && !self.bursts.came_before(at, share))?;
+        self.bursts.forget_since(began);
+        self.recovery.iter_mut().for_each(|recovery| recovery.suspect_load(now, sample));
+        Some(began.min(known_until))
     }
 
     /// Whether over half of the data has been lost for longer than a host that sheds can excuse. The data is
@@ -280,10 +292,25 @@ impl Health {
         self.fits
     }
 
+    /// The most loss that the link's cost already allows for.
+    fn allowed(&self) -> f64 {
+        TOLERATED.max(2.0 * self.loss())
+    }
+
+    /// Whether the link's last failure ended as soon as its traffic had left.
+    pub fn blames_load(&self) -> bool {
+        self.blames_load
+    }
+
+    /// Whether the link has lately lost packets in several bursts.
+    pub fn is_bursty(&self, now: Time) -> bool {
+        self.bursts.came_before(now, 0.0)
+    }
+
     /// Feeds the sample to the three series. Returns the worst finding of more loss than the link's cost
     /// already allows for.
     fn look_for_onset(&mut self, sample: &Sample) -> Option<Finding> {
-        let allowed = TOLERATED.max(2.0 * self.loss());
+        let allowed = self.allowed();
         // On a lossy link, padding is left to the recovery, whose estimate it can move both ways.
         let padding = if self.is_lossy() { Tally::default() } else { sample.padding };
         // Padding is sent to find heavy loss of one shape. A slight loss of it is not worth sending more.

@@ -16,7 +16,7 @@ use crate::{Span, Time};
 pub(super) const SURE: f64 = 10.0;
 /// This many of the worst samples are left out, since an outage of 0.4 s touches that many. The delay also
 /// gives the capacity's trial time to show whether our own load causes the loss.
-const BURST: usize = 3;
+pub(super) const BURST: usize = 3;
 /// The most samples that are kept, which is about a minute of them.
 const MOST_SAMPLES: usize = 300;
 /// How many packets from before the loss are remembered, to tell new loss from loss that was always there.

@@ -8,6 +8,7 @@
 
 use super::estimate::Estimate;
 use super::{FAILURE, VERY_LOSSY};
+use crate::link::capacity::BUSY;
 use crate::link::sample::{Sample, Tally};
 use crate::{Span, Time};
 
@@ -39,6 +40,11 @@ const SIZE_PROVEN: f64 = 20.0;
 const LOSSES_MISSED: f64 = 9.0;
 /// No more than this is asked, or a link that has been mended would take too long to return.
 const MOST_PROOF: f64 = 300.0;
+/// If a link's loss ends as soon as its traffic has left, that traffic may have caused it, and padding proves
+/// nothing. The link then stays lossy for this long, which is a hold, so that no flow swings back.
+const AWAY_FOR: Span = Span::secs(60);
+/// The traffic has left once it has fallen to this share.
+const LEFT: f64 = 0.25;
 
 #[derive(Clone, Debug)]
 pub(super) struct Recovery {
@@ -56,6 +62,15 @@ pub(super) struct Recovery {
     padding_was_lost: bool,
     /// Padding has passed, but is being disbelieved.
     disbelieving: bool,
+    /// The packets a second under which the link failed, and until when that load is suspected of being the cause.
+    load: Option<(f64, Time)>,
+    /// That load was gone in the last sample.
+    has_left: bool,
+}
+
+/// The packets of data that were sent in a second.
+fn data_rate(sample: &Sample) -> f64 {
+    sample.data.packets / sample.length.as_secs()
 }
 
 impl Recovery {
@@ -69,14 +84,26 @@ impl Recovery {
             disbelieved_until,
             padding_was_lost: false,
             disbelieving: false,
+            load: None,
+            has_left: false,
         }
+    }
+
+    /// Notes the sample in which the link was found to have failed.
+    pub fn suspect_load(&mut self, now: Time, sample: &Sample) {
+        self.load = (data_rate(sample) > BUSY).then(|| (data_rate(sample), now + AWAY_FOR));
     }
 
     /// Takes a sample, and returns whether the link is sound again.
     pub fn sample(&mut self, now: Time, sample: &Sample) -> bool {
         let padding = sample.padding;
         self.padding_was_lost |= padding.lost > 0.0;
-        if now < self.disbelieved_until && !self.padding_was_lost {
+        let has_left = self.load.is_some_and(|(load, until)| now < until && data_rate(sample) < LEFT * load);
+        // The sample in which the traffic leaves may still have its loss. Any later loss is the path's own.
+        if std::mem::replace(&mut self.has_left, has_left) && has_left && sample.all.lost > 0.0 {
+            self.load = None;
+        }
+        if now < self.disbelieved_until && !self.padding_was_lost || has_left && self.load.is_some() {
             self.disbelieving |= padding.packets > 0.0;
             return false;
         }
@@ -96,6 +123,11 @@ impl Recovery {
             return Span::ZERO;
         }
         LONGEST_GAP / (1 + (self.credit - HEAD_START).min(self.padding_credit) as u64).pow(2)
+    }
+
+    /// Whether the link failed under a load, and has lost nothing without it.
+    pub fn blames_load(&self) -> bool {
+        self.load.is_some()
     }
 
     pub fn has_proven_size(&self) -> bool {

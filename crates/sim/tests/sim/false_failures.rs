@@ -1,0 +1,132 @@
+//! Restless lines and hosts must not pass for failures or policers, which lift holds and set limits.
+
+use neap_scenario::Scenario;
+use neap_sim::{Options, Trace, simulate};
+use serde_json::{Value, json};
+
+use crate::{flow, run, scenario, tunnel};
+
+/// In how many of sixteen draws a route flaps or a flow swings back, with no event anywhere.
+fn draws_that_flap(scenario: &Scenario) -> usize {
+    let flaps = |&seed: &u64| {
+        let report = simulate(scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
+        report.severe.is_some_and(|it| it.swings > 0 || it.flaps > Some(0))
+    };
+    (0..16).filter(flaps).count()
+}
+
+/// One flow has two ways, which both lose this share in bursts.
+fn two_bursty_ways(mbit: f64, loss: f64, burst_ms: u32) -> Scenario {
+    let bursty = |to, ms| json!({"a": "a", "b": to, "delay_ms": ms, "rate_mbit": 100, "loss": loss, "loss_burst_ms": burst_ms});
+    let tunnels = json!([bursty("b", 5), tunnel("b", "z", 5), bursty("c", 6), tunnel("c", "z", 6)]);
+    scenario(300, tunnels, json!([flow("a", "z", mbit)]), json!([]))
+}
+
+/// So many flows of 1 Mbit/s have the `direct` tunnel, and a longer way with room for all.
+fn beside_a_way_round(direct: Value, flows: usize) -> Scenario {
+    let tunnels = json!([direct, tunnel("a", "b", 8), tunnel("b", "z", 8)]);
+    scenario(300, tunnels, vec![flow("a", "z", 1.0); flows].into(), json!([]))
+}
+
+fn policed(bucket_ms: u32, flows: usize) -> Scenario {
+    let direct =
+        json!({"a": "a", "b": "z", "delay_ms": 8, "rate_mbit": 20, "policed": true, "buffer_ms": bucket_ms});
+    beside_a_way_round(direct, flows)
+}
+
+#[test]
+fn loss_in_bursts_seldom_passes_for_a_failure() {
+    for mbit in [0.5, 5.0] {
+        let draws = draws_that_flap(&two_bursty_ways(mbit, 0.03, 20));
+        assert!(draws <= 4, "{draws} draws at {mbit} Mbit/s");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: long bursts of loss pass for failures")]
+fn long_bursts_of_loss_never_pass_for_a_failure() {
+    let draws = [0.5, 5.0].map(|mbit| draws_that_flap(&two_bursty_ways(mbit, 0.08, 40)));
+    assert_eq!(draws, [0; 2], "known issue: long bursts of loss pass for failures");
+}
+
+#[test]
+fn a_shallow_buffer_on_a_swinging_line_does_not_pass_for_a_policer() {
+    let direct = json!({
+        "a": "a", "b": "z", "delay_ms": 3, "rate_mbit": 29, "buffer_ms": 2.4, "rate_swing": 3.4, "swing_ms": 270,
+    });
+    let draws = draws_that_flap(&beside_a_way_round(direct, 60));
+    assert!(draws <= 3, "{draws} draws");
+}
+
+#[test]
+fn a_policer_with_a_deep_bucket_lifts_the_hold_only_once() {
+    assert_eq!([5_000, 12_000].map(|bucket_ms| draws_that_flap(&policed(bucket_ms, 35))), [0; 2]);
+}
+
+/// Once the bucket is empty the tunnel loses over half of a load that it had been carrying, as if it had failed.
+#[test]
+fn traffic_does_not_swing_back_to_a_loss_that_ended_when_it_left() {
+    assert_eq!(draws_that_flap(&policed(18_000, 42)), 0);
+}
+
+#[test]
+fn a_bucket_that_has_shown_itself_deep_does_not_draw_traffic_back_again() {
+    let report = simulate(&policed(5_000, 35), Options::default(), |_| {});
+    assert!(report.last_minute.loss == 0.0 && report.last_minute.moves == 0, "{report}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deep bucket draws traffic back once")]
+fn no_flow_returns_to_a_policer_with_a_deep_bucket() {
+    let report = simulate(&policed(5_000, 35), Options::default(), |_| {});
+    assert_eq!(report.stuck_flows, 0, "known issue: a deep bucket draws traffic back once");
+}
+
+/// For how many seconds of eight runs a line is paced that loses in bursts, and is a twentieth full.
+fn seconds_paced_by_bursts() -> usize {
+    let line =
+        json!({"a": "a", "b": "z", "delay_ms": 5, "rate_mbit": 100, "loss": 0.05, "loss_burst_ms": 35});
+    let scenario = scenario(300, json!([line]), json!([flow("a", "z", 5.0)]), json!([]));
+    let paced = |seed| {
+        let mut log = Vec::new();
+        let trace = Some(Trace::new(&mut log, Vec::new()));
+        simulate(&scenario, Options { seed: Some(seed), trace, ..Options::default() }, |_| {});
+        String::from_utf8(log).unwrap().matches(" pace ").count()
+    };
+    (0..8).map(paced).sum()
+}
+
+#[test]
+fn loss_in_bursts_seldom_sets_a_limit() {
+    let seconds = seconds_paced_by_bursts();
+    assert!(seconds < 120, "{seconds} s of 2,400");
+}
+
+#[test]
+#[should_panic(expected = "known issue: bursts of loss can set a false limit")]
+fn loss_in_bursts_never_sets_a_limit() {
+    assert_eq!(seconds_paced_by_bursts(), 0, "known issue: bursts of loss can set a false limit");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a short stall moves traffic for a minute")]
+fn a_relay_that_stalls_for_a_tenth_of_a_second_keeps_its_traffic() {
+    let tunnels = json!([tunnel("a", "m", 5), tunnel("m", "z", 5), tunnel("a", "b", 8), tunnel("b", "z", 8)]);
+    let events =
+        json!([{"at_s": 30, "do": "pause", "node": "m"}, {"at_s": 30.12, "do": "resume", "node": "m"}]);
+    let report = run(&scenario(95, tunnels, json!([flow("a", "z", 5.0)]), events));
+    let excess = report.last_minute.excess_ms.p50;
+    assert!(excess < 1.0, "known issue: a short stall moves traffic for a minute, at {excess} ms more");
+}
+
+/// A node's shared uplink falls from 1,000 to 6.7 Mbit/s behind a deep buffer.
+#[test]
+#[should_panic(expected = "known issue: a collapsed uplink passes for failed tunnels")]
+fn an_uplink_that_collapses_is_paced() {
+    let scenario = neap_sim::search::scenario(8_811_190).resolve().unwrap();
+    let is_dark = |seed| {
+        let report = simulate(&scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
+        report.broken().contains(&"repair")
+    };
+    assert!(!(0..16).any(is_dark), "known issue: a collapsed uplink passes for failed tunnels");
+}

@@ -1,0 +1,9 @@
+# Bug 161: a tunnel that drops exactly one size is found late
+
+**Found** by a tester of recorded traffic, a Claude model that had not written the code. It is what is left of [bug 121](bug-121-small-packets-lost-among-large.md). No fix has been tried.
+
+**How it shows.** A flow of one packet of 500 bytes a second shares a tunnel with 300 others, and the path drops just its size. It was dark for 2 to 59 s beside a sound path.
+
+**Likely cause.** An echo counts bytes in units of 16, so the padding misses the size by a little, passes, and is repeated only every 3 s. Sizes next to it are never tried.
+
+**Test.** `padding_finds_a_lost_size_that_is_estimated_a_little_wrong` in `link/health/tests.rs` is expected to fail.
