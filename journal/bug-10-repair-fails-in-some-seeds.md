@@ -41,6 +41,7 @@ A relay whose own route has just changed now counts three times for a repair, so
 | 2, which is kept | 4.9 s, 0 | 2.1 s, 1 |
 | 5 | 7.7 s, 3 | 2.1 s, 0 |
 
+That first version broke `twins_at_any_distance_raise_an_alarm_a_minute_and_no_flood`, which I had not run: a quick turn sent 15% more in its busiest second, for no gain. So only a route that changed at least 0.1 s ago counts. With 0.25 or 0.5 s, one draw in a hundred broke Repair again. The figures here are of the first version.
 The first guess was the doubt of bug 7, which a print of every request ruled out. Counting a busy host's spacing as length, or asking for a seqno after a second, was rejected on paper: a fleet that is short of CPU would then send every request to its destination.
 `a_ring_turns_round_in_time_though_one_hop_is_slow` broke Repair in 113 of 200 draws before, and in none after. `tidewell-faults` raises 552 seqnos where it raised 15, with the same outages and control traffic. 400 simulated nodes on a busy host raise 7, where they raised 2.
 

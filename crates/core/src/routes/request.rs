@@ -24,9 +24,10 @@ const MOST_RELAYS: u8 = 6;
 /// A request counts as relayed once more for each such length of a link that it crosses, because the delay of
 /// asking hop by hop adds up sooner on long links.
 const LONG_LINK: Span = Span::millis(100);
-/// A repair counts as relayed so many more times by a node whose own route has just changed. A row of such nodes is a
-/// path that is turning round, and on busy hosts each of its round trips takes seconds.
+/// A repair counts as relayed so many more times by a node whose own route changed lately, but at least
+/// [`SLOW_TURN`] ago. A row of such nodes is a path that is turning round, and is taking long over it.
 const TURNED: u8 = 2;
+const SLOW_TURN: Span = Span::millis(100);
 
 /// Requests for one destination that cannot be answered yet.
 #[derive(Clone, Debug)]
@@ -129,7 +130,8 @@ impl Routes {
             let next_seqno =
                 Some(Label::new(bound.seqno(), 0)).filter(|label| label.origin_under().is_some());
             let length = (self.peers[link.index()].outbox.distance.0 / LONG_LINK.0).min(MOST_RELAYS.into());
-            let has_turned = urgency == Urgency::Repair && now - self.dests[slot].changed < SETTLING;
+            let since_change = now - self.dests[slot].changed;
+            let has_turned = urgency == Urgency::Repair && (SLOW_TURN..SETTLING).contains(&since_change);
             let relays = relays.saturating_add(length as u8 + if has_turned { TURNED } else { 0 });
             // If the bound's seqno is already newer than ours, any rank of that seqno will do. Such a request
             // is not turned into one for a newer seqno still.
