@@ -1,4 +1,4 @@
-# The vector prefers a path of over 64 hops (open)
+# The vector preferred a path of over 64 hops (partly fixed)
 
 **Found by** the check of the routing core at 0d14617, by a model that had not written the code.
 
@@ -6,7 +6,12 @@
 
 **Cause.** Updates carry no count of hops, and routes compare only their metrics.
 
-**Not fixed.** A run of updates has no room for a further field that 0d14617 would skip, so the count needs a message of its own, and relays of 0d14617 would drop it.
-A count also does not settle it: each node announces one route, and the nodes near the destination rightly prefer the chain. No attempt was made.
+**Fix.** The map has the hops. If a node's shortest path to anyone has over 64, it works out each neighbour's paths, and ranks as failed those that are too long and have the length that the neighbour announces.
+Such a route is still used if there is no other, so a wrong map cuts nobody off. A count in the updates was rejected: they have no room for a field that 0d14617 would skip.
 
-**Test.** `a_slow_tunnel_is_preferred_to_a_path_that_no_packet_survives`, which is expected to fail.
+**What is left.** Each node has one route. A node 64 hops from the destination rightly keeps the chain, so a node behind it that has no other neighbour still gets 65.
+Turning away at fewer hops would only move that edge, and would break Locality for the nodes in between. The first form of the test asked for this too, and failed.
+
+**Tests.** `a_slow_tunnel_is_preferred_to_a_path_that_no_packet_survives` was expected to fail, and now passes in a stricter form. `a_node_whose_only_neighbour_is_64_hops_away_takes_a_path_that_packets_survive` is expected to fail.
+
+**Cost.** In a network of over 64 nodes, one search of the map at most every 2 s while tunnels come and go. While a path is too long, one more for each neighbour.

@@ -6,6 +6,7 @@
 //! says wins in the end without any sequence number. Lists have the vector's costs and never any load. A node
 //! of an older version has no list, so no detour passes through it.
 
+mod depth;
 mod graph;
 mod mute;
 mod reach;
@@ -74,6 +75,7 @@ pub(crate) struct Map {
     /// A list has changed since the graph was built.
     changed: bool,
     reach: reach::Reach,
+    depth: depth::Depth,
     /// The result of [`Self::mute_nodes`], until a list changes.
     mute: Option<Arc<BTreeSet<NodeId>>>,
     /// When a list last showed a new tunnel that drops large packets.
@@ -182,6 +184,8 @@ impl Map {
                 (origin.mended, self.mended) = (self.tended, self.tended);
             }
             self.reach.note_list(origin.list.as_deref(), list.as_deref());
+            let [old, new] = [&origin.list, &list].map(|it| it.as_deref().unwrap_or_default());
+            self.depth.outdated |= !is_alike(old, new, correction);
             self.adjacencies += list.as_ref().map_or(0, |it| it.len());
             self.adjacencies -= std::mem::replace(&mut origin.list, list).map_or(0, |it| it.len());
             (self.changed, self.mute) = (true, None);
@@ -229,7 +233,9 @@ impl Map {
                 self.unsure.insert(node);
             }
         }
-        self.reach.review(now, routes, |node| self.origins.get(&node)?.list.as_deref());
+        let list = |node| self.origins.get(&node)?.list.as_deref();
+        self.reach.review(now, routes, list);
+        self.depth.review((now, self.origins.len()), routes, list);
         for (&link, neighbour) in &mut self.neighbours {
             while routes.has_leisure(link)
                 && let Some(id) = neighbour.owed.pop()

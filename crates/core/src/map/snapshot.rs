@@ -59,7 +59,7 @@ impl MapSnapshot {
 }
 
 /// Lists and announcements both leave out small changes.
-fn slack(hops: usize, announced: Metric) -> u32 {
+pub(super) fn slack(hops: usize, announced: Metric) -> u32 {
     80 * hops as u32 + announced.0 / 16
 }
 

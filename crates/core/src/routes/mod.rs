@@ -20,6 +20,7 @@ mod records;
 mod request;
 mod select;
 mod sweep;
+mod too_far;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -215,6 +216,8 @@ pub(crate) struct Routes {
     evading: BTreeMap<(Slot, LinkId), Time>,
     /// Destinations to which the map no longer shows a way.
     doubts: BTreeMap<Slot, doubt::Doubt>,
+    /// The neighbours' routes that have too many hops, by destination.
+    too_far: BTreeSet<(NodeId, LinkId)>,
     /// Neighbours' requests that this node cannot answer yet.
     pending: BTreeMap<Slot, Pending>,
     /// The bound of the last request that this node sent for each destination on each link, and when it sent
@@ -253,6 +256,7 @@ impl Routes {
             starved: BTreeSet::new(),
             evading: BTreeMap::new(),
             doubts: BTreeMap::new(),
+            too_far: BTreeSet::new(),
             pending: BTreeMap::new(),
             asked: BTreeMap::new(),
             sweep: sweep::Sweep::default(),
@@ -476,8 +480,7 @@ impl Routes {
         improved: bool,
     ) {
         let peer = &self.peers[link.index()];
-        let (metric, until) =
-            (self.row(slot)[link.index()].metric + peer.cost, peer.mended_until.max(mended_until));
+        let (metric, until) = (self.metric_by(slot, link), peer.mended_until.max(mended_until));
         self.settling_until = self.settling_until.max(peer.settle_until).max(settle_until);
         let dest = &mut self.dests[slot];
         if !dest.metric.is_finite() || self.table.next_hop(dest.id) == Some(link) {

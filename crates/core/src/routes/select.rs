@@ -48,7 +48,7 @@ const STALE: Span = Span::secs(2);
 impl Routes {
     fn candidate_at(&self, slot: Slot, link: LinkId) -> Option<Candidate> {
         let heard = self.row(slot).get(link.index())?;
-        let metric = heard.metric + self.peers[link.index()].cost;
+        let metric = self.metric_by(slot, link);
         let in_use = self.table.next_hop(self.dests[slot].id) == Some(link);
         let feasible = heard.label < if in_use { self.dests[slot].label } else { self.label_to_beat(slot) };
         #[cfg(feature = "sabotage")]
@@ -184,7 +184,7 @@ impl Routes {
         let next_hop = self.table.next_hop(id);
         let (metric, natural) = next_hop.map_or((Metric::INFINITE, Label::UNSET), |link| {
             let (heard, peer) = (self.row(slot)[link.index()], &self.peers[link.index()]);
-            (heard.metric + peer.cost, heard.label.behind(peer.outbox.distance.into()))
+            (self.metric_by(slot, link), heard.label.behind(peer.outbox.distance.into()))
         });
         let dest = &mut self.dests[slot];
         dest.metric = metric;

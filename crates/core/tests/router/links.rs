@@ -164,12 +164,34 @@ fn a_stall_in_mid_handshake_leaves_no_end_outside_the_epoch() {
     }
 }
 
+/// Nodes 0 and 66 are joined by a chain of 66 short tunnels and by one long one, and 67 hangs off 66 once its tunnel to
+/// 0 has been cut.
+fn long_chain() -> Net {
+    let chain = (0..66).map(|node| (node, node + 1, 1));
+    let mut net = Net::settled(&chain.chain([(0, 66, 100), (0, 67, 1), (67, 66, 1)]).collect::<Vec<_>>());
+    net.run(10_000);
+    net.set_cut(net.end(0, 67), true);
+    net
+}
+
+fn hops(net: &Net, from: usize, to: usize) -> usize {
+    net.path(from, to).expect("there is a route").len() - 1
+}
+
+#[test]
+fn a_slow_tunnel_is_preferred_to_a_path_that_no_packet_survives() {
+    let mut net = long_chain();
+    for ms in [10_000, 3_000, 70_000] {
+        net.run(ms);
+        let ends = [(0, 66), (1, 66), (2, 66), (66, 0), (66, 1), (65, 0), (67, 0)];
+        assert_eq!(ends.map(|(from, to)| hops(&net, from, to)), [1, 2, 64, 1, 2, 2, 2]);
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: a path of too many hops")]
-fn a_slow_tunnel_is_preferred_to_a_path_that_no_packet_survives() {
-    let chain = (0..66).map(|node| (node, node + 1, 1));
-    let mut net = Net::settled(&chain.chain([(0, 66, 100)]).collect::<Vec<_>>());
-    net.run(70_000);
-    let hops = net.path(0, 66).expect("there is a route").len() - 1;
-    assert!(hops <= 64, "known issue: a path of too many hops ({hops})");
+fn a_node_whose_only_neighbour_is_64_hops_away_takes_a_path_that_packets_survive() {
+    let mut net = long_chain();
+    net.run(10_000);
+    assert!(hops(&net, 67, 2) <= 64, "known issue: a path of too many hops");
 }

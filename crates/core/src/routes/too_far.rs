@@ -1,0 +1,30 @@
+//! The penalty on a neighbour's route that the map shows to have more hops than a packet survives.
+
+use std::collections::BTreeSet;
+
+use super::{Routes, Slot};
+use crate::map::DARK;
+use crate::{LinkId, Metric, NodeId};
+
+impl Routes {
+    /// Replaces the routes that have the penalty, each given by its destination and its link.
+    pub fn set_too_far(&mut self, too_far: BTreeSet<(NodeId, LinkId)>) {
+        let changed = &self.too_far ^ &too_far;
+        self.too_far = too_far;
+        for (dest, _) in changed {
+            if let Some(slot) = self.slot(dest) {
+                self.touch(slot);
+            }
+        }
+    }
+
+    pub fn announced_by(&self, link: LinkId, dest: NodeId) -> Metric {
+        self.slot(dest).map_or(Metric::INFINITE, |slot| self.row(slot)[link.index()].metric)
+    }
+
+    /// The metric of the route by way of the link.
+    pub(super) fn metric_by(&self, slot: Slot, link: LinkId) -> Metric {
+        let metric = self.row(slot)[link.index()].metric + self.peers[link.index()].cost;
+        if self.too_far.contains(&(self.dests[slot].id, link)) { metric + DARK } else { metric }
+    }
+}
