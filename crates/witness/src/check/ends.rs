@@ -40,6 +40,10 @@ impl<'a> Ends<'a> {
         Self { model, least }
     }
 
+    pub fn forgives_any(&self) -> bool {
+        !self.least.is_empty()
+    }
+
     /// How long the packet waited in its end hosts, as far as that is known.
     pub fn wait(&self, flow: usize, got: &Delivery) -> Micros {
         let least =

@@ -390,6 +390,16 @@ fn a_flow_on_the_fastest_tunnel_is_not_blamed_for_its_busy_hosts() {
 }
 
 #[test]
+fn locality_is_also_reported_without_what_busy_hosts_are_forgiven() {
+    let notes =
+        unevenly(1, 0, 1, 5).findings().into_iter().find(|it| it.promise == "locality").unwrap().notes;
+    assert!(
+        notes[0].starts_with("0 of") && notes[1].starts_with("without the allowance for busy hosts: 1 of"),
+        "{notes:?}"
+    );
+}
+
+#[test]
 fn a_flow_between_idle_hosts_is_forgiven_nothing() {
     Run { faults: Run::honest().faults, ..unevenly(1, 0, 1, 5) }.breaks(&["locality"]);
 }

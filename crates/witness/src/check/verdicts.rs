@@ -26,7 +26,8 @@ enum Step<'a> {
     Sent,
 }
 
-fn judge(history: &History, model: &Model) -> Report {
+/// With `ends`, flows are forgiven their waits in busy end hosts.
+fn judge(history: &History, model: &Model, ends: Option<&Ends<'_>>) -> Report {
     let setup = Setup {
         mode: Mode::Run,
         subject: String::new(),
@@ -46,7 +47,7 @@ fn judge(history: &History, model: &Model) -> Report {
     }
     steps.sort_by_key(|step| step.0);
 
-    let (queues, ends) = (Queues::new(history), Ends::new(history, model));
+    let queues = Queues::new(history);
     for (at, flow, step) in steps {
         let (spec, sent) = (plan.flows[flow], nanos(at - model.zero));
         if let Step::Probed(path) = step {
@@ -67,7 +68,7 @@ fn judge(history: &History, model: &Model) -> Report {
                 span,
                 sent_bits: 1.0,
                 delivered_bits: f64::from(delay.is_some()),
-                delay: arrived.map(|got| nanos(took(got) - ends.wait(flow, got))),
+                delay: arrived.map(|got| nanos(took(got) - ends.map_or(0, |ends| ends.wait(flow, got)))),
             });
         }
     }
@@ -116,10 +117,18 @@ pub fn of_the_judge(history: &History, model: Result<Model, Error>) -> [Finding;
             return ["repair", "bounded flapping", "locality"].map(unjudged);
         }
     };
-    let report = judge(history, &model);
+    let ends = Ends::new(history, &model);
+    let report = judge(history, &model, Some(&ends));
+    let mut locality = finding(&report, "locality");
+    if ends.forgives_any() {
+        let strict = finding(&judge(history, &model, None), "locality").notes;
+        locality
+            .notes
+            .extend(strict.iter().map(|note| format!("without the allowance for busy hosts: {note}")));
+    }
     let mut flapping = finding(&report, "bounded flapping");
     let paths: usize = history.flows.iter().map(|record| record.paths.len()).sum();
     flapping.notes.push(format!("{paths} whole paths were seen"));
     flapping.judged &= paths > 0;
-    [repair(history, &model, &report), flapping, finding(&report, "locality")]
+    [repair(history, &model, &report), flapping, locality]
 }
