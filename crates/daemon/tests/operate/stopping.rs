@@ -47,3 +47,15 @@ fn a_daemon_whose_change_log_has_no_reader_or_that_waits_to_read_its_state_can_b
     assert!(!world.reap(2));
     assert!(world.read(2, "log").contains("stopping is held up"));
 }
+
+#[test]
+fn the_routes_of_a_killed_daemon_are_dead_within_four_and_a_half_seconds() {
+    let _alone = crate::alone();
+    let mut world = World::running(2, &[(1, 2)]);
+    world.add_uplink(1);
+    assert_eq!(world.way(1, "10.9.0.2"), "overlay");
+    let killed = std::time::Instant::now();
+    world.crash(1);
+    std::thread::sleep(std::time::Duration::from_millis(4500).saturating_sub(killed.elapsed()));
+    assert_eq!(world.way(1, "10.9.0.2"), "refused");
+}

@@ -229,8 +229,7 @@ impl World {
         route.map_or("refused", |route| if route.contains("neap0") { "overlay" } else { "default" })
     }
 
-    /// The same, once the kernel has seen that the daemon is dead. That takes it up to a second, after the
-    /// keeper's 3.5 s.
+    /// The same, once the kernel has seen that the daemon is dead. Other tests' devices can delay that by seconds.
     pub fn way_once_dead(&self, node: usize, address: &str) -> &'static str {
         let (mut way, start) = ("overlay", Instant::now());
         self.until("the device's routes are dead", || {
