@@ -8,6 +8,9 @@
 
 **Fix.** An address that only the keeper knows is taken up too. Its idle connections are taken to be at the node that the state gives for it.
 
-**Test.** `connections_outlast_a_kill_that_comes_before_their_address_was_ever_saved`, which failed before.
+That first version still broke one connection in each round of the tester's script. The fix of bug 167 had the state list both nodes at once, so the guess for idle connections was wrong.
+The address's connections are now saved in that same write.
 
-**Cost.** If the state already lists both nodes, the one with the lower place in the file is a guess for connections that have been idle since before the second came.
+**Test.** `connections_outlast_a_kill_that_comes_before_their_address_was_ever_saved`, which failed before. Only the tester's script shows the second part.
+
+**Cost.** If another write falls into the few milliseconds between the record and that one, the node is a guess for connections that have been idle since before the second came.

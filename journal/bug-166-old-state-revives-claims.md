@@ -6,8 +6,8 @@
 
 **Cause.** A running daemon stored no time for the nodes that it could reach, and the next took that for "just now".
 
-**Fix.** It stores the time, rounded up to a minute. The file's own time was rejected: a copy changes it, and a quiet daemon would not renew it.
+**Fix.** It stores the time, rounded down to a minute. The first version rounded it up, and the tester's script still saw the address refused for 15 s past the ten minutes. The file's own time was rejected: a copy changes it, and a quiet daemon would not renew it.
 
 **Test.** `the_state_of_a_running_daemon_says_when_each_node_was_reachable_and_has_a_new_network_at_once`. Before the fix it failed on its other half, bug 167, so this half was seen to fail only by the tester's script.
 
-**Cost.** The state is written once a minute, even by an idle daemon. After a kill a claim can last eleven minutes.
+**Cost.** The state is written once a minute, even by an idle daemon. After a kill a claim can end after nine minutes.

@@ -75,7 +75,7 @@ pub struct KnownNode {
     pub addresses: Vec<IpNet>,
     pub suspended: Vec<IpNet>,
     pub unreachable: bool,
-    /// In seconds since 1970. While the node is reachable, it is rounded up to a minute.
+    /// In seconds since 1970. While the node is reachable, it is rounded down to a minute.
     pub last_reached: Option<u64>,
 }
 

@@ -55,22 +55,27 @@ impl Node {
         self.kernel.store.with(|state| state.nodes.get(&node.to_string()).cloned())
     }
 
-    /// Call it once the directory has the record.
-    pub(super) fn remember_record(&self, node: NodeId, record: &Record) {
+    /// Call it once the directory has the record. Says whether that has a new prefix.
+    pub(super) fn remember_record(&self, node: NodeId, record: &Record) -> bool {
         let prefixes = [self.directory.prefixes(node), self.directory.withheld(node)].concat();
         let own = record.prefixes.iter().take(record.roles.map_or(0, |roles| roles.addresses.into()));
         let addresses: Vec<IpNet> = own.copied().filter(|it| prefixes.contains(it)).collect();
         let (name, suspended) = (record.name.clone(), self.directory.suspended(node).to_vec());
-        let has_new_guards = self.kernel.store.with(|state| {
+        self.kernel.store.with(|state| {
             let known = state.nodes.entry(node.to_string()).or_default();
             let guarded = BTreeSet::from_iter(&known.prefixes);
             let has_new = prefixes.iter().any(|prefix| !guarded.contains(prefix));
             let unreachable = known.unreachable && !self.routed.contains(&node);
             *known = KnownNode { name, prefixes, addresses, suspended, unreachable, ..*known };
             has_new
-        });
-        // The kernel's guards outlast a kill, and only the file can then say whose they are.
-        if has_new_guards {
+        })
+    }
+
+    /// Call it when the directory has been refreshed. The kernel's guards and the keeper's connections outlast a kill,
+    /// and only the file can then say whose they are.
+    pub(super) fn save_new_prefixes(&mut self) {
+        if std::mem::take(&mut self.has_new_prefixes) {
+            self.save_anycast();
             self.kernel.save();
         }
     }
@@ -88,11 +93,12 @@ impl Node {
         let chosen = self.directory.choices().map(|(prefix, node)| (prefix, node.0)).collect();
         let has_moved = self.kernel.store.with(|state| {
             for (node, known) in known_nodes(state) {
+                let was_reachable = !known.unreachable && !self.recalled.contains_key(&node);
                 known.unreachable = !self.routed.contains(&node);
                 known.last_reached = Some(match known.unreachable {
-                    true => known.last_reached.unwrap_or(today).min(today),
+                    true => known.last_reached.filter(|_| !was_reachable).unwrap_or(today),
                     // The file must tell its own age after a power cut, but should not be written every second.
-                    false => today.next_multiple_of(60),
+                    false => today - today % 60,
                 });
             }
             std::mem::replace(&mut state.chosen, chosen) != state.chosen

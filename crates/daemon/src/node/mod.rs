@@ -109,6 +109,8 @@ pub struct Node {
     prefixes_published: Time,
     /// A node with prefixes was lost or found since then.
     prefixes_urgent: bool,
+    /// A record has brought a prefix that the state file does not have.
+    has_new_prefixes: bool,
     next_nearest: Time,
     next_source_line: Time,
     next_save: Time,
@@ -171,6 +173,7 @@ impl Node {
             leaving: false,
             prefixes_published: Time(0),
             prefixes_urgent: false,
+            has_new_prefixes: false,
             next_nearest: now,
             next_source_line: now,
             next_save: sys::first_time(now, SAVE_EVERY)?,
@@ -433,6 +436,7 @@ impl Node {
                 recorder.note_servers(context, &changed, [&old.prefixes, &new]);
                 prefixes = Some(new);
             }
+            self.save_new_prefixes();
         }
         let version = self.router.table_version();
         if version != self.published_version || prefixes.is_some() || tunnels.is_some() || awaited.is_some() {

@@ -114,7 +114,7 @@ impl Node {
         }
         self.conflicts.stale = true;
         if let Some(record) = record {
-            self.remember_record(node, record);
+            self.has_new_prefixes |= self.remember_record(node, record);
         }
     }
 
