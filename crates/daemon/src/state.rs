@@ -231,6 +231,8 @@ impl Store {
 mod tests {
     use std::fs;
 
+    use serde_json::Value;
+
     use super::file::FILE;
     use super::*;
 
@@ -256,6 +258,25 @@ mod tests {
         assert!((state.capacity_mbit["t0"] - 19.826_182).abs() < 1e-6);
         assert_eq!((state.drained, state.drained_peers), (false, ["t1".to_owned()].into()));
         assert_eq!(state.guards, ["10.126.0.2/32", "192.168.7.0/24"].map(|it| it.parse().unwrap()));
+    }
+
+    #[test]
+    fn every_value_in_a_later_releases_file_outlasts_the_migration() {
+        fn is_within(old: &Value, new: &Value) -> bool {
+            match old {
+                Value::Object(keys) => keys.iter().all(|(key, value)| is_within(value, &new[key])),
+                value => value == new,
+            }
+        }
+        for text in [
+            include_str!("../tests/released/723cb1e/state.json"),
+            include_str!("../tests/released/0d14617/state.json"),
+        ] {
+            let (mut state, mut old) = (loaded(text), serde_json::from_str::<Value>(text).unwrap());
+            state.follow_guards(&[]);
+            old.as_object_mut().unwrap().retain(|key, _| key != "version" && key != "id");
+            assert!(is_within(&old, &serde_json::to_value(&state).unwrap()), "{text}\n{state:?}");
+        }
     }
 
     #[test]

@@ -438,15 +438,21 @@ fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_but_against_the_tu
     assert_eq!(world.way(1, "20.0.0.1"), "default");
 }
 
-#[test]
-fn a_lost_peers_new_address_does_not_displace_a_network_that_a_live_node_serves() {
-    let _together = together();
+/// Node 1 is stopped, and the name of its absent peer leads into node 3's network.
+fn stopped_with_a_name_in_the_branch() -> World {
     let mut world = with_absent_peer("", "endpoint = 'localhost'");
     fs::write(world.path(1, "hosts"), "10.70.0.3 desktop.test\n").unwrap();
     let prelude = format!("mount --bind {:?} /etc/hosts", world.path(1, "hosts"));
     fs::write(world.path(1, "prelude"), prelude).unwrap();
     world.stop(1);
     world.rewrite(1, "localhost", "desktop.test");
+    world
+}
+
+#[test]
+fn a_lost_peers_new_address_does_not_displace_a_network_that_a_live_node_serves() {
+    let _together = together();
+    let mut world = stopped_with_a_name_in_the_branch();
     let mut state: serde_json::Value = serde_json::from_str(&world.read(1, "state/state.json")).unwrap();
     state["paths"]["desktop"] = serde_json::json!({ "remote": "[::ffff:30.0.7.7]:6328" });
     fs::write(world.path(1, "state/state.json"), state.to_string()).unwrap();
@@ -462,12 +468,7 @@ fn a_lost_peers_new_address_does_not_displace_a_network_that_a_live_node_serves(
 #[test]
 fn a_peer_whose_name_leads_into_a_prefix_of_the_overlay_can_be_called() {
     let _together = together();
-    let mut world = with_absent_peer("", "endpoint = 'localhost'");
-    fs::write(world.path(1, "hosts"), "10.70.0.3 desktop.test\n").unwrap();
-    let prelude = format!("mount --bind {:?} /etc/hosts", world.path(1, "hosts"));
-    fs::write(world.path(1, "prelude"), prelude).unwrap();
-    world.stop(1);
-    world.rewrite(1, "localhost", "desktop.test");
+    let mut world = stopped_with_a_name_in_the_branch();
     world.start(1);
     world.converge();
     world.until("it is refused", || world.neap(1, "routes").contains("10.70.0.0/24 (refused)"));
