@@ -44,6 +44,9 @@ const LONGEST_TERM: Span = Span::secs(360);
 const MOST_VAIN_LIMITS: u8 = 2;
 /// Its shedding is then ignored for this long, since a pace would only add to the loss.
 const IGNORED_FOR: Span = Span::secs(30);
+/// But a host that is getting slower, or that several senders flood, makes limits seem vain too. So shedding is
+/// ignored only while it stays under this share, and under twice what it was with the pace.
+const MOST_IGNORED: f64 = 0.15;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct FarHost {
@@ -51,7 +54,8 @@ pub(super) struct FarHost {
     window: VecDeque<Sample>,
     shedding: Option<Shedding>,
     limit: Option<HostLimit>,
-    ignored_until: Time,
+    /// Until when shedding is ignored, and up to what share of the data.
+    ignored: (Time, f64),
 }
 
 /// Shedding that has yet to set a limit.
@@ -127,7 +131,7 @@ impl FarHost {
             }
         }
 
-        if shed && now >= self.ignored_until {
+        if shed {
             let (began, data) = (it.began, Tally::default());
             self.shedding.get_or_insert(Shedding { began, data, spells: 1, last_spell: began, taken: None });
         }
@@ -144,7 +148,9 @@ impl FarHost {
             self.shedding = None;
         } else if let Some(rate) = shedding.taken.filter(|_| shed && shedding.spells >= SPELLS) {
             self.shedding = None;
-            self.set_limit(now, rate, loss);
+            if now >= self.ignored.0 || loss > self.ignored.1 {
+                self.set_limit(now, rate, loss);
+            }
         }
     }
 
@@ -159,9 +165,10 @@ impl FarHost {
         // If the rate has not fallen, the shedding came from the rising pace.
         let vain = standing.filter(|old| rate < old.rate / ALIKE.sqrt() && 2.0 * loss > old.loss);
         let vain = vain.map_or(0, |old| old.vain + 1);
+        self.ignored = Default::default();
         self.limit = Some(HostLimit { rate, met_at: now, term, proven: 0.0, loss, vain });
         if vain >= MOST_VAIN_LIMITS {
-            (self.limit, self.ignored_until) = (None, now + IGNORED_FOR);
+            (self.limit, self.ignored) = (None, (now + IGNORED_FOR, MOST_IGNORED.min(2.0 * loss)));
         }
     }
 }
@@ -212,6 +219,19 @@ mod tests {
             kept
         };
         assert_eq!([(); 4].map(|()| seconds_kept()), [10, 60, 360, 360]);
+    }
+
+    #[test]
+    fn a_host_that_keeps_getting_slower_for_a_while_is_paced_afterwards() {
+        for step in [0.92, 0.97, 0.99] {
+            let takes = |number: u64| match number {
+                50..75 => 6.0 * f64::powi(step, number as i32 - 49),
+                _ => 6.0,
+            };
+            let loads = loads(|number, load| (1.0 - takes(number) / load).max(0.0));
+            let unpaced = loads[50..].iter().filter(|&&load| load == 10.0).count();
+            assert!(unpaced <= 15, "{unpaced} samples with a step of {step}");
+        }
     }
 
     #[test]
