@@ -1,7 +1,9 @@
 //! The guards behind the host's own routes to what other nodes announce too.
 //!
 //! Such a prefix has none of [`super::routes`] while the host has it. When the host loses it, they take a second to come, and
-//! its traffic must not take the default route meanwhile. A guard behind a route of the same length changes nothing until then.
+//! its traffic must not take the default route meanwhile. Until then only a socket that is bound to another device meets the guard.
+//!
+//! A tunnel must be able to take the default route to its peer, so a prefix with a peer in it has no such guard.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,10 +35,13 @@ impl Backing {
         self.guards.keys()
     }
 
-    /// Those of them that the overlay's own guards have not taken over.
+    /// Those of them that the overlay's own guards have not taken over, and that no peer is in.
     pub fn guards(&self, routes: &Routes) -> BTreeSet<IpNet> {
         let is_taken_over = |prefix| outwards(prefix).any(|it| !is_default(it) && routes.is_guarded(it));
-        self.prefixes().copied().filter(|&prefix| !is_taken_over(prefix)).collect()
+        self.prefixes()
+            .copied()
+            .filter(|&prefix| !is_taken_over(prefix) && !routes.has_peer_in(prefix))
+            .collect()
     }
 
     /// Takes the host's present routes to such prefixes, each with whether it is an address. A wider route of the host's makes

@@ -52,6 +52,9 @@ impl KernelThread {
         let mut endpoints = plane.snapshot.load().tunnels.endpoints.clone();
         let (last, until) = &self.last_endpoints;
         endpoints.extend(last.iter().take_while(|_| now < *until));
+        if endpoints != *self.routes.endpoints() && self.backing.prefixes().next().is_some() {
+            self.surroundings.invalidate();
+        }
         self.routes.set_filter(&self.host.filter, &endpoints);
         endpoints
     }

@@ -80,6 +80,54 @@ fn what_a_host_loses_takes_no_uplink_before_another_node_takes_it_over() {
     }
 }
 
+/// Node 1 is on the LAN that node 2 announces, and is then given a peer there for each IP version.
+fn host_with_peers_on_a_shared_lan() -> World {
+    let world = gateways(2, LAN);
+    world.raise_lan(1);
+    let guards = |world: &World| world.run(1, "ip route; ip -6 route").matches("2000000002").count();
+    world.until("the guards stand", || guards(&world) == 2);
+    let key = |name| {
+        let printed = world.neap(1, &format!("keygen {:?}", world.path(1, name)));
+        printed.lines().find(|line| line.len() == 44).unwrap().to_owned()
+    };
+    let peer = |name, endpoint| {
+        format!("[[peer]]\nname = '{name}'\npublic_key = '{}'\nendpoint = '{endpoint}'\n", key(name))
+    };
+    key("own");
+    let own = format!("private_key_file = {:?}\n", world.path(1, "own"));
+    let config = own + &world.read(1, "toml") + &peer("four", "10.60.1.7") + &peer("six", "fd60:0:1::7");
+    let mut world = world;
+    std::fs::write(world.path(1, "toml"), config).unwrap();
+    world.crash_and_start(1);
+    world.until("the guards are out of the tunnels' way", || guards(&world) == 0);
+    world
+}
+
+#[test]
+fn a_tunnel_to_a_peer_on_a_shared_lan_can_take_the_default_route() {
+    let _together = together();
+    let world = host_with_peers_on_a_shared_lan();
+    assert!(world.run(1, "ip route get 10.60.1.7 mark 78 oif uplink").contains("via 192.0.2.2"));
+    world.run(1, "sysctl -qw net.ipv4.conf.lan.ignore_routes_with_linkdown=1 net.ipv6.conf.lan.ignore_routes_with_linkdown=1");
+    world.run(1, "ip link set far down");
+    for peer in ["10.60.1.7", "fd60:0:1::7"] {
+        let way = || world.attempt(1, &format!("ip route get {peer} mark 78"));
+        world.until("the tunnel takes the uplink", || way().is_ok_and(|it| it.contains("dev uplink")));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: no guard stands behind a LAN with a peer")]
+fn a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost() {
+    let _together = together();
+    let world = host_with_peers_on_a_shared_lan();
+    world.signal(1, Signal::SIGSTOP);
+    world.run(1, "ip link set lan down");
+    let way = world.way(1, "10.60.1.9");
+    world.signal(1, Signal::SIGCONT);
+    assert_eq!(way, "refused", "known issue: no guard stands behind a LAN with a peer");
+}
+
 #[test]
 fn masquerading_does_not_choose_an_address_that_another_node_has_too() {
     let _together = together();

@@ -195,7 +195,7 @@ impl Routes {
 
     /// `endpoints` are the addresses of encrypted peers.
     pub fn set_filter(&mut self, filter: &Filter, endpoints: &BTreeSet<IpAddr>) {
-        if (filter, endpoints) != (&self.filters.0, &self.filters.1.endpoints) {
+        if (filter, endpoints) != (&self.filters.0, self.endpoints()) {
             let before: Vec<_> = self.wanted.keys().map(|&prefix| (prefix, self.refusal(prefix))).collect();
             self.filters = (filter.clone(), Filter { endpoints: endpoints.clone(), ..filter.clone() });
             for (prefix, refusal) in before {
@@ -204,6 +204,14 @@ impl Routes {
                 }
             }
         }
+    }
+
+    pub fn endpoints(&self) -> &BTreeSet<IpAddr> {
+        &self.filters.1.endpoints
+    }
+
+    pub fn has_peer_in(&self, prefix: IpNet) -> bool {
+        self.endpoints().range(prefix.network()..=prefix.broadcast()).next().is_some()
     }
 
     pub fn add_returning(&mut self, prefix: IpNet) {
