@@ -12,4 +12,4 @@ Still open: IPv4 cannot pass an `unreachable` default route by, so these answers
 
 **Test.** `a_published_port_answers_a_caller_in_the_overlay_by_the_overlay_with_a_table_of_the_operators`. Without the fix it fails earlier than at the leak, at a strict filter. The tester's script shows the leak, and passes now.
 
-**Cost.** Five more rules. Those answers skip the operator's rules behind the one for `table`.
+**Cost.** Five more rules. Those answers at first skipped the operator's other rules, which is bug 174.

@@ -38,6 +38,8 @@ use crate::sys::udp::MARK;
 pub const ANSWER_MARK: u32 = MARK + 1;
 const TABLE: &str = "neap";
 const CHAIN: &str = "published";
+/// The kernel numbers the contents of a new table from 1, and the chain comes first.
+const FIRST_RULE: u64 = 2;
 /// After DNAT, and after the chains in which an operator sets marks, so that those win.
 const PRIORITY: i32 = libc::NF_IP_PRI_NAT_DST + 10;
 /// The attributes of a `ct` expression, and the values that they take here. The library has no type for them.
@@ -93,8 +95,14 @@ impl Published {
 
     fn write(&mut self, addresses: &[IpAddr], device: Option<u32>) -> io::Result<()> {
         let table = || TableMessage { attributes: vec![TableAttribute::Name(TABLE.into())] };
+        let first_rule = vec![
+            RuleAttribute::Table(TABLE.into()),
+            RuleAttribute::Chain(CHAIN.into()),
+            RuleAttribute::Handle(FIRST_RULE),
+        ];
+        let question = NfTablesMessage::GetRule(RuleMessage { attributes: first_rule });
         if (addresses, device) == (&self.written.0, self.written.1)
-            && exchange(vec![encode(NfTablesMessage::GetTable(table()), NLM_F_ACK)]).is_ok()
+            && exchange(vec![encode(question, NLM_F_ACK)]).is_ok()
         {
             return Ok(());
         }

@@ -212,8 +212,8 @@ fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
     let (world, _servers) = publishing("");
     world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
     world.browses_by_the_exit();
-    for _ in 0..2 {
-        world.run(1, PUBLISH);
+    for flush in [PUBLISH, PUBLISH, "nft flush table inet neap"] {
+        world.run(1, flush);
         for address in ["30.0.1.9:80", "[2b00:1::9]:80"] {
             world.until(address, || answers(&world, address));
         }
@@ -262,6 +262,56 @@ fn a_published_port_answers_a_caller_in_the_overlay_by_the_overlay_with_a_table_
             world.until("that is seen", || world.neap(1, "status").contains("rule"));
         }
     }
+}
+
+/// Gives a client these rules. Returns where a published port's answers then go, to a caller that table 77 has a route to,
+/// to one in the overlay, and to one on the Internet.
+fn ways_of_answers(world: &World, rules: &[&str]) -> Vec<String> {
+    let listing = || world.run(1, "ip rule; ip -6 rule");
+    world.run(1, "for v in -4 -6; do ip $v rule flush table 77; while ip $v rule delete lookup 78 protocol boot; do :; done; done");
+    world.until("the old rules are gone", || !listing().contains("goto"));
+    for rule in rules {
+        world.run(1, &format!("ip rule add {rule} protocol boot && ip -6 rule add {rule} protocol boot"));
+    }
+    // The daemon answers once it has mended its rules.
+    world.neap(1, "reload");
+    let callers = ["20.7.0.1", "10.9.0.3", SERVERS[0], "2a07::1", "fd00:9::3", SERVERS[1]];
+    let way = |caller| world.run(1, &format!("ip route get {caller} mark 79 | grep -o 'dev [^ ]*'"));
+    callers.map(|caller| way(caller)[4..].trim().to_owned()).into()
+}
+
+fn client_with_another_table() -> World {
+    let world = network("table = 78", "30.0.3.9");
+    world.raise_lan(1);
+    world.run(1, "ip route add 20.7.0.0/16 dev lan table 77 && ip route add 2a07::/16 dev lan table 77");
+    world.run(1, "for v in -4 -6; do ip $v rule add lookup 78 protocol boot; done");
+    world.browses_by_the_exit();
+    world
+}
+
+#[test]
+fn a_published_ports_answers_follow_the_hosts_other_rules_behind_the_operators_table() {
+    let _together = together();
+    let world = client_with_another_table();
+    for rules in [
+        ["priority 100 lookup 78", "priority 200 lookup 77"],
+        ["priority 100 lookup 78", "priority 101 lookup 77"],
+        ["priority 100 lookup 78", "priority 100 lookup 77"],
+        ["priority 100 lookup 78", "priority 102 iif lo lookup 77"],
+        ["priority 100 not fwmark 78 lookup 78", "priority 200 lookup 77"],
+    ] {
+        assert_eq!(ways_of_answers(&world, &rules), ["lan", "neap0", "to2"].repeat(2), "{rules:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: no priority is free")]
+fn a_published_ports_answers_follow_a_rule_with_a_condition_right_behind_the_operators_table() {
+    let _together = together();
+    let rules = ["priority 100 lookup 78", "priority 101 iif lo lookup 77"];
+    let ways = ways_of_answers(&client_with_another_table(), &rules);
+    assert_ne!(ways[0], "to2", "the answers leak");
+    assert_eq!(ways[0], "lan", "known issue: no priority is free");
 }
 
 #[test]

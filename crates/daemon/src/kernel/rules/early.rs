@@ -6,13 +6,13 @@
 //! has lost tries the main table first, so that no guard hides it if it returns while no daemon runs.
 //!
 //! None of them may look in `table` itself, as the operator's `ip rule delete lookup` takes the first rule that does.
-//! They jump to [`LATE`] instead.
+//! They jump to a rule behind the operator's instead, most of them to [`LATE`].
 
 use ipnet::IpNet;
 use netlink_packet_route::AddressFamily;
 
 use super::message::{Found, LATE, Marks, PRIORITY, Rule};
-use super::to_exit::{answers, calls};
+use super::to_exit::calls;
 use crate::config::{Config, MAIN_TABLE};
 use crate::kernel::exit::Exit;
 
@@ -34,7 +34,16 @@ fn late(rule: Rule) -> Rule {
 
 impl<'a> Early<'a> {
     pub fn find(config: &'a Config, found: &'a [Found]) -> Option<Self> {
-        let is_it = |it: &Found| is_plain(it) && it.rule.table == config.table && it.priority <= PRIORITY;
+        Self::before(config, found, is_plain)
+    }
+
+    /// A rule for all but the tunnels' datagrams takes a published port's answers as a plain one does.
+    pub fn find_for_answers(config: &'a Config, found: &'a [Found]) -> Option<Self> {
+        Self::before(config, found, |it| is_plain(it) || !it.ours && it.rule.marks == Marks::Others)
+    }
+
+    fn before(config: &'a Config, found: &'a [Found], counts: fn(&Found) -> bool) -> Option<Self> {
+        let is_it = |it: &Found| counts(it) && it.rule.table == config.table && it.priority <= PRIORITY;
         let first = found.iter().position(is_it).filter(|_| config.table != MAIN_TABLE)?;
         Some(Self { config, priority: found[first].priority.checked_sub(1)?, behind: &found[first..] })
     }
@@ -43,20 +52,50 @@ impl<'a> Early<'a> {
         Rule { priority: rule.priority.or(Some(self.priority)), ..rule }
     }
 
-    /// The rules that take the tunnels' datagrams past `table`, to whatever rule comes next, and a published port's
-    /// answers past its exit.
+    /// The host's rules behind this place that are not for `table`.
+    fn others(&self) -> impl Iterator<Item = &Found> {
+        self.behind.iter().filter(|it| !it.ours && it.rule.table != self.config.table)
+    }
+
+    /// The priority of the first of them that a jump can reach.
+    fn next(&self) -> Option<u32> {
+        self.others().map(|it| it.priority).find(|&it| it > self.priority + 1)
+    }
+
+    /// The rules that take the tunnels' datagrams past `table`, to whatever rule comes next.
     pub fn jumps(&self, exit: &Exit, family: AddressFamily) -> Vec<Rule> {
-        let is_next =
-            |it: &&Found| !it.ours && it.rule.table != self.config.table && it.priority > self.priority + 1;
-        let Some(next) = self.behind.iter().find(is_next) else { return Vec::new() };
-        let tunnels = [Rule { marks: Marks::Tunnels, ..Rule::default() }].into_iter().chain(calls(
-            self.config,
-            exit,
-            family,
-        ));
-        let jumps = tunnels.map(|rule| Rule { jump: Some(next.priority), ..rule });
-        let answering = Rule { marks: Marks::Answers, jump: Some(LATE), ..Rule::default() };
-        jumps.chain([answering]).chain(answers(self.config, family).map(late)).collect()
+        let Some(next) = self.next() else { return Vec::new() };
+        let tunnels = [Rule { marks: Marks::Tunnels, ..Rule::default() }];
+        let all = tunnels.into_iter().chain(calls(self.config, exit, family));
+        all.map(|rule| Rule { jump: Some(next), ..rule }).collect()
+    }
+
+    /// The rules that have a published port's answers look in `table` without its exit, and then follow the host's other
+    /// rules. That takes a free priority before those, or else a copy of them. With neither, the answers take the exit.
+    pub fn answers(&self, family: AddressFamily) -> Vec<Rule> {
+        let Some(next) = self.next() else { return Vec::new() };
+        let is_free = |&priority: &u32| {
+            priority < PRIORITY
+                && self.others().all(|it| it.priority > priority)
+                && self.behind.iter().all(|it| it.ours || it.priority != priority)
+        };
+        let is_bare = |it: &Found| {
+            let Rule { table, to, longer_than, .. } = it.rule;
+            is_plain(it) && table != 0 && to.is_none() && longer_than.is_none()
+        };
+        let (landing, tables) = match Some(next - 1).filter(is_free) {
+            Some(free) => (free, Vec::new()),
+            None if self.others().take_while(|it| it.priority <= PRIORITY).all(is_bare) => {
+                (LATE, self.tables())
+            }
+            None => return Vec::new(),
+        };
+        let lookups = [Rule::specific(self.config.table, family)]
+            .into_iter()
+            .chain(tables.into_iter().map(Rule::lookup));
+        let lookups = lookups.map(|rule| Rule { priority: Some(landing), ..rule });
+        let jump = self.place(Rule { jump: Some(landing), ..Rule::default() });
+        lookups.chain([jump]).map(|rule| Rule { marks: Marks::Answers, ..rule }).collect()
     }
 
     /// The host's other tables, in the order in which it looks there.

@@ -132,6 +132,7 @@ fn read(message: &RuleMessage) -> Found {
     rule.priority = Some(found.priority).filter(|&it| it != PRIORITY);
     found.ours &= rule.priority.is_none_or(|it| it == LATE)
         || rule.jump.is_some()
+        || rule.marks == Marks::Answers
         || (rule.from_device.is_some() || rule.to.is_some()) && rule.longer_than.is_some();
     found
 }

@@ -118,16 +118,17 @@ impl Rules {
             if config.table != MAIN_TABLE {
                 state.follow(family, config.table, &found);
             }
-            let mut wanted = Vec::new();
+            let answering = Early::find_for_answers(config, &found).filter(|_| exit.serves(family));
+            let mut wanted = answering.map_or_else(Vec::new, |early| early.answers(family));
             let of_family = |it: &IpNet| netlink::family(*it) == family;
             if let Some(early) = Early::find(config, &found) {
                 let jumps = if exit.serves(family) { early.jumps(exit, family) } else { Vec::new() };
                 let lost = self.lost.iter().copied().filter(of_family).map(|to| Rule::within(MAIN_TABLE, to));
                 let passages = early.passages(family, self.wide.iter().copied().filter(of_family));
                 wanted.extend(jumps.into_iter().chain(lost).chain(passages).map(|rule| early.place(rule)));
-                wanted.sort_by_key(|rule| rule.priority);
                 self.passage_tables.extend(early.tables());
             }
+            wanted.sort_by_key(|rule| rule.priority);
             let from = |(name, table)| Rule { from_device: Some(name), ..Rule::lookup(table) };
             wanted.extend(self.to_routers.iter().cloned().map(from));
             wanted.extend(self.fenced.get(&fence::DIVERSIONS).copied().map(Rule::lookup));
