@@ -55,6 +55,14 @@ impl Node {
         self.kernel.store.with(|state| state.nodes.get(&node.to_string()).cloned())
     }
 
+    /// What is still guarded of the nodes whose claims have ended.
+    pub(super) fn prefixes_of_absent_nodes(&self) -> BTreeSet<IpNet> {
+        self.kernel.store.with(|state| {
+            let absent = known_nodes(state).filter(|it| !self.directory.has_record(it.0));
+            absent.flat_map(|(_, known)| known.prefixes.iter().copied()).collect()
+        })
+    }
+
     /// Call it once the directory has the record. Says whether that has a new prefix.
     pub(super) fn remember_record(&self, node: NodeId, record: &Record) -> bool {
         let prefixes = [self.directory.prefixes(node), self.directory.withheld(node)].concat();

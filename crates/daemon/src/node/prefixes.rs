@@ -249,8 +249,11 @@ impl Node {
         {
             return Err("is reachable; change its configuration, or refuse a prefix with `protect`".into());
         }
-        self.directory.set_record(node, Some(&Record::default()), |_| true);
+        // The directory does not know of a standby that has been away for long, whose guards must stay.
+        let absent = self.prefixes_of_absent_nodes();
+        let (kept, lifted) = prefixes.iter().partition(|it| absent.contains(it));
+        self.directory.set_record(node, Some(&Record { prefixes: kept, ..Record::default() }), |_| true);
         self.read_record(now, node);
-        Ok(prefixes.to_vec())
+        Ok(lifted)
     }
 }

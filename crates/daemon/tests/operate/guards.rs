@@ -511,6 +511,32 @@ fn a_restart_does_not_bring_back_a_lifted_guard_that_a_dead_node_once_shared() {
 }
 
 #[test]
+fn forgetting_a_gateway_leaves_the_guard_of_a_standby_that_is_long_dead() {
+    let _together = together();
+    let mut world = star(["", BRANCH, BRANCH]);
+    world.crash(3);
+    world.stop(1);
+    let mut state: serde_json::Value = serde_json::from_str(&world.read(1, "state/state.json")).unwrap();
+    state["nodes"]["3"]["last_reached"] = 1.into();
+    state["nodes"]["3"]["unreachable"] = true.into();
+    fs::write(world.path(1, "state/state.json"), state.to_string()).unwrap();
+    world.start(1);
+    world.until("the other gateway is used", || {
+        world.routes_to(1, "10.70.0.0/24") && world.server_of(HOST) == 2
+    });
+    world.crash(2);
+    world.until("it is forgotten", || world.try_neap(1, "forget node2").is_ok());
+    assert_eq!(world.way(1, "10.9.0.2"), "default");
+    assert_ne!(world.way(1, HOST), "default");
+    world.stop(1);
+    world.start(1);
+    world.until("it answers", || world.status(1).is_some());
+    assert_ne!(world.way(1, HOST), "default");
+    world.neap(1, "forget node3");
+    assert_eq!(world.way(1, HOST), "default");
+}
+
+#[test]
 fn a_start_puts_no_guard_on_what_the_node_announces_as_another_does() {
     let _together = together();
     let exit = "accept = ['0.0.0.0/0']\nannounce = ['0.0.0.0/0']";
