@@ -58,16 +58,14 @@ impl Route {
         total.map_or(0.0, |total| total.rate * carried(flows, id) / metered.max(1.0))
     }
 
-    /// Sets the path's quota by the reports that its probe has just brought. A path with bulk on it has none, since
-    /// bulk fills any quota, and makes way for other flows.
+    /// Sets the path's quota by the reports that its probe has just brought.
     pub(super) fn review_quota(&mut self, node: &mut Node<'_>, id: PathId, flows: &[Flow]) {
         let Some(Path { hops, quota: old, .. }) = self.paths.get(&id) else { return };
         // A report may leave out a tunnel that is under half full, as it is between two bursts of calls.
         if self.calls.is_some() && hops.iter().all(|hop| hop.capacity == 0.0) {
             return;
         }
-        let is_limited = hops.iter().any(|hop| hop.measured) && hops.iter().all(|hop| hop.bulk_flows == 0);
-        let quota = is_limited.then(|| {
+        let quota = is_limited(hops).then(|| {
             let own = self.sent_on(node, id, flows);
             let sizes = (running_rate(node, flows), self.expected_rate(node, flows));
             let quotas = hops.iter().filter(|hop| hop.measured).map(|hop| quota_on(hop, own, sizes));
@@ -76,5 +74,24 @@ impl Route {
         if old.zip(quota).is_none_or(|(old, new)| old.get().abs_diff(new.get()) > old.get() / STEP) {
             self.paths.entry(id).and_modify(|path| path.quota = quota);
         }
+    }
+}
+
+/// Whether a path with these reports needs a quota. Much bulk would fill any quota, and makes way for other flows.
+fn is_limited(hops: &[Hop]) -> bool {
+    let is_bulky = |hop: &Hop| hop.bulk > (1.0 - LEAST_FILL) * hop.capacity;
+    hops.iter().any(|hop| hop.measured) && !hops.iter().any(is_bulky)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LinkId, NodeId};
+
+    #[test]
+    fn a_little_bulk_does_not_end_a_quota() {
+        let dead = Hop::dead(NodeId(1), LinkId(0));
+        let hop = |bulk| Hop { capacity: 100.0, measured: true, firm: 60.0, bulk, bulk_flows: 1, ..dead };
+        assert_eq!([5.0, 38.0].map(|bulk| is_limited(&[hop(bulk)])), [true, false]);
     }
 }
