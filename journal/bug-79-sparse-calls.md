@@ -1,4 +1,18 @@
-# Bug 79: short calls stay on a slow path beside one large stream
+# Short calls stayed on a slow path beside one large stream
 
-Not reached. Found by the check of the routing core at 0d14617, by models. It has no test yet; the finder's script shows it.
-[Bug 75](bug-75-flaps-and-swings.md) has the search's present counts, and a lead for 79.
+**Found by** the check of the routing core at 0d14617, by a Claude model, on real daemons.
+
+**How it showed.** A narrow way fell from 41 to 2 ms. One stream on a tunnel of 30 ms did not fit there, so the vector stayed. Three quarters of the one-packet calls beside it still took 30 ms minutes later.
+
+**Cause.** The core knew only of running flows, and looked every 3 s, while such a call shows for 0.3 s. So a detour was seldom made for the calls, and was dropped as unused while they used it.
+A new flow was also expected to be as large as the running ones, which here is the stream.
+
+**Fix.** The meter also tells of the flows that have ended in the last 10 s. They keep a detour in use, and give the expected rate of a new flow where they are the lighter.
+If the next call would start on a path 1.8 times as slow as the shortest, a stand-in for it takes part in the search for shortcuts. Such a detour is kept for ten minutes after the last call.
+
+**Tests.** `sparse_calls_take_a_far_shorter_path_that_a_stream_beside_them_does_not_fit`, with gaps of 8 and 70 s, failed with the meter's news of ended flows switched off.
+In the finder's script 0 of 82 late calls were slow in two runs, against 99 of 129.
+
+**Cost.** One more scan of the flow table every 2 s. A new large flow on such a route starts on the narrow path, and loses packets until it is shed.
+
+**Not done.** A flow that keeps its ports, and sends only a burst every few seconds, is still moved only when a review happens to see it running. That is from reading, and was not tried.

@@ -1,4 +1,24 @@
-# Bug 81: flows stay over twice as slow as a path with room
+# Flows stay over twice as slow as a path with room
 
-Not reached. Found by the seeded search and [the independent check](independent-check.md), by models. Its test in `sim/tests/sim/known_issues.rs` is expected to fail.
-[Bug 75](bug-75-flaps-and-swings.md) has the search's present counts, and a lead for 79.
+**Found by** the seeded search and [the independent check](independent-check.md), by Claude models. **Partly fixed.**
+
+To find the kinds, each slow flow of seeds 0 to 2,000 was printed beside the path on which the judge saw room, with its route's claims and what the owners believed.
+
+| wrong belief | seed | fix | test, which failed with the fix switched off |
+|---|---|---|---|
+| A link that is testing a limit may be keeping up a queue, so its base delay must not rise. After a delay had been lower for a moment, that made up a queue, which failed every test of the limit, for good. | 988, 584 | A limit that nothing has run into for 5 s does not hold the base. | `the_tests_of_a_limit_do_not_keep_a_longer_path_passing_for_a_queue` |
+| Room for the lightest slow flow is enough to ask for. That flow fitted a false limit, so nothing tested it until the one move was spent. | 1433 | The query asks for all the slow flows. | `a_false_limit_is_tested_for_all_the_flows_that_it_keeps_slow` |
+| Any gain is worth the hold, though small packets may return to a hole within the minute. | `locality-hold-spent-on-second-best` | The route waits if every other path is 1.8 times as slow. That scenario fails 1 of 40 draws, against 76%. | `the_hold_is_not_spent_on_the_second_best_path_while_flows_wait_to_return_to_a_hole` |
+| Bulk that is refused a far better path has no better one. | 7700528 | See [bug 84](bug-84-tcp-beside-udp.md). | |
+
+**Counts.** Of seeds 30,000 to 32,499, Locality failed in 18 before and 14 after, which is within the noise. Severe slowness was 2 and 3.
+
+**Cost.** A route that waits for a hole stays up to a minute on a path that may lose under 5%.
+
+**What is left.** Each has a test in `known_issues.rs` that is expected to fail.
+
+| kind | why it was left |
+|---|---|
+| A gap of about a millisecond, on a line of 20 Mbit/s or one that others nearly fill. It can last for good. | The cost leaves out a packet's time on the line, and any queue that our own load shares in. Counting the second would break the rule that our load never raises a cost. Not tried. |
+| The best path opens seconds after the move, as when its shunning ends. It ends with the hold. | Only a second change within the minute would cure it, and flapping ranks higher. Waiting for a shunned tunnel was not tried. |
+| An idle tunnel is believed full, by other people's traffic that has gone or by a false uplink. It can last for good. | In seed 602 the trains cannot measure the line exactly, and filler reaches only a tenth of it. Giving room back without proof would cost a minute's loss wherever that traffic is real. Not tried. |
