@@ -13,6 +13,7 @@ use neap_packet::is_default;
 use super::Node;
 use crate::config::PeerKind;
 use crate::secure::Locator;
+use crate::text::Plain;
 
 #[derive(Default, PartialEq)]
 struct Addresses {
@@ -20,6 +21,8 @@ struct Addresses {
     certain: BTreeSet<IpAddr>,
     /// The others of the peers that are lost.
     possible: BTreeSet<IpAddr>,
+    /// Those of them that a lookup gives now, but that lie in a live node's network, with their peers' names.
+    rivals: BTreeSet<(String, IpAddr)>,
 }
 
 #[derive(Default)]
@@ -34,7 +37,7 @@ pub struct Endpoints {
 impl Node {
     /// Whether a tunnel needs an address in the prefix.
     pub(super) fn is_needed_outside(&self, prefix: IpNet) -> bool {
-        let Addresses { certain, possible } = &self.endpoints.addresses;
+        let Addresses { certain, possible, .. } = &self.endpoints.addresses;
         let has = |addresses: &BTreeSet<IpAddr>| {
             addresses.range(prefix.network()..=prefix.broadcast()).any(|&ip| !self.filter.is_attached(ip))
         };
@@ -66,7 +69,9 @@ impl Node {
                     || lost_networks.iter().any(|it| !is_default(*it) && it.contains(&ip));
                 if was_attached || self.filter.is_attached(ip) {
                     self.endpoints.once_attached.insert(ip);
-                } else if is_current && (is_literal || !self.is_rival_answer(locator, ip)) {
+                } else if is_current && !is_literal && self.is_rival_answer(locator, ip) {
+                    addresses.rivals.insert((peer.name.clone(), ip));
+                } else if is_current {
                     addresses.certain.insert(ip);
                 }
             }
@@ -74,6 +79,13 @@ impl Node {
                 Some(path) => _ = addresses.certain.insert(path.remote.ip().to_canonical()),
                 None => addresses.possible.extend(locator.ips()),
             }
+        }
+        for (name, ip) in addresses.rivals.difference(&self.endpoints.addresses.rivals) {
+            let name = Plain(name);
+            self.log.refusal(
+                now,
+                format_args!("{name}: not calling it at {ip}, which is in another node's network"),
+            );
         }
         if addresses != self.endpoints.addresses {
             self.endpoints.addresses = addresses;

@@ -449,9 +449,8 @@ fn stopped_with_a_name_in_the_branch() -> World {
     world
 }
 
-#[test]
-fn a_lost_peers_new_address_does_not_displace_a_network_that_a_live_node_serves() {
-    let _together = together();
+/// The same, running again, after it had last heard that peer elsewhere. The network must stay in use.
+fn with_a_peer_that_moved() -> World {
     let mut world = stopped_with_a_name_in_the_branch();
     let mut state: serde_json::Value = serde_json::from_str(&world.read(1, "state/state.json")).unwrap();
     state["paths"]["desktop"] = serde_json::json!({ "remote": "[::ffff:30.0.7.7]:6328" });
@@ -463,6 +462,21 @@ fn a_lost_peers_new_address_does_not_displace_a_network_that_a_live_node_serves(
         world.status(1).unwrap().uptime_s > 3.0
     });
     assert!(world.server_of(HOST) == 3 && world.answers(1, HOST));
+    world
+}
+
+#[test]
+fn a_lost_peers_new_address_does_not_displace_a_network_that_a_live_node_serves() {
+    let _together = together();
+    assert!(with_a_peer_that_moved().read(1, "log").contains("desktop: not calling it at 10.70.0.3"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a peer that moves into a served network is not called")]
+fn a_peer_that_moves_into_a_network_that_a_live_node_serves_is_called_outside_the_overlay() {
+    let _together = together();
+    let way = with_a_peer_that_moved().way(1, "10.70.0.3 mark 78");
+    assert_eq!(way, "default", "known issue: a peer that moves into a served network is not called");
 }
 
 #[test]
