@@ -6,8 +6,8 @@
 
 **Cause.** A node kept its connections for as long as its metric was finite, and a failed path has a finite metric.
 
-**Fix.** A node whose path has failed, while another announcer's has not, counts as absent. It loses its connections after the same 5 s as a dead one. Bug 140 uses the same test of a failure.
+**Fix.** A node whose path has failed, while another announcer's has not, counts as absent. It loses its connections after the same 5 s as a dead one.
 
 **Test.** `connections_leave_a_node_whose_path_drops_all_data_unless_that_is_brief_or_no_other_is_better`, which failed before.
 
-**Cost.** A hole for large packets that lasts 5 s also moves, and so resets, a connection of small packets. The ingress does not know a connection's sizes, and Repair ranks higher.
+**Cost.** The first version also moved connections for a hole, which caused [bug 181](bug-181-five-drains-move-anycast.md). Only heavy loss does now.

@@ -42,7 +42,7 @@ pub use ingress::SavedPath;
 pub use label::Label;
 pub use law::Law;
 pub use link::{BULK_SHARE, FAILED, Shown, UNHINDERED, UplinkId, Usage};
-pub use map::{MapSnapshot, OnwardPaths};
+pub use map::{DARK, MapSnapshot, OnwardPaths};
 pub use meter::{Arrival, Count, Ended, Flow, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender, Waited};
 pub use record::{Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, PrefixDigest, Record, Roles};
 pub use rivals::Reading;

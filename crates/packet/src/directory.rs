@@ -17,13 +17,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_core::{MAX_FOREIGN_PREFIXES, MAX_PREFIXES, Metric, NodeId, Record, Span, Time};
+use neap_core::{DARK, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, Metric, NodeId, Record, Span, Time};
 
 pub(crate) use self::anycast::Anycast;
 use self::anycast::Standing;
 pub use self::conflicts::{Conflict, ConflictKind};
 pub use self::entry::RESTARTING;
-use self::entry::{Entry, Role, SETTLING, has_failed};
+use self::entry::{Entry, Role, SETTLING};
 use self::recall::Recall;
 pub use self::recall::{AWAIT, Recollection};
 use crate::prefix_table::{PrefixTable, Service, Slot};
@@ -337,7 +337,6 @@ impl Directory {
             }
             let before = std::mem::replace(&mut entry.chosen, chosen);
             let moved = before != chosen;
-            entry.missed.take_if(|_| moved);
             if chosen.is_some_and(|node| node != self.me) {
                 self.first_heard = self.first_heard.min(now);
             }
@@ -409,9 +408,10 @@ impl Directory {
         if let Some(node) = entry.chosen {
             anycast.choose(node, is_starting && entry.former.is_none());
         }
+        // A hole is soon mended, and several drains add up to as much. Neither is worth a connection.
         let least = entry.eligible().map(&metric).min().unwrap_or(Metric::INFINITE);
         anycast.review(now, entry.eligible(), |node| match entry.may_serve(node) {
-            true if metric(node).is_finite() && !has_failed(metric(node), least) => Standing::Serving,
+            true if metric(node) < RESTARTING && metric(node) - least <= DARK => Standing::Serving,
             false if self.nodes.contains_key(&node) => Standing::Withdrawn,
             _ => Standing::Absent,
         });

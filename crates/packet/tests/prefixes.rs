@@ -195,3 +195,19 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn an_exit_that_keeps_failing_is_awaited_for_no_longer_than_one_that_fails_once() {
+    let mut directory = Directory::new(NodeId(9));
+    (0..2).for_each(|node| directory.set_prefixes(NodeId(node), Some(vec![net("0.0.0.0/0")])));
+    let mut serves = |seconds, first: u32| {
+        directory.touch_shared();
+        let metric = |node: NodeId| Metric(if node.0 == 0 { first } else { 30_000 });
+        directory.refresh(Time(0) + Span::secs(seconds), metric, |_, _| {});
+        directory.table().lookup([20, 0, 0, 1].into()).unwrap().0
+    };
+    for restart in [100, 200] {
+        assert_eq!([serves(restart - 1, 5_000), serves(restart, LOST), serves(restart + 3, 5_000)], [0; 3]);
+    }
+    assert_eq!([serves(204, LOST), serves(206, LOST)], [0, 1]);
+}

@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use self::graph::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
-pub(crate) use self::mute::DARK;
+pub use self::mute::DARK;
 pub use self::snapshot::{MapSnapshot, OnwardPaths};
 use crate::link::{FAILED, SHUNNED};
 use crate::node::Node;

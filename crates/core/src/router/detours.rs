@@ -7,7 +7,7 @@ use crate::map::{DARK, RECENT_MAP};
 use crate::node::Node;
 use crate::reroute::Rerouter;
 use crate::wire::{Body, Hop, MAX_HOPS, Message, Notice, Probe};
-use crate::{LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Time};
+use crate::{FAILED, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Time};
 
 /// The parts of a router that decide by the traffic's load.
 #[derive(Clone, Default)]
@@ -115,7 +115,7 @@ impl Router {
                 .filter(|&(out, back)| (out + back).is_finite())
                 .map(|(out, back)| (i64::from(back.plain().0) - i64::from(out.plain().0)) / 2);
             let metric = self.metric(dest).skewed(skew.unwrap_or(0) as i32);
-            if mute.contains(&dest) && metric < DARK { metric + DARK } else { metric }
+            if mute.contains(&dest) && metric < DARK { metric + DARK + FAILED } else { metric }
         }
     }
 

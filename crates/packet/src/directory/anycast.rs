@@ -14,7 +14,7 @@ const GRACE: Span = Span::secs(5);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Standing {
     Serving,
-    /// It is unreachable, or its path has failed, or this node has not yet heard what it announces.
+    /// It is unreachable, or its path loses most of its data, or this node has not yet heard what it announces.
     Absent,
     Withdrawn,
 }

@@ -16,7 +16,7 @@ const HOLD: Span = Span::secs(60);
 pub const RESTARTING: Metric = Metric(Metric::INFINITE.0 / 2);
 
 /// Whether a path has a hole or loses over half, and the one with the `least` metric does not.
-pub fn has_failed(metric: Metric, least: Metric) -> bool {
+fn has_failed(metric: Metric, least: Metric) -> bool {
     metric != RESTARTING && metric - least > FAILED
 }
 
@@ -55,8 +55,8 @@ pub struct Entry {
     held_until: Time,
     /// A choice from before a restart stands until then, as a new daemon's first metrics are rough.
     resumed_until: Time,
-    /// Since when the chosen node has had no route.
-    pub missed: Option<Time>,
+    /// How long chosen nodes have lately been without a route, when that was counted, and whether one was then.
+    missed: (Span, Time, bool),
     /// The last node to go was forgotten, and did not withdraw the prefix.
     pub orphaned: bool,
 }
@@ -137,11 +137,16 @@ impl Entry {
         (self.chosen, self.resumed_until) = (Some(node), now + AWAIT + SETTLING);
     }
 
-    /// The chosen node, if it has lost its route so lately that it may only be restarting.
+    /// The chosen node, if it has no route and may only be restarting. Its absences add up, and each takes ten times its
+    /// length to be forgotten, so one that keeps failing is given up.
     pub fn awaited(&mut self, now: Time, metric: impl Fn(NodeId) -> Metric) -> Option<NodeId> {
         let missing = self.chosen.filter(|&node| [RESTARTING, Metric::INFINITE].contains(&metric(node)));
-        self.missed = missing.map(|_| self.missed.unwrap_or(now));
-        missing.filter(|_| self.missed.is_some_and(|since| now - since < AWAIT))
+        let missed = match self.missed {
+            (missed, counted, true) => (missed + (now - counted)).min(AWAIT),
+            (missed, counted, false) => missed - (now - counted) / 10,
+        };
+        self.missed = (missed, now, missing.is_some());
+        missing.filter(|_| missed < AWAIT)
     }
 
     pub fn choose(

@@ -290,6 +290,19 @@ fn connections_outlast_a_kill_that_comes_before_their_address_was_ever_saved() {
 }
 
 #[test]
+fn connections_stay_with_a_node_behind_many_drained_relays() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    let metric = |node: NodeId| Metric(if node.0 == 2 { 10 * 30_000_000 } else { 1_000 });
+    for _ in 0..10 {
+        ingress.now += Span::secs(1);
+        ingress.directory.touch_shared();
+        ingress.directory.refresh(ingress.now, metric, |_, _| {});
+    }
+    assert_eq!(ingress.running(1), [2, 2]);
+}
+
+#[test]
 fn the_mirror_holds_only_what_the_table_does() {
     let mut ingress = Ingress::new(&[2, 3]);
     for port in 0..100 {
