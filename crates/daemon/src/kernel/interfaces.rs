@@ -191,6 +191,16 @@ impl Interfaces {
         self.all.get(&index).is_some_and(|entry| entry.deprecated.contains(&address))
     }
 
+    /// Whether the host has a routable IPv6 address that is ready for use and not deprecated.
+    pub fn has_preferred_ipv6(&self) -> bool {
+        self.all.values().any(|entry| {
+            let usable = entry.addresses.iter().filter(|it| *it.1).map(|it| it.0.0);
+            let mut own = usable
+                .filter(|&it| it.is_ipv6() && it != labels::DECOY && neap_packet::is_routable(it.into()));
+            own.any(|it| !entry.deprecated.contains(&it))
+        })
+    }
+
     fn set_address(&mut self, message: &AddressMessage, present: bool) {
         let (mut local, mut network) = (None, None);
         for attribute in &message.attributes {

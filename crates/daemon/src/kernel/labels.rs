@@ -103,9 +103,11 @@ impl Labels {
         let (inside, others): (Vec<_>, Vec<_>) = present.difference(&wanted).partition(is_inside);
         netlink.change_all(inside.into_iter().chain(others).map(write).map(Message::DelAddrLabel))?;
         self.present = Some(wanted);
-        if !has_decoy
-            && self.source == Source::Decoy
-            && let Err(error) = netlink.add_unrouted_address(LOOPBACK, decoy)
+        // The kernel avoids a deprecated source before it looks at labels, so the decoy is as fit as the host's best address.
+        let is_deprecated = !interfaces.has_preferred_ipv6();
+        if self.source == Source::Decoy
+            && (!has_decoy || is_deprecated != interfaces.is_deprecated(LOOPBACK, DECOY.into()))
+            && let Err(error) = netlink.add_unrouted_address(LOOPBACK, decoy, is_deprecated)
             && !std::mem::replace(&mut self.has_failed, true)
         {
             tracing::warn!(

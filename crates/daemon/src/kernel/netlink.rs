@@ -117,15 +117,20 @@ impl Netlink {
 
     /// The kernel then chooses this IPv6 address as a source only if it has no other.
     pub fn deprecate_address(&mut self, interface: u32, address: IpNet) -> io::Result<()> {
-        let (mut message, mut lifetimes) = (address_message(interface, address), AddressCacheInfo::default());
-        (lifetimes.ifa_preferred, lifetimes.ifa_valid) = (0, u32::MAX);
-        message.attributes.push(AddressAttribute::CacheInfo(lifetimes));
+        let mut message = address_message(interface, address);
+        message.attributes.push(deprecation());
         self.change_one(Message::NewAddress(message))
     }
 
     /// The address gets no route in the main table, from where a routing daemon might announce it.
-    pub fn add_unrouted_address(&mut self, interface: u32, address: IpNet) -> io::Result<()> {
+    pub fn add_unrouted_address(
+        &mut self,
+        interface: u32,
+        address: IpNet,
+        is_deprecated: bool,
+    ) -> io::Result<()> {
         let mut message = address_message(interface, address);
+        message.attributes.extend(is_deprecated.then(deprecation));
         message.attributes.push(AddressAttribute::Flags(AddressFlags::NoDad | AddressFlags::NoPrefixRoute));
         self.change_one(Message::NewAddress(message))
     }
@@ -225,6 +230,12 @@ impl AsFd for Netlink {
 
 pub fn family(prefix: IpNet) -> AddressFamily {
     if prefix.addr().is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 }
+}
+
+fn deprecation() -> AddressAttribute {
+    let mut lifetimes = AddressCacheInfo::default();
+    (lifetimes.ifa_preferred, lifetimes.ifa_valid) = (0, u32::MAX);
+    AddressAttribute::CacheInfo(lifetimes)
 }
 
 fn address_message(index: u32, address: IpNet) -> AddressMessage {

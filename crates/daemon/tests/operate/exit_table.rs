@@ -392,6 +392,28 @@ fn without_an_ipv6_address_in_the_overlay_a_source_rule_passes_no_guard_and_sour
 }
 
 #[test]
+fn the_decoy_does_not_replace_a_deprecated_address_and_still_keeps_it_from_passing_a_guard() {
+    let _together = together();
+    let world = World::pair("", "announce = ['2001:db8:7::/64']");
+    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
+    world.add_uplink(1);
+    world.run(
+        1,
+        "ip route add default via 2001:db8::2 table 101 && ip -6 rule add from 2001:db8::1 lookup 101",
+    );
+    world.run(1, "ip route add unreachable 2001:db8:8::/64");
+    world.until("the decoy is there", || world.run(1, "ip address show dev lo").contains("2001:10::78"));
+    for lifetime in ["0", "forever", "0"] {
+        world.run(1, &format!("ip address change 2001:db8::1/64 dev uplink nodad preferred_lft {lifetime}"));
+        world.until("the host's own address is the source, but past no guard", || {
+            world.run(1, "ip route get 2a00::1").contains("src 2001:db8::1")
+                && world.connects(Type::DGRAM, None, "2001:db8:8::7") == "refused"
+        });
+        assert_eq!(world.run(1, "ip -6 route show dev lo proto kernel"), "");
+    }
+}
+
+#[test]
 fn an_announced_address_on_lo_makes_its_calls_by_the_exit_and_answers_calls_from_outside() {
     let _together = together();
     let addresses = ["10.53.0.53", "fd53::53"];
