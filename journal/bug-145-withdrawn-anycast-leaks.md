@@ -6,8 +6,10 @@
 
 **Cause.** What the host has itself had no guard. One came only after the next review, and a turn of the control thread.
 
-**Fix.** Where another node announces it too, a guard stands behind the host's own address or route from the start. It goes when the overlay's own has come. None stands where a wider route of the host's would take over, as it would hide that.
+**Fix.** Where another node announces it too, a guard stands behind the host's own address or route from the start. It goes when the overlay's own has come. None stands where a wider route of the host's would take over, as it would hide that. A tester of the fix, a Claude model, showed that a wider route by a router on the LAN's own port goes with that port, so such a route no longer counts.
 
-**Test.** `what_a_host_loses_takes_no_uplink_before_another_node_takes_it_over`. Without the fix it fails at its wait for the guards. The tester's script shows the leak, and passes now.
+**Still open.** A LAN with an encrypted peer on it has no such guard, as that cut tunnels off (bugs 172 and 173). `a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost` is expected to fail.
+
+**Test.** `what_a_host_loses_takes_no_uplink_before_another_node_takes_it_over`. Without the fix it fails at its wait for the guards. The tester's script shows the leak, and passes now. `a_wider_route_over_the_same_port_does_not_cost_a_lan_its_guard` failed likewise.
 
 **Cost.** One route for each such prefix, and a read of the main table every 5 s on such a node.

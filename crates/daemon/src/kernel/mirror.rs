@@ -66,6 +66,8 @@ impl Route {
 struct Entry {
     /// The kernel takes the route to be alive.
     alive: bool,
+    /// It has no carrier, and the kernel uses it all the same, as it does unless it is told to ignore such routes.
+    is_stuck: bool,
     /// How many of the latest dumps lacked it.
     missed: u8,
     expires: Time,
@@ -78,6 +80,12 @@ pub struct Mirror(BTreeMap<Route, Entry>);
 impl Mirror {
     pub fn routes(&self) -> impl Iterator<Item = (&Route, bool)> {
         self.0.iter().map(|(route, entry)| (route, entry.alive))
+    }
+
+    /// The routes without a carrier that hide any others behind them. IPv6 passes by a router that does not answer.
+    pub fn stuck(&self) -> impl Iterator<Item = &Route> {
+        let stuck = self.0.iter().filter(|it| it.1.is_stuck).map(|it| it.0);
+        stuck.filter(|it| it.gateway.is_none() || it.prefix.addr().is_ipv4())
     }
 
     pub fn next_expiry(&self) -> Time {
@@ -163,7 +171,8 @@ impl Mirror {
 /// `None` if the route has run out. The kernel lists it until it collects it, which may take half a minute.
 fn entry(route: &RouteMessage) -> Option<Entry> {
     let alive = !route.header.flags.intersects(RouteFlags::LinkDown | RouteFlags::Dead);
-    let mut entry = Entry { alive, missed: 0, expires: Time::NEVER, has_next_hop_object: false };
+    let is_stuck = !alive && !route.header.flags.contains(RouteFlags::Dead);
+    let mut entry = Entry { alive, is_stuck, missed: 0, expires: Time::NEVER, has_next_hop_object: false };
     for attribute in &route.attributes {
         match attribute {
             RouteAttribute::CacheInfo(info) if info.expires != 0 => {

@@ -3,6 +3,7 @@
 //! One in `announce` is suspended while the host has lost its [way](super::ways) there. `announce_table` lists more.
 //! The kernel's tables are read every few seconds, and its notices only make that sooner.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
@@ -15,6 +16,7 @@ use super::interfaces::Interfaces;
 use super::mirror::{GONE_AFTER_DUMPS, LOCAL_TABLE, Mirror, Route};
 use super::netlink::{Netlink, family};
 use super::rules;
+use super::surroundings::outwards;
 use super::ways::{Found, Ways};
 use crate::config::{Config, MAIN_TABLE};
 use crate::state::State;
@@ -250,9 +252,17 @@ impl Subnets {
         {
             networks.entry(network).or_default().on_dead_interface = true;
         }
-        for route in routes {
-            for network in self.scope.reached_by(&route.0) {
-                networks.entry(network).or_default().routes.push(*route);
+        let stuck = self.mirror.stuck().filter(|it| it.table == MAIN_TABLE && !is_default(it.prefix));
+        let stuck: BTreeSet<_> = stuck.map(|it| (it.prefix, it.metric)).collect();
+        let rank = |prefix: IpNet, metric: Option<u32>| (prefix.prefix_len(), Reverse(metric.unwrap_or(0)));
+        let is_hidden = |route: &Route, network| {
+            let mut around = outwards(network).flat_map(|it| stuck.range((it, None)..=(it, Some(u32::MAX))));
+            route.table == MAIN_TABLE && around.any(|it| rank(it.0, it.1) > rank(route.prefix, route.metric))
+        };
+        for &(route, alive) in routes {
+            for network in self.scope.reached_by(&route) {
+                let works = alive && (stuck.is_empty() || !is_hidden(&route, network));
+                networks.entry(network).or_default().routes.push((route, works));
             }
         }
         let defaults: Vec<_> = routes.iter().map(|it| it.0).filter(is_main_default).collect();

@@ -184,8 +184,14 @@ impl KernelThread {
         }
         let has_wider = |prefix: IpNet| {
             let via_default = &self.config.announce_via_default;
+            let routes = |prefix| ways.get(&prefix).into_iter().flatten();
+            let ports = routes(prefix).filter(|it| it.table == MAIN_TABLE && it.is_connected());
+            // A route by a router on the LAN's own port goes with that port.
+            let is_apart = |wider: &&Route| {
+                wider.gateway.is_none() || ports.clone().all(|it| it.interface != wider.interface)
+            };
             outwards(prefix).any(|it| {
-                !is_default(it) && (via_default.contains(&it) || it != prefix && ways.contains_key(&it))
+                !is_default(it) && (via_default.contains(&it) || it != prefix && routes(it).any(is_apart))
             })
         };
         self.backing.follow(now, own, has_wider);

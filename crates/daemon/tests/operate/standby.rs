@@ -80,6 +80,45 @@ fn what_a_host_loses_takes_no_uplink_before_another_node_takes_it_over() {
     }
 }
 
+#[test]
+fn a_wider_route_over_the_same_port_does_not_cost_a_lan_its_guard() {
+    let _together = together();
+    let world = gateways(3, "");
+    world.run(2, "ip route add 10.60.0.0/16 via 10.60.1.7 && ip route add fd60::/16 via fe80::7 dev lan");
+    for node in [2, 3] {
+        world.reload(node, &format!("{LAN}\n{}", world.read(node, "toml"))).unwrap();
+    }
+    world.until("the guards stand", || {
+        world.run(2, "ip route; ip -6 route").matches("2000000002").count() == 2
+    });
+    world.pause(2);
+    world.run(2, "ip link set lan down");
+    let ways = LAN_HOSTS.map(|it| world.way(2, it));
+    world.signal(2, Signal::SIGCONT);
+    assert_eq!(ways, ["refused"; 2]);
+    world.until("the standby is used", || world.is_served_by(2, "node3"));
+}
+
+#[test]
+fn a_route_that_a_port_without_carrier_hides_is_no_way_to_a_lan() {
+    let _together = together();
+    for prefixes in [["10.60.0.0/16", "fd60::/16"], ["10.60.1.0/24", "fd60:0:1::/64"]] {
+        let world = gateways(3, LAN);
+        world.run(2, "ip link add spare up type veth peer name router && ip link set router up");
+        prefixes.iter().for_each(|it| _ = world.run(2, &format!("ip route add {it} dev spare metric 500")));
+        world.run(2, "ip link set far down");
+        world.until("the standby is used", || {
+            world.is_served_by(1, "node3") && world.is_served_by(2, "node3")
+        });
+        world.run(2, "sysctl -qw net.ipv4.conf.lan.ignore_routes_with_linkdown=1 net.ipv6.conf.lan.ignore_routes_with_linkdown=1");
+        world.until("the other route is used once the kernel takes it", || {
+            LAN_HOSTS.iter().all(|it| {
+                world.attempt(2, &format!("ip route get {it}")).is_ok_and(|it| it.contains("spare"))
+            })
+        });
+    }
+}
+
 /// Node 1 is on the LAN that node 2 announces, and is then given a peer there for each IP version.
 fn host_with_peers_on_a_shared_lan() -> World {
     let world = gateways(2, LAN);
