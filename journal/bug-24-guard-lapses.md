@@ -14,4 +14,13 @@ A tester of the fix, a Claude model, then showed that a restart brought back a l
 
 **Cost.** A retired node's prefixes stay refused until `neap forget`. Without `state_dir`, so does a prefix that was withdrawn while the daemon was down, as nothing says whose it was.
 
-**Still open.** That last case: `a_prefix_that_is_withdrawn_while_a_daemon_without_state_is_down_loses_its_guard` is expected to fail. Without its owner, a withdrawn prefix looks like a dead node's, whose guard must stay. The owner could be kept in the guard's metric, but a block of hosts has sixteen, and each change of gateway would rewrite routes. That was not tried.
+**Still open.** That last case: `a_prefix_that_is_withdrawn_while_a_daemon_without_state_is_down_loses_its_guard` is expected to fail.
+
+No fix is safe unless the host stores each prefix's owners. Take two histories, in both of which the daemon starts with a guard for P and no state:
+
+1. Only A announced P, and withdrew it meanwhile. The guard should go.
+2. A and its standby B announced P. Meanwhile B died, and A withdrew P. The guard must stay, or B's traffic leaks.
+
+The kernel, the configuration and every live node's record are the same in both, as a dead node's record reaches no new daemon. So any rule that lifts the guard in the first leaks in the second. That holds even if A's record names what it has withdrawn.
+
+Storing the owners is what `state_dir` does, and the packaged configuration sets it. The kernel could hold them too, as one guard for each owner with the id in its metric. That was not built: it ends the sharing of routes by blocks of hosts, and the last release would neither know nor remove such guards. A file under `/run` would be a `state_dir` that nobody asked for.

@@ -6,7 +6,13 @@
 
 **Cause.** A record had one bit for all that is suspended.
 
-**Fix.** The record also has a Bloom filter of the lost networks. A whole list would not fit a part that older nodes can read. An error of the filter keeps a guard, and never lifts one. Single addresses have their own half, which dozens of lost ones fill, so among those the bug remains. No filter of this size can do much better: naming 200 lost addresses takes more than its 16 bytes. A full fix needs the list in messages of its own, flooded at each container's end, and was not tried, as the error keeps a guard and `neap forget` lifts it. The bug also remains behind a relay of the last release, which drops the filter.
+**Fix.** The record also has a Bloom filter of the lost networks. A whole list would not fit a part that older nodes can read. An error of the filter keeps a guard, and never lifts one. Single addresses have their own half, which dozens of lost ones fill, so among those the bug remains. The bug also remains behind a relay of the last release, which drops the filter.
+
+**Still open.** No fix fits the room that a record's part has, which is about 120 bytes with the filter's own. A receiver may have missed any editions, so the record alone must tell which of up to 2,048 addresses are lost, and that takes about a bit for each. These were weighed, and none was built:
+
+- Naming what was withdrawn is exact, but only some five IPv6 addresses fit.
+- Announcing the lost addresses for one edition would clear the rest with no new format. It would also draw their traffic from the nodes that have them now.
+- The whole list in parts of its own is a safe and full fix. It adds up to 17 kB to a record that goes to every node at each container's end, and changes how parts are joined beside the last release. There was no time left for a tester to try that, and today's error only keeps a guard, which `neap forget` lifts.
 
 **Test.** `a_network_that_is_taken_out_loses_its_guard_though_another_is_suspended`. `a_digest_tells_single_addresses_apart_however_many_it_has` is expected to fail.
 

@@ -52,3 +52,16 @@ fn the_package_depends_on_the_programs_that_its_purge_needs() {
     let control = include_str!("../../../../packaging/build-deb");
     assert!(control.lines().any(|line| line.starts_with("Depends:") && line.contains(", iproute2,")));
 }
+
+/// The last release names TCP when it deletes a rule for source ports, and tries again for as long as one is left.
+#[test]
+#[should_panic(expected = "known issue: the last release cannot delete")]
+fn the_last_release_can_delete_the_rules_that_an_exits_client_leaves() {
+    let _together = together();
+    let mut world = network("", "30.0.3.9");
+    world.browses_by_the_exit();
+    world.crash(1);
+    world.run(1, "while ip -6 rule delete protocol 78 ipproto tcp sport 1-65534; do :; done");
+    let rules = world.run(1, "ip -6 rule");
+    assert!(!rules.contains("sport"), "known issue: the last release cannot delete one of {rules}");
+}
