@@ -26,6 +26,19 @@ returned inside the same window: 462 swings in 300 s. Now a link whose loss ends
 **Cost.** A flow that a deep bucket has drawn back now waits out its hold in the overflow, where it used to flap. A busy tunnel whose real loss happens to end just as its traffic leaves is avoided for a minute.
 On a tunnel that loses in bursts, a real new loss of under a half that is no worse than they are waits for the hold. A link that has had a lull of 50 ms or more is suspended up to 0.3 s later.
 
+## Results
+
+These seeds were not used in tuning. The later build also has the same day's fixes to admission and the ingress. A difference under ten is noise.
+
+| seeds from 700,000 | build | failed | flapping | swings | severe flaps | Locality | herding | severe stuck |
+|---|---|---|---|---|---|---|---|---|
+| 600 with hosts | before | 90 | 43 | 16 | 24 | 3 | 55 | 42 |
+| | after | 76 | 23 | 9 | 6 | 6 | 54 | 41 |
+| 2,500 plain | before | 101 | 18 | 3 | 5 | 15 | 73 | 26 |
+| | after | 101 | 15 | 4 | 5 | 15 | 78 | 34 |
+
+So the plain family did not improve. Its lines have no bursts, swings or deep buckets, and its flaps are of the kinds that are left.
+
 ## Tried, and not kept
 
 | attempt | result |
@@ -43,6 +56,7 @@ On a tunnel that loses in bursts, a real new loss of under a half that is no wor
 - A false suspicion sends traffic round a way without room, and it spills back.
 - A silence of 0.2 s or more, from a stall or a long burst, suspends a link, and routes return when it resumes. A tunnel that loses 95% does that again and again.
 - A relay changes its next hop just after an ingress has, which puts a flow back on the path that it left.
+- Traffic returns to a line that its load made lossy, and leaves again when the loss comes back and opens a new window.
 - Bursts in a link's first seconds have no history to be compared with.
 - Several seeds with cross traffic rest on the simulator's mean wait, which jumps to the whole buffer within a millisecond when the load touches 100%.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A real policer on such a link is found 0.7 s later, and may pass for loss meanwhile.
 
-**Not reached.** Drops beside TCP on a busy host and at `herd-small`'s gateway, and TCP's share of a varying line.
+**Not reached.** Drops beside TCP on a busy host and at `herd-small`'s gateway, and TCP's share of a varying line. One run of that gave 9.9 Mbit/s against the bare line's 13.1, which only just meets the 75% that is asked.
