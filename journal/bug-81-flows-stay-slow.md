@@ -11,7 +11,7 @@ To find the kinds, each slow flow of seeds 0 to 2,000 was printed beside the pat
 | Any gain is worth the hold, though small packets may return to a hole within the minute. | `locality-hold-spent-on-second-best` | The route waits if every other path is 1.8 times as slow. That scenario fails 1 of 40 draws, against 76%. | `the_hold_is_not_spent_on_the_second_best_path_while_flows_wait_to_return_to_a_hole` |
 | Bulk that is refused a far better path has no better one. | 7700528 | See [bug 84](bug-84-tcp-beside-udp.md). | |
 
-**Counts.** Of seeds 30,000 to 32,499, Locality failed in 18 before and 14 after, which is within the noise. Severe slowness was 2 and 3.
+**Counts.** Of seeds 30,000 to 32,499, Locality failed in 18 before and 14 after, and of the unseen 40,000 to 41,999 in 12 and 9. Both are within the noise. Severe slowness was 2 and 3, and none.
 
 **Cost.** A route that waits for a hole stays up to a minute on a path that may lose under 5%.
 

@@ -1,6 +1,6 @@
 # Flows stay in a full queue beside room
 
-**Found by** the seeded search and [the independent check](independent-check.md), by Claude models. **Partly fixed: four kinds are gone, but the search's rate has not moved.**
+**Found by** the seeded search and [the independent check](independent-check.md), by Claude models. **Partly fixed: four kinds are gone, but the search's rate has moved by no more than its noise.**
 
 The kinds come from reading about 90 failing seeds, each beside the path on which the judge saw room.
 
@@ -18,6 +18,8 @@ The kinds come from reading about 90 failing seeds, each beside the path on whic
 | the 99 of 0 to 1,999 that failed at some stage, which were used in tuning | 64, 32 | 54, 20 |
 | 30,000 to 32,499, at first unseen | 70, 39 | 76, 43 |
 | the same, after a look at the new failures | 70, 39 | 69, 38 |
+| 40,000 to 41,999, unseen | 61, 37 | 55, 31 |
+| 300 of the family with hosts, unseen | 25, 19 | 25, 20 |
 
 So the gain on the first row was mostly chance: any change redraws about a quarter of the failures, and each kind above is one or two seeds in 2,000.
 
