@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 
 use neap_core::{Metric, NodeId, Record, Roles, Span, Time};
-use neap_packet::{DataPacket, Directory, SavedAnycast, Switch, Traffic, View};
+use neap_packet::{DataPacket, Directory, RESTARTING, SavedAnycast, Switch, Traffic, View};
 
 use crate::mesh::{RING, Seen};
 use crate::sources::packet;
@@ -21,6 +21,8 @@ struct Ingress {
     traffic: Arc<Traffic>,
     switch: Switch,
     lost: Vec<u16>,
+    /// The nodes that have stopped in order, and are still awaited.
+    restarting: Vec<u16>,
     /// The nodes whose paths drop all data.
     dark: Vec<u16>,
     mirror: Arc<Mutex<Vec<u8>>>,
@@ -39,8 +41,8 @@ impl Ingress {
             file.resize(length, 0);
             file[offset as usize..end].copy_from_slice(bytes);
         });
-        let mut ingress =
-            Self { now: Time(0), directory, traffic, switch, lost: Vec::new(), dark: Vec::new(), mirror };
+        let (lost, restarting, dark) = Default::default();
+        let mut ingress = Self { now: Time(0), directory, traffic, switch, lost, restarting, dark, mirror };
         nodes.iter().for_each(|&node| ingress.announce(node, false));
         ingress
     }
@@ -73,6 +75,9 @@ impl Ingress {
         self.traffic.sweep(self.now);
         self.directory.touch_shared();
         let metric = |node: NodeId| {
+            if self.restarting.contains(&node.0) {
+                return RESTARTING;
+            }
             let penalty = if self.dark.contains(&node.0) { 724_000_000 } else { 0 };
             if self.lost.contains(&node.0) { Metric::INFINITE } else { Metric(penalty + (1000 << node.0)) }
         };
@@ -160,6 +165,20 @@ fn connections_wait_for_a_restart_but_leave_a_dead_node_and_do_not_return() {
     assert_eq!(ingress.running(1), [3, 3]);
     ingress.lose(&[]);
     assert_eq!([ingress.running(1), ingress.open(3)], [[3, 3], [2, 2]]);
+}
+
+#[test]
+fn a_node_that_stops_in_order_keeps_its_connections_no_longer_than_one_that_is_lost() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    ingress.announce(2, true);
+    ingress.restarting = vec![2];
+    ingress.lose(&[2]);
+    ingress.wait(4);
+    assert_eq!(ingress.running(1), [2, 2]);
+    ingress.restarting.clear();
+    ingress.wait(1);
+    assert_eq!(ingress.running(1), [3, 3]);
 }
 
 #[test]
