@@ -17,6 +17,7 @@ The device keeps no times, so what gathered there is taken to have come evenly.
 | Gaps cut by 5% | At 94%, one restart of three still lost packets (88). At 90%, none of thirty did. Chosen. |
 
 **Cost.** The longest wait is as before, but the delay now fades over twenty times the wait, and 5 s at most, even on an empty tunnel. Meanwhile each source is read by one thread at a time.
-A wait of over 0.25 s is made up faster, as a game should not lag for longer. That can overflow a busy tunnel: a wait of 0.9 s lost 24 packets on one that was 85% full. At 5% that lag would have lasted 18 s.
+A wait of over 0.25 s is made up faster, as a game should not lag for longer. The pace rises by a fifth for each second of the wait, which is the least that catches up in 5 s (it was more until bug 177).
+That can overflow a tunnel that is over about 80% full after a wait of 1 s, or 70% after 2 s. A sender cannot know the room on the path, so it could only drop what has waited or lag for longer, on empty tunnels too: at 5%, a wait of 2 s would lag for 40 s.
 
-**Tests.** `what_has_waited_for_a_restart_overflows_no_tunnel`, which failed before, and three beside the code. One of those shows the long wait, and is expected to fail.
+**Tests.** `what_has_waited_for_a_restart_overflows_no_tunnel`, which failed before, and four beside the code. One of those shows the long wait, and is expected to fail.

@@ -13,7 +13,8 @@ use super::waiting::{MOST_BYTES, Packet, Sizes};
 
 /// The gaps between packets are cut by this share, which a tunnel that is 95% full has room for.
 const LEAST_HASTE: f64 = 0.05;
-/// After a long wait they are cut by more, so that the line has caught up within this time.
+/// After a long wait they are cut by more, so that the line catches up in this time. With the longest wait, that is
+/// within the 10 s of repair.
 const CATCH_UP: Span = Span::secs(5);
 /// A longer gap is cut to this. Traffic that has such gaps fills no tunnel.
 const LONGEST_GAP: Span = Span::millis(50);
@@ -69,7 +70,9 @@ impl Line {
         let size: usize = rest.iter().map(Packet::size).sum();
         (sizes.stuck, sizes.leaving) = (sizes.stuck - first.size() - size, sizes.leaving + size);
         rest.append(&mut self.leaving);
-        let haste = ((now - first.since).as_secs() / CATCH_UP.as_secs()).clamp(LEAST_HASTE, 1.0);
+        // While it catches up, the line sends what came in that time and in the wait.
+        let wait = (now - first.since).as_secs();
+        let haste = (wait / (wait + CATCH_UP.as_secs())).max(LEAST_HASTE);
         (self.leaving, self.last, self.haste) =
             (rest, (first.since, now), if first.has_arrived { 1.0 } else { haste });
         true
@@ -148,6 +151,15 @@ mod tests {
     fn a_tunnel_with_a_tenth_to_spare_carries_what_has_waited_for_a_second() {
         let fits = departures(1, 1000).windows(111).all(|run| run[110].1 - run[0].1 >= 100);
         assert!(fits, "known issue: a long wait is made up too fast for a busy tunnel");
+    }
+
+    #[test]
+    fn a_line_takes_all_the_time_that_it_has_to_catch_up() {
+        for wait_ms in [1000, 2000, 3900] {
+            let left = departures(1, wait_ms);
+            let in_a_second = left.iter().filter(|it| it.1 < wait_ms + 1000).count() as u64;
+            assert!(in_a_second <= 1010 + wait_ms / 5, "{in_a_second} after {wait_ms} ms");
+        }
     }
 
     #[test]
