@@ -278,9 +278,8 @@ impl Filler<'_> {
 
     #[cold]
     fn wait(&mut self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) {
-        let waiting = &self.plane.waiting;
-        if !waiting.add(waiting.key(source, bytes), self.to_wait(fate, source, bytes, switch), self.snapshot)
-        {
+        let key = self.line_key(source, bytes, switch);
+        if !self.plane.waiting.add(key, self.to_wait(fate, source, bytes, switch), self.snapshot) {
             self.count(fate);
         }
     }
@@ -288,10 +287,17 @@ impl Filler<'_> {
     /// Has a packet wait if earlier ones between its hosts still do. Says whether it waits.
     #[cold]
     fn queues_behind(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> bool {
-        let key = self.plane.waiting.key(source, bytes);
+        let key = self.line_key(source, bytes, switch);
         self.plane
             .waiting
             .queue_behind(key, self.snapshot, || self.to_wait(Fate::NoRoute, source, bytes, switch))
+    }
+
+    fn line_key(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> waiting::Key {
+        let is_anycast = source == Source::Host
+            && IpPacket::parse(bytes).is_ok_and(|it| self.snapshot.prefixes.is_anycast(it.destination()));
+        let node = if is_anycast { self.node_for(bytes, switch) } else { None };
+        self.plane.waiting.key(source, bytes, node)
     }
 
     fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) -> waiting::Packet {

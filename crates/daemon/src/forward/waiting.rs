@@ -38,7 +38,7 @@ pub struct Awaited {
     /// Those of them that have only just said so, and when each is given up. Their packets wait until then, for
     /// [`RESTART_WAIT`] at most. Others wait for a second.
     pub restarting: BTreeMap<NodeId, Time>,
-    /// Those of them that have asked for a pause, or have just said goodbye to this node. Any route to one is about to
+    /// Those of them that have asked for a pause, or seem to have just said goodbye. Any route to one is about to
     /// be lost, and a packet that took it might find that the only way back is along its trail. After a restart, also
     /// the nodes that so far have only a poor route.
     pub held: BTreeSet<NodeId>,
@@ -75,7 +75,11 @@ impl Packet {
 
 /// Tells the lines apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Key(u64);
+pub struct Key {
+    hosts: u64,
+    /// The node that has the connection, if the host sends to an anycast address and the node is known.
+    anycast: Option<NodeId>,
+}
 
 /// The memory that the lines take.
 #[derive(Default)]
@@ -96,6 +100,13 @@ struct Queue {
     next_expiry: Time,
     /// When the next packet is to leave.
     due: Time,
+}
+
+impl Queue {
+    /// The line that a packet joins. Those that came before its node was known may be of the same connection.
+    fn line_for(&self, key: Key) -> Key {
+        Some(Key { anycast: None, ..key }).filter(|it| self.lines.contains_key(it)).unwrap_or(key)
+    }
 }
 
 pub struct Waiting {
@@ -147,23 +158,25 @@ impl Waiting {
             && (self.is_moving() || self.tried.load(SeqCst) != std::ptr::from_ref(snapshot).addr())
     }
 
-    /// A line has what one ingress takes from one address to another. Ports are left out, as fragments have none. TCP
-    /// has a line to itself, since it stops sending while it waits, and so soon catches up.
-    pub fn key(&self, source: Source, bytes: &mut [u8]) -> Key {
-        let (ingress, inner) = match source {
+    /// A line has what one ingress takes from one address to another at one node. Ports are left out, as fragments have
+    /// none. TCP has a line to itself, since it stops sending while it waits, and so soon catches up.
+    pub fn key(&self, source: Source, bytes: &mut [u8], anycast: Option<NodeId>) -> Key {
+        let (ends, inner) = match source {
             Source::Host => (None, Some(bytes)),
-            _ => {
-                DataPacket::parse(bytes).map_or((None, None), |it| (it.trail.nodes().next(), Some(it.inner)))
-            }
+            _ => DataPacket::parse(bytes)
+                .map(|it| ((it.trail.nodes().next(), it.header.dest), it.inner))
+                .ok()
+                .unzip(),
         };
         let flow = inner.and_then(|inner| IpPacket::parse(inner).ok()).map(|inner| inner.five_tuple());
         let flow = flow.map(|flow| (flow.addresses, i32::from(flow.protocol) == libc::IPPROTO_TCP));
-        Key(self.hasher.hash_one((ingress, flow)))
+        Key { hosts: self.hasher.hash_one((ends, flow)), anycast }
     }
 
     /// Takes a packet that is yet to be tried, if it would overtake others. Says whether it did.
     pub fn queue_behind(&self, key: Key, snapshot: &Snapshot, packet: impl FnOnce() -> Packet) -> bool {
         let mut queue = self.queue.lock();
+        let key = queue.line_for(key);
         let is_tried = std::ptr::eq(queue.tried.as_ptr(), snapshot);
         queue.lines.get(&key).is_some_and(|line| line.is_moving() || !is_tried)
             && self.insert(&mut queue, key, packet(), snapshot)
@@ -171,7 +184,9 @@ impl Waiting {
 
     /// Takes a packet that found no way by this snapshot. Returns false if there is no room for it.
     pub fn add(&self, key: Key, packet: Packet, snapshot: &Snapshot) -> bool {
-        self.insert(&mut self.queue.lock(), key, packet, snapshot)
+        let mut queue = self.queue.lock();
+        let key = queue.line_for(key);
+        self.insert(&mut queue, key, packet, snapshot)
     }
 
     fn insert(&self, queue: &mut Queue, key: Key, packet: Packet, snapshot: &Snapshot) -> bool {
