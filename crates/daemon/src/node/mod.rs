@@ -372,6 +372,7 @@ impl Node {
                 Event::Route { dest, cause } => {
                     let next_hop = self.next_hop(dest).filter(|_| cause != Cause::Lost);
                     self.recent.note(dest, recent::Entry { at: now, cause, traffic, next_hop, paths: None });
+                    self.restarts.route_changed(now, dest, cause);
                     let routed = self.router.table().next_hop(dest).is_some();
                     if if routed { self.routed.insert(dest) } else { self.routed.remove(&dest) } {
                         if self.forgotten.remove(&dest) {

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use neap_core::wire::Pause;
 use neap_core::{
-    Condition, DownReason, LinkId, Metric, NextHopView, NodeId, RouteView, Router, SavedPath, Span, Time,
+    Cause, Condition, DownReason, LinkId, Metric, NextHopView, NodeId, RouteView, Router, SavedPath, Span,
+    Time,
 };
 use neap_packet::STALE_AFTER;
 use neap_packet::sizing::Sizing;
@@ -53,6 +54,8 @@ pub struct Restarts {
     restarting: BTreeMap<NodeId, Time>,
     /// Those that have just said goodbye, and until when they count as that.
     just_left: BTreeMap<NodeId, Time>,
+    /// Those whose route has just been repaired, and until when it is not trusted.
+    rerouted: BTreeMap<NodeId, Time>,
     /// The links whose neighbour has lately asked for a pause.
     absences: BTreeMap<LinkId, Absence>,
     /// Those of them that are owed an answer, and by when.
@@ -115,6 +118,16 @@ impl Restarts {
         self.advance(now, link, neighbour, Stage::Gone);
     }
 
+    /// If the node is stopping, a way that takes over from a lost one is about to be lost too. Packets that took it would wait
+    /// at another relay than those before them, and overtake them.
+    pub fn route_changed(&mut self, now: Time, node: NodeId, cause: Cause) {
+        if cause == Cause::Repair && self.restarting.contains_key(&node) {
+            self.rerouted.insert(node, now + NEWS_SPREADS);
+        } else {
+            self.rerouted.remove(&node);
+        }
+    }
+
     fn advance(&mut self, now: Time, link: LinkId, node: NodeId, stage: Stage) {
         if let Some(absence) = self.absences.remove(&link).filter(|absence| absence.node == node) {
             let until = now + if matches!(stage, Stage::Gone) { RESTART_WAIT } else { STALE_AFTER };
@@ -126,7 +139,8 @@ impl Restarts {
     pub fn deadline(&self, now: Time) -> Time {
         let own = if now < self.choosy_until { self.choosy_until } else { Time::NEVER };
         let answer = if self.asking.is_empty() { Time::NEVER } else { now + LOOK_EVERY };
-        own.min(answer).min(self.returns.deadline(now))
+        let rerouted = self.rerouted.values().copied().filter(|&until| until > now).min();
+        own.min(answer).min(rerouted.unwrap_or(Time::NEVER)).min(self.returns.deadline(now))
     }
 
     /// An awaited node keeps the prefixes that no other serves, so that their packets are known to be its own.
@@ -244,6 +258,7 @@ impl Node {
             last_resorts,
             detours,
             just_left,
+            rerouted,
             absences,
             returns,
             ..
@@ -255,6 +270,7 @@ impl Node {
         just_left.retain(|&node, until| {
             now < *until && self.plane.snapshot.load().tunnels.link_to(self.router.table(), node).is_none()
         });
+        rerouted.retain(|_, until| now < *until);
         restarting.retain(|_, until| now < *until);
         absences.retain(|_, absence| now < absence.until);
         let paused =
@@ -264,8 +280,11 @@ impl Node {
         };
         let (back, led): (BTreeSet<_>, BTreeSet<_>) = absences.iter().filter_map(is_back).unzip();
         let worse = returns.review(now, |node| route(&self.router, node).filter(|_| !led.contains(&node)));
-        let mut held: BTreeSet<_> =
-            paused.map(|it| it.node).chain(just_left.keys().copied()).chain(worse).collect();
+        let mut held: BTreeSet<_> = paused
+            .map(|it| it.node)
+            .chain(just_left.keys().chain(rerouted.keys()).copied())
+            .chain(worse)
+            .collect();
         if now < *choosy_until {
             held.extend(detours.keys().filter(|node| self.routed.contains(node)));
             let had_better = self.routed.iter().filter(|node| !last_resorts.contains(&node.0));
