@@ -191,7 +191,7 @@ impl Node {
                 peer.sizing.note(largest);
                 live.push(link);
             }
-            if self.config.copy_dscp {
+            if self.config.copy_dscp && (up || !self.restarts.excuses(link)) {
                 peer.classes.lock().follow(now, self.router.usage(now, link).filter(|_| up));
             }
             let copied = ecn::ECN | if self.config.copy_dscp { ecn::DSCP } else { 0 };

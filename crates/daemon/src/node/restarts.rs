@@ -135,6 +135,11 @@ impl Restarts {
         }
     }
 
+    /// Whether the link's neighbour has announced a restart, and may yet be back in time.
+    pub fn excuses(&self, link: LinkId) -> bool {
+        self.absences.contains_key(&link)
+    }
+
     /// When packets that wait for a better route must next be let go, or an answer may be due.
     pub fn deadline(&self, now: Time) -> Time {
         let own = if now < self.choosy_until { self.choosy_until } else { Time::NEVER };
