@@ -16,7 +16,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::delay::enlarge;
-use crate::{SQUARE, World, alone, exits};
+use crate::{SQUARE, World, alone, exits, together};
 
 #[derive(Default)]
 struct Tally {
@@ -105,6 +105,14 @@ fn restart(world: &mut World, node: usize) {
     world.start(node);
 }
 
+fn restart_slowly(world: &mut World, node: usize) {
+    world.signal(node, Signal::SIGTERM);
+    assert!(world.reap(node));
+    let gone = Instant::now();
+    world.until("it has been down for a while", || gone.elapsed() > Duration::from_millis(2200));
+    world.start(node);
+}
+
 /// Gives each stream's longest wait.
 fn restart_loses_nothing(mut world: World, node: usize, others: &[usize]) -> Vec<Duration> {
     let streams: Vec<_> = others.iter().flat_map(|&other| streams(&world, node, other)).collect();
@@ -148,11 +156,7 @@ fn a_restart_that_takes_over_two_seconds_loses_nothing_and_keeps_the_order() {
     let _alone = alone();
     let mut world = World::chain(3);
     let streams = [(1, 3), (3, 1), (2, 1)].map(|(a, b)| Stream::start(&world, a, b, &format!("10.9.0.{b}")));
-    world.signal(1, Signal::SIGTERM);
-    assert!(world.reap(1));
-    let gone = Instant::now();
-    world.until("it has been down for a while", || gone.elapsed() > Duration::from_millis(2200));
-    world.start(1);
+    restart_slowly(&mut world, 1);
     for stream in &streams {
         assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name);
         assert_eq!(stream.tally.overtaken.load(Relaxed), 0, "overtaken {}", stream.name);
@@ -248,16 +252,41 @@ fn restarts_move_no_packet_to_a_slower_tunnel_that_was_idle() {
 }
 
 #[test]
-fn a_restart_loses_nothing_of_a_connection_to_the_nodes_anycast_address() {
+fn no_packet_goes_to_wait_at_a_second_relay_where_it_would_overtake_those_at_the_first() {
     let _alone = alone();
-    let mut world = World::new(3, &[]);
-    let _lines = [(1, 2, 10), (1, 3, 30)].map(|(a, b, ms)| world.plug_delayed(a, b, ms));
+    let mut world = World::new(4, &[]);
+    let lines = [(1, 2, 10), (2, 3, 50), (1, 4, 25), (4, 3, 50)];
+    let _lines = lines.map(|(a, b, ms)| world.plug_delayed(a, b, ms));
+    (1..=4).for_each(|node| world.start(node));
+    world.converge();
+    world.until("the way is by 2", || world.neap(1, "why node3").contains("All traffic, by far2"));
+    let streams = [Stream::start(&world, 1, 3, "10.9.0.3")];
+    let before = (until_nothing_is_lost(&world, &streams), peer(&world, 1, "far4").sent_packets);
+    world.signal(3, Signal::SIGTERM);
+    assert!(world.reap(3));
+    world.until("it is missed", || world.status(1).is_some_and(|it| it.reachable == 2));
+    assert_eq!(peer(&world, 1, "far4").sent_packets, before.1);
+    world.start(3);
+    assert_eq!(lost(&world, &streams), before.0);
+}
+
+/// Nodes 2 and 3 have the same addresses, and the first is nearer to node 1. No daemon runs yet.
+fn anycast_pair() -> (World, [Arc<AtomicU64>; 2]) {
+    let world = World::new(3, &[]);
+    let lines = [(1, 2, 10), (1, 3, 30)].map(|(a, b, ms)| world.plug_delayed(a, b, ms));
     for node in [2, 3] {
         let config =
             world.read(node, "toml").replace("addresses = [", "addresses = ['10.53.0.1', 'fd53::1', ");
         fs::write(world.path(node, "toml"), config).unwrap();
         world.keep_state(node);
     }
+    (world, lines)
+}
+
+#[test]
+fn a_restart_loses_nothing_of_a_connection_to_the_nodes_anycast_address() {
+    let _alone = alone();
+    let (mut world, _lines) = anycast_pair();
     for node in [1, 2] {
         world.start(node);
     }
@@ -268,6 +297,43 @@ fn a_restart_loses_nothing_of_a_connection_to_the_nodes_anycast_address() {
     world.ping(1, 3);
     let streams = ["10.53.0.1", "fd53::1"].map(|address| Stream::start(&world, 1, 2, address));
     assert_eq!(lost_by_restart_of(&mut world, 2, &streams), 0);
+}
+
+#[test]
+fn a_restart_of_one_anycast_node_delays_no_connection_to_another() {
+    let _alone = alone();
+    let (mut world, _lines) = anycast_pair();
+    world.start(1);
+    let [others, own] = [3, 2].map(|node| {
+        world.start(node);
+        world.converge();
+        world.ping(1, node);
+        let streams = ["10.53.0.1", "fd53::1"].map(|address| Stream::start(&world, 1, node, address));
+        streams.iter().for_each(|stream| _ = stream.lost(&world));
+        streams
+    });
+    restart_slowly(&mut world, 2);
+    own.iter().chain(&others).for_each(|stream| assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name));
+    let waits = others.each_ref().map(Stream::longest_wait);
+    assert!(waits.iter().all(|&wait| wait < Duration::from_secs(1)), "{waits:?}");
+}
+
+#[test]
+fn a_tunnel_shows_classes_again_as_soon_as_its_neighbour_has_restarted() {
+    let _together = together();
+    let mut world = World::pair("copy_dscp = true", "");
+    let shows_class = |world: &World| {
+        world.firewall(2, "input", "iifname to1 ip6 dscp ef meta length > 600 counter");
+        world.until("a datagram has the class", || {
+            world.attempt(1, "ping -c2 -i0.1 -W0.3 -s600 -Q0xb8 10.9.0.2").is_ok() && world.counted(2)[0] > 0
+        });
+    };
+    shows_class(&world);
+    restart_slowly(&mut world, 2);
+    world.converge();
+    // These use up what credit is left from before.
+    world.run(1, "ping -q -c20 -i0.05 -s600 -Q0xb8 10.9.0.2");
+    shows_class(&world);
 }
 
 fn peer(world: &World, node: usize, name: &str) -> Peer {
@@ -323,18 +389,28 @@ fn restart_on_a_slow_disk(delay: &str) {
     assert_eq!(stream.lost(&world), [0; 0]);
 }
 
-/// Waits until the streams have lost nothing for a second, and gives how many datagrams a restart of the node then loses.
-fn lost_by_restart_of(world: &mut World, node: usize, streams: &[Stream]) -> usize {
-    let lost = |world: &World| streams.iter().map(|stream| stream.lost(world).len()).sum::<usize>();
-    let mut before = (lost(world), Instant::now());
+fn lost(world: &World, streams: &[Stream]) -> usize {
+    streams.iter().map(|stream| stream.lost(world).len()).sum()
+}
+
+/// Waits until the streams have lost nothing for a second, and gives how many datagrams they lost before.
+fn until_nothing_is_lost(world: &World, streams: &[Stream]) -> usize {
+    let mut before = (lost(world, streams), Instant::now());
     world.until("nothing is being lost", || {
-        before = Some((lost(world), Instant::now())).filter(|now| now.0 != before.0).unwrap_or(before);
+        before =
+            Some((lost(world, streams), Instant::now())).filter(|now| now.0 != before.0).unwrap_or(before);
         before.1.elapsed() > Duration::from_secs(1)
     });
+    before.0
+}
+
+/// How many datagrams a restart of the node loses, once the streams have settled.
+fn lost_by_restart_of(world: &mut World, node: usize, streams: &[Stream]) -> usize {
+    let before = until_nothing_is_lost(world, streams);
     restart(world, node);
     let back = Instant::now();
     world.until("it has been back for a while", || back.elapsed() > Duration::from_secs(1));
-    lost(world) - before.0
+    lost(world, streams) - before
 }
 
 #[test]
@@ -386,16 +462,39 @@ fn a_restart_brings_no_traffic_back_to_a_tunnel_that_is_lossy_or_has_a_hole() {
     }
 }
 
-#[test]
-fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
-    let _alone = alone();
+/// Node 1 sends more to node 2 than their tunnel carries, and the rest needs a detour by node 3.
+fn overflowing_triangle() -> (World, Arc<AtomicU64>, [Stream; 4]) {
     let mut world = World::new(3, &[(1, 2), (2, 3)]);
     [(1, 2), (2, 3)].into_iter().for_each(|(a, b)| world.plug(a, b));
-    let _line = world.plug_delayed(1, 3, 5);
+    let line = world.plug_delayed(1, 3, 5);
     world.run(1, "tc qdisc add dev to2 root tbf rate 6mbit burst 4kb latency 20ms");
     (1..=3).for_each(|node| world.start(node));
     world.converge();
     let streams = [(); 4].map(|()| Stream::of_size(&world, 1, 2, "10.9.0.2", 1100));
+    (world, line, streams)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a detour outlives its tunnel")]
+fn a_detour_whose_tunnel_does_not_come_back_from_a_restart_is_left_at_once() {
+    let _alone = alone();
+    let (mut world, _line, streams) = overflowing_triangle();
+    until_nothing_is_lost(&world, &streams);
+    let repairs = |world: &World| world.read(1, "changes").matches("detour 2 repair").count();
+    let before = repairs(&world);
+    world.signal(2, Signal::SIGTERM);
+    assert!(world.reap(2));
+    let gone = Instant::now();
+    world.firewall(2, "input", "iifname to3 drop");
+    world.start(2);
+    world.until("the detour is left", || repairs(&world) > before);
+    assert!(gone.elapsed() < Duration::from_millis(500), "known issue: a detour outlives its tunnel");
+}
+
+#[test]
+fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
+    let _alone = alone();
+    let (mut world, _line, streams) = overflowing_triangle();
     assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
     assert_eq!(lost_by_restart_of(&mut world, 2, &streams), 0);
     let (since, changes) = (Instant::now(), || world.read(1, "changes"));

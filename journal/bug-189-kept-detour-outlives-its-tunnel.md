@@ -1,0 +1,11 @@
+# 189. A detour outlives a tunnel that does not come back from a restart
+
+Open. A cost of the fix of bug 48. Found by the test of the day's fixes to restarts, by a Claude model that had not written the code.
+
+**How it showed.** A node was restarted without one of its peers. Flows on a detour by that peer lost about 600 packets over 2 s, where they had lost about 120.
+
+**Cause.** A detour is kept for a second after its destination has a route again, since tunnels come back one by one. Until then the ingress cannot tell a tunnel that is gone from one that is slow, and nor can the relay.
+
+**Why it is left.** No fix was built. A shorter wait would drop detours in plain restarts on long or busy paths, which is bug 48 again, and that lost more at every restart. The restarted node would have to say which tunnels it no longer has, which needs a new message, and does not cover a tunnel that is cut.
+
+**Test.** `a_detour_whose_tunnel_does_not_come_back_from_a_restart_is_left_at_once`, which is expected to fail.
