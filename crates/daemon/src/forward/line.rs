@@ -29,6 +29,8 @@ pub struct Line {
     last: (Time, Time),
     /// The share by which the gaps are cut.
     haste: f64,
+    /// When the line began to move, and the longest gap between the packets that it had then.
+    start: (Time, Span),
 }
 
 impl Line {
@@ -70,6 +72,8 @@ impl Line {
         let size: usize = rest.iter().map(Packet::size).sum();
         (sizes.stuck, sizes.leaving) = (sizes.stuck - first.size() - size, sizes.leaving + size);
         rest.append(&mut self.leaving);
+        let times = || std::iter::once(&first).chain(&rest).map(|packet| packet.since);
+        self.start = (now, times().zip(times().skip(1)).map(|(a, b)| b - a).max().unwrap_or_default());
         // While it catches up, the line sends what came in that time and in the wait.
         let wait = (now - first.since).as_secs();
         let haste = (wait / (wait + CATCH_UP.as_secs())).max(LEAST_HASTE);
@@ -88,7 +92,10 @@ impl Line {
         loop {
             let since = self.leaving.front()?.since;
             let gap = ((since - self.last.0).0 as f64 * (1.0 - self.haste)) as u64;
-            let due = self.last.1 + Span(gap).min(LONGEST_GAP);
+            // What comes to a relay after the start has waited at its ingress, and the gap before it is that wait.
+            let longest =
+                if (self.last.0..since).contains(&self.start.0) { self.start.1 } else { LONGEST_GAP };
+            let due = self.last.1 + Span(gap).min(longest).min(LONGEST_GAP);
             // When room is short, a packet is sent early, as the next would otherwise be dropped.
             if due > now && sizes.leaving <= MOST_BYTES {
                 return Some(due);
@@ -114,10 +121,14 @@ mod tests {
     /// One packet comes in every `gap_ms`, and none has a way for `wait_ms`. Gives when each came and left, in
     /// milliseconds, until the line has caught up.
     fn departures(gap_ms: u64, wait_ms: u64) -> Vec<(u64, u64)> {
+        departures_of(|ms| ms % gap_ms == 0, wait_ms)
+    }
+
+    fn departures_of(one_comes: impl Fn(u64) -> bool, wait_ms: u64) -> Vec<(u64, u64)> {
         let (mut line, mut sizes, mut left) = (Line::default(), Sizes::default(), Vec::new());
         for ms in 0.. {
             let (now, until, source) = (Time(ms * 1000), Time::NEVER, Source::Host);
-            if ms % gap_ms == 0 {
+            if one_comes(ms) {
                 let (fate, bytes) = (Fate::NoRoute, vec![0; 100]);
                 line.insert(
                     Packet { since: now, until, fate, source, has_arrived: false, bytes },
@@ -160,6 +171,13 @@ mod tests {
             let in_a_second = left.iter().filter(|it| it.1 < wait_ms + 1000).count() as u64;
             assert!(in_a_second <= 1010 + wait_ms / 5, "{in_a_second} after {wait_ms} ms");
         }
+    }
+
+    #[test]
+    fn a_relay_adds_no_gap_for_the_time_in_which_packets_waited_at_their_ingress() {
+        let left = departures_of(|ms| ms % 2 == 0 && !(100..300).contains(&ms), 250);
+        assert!(left.iter().any(|it| it.0 == 300));
+        assert!(left.windows(2).all(|pair| pair[1].1 - pair[0].1 <= 2));
     }
 
     #[test]
