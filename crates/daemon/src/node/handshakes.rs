@@ -83,8 +83,9 @@ impl Node {
         let was_named = dialer.duplicate(now).is_some();
         let agreed = dialer.shake(now, &mut sender(&plane, link), message, vetted)?;
         if let Some(address) = dialer.duplicate(now).filter(|_| !was_named).map(unmapped) {
-            let (name, remedy) =
-                (Plain(&peer.name), "if that machine is a clone, give it a key and an id of its own");
+            let name = Plain(&peer.name);
+            let remedy = "if that machine is a clone, give it a key and an id of its own; \
+                          if it is the peer with a new tunnel, add a [[peer]] for that";
             self.log.refusal(
                 now,
                 format_args!("{name}: turning away a duplicate at {address} with the same key; {remedy}"),

@@ -13,6 +13,7 @@ use super::peers::Way;
 use crate::forward::MarkTests;
 use crate::inbox::Envelope;
 use crate::secure::{Dialer, HandshakeGuard, Verdict};
+use crate::sys::udp::Path;
 use crate::text::Plain;
 
 /// A little less than between hellos, for which the thread wakes anyway.
@@ -87,9 +88,14 @@ impl Node {
                 self.peers.changed |= far_end.replace(*path.remote.ip()) != Some(*path.remote.ip());
             }
             Way::Encrypted(dialer) => {
-                match dialer.locator.hear(arrival.at, self.router.table().port(link).is_some(), &path, keys) {
+                let up = self.router.table().port(link).is_some();
+                match dialer.locator.hear(arrival.at, up, &path, keys, datagram) {
                     Verdict::Stay => {}
                     Verdict::Follow => self.follow(now, link, &path, Some(keys)),
+                    Verdict::AnswerThere => {
+                        let back = dialer.locator.reply(&path);
+                        return self.answer_scout(now, link, &back, datagram);
+                    }
                     Verdict::Ignore => return,
                 }
             }
@@ -112,6 +118,16 @@ impl Node {
             _ => return self.router.receive(now, link, arrival, datagram),
         };
         peer.send_whole(&self.plane, true, answer.as_slice());
+    }
+
+    /// A scout from an address in the overlay gets no answer, as no tunnel may move there.
+    fn answer_scout(&mut self, now: Time, link: LinkId, back: &Path, scout: &[u8]) {
+        if !self.would_nest(back.remote.ip().to_canonical())
+            && self.peers.size_answers.allow(now)
+            && let Some((tunnel, answer)) = self.peers.get(link).open_tunnel(true).zip(sizing::answer(scout))
+        {
+            let _ = tunnel.send_by(&self.plane, &answer, 0, back);
+        }
     }
 
     fn take_mark_answer(&mut self, now: Time, link: LinkId, answer: &[u8]) {

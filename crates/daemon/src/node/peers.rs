@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{LinkId, Rate, Router, Span, Time};
+use neap_packet::RateLimit;
 use neap_packet::sizing::{self, ProbeBudget, Sizing};
-use neap_packet::{RateLimit, kind};
 use parking_lot::Mutex;
 
 use crate::config::{Bind, PORT, PeerConfig, PeerKind};
@@ -17,7 +17,7 @@ use crate::forward::{
     self, Classes, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, Tunnel, Tunnels,
 };
 use crate::kernel::Interface;
-use crate::secure::{self, Dialer, HandshakeGuard, Locator};
+use crate::secure::{self, Dialer, HandshakeGuard, Locator, SCOUT};
 use crate::state::State;
 use crate::sys::udp::{PLAIN, Path};
 use crate::units::MBIT;
@@ -145,10 +145,8 @@ impl Peer {
     pub fn scout(&mut self, now: Time, plane: &Plane) {
         let Some(path) = self.dialer_mut().and_then(|dialer| dialer.locator.scout(now)) else { return };
         if let Some(tunnel) = self.open_tunnel(true) {
-            // The answer to a probe of no size tells a test of sizes nothing.
-            let probe = [kind::SIZE_PROBE, 0, 0, 0];
-            let _ = tunnel.send_by(plane, &probe, 0, &path);
-            tunnel.send_whole(plane, &probe);
+            let _ = tunnel.send_by(plane, &SCOUT, 0, &path);
+            tunnel.send_whole(plane, &SCOUT);
         }
     }
 

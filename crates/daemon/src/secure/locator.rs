@@ -16,7 +16,7 @@ use std::num::NonZero;
 use neap_core::{Span, Time};
 
 use super::lookup::Lookup;
-use super::parallel::{Parallel, Scouting, Seat, is_same_family, unlikeness, usual_source};
+use super::parallel::{Parallel, SCOUT, Scouting, Seat, is_same_family, unlikeness, usual_source};
 use crate::config::{Bind, Endpoint};
 use crate::sys::udp::{LISTENING, Path, mapped};
 
@@ -40,6 +40,8 @@ const JUST_LOST: Span = Span::secs(300);
 pub enum Verdict {
     Stay,
     Follow,
+    /// It is a scout, which is answered by the path that it came by. The tunnel stays where it is.
+    AnswerThere,
     Ignore,
 }
 
@@ -74,6 +76,8 @@ pub struct Locator {
     found: Option<Found>,
     /// The address from which it was last up while no parallel tunnel was.
     home: Option<Ipv6Addr>,
+    /// It may have come to `home` by a scout, in this run or an earlier one.
+    may_have_scouted: bool,
     scouting: Scouting,
     endpoint: Option<Endpoint>,
     lookup: Option<Lookup>,
@@ -99,6 +103,7 @@ impl Locator {
             up: false,
             found: None,
             home: None,
+            may_have_scouted: false,
             scouting: Scouting::default(),
             endpoint,
             lookup: None,
@@ -128,7 +133,7 @@ impl Locator {
 
     /// A path from an address that no parallel tunnel has, if this one shares its own and it is time to try that.
     ///
-    /// The peer follows a datagram by it even if its answers cannot get back. So one by the present path must go next.
+    /// A peer of 0d14617 follows a scout even if its answers cannot get back. So one by the present path must go next.
     pub fn scout(&mut self, now: Time) -> Option<Path> {
         let seat = self.seat().filter(|_| self.up);
         let Some(seat) = seat.filter(|it| self.is_taken(Some(it.local))) else {
@@ -136,6 +141,7 @@ impl Locator {
             return None;
         };
         let local = self.scouting.poll(now, self.parallel.as_ref()?, seat)?;
+        self.may_have_scouted |= Some(local) != self.home;
         Some(Path { local: Some(local), ..Path::to(seat.remote, LISTENING) })
     }
 
@@ -227,7 +233,7 @@ impl Locator {
     }
 
     /// Takes an authentic control packet that arrived `at` that time, and was opened with `keys`.
-    pub fn hear(&mut self, at: Time, up: bool, path: &Path, keys: u32) -> Verdict {
+    pub fn hear(&mut self, at: Time, up: bool, path: &Path, keys: u32, datagram: &[u8]) -> Verdict {
         self.up = up;
         if !self.admits(path) {
             return Verdict::Ignore;
@@ -239,8 +245,9 @@ impl Locator {
             return Verdict::Stay;
         }
         match held {
-            None => Verdict::Follow,
             Some(found) if found.keys.is_some_and(|known| known != keys) => Verdict::Ignore,
+            _ if datagram == SCOUT => Verdict::AnswerThere,
+            None => Verdict::Follow,
             // It was sent before the peer learned of the path that our handshake took, or of our return from a spare.
             Some(found)
                 if found.keys.is_none() || ![LISTENING, found.inward.socket].contains(&path.socket) =>
@@ -292,6 +299,7 @@ impl Locator {
         let found = self.found.as_mut().expect("it has just been followed");
         (found.inward.socket, found.outward.socket) = (path.socket, path.socket);
         found.heard = Time(now.0.saturating_sub(QUIET.0));
+        self.may_have_scouted = true;
     }
 
     /// The addresses from which to call `remote`, the likeliest first.
@@ -329,7 +337,9 @@ impl Locator {
             usual.extend(sources.iter().map(|&local| from(local, LISTENING)));
             if let Some(socket) = self.spare.filter(|_| afresh && self.lists(remote)) {
                 // A private address from which it has never been up is more likely a local network's than a provider's.
-                let has_own = sources.iter().flatten().any(|&it| Some(it) == self.home || !is_private(it));
+                // So is one that a scout found, which may have worked only through the host's own NAT.
+                let home = self.home.filter(|_| !self.may_have_scouted);
+                let has_own = sources.iter().flatten().any(|&it| Some(it) == home || !is_private(it));
                 let shared =
                     taken.clone().copied().filter(|&it| is_same_family(it, *remote.ip()) && !has_own);
                 let locals = sources.iter().copied().take(1).chain(shared.map(Some));

@@ -21,7 +21,7 @@ pub use self::counter_span::CounterSpan;
 pub use self::dialer::Dialer;
 pub use self::handshake::{Handshake, HandshakeGuard, MacFilter, Vetted};
 pub use self::locator::{Locator, Verdict};
-pub use self::parallel::Parallel;
+pub use self::parallel::{Parallel, SCOUT};
 pub use self::session::{
     Lease, MOST_OVERHEAD, Opener, Refused, SEAL, Session, frame, is_message, link_of, room,
 };

@@ -2,15 +2,18 @@
 //!
 //! Each leaves from an address of its own where it can. Two come to share one if the other was missing or did not work
 //! when they called. One of them then *scouts*: it sends a datagram from a free address, and moves there if the peer's
-//! answer arrives. A scout that is lost costs the tunnel nothing.
+//! answer arrives. The peer stays on the old path until the tunnel has moved, so a lost scout or answer costs nothing.
 
 use std::net::{Ipv6Addr, SocketAddrV6};
 
 use neap_core::{Span, Time};
+use neap_packet::kind::SIZE_PROBE;
 
 use super::Locator;
 use crate::sys::udp::{LISTENING, Path};
 
+/// A size probe of no size, whose answer tells a test of sizes nothing.
+pub const SCOUT: [u8; 4] = [SIZE_PROBE, 0, 0, 0];
 /// The time between scouts doubles from the first of these to the second.
 const FIRST_PAUSE: Span = Span::secs(1);
 const LONGEST_PAUSE: Span = Span::secs(8);

@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use super::clock;
 use crate::config::{Bind, Endpoint};
 use crate::keys::{PrivateKey, PublicKey};
+use crate::secure::SCOUT;
 use crate::secure::{
     Dialer, Handshake, HandshakeGuard, Locator, Opener, Parallel, SEAL, Verdict, Vetted, frame, link_of,
 };
@@ -67,6 +68,8 @@ pub struct Hosts {
     pub failed: Vec<Ipv6Addr>,
     /// Nothing to this address arrives, but what is sent from it does.
     pub unreachable: Option<Ipv6Addr>,
+    /// What is sent from this address takes twice as long.
+    pub slow: Option<Ipv6Addr>,
     /// When a sealed message last could not be opened, or fell to a broken port.
     pub lost_at: Time,
     /// The last initiations that were sent, with their source and destination.
@@ -104,6 +107,7 @@ impl Hosts {
             is_busy: false,
             failed: Vec::new(),
             unreachable: None,
+            slow: None,
             lost_at: Time(0),
             initiations: Vec::new(),
             under_way: BTreeMap::new(),
@@ -196,8 +200,8 @@ impl Hosts {
                 seal(dialer, &[HELLO, index as u8, link as u8, hears.into(), from[0], from[1]], &mut sent);
             }
             if let Some(path) = dialer.locator.scout(now) {
-                seal_for(Some(path), dialer, &[SIZE_PROBE], &mut sent);
-                seal(dialer, &[SIZE_PROBE], &mut sent);
+                seal_for(Some(path), dialer, &SCOUT, &mut sent);
+                seal(dialer, &SCOUT, &mut sent);
             }
             if self.is_busy && tunnel.up {
                 tunnel.sent += 10_000;
@@ -245,9 +249,13 @@ impl Hosts {
                 self.lost_at = now;
             }
             let Some((keys, datagram)) = opened.ok().flatten().filter(|it| it.1[0] != DATA) else { return };
-            match tunnel.dialer.locator.hear(now, tunnel.up, &path, keys) {
+            match tunnel.dialer.locator.hear(now, tunnel.up, &path, keys, datagram) {
                 Verdict::Stay => {}
                 Verdict::Follow => tunnel.dialer.locator.follow(now, &path, Some(keys)),
+                Verdict::AnswerThere => {
+                    seal_for(Some(path), &tunnel.dialer, &[SIZE_ANSWER], &mut sent);
+                    return self.send(index, sent);
+                }
                 Verdict::Ignore => return,
             }
             if matches!(datagram[0], LANE_OFFER | LANE_ANSWER) {
@@ -286,7 +294,8 @@ impl Hosts {
                 continue;
             }
             self.serial += 1;
-            self.under_way.insert((self.now + self.one_way, self.serial), (from, path.remote, message));
+            let delay = self.one_way * if self.slow == Some(*from.ip()) { 2 } else { 1 };
+            self.under_way.insert((self.now + delay, self.serial), (from, path.remote, message));
         }
     }
 }

@@ -194,7 +194,7 @@ impl Pair {
                     keys = Some(index);
                     let first = self.first_used.entry((at, message[4..8].into())).or_insert(now);
                     self.longest_use = self.longest_use.max(now - *first);
-                    end.dialer.locator.hear(now, end.is_heard, &from, index) == Verdict::Follow
+                    end.dialer.locator.hear(now, end.is_heard, &from, index, &[]) == Verdict::Follow
                 }
                 Ok(None) => false,
                 Err(_) => {

@@ -92,3 +92,33 @@ fn tunnels_that_cross_both_providers_are_repaired_when_one_fails_and_cross_no_mo
         assert_eq!(hosts.sources(), [Some(ip(16)), Some(ip(33))]);
     });
 }
+
+#[test]
+fn the_peer_does_not_follow_a_slow_scout_whose_answer_cannot_get_back() {
+    for_many_seeds(10, |hosts| {
+        hosts.call_two_providers(&[16]);
+        hosts.run(REPAIR * 2);
+        hosts.hosts[0].addresses.push(ip(32));
+        (hosts.unreachable, hosts.slow) = (Some(ip(32)), Some(ip(32)));
+        for _ in 0..2_000 {
+            hosts.run(Span::millis(10));
+            for tunnel in &hosts.hosts[1].tunnels {
+                assert_eq!(*tunnel.dialer.locator.path().unwrap().remote.ip(), ip(16));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_tunnel_shares_again_when_the_private_address_that_a_scout_found_stops_working() {
+    for_many_seeds(20, |hosts| {
+        hosts.call_two_providers(&[16]);
+        hosts.run(REPAIR * 2);
+        hosts.hosts[0].addresses.push(ip(224));
+        hosts.run(REPAIR);
+        assert!(hosts.sources().contains(&Some(ip(224))));
+        hosts.failed = vec![ip(224)];
+        hosts.run(REPAIR * 2);
+        assert_eq!(hosts.sources(), [Some(ip(16)); 2]);
+    });
+}

@@ -1,0 +1,13 @@
+# Bug 193: a scout took a sound tunnel's traffic to a dead address
+
+**Found by** a tester of this round's fixes, a Claude model that had not written them. The fix of bug 128 caused it.
+
+**How it showed.** A tunnel shared its source, and the host had a free address that worked only outwards, by a slower path. The peer sent 25 to 100 ms of traffic there every 8 s: 196 of 20,000 datagrams were lost.
+
+**Cause.** The peer followed a scout as it follows any roaming. The probe that was to call it back overtook the scout.
+
+**Fix.** The peer answers a scout by the path that it came by, and stays where it is (`Verdict::AnswerThere`). It moves when the tunnel has. A scout from an address in the overlay gets no answer and no line in the log.
+
+**Test.** `the_peer_does_not_follow_a_slow_scout_whose_answer_cannot_get_back`, in `secure/tests/providers.rs`. The tester's script now loses nothing.
+
+**Cost.** A peer that still runs 0d14617 follows scouts, so this loss remains with such a peer until it is upgraded.

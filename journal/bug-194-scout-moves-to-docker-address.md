@@ -1,0 +1,13 @@
+# Bug 194: a tunnel stayed down on Docker's bridge address
+
+**Found by** a tester of this round's fixes, a Claude model that had not written them. The fix of bug 128 caused it.
+
+**How it showed.** A scout from `docker0`'s address was masqueraded and answered, so a tunnel that shared the only uplink moved there. After `nft flush ruleset` it stayed down.
+
+**Cause.** One success made the address the tunnel's own, and a tunnel with an address of its own does not share.
+
+**Fix.** A private address is not waited for once the tunnel has scouted for a new address, or if its path was taken over from an earlier run. The tunnel shares again, and scouts bring it back. Refusing to scout from private addresses was set aside, as it brings bug 128 back for a second provider behind a NAT.
+
+**Test.** `a_tunnel_shares_again_when_the_private_address_that_a_scout_found_stops_working`, in `secure/tests/providers.rs`. The tester's script passes.
+
+**Cost.** The tunnel still moves to such an address, and is down for some seconds when the host's NAT goes.
