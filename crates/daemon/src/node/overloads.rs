@@ -21,6 +21,10 @@ const WATCHED_FOR: Span = Span::secs(1);
 /// It is told again this often, since its senders change, and at once if it has grown by this factor.
 const RETOLD_EVERY: Span = Span::secs(60);
 const GROWTH: f64 = 1.5;
+/// An overload's first second is read roughly, above all on a busy host. So it is also told again after this long, if
+/// its load has grown or its capacity has changed by this factor.
+const CORRECTED_AFTER: Span = Span::secs(5);
+const CORRECTION: f64 = 1.2;
 const OVER_AFTER: Span = Span::secs(3);
 const HEAVIEST: usize = 5;
 
@@ -30,8 +34,8 @@ struct Spell {
     last: (Time, Timestamp),
     /// The link's count of drops before it.
     drops_before: u64,
-    /// When it was last told, and the load then.
-    told: Option<(Time, Rate)>,
+    /// When it was last told, and with what figures.
+    told: Option<(Time, Usage)>,
     watch: Option<Watch>,
 }
 
@@ -55,6 +59,13 @@ fn excess(own: Usage, uplink: Option<Usage>) -> Option<Usage> {
     let is_full = |it: &Usage| it.measured && it.offered - it.bulk > FULL * it.capacity;
     let queues = uplink.filter(|_| own.offered > 0.0).into_iter().chain([Usage { uplink: None, ..own }]);
     queues.map(Usage::without_hint).find(is_full)
+}
+
+/// Whether to tell again of an overload that was `told` so long `ago`.
+fn is_news(usage: Usage, told: Usage, ago: Span) -> bool {
+    let is_off = usage.offered > CORRECTION * told.offered
+        || usage.capacity.max(told.capacity) > CORRECTION * usage.capacity.min(told.capacity);
+    ago >= RETOLD_EVERY || usage.offered > GROWTH * told.offered || is_off && ago >= CORRECTED_AFTER
 }
 
 impl Watch {
@@ -111,10 +122,7 @@ impl Overloads {
             let Some(mut spell) = spells.remove(&link).or_else(|| usage.map(|_| new())) else { continue };
             if let Some(usage) = usage {
                 spell.last = (now, clock());
-                if spell
-                    .told
-                    .is_none_or(|(at, load)| now - at >= RETOLD_EVERY || usage.offered > GROWTH * load)
-                {
+                if spell.told.is_none_or(|(at, told)| is_news(usage, told, now - at)) {
                     let watch = spell.watch.get_or_insert(Watch {
                         since: spell.last,
                         usage,
@@ -130,7 +138,7 @@ impl Overloads {
                 }
             }
             if let Some(watch) = spell.watch.take_if(|it| now - it.since.0 >= WATCHED_FOR) {
-                spell.told = Some((now, watch.usage.offered));
+                spell.told = Some((now, watch.usage));
                 entries.push((link, watch.since.1, watch.event(context)));
             }
             if now - spell.last.0 < OVER_AFTER {
