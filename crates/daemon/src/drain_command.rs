@@ -294,6 +294,12 @@ impl<'a> Passage<'a> {
 
 pub fn undrain(mut target: Target) -> anyhow::Result<()> {
     target.resolve()?;
+    // A tunnel that only its far end has drained is refused. That is a failure only if none is ours to undrain.
+    let peers: Vec<Peer> = target.socket.ask(&Request::Peers)?;
+    let is_ours = |name: &String| peers.iter().any(|it| it.interface == *name && it.drained_here);
+    if target.names.iter().any(is_ours) {
+        target.names.retain(is_ours);
+    }
     let (undrained, _) = target.change(|peer, _| Request::Undrain { peer, ticket: None })?;
     if let Some(why) = undrained.unsaved {
         ensure!(!undrained.keeps_state, "undrained, but the drain may be back after a restart: {why}");

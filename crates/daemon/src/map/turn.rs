@@ -1,7 +1,8 @@
 //! Drains take turns. Two that were checked at the same time would each count on the same room, or on each other.
 //!
-//! The reachable node with the lowest id says whose turn it is. A turn lapses within seconds unless it is asked for
-//! again, so a command that is killed holds up no other.
+//! The reachable nodes with the lowest ids are the *umpires*, which say whose turn it is. A drain gets the turn from each
+//! that answers, so it keeps the turn when one restarts or is asked too much. A turn lapses within seconds unless it is
+//! asked for again, so a command that is killed holds up no other.
 
 use std::path::Path;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
@@ -14,9 +15,9 @@ use crate::text::Plain;
 
 const LASTS_S: u8 = 5;
 const RENEW_EVERY: Duration = Duration::from_secs(1);
-/// So many nodes are tried in order, in case the first takes no such errand.
 const MOST_UMPIRES: usize = 3;
-/// A node takes about ten errands a second, so those who wait ask ever less often.
+/// A node takes about ten errands a second, so those who wait ask ever less often. Each pause is shortened by
+/// up to a quarter at random, so that they do not all ask at once.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 const LONGEST_WAIT: Duration = Duration::from_secs(600);
@@ -30,13 +31,16 @@ pub struct Turn {
     renewer: Option<JoinHandle<()>>,
 }
 
-/// The drain whose turn it is, if any of the nodes says. The one that does is asked first from then on.
-fn ask(socket: &Path, umpires: &mut [u16], drain: &str, seconds: u8) -> Option<String> {
-    let errand = Errand::Turn { drain: drain.into(), seconds };
-    let answer = |at: usize| Some((at, errand::ask(socket, Some(umpires[at]), errand.clone()).ok()?));
-    let (at, holder) = (0..umpires.len()).find_map(answer)?;
-    umpires.swap(0, at);
-    holder
+/// The drain whose turn it is, if the umpire says.
+fn ask(socket: &Path, umpire: u16, drain: &str, seconds: u8) -> Option<String> {
+    errand::ask(socket, Some(umpire), Errand::Turn { drain: drain.into(), seconds }).ok()
+}
+
+/// Asks the umpires in order, until one names another drain. Gives the last name, unless all are silent.
+fn apply(socket: &Path, umpires: &[u16], drain: &str) -> Option<String> {
+    let mut names = umpires.iter().filter_map(|&umpire| ask(socket, umpire, drain, LASTS_S));
+    let first = names.next()?;
+    if first == drain { names.find(|it| it != drain).or(Some(first)) } else { Some(first) }
 }
 
 impl Turn {
@@ -50,28 +54,30 @@ impl Turn {
         umpires.truncate(MOST_UMPIRES);
         let tunnel = peer.map(|peer| format!("the tunnel {peer} of ")).unwrap_or_default();
         let drain = format!("{tunnel}{name} (id {id})");
-        let (began, mut pause, mut told) = (Instant::now(), FIRST_PAUSE, String::new());
-        while let Some(other) = ask(socket, &mut umpires, &drain, LASTS_S).filter(|it| *it != drain) {
+        let (began, mut pause, mut told) = (Instant::now(), FIRST_PAUSE, None);
+        // Umpires that have answered before and are silent now are being asked too much, so the wait goes on.
+        while let Some(other) = apply(socket, &umpires, &drain).or(told.clone()).filter(|it| *it != drain) {
             if began.elapsed() > LONGEST_WAIT {
                 return Err(Error::Refused(format!("the drain of {} is still under way", Plain(&other))));
             }
-            if other != told {
+            if Some(&other) != told.as_ref() {
                 tell(Plain(&other));
             }
-            thread::sleep(pause);
-            (pause, told) = ((pause * 2).min(LONGEST_PAUSE), other);
+            thread::sleep(pause - pause * (getrandom::u32().unwrap_or_default() % 256) / 1024);
+            (pause, told) = ((pause * 2).min(LONGEST_PAUSE), Some(other));
         }
         let ((news, heard), socket) = (mpsc::channel(), socket.to_owned());
         let renew = move || {
+            let extend = |seconds| drop(errand::for_each(&umpires, |&it| ask(&socket, it, &drain, seconds)));
             let (mut in_force, mut last_s) = (None::<Instant>, 0);
             while in_force.is_none_or(|since| since.elapsed() < MOVED_WITHIN) {
                 match heard.recv_timeout(RENEW_EVERY) {
                     Ok(seconds) => (in_force, last_s) = (Some(Instant::now()), seconds),
-                    Err(RecvTimeoutError::Timeout) => drop(ask(&socket, &mut umpires, &drain, LASTS_S)),
+                    Err(RecvTimeoutError::Timeout) => extend(LASTS_S),
                     Err(RecvTimeoutError::Disconnected) => break,
                 }
             }
-            ask(&socket, &mut umpires, &drain, last_s);
+            extend(last_s);
         };
         Ok(Self { news: Some(news), renewer: Some(thread::spawn(renew)) })
     }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_core::{NodeId, Time};
+use neap_core::{Flow, NodeId, Span, Time};
 
 use super::Node;
 use crate::control::errand::{Heir, Replies};
@@ -12,6 +12,8 @@ use crate::units::MBIT;
 
 /// So many fit a reply to another node.
 const MOST_HEIRS: usize = 300;
+/// The rate of a flow of this age is taken as it is.
+const STEADY_AFTER: Span = Span::secs(5);
 
 /// Finds the longest of some prefixes that has an address.
 fn longest_match(prefixes: &[IpNet]) -> impl Fn(IpAddr) -> Option<IpNet> {
@@ -40,12 +42,35 @@ impl Node {
         successors
     }
 
+    /// This node's flows to the nodes that are `wanted`: each one's node, its source and destination, and its Mbit/s.
+    ///
+    /// The rates of short flows do not add up. One that has just ended still counts beside the next, and a single packet
+    /// has hardly a rate. So they only share out what the meters for their node show beyond the steady flows.
+    fn flow_rates(&self, now: Time, wanted: impl Fn(NodeId) -> bool) -> Vec<(NodeId, [IpAddr; 2], f64)> {
+        let traffic = &self.plane.traffic;
+        let flows = traffic.remembered_flows(now, |dest, _| wanted(dest));
+        let is_steady = |flow: &Flow| now - flow.began >= STEADY_AFTER;
+        let (mut rest, mut short) = (BTreeMap::<_, f64>::new(), BTreeMap::<_, f64>::new());
+        for (_, sender) in traffic.all_senders(now).iter().filter(|it| it.1.ingress == self.config.id) {
+            *rest.entry(sender.dest).or_default() += sender.rate;
+        }
+        for (flow, _) in &flows {
+            *rest.entry(flow.dest).or_default() -= if is_steady(flow) { flow.rate } else { 0.0 };
+            *short.entry(flow.dest).or_default() += if is_steady(flow) { 0.0 } else { flow.rate };
+        }
+        let rate = |flow: &Flow| match flow.rate {
+            rate if is_steady(flow) || rate == 0.0 => rate,
+            rate => rest[&flow.dest].max(0.0) * rate / short[&flow.dest],
+        };
+        flows.iter().map(|(flow, tuple)| (flow.dest, tuple.addresses, rate(flow) / MBIT)).collect()
+    }
+
     /// The heaviest first.
     pub(super) fn heirs(&self, now: Time, node: NodeId) -> Vec<Heir> {
         let (prefix_of, mut rates) =
             (longest_match(self.directory.prefixes(node)), BTreeMap::<_, f64>::new());
-        for (flow, tuple) in self.plane.traffic.remembered_flows(now, |dest, _| dest == node) {
-            *rates.entry(prefix_of(tuple.addresses[1])).or_default() += flow.rate / MBIT;
+        for (_, [_, to], mbit) in self.flow_rates(now, |dest| dest == node) {
+            *rates.entry(prefix_of(to)).or_default() += mbit;
         }
         let heir =
             |(prefix, NodeId(node))| Heir { prefix, node, mbit: rates.remove(&Some(prefix)).unwrap_or(0.0) };
@@ -58,9 +83,9 @@ impl Node {
     pub(super) fn replies(&self, now: Time) -> Vec<Replies> {
         let (me, mut rates) = (self.config.id, BTreeMap::<_, f64>::new());
         let (prefix_of, successors) = (longest_match(self.directory.prefixes(me)), self.successors(me));
-        for (flow, tuple) in self.plane.traffic.remembered_flows(now, |_, _| !successors.is_empty()) {
-            if let Some(prefix) = prefix_of(tuple.addresses[0]).filter(|it| successors.contains_key(it)) {
-                *rates.entry((prefix, flow.dest.0)).or_default() += flow.rate / MBIT;
+        for (dest, [from, _], mbit) in self.flow_rates(now, |_| !successors.is_empty()) {
+            if let Some(prefix) = prefix_of(from).filter(|it| successors.contains_key(it)) {
+                *rates.entry((prefix, dest.0)).or_default() += mbit;
             }
         }
         rates.into_iter().map(|((prefix, to), mbit)| Replies { prefix, to, mbit }).collect()

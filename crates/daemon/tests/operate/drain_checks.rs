@@ -1,7 +1,13 @@
 //! A drain's check counts all that the drain moves and nothing else, by what the lines carry now.
 
-use std::time::Duration;
+use std::net::UdpSocket;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
+
+use neap::control::errand::{self, Errand, Heir};
+use neap::map::turn::Turn;
 
 use crate::room::{narrow, ring_with_longer_way_round, traffic};
 use crate::{World, alone, together};
@@ -128,7 +134,67 @@ fn a_name_that_a_tunnel_shares_with_its_neighbour_stands_for_all_tunnels_there_u
     assert_eq!(drained_after("undrain --only node2"), "spare");
     assert_eq!(drained_after("undrain node2"), "");
     assert_eq!(drained_after("drain --only node2"), "node2");
+    world.neap(2, "drain spare");
+    world.until("that is known", || world.peers(1).iter().any(|it| it.interface == "spare" && it.drained));
+    assert_eq!(drained_after("undrain node2"), "");
+    assert!(world.try_neap(1, "undrain node2").unwrap_err().contains("at its far end"));
     assert!(world.try_neap(1, "drain --only node3").unwrap_err().contains("there is no peer"));
     world.reload(1, &world.read(1, "toml").replace("'node2'", "'node3'")).unwrap();
     assert!(world.try_neap(1, "drain node3").unwrap_err().contains("also a tunnel to another"));
+}
+
+#[test]
+fn a_drain_that_the_first_umpire_does_not_answer_hears_of_the_turn_from_the_next() {
+    let _together = together();
+    let world = World::running(4, &[(1, 2), (2, 3), (3, 4)]);
+    let holders = || {
+        [1, 2, 3].map(|umpire| {
+            let errand = Errand::Turn { drain: "another".into(), seconds: 0 };
+            errand::ask::<String>(&world.path(umpire, "sock"), None, errand).unwrap()
+        })
+    };
+    let turn = Turn::take(&world.path(4, "sock"), None, |other| panic!("it waits for {other}")).unwrap();
+    assert_eq!(holders(), ["node4 (id 4)"; 3]);
+    drop(turn);
+    world.until("the turn is free", || holders() == ["another"; 3]);
+}
+
+#[test]
+fn short_calls_and_single_datagrams_to_an_anycast_address_are_counted_at_their_rate() {
+    let _together = together();
+    let world = World::prepared(3, &[(1, 2), (1, 3)], |world| {
+        for node in [2, 3] {
+            let config = world.read(node, "toml").replace("addresses = [", "addresses = ['10.9.9.9', ");
+            fs::write(world.path(node, "toml"), config).unwrap();
+        }
+    });
+    let counted = || -> f64 {
+        let heirs = |node| errand::ask::<Vec<Heir>>(&world.path(1, "sock"), None, Errand::Heirs { node });
+        [2, 3].into_iter().flat_map(|node| heirs(node).unwrap()).map(|it| it.mbit).sum()
+    };
+    for datagrams_in_a_call in [10, 1] {
+        let (began, is_over) = (Instant::now(), AtomicBool::new(false));
+        // This is 5.3 Mbit/s with the headers.
+        let send = || {
+            let mut due = began;
+            while !is_over.load(Relaxed) && began.elapsed() < Duration::from_secs(35) {
+                let call = UdpSocket::bind("0.0.0.0:0").unwrap();
+                for _ in 0..datagrams_in_a_call {
+                    call.send_to(&[0; 1200], "10.9.9.9:53").unwrap();
+                    due += Duration::from_millis(2);
+                    thread::sleep(due.saturating_duration_since(Instant::now()));
+                }
+            }
+        };
+        thread::scope(|scope| {
+            scope.spawn(|| world.within(1, send));
+            let mut right_in_a_row = 0;
+            world.until("the count is right for a second", || {
+                thread::sleep(Duration::from_millis(300));
+                right_in_a_row = if (4.2..6.4).contains(&counted()) { right_in_a_row + 1 } else { 0 };
+                right_in_a_row == 5
+            });
+            is_over.store(true, Relaxed);
+        });
+    }
 }
