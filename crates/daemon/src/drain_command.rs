@@ -277,7 +277,8 @@ impl<'a> Passage<'a> {
 
     /// Takes back what this command changed, if the traffic that went elsewhere is being lost.
     fn check_harm(&self, watch: &Watch, tickets: &[Option<u64>]) -> anyhow::Result<()> {
-        let harm = watch.lasting_harm(&self.target.socket.socket);
+        let is_back = || self.target.packets().is_ok_and(|it| it != self.packets);
+        let harm = watch.lasting_harm(&self.target.socket.socket, is_back);
         let harm = harm.context("drained, but cannot tell how the traffic fares")?.join("\n");
         if harm.is_empty() {
             return Ok(());

@@ -20,6 +20,8 @@ const HARM: f64 = 0.02;
 /// too. So it counts only if it shows in half of several looks.
 const LOOKS: usize = 6;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Traffic has left a tunnel that carries under this share of its greatest load.
+const LEFT: f64 = 0.1;
 
 pub struct Watch {
     before: FleetMap,
@@ -66,13 +68,17 @@ impl Watch {
     }
 
     /// Watches the fleet for some seconds, and gives in words the tunnels that have taken the drain's traffic and go on
-    /// losing it.
-    pub fn lasting_harm(&self, socket: &Path) -> Result<Vec<String>, Error> {
+    /// losing it. `is_back` says whether traffic passes what is drained.
+    pub fn lasting_harm(&self, socket: &Path, is_back: impl Fn() -> bool) -> Result<Vec<String>, Error> {
         let figures = |it: &Tunnel| it.load_mbit.zip(it.lost());
         let before = self.before.tunnels.iter().filter(|_| !self.has_begun);
         let before: BTreeMap<_, _> = before.filter_map(|it| Some((key(it), figures(it)?))).collect();
         let prefixes = Prefixes::ask(socket)?;
-        let mut takers = BTreeMap::<Key, Taker>::new();
+        let taker = |it: &Tunnel, most_mbit| Taker { name: it.to_string(), most_mbit, losses: Vec::new() };
+        // What an earlier drain had moved may have left its tunnel again by the first look.
+        let loaded = self.before.tunnels.iter().filter(|it| self.has_begun && it.load_mbit > Some(0.0));
+        let mut takers: BTreeMap<Key, _> =
+            loaded.filter_map(|it| Some((key(it), taker(it, it.load_mbit?)))).collect();
         for looks_left in (0..LOOKS).rev() {
             std::thread::sleep(LOOK_EVERY);
             let mut losing = Vec::new();
@@ -80,14 +86,19 @@ impl Watch {
                 let Some((load, lost)) = figures(&it) else { continue };
                 let (load_before, lost_before) = before.get(&key(&it)).copied().unwrap_or_default();
                 if load > TAKEN * load_before || takers.contains_key(&key(&it)) {
-                    let new = || Taker { name: it.to_string(), most_mbit: 0.0, losses: Vec::new() };
-                    let taker = takers.entry(key(&it)).or_insert_with(new);
+                    let taker = takers.entry(key(&it)).or_insert_with(|| taker(&it, 0.0));
                     taker.most_mbit = taker.most_mbit.max(load);
                     losing.extend((lost > lost_before + HARM).then_some((it, lost)));
                 }
             }
+            // Traffic may leave a tunnel as soon as its loss is known, and then nobody can say whose it was. If traffic
+            // is back on what is drained, it is taken to be that.
+            let is_back = !losing.is_empty() && is_back();
             let is_ours = errand::for_each(&losing, |(it, _)| {
-                !takers[&key(it)].losses.is_empty() || self.is_carried(socket, &prefixes, it)
+                let Taker { most_mbit, losses, .. } = &takers[&key(it)];
+                !losses.is_empty()
+                    || is_back && it.load_mbit < Some(LEFT * most_mbit)
+                    || self.is_carried(socket, &prefixes, it)
             });
             for ((it, lost), _) in losing.into_iter().zip(is_ours).filter(|it| it.1) {
                 takers.entry(key(&it)).and_modify(|taker| taker.losses.push(lost));

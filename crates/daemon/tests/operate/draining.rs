@@ -2,6 +2,8 @@
 
 use std::{fs, thread};
 
+use neap::map::survey;
+
 use crate::room::{ring_with_longer_way_round, traffic};
 use crate::{Load, World, alone, together};
 
@@ -130,6 +132,27 @@ fn two_drains_that_both_find_harm_leave_the_node_undrained() {
     let _flows = traffic(&world, 1, 4);
     let first = drain_and_then(&world, "drain", || drop(world.try_neap(2, "drain").unwrap_err()));
     assert!(first.is_err() && !world.status(2).unwrap().drained, "{first:?}");
+}
+
+#[test]
+fn a_drain_finds_the_harm_of_a_tunnel_that_the_traffic_has_left_before_it_looks() {
+    let _alone = alone();
+    let (world, _line) = ring_with_longer_way_round(|_| {});
+    let _flows = traffic(&world, 1, 4);
+    world.neap(2, "drain --force --wait 0");
+    let before = world.counters(5).relayed;
+    world.until("the traffic has gone round", || world.counters(5).relayed > before + 1_600);
+    let socket = world.path(2, "sock");
+    let watch = survey::drain(&socket, &[], false).unwrap().watch.unwrap();
+    world.firewall(5, "input", "iifname to3 numgen random mod 100 < 25 drop");
+    world.until("the loss is known", || world.peers(3).iter().any(|it| it.loss > 0.1));
+    // Whether loss alone drives the traffic back is a matter of chance. With both ways drained, it takes the shorter.
+    world.neap(3, "drain --force --wait 0");
+    let before = world.counters(2).relayed;
+    world.until("it has come back", || world.counters(2).relayed > before + 1_600);
+    assert_eq!(watch.lasting_harm(&socket, || false).unwrap(), [""; 0], "nothing else ties it to the drain");
+    let harm = watch.lasting_harm(&socket, || true).unwrap();
+    assert!(harm.iter().any(|it| it.contains("node3 > node5 is short by")), "{harm:?}");
 }
 
 #[test]
