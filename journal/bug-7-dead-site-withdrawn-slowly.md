@@ -29,6 +29,16 @@ Their neighbours notice after 3 s, because the host is busy.
 The last two rows are of the first draft. With the final code, 900 nodes on 26 cores lost their last route to a site after 7.4 s, without a flap. On 56 real daemons, half of them 0d14617, the
 death and return of a site broke no promise. Each ran once.
 
+**On 400 real daemons** with 16,000 flows, at 2061bbb, on an otherwise idle machine of 32 cores. The same site of 16 is killed at 20 s and started at 50 s.
+
+| run | wait for a core | the wave of route changes after the death | flaps | longest outage between live nodes, at the death; at the return | broken |
+|---|---|---|---|---|---|
+| 1 | 4.0% | 5 s | 0 | 1.9; 1.4 s | nothing |
+| 2 | 2.7% | 5 s | 0 | 1.0; 1.5 s | nothing |
+| 3 | 4.9% | 5 s | 0 | 2.2; 3.7 s | Locality, for one flow at 1.8 ms beside 0.5 (bug 81) |
+
+The wave is read from the report's count of changes in each second, which has at most 14 in any later one before the return. The lab has no shared addresses, so a flow to one was not part of these runs.
+
 **Tests.** `the_routes_to_a_dead_node_go_without_trying_every_path` failed before. `a_node_that_returns_is_reached_at_once_and_a_late_map_takes_no_route_away` guards the other side.
 In the model check, `a_wrong_or_late_doubt_cuts_nobody_off` lets any node doubt a live destination at any moment.
 
