@@ -12,6 +12,6 @@ Such a route is still used if there is no other, so a wrong map cuts nobody off.
 **What is left.** Each node has one route. A node 64 hops from the destination rightly keeps the chain, so a node behind it that has no other neighbour still gets 65.
 Turning away at fewer hops would only move that edge, and would break Locality for the nodes in between. The first form of the test asked for this too, and failed.
 
-**Tests.** `a_slow_tunnel_is_preferred_to_a_path_that_no_packet_survives` was expected to fail, and now passes in a stricter form. `a_node_whose_only_neighbour_is_64_hops_away_takes_a_path_that_packets_survive` is expected to fail.
+**Tests.** `a_slow_tunnel_is_preferred_to_a_path_that_no_packet_survives` was expected to fail, and now passes, as does `a_repair_takes_no_path_that_no_packet_survives`. `a_node_whose_only_neighbour_is_64_hops_away_takes_a_path_that_packets_survive` is expected to fail.
 
 **Cost.** In a network of over 64 nodes, one search of the map at most every 2 s while tunnels come and go. While a path is too long, one more for each neighbour.

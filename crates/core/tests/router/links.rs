@@ -180,6 +180,14 @@ fn hops(net: &Net, from: usize, to: usize) -> usize {
 
 #[test]
 fn a_slow_tunnel_is_preferred_to_a_path_that_no_packet_survives() {
+    let chain = (0..66).map(|node| (node, node + 1, 1));
+    let mut net = Net::settled(&chain.chain([(0, 66, 100)]).collect::<Vec<_>>());
+    net.run(70_000);
+    assert!(hops(&net, 0, 66) <= 64);
+}
+
+#[test]
+fn a_repair_takes_no_path_that_no_packet_survives() {
     let mut net = long_chain();
     for ms in [10_000, 3_000, 70_000] {
         net.run(ms);

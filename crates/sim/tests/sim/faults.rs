@@ -8,17 +8,58 @@ use crate::rates::{assert_rates, failures};
 
 const DRAWS: u64 = 20;
 
-/// The first draw is the scenario's own. `rates` is as for [`assert_rates`], and is measured on 200 draws.
-#[track_caller]
-fn replay(name: &str, rates: &[(&str, f64)]) {
+/// The command that replays each draw, and its failures. The first draw is the scenario's own.
+fn runs(name: &str, draws: u64) -> Vec<(String, Vec<String>)> {
     let file = format!("{}/tests/sim/faults/{name}.json", env!("CARGO_MANIFEST_DIR"));
     let scenario = Scenario::load(&file).unwrap();
     let run = |seed| {
         let report = simulate(&scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
         (format!("neap-lab sim {file} --seed {seed}"), failures(&report))
     };
-    let runs: Vec<_> = (scenario.seed..scenario.seed + DRAWS).into_par_iter().map(run).collect();
-    assert_rates(&runs, rates);
+    (scenario.seed..scenario.seed + draws).into_par_iter().map(run).collect()
+}
+
+/// `rates` is as for [`assert_rates`], and is measured on 200 draws.
+#[track_caller]
+fn replay(name: &str, rates: &[(&str, f64)]) {
+    assert_rates(&runs(name, DRAWS), rates);
+}
+
+/// Asserts what is promised, where a test below allows a rate of failures.
+#[track_caller]
+fn never_fails(name: &str, kind: &str, draws: u64) {
+    let failed = runs(name, draws).into_iter().find(|run| run.1.iter().any(|it| it == kind));
+    assert_eq!(failed, None, "known issue: {kind} in {name}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: no_herding in full-queue-among-four")]
+fn flows_among_four_nodes_always_leave_their_full_queue() {
+    never_fails("full-queue-among-four", "no_herding", DRAWS);
+}
+
+#[test]
+#[should_panic(expected = "known issue: no_herding in resume-behind-a-small-queue")]
+fn a_crowd_beside_a_node_that_resumes_always_leaves_its_full_queue() {
+    never_fails("resume-behind-a-small-queue", "no_herding", DRAWS);
+}
+
+#[test]
+#[should_panic(expected = "known issue: no_herding in flap-own-overload")]
+fn flows_always_leave_an_overload_of_our_own() {
+    never_fails("flap-own-overload-taken-for-failure", "no_herding", DRAWS);
+}
+
+#[test]
+#[should_panic(expected = "known issue: severe.stuck in loop-load-raises-loss")]
+fn flows_that_fled_an_overflow_never_stay_on_a_flooded_tunnel_once_it_is_over() {
+    never_fails("loop-load-raises-loss-penalty-judge-passes-it", "severe.stuck", DRAWS);
+}
+
+#[test]
+#[should_panic(expected = "known issue: repair in repair-49-percent")]
+fn a_tunnel_that_loses_almost_half_always_ranks_above_a_hole() {
+    never_fails("repair-49-percent-loss-ranked-below-a-hole", "repair", 10 * DRAWS);
 }
 
 // In these four, new flows started in an overflow, or the only way round it was shunned.
@@ -87,7 +128,7 @@ fn bulk_leaves_a_queue_of_its_own_making_for_a_path_with_room() {
 
 #[test]
 fn the_hold_is_not_spent_on_the_second_best_path_while_flows_wait_to_return_to_a_hole() {
-    replay("locality-hold-spent-on-second-best", &[("locality", 0.03)]);
+    replay("locality-hold-spent-on-second-best", &[]);
 }
 
 #[test]

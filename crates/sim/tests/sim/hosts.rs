@@ -137,12 +137,3 @@ fn the_search_draws_valid_scenarios_with_every_kind_of_host_and_line() {
         assert!(all.contains(&format!("\"{field}\"")), "{field}");
     }
 }
-
-#[test]
-fn random_networks_on_troubled_hosts_never_loop_restart_unsafely_or_panic() {
-    Family::Hosts.search(0..60, |trial| {
-        let is_grave = |what| ["loop_freedom", "safe_restart", "invalid", "panic"].contains(&what);
-        let grave = trial.failures().into_iter().find(|failure| is_grave(failure.0));
-        assert_eq!(grave, None, "{}", trial.replay_command());
-    });
-}

@@ -1,6 +1,7 @@
 //! The quick, fixed part of the seeded search.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Mutex;
 
 use neap_scenario::Scenario;
@@ -11,24 +12,53 @@ use crate::rates::{assert_rates, failures};
 /// The share of seeds that fail in each way, as `neap-lab search` finds it on many more. The aim is none.
 const RATES: &[(&str, f64)] = &[
     ("repair", 0.0007),
-    ("flaps", 0.0067),
+    ("flaps", 0.0055),
     ("locality", 0.0037),
     ("no_herding", 0.0275),
-    ("severe.swings", 0.0025),
-    ("severe.flaps", 0.004),
+    ("severe.swings", 0.0013),
+    ("severe.flaps", 0.0015),
     ("severe.dark", 0.0005),
     ("severe.slow", 0.0001),
     ("severe.stuck", 0.01),
 ];
 
-#[test]
-fn random_networks_never_loop_restart_unsafely_or_panic_and_seldom_fail_otherwise() {
+/// The same with restless lines and hosts that are short of time.
+const RATES_WITH_HOSTS: &[(&str, f64)] = &[
+    ("repair", 0.005),
+    ("flaps", 0.045),
+    ("locality", 0.008),
+    ("no_herding", 0.09),
+    ("severe.swings", 0.012),
+    ("severe.flaps", 0.013),
+    ("severe.dark", 0.002),
+    ("severe.stuck", 0.07),
+];
+
+fn search(family: Family, seeds: Range<u64>) -> Vec<(String, Vec<String>)> {
     let runs = Mutex::new(Vec::new());
-    Family::Faults.search(1_000_000..1_001_000, |trial| {
+    family.search(seeds, |trial| {
         let failures = trial.report.as_ref().map_or(vec!["panic".into()], failures);
         runs.lock().unwrap().push((trial.replay_command(), failures));
     });
-    assert_rates(&runs.into_inner().unwrap(), RATES);
+    runs.into_inner().unwrap()
+}
+
+#[test]
+fn random_networks_never_loop_restart_unsafely_or_panic_and_seldom_fail_otherwise() {
+    assert_rates(&search(Family::Faults, 1_000_000..1_001_000), RATES);
+}
+
+#[test]
+fn random_networks_on_troubled_hosts_never_loop_restart_unsafely_or_panic_and_seldom_fail_otherwise() {
+    assert_rates(&search(Family::Hosts, 0..150), RATES_WITH_HOSTS);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a promise is broken")]
+fn the_first_hundred_seeds_keep_the_five_promises() {
+    let mut runs = search(Family::Faults, 0..100);
+    runs.retain(|run| run.1.iter().any(|kind| kind != "no_herding" && kind != "severe.stuck"));
+    assert_eq!(runs, [], "known issue: a promise is broken");
 }
 
 #[test]
