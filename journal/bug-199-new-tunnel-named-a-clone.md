@@ -8,6 +8,6 @@
 
 **Fix.** Only the advice is mended: the log names both causes and both remedies. The call is still shown as a duplicate. Undoing the fix of bug 144 would hide real clones, which is worse.
 
-**Test.** None for the wording.
+**Test.** `a_third_tunnel_that_only_the_peer_lists_is_no_duplicate` is expected to fail. The wording has no test.
 
 **Cost.** None.

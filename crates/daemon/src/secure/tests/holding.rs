@@ -332,3 +332,20 @@ fn steps_of_either_wall_clock_cost_a_tunnel_neither_data_nor_its_changes_of_keys
         assert!(hosts.lost_at < start, "loss after {:?}", hosts.lost_at - start);
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: a peer's further tunnel is named as a duplicate")]
+fn a_third_tunnel_that_only_the_peer_lists_is_no_duplicate() {
+    let hosts = &mut Hosts::new(0);
+    hosts.add(1, &[16, 32, 48]);
+    hosts.add(2, &[17, 33, 49]);
+    for (near, far) in [(16, 17), (32, 33)] {
+        hosts.list(1, 0, Some(near), Some(far));
+        hosts.list(0, 1, Some(far), None);
+    }
+    hosts.run(REPAIR);
+    hosts.list(1, 0, Some(48), Some(49));
+    hosts.stays(REPAIR * 2);
+    let named = hosts.first(0).dialer.duplicate(hosts.now);
+    assert_eq!(named, None, "known issue: a peer's further tunnel is named as a duplicate");
+}
