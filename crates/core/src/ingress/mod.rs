@@ -31,6 +31,7 @@ pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::node::Node;
+use crate::routes::Routes;
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
 use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
 
@@ -312,6 +313,11 @@ impl Ingress {
 
     pub fn resume(&mut self, node: &mut Node<'_>, dest: NodeId, paths: &[SavedPath]) {
         self.with(node, dest, |entry, node, cx| entry.route.resume(node, paths, &mut cx.next_path));
+    }
+
+    /// Call it before a node's record is replaced.
+    pub fn note_record(&mut self, now: Time, routes: &Routes, dest: NodeId) {
+        self.entries.get_mut(&dest).into_iter().for_each(|entry| entry.route.note_record(now, routes));
     }
 
     pub fn has_detours(&self, dest: NodeId) -> bool {

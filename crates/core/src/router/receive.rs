@@ -143,7 +143,10 @@ impl Router {
             }
             Message::Request(request) => routes.hear_request(now, id, request),
             Message::WantRecord(node) => routes.hear_want(now, id, node),
-            Message::Record(part) => routes.hear_record(now, id, part),
+            Message::Record(part) => {
+                traffic.ingress.note_record(now, routes, part.node);
+                routes.hear_record(now, id, part);
+            }
             Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),
             Message::Subscribe { node, digest } => traffic.ingress.cx.map.hear_subscription(id, node, digest),
             Message::Map(part) => traffic.ingress.cx.map.hear_part(routes, id, part),

@@ -463,10 +463,10 @@ fn a_restart_brings_no_traffic_back_to_a_tunnel_that_is_lossy_or_has_a_hole() {
 }
 
 /// Node 1 sends more to node 2 than their tunnel carries, and the rest needs a detour by node 3.
-fn overflowing_triangle() -> (World, Arc<AtomicU64>, [Stream; 4]) {
+fn overflowing_triangle(detour_ms: u64) -> (World, Arc<AtomicU64>, [Stream; 4]) {
     let mut world = World::new(3, &[(1, 2), (2, 3)]);
     [(1, 2), (2, 3)].into_iter().for_each(|(a, b)| world.plug(a, b));
-    let line = world.plug_delayed(1, 3, 5);
+    let line = world.plug_delayed(1, 3, detour_ms);
     world.run(1, "tc qdisc add dev to2 root tbf rate 6mbit burst 4kb latency 20ms");
     (1..=3).for_each(|node| world.start(node));
     world.converge();
@@ -478,7 +478,7 @@ fn overflowing_triangle() -> (World, Arc<AtomicU64>, [Stream; 4]) {
 #[should_panic(expected = "known issue: a detour outlives its tunnel")]
 fn a_detour_whose_tunnel_does_not_come_back_from_a_restart_is_left_at_once() {
     let _alone = alone();
-    let (mut world, _line, streams) = overflowing_triangle();
+    let (mut world, _line, streams) = overflowing_triangle(5);
     until_nothing_is_lost(&world, &streams);
     let repairs = |world: &World| world.read(1, "changes").matches("detour 2 repair").count();
     let before = repairs(&world);
@@ -492,10 +492,32 @@ fn a_detour_whose_tunnel_does_not_come_back_from_a_restart_is_left_at_once() {
 }
 
 #[test]
+fn a_detour_is_kept_though_its_relay_reports_a_restart_only_when_that_is_over() {
+    let _alone = alone();
+    let (mut world, _line, streams) = overflowing_triangle(80);
+    until_nothing_is_lost(&world, &streams);
+    let repairs = |world: &World| world.read(1, "changes").matches("detour 2 repair").count();
+    let before = repairs(&world);
+    restart(&mut world, 2);
+    until_nothing_is_lost(&world, &streams);
+    assert_eq!(repairs(&world), before, "{}", world.read(1, "changes"));
+}
+
+#[test]
 fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
     let _alone = alone();
-    let (mut world, _line, streams) = overflowing_triangle();
+    let (mut world, _line, streams) = overflowing_triangle(5);
     assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
+    // The new daemon has no state, so it soon measures the tunnel again. That overflows the tunnel's short queue.
+    let drops = || world.run(1, "tc -s qdisc show dev to2 | grep -o 'dropped [0-9]*'");
+    let mut last = (drops(), Instant::now());
+    world.until("the tunnel has been measured", || {
+        let now = (drops(), Instant::now());
+        if now.0 != last.0 {
+            last = now;
+        }
+        last.1.elapsed() > Duration::from_secs(3)
+    });
     assert_eq!(lost_by_restart_of(&mut world, 2, &streams), 0);
     let (since, changes) = (Instant::now(), || world.read(1, "changes"));
     world.until("the detour has been probed again", || since.elapsed() > Duration::from_millis(2500));

@@ -12,6 +12,7 @@ use super::{Path, Route, nodes};
 use crate::ingress::probes::{Probes, steps};
 use crate::map::{Tunnel, length};
 use crate::node::Node;
+use crate::routes::Routes;
 use crate::routes::spans_last_resort;
 use crate::wire::{Hop, Purpose};
 use crate::{Cause, Event, FlowId, LinkId, Metric, NodeId, PathId, Span, Time};
@@ -40,19 +41,32 @@ pub(super) struct Absence {
     pub paths: BTreeSet<PathId>,
     until: Time,
     next_probe: Time,
+    /// Until when a report may be older than the destination's present record, and so from a restart that is over.
+    news_lags_until: Time,
+}
+
+/// A node that is about to stop says in its record that it is drained.
+fn may_stop(routes: &Routes, node: NodeId) -> bool {
+    routes.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained)
 }
 
 impl Route {
-    /// Takes a report that the destination's restart explains, and says whether this is one. A node that is about to
-    /// stop says in its record that it is drained.
+    /// Call it before the destination's record is replaced. A quick restart is over before a far relay has reported it.
+    pub fn note_record(&mut self, now: Time, routes: &Routes) {
+        if may_stop(routes, self.dest) {
+            self.absence.news_lags_until = now + LAGS_BY;
+        }
+    }
+
+    /// Takes a report that the destination's restart explains, and says whether this is one.
     pub(super) fn awaits_destination(&mut self, node: &Node<'_>, tunnel: Tunnel, hop: &Hop) -> bool {
         let is_last = |path: &Path| path.steps.last().is_some_and(|step| step.tunnel == tunnel);
         let ending: Vec<_> = self.detours().filter(|(_, path)| is_last(path)).map(|(id, _)| id).collect();
         if hop.cost.is_finite() || ending.is_empty() {
             return false;
         }
-        let may_stop = node.routes.record(self.dest).and_then(|it| it.roles).is_some_and(|it| it.drained);
-        if may_stop && self.absence.paths.is_empty() {
+        let is_excused = may_stop(node.routes, self.dest) || node.now < self.absence.news_lags_until;
+        if is_excused && self.absence.paths.is_empty() {
             self.absence.until = node.now + LAGS_BY;
         }
         let awaits = node.now < self.absence.until;
