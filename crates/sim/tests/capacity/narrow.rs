@@ -56,3 +56,19 @@ fn a_line_that_a_trickle_overflows_is_paced() {
     let (loss, _) = overload(0, 0.2, 0.35);
     assert!(loss < 0.03, "known issue: a line that under 400 kbit/s overflow is not paced, and loses {loss}");
 }
+
+#[test]
+fn a_thin_flow_is_not_paced_on_a_line_whose_delay_swings_and_that_loses_nothing() {
+    for seed in 0..6 {
+        let line = Params { buffer: SECOND, ..Params::new(DELAY, 20e6) };
+        let mut pair = Pair::with_tunnels(seed, &[line]);
+        pair.tunnels[0].load = steady(0.6);
+        pair.run(10 * SECOND);
+        for step in 0..2000_u64 {
+            pair.set(0, |params| params.delay = DELAY + (200 - (step % 400).abs_diff(200)) * MILLISECOND);
+            pair.run(20 * MILLISECOND);
+            let pace = pair.routers[0].link_view(pair.time(), LinkId(0)).pace;
+            assert_eq!(pace, None, "at step {step} with seed {seed}");
+        }
+    }
+}

@@ -263,8 +263,9 @@ impl Detector {
         let fills = |run: &Sample| {
             let queued = self.is_busy(run) && run.standing() > NOTABLE_QUEUE;
             let packets = run.data.packets + run.filler.packets - if queued { 0.0 } else { run.all.lost };
-            // A few large packets may be enough to overflow such a line.
-            bulk || pressed || packets > BUSY * run.length.as_secs() || queued && run.offered() > LIGHT_DATA
+            // A few large packets may be enough to overflow such a line, but delay alone does not show that.
+            let overflows = queued && run.all.lost > 0.0 && run.offered() > LIGHT_DATA;
+            bulk || pressed || packets > BUSY * run.length.as_secs() || overflows
         };
         signs.into_iter().find_map(|(sign, run)| Some((sign, run.filter(fills)?)))
     }
