@@ -310,7 +310,7 @@ fn a_published_ports_answers_follow_a_rule_with_a_condition_right_behind_the_ope
     let _together = together();
     let rules = ["priority 100 lookup 78", "priority 101 iif lo lookup 77"];
     let ways = ways_of_answers(&client_with_another_table(), &rules);
-    assert_ne!(ways[0], "to2", "the answers leak");
+    assert_eq!(ways, ["neap0"; 6], "the answers no longer all take the overlay");
     assert_eq!(ways[0], "lan", "known issue: no priority is free");
 }
 
@@ -321,18 +321,25 @@ fn a_published_port_answers_while_the_exit_in_the_operators_table_is_lost() {
     let (world, _servers) = publishing_with_a_table();
     world.run(3, "ip route delete default");
     world.until_refused(1, &SERVERS[..1]);
+    let nearby = world.run(2, "socat -u TCP:30.0.1.9:80,bind=30.0.1.2,connect-timeout=5 -");
+    assert_eq!(nearby, "welcome\n", "it does not answer a caller on the host's own network either");
+    let way = world.attempt(1, "ip route get 20.0.0.2 mark 79");
+    assert!(way.as_ref().is_err_and(|it| it.contains("No route to host")), "no guard is in the way: {way:?}");
     assert!(answers_a_stranger(&world), "known issue: the exit's guard refuses a published port's answers");
 }
 
 #[test]
 fn a_published_port_answers_behind_a_strict_reverse_path_filter() {
-    let _together = together();
+    let _alone = crate::alone();
     let (world, _servers) = publishing("");
     world.browses_by_the_exit();
     world.run(1, PUBLISH);
     world.until("it answers over IPv6", || answers(&world, "[2b00:1::9]:80"));
     world.until("the host's own port answers", || answers(&world, "30.0.1.9:22"));
-    world.until("it answers over IPv4", || answers(&world, "30.0.1.9:80"));
+    world.wait_briefly("the filter looks at marks", || {
+        world.run(1, "sysctl -n net.ipv4.conf.to2.src_valid_mark") != "0\n"
+    });
+    assert!(answers(&world, "30.0.1.9:80"), "the filter drops callers of a published port");
 
     // What is translated to an address on the Internet still takes the exit.
     world.run(1, "nft add rule inet docker c iifname lan ip daddr 10.60.1.1 icmp type echo-request dnat ip to 20.0.0.1");

@@ -37,6 +37,12 @@ impl World {
         self.until(what, condition);
         assert!(began.elapsed() < Duration::from_secs(10), "it took {:?} until {what}", began.elapsed());
     }
+
+    /// Gives the daemon two seconds at most to act on a notice. The caller asserts what came of it.
+    pub fn wait_briefly(&self, what: &str, mut condition: impl FnMut() -> bool) {
+        let began = Instant::now();
+        self.until(what, || condition() || began.elapsed() > Duration::from_secs(2));
+    }
 }
 
 #[test]
@@ -358,7 +364,7 @@ fn addresses_that_come_and_go_by_the_thousand_leave_room_for_the_guard_of_a_lan(
 
 #[test]
 fn what_arrives_on_a_peers_interface_for_the_overlay_does_not_take_a_wider_route() {
-    let _together = together();
+    let _alone = crate::alone();
     let world = gateways(3, "table = 78");
     world.run(
         2,
@@ -368,7 +374,8 @@ fn what_arrives_on_a_peers_interface_for_the_overlay_does_not_take_a_wider_route
     world.until("it is routed", || world.way(2, "10.9.0.3") == "overlay");
     let way =
         |to: &str| world.attempt(2, &format!("ip route get {to} from 10.77.0.9 iif to1")).unwrap_or_default();
-    world.soon("it takes the overlay", || way("10.9.0.3").contains("dev neap0"));
+    world.wait_briefly("it takes the overlay", || way("10.9.0.3").contains("dev neap0"));
+    assert_eq!(world.way(2, "10.9.0.3 from 10.77.0.9 iif to1"), "overlay");
     assert!(way("10.8.0.3").contains("dev uplink"));
     // The other daemon's routes lead to peers, and still come first, however wide they are.
     for route in ["10.9.0.3", "10.9.0.0/16"] {
@@ -399,10 +406,12 @@ fn a_route_that_is_flushed_does_not_wait_for_a_backlog_to_end() {
     world.run(1, "ip route flush proto 78 exact 10.9.0.2");
     let (flushed, mut turn) = (Instant::now(), 0);
     world.until("the route is back", || {
-        turn += 1;
-        announce(turn);
-        std::thread::sleep(Duration::from_millis(100));
+        if flushed.elapsed() >= Duration::from_millis(120) * turn as u32 {
+            turn += 1;
+            announce(turn);
+        }
         world.routes_to(1, "10.9.0.2")
     });
-    assert!(flushed.elapsed() < Duration::from_millis(2200), "it took {:?}", flushed.elapsed());
+    // The daemon looks once a second. The rest is for that look and for this test's own commands.
+    assert!(flushed.elapsed() < Duration::from_millis(1400), "it took {:?}", flushed.elapsed());
 }

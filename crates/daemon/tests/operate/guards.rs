@@ -476,6 +476,7 @@ fn a_lost_peers_new_address_does_not_displace_a_network_that_a_live_node_serves(
 fn a_peer_that_moves_into_a_network_that_a_live_node_serves_is_called_outside_the_overlay() {
     let _together = together();
     let way = with_a_peer_that_moved().way(1, "10.70.0.3 mark 78");
+    assert_eq!(way, "overlay", "the call no longer takes the overlay");
     assert_eq!(way, "default", "known issue: a peer that moves into a served network is not called");
 }
 
@@ -736,6 +737,10 @@ fn a_prefix_that_is_withdrawn_while_a_daemon_without_state_is_down_loses_its_gua
     world.neap(3, "reload");
     world.start(1);
     world.until("the new list is in force", || world.routes_to(1, "10.71.0.0/24"));
+    assert_eq!(world.way(1, "10.72.0.7"), "default", "the host has no default route");
+    world.until("the wait for its node is over", || world.way(1, HOST) != "overlay");
+    let guard = world.run(1, "ip route show proto 78 type unreachable exact 10.70.0.0/24");
+    assert!(!guard.is_empty(), "the guard is gone");
     assert_eq!(world.way(1, HOST), "default", "known issue: nothing says whose prefix it was");
 }
 
@@ -769,7 +774,10 @@ fn uses_the_wider_prefix_at_once(change: &str) -> bool {
     world.run(1, change);
     world.start(1);
     world.until("the wider prefix answers", || world.answers(1, "10.70.1.7"));
-    world.attempt(1, &format!("ping -c1 -W1 {HOST}")).is_ok()
+    assert_eq!(world.way(1, HOST), "overlay");
+    let is_answered = world.attempt(1, &format!("ping -c1 -W1 {HOST}")).is_ok();
+    world.until("the wider prefix stands in again", || world.answers(1, HOST));
+    is_answered
 }
 
 #[test]

@@ -162,8 +162,12 @@ fn a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost() {
     let world = host_with_peers_on_a_shared_lan();
     world.signal(1, Signal::SIGSTOP);
     world.run(1, "ip link set lan down");
-    let way = world.way(1, "10.60.1.9");
+    let (way, route) = (world.way(1, "10.60.1.9"), world.attempt(1, "ip route get 10.60.1.9"));
     world.signal(1, Signal::SIGCONT);
+    assert!(
+        route.as_ref().is_ok_and(|it| it.contains("dev uplink")),
+        "it does not take the uplink: {route:?}"
+    );
     assert_eq!(way, "refused", "known issue: no guard stands behind a LAN with a peer");
 }
 

@@ -181,13 +181,23 @@ fn side_step(world: &mut World, rng: &mut ChaCha8Rng, out: &mut BTreeSet<usize>)
 
 #[test]
 fn nothing_leaks_or_circles_and_all_that_can_be_reached_is() {
+    run(false);
+}
+
+#[test]
+fn the_same_holds_while_the_hub_loses_its_way_and_the_client_its_state() {
+    run(true);
+}
+
+/// Side steps change what the other steps do and which addresses can be reached, so a run with them does not replace one without.
+fn run(has_side_steps: bool) {
     let _alone = alone();
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse::<u64>().unwrap());
     let (seed, steps) = (setting("NEAP_SEED", 3), setting("NEAP_STEPS", 20));
     let (mut world, mut rng) = (network(), ChaCha8Rng::seed_from_u64(seed));
     let (mut out, mut stopped, mut history) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-    // Every third step is drawn apart from the others.
-    let (mut flood, mut side_rng, steps) = (Vec::new(), ChaCha8Rng::seed_from_u64(!seed), steps * 3 / 2);
+    let (mut flood, mut side_rng) = (Vec::new(), ChaCha8Rng::seed_from_u64(!seed));
+    let steps = if has_side_steps { steps * 3 / 2 } else { steps };
     for number in 0..=steps {
         let began = Instant::now();
         let story = format!("NEAP_SEED={seed}, after {history:#?}");
@@ -213,7 +223,7 @@ fn nothing_leaks_or_circles_and_all_that_can_be_reached_is() {
         let leaked: Vec<_> = (CLIENT..ROUTER).map(|node| world.leaked(node)).collect();
         assert_eq!(leaked, [0; 6], "pings took uplinks: {story}");
         assert_eq!(world.counted(ROUTER), [0, 0], "pings circled: {story}");
-        if number < steps && number % 3 == 2 {
+        if has_side_steps && number < steps && number % 3 == 2 {
             history.push(side_step(&mut world, &mut side_rng, &mut out));
         } else if number < steps {
             history.push(step(&mut world, &mut rng, &mut out, &mut stopped));

@@ -54,6 +54,8 @@ fn a_line_that_under_a_hundred_large_packets_a_second_overflow_is_paced() {
 #[should_panic(expected = "known issue: a line that under 400 kbit/s overflow is not paced")]
 fn a_line_that_a_trickle_overflows_is_paced() {
     let (loss, _) = overload(0, 0.2, 0.35);
+    // Without any pacing, the line would deliver 0.2 of 0.35.
+    assert!(loss < 0.5, "the line delivers less than it can, and loses {loss}");
     assert!(loss < 0.03, "known issue: a line that under 400 kbit/s overflow is not paced, and loses {loss}");
 }
 

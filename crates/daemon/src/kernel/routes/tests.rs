@@ -112,7 +112,8 @@ proptest! {
             while routes.backlog() > 0 {
                 routes.plan();
             }
-            let served = |prefix: &IpNet| routes.wanted.iter().any(|(it, want)| (*want == Want::Routed || routes.awaited.contains_key(it)) && it.contains(prefix));
+            let is_awaited = |want: &Want| matches!(want, Want::Lingering(since) if at(second) < *since + AWAIT);
+            let served = |prefix: &IpNet| routes.wanted.iter().any(|(it, want)| (*want == Want::Routed || is_awaited(want)) && it.contains(prefix));
             let kind = |prefix, want: &Want| if matches!(want, Want::Guarded(_)) && !served(prefix) { Kind::Guard(0) } else { Kind::Device(0) };
             let separate = routes.wanted.iter().map(|(prefix, want)| (*prefix, kind(prefix, want))).collect();
             for address in (0..64).map(host) {
