@@ -12,6 +12,8 @@ Each file says who found the bug, its cause, its fix and its test.
 | partly fixed | [9](bug-9-tunnels-go-dark-together.md), [10](bug-10-repair-fails-in-some-seeds.md), [17](bug-17-outdated-address-refuses-a-network.md), [20](bug-20-dead-branch-circles-at-hub.md), [23](bug-23-ipv6-second-lookup.md), [28](bug-28-new-table-leaves-a-gap.md), [35](bug-35-published-port.md), [38](bug-38-removed-network-stays-guarded.md), [44](bug-44-drain-lost-in-a-restart.md), [47](bug-47-restart-uses-a-drained-tunnel.md), [51](bug-51-restart-forgets-narrow-tunnels.md), [53](bug-53-slow-disk.md), [57](bug-57-drain-check-misses.md), [67](bug-67-second-provider.md), [87](bug-87-false-all-clear.md), [88](bug-88-anycast-flow-denied.md), [96](bug-96-figures-of-the-judge.md), [102](bug-102-wider-prefix-hides-own-network.md), [106](bug-106-own-table-shuts-out-callers.md), [120](bug-120-purge-without-iproute2.md), [122](bug-122-slow-line-never-paced.md), [124](bug-124-short-calls-overflow.md), [126](bug-126-dead-gateway-cuts-lan-from-lan.md) |
 | not reached | [13](bug-13-too-many-hops.md), [48](bug-48-restart-drops-detours.md), [50](bug-50-restart-burst.md), [59](bug-59-upgrade-under-load.md), [75](bug-75-flaps-and-swings.md), [76](bug-76-busy-hosts-flap.md), [79](bug-79-sparse-calls.md), [81](bug-81-flows-stay-slow.md), [82](bug-82-flows-stay-stuck.md), [83](bug-83-false-limits.md), [84](bug-84-tcp-beside-udp.md), [85](bug-85-shared-uplinks.md), [97](bug-97-history-names-wrong-path.md), [116](bug-116-neighbours-restart-together.md), [117](bug-117-keeper-name-taken.md), [127](bug-127-pieces-outlive-their-prefix.md), [128](bug-128-lost-address-moves-tunnel.md), [129](bug-129-thin-load-never-paced.md) |
 
+[The leads on answers and tunnels](leads-of-answers-and-tunnels.md) says what became of those.
+
 ## Routing
 
 - [Detours chosen at the ingress](detours.md)
