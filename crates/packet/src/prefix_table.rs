@@ -176,10 +176,6 @@ impl PrefixTable {
         self.anycast.get(&address)
     }
 
-    pub fn is_anycast(&self, address: IpAddr) -> bool {
-        self.anycast.contains_key(&address)
-    }
-
     /// Each anycast address, and the node that was last chosen for its new connections.
     pub fn anycast_choices(&self) -> impl Iterator<Item = (IpAddr, NodeId)> {
         self.anycast.iter().map(|(&address, anycast)| (address, anycast.chosen))

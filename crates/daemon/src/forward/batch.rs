@@ -294,9 +294,7 @@ impl Filler<'_> {
     }
 
     fn line_key(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> waiting::Key {
-        let is_anycast = source == Source::Host
-            && IpPacket::parse(bytes).is_ok_and(|it| self.snapshot.prefixes.is_anycast(it.destination()));
-        let node = if is_anycast { self.node_for(bytes, switch) } else { None };
+        let node = if source == Source::Host { self.node_for(bytes, switch) } else { None };
         self.plane.waiting.key(source, bytes, node)
     }
 

@@ -77,8 +77,8 @@ impl Packet {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key {
     hosts: u64,
-    /// The node that has the connection, if the host sends to an anycast address and the node is known.
-    anycast: Option<NodeId>,
+    /// The node that the host's packet is for, if that is known. What goes to another does not wait behind it.
+    node: Option<NodeId>,
 }
 
 /// The memory that the lines take.
@@ -105,7 +105,7 @@ struct Queue {
 impl Queue {
     /// The line that a packet joins. Those that came before its node was known may be of the same connection.
     fn line_for(&self, key: Key) -> Key {
-        Some(Key { anycast: None, ..key }).filter(|it| self.lines.contains_key(it)).unwrap_or(key)
+        Some(Key { node: None, ..key }).filter(|it| self.lines.contains_key(it)).unwrap_or(key)
     }
 }
 
@@ -160,7 +160,7 @@ impl Waiting {
 
     /// A line has what one ingress takes from one address to another at one node. Ports are left out, as fragments have
     /// none. TCP has a line to itself, since it stops sending while it waits, and so soon catches up.
-    pub fn key(&self, source: Source, bytes: &mut [u8], anycast: Option<NodeId>) -> Key {
+    pub fn key(&self, source: Source, bytes: &mut [u8], node: Option<NodeId>) -> Key {
         let (ends, inner) = match source {
             Source::Host => (None, Some(bytes)),
             _ => DataPacket::parse(bytes)
@@ -170,7 +170,7 @@ impl Waiting {
         };
         let flow = inner.and_then(|inner| IpPacket::parse(inner).ok()).map(|inner| inner.five_tuple());
         let flow = flow.map(|flow| (flow.addresses, i32::from(flow.protocol) == libc::IPPROTO_TCP));
-        Key { hosts: self.hasher.hash_one((ends, flow)), anycast }
+        Key { hosts: self.hasher.hash_one((ends, flow)), node }
     }
 
     /// Takes a packet that is yet to be tried, if it would overtake others. Says whether it did.
