@@ -53,3 +53,5 @@ The first guess was the doubt of bug 7, which a print of every request ruled out
 | 8815104 | the only way crosses a full queue of 2 s | neither: the promise assumes a second for the whole way |
 | 8813665 | a tunnel that had healed was taken for lossy for 20 s more | the daemon |
 | 8811190 | a shared uplink falls to a 150th of its rate behind a deep queue, and its links are taken for lossy and not paced | the daemon, as in bug 85 |
+
+**The rate has not fallen.** With all of these fixes, Repair failed in 21 of the 20,000 fresh seeds from 9100000, and in 11 a flow was dark for over 10 s in all. They have not been examined.

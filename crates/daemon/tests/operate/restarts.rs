@@ -524,6 +524,16 @@ fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
     assert!(!changes().contains("detour 2 repair"), "{}", changes());
 }
 
+/// The same without the pause. The known loss of a few packets to the measurement is allowed, and a lost detour costs hundreds.
+#[test]
+fn a_detour_outlasts_a_restart_of_its_destination_while_its_ingress_is_still_measuring() {
+    let _alone = alone();
+    let (mut world, _line, streams) = overflowing_triangle(5);
+    assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
+    let lost = lost_by_restart_of(&mut world, 2, &streams);
+    assert!(lost < 10, "{lost}");
+}
+
 #[test]
 fn restarts_lose_nothing_beside_tunnels_that_are_overloaded_nearly_full_drained_slow_and_narrow() {
     let _alone = alone();
