@@ -144,6 +144,7 @@ impl KernelThread {
         let mut routes = Routes::new(device, config.table);
         routes.set_addresses(&config.addresses, &shared_addresses);
         routes.audit(now, &mut requests, true)?;
+        let published = Published::new(config.table, routes.guards().next().is_some());
         store.with(|state| routes.recall(now, state, &config.record().prefixes));
         routes.drop_networks_of(&former);
         let last_endpoints = (store.with(|state| inheritance::endpoints(state, &config)), now + KNOWN_AFTER);
@@ -170,7 +171,7 @@ impl KernelThread {
             rules: Rules::default(),
             labels: Labels::default(),
             on_link,
-            published: Published::new(config.table),
+            published,
             neighbours: Neighbours::default(),
             file: file.to_owned(),
             unaddressable: BTreeSet::new(),

@@ -63,9 +63,10 @@ pub struct Published {
 }
 
 impl Published {
-    /// `table` is the configured one.
-    pub fn new(table: u32) -> Self {
-        Self { mark: if table == MAIN_TABLE { MARK } else { ANSWER_MARK }, ..Self::default() }
+    /// `table` is the configured one. Only a run that has left guards in the kernel can have left settings there too.
+    pub fn new(table: u32, has_guards: bool) -> Self {
+        let mark = if table == MAIN_TABLE { MARK } else { ANSWER_MARK };
+        Self { mark, counting: (!has_guards).then(BTreeSet::new), ..Self::default() }
     }
 
     /// Makes the table right for these addresses of the host's, also if a firewall's reload has flushed it. `outside` are the

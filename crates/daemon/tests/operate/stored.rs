@@ -194,3 +194,17 @@ fn forget_returns_once_the_kernel_and_the_disk_have_it_or_says_that_the_disk_fai
     world.until("the disk fails", || fs::create_dir(dir.join("state.json.new")).is_ok());
     assert!(world.try_neap(1, "forget node3").unwrap_err().contains("back after a restart"));
 }
+
+/// The kernel searches the settings of all namespaces for each one that is opened, under one lock.
+#[test]
+fn a_first_start_does_not_search_the_interfaces_for_settings_of_an_earlier_run() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        let strace =
+            format!("strace -D -f -qq --seccomp-bpf -e trace=openat -o {:?}", world.path(1, "opened"));
+        fs::write(world.path(1, "prelude"), format!("set -- {strace} \"$@\"")).unwrap();
+    });
+    let opened = world.read(1, "opened");
+    assert!(opened.contains("/proc/sys/net/ipv4/conf/neap0/"), "{opened}");
+    assert!(!opened.contains("/proc/sys/net/ipv4/conf/to2/"), "{opened}");
+}
