@@ -12,6 +12,29 @@ use crate::sys;
 
 /// A node's claims outlast its last route by this long, as its record does in the router.
 const CLAIMS_LAST: Span = Span::secs(600);
+/// The state file grows with the fleet, and so does the rest between two writes for new prefixes. A fleet that starts
+/// would otherwise spend its processors on writing it again and again.
+const REST_FOR_EACH_NODE: Span = Span::millis(5);
+const LONGEST_REST: Span = Span::secs(5);
+
+/// The next write of the state file for the sake of new prefixes.
+#[derive(Default)]
+pub struct PrefixSave {
+    is_due: bool,
+    not_before: Time,
+}
+
+impl PrefixSave {
+    /// Whether to write now, in a fleet of so many nodes.
+    fn take(&mut self, now: Time, nodes: usize) -> bool {
+        let is_time = self.is_due && now >= self.not_before;
+        if is_time {
+            let rest = LONGEST_REST.min(REST_FOR_EACH_NODE * nodes as u64);
+            *self = Self { is_due: false, not_before: now + rest };
+        }
+        is_time
+    }
+}
 
 /// The nodes that are known only from the last run, and when their claims end.
 pub type Recalled = BTreeMap<NodeId, Time>;
@@ -81,9 +104,15 @@ impl Node {
 
     /// Call it when the directory has been refreshed. The kernel's guards and the keeper's connections outlast a kill,
     /// and only the file can then say whose they are.
-    pub(super) fn save_new_prefixes(&mut self) {
+    pub(super) fn note_new_prefixes(&mut self) {
         if std::mem::take(&mut self.has_new_prefixes) {
             self.save_anycast();
+            self.prefix_save.is_due = true;
+        }
+    }
+
+    pub(super) fn save_new_prefixes(&mut self, now: Time) {
+        if self.prefix_save.take(now, self.routed.len()) {
             self.kernel.save();
         }
     }
@@ -137,5 +166,26 @@ impl Node {
                 !known.prefixes.is_empty()
             });
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// When the file is written, in milliseconds, if a new prefix comes in each of the first thousand.
+    fn writes(nodes: usize) -> Vec<u64> {
+        let mut save = PrefixSave::default();
+        let is_written = |&ms: &u64| {
+            save.is_due |= ms < 1000;
+            save.take(Time(0) + Span::millis(ms), nodes)
+        };
+        (0..60_000).filter(is_written).collect()
+    }
+
+    #[test]
+    fn a_large_fleets_prefixes_are_saved_at_once_and_then_together() {
+        assert_eq!(writes(100), [0, 500, 1000]);
+        assert_eq!(writes(60_000), [0, 5000]);
     }
 }

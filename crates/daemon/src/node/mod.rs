@@ -111,6 +111,7 @@ pub struct Node {
     prefixes_urgent: bool,
     /// A record has brought a prefix that the state file does not have.
     has_new_prefixes: bool,
+    prefix_save: memory::PrefixSave,
     next_nearest: Time,
     next_source_line: Time,
     next_save: Time,
@@ -174,6 +175,7 @@ impl Node {
             prefixes_published: Time(0),
             prefixes_urgent: false,
             has_new_prefixes: false,
+            prefix_save: Default::default(),
             next_nearest: now,
             next_source_line: now,
             next_save: sys::first_time(now, SAVE_EVERY)?,
@@ -437,8 +439,9 @@ impl Node {
                 recorder.note_servers(context, &changed, [&old.prefixes, &new]);
                 prefixes = Some(new);
             }
-            self.save_new_prefixes();
+            self.note_new_prefixes();
         }
+        self.save_new_prefixes(now);
         let version = self.router.table_version();
         if version != self.published_version || prefixes.is_some() || tunnels.is_some() || awaited.is_some() {
             self.published_version = version;
