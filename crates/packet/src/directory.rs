@@ -6,6 +6,7 @@
 //!
 //! A drained node serves a prefix only if no other that is reachable does.
 //! An exit that stops or is lost keeps its clients for [`AWAIT`], as it may translate their connections and soon be back.
+//! For the same reason it is left for a nearer one only after [`LASTING`].
 //! While a node has a prefix as its own address, nodes that announce it as a network do not count.
 
 mod anycast;
@@ -32,6 +33,8 @@ use crate::{Filter, Refusal, is_default};
 /// A packet that was delivered here just before its prefix was withdrawn may come back from the host. Sent on, it
 /// would start a new trail. So for this long nothing enters here for that prefix.
 const VACANCY: Span = Span::secs(2);
+/// The way round a relay that restarts is over within this time.
+const LASTING: Span = Span::secs(12);
 
 /// What became of a prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -314,13 +317,19 @@ impl Directory {
         let mut changed = std::mem::take(&mut self.refiltered);
         self.dirty.extend(self.vacant.keys());
         let unheard = std::mem::take(&mut self.recall.unheard);
-        let metric = |node| if unheard.contains(&node) { Metric::INFINITE } else { metric(node) };
+        let metric = |node| if unheard.contains_key(&node) { Metric::INFINITE } else { metric(node) };
         for prefix in std::mem::take(&mut self.dirty) {
             self.recall.expire(now, prefix);
             let entry = self.entries.entry(prefix).or_default();
-            let is_awaited = |node| unheard.contains(&node) && entry.may_serve(node);
+            let is_awaited = |node| unheard.contains_key(&node) && entry.may_serve(node);
             let last_runs = self.recall.awaited.get(&prefix).copied().flatten();
-            let is_waiting = last_runs.is_some_and(is_awaited) && !entry.may_serve(self.me);
+            let lacks_undrained = || {
+                let mut undrained = entry.eligible().filter(|node| !self.drained.contains(node));
+                undrained.clone().all(is_awaited) && undrained.any(|node| unheard[&node])
+            };
+            let is_waiting = (last_runs.is_some_and(is_awaited)
+                || self.recall.awaited.contains_key(&prefix) && lacks_undrained())
+                && !entry.may_serve(self.me);
             let is_exit = is_default(prefix) && entry.announcers() > 1;
             let away = entry.awaited(now, metric).filter(|_| is_exit);
             let restarting = away.or(entry.chosen.filter(|node| is_exit && self.stopping.contains(node)));
@@ -331,7 +340,9 @@ impl Directory {
                 .filter(|_| !is_waiting)
                 .for_each(|node| entry.resume(now, node));
             let is_drained = |node| self.drained.contains(&node) && Some(node) != restarting;
-            let chosen = if is_waiting { None } else { entry.choose(now, self.me, is_drained, metric) };
+            let patience = if is_exit { LASTING } else { Span::ZERO };
+            let chosen =
+                if is_waiting { None } else { entry.choose((now, patience), self.me, is_drained, metric) };
             if chosen.is_some() {
                 self.recall.awaited.remove(&prefix);
             }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use ipnet::IpNet;
 use neap_core::{MAX_FOREIGN_PREFIXES, MAX_PREFIXES, Metric, NodeId, Record, Roles, Span, Time};
-use neap_packet::{Change, ConflictKind, Directory, Filter, Refusal};
+use neap_packet::{Change, ConflictKind, Directory, Filter, Recollection, Refusal};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -210,4 +210,72 @@ fn an_exit_that_keeps_failing_is_awaited_for_no_longer_than_one_that_fails_once(
         assert_eq!([serves(restart - 1, 5_000), serves(restart, LOST), serves(restart + 3, 5_000)], [0; 3]);
     }
     assert_eq!([serves(204, LOST), serves(206, LOST)], [0, 1]);
+}
+
+/// Says which of three exits serves at a time, given their metrics.
+fn three_exits() -> impl FnMut(u64, [u32; 3]) -> u16 {
+    let mut directory = Directory::new(NodeId(9));
+    (0..3).for_each(|node| directory.set_prefixes(NodeId(node), Some(vec![net("0.0.0.0/0")])));
+    move |seconds, metrics| {
+        directory.touch_shared();
+        let metric = |node: NodeId| Metric(metrics[usize::from(node.0)]);
+        directory.refresh(Time(0) + Span::secs(seconds), metric, |_, _| {});
+        directory.table().lookup([20, 0, 0, 1].into()).unwrap().0
+    }
+}
+
+#[test]
+fn an_exit_is_not_charged_with_the_absence_of_the_one_before() {
+    let mut serves = three_exits();
+    assert_eq!(serves(0, [2_000, 5_000, 20_000]), 0);
+    assert_eq!([100, 104, 105].map(|at| serves(at, [LOST, 5_000, 20_000])), [0, 1, 1]);
+    assert_eq!([112, 115].map(|at| serves(at, [LOST, LOST, 20_000])), [1, 1]);
+    assert_eq!(serves(116, [LOST, LOST, 20_000]), 2);
+}
+
+#[test]
+fn an_exit_is_left_only_for_a_gain_that_outlasts_a_relays_restart() {
+    let mut serves = three_exits();
+    assert_eq!(serves(0, [4_000, 6_500, LOST]), 0);
+    for restart in [100, 120] {
+        assert_eq!(serves(restart, [DRAIN + 4_000, 6_500, LOST]), 0);
+        assert_eq!([1, 9].map(|after| serves(restart + after, [10_000, 6_500, LOST])), [0, 0]);
+        assert_eq!(serves(restart + 10, [4_000, 6_500, LOST]), 0);
+    }
+    assert_eq!([200, 211, 212].map(|at| serves(at, [10_000, 6_500, LOST])), [0, 0, 1]);
+    assert_eq!(serves(300, [10_000, DARK, LOST]), 0, "a failure never waits");
+}
+
+/// A new daemon remembers two nodes with one address, and has heard only of the first, which is drained.
+fn first_heard_is_drained(other_was_reachable: bool) -> Directory {
+    let (mut directory, address) = (Directory::new(NodeId(9)), [net("10.53.0.1/32")]);
+    directory.inherit(Time(0), address[0], true);
+    for (node, was_reachable) in [(0, true), (1, other_was_reachable)] {
+        let known = Recollection { prefixes: &address, addresses: &[], suspended: &[], was_reachable };
+        directory.recall(NodeId(node), known, |_| Ok(()));
+    }
+    let roles = Some(Roles { drained: true, ..Roles::default() });
+    directory.set_record(
+        NodeId(0),
+        Some(&Record { prefixes: address.into(), roles, ..Record::default() }),
+        |_| true,
+    );
+    directory
+}
+
+#[test]
+fn a_new_daemon_takes_no_drained_node_while_another_may_yet_be_heard_of() {
+    let serves = |directory: &mut Directory, seconds| {
+        directory.touch_shared();
+        directory.refresh(Time(0) + Span::secs(seconds), |_| Metric(5_000), |_, _| {});
+        directory.table().lookup([10, 53, 0, 1].into()).map(|node| node.0)
+    };
+    let mut directory = first_heard_is_drained(true);
+    assert_eq!(serves(&mut directory, 0), None);
+    directory.set_prefixes(NodeId(1), Some(vec![net("10.53.0.1/32")]));
+    assert_eq!(serves(&mut directory, 1), Some(1));
+
+    let mut directory = first_heard_is_drained(true);
+    assert_eq!([3, 4].map(|at| serves(&mut directory, at)), [None, Some(0)], "the other has died meanwhile");
+    assert_eq!(serves(&mut first_heard_is_drained(false), 0), Some(0), "the other had died before");
 }

@@ -92,8 +92,9 @@ impl Node {
             Some(false) => self.filter.check_origin(node, prefix),
             _ => self.filter.check_from(node, prefix),
         };
-        if let Some(KnownNode { prefixes, addresses, suspended, .. }) = &known {
-            self.directory.recall(node, Recollection { prefixes, addresses, suspended }, check);
+        if let Some(KnownNode { prefixes, addresses, suspended, unreachable, .. }) = &known {
+            let known = Recollection { prefixes, addresses, suspended, was_reachable: !unreachable };
+            self.directory.recall(node, known, check);
         }
         let mut forbidden = BTreeSet::new();
         let check = |prefix| {

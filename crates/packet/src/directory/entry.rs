@@ -55,8 +55,11 @@ pub struct Entry {
     held_until: Time,
     /// A choice from before a restart stands until then, as a new daemon's first metrics are rough.
     resumed_until: Time,
-    /// How long chosen nodes have lately been without a route, when that was counted, and whether one was then.
-    missed: (Span, Time, bool),
+    /// How long each node has lately been without a route while it was chosen, when that was counted, and whether it
+    /// was then.
+    missed: BTreeMap<NodeId, (Span, Time, bool)>,
+    /// Since when another node has been clearly nearer than the chosen one.
+    outdone_since: Option<Time>,
     /// The last node to go was forgotten, and did not withdraw the prefix.
     pub orphaned: bool,
 }
@@ -92,7 +95,7 @@ impl Entry {
         self.claims.len() - self.suspensions as usize
     }
 
-    fn nodes_whose(&self, role: impl Fn(Role) -> bool) -> impl Iterator<Item = NodeId> {
+    fn nodes_whose(&self, role: impl Fn(Role) -> bool + Clone) -> impl Iterator<Item = NodeId> + Clone {
         self.claims.iter().filter(move |it| role(*it.1)).map(|it| *it.0)
     }
 
@@ -114,7 +117,7 @@ impl Entry {
     }
 
     /// The nodes that may serve it, in order.
-    pub fn eligible(&self) -> impl Iterator<Item = NodeId> {
+    pub fn eligible(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.nodes_whose(|role| self.serves(role))
     }
 
@@ -141,21 +144,26 @@ impl Entry {
     /// length to be forgotten, so one that keeps failing is given up.
     pub fn awaited(&mut self, now: Time, metric: impl Fn(NodeId) -> Metric) -> Option<NodeId> {
         let missing = self.chosen.filter(|&node| [RESTARTING, Metric::INFINITE].contains(&metric(node)));
-        let missed = match self.missed {
-            (missed, counted, true) => (missed + (now - counted)).min(AWAIT),
-            (missed, counted, false) => missed - (now - counted) / 10,
-        };
-        self.missed = (missed, now, missing.is_some());
-        missing.filter(|_| missed < AWAIT)
+        self.missed.retain(|&node, absence| {
+            let missed = match *absence {
+                (missed, counted, true) => (missed + (now - counted)).min(AWAIT),
+                (missed, counted, false) => missed - (now - counted) / 10,
+            };
+            *absence = (missed, now, missing == Some(node));
+            missed > Span::ZERO
+        });
+        missing.filter(|&node| self.missed.entry(node).or_insert((Span::ZERO, now, true)).0 < AWAIT)
     }
 
+    /// A mere gain must have lasted for `patience`.
     pub fn choose(
         &mut self,
-        now: Time,
+        (now, patience): (Time, Span),
         me: NodeId,
         is_drained: impl Fn(NodeId) -> bool,
         metric: impl Fn(NodeId) -> Metric,
     ) -> Option<NodeId> {
+        let outdone_since = self.outdone_since.take().unwrap_or(now);
         if self.may_serve(me) {
             return Some(me);
         }
@@ -185,10 +193,11 @@ impl Entry {
             Some(chosen)
         } else if now < self.settling_until {
             Some(nearest)
-        } else if now >= self.held_until {
+        } else if now >= self.held_until.max(outdone_since + patience) {
             self.held_until = now + HOLD;
             Some(nearest)
         } else {
+            self.outdone_since = Some(outdone_since);
             Some(chosen)
         }
     }

@@ -1,7 +1,8 @@
 //! What a new daemon takes over from the last one, until it has heard afresh.
 //!
 //! It hears of the nodes in any order. A prefix that it has not heard of yet must not fall to one around it, and the first
-//! node that it hears of must not replace the one that was in use. Nothing is sent to a node on the last run's word alone.
+//! node that it hears of must not replace the one that was in use, nor serve if it is drained and another may not be.
+//! Nothing is sent to a node on the last run's word alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,14 +25,15 @@ pub struct Recollection<'a> {
     /// Those of them that were its own addresses, and those that it had lost its way to.
     pub addresses: &'a [IpNet],
     pub suspended: &'a [IpNet],
+    pub was_reachable: bool,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Recall {
     /// When this run began.
     pub began: Time,
-    /// The nodes whose records are from the last run.
-    pub unheard: BTreeSet<NodeId>,
+    /// The nodes whose records are from the last run, and whether it could reach each.
+    pub unheard: BTreeMap<NodeId, bool>,
     /// The prefixes that the last run guarded, whether or not their nodes are known.
     pub inherited: BTreeSet<IpNet>,
     /// Those that it could reach, and the node to wait for if others will not do.
@@ -90,12 +92,12 @@ impl Directory {
             record.roles = Some(Roles { suspended: true, ..roles });
             self.set_checked_record(node, Some(&record), check);
         }
-        self.recall.unheard.insert(node);
+        self.recall.unheard.insert(node, known.was_reachable);
     }
 
     /// Whether the node's claims are still those that were [recalled](Self::recall).
     pub fn is_unheard(&self, node: NodeId) -> bool {
-        self.recall.unheard.contains(&node)
+        self.recall.unheard.contains_key(&node)
     }
 
     /// Lets go of an inherited prefix.
