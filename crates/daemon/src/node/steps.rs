@@ -6,6 +6,8 @@ use crate::control::history::Direction;
 
 /// A measurement that is still moving after this many readings is taken as it stands.
 const MOST_READINGS: u8 = 5;
+/// A step is dated from when this share of it had been taken.
+const BEGUN: f64 = 0.25;
 /// A tunnel's directions are measured anew within this many further readings of a change in its round trip.
 const SKEW_READINGS: u8 = 1;
 /// A longer path counts as distance within this many readings of seeming to be a queue.
@@ -34,32 +36,34 @@ pub struct Step {
 /// The level follows only steps, so a slow drift adds up to one.
 pub struct Level {
     level: f64,
-    last: f64,
-    /// When readings left the level, and how many there have been since.
-    away: Option<(Timestamp, u8)>,
+    /// The readings since they left the level.
+    away: Vec<(Timestamp, f64)>,
 }
 
 impl Level {
     pub fn new(level: f64) -> Self {
-        Self { level, last: level, away: None }
+        Self { level, away: Vec::new() }
     }
 
     pub fn is_steady(&self) -> bool {
-        self.away.is_none()
+        self.away.is_empty()
     }
 
-    /// A step takes two readings away from the level, and is given once they have come to rest.
+    /// A step takes two readings away from the level, and is given once they have come to rest. It began with the first
+    /// that had come a good part of the way, as any before that may be noise.
     pub fn read(&mut self, time: Timestamp, value: f64, threshold: Threshold) -> Option<Step> {
-        let last = std::mem::replace(&mut self.last, value);
-        let (began, readings) = self.away.take().unwrap_or((time, 0));
+        let away = std::mem::take(&mut self.away);
         if !threshold.parts(self.level, value) {
             return None;
         }
-        let at_rest = readings > 0 && !Threshold(threshold.0 / 4.0, threshold.1 / 4.0).parts(last, value);
-        if at_rest || readings >= MOST_READINGS {
-            return Some(Step { began, from: std::mem::replace(&mut self.level, value), to: value });
+        let is_near = |it: &(_, f64)| !Threshold(threshold.0 / 4.0, threshold.1 / 4.0).parts(it.1, value);
+        if away.last().is_some_and(is_near) || away.len() >= MOST_READINGS.into() {
+            let from = std::mem::replace(&mut self.level, value);
+            let first = away.iter().find(|it| (it.1 - from).abs() >= (value - from).abs() * BEGUN);
+            return Some(Step { began: first.map_or(time, |it| it.0), from, to: value });
         }
-        self.away = Some((began, readings + 1));
+        self.away = away;
+        self.away.push((time, value));
         None
     }
 }
@@ -146,16 +150,20 @@ impl QueueLevel {
         let mut waits = Vec::new();
         // A queue on the way out lengthens the round trip by as much, and the distance is half of that.
         let has_turned = |rise: &Step| {
-            distance - self.distance >= (rise.to - rise.from) / 4.0 && !threshold.parts(rise.from, queue)
+            distance - self.distance >= (rise.to - rise.from) / 4.0 && queue < rise.from.midpoint(rise.to)
         };
         if let Some((rise, _)) = self.held.take_if(|it| has_turned(&it.0)) {
-            (self.queue, self.lengthened) = (Level::new(rise.from), Some((rise.began, DELAY_READINGS)));
-            waits.push(Wait::LongerPath(Step { from: self.distance, to: distance, ..rise }));
+            // A further rise may turn before it has come to rest.
+            let began = self.queue.away.iter().find(|it| it.1 > rise.to).map_or(rise.began, |it| it.0);
+            (self.queue, self.lengthened) = (Level::new(rise.from), Some((began, DELAY_READINGS)));
+            waits.push(Wait::LongerPath(Step { began, from: self.distance, to: distance }));
         }
         let step = self.queue.read(time, queue, threshold);
         match (step, &mut self.held) {
-            (Some(step), Some((rise, _))) if step.to > step.from => rise.to = step.to,
-            (Some(step), None) if step.to > step.from => self.held = Some((step, RISE_READINGS)),
+            // Each rise has its own start, and needs its own time to turn.
+            (Some(step), held) if step.to > step.from => {
+                waits.extend(held.replace((step, RISE_READINGS)).map(|it| Wait::Queue(it.0)));
+            }
             (None, Some((_, left @ 1..))) => *left -= 1,
             _ => waits.extend(self.release().into_iter().chain(step).map(Wait::Queue)),
         }
@@ -207,6 +215,14 @@ mod tests {
         assert_eq!(told(&[calm, (queued, 20)]), [("queue", 3, 40.0)]);
         assert_eq!(told(&[calm, (queued, 3), calm]), [("queue", 3, 40.0), ("queue", 6, 0.0)]);
         assert_eq!(told(&[calm, (queued, 3), ([25.0, 12.0], 20)]), [("queue", 3, 40.0)]);
+
+        // A busy host adds a short queue before the path grows longer, or afterwards.
+        let (noise, longer) = ([3.0, 1.0], ([0.0, 40.0], 20));
+        let both = [("queue", 3, 3.0), ("path", 8, 40.0), ("queue", 13, 0.0)];
+        assert_eq!(told(&[calm, (noise, 5), (queued, 5), longer]), both);
+        assert_eq!(told(&[calm, (noise, 1), (queued, 5), longer]), [("path", 4, 40.0)]);
+        assert_eq!(told(&[calm, (noise, 2), (queued, 1), longer]), [("path", 5, 40.0)]);
+        assert_eq!(told(&[calm, (queued, 5), ([3.0, 40.0], 3)]), [("path", 3, 40.0)]);
     }
 
     fn steps(readings: &[f64]) -> Vec<(i64, f64, f64)> {
