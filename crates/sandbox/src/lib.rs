@@ -108,6 +108,13 @@ pub fn favour() {
     unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -10) };
 }
 
+/// How many tests that depend on timing this machine can run side by side. They need few cores each, but also share
+/// the kernel's routing lock, so the margin is wide.
+pub fn timed_tests_at_once() -> usize {
+    const CORES_EACH: usize = 16;
+    std::thread::available_parallelism().map_or(1, |cores| (cores.get() / CORES_EACH).max(1))
+}
+
 /// Moves the calling process, which must have one thread, to monotonic clocks that are `lead` ahead.
 pub fn shift_clocks(lead: Duration) -> Result<()> {
     let time = CloneFlags::from_bits_retain(libc::CLONE_NEWTIME);

@@ -30,6 +30,7 @@ mod standby;
 mod standing_aside;
 mod stopping;
 mod stored;
+mod turns;
 mod upheaval;
 mod vouching;
 #[path = "../world/mod.rs"]
@@ -37,23 +38,12 @@ mod world;
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use neap::control::PeerState;
+use turns::{alone, together};
 use world::{NEAP, Process, World};
 
 const SQUARE: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (4, 1)];
-
-static CORES: RwLock<()> = RwLock::new(());
-
-/// For a test that counts every packet, so that on a small machine no other starves its daemons.
-fn alone() -> RwLockWriteGuard<'static, ()> {
-    CORES.write().unwrap_or_else(|poisoned| poisoned.into_inner())
-}
-
-fn together() -> RwLockReadGuard<'static, ()> {
-    CORES.read().unwrap_or_else(|poisoned| poisoned.into_inner())
-}
 
 impl World {
     /// Two running neighbours, each with these lines in its configuration.

@@ -13,17 +13,30 @@ use tempfile::TempDir;
 
 const LAB: &str = env!("CARGO_BIN_EXE_neap-lab");
 
-/// A scenario in a directory of its own. Only one exists at a time, so that two cores are enough.
+/// A scenario in a directory of its own. Only a large machine has several at a time, so two cores are enough.
 pub struct World {
     directory: TempDir,
     _turn: File,
 }
 
+/// Waits for one of the lock files, which also keep the tests of several processes apart.
+fn take_turn() -> File {
+    let open =
+        |it| File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("lab{it}.lock"))).unwrap();
+    loop {
+        if let Some(turn) =
+            (0..neap_sandbox::timed_tests_at_once()).map(open).find(|it| it.try_lock().is_ok())
+        {
+            return turn;
+        }
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
 impl World {
     /// Nodes are named by single letters, and a tunnel `"ab"` joins `a` and `b` at 20 Mbit/s.
     pub fn new(seconds: u32, tunnels: &[(&str, f64)], flows: Value, events: Value) -> Self {
-        let turn = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("lab.lock")).unwrap();
-        turn.lock().unwrap();
+        let turn = take_turn();
         neap_sandbox::favour();
         let mut names: Vec<char> = tunnels.iter().flat_map(|tunnel| tunnel.0.chars()).collect();
         names.sort_unstable();
