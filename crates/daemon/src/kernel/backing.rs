@@ -3,17 +3,22 @@
 //! Such a prefix has none of [`super::routes`] while the host has it. When the host loses it, they take a second to come, and
 //! its traffic must not take the default route meanwhile. Until then only a socket that is bound to another device meets the guard.
 //!
-//! A tunnel must be able to take the default route to its peer, so a prefix with a peer in it has no such guard.
+//! A tunnel must be able to take the default route to its peer, and the main table cannot leave one address out of a
+//! guard. So the guard of a prefix with a peer in it stands in [`TABLE`], with a hole for each peer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
 use neap_packet::is_default;
+use netlink_packet_route::route::RouteType;
 
 use super::routes::Routes;
 use super::surroundings::outwards;
+use crate::config::MAIN_TABLE;
 
+/// [`super::rules`] look there for what the main table has only a default route for.
+pub const TABLE: u32 = 632_900_000;
 /// By then the overlay has taken over, unless no other node has the prefix any more.
 const LINGER: Span = Span::secs(5);
 
@@ -35,13 +40,16 @@ impl Backing {
         self.guards.keys()
     }
 
-    /// Those of them that the overlay's own guards have not taken over, and that no peer is in.
-    pub fn guards(&self, routes: &Routes) -> BTreeSet<IpNet> {
+    /// The guards and holes, by table, for those of them that the overlay's own guards have not taken over.
+    pub fn guards(&self, routes: &Routes) -> BTreeMap<(u32, IpNet), RouteType> {
         let is_taken_over = |prefix| outwards(prefix).any(|it| !is_default(it) && routes.is_guarded(it));
-        self.prefixes()
-            .copied()
-            .filter(|&prefix| !is_taken_over(prefix) && !routes.has_peer_in(prefix))
-            .collect()
+        let mut guards = BTreeMap::new();
+        for &prefix in self.prefixes().filter(|&&prefix| !is_taken_over(prefix)) {
+            let table = if routes.peers_in(prefix).next().is_some() { TABLE } else { MAIN_TABLE };
+            guards.insert((table, prefix), RouteType::Unreachable);
+            guards.extend(routes.peers_in(prefix).map(|peer| ((TABLE, peer.into()), RouteType::Throw)));
+        }
+        guards
     }
 
     /// Takes the host's present routes to such prefixes, each with whether it is an address. A wider route of the host's makes

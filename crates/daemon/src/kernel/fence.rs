@@ -17,6 +17,7 @@ use neap_packet::is_default;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 
+use super::backing;
 use super::exit::Exit;
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, metric, ours, place, route_to};
@@ -46,15 +47,19 @@ pub struct Fence {
     pub returns: BTreeMap<(u32, IpNet), RouteType>,
     /// The networks of the device's addresses, or their pieces.
     pub own: Vec<IpNet>,
-    /// See [`super::backing`].
-    pub backing: BTreeSet<IpNet>,
+    /// See [`backing`].
+    pub backing: BTreeMap<(u32, IpNet), RouteType>,
     failing: bool,
 }
 
 impl Fence {
-    /// Those of [`TABLE`] and [`DIVERSIONS`] that need a rule.
+    /// Those of [`TABLE`], [`DIVERSIONS`] and [`backing::TABLE`] that need a rule.
     pub fn tables(&self) -> BTreeSet<u32> {
-        self.wanted.keys().map(|it| it.0).filter(|table| [TABLE, DIVERSIONS].contains(table)).collect()
+        self.wanted
+            .keys()
+            .map(|it| it.0)
+            .filter(|table| [TABLE, DIVERSIONS, backing::TABLE].contains(table))
+            .collect()
     }
 
     /// Fences the prefixes for a while.
@@ -98,15 +103,17 @@ impl Fence {
         // The kernel puts the route to an address's network in the main table, whichever has ours.
         let own = self.own.iter().copied().filter(|_| config.table != MAIN_TABLE);
         self.wanted.extend(own.map(|prefix| ((MAIN_TABLE, prefix, METRIC), (RouteType::Unreachable, now))));
-        self.wanted.extend(
-            self.backing.iter().map(|&it| ((MAIN_TABLE, it, GUARD_METRIC), (RouteType::Unreachable, now))),
-        );
+        for (&(table, prefix), &kind) in &self.backing {
+            let metric = if kind == RouteType::Throw { METRIC } else { GUARD_METRIC };
+            self.wanted.insert((table, prefix, metric), (kind, now));
+        }
         self.wanted.retain(|_, (_, needed)| now - *needed < LINGER);
     }
 
     /// The guards that the kernel has behind the host's own routes.
     pub fn present_backing(&self) -> impl Iterator<Item = IpNet> {
-        self.present.keys().filter(|it| (it.0, it.2) == (MAIN_TABLE, GUARD_METRIC)).map(|it| it.1)
+        let guards = self.present.keys().filter(|it| it.2 == GUARD_METRIC);
+        guards.filter(|it| [MAIN_TABLE, backing::TABLE].contains(&it.0)).map(|it| it.1)
     }
 
     /// Whether the notice says that someone else removed one of these routes.

@@ -139,6 +139,7 @@ fn host_with_peers_on_a_shared_lan() -> World {
     std::fs::write(world.path(1, "toml"), config).unwrap();
     world.crash_and_start(1);
     world.until("the guards are out of the tunnels' way", || guards(&world) == 0);
+    world.neap(1, "reload");
     world
 }
 
@@ -156,19 +157,21 @@ fn a_tunnel_to_a_peer_on_a_shared_lan_can_take_the_default_route() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no guard stands behind a LAN with a peer")]
 fn a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost() {
     let _together = together();
     let world = host_with_peers_on_a_shared_lan();
-    world.signal(1, Signal::SIGSTOP);
+    for host in LAN_HOSTS {
+        assert!(world.run(1, &format!("ip route get {host}")).contains("dev lan"));
+    }
+    world.pause(1);
     world.run(1, "ip link set lan down");
-    let (way, route) = (world.way(1, "10.60.1.9"), world.attempt(1, "ip route get 10.60.1.9"));
+    assert_eq!(LAN_HOSTS.map(|it| world.way(1, it)), ["refused"; 2]);
+    // A reverse-path filter's lookup has no mark.
+    assert_eq!(["10.60.1.7", "fd60:0:1::7", "20.0.0.1"].map(|it| world.way(1, it)), ["default"; 3]);
     world.signal(1, Signal::SIGCONT);
-    assert!(
-        route.as_ref().is_ok_and(|it| it.contains("dev uplink")),
-        "it does not take the uplink: {route:?}"
-    );
-    assert_eq!(way, "refused", "known issue: no guard stands behind a LAN with a peer");
+    world.until("nothing is left of them", || {
+        !world.run(1, "for v in -4 -6; do ip $v rule; ip $v route show table all; done").contains("632900000")
+    });
 }
 
 #[test]

@@ -210,8 +210,8 @@ impl Routes {
         &self.filters.1.endpoints
     }
 
-    pub fn has_peer_in(&self, prefix: IpNet) -> bool {
-        self.endpoints().range(prefix.network()..=prefix.broadcast()).next().is_some()
+    pub fn peers_in(&self, prefix: IpNet) -> impl Iterator<Item = IpAddr> {
+        self.endpoints().range(prefix.network()..=prefix.broadcast()).copied()
     }
 
     pub fn add_returning(&mut self, prefix: IpNet) {

@@ -22,10 +22,10 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use self::early::Early;
 use self::message::{Found, Marks, PRIORITY, Rule, dump, write};
 use super::exit::Exit;
-use super::fence;
 use super::mirror::LOCAL_TABLE;
 use super::netlink::{self, Netlink};
 use super::route_message::FAMILIES;
+use super::{backing, fence};
 use crate::config::{Config, MAIN_TABLE};
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
@@ -132,7 +132,7 @@ impl Rules {
             let from = |(name, table)| Rule { from_device: Some(name), ..Rule::lookup(table) };
             wanted.extend(self.to_routers.iter().cloned().map(from));
             wanted.extend(self.fenced.get(&fence::DIVERSIONS).copied().map(Rule::lookup));
-            wanted.extend(state.wanted(family, config, self.fenced.contains(&fence::TABLE), exit));
+            wanted.extend(state.wanted(family, config, &self.fenced, exit));
             let theirs = || found.iter().filter(|it| !it.ours);
             state.by_source = theirs().map(|it| &it.rule).chain(&wanted).any(|rule| rule.from.is_some());
             state.by_mark = theirs().any(|it| it.by_mark);
@@ -187,13 +187,21 @@ impl Family {
         }
     }
 
-    fn wanted(&self, family: AddressFamily, config: &Config, fenced: bool, exit: &Exit) -> Vec<Rule> {
+    fn wanted(
+        &self,
+        family: AddressFamily,
+        config: &Config,
+        fenced: &BTreeSet<u32>,
+        exit: &Exit,
+    ) -> Vec<Rule> {
         let specific = |table| Rule::specific(table, family);
         let has_exit = exit.serves(family) && config.table == MAIN_TABLE;
         let mut rules = if has_exit { to_exit::to_sieves(exit, family) } else { Vec::new() };
-        let is_for_all = has_exit || !self.stand_ins.is_empty();
+        let backing = fenced.get(&backing::TABLE).copied().map(Rule::lookup);
+        let is_for_all = has_exit || !self.stand_ins.is_empty() || backing.is_some();
         rules.extend(is_for_all.then(|| specific(MAIN_TABLE)));
-        if fenced {
+        rules.extend(backing);
+        if fenced.contains(&fence::TABLE) {
             let listed = config.announce_table.filter(|&table| table != MAIN_TABLE);
             let tables = (!is_for_all).then_some(MAIN_TABLE).into_iter().chain(listed).map(specific);
             let inbound = tables.chain([Rule::lookup(fence::TABLE)]);
