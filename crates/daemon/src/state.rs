@@ -35,6 +35,8 @@ pub struct State {
     pub drained_peers: BTreeSet<String>,
     /// The prefixes that must not take the host's default route, which the kernel forgets when it restarts.
     pub guards: Vec<IpNet>,
+    /// The [outline](Config::outline) of the configuration that was last in force.
+    pub outline: String,
     /// Whose they are, by id, for `neap forget`.
     pub nodes: BTreeMap<String, KnownNode>,
     /// A prefix whose guard is lifted is taken out of `nodes` too. Files of 0d14617 and before do not keep to that.
@@ -141,6 +143,12 @@ impl Store {
         let store = Self::open(config.state_dir.as_deref(), config.id);
         store.with(|state| state.follow_guards(&config.record().prefixes));
         store
+    }
+
+    /// The outline that the directory has for this node, or with no `id` for the node that first used it.
+    pub fn outline_in(dir: &Path, id: Option<NodeId>) -> Option<String> {
+        let owner = file::owner(dir)?;
+        Some(Self::open(Some(dir), id.unwrap_or(owner)).with(|state| state.outline.clone()))
     }
 
     fn open(dir: Option<&Path>, id: NodeId) -> Self {
@@ -292,6 +300,7 @@ mod tests {
             drained: true,
             drained_peers: ["wg1".to_owned()].into(),
             guards: vec!["10.1.0.0/24".parse().unwrap()],
+            outline: "name = 'fra'\nid = 1\n".into(),
             nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
             nodes_follow_guards: true,
             chosen: [("0.0.0.0/0".parse().unwrap(), 7)].into(),

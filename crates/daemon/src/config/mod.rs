@@ -2,6 +2,7 @@
 
 mod changes;
 pub mod fleet;
+mod outline;
 mod parse;
 mod parse_peers;
 mod peer;
@@ -16,6 +17,7 @@ use ipnet::IpNet;
 use neap_core::{NodeId, Record, Roles};
 use neap_packet::{Filter, Refusal};
 
+pub use self::outline::Whereabouts;
 pub use self::parse_peers::MAX_PEERS;
 pub use self::peer::{Bind, Encryption, Endpoint, PeerConfig, PeerKind};
 pub use self::source::Error;

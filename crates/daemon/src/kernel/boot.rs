@@ -1,8 +1,9 @@
 //! Puts the last run's guards back after a boot, before the network is up and the daemon runs.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
+use anyhow::Context;
 use neap_packet::Filter;
 
 use super::exit::Exit;
@@ -13,7 +14,7 @@ use super::labels::{Labels, Source};
 use super::netlink::Netlink;
 use super::routes::Routes;
 use super::rules::Rules;
-use crate::config::Config;
+use crate::config::{Config, Whereabouts};
 use crate::state::Store;
 use crate::sys;
 
@@ -31,8 +32,31 @@ pub fn refit_guards(file: &Path) -> anyhow::Result<()> {
     put_back(file, |found| found.guards().next().is_some())
 }
 
+/// A configuration with an error fails the command, but only after the last one that was in force has set the guards.
 fn put_back(file: &Path, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<()> {
-    let (config, now) = (Config::load_without_key(file)?, sys::now());
+    match Config::load_without_key(file) {
+        Ok(config) => set_guards(&config, is_needed),
+        Err(error) => {
+            if let Some(config) = last_in_force(file) {
+                set_guards(&config, is_needed).with_context(|| error.to_string())?;
+            }
+            Err(error.into())
+        }
+    }
+}
+
+/// It is looked for in the `state_dir` that the file names, and then in the one that systemd gives the unit.
+fn last_in_force(file: &Path) -> Option<Config> {
+    let named = Whereabouts::of(file);
+    let of_unit = std::env::var_os("STATE_DIRECTORY").map(PathBuf::from);
+    named.state_dir.iter().chain(&of_unit).find_map(|dir| {
+        let config = Config::parse(file, &Store::outline_in(dir, named.id())?).ok()?;
+        Some(Config { state_dir: Some(dir.clone()), ..config })
+    })
+}
+
+fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<()> {
+    let now = sys::now();
     let (mut netlink, mut interfaces) = (Netlink::open(0)?, Interfaces::default());
     interfaces.reload(&mut netlink)?;
     let mut routes = Routes::new(NO_DEVICE, config.table);
@@ -41,20 +65,20 @@ fn put_back(file: &Path, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<
     if interfaces.by_name().contains_key(&config.device) || routes.lead_into_device() || !is_needed(&routes) {
         return Ok(());
     }
-    let endpoints = Store::of(&config).with(|state| {
+    let endpoints = Store::of(config).with(|state| {
         routes.recall(now, state, &config.record().prefixes);
-        inheritance::endpoints(state, &config)
+        inheritance::endpoints(state, config)
     });
     let attached = interfaces.networks(NO_DEVICE, &[]);
     routes.set_filter(&Filter { attached, ..config.filter.clone() }, &endpoints);
     routes.sweep(now);
-    let exit = Exit::new(&routes, &config, &interfaces, NO_DEVICE, &endpoints);
+    let exit = Exit::new(&routes, config, &interfaces, NO_DEVICE, &endpoints);
     let mut fence = Fence::default();
     fence.own = routes.own_pieces();
-    fence.want(now, &config, std::iter::empty(), &exit);
+    fence.want(now, config, std::iter::empty(), &exit);
     fence.install(&mut netlink, NO_DEVICE)?;
     let (mut rules, mut labels) = (Rules::default(), Labels::default());
-    rules.mend(now, &mut netlink, &config, BTreeSet::new(), &exit)?;
+    rules.mend(now, &mut netlink, config, BTreeSet::new(), &exit)?;
     labels.source = Source::needed(&[], &rules, &routes, &interfaces);
     labels.mend(&mut netlink, NO_DEVICE, &interfaces)?;
     while routes.backlog() > 0 {

@@ -149,6 +149,7 @@ impl KernelThread {
         routes.drop_networks_of(&former);
         let last_endpoints = (store.with(|state| inheritance::endpoints(state, &config)), now + KNOWN_AFTER);
         store.with(|state| state.guards = routes.guards().take(MAX_GUARDS).collect());
+        store.with(|state| state.outline = config.outline());
         let subnets = store.with(|state| Subnets::recall(now, state));
         let mut kernel_thread = Self {
             shared: Arc::new(Kernel::new(store, device, routes.lead_into_device())?),

@@ -45,6 +45,7 @@ impl KernelThread {
         // The notices of new addresses are still to come.
         self.bare |= new.addresses != self.config.addresses;
         new.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+        self.shared.store.with(|state| state.outline = new.outline());
         self.config = Arc::new(new);
         Ok(changes)
     }

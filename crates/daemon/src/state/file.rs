@@ -169,6 +169,12 @@ fn load(path: &Path, id: NodeId) -> Found {
     }
 }
 
+/// The node whose state the directory's main file has.
+pub fn owner(dir: &Path) -> Option<NodeId> {
+    // No node has the id 0.
+    if let Found::Theirs(id) = load(&dir.join(FILE), NodeId(0)) { Some(NodeId(id)) } else { None }
+}
+
 fn hold(dir: &Path) -> anyhow::Result<File> {
     fs::create_dir_all(dir)?;
     let held = File::open(dir)?;

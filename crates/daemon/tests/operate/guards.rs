@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use nix::sys::signal::Signal;
 
-use crate::{World, together};
+use crate::{NEAP, World, together};
 
 const BRANCH: &str = "announce = ['10.70.0.0/24']";
 const HOST: &str = "10.70.0.7";
@@ -626,6 +626,36 @@ fn guards_stand_from_the_boot_and_a_daemon_that_cannot_start_locks_nobody_out() 
     drop(taken);
     world.start(1);
     world.until("the branch answers", || world.answers(1, HOST));
+}
+
+#[test]
+fn guards_stand_from_a_boot_with_a_configuration_that_has_an_error() {
+    let _together = together();
+    let mut world = star(["accept = ['0.0.0.0/0']", "announce = ['0.0.0.0/0']", BRANCH]);
+    world.until("the exit is used", || world.way(1, "20.0.0.1") == "overlay");
+    world.reload(1, &format!("protect = ['20.0.0.2']\n{}", world.read(1, "toml"))).unwrap();
+    ["20.0.0.2/32", "10.70.0.0/24"].into_iter().for_each(|it| world.until_saved(1, it));
+    world.stop(1);
+    let (file, config) = (world.path(1, "toml"), world.read(1, "toml"));
+    let of_unit = format!("STATE_DIRECTORY={:?}", world.path(1, "state"));
+    for (text, environment, expected) in [
+        (format!("mtu = [\n{config}"), "", "refused"),
+        (config.replace("id = 1", "id = one"), "", "refused"),
+        (String::new(), &of_unit, "refused"),
+        // A clone's disk has another node's guards.
+        (config.replace("id = 1", "id = 4\nmtu = 1"), "", "default"),
+    ] {
+        world.run(1, "ip link delete neap0; ip route flush proto 78 table all; ip rule flush protocol 78");
+        world.run(1, "ip -4 address flush dev uplink");
+        fs::write(&file, &text).unwrap();
+        let fail = |command| world.attempt(1, &format!("{environment} {NEAP} {command} --config {file:?}"));
+        assert!(fail("guard").unwrap_err().contains("1.toml"));
+        world.run(1, "ip address add 192.0.2.1/24 dev uplink && ip route add default via 192.0.2.2");
+        assert_eq!([HOST, "10.9.0.2", "20.0.0.1"].map(|it| world.way(1, it)), [expected; 3], "{text}");
+        fail("run").unwrap_err();
+        let ways = ["20.0.0.1 from 192.0.2.1", "20.0.0.2", "20.0.0.1"].map(|it| world.way(1, it));
+        assert_eq!(ways, ["default", "default", expected], "{text}");
+    }
 }
 
 #[test]
