@@ -66,6 +66,7 @@ impl Exit {
             holes.extend(
                 interfaces.networks(device, &[]).into_iter().chain(endpoints.iter().map(|&it| it.into())),
             );
+            holes.extend(routes.served());
         }
         let is_served = |prefix| outwards(prefix).any(|it| routes.served().contains(&it));
         let mut sieves: Vec<_> =

@@ -137,6 +137,21 @@ fn the_tunnels_pass_an_exit_in_the_operators_table_to_any_address_and_by_the_ope
 }
 
 #[test]
+fn an_exit_in_the_operators_table_leaves_a_gateway_the_networks_behind_its_router() {
+    let _together = together();
+    let world = network("table = 78\nannounce = ['10.61.0.0/16', 'fd61::/32']", "30.0.3.9");
+    world.raise_lan(1);
+    world.run(1, "for v in -4 -6; do ip $v rule add lookup 78; done");
+    world.browses_by_the_exit();
+    let ways = || ["10.61.0.7", "fd61::7"].map(|it| world.way(1, it));
+    world.run(1, "ip route add 10.61.0.0/16 via 10.60.1.7 && ip route add fd61::/32 via fd60:0:1::7");
+    world.until("the router gets them", || ways() == ["default"; 2]);
+    assert!(world.run(1, "ip route get fd61::7 from fd00:9::3 iif neap0").contains("dev lan"));
+    world.run(1, "ip route delete 10.61.0.0/16 && ip route delete fd61::/32");
+    world.until("they take no uplink", || !ways().contains(&"default"));
+}
+
+#[test]
 fn a_client_without_an_ipv6_address_lets_no_mark_port_or_protocol_out_from_its_uplinks_address() {
     let _together = together();
     let world = network("", "30.0.3.9");
