@@ -76,7 +76,7 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     let mut fence = Fence::default();
     fence.own = routes.own_pieces();
     fence.want(now, config, std::iter::empty(), &exit);
-    fence.install(&mut netlink, NO_DEVICE)?;
+    fence.install(&mut netlink, NO_DEVICE, &routes)?;
     let (mut rules, mut labels) = (Rules::default(), Labels::default());
     rules.mend(now, &mut netlink, config, BTreeSet::new(), &exit)?;
     labels.source = Source::needed(&[], &rules, &routes, &interfaces);

@@ -10,6 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
@@ -20,7 +21,8 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use super::backing;
 use super::exit::Exit;
 use super::netlink::Netlink;
-use super::route_message::{FAMILIES, metric, ours, place, route_to};
+use super::route_message::{FAMILIES, metric, ours, place, route_to, source_of};
+use super::routes::Routes;
 use crate::config::{Config, MAIN_TABLE};
 
 /// The number of our UDP port.
@@ -40,7 +42,8 @@ type Place = (u32, IpNet, u32);
 pub struct Fence {
     /// Each with the time when it was last needed.
     wanted: BTreeMap<Place, (RouteType, Time)>,
-    present: BTreeMap<Place, RouteType>,
+    /// Each with its source.
+    present: BTreeMap<Place, (RouteType, Option<IpAddr>)>,
     /// The networks that the host reaches by the overlay in spite of a route of its own.
     pub diverted: BTreeSet<IpNet>,
     /// The routes for what routers send back: see [`super::surroundings`].
@@ -127,30 +130,40 @@ impl Fence {
         for family in FAMILIES {
             netlink.dump(Message::GetRoute(ours(family)), |message| {
                 if let Message::NewRoute(route) = message {
-                    self.present.extend(recognise(&route).map(|place| (place, route.header.kind)));
+                    let found = (route.header.kind, source_of(&route));
+                    self.present.extend(recognise(&route).map(|place| (place, found)));
                 }
             })?;
         }
         Ok(())
     }
 
-    pub fn install(&mut self, netlink: &mut Netlink, device: u32) -> io::Result<()> {
-        let wanted = self.wanted.iter().map(|(&place, &(kind, _))| (place, kind)).collect();
+    pub fn install(&mut self, netlink: &mut Netlink, device: u32, routes: &Routes) -> io::Result<()> {
+        let source = |(table, prefix, _): Place, kind| {
+            let is_diversion = kind == RouteType::Unicast && [MAIN_TABLE, DIVERSIONS].contains(&table);
+            routes.source(prefix).filter(|_| is_diversion)
+        };
+        let wanted =
+            self.wanted.iter().map(|(&place, &(kind, _))| (place, (kind, source(place, kind)))).collect();
         let before = std::mem::replace(&mut self.present, wanted);
-        let request = |(&(table, prefix, metric), &kind): (&Place, &RouteType)| {
+        let request = |&(table, prefix, metric): &Place, kind, source: Option<IpAddr>| {
             let mut route = route_to(table, prefix, kind, metric);
             route.attributes.extend((kind == RouteType::Unicast).then_some(RouteAttribute::Oif(device)));
+            route.attributes.extend(source.map(|it| RouteAttribute::PrefSource(it.into())));
             route
         };
-        let new = self.present.iter().filter(|&(place, kind)| before.get(place) != Some(kind));
-        let failure = netlink.change_all(new.map(request).map(Message::NewRoute))?;
+        let new = self.present.iter().filter(|&(place, route)| before.get(place) != Some(route));
+        let new = new.map(|(place, &(kind, source))| Message::NewRoute(request(place, kind, source)));
+        let failure = netlink.change_all(new)?;
         if let Some(error) = failure.filter(|_| !std::mem::replace(&mut self.failing, true)) {
             tracing::error!(
                 "traffic from the overlay may take the default route: cannot add to table {TABLE}: {error}"
             );
         }
         let gone = before.iter().filter(|(place, _)| !self.present.contains_key(place));
-        netlink.change_all(gone.map(request).map(Message::DelRoute)).map(drop)
+        netlink
+            .change_all(gone.map(|(place, &(kind, _))| Message::DelRoute(request(place, kind, None))))
+            .map(drop)
     }
 }
 

@@ -393,7 +393,7 @@ impl KernelThread {
         (self.fence.diverted, self.fence.own) = (self.diverted(), self.routes.own_pieces());
         self.fence.backing = self.backing.guards(&self.routes);
         self.fence.want(now, &self.config, self.subnets.networks(), &self.exit);
-        self.fence.install(&mut self.requests, self.device)?;
+        self.fence.install(&mut self.requests, self.device, &self.routes)?;
         if self.fence.tables() == *self.rules.fenced() { Ok(()) } else { self.mend_rules(now) }
     }
 

@@ -53,6 +53,13 @@ pub fn address(address: &RouteAddress) -> Option<IpAddr> {
     }
 }
 
+pub fn source_of(route: &RouteMessage) -> Option<IpAddr> {
+    route
+        .attributes
+        .iter()
+        .find_map(|it| if let RouteAttribute::PrefSource(it) = it { address(it) } else { None })
+}
+
 pub fn metric(route: &RouteMessage) -> Option<u32> {
     route
         .attributes

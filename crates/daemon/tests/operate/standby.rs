@@ -24,6 +24,27 @@ fn a_gateway_without_carrier_reaches_a_single_address_by_its_standby() {
 }
 
 #[test]
+fn a_gateway_without_carrier_does_not_send_to_its_standby_from_a_shared_address() {
+    let _together = together();
+    let mut world = gateways(3, LAN);
+    for node in [1, 2] {
+        let config = world.read(node, "toml").replace("addresses = [", "addresses = ['10.53.0.1', ");
+        std::fs::write(world.path(node, "toml"), config).unwrap();
+        world.crash(node);
+        // The kernel's own choice is the device's first address.
+        world.run(node, "ip -4 address flush dev neap0");
+        world.start(node);
+    }
+    world.converge();
+    world.run(2, "ip link set far down");
+    world.until("the standby is used", || world.is_served_by(2, "node3"));
+    let has_source = |source| world.run(2, "ip route get 10.60.1.9").contains(&format!("src {source} "));
+    world.until("its own address is the source", || has_source("10.9.0.2"));
+    world.reload(2, &world.read(2, "toml").replace("'10.9.0.2', ", "")).unwrap();
+    assert!(has_source("10.53.0.1"));
+}
+
+#[test]
 fn a_restart_of_a_gateway_whose_lan_is_down_refuses_nothing_that_goes_to_its_standby() {
     let _together = together();
     let mut world = gateways(3, LAN);

@@ -8,10 +8,10 @@ use ipnet::IpNet;
 use neap_core::Time;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
-use super::message::{Kind, recognise, source_of, whole};
+use super::message::{Kind, recognise, whole};
 use super::{Routes, Want, block_around, networks_of, source};
 use crate::kernel::netlink::Netlink;
-use crate::kernel::route_message::{FAMILIES, ours};
+use crate::kernel::route_message::{FAMILIES, ours, source_of};
 use crate::state::State;
 
 impl Routes {

@@ -1,7 +1,5 @@
 //! How each kind of route is written to the kernel, and known again when it is read back.
 
-use std::net::IpAddr;
-
 use ipnet::IpNet;
 use neap_packet::is_default;
 use netlink_packet_route::RouteNetlinkMessage as Message;
@@ -9,7 +7,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, Rout
 
 use super::{Routes, source};
 use crate::kernel::exit::{self, table_for};
-use crate::kernel::route_message::{address, metric, place, route_to};
+use crate::kernel::route_message::{metric, place, route_to, source_of};
 
 /// Above what hosts give their own routes, so an equal prefix of theirs wins.
 const DEVICE_METRIC: u32 = 2048;
@@ -77,13 +75,6 @@ impl Routes {
         }
         if add { Message::NewRoute(route) } else { Message::DelRoute(route) }
     }
-}
-
-pub fn source_of(route: &RouteMessage) -> Option<IpAddr> {
-    route
-        .attributes
-        .iter()
-        .find_map(|it| if let RouteAttribute::PrefSource(it) = it { address(it) } else { None })
 }
 
 pub fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {

@@ -242,6 +242,11 @@ impl Routes {
         self.dirty.extend(self.outdated.iter().copied().chain(self.defaults()).collect::<Vec<_>>());
     }
 
+    /// The source of the host's own traffic into the device for the prefix.
+    pub fn source(&self, prefix: IpNet) -> Option<IpAddr> {
+        source(&self.sources, prefix)
+    }
+
     pub fn served(&self) -> &BTreeSet<IpNet> {
         &self.served
     }
