@@ -66,8 +66,8 @@ const AUDIT_EVERY: Span = Span::secs(60);
 const MEND_AFTER: Span = Span::millis(200);
 /// By then every node has a route to a new address.
 const KNOWN_AFTER: Span = Span::secs(3);
-/// How often the host is looked at during a backlog of routes.
-const LOOK_EVERY: Span = Span::secs(1);
+/// How often the host is looked at during a backlog of routes. A route that someone removes must be back within a second.
+const LOOK_EVERY: Span = Span::millis(750);
 
 /// The signals that the kernel thread handles. Block them before starting any thread.
 pub fn signals() -> SigSet {
@@ -281,6 +281,8 @@ impl KernelThread {
             }
             if now >= self.next_audit {
                 self.next_audit = now + AUDIT_EVERY;
+                // What only the audit finds would wait with any backlog.
+                self.routes.put_back(&mut self.requests)?;
                 self.routes.audit(now, &mut self.requests, false)?;
                 self.fence.audit(&mut self.requests)?;
                 self.raise_fence(now)?;
