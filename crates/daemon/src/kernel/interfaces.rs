@@ -80,16 +80,24 @@ impl Interfaces {
         self.all.iter().filter(|(_, it)| it.group == DEVICE_GROUP && it.is_tun)
     }
 
-    /// Deletes the device that an earlier run left under another name, with the addresses on it.
+    /// The devices that earlier runs left under other names.
+    fn former_devices(&self, device: u32) -> impl Iterator<Item = (&u32, &Entry)> {
+        self.our_devices().filter(move |&(&index, it)| index != device && !it.running)
+    }
+
+    pub fn has_former_device(&self, device: u32) -> bool {
+        self.former_devices(device).next().is_some()
+    }
+
+    /// Its addresses and routes go with it.
     pub fn delete_former_device(&self, netlink: &mut Netlink, device: u32) -> io::Result<()> {
-        let former = self.our_devices().filter(|&(&index, it)| index != device && !it.running);
         let deletion = |(&index, entry): (&u32, &Entry)| {
             tracing::info!("deleting {}, which an earlier run used", entry.name);
             let mut link = LinkMessage::default();
             link.header.index = index;
             Message::DelLink(link)
         };
-        netlink.change_all(former.map(deletion)).map(drop)
+        netlink.change_all(self.former_devices(device).map(deletion)).map(drop)
     }
 
     pub fn is_running(&self, index: u32) -> bool {

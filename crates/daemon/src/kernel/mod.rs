@@ -130,21 +130,24 @@ impl KernelThread {
         let mut notices = listen()?;
         let mut interfaces = Interfaces::default();
         let whole = interfaces.reload(&mut requests)?;
-        interfaces.delete_former_device(&mut requests, device)?;
         let former = interfaces.addresses(device);
         interfaces::readdress(&mut requests, device, &former, &config)?;
         let now = sys::now();
-        // Reading the interfaces again would mean more waits for the routing lock.
-        let complete = notices.notices(|notice| _ = interfaces.apply(notice))? && whole;
-        let next_look = if complete || interfaces.reload(&mut requests)? { Time::NEVER } else { now };
-        let mut on_link = OnLink::default();
-        on_link.read(now, &mut requests, &mut interfaces)?;
         let store = Store::of(&config);
         let shared_addresses = store.with(|state| inheritance::shared_addresses(state, &config));
         let mut routes = Routes::new(device, config.table);
         routes.set_addresses(&config.addresses, &shared_addresses);
         routes.audit(now, &mut requests, true)?;
         let published = Published::new(config.table, routes.guards().next().is_some());
+        if interfaces.has_former_device(device) {
+            routes.renew(&mut requests)?;
+            interfaces.delete_former_device(&mut requests, device)?;
+        }
+        // Reading the interfaces again would mean more waits for the routing lock.
+        let complete = notices.notices(|notice| _ = interfaces.apply(notice))? && whole;
+        let next_look = if complete || interfaces.reload(&mut requests)? { Time::NEVER } else { now };
+        let mut on_link = OnLink::default();
+        on_link.read(now, &mut requests, &mut interfaces)?;
         store.with(|state| routes.recall(now, state, &config.record().prefixes));
         routes.drop_networks_of(&former);
         let last_endpoints = (store.with(|state| inheritance::endpoints(state, &config)), now + KNOWN_AFTER);

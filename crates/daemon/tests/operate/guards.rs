@@ -219,6 +219,26 @@ fn a_restart_onto_another_device_refuses_nothing() {
     world.ping(1, 3);
 }
 
+/// Node 1 is stopped, and is to start on a device that the old one cannot be renamed to. Linux before 6.2 renames none.
+fn stopped_for_a_device_whose_name_is_taken() -> World {
+    let mut world = star(["", "", ""]);
+    world.run(1, "ip tuntap add neap0-new mode tun multi_queue");
+    world.configure(1, "device = 'neap0-new'");
+    world.stop(1);
+    world
+}
+
+#[test]
+fn a_restart_onto_a_device_that_is_made_anew_refuses_nothing() {
+    let _together = together();
+    let mut world = stopped_for_a_device_whose_name_is_taken();
+    world.start_unevenly(2, |world| {
+        assert_eq!(["10.9.0.3", "fd00:9::3"].map(|it| world.way(1, it)), ["overlay"; 2]);
+    });
+    assert!(world.attempt(1, "ip link show neap0").is_err());
+    world.ping(1, 3);
+}
+
 #[test]
 fn the_network_of_the_nodes_own_address_leaves_a_gateway_its_networks() {
     let _together = together();

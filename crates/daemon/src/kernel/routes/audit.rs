@@ -69,6 +69,12 @@ impl Routes {
             .map(drop)
     }
 
+    /// Replaces at once the routes that lead into another device.
+    pub fn renew(&self, netlink: &mut Netlink) -> io::Result<()> {
+        let outdated = self.present.iter().filter(|it| it.1.is_device() && self.outdated.contains(&it.0));
+        netlink.change_all(outdated.map(|&route| self.request(self.table_of(route), route, true))).map(drop)
+    }
+
     fn adopt(&mut self, now: Time) {
         let strays = self.strays.iter().map(|it| it.1);
         let routes = self.present.iter().copied().chain(strays).map(|route| (whole(route), route.1));
