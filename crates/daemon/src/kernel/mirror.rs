@@ -68,6 +68,8 @@ struct Entry {
     alive: bool,
     /// It has no carrier, and the kernel uses it all the same, as it does unless it is told to ignore such routes.
     is_stuck: bool,
+    /// Of routes with the same prefix and metric the kernel uses the first. A notice of such a route leads to a new dump.
+    position: usize,
     /// How many of the latest dumps lacked it.
     missed: u8,
     expires: Time,
@@ -86,6 +88,11 @@ impl Mirror {
     pub fn stuck(&self) -> impl Iterator<Item = &Route> {
         let stuck = self.0.iter().filter(|it| it.1.is_stuck).map(|it| it.0);
         stuck.filter(|it| it.gateway.is_none() || it.prefix.addr().is_ipv4())
+    }
+
+    /// Of two routes with the same prefix and metric, the kernel prefers the one for which this is less.
+    pub fn position(&self, route: &Route) -> usize {
+        self.0.get(route).map_or(usize::MAX, |entry| entry.position)
     }
 
     pub fn next_expiry(&self) -> Time {
@@ -123,10 +130,10 @@ impl Mirror {
     /// Returns whether the notice was about a route that is `wanted`.
     pub fn notice(&mut self, notice: &Message, wanted: impl Fn(&Route) -> bool) -> bool {
         let (Message::NewRoute(message) | Message::DelRoute(message)) = notice else { return false };
-        let hops = hops(message, wanted);
+        let (hops, position) = (hops(message, wanted), self.0.len());
         for &route in &hops {
             match entry(message).filter(|_| matches!(notice, Message::NewRoute(_))) {
-                Some(entry) => self.0.insert(route, entry),
+                Some(entry) => self.0.insert(route, Entry { position, ..entry }),
                 None => self.0.remove(&route),
             };
         }
@@ -172,7 +179,8 @@ impl Mirror {
 fn entry(route: &RouteMessage) -> Option<Entry> {
     let alive = !route.header.flags.intersects(RouteFlags::LinkDown | RouteFlags::Dead);
     let is_stuck = !alive && !route.header.flags.contains(RouteFlags::Dead);
-    let mut entry = Entry { alive, is_stuck, missed: 0, expires: Time::NEVER, has_next_hop_object: false };
+    let mut entry =
+        Entry { alive, is_stuck, position: 0, missed: 0, expires: Time::NEVER, has_next_hop_object: false };
     for attribute in &route.attributes {
         match attribute {
             RouteAttribute::CacheInfo(info) if info.expires != 0 => {

@@ -253,11 +253,16 @@ impl Subnets {
             networks.entry(network).or_default().on_dead_interface = true;
         }
         let stuck = self.mirror.stuck().filter(|it| it.table == MAIN_TABLE && !is_default(it.prefix));
-        let stuck: BTreeSet<_> = stuck.map(|it| (it.prefix, it.metric)).collect();
-        let rank = |prefix: IpNet, metric: Option<u32>| (prefix.prefix_len(), Reverse(metric.unwrap_or(0)));
+        let rank = |it: &Route| {
+            (it.prefix.prefix_len(), Reverse((it.metric.unwrap_or(0), self.mirror.position(it))))
+        };
+        let mut stuck: Vec<_> = stuck.map(|it| (it.prefix, rank(it))).collect();
+        stuck.sort_unstable();
+        // Only the best for each prefix is kept.
+        let stuck = BTreeMap::from_iter(stuck);
         let is_hidden = |route: &Route, network| {
-            let mut around = outwards(network).flat_map(|it| stuck.range((it, None)..=(it, Some(u32::MAX))));
-            route.table == MAIN_TABLE && around.any(|it| rank(it.0, it.1) > rank(route.prefix, route.metric))
+            let mut around = outwards(network).filter_map(|it| stuck.get(&it));
+            route.table == MAIN_TABLE && around.any(|&it| it > rank(route))
         };
         for &(route, alive) in routes {
             for network in self.scope.reached_by(&route) {

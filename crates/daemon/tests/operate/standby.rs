@@ -140,6 +140,26 @@ fn a_route_that_a_port_without_carrier_hides_is_no_way_to_a_lan() {
     }
 }
 
+#[test]
+fn of_two_ports_on_a_lan_the_one_that_the_kernel_uses_must_have_its_carrier() {
+    let _together = together();
+    let world = gateways(3, LAN);
+    world.run(
+        2,
+        "set -e; ip link add spare up type veth peer name router; ip link set router up
+        ip address add 10.60.1.2/24 dev spare; ip address add fd60:0:1::2/64 dev spare nodad",
+    );
+    let is_announced = || world.status(2).unwrap().prefixes.len() == 4;
+    world.run(2, "ip link set router down");
+    world.until("the kernel has seen it", || world.run(2, "ip route show dev spare").contains("linkdown"));
+    world.neap(2, "reload");
+    assert!(is_announced());
+    world.run(2, "ip link set router up && ip link set far down");
+    world.until("the standby is used", || world.is_served_by(1, "node3") && world.is_served_by(2, "node3"));
+    world.run(2, "ip link set lan down");
+    world.until("the other port is used", is_announced);
+}
+
 /// Node 1 is on the LAN that node 2 announces, and is then given a peer there for each IP version.
 fn host_with_peers_on_a_shared_lan() -> World {
     let world = gateways(2, LAN);
