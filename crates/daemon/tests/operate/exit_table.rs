@@ -435,15 +435,31 @@ fn the_decoy_does_not_replace_a_deprecated_address_and_still_keeps_it_from_passi
     }
 }
 
-#[test]
-fn an_announced_address_on_lo_makes_its_calls_by_the_exit_and_answers_calls_from_outside() {
-    let _together = together();
-    let addresses = ["10.53.0.53", "fd53::53"];
-    let world = network(&format!("announce = {addresses:?}"), "30.0.3.9");
+const ON_LO: [&str; 2] = ["10.53.0.53", "fd53::53"];
+
+fn client_with_addresses_on_lo() -> World {
+    let world = network(&format!("announce = {ON_LO:?}"), "30.0.3.9");
     world.browses_by_the_exit();
     world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
     world.run(1, "ip address add 10.53.0.53 dev lo && ip address add fd53::53 dev lo");
-    for (from, server) in addresses.into_iter().zip(SERVERS) {
+    world
+}
+
+#[test]
+#[should_panic(expected = "known issue: a call from a low port is taken for an answer")]
+fn an_announced_address_on_lo_calls_by_the_exit_from_any_port() {
+    let _together = together();
+    let world = client_with_addresses_on_lo();
+    let way = |port| world.connects(Type::STREAM, Some((ON_LO[0], port)), SERVERS[0]);
+    world.until("it has its rules", || world.run(1, "ip rule").contains(ON_LO[0]) && way(0) == "overlay");
+    assert_eq!(way(5000), "overlay", "known issue: a call from a low port is taken for an answer");
+}
+
+#[test]
+fn an_announced_address_on_lo_makes_its_calls_by_the_exit_and_answers_calls_from_outside() {
+    let _together = together();
+    let world = client_with_addresses_on_lo();
+    for (from, server) in ON_LO.into_iter().zip(SERVERS) {
         for kind in [Type::STREAM, Type::DGRAM] {
             world.until("it takes the exit", || {
                 world.run(1, "ip rule; ip -6 rule").contains(from)
@@ -457,6 +473,10 @@ fn an_announced_address_on_lo_makes_its_calls_by_the_exit_and_answers_calls_from
             world.way(1, &format!("{server} from {from} ipproto tcp sport 22 dport 40000")),
             "default"
         );
+        let marked = |mark| {
+            world.way(1, &format!("{server} from {from} mark {mark} ipproto tcp sport 40000 dport 80"))
+        };
+        assert_eq!([5, 78].map(marked), ["overlay", "default"]);
     }
     assert_eq!(world.counted(2), [0, 0, 0]);
 }

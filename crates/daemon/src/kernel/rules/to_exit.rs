@@ -35,13 +35,10 @@ pub fn to_exit(exit: &Exit, family: AddressFamily) -> Vec<Rule> {
     let outbound = Rule { marks: Marks::None, ..Rule::lookup(exit::TABLE) };
     // An announced address may be called from outside too, but the calls that it makes are the overlay's.
     for from in exit.announced(family).map(Some) {
-        rules.push(Rule { from, source_ports: CLIENT_PORTS, ..outbound.clone() });
-        let ping = Rule {
-            from,
-            protocol: Some(IpProtocol::Icmp),
-            destination_ports: ECHO_REQUEST,
-            ..outbound.clone()
-        };
+        rules.push(Rule { from, marks: Marks::Tunnels, jump: Some(PRIORITY + 1), ..Rule::default() });
+        let call = Rule { from, ..Rule::lookup(exit::TABLE) };
+        rules.push(Rule { source_ports: CLIENT_PORTS, ..call.clone() });
+        let ping = Rule { protocol: Some(IpProtocol::Icmp), destination_ports: ECHO_REQUEST, ..call };
         rules.extend((family == AddressFamily::Inet).then_some(ping));
     }
     let answers = || exit.addresses(family).map(|it| Rule { from: Some(it), ..Rule::lookup(MAIN_TABLE) });
