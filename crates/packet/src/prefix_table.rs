@@ -102,11 +102,9 @@ impl PrefixTable {
         let around = |length| IpNet::new_assert(destination, length).trunc();
         let mut cover = self.slots.cover(destination);
         let Some((length, _)) = cover.next_back().filter(|it| !self.is_ours(it.1)) else { return };
-        let has_both = |(wider, slot): (u8, &Slot)| {
-            self.is_ours(slot) && !is_default(destination, wider) && around(wider).contains(&source)
-        };
-        let is_behind = |(length, slot)| self.is_ours(slot) && length < IpNet::from(source).prefix_len();
-        if cover.any(has_both) && self.slots.longest(source).is_some_and(is_behind) {
+        let is_served = |(length, slot)| self.is_ours(slot) && !is_default(destination, length);
+        let is_behind = |it: (u8, _)| is_served(it) && it.0 < IpNet::from(source).prefix_len();
+        if cover.any(is_served) && self.slots.longest(source).is_some_and(is_behind) {
             let mut returning = self.returning.lock().unwrap();
             if returning.len() < MAX_SENDERS {
                 returning.insert((around(length), Some(source)));

@@ -319,6 +319,19 @@ fn a_dead_branchs_packets_are_not_given_to_a_router_that_is_known_to_send_them_b
     }
 }
 
+#[test]
+fn a_router_is_known_to_send_packets_back_by_a_machine_in_any_of_the_hubs_networks() {
+    let _together = together();
+    let mut world = hub_with_router();
+    world.run(1, "ip route add 172.16.0.0/16 via 10.64.0.4");
+    world.run(4, "ip address add 172.16.0.7 dev lo");
+    world.reload(1, &world.read(1, "toml").replace("0/10'", "0/10', '172.16.0.0/16'")).unwrap();
+    world.until("the branch answers", || world.answers(4, &format!("-I 172.16.0.7 {HOST}")));
+    world.crash(3);
+    world.until("the hub has given it up", || world.way(1, HOST) != "overlay");
+    assert_eq!(world.way(1, HOST), "refused");
+}
+
 /// How often one packet for the dead branch comes to a hub that has never seen its router send any.
 fn visits_by_an_untried_router() -> u64 {
     let _together = together();
