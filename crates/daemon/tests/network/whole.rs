@@ -44,17 +44,31 @@ fn masqueraded_udp_passes_though_its_source_port_is_the_daemons() {
     world.until("it has arrived", || world.counted(2) == [1]);
 }
 
-#[test]
-fn another_machines_tunnel_to_our_peer_is_not_taken_for_our_own() {
+/// Whether node 1 drops, as its own, another machine's message to its peer that has this source.
+fn is_taken_for_our_own(source: &str) -> bool {
     let world = World::pair("");
-    let nat = "chain n { type nat hook postrouting priority 100; udp sport 7000 snat to 192.168.7.5:6328; }";
+    let nat =
+        format!("chain n {{ type nat hook postrouting priority 100; udp sport 7000 snat to {source}; }}");
     world.run(1, &format!("nft 'table ip nat {{ {nat}; }}'"));
     world.run(1, "ip route add 192.168.12.2 dev neap0 table 9; ip rule add pref 1 sport 7000 lookup 9");
     let socket = world.within(1, || UdpSocket::bind("10.9.0.1:7000").unwrap());
     socket.send_to(&[4, 0, 0, 0, 7, 7, 7, 7], "192.168.12.2:6328").unwrap();
     // Nobody announces the peer's address, so a packet that passes finds no route.
     world.until("it is counted", || world.counters(1).nested_drops + world.counters(1).no_route_drops > 0);
-    assert_eq!((world.counters(1).nested_drops, world.counters(1).no_route_drops), (0, 1));
+    let counters = world.counters(1);
+    assert_eq!(counters.nested_drops + counters.no_route_drops, 1);
+    counters.nested_drops == 1
+}
+
+#[test]
+fn another_machines_tunnel_to_our_peer_is_not_taken_for_our_own() {
+    assert!(!is_taken_for_our_own("192.168.7.5:6328"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a masqueraded tunnel looks like our own")]
+fn nor_is_it_when_it_is_masqueraded_to_our_address_and_port() {
+    assert!(!is_taken_for_our_own("10.9.0.1:6328"), "known issue: a masqueraded tunnel looks like our own");
 }
 
 #[test]

@@ -370,6 +370,22 @@ fn a_published_port_answers_behind_a_strict_reverse_path_filter() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the filter cannot be told to look at marks")]
+fn a_published_port_answers_behind_a_strict_filter_beside_a_rule_for_a_mark() {
+    let _together = together();
+    let (world, _servers) = publishing("");
+    world.run(
+        1,
+        &format!("ip rule add fwmark 1 lookup 100; sysctl -qw net.ipv4.conf.all.rp_filter=2; {PUBLISH}"),
+    );
+    world.browses_by_the_exit();
+    world.until("it answers behind a loose filter", || answers(&world, "30.0.1.9:80"));
+    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=1 net.ipv4.conf.to2.rp_filter=1");
+    world.neap(1, "reload");
+    assert!(answers(&world, "30.0.1.9:80"), "known issue: the filter cannot be told to look at marks");
+}
+
+#[test]
 fn a_client_without_an_ipv6_address_refuses_a_socket_that_binds_first() {
     let _together = together();
     let world = network("", "30.0.3.9");
@@ -413,9 +429,7 @@ fn without_an_ipv6_address_in_the_overlay_a_source_rule_passes_no_guard_and_sour
     world.until("nothing is left", || settings(&world) == before);
 }
 
-#[test]
-fn the_decoy_does_not_replace_a_deprecated_address_and_still_keeps_it_from_passing_a_guard() {
-    let _together = together();
+fn host_with_a_decoy() -> World {
     let world = World::pair("", "announce = ['2001:db8:7::/64']");
     world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
     world.add_uplink(1);
@@ -425,6 +439,13 @@ fn the_decoy_does_not_replace_a_deprecated_address_and_still_keeps_it_from_passi
     );
     world.run(1, "ip route add unreachable 2001:db8:8::/64");
     world.until("the decoy is there", || world.run(1, "ip address show dev lo").contains("2001:10::78"));
+    world
+}
+
+#[test]
+fn the_decoy_does_not_replace_a_deprecated_address_and_still_keeps_it_from_passing_a_guard() {
+    let _together = together();
+    let world = host_with_a_decoy();
     for lifetime in ["0", "forever", "0"] {
         world.run(1, &format!("ip address change 2001:db8::1/64 dev uplink nodad preferred_lft {lifetime}"));
         world.until("the host's own address is the source, but past no guard", || {
@@ -433,6 +454,18 @@ fn the_decoy_does_not_replace_a_deprecated_address_and_still_keeps_it_from_passi
         });
         assert_eq!(world.run(1, "ip -6 route show dev lo proto kernel"), "");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: only a running daemon deprecates the decoy")]
+fn the_decoy_does_not_replace_an_address_that_is_deprecated_while_no_daemon_runs() {
+    let _together = together();
+    let mut world = host_with_a_decoy();
+    world.crash(1);
+    let has_own_source = || world.run(1, "ip route get 2a00::1").contains("src 2001:db8::1");
+    assert!(has_own_source());
+    world.run(1, "ip address change 2001:db8::1/64 dev uplink nodad preferred_lft 0");
+    assert!(has_own_source(), "known issue: only a running daemon deprecates the decoy");
 }
 
 const ON_LO: [&str; 2] = ["10.53.0.53", "fd53::53"];

@@ -240,6 +240,19 @@ fn a_restart_onto_a_device_that_is_made_anew_refuses_nothing() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: what waited in the old device is lost")]
+fn a_restart_onto_a_device_that_is_made_anew_loses_nothing() {
+    let _together = together();
+    let mut world = stopped_for_a_device_whose_name_is_taken();
+    world.firewall(2, "input", "udp dport 9 counter");
+    world.send_to("10.9.0.2");
+    world.start(1);
+    world.converge();
+    world.ping(1, 2);
+    assert_eq!(world.counted(2), [1], "known issue: what waited in the old device is lost");
+}
+
+#[test]
 fn the_network_of_the_nodes_own_address_leaves_a_gateway_its_networks() {
     let _together = together();
     let behind = "announce_via_default = ['10.9.70.0/24', 'fd00:9:0:70::/64']";
@@ -776,6 +789,18 @@ fn a_gateway_with_only_wider_routes_goes_on_routing_between_its_routers_when_ano
     world.pause(1);
     world.run(1, "ip route flush table all proto 78 type unicast");
     assert_eq!(ways(&world), ["default", "refused", "refused"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: two routers on one interface look alike")]
+fn a_gateway_goes_on_routing_between_two_routers_on_one_interface_when_another_gateway_dies() {
+    let _together = together();
+    let mut world = gateway_with_two_routers();
+    world.run(1, "ip route add 10.71.0.0/16 via 192.168.4.8");
+    world.crash(3);
+    world.until("its own traffic goes to the router", || world.way(1, "10.70.2.7") == "default");
+    let way = world.way(1, "10.70.2.7 from 10.71.0.7 iif to4");
+    assert_eq!(way, "default", "known issue: two routers on one interface look alike");
 }
 
 #[test]

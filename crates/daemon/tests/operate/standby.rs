@@ -216,6 +216,16 @@ fn a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a bound socket meets the guard")]
+fn a_socket_that_is_bound_to_the_uplink_takes_its_default_route_to_a_shared_lan() {
+    let _together = together();
+    let world = gateways(3, LAN);
+    world.until("the guard stands", || world.run(2, "ip route").contains("2000000002"));
+    let route = world.run(2, "ip route get 10.60.1.9 oif uplink");
+    assert!(route.contains("via 192.0.2.2"), "known issue: a bound socket meets the guard: {route}");
+}
+
+#[test]
 fn masquerading_does_not_choose_an_address_that_another_node_has_too() {
     let _together = together();
     let mut world = World::new(4, &[(1, 2), (1, 3)]);
