@@ -8,7 +8,7 @@ Found by a tester of this round's fixes, a Claude model that had not written the
 
 **Fix.** Each interface has its own table, with only the prefixes that the host would route back out of it. A prefix that the host has a route of exactly that length to is left out, and so are longer routes inside one. A prefix counts as known to come back only if the packet came from its router.
 
-**What cannot be fixed.** With two routers on one interface and only wider routes, what one sends to the other looks to the kernel's routing just like what the other sends back. It is dropped, as it must not circle. A route for exactly that network ends it.
+**What cannot be fixed.** With two routers on one interface and only wider routes, what one sends to the other looks to the kernel's routing just like what the other sends back. It is dropped, as it must not circle. A route for exactly that network ends it. `a_gateway_goes_on_routing_between_two_routers_on_one_interface_when_another_gateway_dies` is expected to fail.
 
 **Test.** `a_gateway_goes_on_routing_between_its_networks_when_their_other_gateway_dies`, whose first version passed without the fix, as its summary was never announced, and `a_gateway_with_only_wider_routes_goes_on_routing_between_its_routers_when_another_gateway_dies`. Both failed before.
 

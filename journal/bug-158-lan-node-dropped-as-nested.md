@@ -8,7 +8,7 @@ Fixed. Found by the check of the host's side, by a Claude model that had not wri
 
 **Fix.** The source must also be one of the host's own addresses.
 
-**What is left.** A machine that the gateway masquerades to its own address and port is still taken for the gateway.
+**What is left.** A machine that the gateway masquerades to its own address and port is still taken for the gateway. Only the session's number in the message could tell the two apart, and that was not built. `nor_is_it_when_it_is_masqueraded_to_our_address_and_port` is expected to fail.
 
 **Cost.** A nested message from an address that the host got a moment ago is not caught until the daemon has heard of that address.
 

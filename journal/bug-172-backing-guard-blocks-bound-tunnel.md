@@ -6,8 +6,8 @@
 
 **Cause.** An IPv4 lookup with a device passes over the LAN's route. It met the guard in place of the default route, and the kernel then took the peer to be on the uplink's own link.
 
-**Fix.** A prefix with an encrypted peer in it has no such guard. That also fixes bug 173.
+**Fix.** Such a guard leaves an encrypted peer's address out (see [bug 145](bug-145-withdrawn-anycast-leaks.md)). That also fixes bug 173.
 
 **Test.** `a_tunnel_to_a_peer_on_a_shared_lan_can_take_the_default_route`, which failed before at its wait for the guards to go.
 
-**Cost.** Bug 145 is back for such a LAN: up to a second of the host's own traffic may take the default route when the port goes down, as on 0d14617. A host that is cut off for good is worse. On other shared LANs a program that is bound to another device still meets the guard over IPv4.
+**Still open.** Any other program that is bound to another device meets the guard over IPv4. The kernel returns a refusal before it compares devices, and no rule can match "any bound socket", so it would take a rule for each of the host's interfaces. That was not built. `a_socket_that_is_bound_to_the_uplink_takes_its_default_route_to_a_shared_lan` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** The guard stood in the main table, where the tunnels' datagrams cannot pass it by.
 
-**Fix.** That of bug 172: a prefix with an encrypted peer in it has no such guard. Putting it in table 6328 was set aside, as every such host would then have all the rules of an exit's client.
+**Fix.** That of bug 172: the guard leaves an encrypted peer's address out. Putting it in table 6328 was set aside, as every such host would then have all the rules of an exit's client.
 
 **Test.** `a_tunnel_to_a_peer_on_a_shared_lan_can_take_the_default_route`.
 

@@ -11,3 +11,4 @@
 **Test.** `the_decoy_does_not_replace_a_deprecated_address_and_still_keeps_it_from_passing_a_guard`, which failed before.
 
 **Cost.** It takes a running daemon. If the host's address is deprecated while none runs, the decoy is the source until the next start or the clean-up lines.
+Giving the decoy the lifetime of the host's address would not do, as a router renews only the latter, and the guards could then be passed. `the_decoy_does_not_replace_an_address_that_is_deprecated_while_no_daemon_runs` is expected to fail.

@@ -10,4 +10,6 @@
 
 **Test.** `a_route_that_a_port_without_carrier_hides_is_no_way_to_a_lan`, which failed before.
 
-**Cost.** None is known. Of two routes with the same prefix and metric, the live one still counts, as the daemon does not know their order.
+Of two routes with the same prefix and metric, as with two ports on one LAN, the live one still counted. The daemon now takes their order from the kernel's dump. `of_two_ports_on_a_lan_the_one_that_the_kernel_uses_must_have_its_carrier` failed before.
+
+**Cost.** None is known.

@@ -6,8 +6,9 @@
 
 **Cause.** It takes every rule for source ports to be for TCP, and names TCP when it deletes one. So it cannot delete `fwmark 0 sport 1-65534 lookup 6328`, and tries for ever.
 
-**Not fixed.** The rule keeps traffic to port 65535 from passing a guard (bug 34), for UDP too, and the kernel takes no range that has that port.
-Both packages were 0.2.0, so the scripts could not tell a downgrade. This one is now 0.3.0, and running the clean-up lines by version is next to try. Running them at every upgrade would lift the guards and leak.
-The changelog has the step for going back. `ip -6 rule flush protocol 78` also ends the spin afterwards.
+**Fix.** On a downgrade, the package's `postrm` restarts the daemon as the earlier release, and deletes the rules of the kinds that this one does not know. The others stay, so an exit's client does not leak meanwhile, as it would with the whole clean-up.
+The rule itself has to stay in this release: it keeps traffic to port 65535 from passing a guard (bug 34). So whoever swaps the program by hand still needs the changelog's step, as no code of this release runs then.
 
-**Test.** `the_last_release_can_delete_the_rules_that_an_exits_client_leaves` is expected to fail. It makes that release's deletion with `ip`.
+**Test.** `a_downgrade_leaves_only_rules_that_the_last_release_can_delete_and_they_still_guard` runs the script. It replaces the test that was expected to fail.
+
+**Cost.** One more restart in a downgrade. The script's calls to systemd have not been run.

@@ -10,4 +10,8 @@
 
 **Test.** `a_restart_into_another_table_leaves_no_gap` and `a_restart_onto_another_device_refuses_nothing`. Both failed before.
 
-**Cost.** None. Linux before 6.2 cannot rename a device that is up, so there, or if the new name is taken, the gap remains.
+Linux before 6.2 cannot rename a device that is up, and none can if the new name is taken. There the routes now move to the new device before the old one is deleted, so programs get no errors. `a_restart_onto_a_device_that_is_made_anew_refuses_nothing` failed before.
+
+**Still open.** In that case the packets that waited in the old device are lost. Taking it down to rename it would drop them too. `a_restart_onto_a_device_that_is_made_anew_loses_nothing` is expected to fail.
+
+**Cost.** None.

@@ -216,6 +216,17 @@ fn a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the guard has a hole for the peer")]
+fn the_address_of_a_peer_on_a_shared_lan_is_refused_from_the_moment_that_it_is_lost() {
+    let _together = together();
+    let world = host_with_peers_on_a_shared_lan();
+    world.pause(1);
+    world.run(1, "ip link set lan down");
+    let way = world.way(1, "10.60.1.7 ipproto tcp dport 22");
+    assert_eq!(way, "refused", "known issue: the guard has a hole for the peer");
+}
+
+#[test]
 #[should_panic(expected = "known issue: a bound socket meets the guard")]
 fn a_socket_that_is_bound_to_the_uplink_takes_its_default_route_to_a_shared_lan() {
     let _together = together();

@@ -1,0 +1,13 @@
+# Bug 207: an exit in the operator's table hid a gateway's routed networks
+
+**Found** as a lead by a Claude model that read the code, and confirmed on real daemons by the model that fixed it.
+
+**How it showed.** A gateway with a `table` of its own accepted an exit. It went on announcing a network behind its router, and sent that network's packets back into the overlay.
+
+**Cause.** The exit's route had holes only for the networks that the host is attached to.
+
+**Fix.** It has one for each network that the node serves, for as long as the host has a way there.
+
+**Test.** `an_exit_in_the_operators_table_leaves_a_gateway_the_networks_behind_its_router`, which failed before.
+
+**Cost.** A route for each such network. When the host loses its way there, its own traffic follows the main table for up to a second, as for a LAN, and not the exit.
