@@ -16,10 +16,10 @@ use ipnet::IpNet;
 use neap_core::{Span, Time};
 use neap_packet::is_default;
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, RouteType};
 
 use super::backing;
-use super::exit::Exit;
+use super::exit::{self, Exit};
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, metric, ours, place, route_to, source_of};
 use super::routes::Routes;
@@ -150,6 +150,10 @@ impl Fence {
             let mut route = route_to(table, prefix, kind, metric);
             route.attributes.extend((kind == RouteType::Unicast).then_some(RouteAttribute::Oif(device)));
             route.attributes.extend(source.map(|it| RouteAttribute::PrefSource(it.into())));
+            // IPv4 looks for a new route's gateway among routes of this scope, and would find the exit's in the operator's table.
+            if kind == RouteType::Throw && ![TABLE, exit::TABLE].contains(&table) {
+                route.header.scope = RouteScope::Link;
+            }
             route
         };
         let new = self.present.iter().filter(|&(place, route)| before.get(place) != Some(route));
@@ -161,9 +165,13 @@ impl Fence {
             );
         }
         let gone = before.iter().filter(|(place, _)| !self.present.contains_key(place));
-        netlink
-            .change_all(gone.map(|(place, &(kind, _))| Message::DelRoute(request(place, kind, None))))
-            .map(drop)
+        let deletion = |(place, &(kind, _))| {
+            let mut route = request(place, kind, None);
+            // This matches any scope.
+            route.header.scope = RouteScope::Nowhere;
+            Message::DelRoute(route)
+        };
+        netlink.change_all(gone.map(deletion)).map(drop)
     }
 }
 

@@ -143,6 +143,7 @@ fn an_exit_in_the_operators_table_leaves_a_gateway_the_networks_behind_its_route
     world.raise_lan(1);
     world.run(1, "for v in -4 -6; do ip $v rule add lookup 78; done");
     world.browses_by_the_exit();
+    world.neap(1, "reload");
     let ways = || ["10.61.0.7", "fd61::7"].map(|it| world.way(1, it));
     world.run(1, "ip route add 10.61.0.0/16 via 10.60.1.7 && ip route add fd61::/32 via fd60:0:1::7");
     world.until("the router gets them", || ways() == ["default"; 2]);

@@ -222,7 +222,7 @@ fn a_restart_onto_another_device_refuses_nothing() {
 /// Node 1 is stopped, and is to start on a device that the old one cannot be renamed to. Linux before 6.2 renames none.
 fn stopped_for_a_device_whose_name_is_taken() -> World {
     let mut world = star(["", "", ""]);
-    world.run(1, "ip tuntap add neap0-new mode tun multi_queue");
+    world.run(1, "ip tuntap add neap0-new mode tun");
     world.configure(1, "device = 'neap0-new'");
     world.stop(1);
     world

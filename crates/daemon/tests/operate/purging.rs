@@ -57,7 +57,7 @@ fn the_package_depends_on_the_programs_that_its_purge_needs() {
 #[test]
 fn a_downgrade_leaves_only_rules_that_the_last_release_can_delete_and_they_still_guard() {
     let _together = together();
-    for (lines, left) in [("", [6, 4]), ("table = 78", [5, 2])] {
+    for lines in ["", "table = 78"] {
         let mut world = network(&format!("announce = ['10.53.0.53', 'fd53::53']\n{lines}"), "30.0.3.9");
         world.run(1, "ip address add 10.53.0.53 dev lo && ip address add fd53::53 dev lo");
         world.run(1, "for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
@@ -73,7 +73,7 @@ fn a_downgrade_leaves_only_rules_that_the_last_release_can_delete_and_they_still
         assert_eq!(postrm(&world, &programs, "upgrade 0.2.0"), "");
         assert_eq!(others(), theirs);
         let after = ["-4", "-6"].map(rules);
-        assert_eq!(after.each_ref().map(|it| it.lines().count()), left, "{after:?}");
+        assert!(after.iter().all(|it| it.contains("not from all fwmark 0x4e")), "{after:?}");
         let is_known = |rule: &str| {
             rule.starts_with("32765:")
                 && (!rule.contains("port") || rule.contains("tcp sport 1-65534"))

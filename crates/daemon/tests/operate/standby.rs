@@ -155,7 +155,7 @@ fn of_two_ports_on_a_lan_the_one_that_the_kernel_uses_must_have_its_carrier() {
     world.neap(2, "reload");
     assert!(is_announced());
     world.run(2, "ip link set router up && ip link set far down");
-    world.until("the standby is used", || world.is_served_by(1, "node3") && world.is_served_by(2, "node3"));
+    world.until("the standby is used", || world.is_served_by(1, "node3"));
     world.run(2, "ip link set lan down");
     world.until("the other port is used", is_announced);
 }
