@@ -55,6 +55,8 @@ pub struct State {
     pub anycast: BTreeMap<IpAddr, SavedAnycast>,
     /// By peer, where each encrypted one last was.
     pub paths: BTreeMap<String, KnownPath>,
+    /// By peer, the configured address beyond a router at which its tunnel last worked, and the host's own address then.
+    pub reached: BTreeMap<String, (IpAddr, IpAddr)>,
     /// Which tunnel each of those names stood for.
     pub peers: BTreeMap<String, KnownPeer>,
 }
@@ -300,6 +302,7 @@ mod tests {
             drained: true,
             drained_peers: ["wg1".to_owned()].into(),
             guards: vec!["10.1.0.0/24".parse().unwrap()],
+            reached: [("lon".into(), ([10, 4, 0, 1].into(), [10, 5, 0, 1].into()))].into(),
             outline: "name = 'fra'\nid = 1\n".into(),
             nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
             nodes_follow_guards: true,

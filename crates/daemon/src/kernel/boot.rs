@@ -67,6 +67,7 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     }
     let endpoints = Store::of(config).with(|state| {
         routes.recall(now, state, &config.record().prefixes);
+        routes.set_reached(inheritance::reached(state, &interfaces));
         inheritance::endpoints(state, config)
     });
     let attached = interfaces.networks(NO_DEVICE, &[]);

@@ -9,6 +9,7 @@ use neap_core::Time;
 use neap_packet::Change;
 
 use super::KernelThread;
+use super::interfaces::Interfaces;
 use crate::config::{Config, PeerKind};
 use crate::forward::Plane;
 use crate::state::State;
@@ -29,12 +30,19 @@ pub fn endpoints(state: &State, config: &Config) -> BTreeSet<IpAddr> {
     configured.chain(last).map(|address| address.to_canonical()).collect()
 }
 
+/// Those of them that the host's own routes are known to lead to, as it is still where it reached them from.
+pub fn reached(state: &State, interfaces: &Interfaces) -> BTreeSet<IpAddr> {
+    let is_ours = |address| interfaces.indices().any(|index| interfaces.can_use(index, address));
+    state.reached.values().filter(|it| is_ours(it.1)).map(|it| it.0).collect()
+}
+
 impl KernelThread {
     /// Gives the last run's prefixes this run's routes, before any rule of that run goes.
     pub(super) fn take_over_routes(&mut self, now: Time) -> io::Result<()> {
         self.new_addresses.extend(self.routes.passed_over.iter().map(|&address| (address, now)));
         self.choose_sources(now, &self.config.clone());
         let endpoints = self.last_endpoints.0.clone();
+        self.routes.set_reached(self.shared.store.with(|state| reached(state, &self.interfaces)));
         self.routes.set_filter(&self.config.filter, &endpoints);
         self.routes.sweep(now);
         self.exit = self.needed_exit(&endpoints);
@@ -55,6 +63,7 @@ impl KernelThread {
         if endpoints != *self.routes.endpoints() && self.backing.prefixes().next().is_some() {
             self.surroundings.invalidate();
         }
+        self.routes.set_reached(self.shared.store.with(|state| reached(state, &self.interfaces)));
         self.routes.set_filter(&self.host.filter, &endpoints);
         endpoints
     }

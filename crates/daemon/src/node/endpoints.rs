@@ -3,7 +3,7 @@
 //! The address at which a peer was last heard may be outdated, and so may an old answer for its name, or an address on a
 //! network that the host has left. None of them may cost the overlay a network that it has had.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
@@ -52,6 +52,33 @@ impl Node {
             && live.any(|(_, record)| record.prefixes.iter().any(|&it| !is_default(it) && it.contains(&ip)))
     }
 
+    /// A tunnel that works at its configured address shows that the host's own routes lead to the network around it. The
+    /// kernel thread leaves that network to them, until the peer or the host moves.
+    fn remember_reached(&self) {
+        let before = self.kernel.store.with(|state| state.reached.clone());
+        if before.is_empty() && self.endpoints.contested.is_empty() {
+            return;
+        }
+        let reached = self.peers.iter().filter_map(|(link, peer)| {
+            let (locator, known) = (&peer.dialer()?.locator, before.get(&peer.name).copied());
+            let remote = locator.path().map(|path| path.remote.ip().to_canonical());
+            let known = known.filter(|known| remote.is_none_or(|remote| remote == known.0));
+            let is_meant = |&ip: &IpAddr| {
+                known.is_some()
+                    || locator.configured.iter().any(|it| it.ip().to_canonical() == ip)
+                        && !self.endpoints.once_attached.contains(&ip)
+            };
+            let working = remote.filter(is_meant).filter(|_| self.router.table().port(link).is_some());
+            Some((peer.name.clone(), working.zip(locator.source().map(|it| it.to_canonical())).or(known)?))
+        });
+        let reached: BTreeMap<_, _> = reached.collect();
+        if reached != before {
+            self.kernel.store.with(|state| state.reached = reached);
+            self.kernel.change_routes(Vec::new());
+            self.kernel.save();
+        }
+    }
+
     pub(super) fn review_endpoints(&mut self, now: Time) {
         let mut addresses = Addresses::default();
         let before = std::mem::take(&mut self.endpoints.once_attached);
@@ -87,6 +114,7 @@ impl Node {
                 format_args!("{name}: not calling it at {ip}, which is in another node's network"),
             );
         }
+        self.remember_reached();
         if addresses != self.endpoints.addresses {
             self.endpoints.addresses = addresses;
             self.endpoints.contested.clone().into_iter().for_each(|node| self.read_record(now, node));

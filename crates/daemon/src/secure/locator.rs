@@ -117,7 +117,7 @@ impl Locator {
     }
 
     /// The host's address at which the peer was last heard.
-    pub(super) fn source(&self) -> Option<Ipv6Addr> {
+    pub fn source(&self) -> Option<Ipv6Addr> {
         self.found?.inward.local
     }
 

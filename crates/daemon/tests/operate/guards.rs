@@ -484,6 +484,29 @@ fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_but_against_the_tu
     assert_eq!(world.way(1, "20.0.0.1"), "default");
 }
 
+#[test]
+fn the_network_in_which_a_tunnel_works_is_left_to_the_hosts_routes_until_the_host_moves() {
+    let _together = together();
+    let mut world = crate::exits::network("", "30.0.3.9");
+    world.reload(3, &world.read(3, "toml").replace("'0.0.0.0/0', '::/0'", "'30.0.3.0/24'")).unwrap();
+    world.until("the exit is gone", || world.way(1, "20.0.0.1") == "default");
+    world.stop(1);
+    // The prefix was in use for a moment, as before the peer's name has been looked up.
+    world.run(1, "ip route add unreachable 30.0.3.0/24 table 6328 proto 78 metric 2000000000");
+    world.start(1);
+    world.converge();
+    world.until("its neighbours answer", || world.answers(1, "30.0.3.2"));
+    world.crash(3);
+    world.stop(1);
+    world.start(1);
+    world.until("it runs", || world.status(1).is_some());
+    world.neap(1, "reload");
+    assert_eq!(world.way(1, "30.0.3.2"), "default");
+    world.run(1, "ip address add 30.0.2.9/24 dev to2 && ip route replace default via 30.0.2.2");
+    world.run(1, "ip address delete 30.0.1.9/24 dev to2");
+    world.until_refused(1, &["30.0.3.2"]);
+}
+
 /// Node 1 is stopped, and the name of its absent peer leads into node 3's network.
 fn stopped_with_a_name_in_the_branch() -> World {
     let mut world = with_absent_peer("", "endpoint = 'localhost'");

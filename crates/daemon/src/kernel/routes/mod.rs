@@ -73,6 +73,8 @@ pub struct Routes {
     next_release: Time,
     /// The host's filter, and the same with the peers' addresses.
     filters: (Filter, Filter),
+    /// Those of the addresses that the host's own routes are known to lead to.
+    reached: BTreeSet<IpAddr>,
     /// The prefixes that have a peer's address in them and are not routed, or lately were not.
     sieved: BTreeSet<IpNet>,
     /// The routes in a table that an earlier run used. They stay until this run has its own.
@@ -107,6 +109,7 @@ impl Routes {
             awaited: BTreeMap::new(),
             next_release: Time::NEVER,
             filters: Default::default(),
+            reached: BTreeSet::new(),
             sieved: BTreeSet::new(),
             strays: Vec::new(),
             outdated: BTreeSet::new(),
@@ -190,7 +193,21 @@ impl Routes {
     /// Why a prefix that is not routed would be refused now. The control thread decides on those that are.
     fn refusal(&self, prefix: IpNet) -> Option<Refusal> {
         self.wanted.get(&prefix).filter(|&&want| want != Want::Routed)?;
-        self.filters.1.check(prefix).err()
+        let is_reached = || self.reached.range(prefix.network()..=prefix.broadcast()).next().is_some();
+        match self.filters.1.check(prefix).err()? {
+            Refusal::Endpoint if is_reached() => Some(Refusal::Attached),
+            why => Some(why),
+        }
+    }
+
+    /// The host is as good as attached to a prefix with one of these peers' addresses in it.
+    pub fn set_reached(&mut self, reached: BTreeSet<IpAddr>) {
+        let before = std::mem::replace(&mut self.reached, reached);
+        for prefix in (&before ^ &self.reached).into_iter().flat_map(|address| outwards(address.into())) {
+            if self.has(prefix) {
+                self.touch(prefix);
+            }
+        }
     }
 
     /// `endpoints` are the addresses of encrypted peers.
