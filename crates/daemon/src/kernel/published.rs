@@ -7,6 +7,8 @@
 //! meta mark 0 ct status dnat ct direction reply ct original daddr ADDRESS meta mark set 78
 //! ```
 //!
+//! A caller that came out of the overlay, as by the exit, must be answered that way. Its connection gets a label, and no mark.
+//!
 //! In a table of the operator's, the tunnels pass all of the overlay's routes by. An answer may be for a caller in the
 //! overlay, so there it gets [`ANSWER_MARK`], which passes only the exit by.
 //!
@@ -36,16 +38,20 @@ use crate::config::MAIN_TABLE;
 use crate::sys::udp::MARK;
 
 pub const ANSWER_MARK: u32 = MARK + 1;
-const TABLE: &str = "neap";
+/// The label of a connection that came out of the overlay.
+const INSIDE: u128 = 1 << 78;
+/// An operator may well have called a table `neap`.
+const TABLE: &str = "neap_daemon";
 const CHAIN: &str = "published";
 /// The kernel numbers the contents of a new table from 1, and the chain comes first.
 const FIRST_RULE: u64 = 2;
 /// After DNAT, and after the chains in which an operator sets marks, so that those win.
 const PRIORITY: i32 = libc::NF_IP_PRI_NAT_DST + 10;
 /// The attributes of a `ct` expression, and the values that they take here. The library has no type for them.
-const CT_REGISTER: u16 = 1;
+const CT_READ: u16 = 1;
 const CT_KEY: u16 = 2;
 const CT_DIRECTION: u16 = 3;
+const CT_SET: u16 = 4;
 const ORIGINAL: u8 = 0;
 const REPLY: u8 = 1;
 const STATUS_DNAT: u32 = 1 << 5;
@@ -55,8 +61,8 @@ const FIB_DADDR_OIF: [(u16, i32); 3] = [(1, libc::NFT_REG_1), (2, 1), (3, 2)];
 #[derive(Default)]
 pub struct Published {
     mark: u32,
-    /// The addresses that the table was last written for, and the device if it marks the callers' packets too.
-    written: (Vec<IpAddr>, Option<u32>),
+    /// The addresses that the table was last written for, and whether it marks the callers' packets too.
+    written: (Vec<IpAddr>, bool),
     /// The interfaces that count marks. `None` if the last run may have left some.
     counting: Option<BTreeSet<String>>,
     failing: bool,
@@ -86,7 +92,7 @@ impl Published {
         if is_idle {
             return;
         }
-        let outcome = self.write(addresses, Some(device).filter(|_| !strict.is_empty()));
+        let outcome = self.write(addresses, device, !strict.is_empty());
         if let (false, Err(error)) = (std::mem::replace(&mut self.failing, outcome.is_err()), outcome) {
             tracing::warn!(
                 "ports published by DNAT may not answer: cannot write nftables table {TABLE}: {error}"
@@ -94,7 +100,7 @@ impl Published {
         }
     }
 
-    fn write(&mut self, addresses: &[IpAddr], device: Option<u32>) -> io::Result<()> {
+    fn write(&mut self, addresses: &[IpAddr], device: u32, is_strict: bool) -> io::Result<()> {
         let table = || TableMessage { attributes: vec![TableAttribute::Name(TABLE.into())] };
         let first_rule = vec![
             RuleAttribute::Table(TABLE.into()),
@@ -102,7 +108,7 @@ impl Published {
             RuleAttribute::Handle(FIRST_RULE),
         ];
         let question = NfTablesMessage::GetRule(RuleMessage { attributes: first_rule });
-        if (addresses, device) == (&self.written.0, self.written.1)
+        if (addresses, is_strict) == (&self.written.0, self.written.1)
             && exchange(vec![encode(question, NLM_F_ACK)]).is_ok()
         {
             return Ok(());
@@ -110,11 +116,14 @@ impl Published {
         let mut changes = vec![NfTablesMessage::NewTable(table()), NfTablesMessage::DeleteTable(table())];
         if !addresses.is_empty() {
             changes.extend([NfTablesMessage::NewTable(table()), NfTablesMessage::NewChain(chain())]);
+            changes.push(NfTablesMessage::NewRule(label_rule(device)));
             changes.extend(
                 addresses.iter().map(|&address| NfTablesMessage::NewRule(rule(address, self.mark, None))),
             );
-            let called = addresses.iter().filter(|it| it.is_ipv4() && device.is_some());
-            changes.extend(called.map(|&address| NfTablesMessage::NewRule(rule(address, self.mark, device))));
+            let called = addresses.iter().filter(|it| it.is_ipv4() && is_strict);
+            changes.extend(
+                called.map(|&address| NfTablesMessage::NewRule(rule(address, self.mark, Some(device)))),
+            );
         }
         let last = changes.len() - 1;
         // The kernel makes a batch's changes all at once. It answers each failure, and is asked to confirm the last.
@@ -125,7 +134,7 @@ impl Published {
         });
         let [begin, end] = [ControlMessage::BatchBegin, ControlMessage::BatchEnd].map(|it| encode(it, 0));
         exchange([begin].into_iter().chain(changes).chain([end]).collect())?;
-        self.written = (addresses.to_vec(), device);
+        self.written = (addresses.to_vec(), is_strict);
         Ok(())
     }
 }
@@ -142,46 +151,86 @@ fn chain() -> ChainMessage {
     ChainMessage { attributes }
 }
 
+fn value(bytes: &[u8]) -> DataAttribute {
+    DataAttribute::Value(bytes.to_vec())
+}
+
+fn compare(operator: Operator, bytes: &[u8]) -> Expressions {
+    Expressions::Cmp(vec![Cmp::SourceRegister(Register::Reg1), Cmp::Op(operator), Cmp::Data(value(bytes))])
+}
+
+fn mask(bits: &[u8]) -> Expressions {
+    Expressions::Bitwise(vec![
+        Bitwise::SourceRegister(Register::Reg1),
+        Bitwise::DestinationRegister(Register::Reg1),
+        Bitwise::Length(bits.len() as u32),
+        Bitwise::Mask(value(bits)),
+        Bitwise::Xor(value(&vec![0; bits.len()])),
+    ])
+}
+
+fn load(bytes: &[u8]) -> Expressions {
+    Expressions::Immediate(vec![
+        Immediate::DestinationRegister(Register::Reg1),
+        Immediate::Data(value(bytes)),
+    ])
+}
+
+fn meta(key: MetaKey) -> Expressions {
+    Expressions::Meta(vec![Meta::Key(key), Meta::DestinationRegister(Register::Reg1)])
+}
+
+fn number((kind, number): (u16, i32)) -> DefaultNla {
+    DefaultNla::new(kind, number.to_be_bytes().to_vec())
+}
+
+/// The kind of `register` says whether the key is read or set.
+fn tracked(register: u16, key: i32, direction: Option<u8>) -> Expressions {
+    let numbers = [(register, libc::NFT_REG_1), (CT_KEY, key)].map(number);
+    let direction = direction.map(|it| DefaultNla::new(CT_DIRECTION, vec![it]));
+    Expressions::Other {
+        expression_type: "ct".into(),
+        attributes: numbers.into_iter().chain(direction).collect(),
+    }
+}
+
+/// A rule for the packets that go this way in a connection whose destination was translated.
+fn translated(direction: u8, rest: impl IntoIterator<Item = Expressions>) -> RuleMessage {
+    let conditions = [
+        tracked(CT_READ, libc::NFT_CT_STATUS, None),
+        mask(&STATUS_DNAT.to_ne_bytes()),
+        compare(Operator::NotEqual, &[0; 4]),
+        tracked(CT_READ, libc::NFT_CT_DIRECTION, None),
+        compare(Operator::Equal, &[direction]),
+    ];
+    let attributes = vec![
+        RuleAttribute::Table(TABLE.into()),
+        RuleAttribute::Chain(CHAIN.into()),
+        RuleAttribute::Expressions(conditions.into_iter().chain(rest).map(Into::into).collect()),
+    ];
+    RuleMessage { attributes }
+}
+
+fn label_rule(device: u32) -> RuleMessage {
+    let from_device = [meta(MetaKey::Iif), compare(Operator::Equal, &device.to_ne_bytes())];
+    let label = [load(&INSIDE.to_ne_bytes()), tracked(CT_SET, libc::NFT_CT_LABELS, None)];
+    translated(ORIGINAL, from_device.into_iter().chain(label))
+}
+
 /// It is for answers, or with the `device` for the callers' packets that are routed elsewhere.
 fn rule(address: IpAddr, mark: u32, device: Option<u32>) -> RuleMessage {
-    let value = |bytes: &[u8]| DataAttribute::Value(bytes.to_vec());
-    let compare = |operator, bytes: &[u8]| {
-        Expressions::Cmp(vec![
-            Cmp::SourceRegister(Register::Reg1),
-            Cmp::Op(operator),
-            Cmp::Data(value(bytes)),
-        ])
-    };
-    let number = |(kind, number): (u16, i32)| DefaultNla::new(kind, number.to_be_bytes().to_vec());
-    let tracked = |key: i32, direction: Option<u8>| {
-        let numbers = [(CT_REGISTER, libc::NFT_REG_1), (CT_KEY, key)].map(number);
-        let direction = direction.map(|it| DefaultNla::new(CT_DIRECTION, vec![it]));
-        Expressions::Other {
-            expression_type: "ct".into(),
-            attributes: numbers.into_iter().chain(direction).collect(),
-        }
-    };
-    let meta = |key| Expressions::Meta(vec![Meta::Key(key), Meta::DestinationRegister(Register::Reg1)]);
     let (version, key, octets) = match address {
         IpAddr::V4(v4) => (libc::NFPROTO_IPV4, libc::NFT_CT_DST_IP, v4.octets().to_vec()),
         IpAddr::V6(v6) => (libc::NFPROTO_IPV6, libc::NFT_CT_DST_IP6, v6.octets().to_vec()),
     };
     let mut expressions = vec![
-        tracked(libc::NFT_CT_STATUS, None),
-        Expressions::Bitwise(vec![
-            Bitwise::SourceRegister(Register::Reg1),
-            Bitwise::DestinationRegister(Register::Reg1),
-            Bitwise::Length(4),
-            Bitwise::Mask(value(&STATUS_DNAT.to_ne_bytes())),
-            Bitwise::Xor(value(&[0; 4])),
-        ]),
-        compare(Operator::NotEqual, &[0; 4]),
-        tracked(libc::NFT_CT_DIRECTION, None),
-        compare(Operator::Equal, &[if device.is_some() { ORIGINAL } else { REPLY }]),
         meta(MetaKey::Nfproto),
         compare(Operator::Equal, &[version as u8]),
-        tracked(key, Some(ORIGINAL)),
+        tracked(CT_READ, key, Some(ORIGINAL)),
         compare(Operator::Equal, &octets),
+        tracked(CT_READ, libc::NFT_CT_LABELS, None),
+        mask(&INSIDE.to_ne_bytes()),
+        compare(Operator::Equal, &[0; 16]),
         meta(MetaKey::Mark),
         compare(Operator::Equal, &[0; 4]),
     ];
@@ -196,18 +245,10 @@ fn rule(address: IpAddr, mark: u32, device: Option<u32>) -> RuleMessage {
         ]);
     }
     expressions.extend([
-        Expressions::Immediate(vec![
-            Immediate::DestinationRegister(Register::Reg1),
-            Immediate::Data(value(&mark.to_ne_bytes())),
-        ]),
+        load(&mark.to_ne_bytes()),
         Expressions::Meta(vec![Meta::Key(MetaKey::Mark), Meta::SourceRegister(Register::Reg1)]),
     ]);
-    let attributes = vec![
-        RuleAttribute::Table(TABLE.into()),
-        RuleAttribute::Chain(CHAIN.into()),
-        RuleAttribute::Expressions(expressions.into_iter().map(Into::into).collect()),
-    ];
-    RuleMessage { attributes }
+    translated(if device.is_some() { ORIGINAL } else { REPLY }, expressions)
 }
 
 fn encode(inner: impl Into<NetfilterMessageInner>, flags: u16) -> Vec<u8> {

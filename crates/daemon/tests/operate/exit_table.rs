@@ -228,7 +228,7 @@ fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
     let (world, _servers) = publishing("");
     world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
     world.browses_by_the_exit();
-    for flush in [PUBLISH, PUBLISH, "nft flush table inet neap"] {
+    for flush in [PUBLISH, PUBLISH, "nft flush table inet neap_daemon"] {
         world.run(1, flush);
         for address in ["30.0.1.9:80", "[2b00:1::9]:80"] {
             world.until(address, || answers(&world, address));
@@ -236,6 +236,28 @@ fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
     }
     world.reload(1, &world.read(1, "toml").replace("accept =", "# ")).unwrap();
     assert!(!world.run(1, "nft list tables").contains("neap"));
+}
+
+#[test]
+fn a_published_port_answers_by_the_exit_a_caller_that_came_by_it_and_the_operators_table_stays() {
+    let _together = together();
+    let (world, _servers) = publishing("announce = ['10.60.1.0/24', 'fd60::/64']");
+    world.run(1, &PUBLISH.replace("iifname to2 ", "").replace("docker", "neap"));
+    world.browses_by_the_exit();
+    world.until("the answers are marked", || world.run(1, "nft list ruleset").contains("daddr fd60::1 "));
+    world.run(
+        3,
+        "nft 'table inet d { chain c { type nat hook prerouting priority -100;
+        tcp dport 80 dnat ip to 10.60.1.1; tcp dport 80 dnat ip6 to fd60::1; }; }'",
+    );
+    world.firewall(1, "postrouting", "oifname to2 tcp sport 80 counter");
+    for address in ["30.0.3.9:80,bind=20.0.0.2", "[2b00:3::9]:80,bind=[2a00::1]"] {
+        world.until(address, || {
+            let answer = world.attempt(2, &format!("socat -u TCP:{address},connect-timeout=1 -"));
+            assert_eq!(world.counted(1), [0], "answers took the uplink");
+            answer.is_ok_and(|it| it == "welcome\n")
+        });
+    }
 }
 
 /// The same with a table of the operator's. The port is published to the overlay too, at the LAN's address.

@@ -30,7 +30,8 @@ fn a_purge_leaves_nothing_or_says_that_it_lacks_iproute2() {
         let mut world = network("", "30.0.3.9");
         world.run(1, "nft 'table ip t { chain c { type filter hook output priority 0; ct state new; }; }'");
         world.reload(1, &world.read(1, "toml").replace(removed, "")).unwrap();
-        let traces = ["neap0", "proto 78", "label 632", address, "table inet neap", "src_valid_mark = 78"];
+        let traces =
+            ["neap0", "proto 78", "label 632", address, "table inet neap_daemon", "src_valid_mark = 78"];
         let left = |world: &World| {
             let listing =
                 "for v in -4 -6; do ip $v route show table all; ip $v rule; done; ip address; ip addrlabel
