@@ -41,6 +41,8 @@ pub struct State {
     pub nodes: BTreeMap<String, KnownNode>,
     /// A prefix whose guard is lifted is taken out of `nodes` too. Files of 0d14617 and before do not keep to that.
     pub nodes_follow_guards: bool,
+    /// What the host has itself and another node announces too, which has a guard behind the host's own route.
+    pub backed: BTreeSet<IpNet>,
     /// The node in use for each network that several announce.
     pub chosen: BTreeMap<IpNet, u16>,
     /// The prefixes inside this node's own networks that the machines there reach by way of this host.
@@ -303,6 +305,7 @@ mod tests {
             drained_peers: ["wg1".to_owned()].into(),
             guards: vec!["10.1.0.0/24".parse().unwrap()],
             reached: [("lon".into(), ([10, 4, 0, 1].into(), [10, 5, 0, 1].into()))].into(),
+            backed: ["10.2.0.0/24".parse().unwrap()].into(),
             outline: "name = 'fra'\nid = 1\n".into(),
             nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
             nodes_follow_guards: true,

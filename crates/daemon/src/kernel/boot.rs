@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use neap_packet::Filter;
 
+use super::backing::{self, Backing};
 use super::exit::Exit;
 use super::fence::Fence;
 use super::inheritance;
@@ -65,7 +66,11 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     if interfaces.by_name().contains_key(&config.device) || routes.lead_into_device() || !is_needed(&routes) {
         return Ok(());
     }
+    // The host has neither its own addresses yet, nor the networks that it shares with other nodes.
+    let mut backing = Backing::default();
+    backing.inherit(now, config.addresses.iter().map(|it| it.addr().into()));
     let endpoints = Store::of(config).with(|state| {
+        backing.inherit(now, state.backed.iter().copied());
         routes.recall(now, state, &config.record().prefixes);
         routes.set_reached(inheritance::reached(state, &interfaces));
         inheritance::endpoints(state, config)
@@ -75,11 +80,11 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     routes.sweep(now);
     let exit = Exit::new(&routes, config, &interfaces, NO_DEVICE, &endpoints);
     let mut fence = Fence::default();
-    fence.own = routes.own_pieces();
+    (fence.own, fence.backing) = (routes.own_pieces(), backing.guards(&routes));
     fence.want(now, config, std::iter::empty(), &exit);
     fence.install(&mut netlink, NO_DEVICE, &routes)?;
     let (mut rules, mut labels) = (Rules::default(), Labels::default());
-    rules.mend(now, &mut netlink, config, BTreeSet::new(), &exit)?;
+    rules.mend(now, &mut netlink, config, &fence.tables() & &[backing::TABLE].into(), &exit)?;
     labels.source = Source::needed(&[], &rules, &routes, &interfaces);
     labels.mend(&mut netlink, NO_DEVICE, &interfaces)?;
     while routes.backlog() > 0 {

@@ -569,6 +569,7 @@ impl KernelThread {
         if self.routes.backlog() == 0 {
             let guards = self.routes.guards().take(MAX_GUARDS).collect();
             let returning = self.routes.returning.clone();
+            self.shared.store.with(|state| state.backed = self.backing.prefixes().copied().collect());
             self.shared.store.with(|state| (state.guards, state.returning) = (guards, returning));
             self.shared.save();
         }

@@ -102,6 +102,32 @@ fn what_a_host_loses_takes_no_uplink_before_another_node_takes_it_over() {
 }
 
 #[test]
+fn what_a_host_does_not_have_yet_at_a_boot_is_refused() {
+    let _together = together();
+    let mut world = gateways(3, LAN);
+    world.until("the guards are saved", || {
+        let state = serde_json::from_str::<serde_json::Value>(&world.read(2, "state/state.json"));
+        state.is_ok_and(|it| it["backed"].as_array().is_some_and(|it| it.len() == 2))
+    });
+    world.crash(2);
+    world.run(2, "ip link delete neap0; ip link delete lan");
+    world.run(
+        2,
+        "for v in -4 -6; do ip $v route flush proto 78 table all; ip $v rule flush protocol 78; done",
+    );
+    world.neap(2, &format!("guard --config {:?}", world.path(2, "toml")));
+    assert_eq!(
+        [LAN_HOSTS, ["10.9.0.2", "fd00:9::2"]].map(|it| it.map(|it| world.way(2, it))),
+        [["refused"; 2]; 2]
+    );
+    world.raise_lan(2);
+    assert_eq!(LAN_HOSTS.map(|it| world.way(2, it)), ["default"; 2]);
+    world.start(2);
+    world.converge();
+    world.ping(2, 1);
+}
+
+#[test]
 fn a_wider_route_over_the_same_port_does_not_cost_a_lan_its_guard() {
     let _together = together();
     let world = gateways(3, "");
