@@ -5,9 +5,10 @@ use std::io;
 
 use ipnet::IpNet;
 use neap_core::Time;
-use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::address::{AddressAttribute, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::route_message::{FAMILIES, place, route_to};
 use super::{AUDIT_EVERY, KernelThread, MEND_AFTER, Netlink, interfaces, settings};
@@ -74,6 +75,34 @@ impl KernelThread {
                     self.device_check.or((!self.split_networks.is_empty()).then_some(Time(0)));
             }
         }
+    }
+
+    /// IPv4 masquerades as the device's first address, and a new address comes last. So this moves the shared ones behind
+    /// the first of `addresses`.
+    pub(super) fn order_addresses(&mut self) -> io::Result<()> {
+        let mut own = self.config.addresses.iter().filter(|it| it.addr().is_ipv4());
+        let first = own.next().map(IpNet::addr).filter(|it| !self.shared_addresses.contains(it));
+        let shared: Vec<_> = own.filter(|it| self.shared_addresses.contains(&it.addr())).collect();
+        let Some(first) = first.filter(|_| !shared.is_empty()) else { return Ok(()) };
+        let (mut request, mut order) = (AddressMessage::default(), Vec::new());
+        (request.header.family, request.header.index) = (AddressFamily::Inet, self.device);
+        self.requests.dump(Message::GetAddress(request), |message| {
+            let Message::NewAddress(message) = message else { return };
+            let local = |it| if let AddressAttribute::Local(address) = it { Some(address) } else { None };
+            order.extend(message.attributes.into_iter().find_map(local));
+        })?;
+        let ahead = &order[..order.iter().position(|&it| it == first).unwrap_or(0)];
+        for &address in shared.into_iter().filter(|it| ahead.contains(&it.addr())) {
+            // A copy with another length keeps the address, and the routes that name it, in use meanwhile.
+            let copy = IpNet::new_assert(address.addr(), if address.prefix_len() == 32 { 31 } else { 32 });
+            if self.requests.add_unrouted_address(self.device, copy, false).is_ok() {
+                // Only what someone else does to the device can fail these, and that has it set up again.
+                let _ = self.requests.delete_address(self.device, address);
+                let _ = self.requests.add_address(self.device, address);
+                let _ = self.requests.delete_address(self.device, copy);
+            }
+        }
+        Ok(())
     }
 
     /// A network's pieces come before its route goes.

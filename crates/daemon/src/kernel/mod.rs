@@ -241,6 +241,7 @@ impl KernelThread {
                 if let Some((addresses, prefixes)) = { self.shared.shared.lock().take() } {
                     (self.shared_addresses, self.backing.shared) = (addresses, prefixes);
                     self.deprecate_shared_addresses();
+                    self.order_addresses()?;
                     self.surroundings.invalidate();
                     self.choose_sources(now, &self.config.clone());
                 }

@@ -23,6 +23,7 @@ impl KernelThread {
             Err(error) => tracing::error!("not reloaded, so the running configuration stays: {error}"),
         }
         *self.shared.reload_error.lock() = outcome.clone().err();
+        self.order_addresses()?;
         self.mend_rules(now)?;
         self.review_subnets(now)?;
         self.sweep_routes(plane, now);

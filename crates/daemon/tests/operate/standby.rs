@@ -263,6 +263,32 @@ fn a_socket_that_is_bound_to_the_uplink_takes_its_default_route_to_a_shared_lan(
 }
 
 #[test]
+fn a_shared_address_does_not_come_first_on_the_device_when_the_nodes_own_changes() {
+    let _together = together();
+    for shared in ["10.53.0.1/32", "10.53.0.1/24"] {
+        let world = World::prepared(2, &[(1, 2)], |world| {
+            let share =
+                |node| world.read(node, "toml").replace("']\ncontrol", &format!("', '{shared}']\ncontrol"));
+            [1, 2]
+                .into_iter()
+                .for_each(|node| std::fs::write(world.path(node, "toml"), share(node)).unwrap());
+        });
+        world.until("it is shared", || world.read(1, "log").contains("both announce 10.53.0.1/32"));
+        world.reload(1, &world.read(1, "toml").replace("'10.9.0.1'", "'10.9.0.11'")).unwrap();
+        world.until("its own is first", || {
+            world
+                .run(1, "ip -4 -brief address show neap0")
+                .split_whitespace()
+                .skip(2)
+                .eq(["10.9.0.11/32", shared])
+        });
+        assert_eq!(world.way(1, "10.9.0.2"), "overlay");
+        assert!(world.run(1, "ip route get 10.53.0.1").starts_with("local"));
+        assert!(!world.read(1, "log").contains("up again"));
+    }
+}
+
+#[test]
 fn masquerading_does_not_choose_an_address_that_another_node_has_too() {
     let _together = together();
     let mut world = World::new(4, &[(1, 2), (1, 3)]);
