@@ -421,7 +421,7 @@ impl KernelThread {
         };
         let outside =
             self.interfaces.indices().filter(is_called).filter_map(|index| self.interfaces.name(index));
-        self.published.mend(&addresses, outside, self.device);
+        self.published.mend(&addresses, outside, &self.config.device);
     }
 
     fn needed_source(&self) -> Source {

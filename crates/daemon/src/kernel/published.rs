@@ -55,8 +55,10 @@ const CT_SET: u16 = 4;
 const ORIGINAL: u8 = 0;
 const REPLY: u8 = 1;
 const STATUS_DNAT: u32 = 1 << 5;
-/// The same for `fib daddr oif`: its register, its result and its flags.
-const FIB_DADDR_OIF: [(u16, i32); 3] = [(1, libc::NFT_REG_1), (2, 1), (3, 2)];
+/// The same for `fib daddr`: its register and its flags, and two of its results.
+const FIB_DADDR: [(u16, i32); 2] = [(1, libc::NFT_REG_1), (3, 2)];
+const FIB_OIF: (u16, i32) = (2, 1);
+const FIB_OIFNAME: (u16, i32) = (2, 2);
 
 #[derive(Default)]
 pub struct Published {
@@ -77,7 +79,7 @@ impl Published {
 
     /// Makes the table right for these addresses of the host's, also if a firewall's reload has flushed it. `outside` are the
     /// interfaces that may count marks.
-    pub fn mend<'a>(&mut self, addresses: &[IpAddr], outside: impl Iterator<Item = &'a str>, device: u32) {
+    pub fn mend<'a>(&mut self, addresses: &[IpAddr], outside: impl Iterator<Item = &'a str>, device: &str) {
         // The table would turn connection tracking on. A host that has none has no DNAT either.
         let is_tracking = || {
             fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count").is_ok_and(|it| it.trim() != "0")
@@ -100,7 +102,7 @@ impl Published {
         }
     }
 
-    fn write(&mut self, addresses: &[IpAddr], device: u32, is_strict: bool) -> io::Result<()> {
+    fn write(&mut self, addresses: &[IpAddr], device: &str, is_strict: bool) -> io::Result<()> {
         let table = || TableMessage { attributes: vec![TableAttribute::Name(TABLE.into())] };
         let first_rule = vec![
             RuleAttribute::Table(TABLE.into()),
@@ -115,15 +117,14 @@ impl Published {
         }
         let mut changes = vec![NfTablesMessage::NewTable(table()), NfTablesMessage::DeleteTable(table())];
         if !addresses.is_empty() {
-            changes.extend([NfTablesMessage::NewTable(table()), NfTablesMessage::NewChain(chain())]);
-            changes.push(NfTablesMessage::NewRule(label_rule(device)));
-            changes.extend(
-                addresses.iter().map(|&address| NfTablesMessage::NewRule(rule(address, self.mark, None))),
-            );
+            let answers = || addresses.iter().map(|&address| rule(address, self.mark, None));
             let called = addresses.iter().filter(|it| it.is_ipv4() && is_strict);
-            changes.extend(
-                called.map(|&address| NfTablesMessage::NewRule(rule(address, self.mark, Some(device)))),
-            );
+            let calls = called.map(|&address| rule(address, self.mark, Some(device)));
+            let forwarded = [label_rule(device)].into_iter().chain(answers()).chain(calls);
+            changes.push(NfTablesMessage::NewTable(table()));
+            changes.extend(chain(CHAIN, "filter", InetHookNumber::PreRouting, forwarded));
+            // The destination may be another address of the host's. A chain of this type routes a marked packet again.
+            changes.extend(chain("local", "route", InetHookNumber::LocalOut, answers()));
         }
         let last = changes.len() - 1;
         // The kernel makes a batch's changes all at once. It answers each failure, and is asked to confirm the last.
@@ -139,16 +140,34 @@ impl Published {
     }
 }
 
-fn chain() -> ChainMessage {
-    let hook =
-        vec![Hook::Number(HookNumber::Inet(InetHookNumber::PreRouting)), Hook::Priority(PRIORITY as u32)];
+fn chain(
+    name: &str,
+    kind: &str,
+    hook: InetHookNumber,
+    rules: impl Iterator<Item = Vec<Expressions>>,
+) -> impl Iterator<Item = NfTablesMessage> {
     let attributes = vec![
         ChainAttribute::Table(TABLE.into()),
-        ChainAttribute::Name(CHAIN.into()),
-        ChainAttribute::Type("filter".into()),
-        ChainAttribute::Hook(hook),
+        ChainAttribute::Name(name.into()),
+        ChainAttribute::Type(kind.into()),
+        ChainAttribute::Hook(vec![Hook::Number(HookNumber::Inet(hook)), Hook::Priority(PRIORITY as u32)]),
     ];
-    ChainMessage { attributes }
+    let rules = rules.map(move |expressions| {
+        let attributes = vec![
+            RuleAttribute::Table(TABLE.into()),
+            RuleAttribute::Chain(name.into()),
+            RuleAttribute::Expressions(expressions.into_iter().map(Into::into).collect()),
+        ];
+        NfTablesMessage::NewRule(RuleMessage { attributes })
+    });
+    [NfTablesMessage::NewChain(ChainMessage { attributes })].into_iter().chain(rules)
+}
+
+/// Rules know the device by its name, since a saved copy of one with its index would not load at a boot.
+fn compare_name(operator: Operator, name: &str) -> Expressions {
+    let mut bytes = name.as_bytes().to_vec();
+    bytes.resize(libc::IFNAMSIZ, 0);
+    compare(operator, &bytes)
 }
 
 fn value(bytes: &[u8]) -> DataAttribute {
@@ -195,7 +214,7 @@ fn tracked(register: u16, key: i32, direction: Option<u8>) -> Expressions {
 }
 
 /// A rule for the packets that go this way in a connection whose destination was translated.
-fn translated(direction: u8, rest: impl IntoIterator<Item = Expressions>) -> RuleMessage {
+fn translated(direction: u8, rest: impl IntoIterator<Item = Expressions>) -> Vec<Expressions> {
     let conditions = [
         tracked(CT_READ, libc::NFT_CT_STATUS, None),
         mask(&STATUS_DNAT.to_ne_bytes()),
@@ -203,22 +222,17 @@ fn translated(direction: u8, rest: impl IntoIterator<Item = Expressions>) -> Rul
         tracked(CT_READ, libc::NFT_CT_DIRECTION, None),
         compare(Operator::Equal, &[direction]),
     ];
-    let attributes = vec![
-        RuleAttribute::Table(TABLE.into()),
-        RuleAttribute::Chain(CHAIN.into()),
-        RuleAttribute::Expressions(conditions.into_iter().chain(rest).map(Into::into).collect()),
-    ];
-    RuleMessage { attributes }
+    conditions.into_iter().chain(rest).collect()
 }
 
-fn label_rule(device: u32) -> RuleMessage {
-    let from_device = [meta(MetaKey::Iif), compare(Operator::Equal, &device.to_ne_bytes())];
+fn label_rule(device: &str) -> Vec<Expressions> {
+    let from_device = [meta(MetaKey::Iifname), compare_name(Operator::Equal, device)];
     let label = [load(&INSIDE.to_ne_bytes()), tracked(CT_SET, libc::NFT_CT_LABELS, None)];
     translated(ORIGINAL, from_device.into_iter().chain(label))
 }
 
 /// It is for answers, or with the `device` for the callers' packets that are routed elsewhere.
-fn rule(address: IpAddr, mark: u32, device: Option<u32>) -> RuleMessage {
+fn rule(address: IpAddr, mark: u32, device: Option<&str>) -> Vec<Expressions> {
     let (version, key, octets) = match address {
         IpAddr::V4(v4) => (libc::NFPROTO_IPV4, libc::NFT_CT_DST_IP, v4.octets().to_vec()),
         IpAddr::V6(v6) => (libc::NFPROTO_IPV6, libc::NFT_CT_DST_IP6, v6.octets().to_vec()),
@@ -235,13 +249,15 @@ fn rule(address: IpAddr, mark: u32, device: Option<u32>) -> RuleMessage {
         compare(Operator::Equal, &[0; 4]),
     ];
     if let Some(device) = device {
+        let route = |result| Expressions::Other {
+            expression_type: "fib".into(),
+            attributes: FIB_DADDR.into_iter().chain([result]).map(number).collect(),
+        };
         expressions.extend([
-            Expressions::Other {
-                expression_type: "fib".into(),
-                attributes: FIB_DADDR_OIF.map(number).into(),
-            },
+            route(FIB_OIF),
             compare(Operator::NotEqual, &[0; 4]),
-            compare(Operator::NotEqual, &device.to_ne_bytes()),
+            route(FIB_OIFNAME),
+            compare_name(Operator::NotEqual, device),
         ]);
     }
     expressions.extend([

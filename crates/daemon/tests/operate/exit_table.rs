@@ -239,6 +239,28 @@ fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
 }
 
 #[test]
+fn a_port_that_is_published_from_the_overlays_address_answers_and_a_saved_firewall_loads_without_the_device()
+{
+    let _together = together();
+    let (world, _servers) = publishing("");
+    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
+    world.run(1, &PUBLISH.replace("10.60.1.9", "10.9.0.1:22").replace("fd60::9", "[fd00:9::1]:22"));
+    world.browses_by_the_exit();
+    for address in ["30.0.1.9:80", "[2b00:1::9]:80"] {
+        world.until(address, || {
+            world.neap(1, "reload");
+            answers(&world, address)
+        });
+    }
+    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=1 net.ipv4.conf.to2.rp_filter=1");
+    world.neap(1, "reload");
+    let saved = world.run(1, "nft list ruleset");
+    assert!(saved.contains("fib daddr"), "{saved}");
+    std::fs::write(world.path(2, "nft"), saved).unwrap();
+    world.run(2, &format!("nft -f {:?}", world.path(2, "nft")));
+}
+
+#[test]
 fn a_published_port_answers_by_the_exit_a_caller_that_came_by_it_and_the_operators_table_stays() {
     let _together = together();
     let (world, _servers) = publishing("announce = ['10.60.1.0/24', 'fd60::/64']");
