@@ -8,6 +8,8 @@
 
 **Fix.** It has one for each network that the node serves, for as long as the host has a way there.
 
+The test then showed a second fault. `ip route add ... via ROUTER` bound the new route to the overlay's device, as the kernel looks for a gateway only among routes of link scope, and so passed the holes by. They now have that scope. Holes that 0d14617 left keep theirs until the next boot.
+
 **Test.** `an_exit_in_the_operators_table_leaves_a_gateway_the_networks_behind_its_router`, which failed before.
 
 **Cost.** A route for each such network. When the host loses its way there, its own traffic follows the main table for up to a second, as for a LAN, and not the exit.

@@ -401,17 +401,23 @@ fn a_route_that_is_flushed_does_not_wait_for_a_backlog_to_end() {
         let node = 2 + turn % 7;
         world.reload(node, &format!("announce = {networks:?}\n{}", configs[node])).unwrap();
     };
-    announce(0);
-    world.until("they are being gathered", || !is_listening() || world.routes_to(1, "10.20.0.0/24"));
-    world.run(1, "ip route flush proto 78 exact 10.9.0.2");
-    let (flushed, mut turn) = (Instant::now(), 0);
-    world.until("the route is back", || {
-        if flushed.elapsed() >= Duration::from_millis(120) * turn as u32 {
-            turn += 1;
-            announce(turn);
+    let mut turn = 0;
+    for is_backlog_first in [false, true] {
+        if is_backlog_first {
+            announce(0);
+            world.until("they are being gathered", || !is_listening() || world.routes_to(1, "10.20.0.0/24"));
         }
-        world.routes_to(1, "10.9.0.2")
-    });
-    // The daemon looks once a second. The rest is for that look and for this test's own commands.
-    assert!(flushed.elapsed() < Duration::from_millis(1400), "it took {:?}", flushed.elapsed());
+        world.run(1, "ip route flush proto 78 exact 10.9.0.2");
+        let (flushed, first) = (Instant::now(), turn);
+        world.until("the route is back", || {
+            if flushed.elapsed() >= Duration::from_millis(120) * (turn - first) as u32 {
+                turn += 1;
+                announce(turn);
+            }
+            world.routes_to(1, "10.9.0.2")
+        });
+        // The daemon looks every 0.75 s. The rest is for that look and for this test's own commands.
+        assert!(flushed.elapsed() < Duration::from_millis(1400), "it took {:?}", flushed.elapsed());
+        world.until("the backlog has ended", is_listening);
+    }
 }

@@ -181,7 +181,14 @@ fn of_two_ports_on_a_lan_the_one_that_the_kernel_uses_must_have_its_carrier() {
     world.neap(2, "reload");
     assert!(is_announced());
     world.run(2, "ip link set router up && ip link set far down");
-    world.until("the standby is used", || world.is_served_by(1, "node3"));
+    world.until("the standby is used", || {
+        let routes = world.run(2, "ip route show dev spare; ip -6 route show dev spare");
+        // It answers once it has looked at the routes.
+        world.neap(2, "reload");
+        !routes.contains("linkdown")
+            && world.status(2).unwrap().suspended.len() == 2
+            && world.is_served_by(1, "node3")
+    });
     world.run(2, "ip link set lan down");
     world.until("the other port is used", is_announced);
 }

@@ -1,0 +1,13 @@
+# Bug 220: beside an exit, a port published to another of the host's addresses did not answer
+
+**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 35.
+
+**How it showed.** DNAT to 127.0.0.1 or to the overlay address got no answer to a caller on the Internet.
+
+**Cause.** Those answers are made locally, and only forwarded ones were marked.
+
+**Fix.** A second chain marks them on the way out, and the kernel routes them again.
+
+**Test.** `a_port_that_is_published_from_the_overlays_address_answers_and_a_saved_firewall_loads_without_the_device`, which failed before.
+
+**Cost.** A few comparisons for each packet that such a host sends. The first lookup still needs a route, so the answers are refused while no exit is reachable.
