@@ -6,7 +6,7 @@
 
 **Cause.** Those answers are made locally, and only forwarded ones were marked.
 
-**Fix.** A second chain marks them on the way out, and the kernel routes them again.
+**Fix.** A second chain marks them on the way out, and the kernel routes them again. Behind a strict reverse-path filter, the callers' packets for the host itself get the mark too.
 
 **Test.** `a_port_that_is_published_from_the_overlays_address_answers_and_a_saved_firewall_loads_without_the_device`, which failed before.
 

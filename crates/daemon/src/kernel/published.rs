@@ -55,10 +55,11 @@ const CT_SET: u16 = 4;
 const ORIGINAL: u8 = 0;
 const REPLY: u8 = 1;
 const STATUS_DNAT: u32 = 1 << 5;
-/// The same for `fib daddr`: its register and its flags, and two of its results.
+/// The same for `fib daddr`: its register and its flags, and its results.
 const FIB_DADDR: [(u16, i32); 2] = [(1, libc::NFT_REG_1), (3, 2)];
 const FIB_OIF: (u16, i32) = (2, 1);
 const FIB_OIFNAME: (u16, i32) = (2, 2);
+const FIB_TYPE: (u16, i32) = (2, 3);
 
 #[derive(Default)]
 pub struct Published {
@@ -117,9 +118,9 @@ impl Published {
         }
         let mut changes = vec![NfTablesMessage::NewTable(table()), NfTablesMessage::DeleteTable(table())];
         if !addresses.is_empty() {
-            let answers = || addresses.iter().map(|&address| rule(address, self.mark, None));
+            let answers = || addresses.iter().map(|&address| rule(address, self.mark, REPLY, Vec::new()));
             let called = addresses.iter().filter(|it| it.is_ipv4() && is_strict);
-            let calls = called.map(|&address| rule(address, self.mark, Some(device)));
+            let calls = called.flat_map(|&address| caller_rules(address, self.mark, device));
             let forwarded = [label_rule(device)].into_iter().chain(answers()).chain(calls);
             changes.push(NfTablesMessage::NewTable(table()));
             changes.extend(chain(CHAIN, "filter", InetHookNumber::PreRouting, forwarded));
@@ -231,8 +232,26 @@ fn label_rule(device: &str) -> Vec<Expressions> {
     translated(ORIGINAL, from_device.into_iter().chain(label))
 }
 
-/// It is for answers, or with the `device` for the callers' packets that are routed elsewhere.
-fn rule(address: IpAddr, mark: u32, device: Option<&str>) -> Vec<Expressions> {
+fn route(result: (u16, i32)) -> Expressions {
+    Expressions::Other {
+        expression_type: "fib".into(),
+        attributes: FIB_DADDR.into_iter().chain([result]).map(number).collect(),
+    }
+}
+
+/// The rules for the callers' packets that are for the host itself, or are routed elsewhere than into the device.
+fn caller_rules(address: IpAddr, mark: u32, device: &str) -> [Vec<Expressions>; 2] {
+    let local = vec![route(FIB_TYPE), compare(Operator::Equal, &u32::from(libc::RTN_LOCAL).to_ne_bytes())];
+    let routed = vec![
+        route(FIB_OIF),
+        compare(Operator::NotEqual, &[0; 4]),
+        route(FIB_OIFNAME),
+        compare_name(Operator::NotEqual, device),
+    ];
+    [local, routed].map(|conditions| rule(address, mark, ORIGINAL, conditions))
+}
+
+fn rule(address: IpAddr, mark: u32, direction: u8, conditions: Vec<Expressions>) -> Vec<Expressions> {
     let (version, key, octets) = match address {
         IpAddr::V4(v4) => (libc::NFPROTO_IPV4, libc::NFT_CT_DST_IP, v4.octets().to_vec()),
         IpAddr::V6(v6) => (libc::NFPROTO_IPV6, libc::NFT_CT_DST_IP6, v6.octets().to_vec()),
@@ -248,23 +267,12 @@ fn rule(address: IpAddr, mark: u32, device: Option<&str>) -> Vec<Expressions> {
         meta(MetaKey::Mark),
         compare(Operator::Equal, &[0; 4]),
     ];
-    if let Some(device) = device {
-        let route = |result| Expressions::Other {
-            expression_type: "fib".into(),
-            attributes: FIB_DADDR.into_iter().chain([result]).map(number).collect(),
-        };
-        expressions.extend([
-            route(FIB_OIF),
-            compare(Operator::NotEqual, &[0; 4]),
-            route(FIB_OIFNAME),
-            compare_name(Operator::NotEqual, device),
-        ]);
-    }
+    expressions.extend(conditions);
     expressions.extend([
         load(&mark.to_ne_bytes()),
         Expressions::Meta(vec![Meta::Key(MetaKey::Mark), Meta::SourceRegister(Register::Reg1)]),
     ]);
-    translated(if device.is_some() { ORIGINAL } else { REPLY }, expressions)
+    translated(direction, expressions)
 }
 
 fn encode(inner: impl Into<NetfilterMessageInner>, flags: u16) -> Vec<u8> {

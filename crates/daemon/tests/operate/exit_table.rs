@@ -254,6 +254,7 @@ fn a_port_that_is_published_from_the_overlays_address_answers_and_a_saved_firewa
     }
     world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=1 net.ipv4.conf.to2.rp_filter=1");
     world.neap(1, "reload");
+    world.until("it answers behind a strict filter", || answers(&world, "30.0.1.9:80"));
     let saved = world.run(1, "nft list ruleset");
     assert!(saved.contains("fib daddr"), "{saved}");
     std::fs::write(world.path(2, "nft"), saved).unwrap();
@@ -386,6 +387,15 @@ fn a_published_port_answers_while_the_exit_in_the_operators_table_is_lost() {
     let way = world.attempt(1, "ip route get 20.0.0.2 mark 79");
     assert!(way.as_ref().is_err_and(|it| it.contains("No route to host")), "no guard is in the way: {way:?}");
     assert!(answers_a_stranger(&world), "known issue: the exit's guard refuses a published port's answers");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the operator's rule takes the host's answers to the exit")]
+fn the_hosts_own_port_answers_from_outside_beside_an_exit_in_the_operators_table() {
+    let _together = together();
+    let world = client_with_another_table();
+    let way = world.connects(Type::STREAM, Some((OUTSIDE[0], 22)), SERVERS[0]);
+    assert_eq!(way, "default", "known issue: the operator's rule takes the host's answers to the exit");
 }
 
 #[test]
