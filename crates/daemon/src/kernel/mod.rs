@@ -285,8 +285,6 @@ impl KernelThread {
             }
             if now >= self.next_audit {
                 self.next_audit = now + AUDIT_EVERY;
-                // What only the audit finds would wait with any backlog.
-                self.routes.put_back(&mut self.requests)?;
                 self.routes.audit(now, &mut self.requests, false)?;
                 self.fence.audit(&mut self.requests)?;
                 self.raise_fence(now)?;

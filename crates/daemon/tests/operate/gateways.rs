@@ -414,10 +414,14 @@ fn a_route_that_is_flushed_does_not_wait_for_a_backlog_to_end() {
                 turn += 1;
                 announce(turn);
             }
-            world.routes_to(1, "10.9.0.2")
+            // The daemon looks every 0.75 s. This test's own commands may be slow, so only a route that is seen missing counts.
+            let (asked, is_back) = (flushed.elapsed(), world.routes_to(1, "10.9.0.2"));
+            assert!(
+                is_back || asked < Duration::from_millis(1400),
+                "still away after {asked:?}, {is_backlog_first}"
+            );
+            is_back
         });
-        // The daemon looks every 0.75 s. The rest is for that look and for this test's own commands.
-        assert!(flushed.elapsed() < Duration::from_millis(1400), "it took {:?}", flushed.elapsed());
         world.until("the backlog has ended", is_listening);
     }
 }

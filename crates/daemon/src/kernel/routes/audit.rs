@@ -18,7 +18,7 @@ impl Routes {
     /// Reads back what the kernel really has, which mends routes that failed or that someone removed.
     /// With `adopt`, the prefixes of an earlier run are taken over, whichever table they are in.
     pub fn audit(&mut self, now: Time, netlink: &mut Netlink, adopt: bool) -> io::Result<()> {
-        self.present.clear();
+        let expected = std::mem::take(&mut self.present);
         for family in FAMILIES {
             netlink.dump(Message::GetRoute(ours(family)), |message| {
                 let Message::NewRoute(message) = message else { return };
@@ -38,6 +38,10 @@ impl Routes {
                 }
             })?;
         }
+        let missing = &expected - &self.present;
+        if self.restore(netlink, &missing)? {
+            self.present.extend(missing);
+        }
         if adopt {
             self.adopt(now);
         }
@@ -48,7 +52,7 @@ impl Routes {
         Ok(())
     }
 
-    /// Puts back at once what someone has removed. Unlike an audit, that neither waits for a backlog nor adds to it.
+    /// Puts back what someone has removed. Unlike an audit, that does not add to a backlog.
     pub fn put_back(&mut self, netlink: &mut Netlink) -> io::Result<()> {
         let mut missing = self.present.clone();
         for family in FAMILIES {
@@ -61,12 +65,15 @@ impl Routes {
                 }
             })?;
         }
-        // A prefix's route into the device comes before its guard. The audit after the backlog sees to any that fail.
-        netlink
-            .change_all(
-                missing.into_iter().rev().map(|route| self.request(self.table_of(route), route, true)),
-            )
-            .map(drop)
+        // The audit after the backlog sees to any that fail.
+        self.restore(netlink, &missing).map(drop)
+    }
+
+    /// Adds the routes at once, as they must not wait for a backlog. Says whether all are there now.
+    fn restore(&self, netlink: &mut Netlink, routes: &BTreeSet<(IpNet, Kind)>) -> io::Result<bool> {
+        // A prefix's route into the device comes before its guard.
+        let requests = routes.iter().rev().map(|&route| self.request(self.table_of(route), route, true));
+        Ok(netlink.change_all(requests)?.is_none())
     }
 
     /// Replaces at once the routes that lead into another device.
