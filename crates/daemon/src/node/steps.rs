@@ -10,8 +10,12 @@ const MOST_READINGS: u8 = 5;
 const BEGUN: f64 = 0.25;
 /// A tunnel's directions are measured anew within this many further readings of a change in its round trip.
 const SKEW_READINGS: u8 = 1;
-/// A longer path counts as distance within this many readings of seeming to be a queue.
-const RISE_READINGS: u8 = 6;
+/// A longer path counts as distance within this many readings of seeming to be a queue. That usually takes a third
+/// as long, but the link starts to watch anew whenever jitter looks like a growing queue.
+const RISE_READINGS: u8 = 18;
+/// A longer path keeps its delay, and a queue seldom does. So a reading that is this far from a rise counts as several.
+const WAVERING: Threshold = Threshold(0.0, 1.0 / 32.0);
+const WAVERING_READINGS: u8 = 3;
 /// The step in the distance is then given within this many more.
 const DELAY_READINGS: u8 = MOST_READINGS + SKEW_READINGS + 2;
 
@@ -49,22 +53,23 @@ impl Level {
         self.away.is_empty()
     }
 
-    /// A step takes two readings away from the level, and is given once they have come to rest. It began with the first
-    /// that had come a good part of the way, as any before that may be noise.
+    /// A step takes two readings away from the level, and is given once they have come to rest.
     pub fn read(&mut self, time: Timestamp, value: f64, threshold: Threshold) -> Option<Step> {
-        let away = std::mem::take(&mut self.away);
         if !threshold.parts(self.level, value) {
+            self.away.clear();
             return None;
         }
         let is_near = |it: &(_, f64)| !Threshold(threshold.0 / 4.0, threshold.1 / 4.0).parts(it.1, value);
-        if away.last().is_some_and(is_near) || away.len() >= MOST_READINGS.into() {
-            let from = std::mem::replace(&mut self.level, value);
-            let first = away.iter().find(|it| (it.1 - from).abs() >= (value - from).abs() * BEGUN);
-            return Some(Step { began: first.map_or(time, |it| it.0), from, to: value });
-        }
-        self.away = away;
+        let is_over = self.away.last().is_some_and(is_near) || self.away.len() >= MOST_READINGS.into();
         self.away.push((time, value));
-        None
+        self.step_so_far().filter(|_| is_over).inspect(|_| *self = Self::new(value))
+    }
+
+    /// A step began with the first reading that had come a good part of the way, as any before that may be noise.
+    fn step_so_far(&self) -> Option<Step> {
+        let (from, &(last, to)) = (self.level, self.away.last()?);
+        let first = self.away.iter().find(|it| (it.1 - from).abs() >= (to - from).abs() * BEGUN);
+        Some(Step { began: first.map_or(last, |it| it.0), from, to })
     }
 }
 
@@ -149,28 +154,41 @@ impl QueueLevel {
         self.lengthened = self.lengthened.and_then(|(began, left)| Some((began, left.checked_sub(1)?)));
         let mut waits = Vec::new();
         // A queue on the way out lengthens the round trip by as much, and the distance is half of that.
+        let gained = 2.0 * (distance - self.distance);
+        // The distance may take a rise up before that has come to rest.
+        let is_taken_up = |rise: &Step| rise.to > rise.from && gained >= (rise.to - rise.from) / 2.0;
+        if let Some(rise) = self.queue.step_so_far().filter(is_taken_up) {
+            self.queue = Level::new(rise.to);
+            waits.extend(self.hold(rise));
+        }
+        // It also takes up a queue that stands, but only as far as that never falls.
         let has_turned = |rise: &Step| {
-            distance - self.distance >= (rise.to - rise.from) / 4.0 && queue < rise.from.midpoint(rise.to)
+            let risen = rise.to - rise.from;
+            risen - gained <= threshold.0.min(risen / 2.0).max(risen * WAVERING.1)
+                && queue - rise.from <= threshold.0.max(risen / 8.0)
         };
         if let Some((rise, _)) = self.held.take_if(|it| has_turned(&it.0)) {
-            // A further rise may turn before it has come to rest.
-            let began = self.queue.away.iter().find(|it| it.1 > rise.to).map_or(rise.began, |it| it.0);
-            (self.queue, self.lengthened) = (Level::new(rise.from), Some((began, DELAY_READINGS)));
-            waits.push(Wait::LongerPath(Step { began, from: self.distance, to: distance }));
+            (self.queue, self.lengthened) = (Level::new(rise.from), Some((rise.began, DELAY_READINGS)));
+            waits.push(Wait::LongerPath(Step { from: self.distance, to: distance, ..rise }));
         }
         let step = self.queue.read(time, queue, threshold);
         match (step, &mut self.held) {
-            // Each rise has its own start, and needs its own time to turn.
-            (Some(step), held) if step.to > step.from => {
-                waits.extend(held.replace((step, RISE_READINGS)).map(|it| Wait::Queue(it.0)));
+            (Some(step), _) if step.to > step.from => waits.extend(self.hold(step)),
+            (None, Some((rise, left @ 1..))) => {
+                *left =
+                    left.saturating_sub(if WAVERING.parts(rise.to, queue) { WAVERING_READINGS } else { 1 });
             }
-            (None, Some((_, left @ 1..))) => *left -= 1,
             _ => waits.extend(self.release().into_iter().chain(step).map(Wait::Queue)),
         }
         if self.held.is_none() && self.queue.is_steady() {
             self.distance = distance;
         }
         waits
+    }
+
+    /// Each rise has its own start, and needs its own time to turn. So an earlier one is given up as a queue.
+    fn hold(&mut self, rise: Step) -> Option<Wait> {
+        self.held.replace((rise, RISE_READINGS)).map(|it| Wait::Queue(it.0))
     }
 
     pub fn release(&mut self) -> Option<Step> {
@@ -212,16 +230,25 @@ mod tests {
         };
         let (calm, queued) = (([0.0, 1.0], 3), [40.0, 1.0]);
         assert_eq!(told(&[calm, (queued, 5), ([0.0, 40.0], 20)]), [("path", 3, 40.0)]);
-        assert_eq!(told(&[calm, (queued, 20)]), [("queue", 3, 40.0)]);
+        assert_eq!(told(&[calm, (queued, 12), ([0.0, 40.0], 20)]), [("path", 3, 40.0)]);
+        assert_eq!(told(&[calm, (queued, 21)]), [("queue", 3, 40.0)]);
+        assert_eq!(told(&[calm, (queued, 2), ([45.0, 1.0], 7)]), [("queue", 3, 40.0)]);
+        assert_eq!(told(&[calm, (queued, 3), ([10.0, 16.0], 2)])[0], ("queue", 3, 40.0));
         assert_eq!(told(&[calm, (queued, 3), calm]), [("queue", 3, 40.0), ("queue", 6, 0.0)]);
         assert_eq!(told(&[calm, (queued, 3), ([25.0, 12.0], 20)]), [("queue", 3, 40.0)]);
+
+        // Only the way out grows longer, or a queue on it never falls under 34 ms.
+        for readings in [1, 4] {
+            assert_eq!(told(&[calm, (queued, readings), ([0.0, 20.5], 9)]), [("path", 3, 20.5)]);
+            assert_eq!(told(&[calm, (queued, readings), ([0.0, 18.0], 9)])[0], ("queue", 3, 40.0));
+        }
 
         // A busy host adds a short queue before the path grows longer, or afterwards.
         let (noise, longer) = ([3.0, 1.0], ([0.0, 40.0], 20));
         let both = [("queue", 3, 3.0), ("path", 8, 40.0), ("queue", 13, 0.0)];
         assert_eq!(told(&[calm, (noise, 5), (queued, 5), longer]), both);
         assert_eq!(told(&[calm, (noise, 1), (queued, 5), longer]), [("path", 4, 40.0)]);
-        assert_eq!(told(&[calm, (noise, 2), (queued, 1), longer]), [("path", 5, 40.0)]);
+        assert_eq!(told(&[calm, (noise, 2), (queued, 1), longer])[1], ("path", 5, 40.0));
         assert_eq!(told(&[calm, (queued, 5), ([3.0, 40.0], 3)]), [("path", 3, 40.0)]);
     }
 
