@@ -330,15 +330,16 @@ impl Directory {
             let is_waiting = (last_runs.is_some_and(is_awaited)
                 || self.recall.awaited.contains_key(&prefix) && lacks_undrained())
                 && !entry.may_serve(self.me);
+            if let Some(node) = last_runs.filter(|_| !is_waiting) {
+                entry.resume(now, node);
+            }
             let is_exit = is_default(prefix) && entry.announcers() > 1;
             let away = entry.awaited(now, metric).filter(|_| is_exit);
             let restarting = away.or(entry.chosen.filter(|node| is_exit && self.stopping.contains(node)));
             let metric = |node| if Some(node) == away { RESTARTING } else { metric(node) };
-            last_runs
-                .or(restarting)
-                .into_iter()
-                .filter(|_| !is_waiting)
-                .for_each(|node| entry.resume(now, node));
+            if let Some(node) = restarting {
+                entry.resume(now, node);
+            }
             let is_drained = |node| self.drained.contains(&node) && Some(node) != restarting;
             let patience = if is_exit { LASTING } else { Span::ZERO };
             let chosen =

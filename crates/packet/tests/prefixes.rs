@@ -279,3 +279,19 @@ fn a_new_daemon_takes_no_drained_node_while_another_may_yet_be_heard_of() {
     assert_eq!([3, 4].map(|at| serves(&mut directory, at)), [None, Some(0)], "the other has died meanwhile");
     assert_eq!(serves(&mut first_heard_is_drained(false), 0), Some(0), "the other had died before");
 }
+
+#[test]
+fn a_new_daemon_keeps_its_exit_though_that_is_stopping() {
+    let (mut directory, all) = (Directory::new(NodeId(9)), net("0.0.0.0/0"));
+    directory.inherit(Time(0), all, true);
+    directory.resume_choice(all, NodeId(0));
+    let roles = Some(Roles { drained: true, stopping: true, ..Roles::default() });
+    directory.set_record(
+        NodeId(0),
+        Some(&Record { prefixes: vec![all], roles, ..Record::default() }),
+        |_| true,
+    );
+    directory.set_prefixes(NodeId(1), Some(vec![all]));
+    directory.refresh(Time(0), |node| Metric(if node.0 == 0 { DRAIN + 3_000 } else { 31_000 }), |_, _| {});
+    assert_eq!(directory.table().lookup([20, 0, 0, 1].into()), Some(NodeId(0)));
+}
