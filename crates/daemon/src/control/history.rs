@@ -131,6 +131,11 @@ pub enum Event {
     Renamed {
         from: String,
     },
+    /// The wall clock was set forward by so much, or back, when the daemon had run for so long.
+    ClockStep {
+        by_s: f64,
+        uptime_s: f64,
+    },
     Started {
         version: String,
     },
@@ -217,7 +222,7 @@ impl Event {
             Self::HostDelay { ms } => ms > 0.0,
             Self::Down { .. } | Self::Overload { .. } | Self::Anycast { .. } | Self::HostDrops { .. } => true,
             Self::Started { .. } | Self::Stopped => true,
-            Self::Route { .. } | Self::Detour { .. } => false,
+            Self::Route { .. } | Self::Detour { .. } | Self::ClockStep { .. } => false,
             Self::Up | Self::OverloadOver { .. } | Self::LeftOut { .. } | Self::Renamed { .. } => false,
         }
     }

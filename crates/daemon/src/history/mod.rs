@@ -3,6 +3,7 @@
 //! The control thread only hands over [`Draft`]s, and never waits. A thread of its own completes and writes them, and
 //! each client's thread reads them. `journal/history.md` has the reasons.
 
+mod clock;
 mod draft;
 pub mod journey;
 mod recall;
@@ -20,6 +21,7 @@ use jiff::Timestamp;
 use neap_core::NodeId;
 use parking_lot::Mutex;
 
+use self::clock::Clock;
 use self::draft::EntryBuilder;
 pub(crate) use self::draft::{Draft, DraftPath, Subject};
 pub(crate) use self::recall::Present;
@@ -29,6 +31,7 @@ use crate::control::Answer;
 use crate::control::errand::Recall;
 use crate::control::history::{Class, Entry, History, Query};
 use crate::stop::FILE_PATIENCE;
+use crate::sys;
 
 /// Bounds the memory that waits for a stuck disk.
 const MOST_BATCHES: usize = 8;
@@ -37,7 +40,23 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How often a disk that failed is tried again while nothing happens.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
 
-pub(crate) struct Archive(Mutex<[Ring; Class::ALL.len()]>);
+pub(crate) struct Archive(Mutex<Kept>);
+
+struct Kept {
+    rings: [Ring; Class::ALL.len()],
+    clock: Clock,
+}
+
+impl Kept {
+    /// Gives the rings, which first get entries for what has befallen the clock or their files.
+    fn rings(&mut self) -> &mut [Ring] {
+        self.rings.iter_mut().for_each(|ring| ring.notice_other_files(Timestamp::now()));
+        if let Some(step) = self.clock.look(sys::now(), Timestamp::now()) {
+            ring::push(&mut self.rings, Class::Tunnels as usize, &step);
+        }
+        &mut self.rings
+    }
+}
 
 /// The control thread's end. Dropping it waits for what was sent, but not for long.
 pub(crate) struct Writer {
@@ -49,7 +68,8 @@ impl Archive {
     /// The directory has the id in its name, since a disk may be cloned from another node's, or shared with it.
     pub fn new(state_dir: Option<&Path>, id: NodeId) -> Self {
         let dir = state_dir.map(|dir| dir.join(format!("history-{id}")));
-        Self(Class::ALL.map(|class| Ring::new(dir.as_deref(), class)).into())
+        let rings = Class::ALL.map(|class| Ring::new(dir.as_deref(), class));
+        Self(Kept { rings, clock: Clock::new(sys::now(), Timestamp::now()) }.into())
     }
 
     pub fn writer(self: Arc<Self>, name: impl Fn(NodeId) -> String + Send + 'static) -> io::Result<Writer> {
@@ -59,7 +79,7 @@ impl Archive {
             loop {
                 match batches.recv_timeout(RETRY_EVERY) {
                     Ok(batch) => self.add(batch, EntryBuilder::new(&name)),
-                    Err(RecvTimeoutError::Timeout) => ring::save(&mut *self.0.lock()),
+                    Err(RecvTimeoutError::Timeout) => ring::save(self.0.lock().rings()),
                     Err(RecvTimeoutError::Disconnected) => return,
                 }
             }
@@ -70,9 +90,10 @@ impl Archive {
     fn add(&self, batch: Vec<Draft>, mut builder: EntryBuilder<'_>) {
         let entries: Vec<(Class, _)> =
             batch.iter().map(|draft| (draft.class, builder.entry(draft))).collect();
-        let mut rings = self.0.lock();
-        entries.iter().for_each(|(class, entry)| ring::push(&mut *rings, *class as usize, entry));
-        ring::save(&mut *rings);
+        let mut kept = self.0.lock();
+        let rings = kept.rings();
+        entries.iter().for_each(|(class, entry)| ring::push(rings, *class as usize, entry));
+        ring::save(rings);
     }
 
     /// Whether any entry is about what the query names. So it may be, if the history cannot be read.
@@ -106,8 +127,9 @@ impl Archive {
 
     /// Also gives the time from which the history is whole, unless it has nothing about tunnels or this node.
     fn select(&self, wanted: impl Fn(&Entry) -> bool) -> Result<(History, Option<Timestamp>), String> {
-        let rings = self.0.try_lock_for(PATIENCE);
-        let rings = rings.ok_or("the history is waiting for its disk, or for other readers; try again")?;
+        let kept = self.0.try_lock_for(PATIENCE);
+        let mut kept = kept.ok_or("the history is waiting for its disk, or for other readers; try again")?;
+        let rings = kept.rings();
         let (mut entries, mut begins) = (Vec::new(), None);
         for (class, ring) in Class::ALL.into_iter().zip(rings.iter()) {
             ring.read(|entry| {

@@ -27,11 +27,16 @@ pub(super) struct Ring {
     kept_from: Option<Timestamp>,
     /// The time of the first that did, and how many did, unless the files say so.
     lost: Option<(Timestamp, u64)>,
+    /// This run's first entry, and how many it has had.
+    run: Option<(Entry, u64)>,
+    /// The length of the newer file when this run last wrote to it.
+    length: Option<u64>,
 }
 
 /// Adds an entry to one of the rings.
 pub(super) fn push(rings: &mut [Ring], index: usize, entry: &Entry) {
     write_line(&mut rings[index].unsaved, entry);
+    rings[index].run.get_or_insert_with(|| (entry.clone(), 0)).1 += 1;
     if rings[index].unsaved.len() > UNSAVED_BYTES && rings.iter().all(|it| it.failure.is_none()) {
         save(rings);
     }
@@ -44,15 +49,23 @@ pub(super) fn save(rings: &mut [Ring]) {
     let had_failed = rings.iter().any(|it| it.failure.is_some());
     for ring in rings.iter_mut().filter(|it| !it.unsaved.is_empty()) {
         let Some(files) = &ring.files else { return };
+        // A write that fails may leave any length behind.
+        ring.length = None;
         match append(files, &ring.lines()) {
-            Ok(undo) => written.push(undo),
+            Ok(undo) => {
+                ring.length = undo.0.metadata().ok().map(|it| it.len());
+                written.push((undo, &mut ring.length));
+            }
             Err(error) => {
                 let why = format!("{}: {error}", files[1].display());
                 if !had_failed {
                     tracing::warn!("keeping the history in memory: {why}");
                 }
                 ring.failure = Some(why);
-                return written.into_iter().for_each(|(file, length)| drop(file.set_len(length)));
+                for ((file, former), length) in written {
+                    *length = file.set_len(former).ok().map(|()| former);
+                }
+                return;
             }
         }
     }
@@ -71,11 +84,35 @@ impl Ring {
         let name = ["tunnels", "busy-routes", "idle-routes", "overloads"][class as usize];
         let files = dir.map(|dir| ["1.jsonl", "jsonl"].map(|ending| dir.join(format!("{name}.{ending}"))));
         let failure = files.is_none().then(|| "the configuration has no state_dir".into());
-        Self { class, files, unsaved: VecDeque::new(), failure, kept_from: None, lost: None }
+        Self {
+            class,
+            files,
+            unsaved: VecDeque::new(),
+            failure,
+            kept_from: None,
+            lost: None,
+            run: None,
+            length: None,
+        }
     }
 
     pub fn failure(&self) -> Option<String> {
         self.failure.clone()
+    }
+
+    /// Other files can take the place of this run's, as when a volume is mounted late. They are then told of the run's
+    /// start, so that the last run's troubles end there, and that its entries until now are missing.
+    pub fn notice_other_files(&mut self, now: Timestamp) {
+        let (Some([_, newer]), Some((first, count))) = (&self.files, &self.run) else { return };
+        let is_other = |length: &mut u64| fs::metadata(newer).map_or(0, |it| it.len()) != *length;
+        if self.length.take_if(is_other).is_some() {
+            let lasted_s = Some(now.duration_since(first.time).as_secs_f64().max(0.0));
+            let event = Event::LeftOut { count: *count, of: self.class, lasted_s };
+            if matches!(first.event, Event::Started { .. }) {
+                write_line(&mut self.unsaved, first);
+            }
+            write_line(&mut self.unsaved, &Entry { time: first.time, tunnel: None, node: None, event });
+        }
     }
 
     /// Keeps what is in memory within its bound. The `latest` entry has this time.
@@ -179,6 +216,29 @@ mod tests {
         }
         let sizes = fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len());
         assert!(sizes.map(|size| size <= FILE_BYTES).eq([true, true]));
+    }
+
+    #[test]
+    fn files_that_take_the_place_of_this_runs_are_told_of_its_start_and_of_what_they_lack() {
+        let (dir, started) = (tempfile::tempdir().unwrap(), Event::Started { version: String::new() });
+        let (file, mut rings) =
+            (dir.path().join("tunnels.jsonl"), [Ring::new(Some(dir.path()), Class::Tunnels)]);
+        push(&mut rings, 0, &Entry { event: started.clone(), ..entry(10) });
+        push(&mut rings, 0, &entry(11));
+        save(&mut rings);
+        rings[0].notice_other_files(entry(12).time);
+        assert_eq!(seconds(&rings[0]), [10, 11]);
+
+        fs::write(file, serde_json::to_string(&Entry { event: Event::Stopped, ..entry(1) }).unwrap())
+            .unwrap();
+        for second in [30, 31] {
+            rings[0].notice_other_files(entry(second).time);
+            save(&mut rings);
+        }
+        let mut events = Vec::new();
+        rings[0].read(|entry| events.push(entry.event)).unwrap();
+        let left_out = Event::LeftOut { count: 2, of: Class::Tunnels, lasted_s: Some(20.0) };
+        assert_eq!(events, [Event::Stopped, started, left_out]);
     }
 
     #[test]

@@ -163,6 +163,7 @@ fn event(event: &Event, dest: &str) -> String {
         }
         Event::Started { version } => format!("started, at version {version}"),
         Event::Stopped => "stopped".into(),
+        Event::ClockStep { by_s, .. } => format!("the clock was stepped by {by_s:+.0} s"),
         Event::Renamed { from } => format!("renamed; it was {from}"),
         Event::LeftOut { count, of, lasted_s } => {
             let of = match of {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use jiff::{SignedDuration, Timestamp};
 
-use super::{Parts, Present, is_start, route};
+use super::{Parts, Present, USUAL_AFTER, is_start, route};
 use crate::control::errand::{Recall, Traffic};
 use crate::control::history::{Class, Entry, Event};
 
@@ -26,6 +26,14 @@ fn end(entry: &Entry) -> Timestamp {
     let Event::LeftOut { lasted_s: Some(seconds), .. } = entry.event else { return entry.time };
     let lasted = SignedDuration::try_from_secs_f64(seconds).ok();
     lasted.and_then(|it| entry.time.checked_add(it).ok()).unwrap_or(Timestamp::MAX)
+}
+
+/// Whether the entry is of a step of the clock that has misplaced entries about the time. That is the run until then, and
+/// after a step back also the time until those entries are past.
+fn misplaces(entry: &Entry, begins: Timestamp, ends: Timestamp) -> bool {
+    let Event::ClockStep { by_s, uptime_s } = entry.event else { return false };
+    let after = |time: Timestamp| time.duration_since(entry.time).as_secs_f64();
+    after(ends) >= -uptime_s && after(begins) <= (-by_s).clamp(0.0, USUAL_AFTER.as_secs_f64())
 }
 
 /// The start after a run whose last entries may be missing and may have been about the time. That is any run without an
@@ -66,6 +74,10 @@ pub(super) fn gaps(
     let mut gaps = Vec::new();
     if begins < whole_from {
         gaps.push(format!("has no history from before {}", utc(whole_from)));
+    }
+    let mut all = parts.before.iter().chain(parts.during).chain(parts.after);
+    if let Some(step) = all.find(|it| misplaces(it, begins, ends)) {
+        gaps.push(format!("has entries at wrong times, as its clock was stepped at {}", utc(step.time)));
     }
     if present.has_just_changed {
         gaps.push("has just changed the traffic's way, and has yet to record that; ask again".into());

@@ -14,7 +14,7 @@ use crate::control::errand::{Recall, Recalled, Traffic};
 use crate::control::history::{Entry, Event, Path};
 
 /// Clocks that seem to differ by less than this agree. The difference is then mostly the question's time on its way.
-const SAME_CLOCK: SignedDuration = SignedDuration::from_secs(2);
+pub(super) const SAME_CLOCK: SignedDuration = SignedDuration::from_secs(2);
 /// After this long, a longer delay, a smaller capacity or another path is the usual one, and explains nothing.
 const USUAL_AFTER: SignedDuration = SignedDuration::from_hours(24);
 /// No entry says that a detour's flows have ended, so one that was last joined this long ago is taken to be over.
@@ -66,7 +66,7 @@ pub(super) fn may_bear_on(traffic: &Traffic, entry: &Entry) -> bool {
         (Event::Route { .. }, Traffic::Entering(dest) | Traffic::Passing(dest)) => is_to(dest),
         (Event::Detour { .. }, Traffic::Entering(dest)) => is_to(dest),
         (Event::Anycast { .. } | Event::Route { .. } | Event::Detour { .. }, _) => false,
-        (Event::LeftOut { .. }, _) => true,
+        (Event::LeftOut { .. } | Event::ClockStep { .. }, _) => true,
         (_, Traffic::ToPrefix(_)) => false,
         _ => true,
     }
@@ -199,7 +199,7 @@ pub(super) fn recall(
         matches!((&entry.event, &question.traffic), (Event::Route { cause: None, .. }, Traffic::Passing(_)))
     };
     let bears = |entry: &&Entry| match entry.event {
-        Event::Renamed { .. } => false,
+        Event::Renamed { .. } | Event::ClockStep { .. } => false,
         Event::LeftOut { .. } => !matches!(question.traffic, Traffic::ToPrefix(_)),
         _ => (entry.tunnel.is_none() || is_crossed(entry)) && !is_echo(entry),
     };
@@ -318,7 +318,11 @@ mod tests {
         let left_out = |second, of| own(second, Event::LeftOut { count: 1, of, lasted_s: None });
         let lost =
             |second, lasted_s| own(second, Event::LeftOut { count: 9, of: Class::Overloads, lasted_s });
+        let step = |second, by_s, uptime_s| own(second, Event::ClockStep { by_s, uptime_s });
         for (more, whole_from, words) in [
+            (vec![step(700, 600.0, 590.0)], 0, "clock"),
+            (vec![step(700, 600.0, 570.0), step(100, 600.0, 50.0), step(100, -9.0, 50.0)], 0, ""),
+            (vec![step(100, -11.0, 50.0)], 0, "clock"),
             (vec![], 110, ""),
             (vec![], 111, "no history from before"),
             (vec![own(130, Event::Stopped), started(131)], 0, ""),
