@@ -310,7 +310,7 @@ impl Filler<'_> {
         let until =
             self.now + given_up.map_or(STALE_AFTER, |&at| (at - self.now).clamp(STALE_AFTER, RESTART_WAIT));
         let has_arrived = source != Source::Host && dest == Some(table.me());
-        waiting::Packet { since: self.read, until, fate, source, has_arrived, bytes: bytes.into() }
+        waiting::Packet { since: self.read, until, fate, source, dest, has_arrived, bytes: bytes.into() }
     }
 
     /// Whether the host has routed one of our own sealed datagrams into the overlay.

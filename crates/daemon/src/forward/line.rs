@@ -4,20 +4,33 @@
 //! that it carried them at the pace at which they came. So they leave only a little faster than that, with later packets
 //! behind them, until the line has caught up. However many lines and nodes do so at once, each tunnel's load rises by
 //! the same small share.
+//!
+//! After a long wait that would take too long. Such a line asks how much [`Room`] its paths have, and speeds up by no more
+//! than that share. So the tunnels have room even if all their traffic does the same.
 
 use std::collections::VecDeque;
 
-use neap_core::{Span, Time};
+use neap_core::{NodeId, Span, Time};
 
 use super::waiting::{MOST_BYTES, Packet, Sizes};
 
-/// The gaps between packets are cut by this share, which a tunnel that is 95% full has room for.
-const LEAST_HASTE: f64 = 0.05;
-/// After a long wait they are cut by more, so that the line catches up in this time. With the longest wait, that is
-/// within the 10 s of repair.
-const CATCH_UP: Span = Span::secs(5);
+/// A line leaves this many times as fast as it came, which a tunnel that is 95% full has room for.
+const LEAST_PACE: f64 = 1.0 / 0.95;
+/// After a long wait it speeds up, where there is room, so as to catch up in this time.
+const CATCH_UP: Span = Span::millis(3500);
+/// By then a line's load shows in the reports on its tunnels, which are means over half a second. So does that of the
+/// others that waited for the same node.
+const SHOWS_AFTER: Span = Span::millis(1500);
 /// A longer gap is cut to this. Traffic that has such gaps fills no tunnel.
 const LONGEST_GAP: Span = Span::millis(50);
+
+/// What the tunnels on the way to a node have reported.
+#[derive(Clone, Copy)]
+pub struct Room {
+    pub asked: Time,
+    /// The factor by which the load on the fullest of them may grow. It is under 1 if that has too much.
+    pub growth: f64,
+}
 
 #[derive(Default)]
 pub struct Line {
@@ -27,8 +40,11 @@ pub struct Line {
     leaving: VecDeque<Packet>,
     /// When the last packet to leave had come, and when it was due.
     last: (Time, Time),
-    /// The share by which the gaps are cut.
-    haste: f64,
+    /// The factor by which the gaps are cut, and the most that it has had a use for.
+    pace: f64,
+    wanted: f64,
+    /// When that was set.
+    paced: Time,
     /// When the line began to move, and the longest gap between the packets that it had then.
     start: (Time, Span),
 }
@@ -74,12 +90,22 @@ impl Line {
         rest.append(&mut self.leaving);
         let times = || std::iter::once(&first).chain(&rest).map(|packet| packet.since);
         self.start = (now, times().zip(times().skip(1)).map(|(a, b)| b - a).max().unwrap_or_default());
-        // While it catches up, the line sends what came in that time and in the wait.
-        let wait = (now - first.since).as_secs();
-        let haste = (wait / (wait + CATCH_UP.as_secs())).max(LEAST_HASTE);
-        (self.leaving, self.last, self.haste) =
-            (rest, (first.since, now), if first.has_arrived { 1.0 } else { haste });
+        (self.leaving, self.last) = (rest, (first.since, now));
+        self.pace = if first.has_arrived { f64::INFINITY } else { LEAST_PACE };
+        (self.wanted, self.paced) = (LEAST_PACE, now);
         true
+    }
+
+    /// Follows the latest news of the room on its way. Gives the node for which it wants more news, if it does.
+    pub fn adjust(&mut self, now: Time, room: impl Fn(NodeId) -> Option<Room>) -> Option<NodeId> {
+        // A daemon that has just started may not have known whose the first packets were.
+        let (dest, lag) = (self.leaving.back()?.dest?, now - self.leaving.front()?.since);
+        if let Some(room) = room(dest).filter(|room| room.asked >= self.paced + SHOWS_AFTER) {
+            self.wanted = self.wanted.max(pace_to_make_up(lag));
+            (self.pace, self.paced) = ((self.pace * room.growth).clamp(LEAST_PACE, self.wanted), now);
+        }
+        let is_late = self.wanted.max(pace_to_make_up(lag)) > LEAST_PACE;
+        (is_late && now >= self.paced + SHOWS_AFTER).then_some(dest)
     }
 
     /// Offers `place` the packets that are due. Returns when the next one is, if there is any.
@@ -91,7 +117,7 @@ impl Line {
     ) -> Option<Time> {
         loop {
             let since = self.leaving.front()?.since;
-            let gap = ((since - self.last.0).0 as f64 * (1.0 - self.haste)) as u64;
+            let gap = ((since - self.last.0).0 as f64 / self.pace) as u64;
             // What comes to a relay after the start has waited at its ingress, and the gap before it is that wait.
             let longest =
                 if (self.last.0..since).contains(&self.start.0) { self.start.1 } else { LONGEST_GAP };
@@ -111,6 +137,10 @@ impl Line {
     }
 }
 
+fn pace_to_make_up(lag: Span) -> f64 {
+    1.0 + lag.as_secs() / CATCH_UP.as_secs()
+}
+
 #[cfg(test)]
 mod tests {
     use neap_packet::Fate;
@@ -118,22 +148,31 @@ mod tests {
     use super::*;
     use crate::forward::waiting::Source;
 
-    /// One packet comes in every `gap_ms`, and none has a way for `wait_ms`. Gives when each came and left, in
-    /// milliseconds, until the line has caught up.
-    fn departures(gap_ms: u64, wait_ms: u64) -> Vec<(u64, u64)> {
-        departures_of(|ms| ms % gap_ms == 0, wait_ms)
+    /// One packet comes in every `gap_ms`, and none has a way for `wait_ms`. They fill this share of a tunnel. Gives when
+    /// each came and left, in milliseconds, until the line has caught up.
+    fn departures(gap_ms: u64, wait_ms: u64, fill: f64) -> Vec<(u64, u64)> {
+        departures_of(|ms| ms % gap_ms == 0, wait_ms, |pace| Some(0.9 / (fill * pace)))
     }
 
-    fn departures_of(one_comes: impl Fn(u64) -> bool, wait_ms: u64) -> Vec<(u64, u64)> {
+    /// `growth` is the report on the line's path, given the pace.
+    fn departures_of(
+        one_comes: impl Fn(u64) -> bool,
+        wait_ms: u64,
+        growth: impl Fn(f64) -> Option<f64>,
+    ) -> Vec<(u64, u64)> {
         let (mut line, mut sizes, mut left) = (Line::default(), Sizes::default(), Vec::new());
+        let mut room = None;
         for ms in 0.. {
             let (now, until, source) = (Time(ms * 1000), Time::NEVER, Source::Host);
             if one_comes(ms) {
-                let (fate, bytes) = (Fate::NoRoute, vec![0; 100]);
+                let (fate, dest, bytes) = (Fate::NoRoute, Some(NodeId(2)), vec![0; 100]);
                 line.insert(
-                    Packet { since: now, until, fate, source, has_arrived: false, bytes },
+                    Packet { since: now, until, fate, source, dest, has_arrived: false, bytes },
                     &mut sizes,
                 );
+            }
+            if line.adjust(now, |_| room).is_some() {
+                room = growth(line.pace).map(|growth| Room { asked: now, growth });
             }
             let mut place = |packet: &mut Packet| {
                 left.push((packet.since.0 / 1000, ms));
@@ -152,30 +191,44 @@ mod tests {
 
     #[test]
     fn a_line_leaves_in_order_and_at_a_pace_that_a_tunnel_with_a_tenth_to_spare_carries() {
-        let left = departures(1, 300);
+        let left = departures(1, 300, 0.9);
         assert!(left.iter().zip(0..).all(|(&(came, at), number)| came == number && at - came <= 301));
         assert!(left.windows(111).all(|run| run[110].1 - run[0].1 >= 100));
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a long wait is made up too fast")]
-    fn a_tunnel_with_a_tenth_to_spare_carries_what_has_waited_for_a_second() {
-        let fits = departures(1, 1000).windows(111).all(|run| run[110].1 - run[0].1 >= 100);
-        assert!(fits, "known issue: a long wait is made up too fast for a busy tunnel");
+    fn a_tunnel_with_a_tenth_to_spare_carries_what_has_waited_for_seconds() {
+        for wait_ms in [1000, 2000, 3900] {
+            assert!(departures(1, wait_ms, 0.9).windows(111).all(|run| run[110].1 - run[0].1 >= 100));
+        }
+    }
+
+    #[test]
+    fn a_line_speeds_up_only_as_far_as_its_tunnel_has_room() {
+        for (wait_ms, fill) in [2000, 3900].into_iter().flat_map(|it| [(it, 0.7), (it, 0.8)]) {
+            let left = departures(1, wait_ms, fill);
+            let fullest = left.windows(501).map(|run| run[500].1 - run[0].1).min().unwrap();
+            assert!((0.89..0.91).contains(&(fill * 500.0 / fullest as f64)), "{fullest} after {wait_ms} ms");
+        }
+    }
+
+    #[test]
+    fn a_line_that_hears_nothing_of_its_path_does_not_speed_up() {
+        let left = departures_of(|_| true, 2000, |_| None);
+        assert!(left.windows(111).all(|run| run[110].1 - run[0].1 >= 100));
     }
 
     #[test]
     fn a_line_takes_all_the_time_that_it_has_to_catch_up() {
         for wait_ms in [1000, 2000, 3900] {
-            let left = departures(1, wait_ms);
-            let in_a_second = left.iter().filter(|it| it.1 < wait_ms + 1000).count() as u64;
-            assert!(in_a_second <= 1010 + wait_ms / 5, "{in_a_second} after {wait_ms} ms");
+            let left = departures(1, wait_ms, 0.01);
+            assert!(left.last().unwrap().1 > wait_ms + 4500, "after {wait_ms} ms");
         }
     }
 
     #[test]
     fn a_relay_adds_no_gap_for_the_time_in_which_packets_waited_at_their_ingress() {
-        let left = departures_of(|ms| ms % 2 == 0 && !(100..300).contains(&ms), 250);
+        let left = departures_of(|ms| ms % 2 == 0 && !(100..300).contains(&ms), 250, |_| None);
         assert!(left.iter().any(|it| it.0 == 300));
         assert!(left.windows(2).all(|pair| pair[1].1 - pair[0].1 <= 2));
     }
@@ -183,8 +236,8 @@ mod tests {
     #[test]
     fn a_line_has_caught_up_within_seconds_and_a_sparse_one_at_once() {
         for wait_ms in [50, 300, 1000, 3900] {
-            assert!(departures(2, wait_ms).last().unwrap().1 < wait_ms + 5000);
+            assert!(departures(2, wait_ms, 0.01).last().unwrap().1 < wait_ms + 5000);
         }
-        assert!(departures(200, 900).last().unwrap().1 < 1200);
+        assert!(departures(200, 900, 0.01).last().unwrap().1 < 1200);
     }
 }

@@ -40,6 +40,7 @@ use parking_lot::{Mutex, RwLock};
 pub use self::classes::Classes;
 pub use self::device::Device;
 use self::kernel_drops::KernelDrops;
+pub use self::line::Room;
 pub use self::marks::MarkTests;
 use self::meter::Meters;
 pub use self::meter::{LinkMeter, Totals, bump, sweep};
@@ -69,7 +70,7 @@ pub struct Plane {
     kernel_drops: Mutex<KernelDrops>,
     pub traffic: Arc<Traffic>,
     pub waits: meter::Waits,
-    waiting: Waiting,
+    pub waiting: Waiting,
     /// Whether the host's packets are still taken. Each batch holds this for reading until it is handed in.
     reads_host: RwLock<bool>,
     epoll: Epoll,

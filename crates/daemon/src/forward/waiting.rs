@@ -16,7 +16,7 @@ use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::Snapshot;
-use super::line::Line;
+use super::line::{Line, Room};
 
 /// How long packets wait for a node that is restarting. Its keeper waits 3.5 s, and then the routes must come back.
 pub const RESTART_WAIT: Span = Span::secs(4);
@@ -62,6 +62,8 @@ pub struct Packet {
     pub until: Time,
     pub fate: Fate,
     pub source: Source,
+    /// The node that it is for, if that is known.
+    pub dest: Option<NodeId>,
     /// It is for this node's host, so it has no tunnel to overflow.
     pub has_arrived: bool,
     pub bytes: Vec<u8>,
@@ -109,8 +111,17 @@ impl Queue {
     }
 }
 
+/// What the lines and the control thread leave for each other.
+#[derive(Default)]
+struct Mail {
+    /// The nodes whose lines want to know of the room on their way.
+    questions: BTreeSet<NodeId>,
+    answers: BTreeMap<NodeId, Room>,
+}
+
 pub struct Waiting {
     queue: Mutex<Queue>,
+    mail: Mutex<Mail>,
     hasher: RandomState,
     in_use: AtomicBool,
     is_moving: AtomicBool,
@@ -126,6 +137,7 @@ impl Waiting {
     pub fn new() -> io::Result<Self> {
         Ok(Self {
             queue: Mutex::default(),
+            mail: Mutex::default(),
             hasher: RandomState::new(),
             in_use: false.into(),
             is_moving: false.into(),
@@ -149,6 +161,13 @@ impl Waiting {
 
     pub fn is_moving(&self) -> bool {
         self.is_moving.load(SeqCst)
+    }
+
+    /// Gives the lines news of their room, and takes the nodes for which they want some.
+    pub fn exchange_room(&self, answers: BTreeMap<NodeId, Room>) -> BTreeSet<NodeId> {
+        let mut mail = self.mail.lock();
+        mail.answers.extend(answers);
+        std::mem::take(&mut mail.questions)
     }
 
     /// Whether a packet that is routed by this snapshot could overtake one that waits.
@@ -259,13 +278,17 @@ impl Serving<'_> {
         let was_paused = now - std::mem::replace(served, now) > STALE_AFTER;
         if is_new || now >= *next_expiry {
             *next_expiry = now + EXPIRE_EVERY;
+            let answers = std::mem::take(&mut self.waiting.mail.lock().answers);
+            let mut questions = BTreeSet::new();
             lines.retain(|&key, line| {
+                questions.extend(line.adjust(now, |node| answers.get(&node).copied()));
                 expired.extend(line.expire(if was_paused { Time::NEVER } else { now }, sizes));
                 if is_new && line.retry(now, sizes, &mut place) {
                     moving.insert(key);
                 }
                 !line.is_empty()
             });
+            self.waiting.mail.lock().questions = questions;
         }
         *due = Time::NEVER;
         moving.retain(|key| {

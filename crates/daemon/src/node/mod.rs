@@ -3,6 +3,7 @@
 mod answers;
 mod anycast;
 mod bequest;
+mod catching_up;
 mod census;
 mod change_log;
 mod drain;
@@ -86,6 +87,7 @@ pub struct Node {
     forgotten: BTreeSet<NodeId>,
     recalled: memory::Recalled,
     endpoints: endpoints::Endpoints,
+    catching_up: catching_up::CatchingUp,
     /// The nodes that have a route.
     routed: BTreeSet<NodeId>,
     pub plane: Arc<Plane>,
@@ -157,6 +159,7 @@ impl Node {
             forgotten: BTreeSet::new(),
             recalled: Default::default(),
             endpoints: Default::default(),
+            catching_up: Default::default(),
             routed: BTreeSet::new(),
             log: EventLog::new(change_log),
             recent: Recent::default(),
@@ -287,6 +290,7 @@ impl Node {
         self.plane.vouch(now);
         self.answer_pauses(now);
         self.poll_whys(now);
+        self.find_room_to_catch_up(now);
         self.poll_errands(now);
         self.transmit();
         self.welcome_back(now);

@@ -163,6 +163,24 @@ fn a_restart_that_takes_over_two_seconds_loses_nothing_and_keeps_the_order() {
     }
 }
 
+/// Without word of the room on their paths, the streams would lag for longer than this waits.
+#[test]
+fn what_has_waited_long_for_a_restart_catches_up_where_there_is_room() {
+    let _together = together();
+    let mut world = World::chain(3);
+    let streams = [(1, 3), (3, 1)].map(|(a, b)| Stream::start(&world, a, b, &format!("10.9.0.{b}")));
+    restart_slowly(&mut world, 1);
+    world.converge();
+    for Stream { name, tally, .. } in &streams {
+        let sent = tally.sent.load(Relaxed);
+        world.until(name, || {
+            let is_quick = |delay: &Duration| *delay < Duration::from_millis(300);
+            tally.arrived.lock().unwrap().last() > Some(&sent)
+                && tally.delays.lock().unwrap().last().is_some_and(is_quick)
+        });
+    }
+}
+
 #[test]
 fn a_daemon_that_is_killed_and_soon_back_gives_no_program_an_error() {
     let _alone = alone();

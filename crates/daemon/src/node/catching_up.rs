@@ -1,0 +1,61 @@
+//! Tells the packets that have waited long for a restart how much faster they may leave, by tracing their paths.
+
+use std::collections::BTreeMap;
+
+use neap_core::wire::Hop;
+use neap_core::{NodeId, PathId, Span, Time};
+
+use super::Node;
+use crate::forward::Room;
+
+/// They may fill a tunnel this far, which is a little short of where its owner moves flows off it.
+const FILL: f64 = 0.88;
+/// For this long the router answers from its last trace, which does not show the new pace yet.
+const REST: Span = Span::secs(1);
+const PATIENCE: Span = Span::secs(2);
+
+#[derive(Default)]
+pub struct CatchingUp {
+    /// The nodes whose paths are being traced, and since when.
+    asked: BTreeMap<NodeId, Time>,
+    /// Those whose paths have just been, and when.
+    answered: BTreeMap<NodeId, Time>,
+}
+
+/// The capacity of a tunnel that has not been measured is a lower bound, which rises with its load. Bulk makes way.
+fn growth(hop: &Hop) -> f64 {
+    FILL * hop.capacity / hop.firm.max(1.0)
+}
+
+impl Node {
+    pub(super) fn find_room_to_catch_up(&mut self, now: Time) {
+        let mut answers = BTreeMap::new();
+        for (dest, asked) in std::mem::take(&mut self.catching_up.asked) {
+            if let Some(growth) = self.least_growth(now, dest) {
+                answers.insert(dest, Room { asked, growth });
+                self.catching_up.answered.insert(dest, now);
+            } else if now - asked < PATIENCE {
+                self.catching_up.asked.insert(dest, asked);
+            }
+        }
+        self.catching_up.answered.retain(|_, at| now - *at < REST);
+        for dest in self.plane.waiting.exchange_room(answers) {
+            let CatchingUp { asked, answered } = &mut self.catching_up;
+            if !answered.contains_key(&dest) && !asked.contains_key(&dest) {
+                asked.insert(dest, now);
+                self.least_growth(now, dest);
+            }
+        }
+    }
+
+    /// Traces all the paths to the node. Gives nothing until each has been seen to its end.
+    fn least_growth(&mut self, now: Time, dest: NodeId) -> Option<f64> {
+        self.router.table().next_hop(dest)?;
+        let paths = self.detour_views(now, dest).into_iter().map(|it| it.id).chain([PathId::VECTOR]);
+        let traces: Vec<_> = paths.map(|path| self.router.trace(now, dest, path)).collect();
+        traces.into_iter().try_fold(f64::INFINITY, |least, hops| {
+            let hops = hops.filter(|hops| hops.last().is_some_and(|hop| hop.to == dest))?;
+            Some(hops.iter().map(growth).fold(least, f64::min))
+        })
+    }
+}
