@@ -82,6 +82,8 @@ pub struct Kernel {
     pub(super) routes: Mutex<BTreeMap<IpNet, Change>>,
     /// It is there if it has changed.
     pub(super) shared: Mutex<Option<Shared>>,
+    /// So are the addresses of [`super::bypass`].
+    pub(super) bypassed: Mutex<Option<BTreeSet<IpAddr>>>,
     pub faults: Mutex<Faults>,
     pub store: Store,
     pub(super) host: Mutex<Option<Host>>,
@@ -107,6 +109,7 @@ impl Kernel {
             inherited: Mutex::default(),
             routes: Mutex::default(),
             shared: Mutex::default(),
+            bypassed: Mutex::default(),
             faults: Mutex::default(),
             store,
             host: Mutex::default(),
@@ -134,6 +137,12 @@ impl Kernel {
 
     pub fn set_shared(&self, shared: Shared) {
         *self.shared.lock() = Some(shared);
+        let _ = self.wake.write(1);
+    }
+
+    /// Has calls to these addresses pass the overlay's routes by.
+    pub fn set_bypassed(&self, addresses: BTreeSet<IpAddr>) {
+        *self.bypassed.lock() = Some(addresses);
         let _ = self.wake.write(1);
     }
 

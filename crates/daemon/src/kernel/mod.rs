@@ -2,6 +2,7 @@
 
 mod backing;
 mod boot;
+mod bypass;
 mod device;
 mod exit;
 mod fence;
@@ -102,6 +103,7 @@ pub struct KernelThread {
     subnets: Subnets,
     surroundings: surroundings::Surroundings,
     backing: backing::Backing,
+    bypass: bypass::Bypass,
     exit: Exit,
     fence: Fence,
     rules: Rules,
@@ -170,6 +172,7 @@ impl KernelThread {
             last_endpoints,
             new_addresses: BTreeMap::new(),
             backing: Default::default(),
+            bypass: Default::default(),
             exit: Exit::default(),
             fence: Fence::default(),
             rules: Rules::default(),
@@ -212,7 +215,7 @@ impl KernelThread {
             let look =
                 if self.notices.is_none() && self.routes.backlog() == 0 { Time(0) } else { self.next_look };
             let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due(&self.interfaces));
-            let sleep = sleep.min(self.surroundings.due());
+            let sleep = sleep.min(self.surroundings.due()).min(self.bypass.due);
             let sleep = sleep.min(self.rules.due()).min(self.on_link.due()).min(self.next_audit);
             let sleep = sleep.min(self.device_check.unwrap_or(Time::NEVER)) - sys::now();
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
@@ -245,6 +248,10 @@ impl KernelThread {
                     self.surroundings.invalidate();
                     self.choose_sources(now, &self.config.clone());
                 }
+                if let Some(addresses) = { self.shared.bypassed.lock().take() } {
+                    self.rules.set_bypassed(&addresses);
+                    self.bypass.set(addresses);
+                }
                 if self.routes.backlog() > routes::MANY && self.notices.take().is_some() {
                     self.next_look = now + LOOK_EVERY;
                 }
@@ -255,6 +262,9 @@ impl KernelThread {
                 }
             }
             self.prepare_exit(plane, now)?;
+            if now >= self.bypass.due {
+                self.bypass.mend(&mut self.requests)?;
+            }
             if now >= self.rules.due() {
                 self.mend_rules(now)?;
             }

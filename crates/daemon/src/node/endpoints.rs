@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_core::{NodeId, Time};
+use neap_core::{LinkId, NodeId, Time};
 use neap_packet::is_default;
 
 use super::Node;
@@ -21,7 +21,8 @@ struct Addresses {
     certain: BTreeSet<IpAddr>,
     /// The others of the peers that are lost.
     possible: BTreeSet<IpAddr>,
-    /// Those of them that a lookup gives now, but that lie in a live node's network, with their peers' names.
+    /// Those of them that a lookup gives now, but that lie in a live node's network, with their peers' names. They are called
+    /// outside the overlay, and the network stays in use unless the peer answers there.
     rivals: BTreeSet<(String, IpAddr)>,
 }
 
@@ -79,6 +80,11 @@ impl Node {
         }
     }
 
+    /// Whether the link's peer is being called at this address, past the overlay's route to it.
+    pub(super) fn is_bypassed(&self, link: LinkId, ip: IpAddr) -> bool {
+        self.endpoints.addresses.rivals.contains(&(self.peers.get(link).name.clone(), ip))
+    }
+
     pub(super) fn review_endpoints(&mut self, now: Time) {
         let mut addresses = Addresses::default();
         let before = std::mem::take(&mut self.endpoints.once_attached);
@@ -111,10 +117,15 @@ impl Node {
             let name = Plain(name);
             self.log.refusal(
                 now,
-                format_args!("{name}: not calling it at {ip}, which is in another node's network"),
+                format_args!(
+                    "{name}: calling it at {ip} outside the overlay, though that is in another node's network"
+                ),
             );
         }
         self.remember_reached();
+        if addresses.rivals != self.endpoints.addresses.rivals {
+            self.kernel.set_bypassed(addresses.rivals.iter().map(|it| it.1).collect());
+        }
         if addresses != self.endpoints.addresses {
             self.endpoints.addresses = addresses;
             self.endpoints.contested.clone().into_iter().for_each(|node| self.read_record(now, node));

@@ -41,7 +41,12 @@ impl Node {
     /// Follows a peer to the path of an authentic datagram, unless the way there is the overlay itself.
     pub(super) fn follow(&mut self, now: Time, link: LinkId, path: &Path, keys: Option<u32>) {
         let ip = path.remote.ip().to_canonical();
+        let came_outside = path.device.is_some_and(|it| it.get() != self.kernel.device);
+        let may_have_moved = came_outside && self.is_bypassed(link, ip);
         let (is_nested, peer) = (self.would_nest(ip), self.peers.get_mut(link));
+        if let Some(dialer) = peer.dialer_mut().filter(|_| is_nested && may_have_moved) {
+            return dialer.locator.follow_unless_heard(now, path);
+        }
         if is_nested {
             let name = Plain(&peer.name);
             return self

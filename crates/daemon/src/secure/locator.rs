@@ -31,6 +31,8 @@ const HOMING: Span = Span::secs(1);
 const SPARE_KEPT_FOR: Span = Span::secs(5);
 /// Which tries take a spare port in any case, counted from the first that may. The second is for a lost message.
 const SPARE_FIRST: [usize; 2] = [0, 3];
+/// A peer that has new keys is heard on its old path within this time and a round trip, if that path works.
+const SECOND_CHOICE_AFTER: Span = Span::secs(1);
 const LOOK_UP_EVERY: Span = Span::secs(5);
 /// For this long after a peer was last heard, the lookup of its name does not wait for those of peers that are long gone.
 const JUST_LOST: Span = Span::secs(300);
@@ -74,6 +76,8 @@ pub struct Locator {
     /// Whether the link is in an epoch.
     pub up: bool,
     found: Option<Found>,
+    /// A path to take only if the present one stays silent, and when the peer was heard there.
+    second_choice: Option<(Time, Path)>,
     /// The address from which it was last up while no parallel tunnel was.
     home: Option<Ipv6Addr>,
     /// It may have come to `home` by a scout, in this run or an earlier one.
@@ -102,6 +106,7 @@ impl Locator {
             spare: None,
             up: false,
             found: None,
+            second_choice: None,
             home: None,
             may_have_scouted: false,
             scouting: Scouting::default(),
@@ -293,6 +298,11 @@ impl Locator {
             Some(Found { inward, outward, since: now, heard: now, is_new: !self.up, keys, fallback });
     }
 
+    /// Takes a path that costs the host a network of the overlay, unless the peer is soon heard on its present one.
+    pub fn follow_unless_heard(&mut self, now: Time, path: &Path) {
+        self.second_choice.get_or_insert((now, *path));
+    }
+
     /// Starts from the path that an earlier run had, which is tried first and is not held.
     pub fn resume(&mut self, now: Time, path: &Path) {
         self.follow(Time(0), &Path { socket: LISTENING, ..*path }, None);
@@ -362,6 +372,13 @@ impl Locator {
     /// Runs the timers, and says whether the path or the peer's addresses changed.
     pub fn poll(&mut self, now: Time, lost: bool, round_trip: Span) -> bool {
         let mut moved = self.look_up(now, lost);
+        if let Some((at, path)) =
+            self.second_choice.take_if(|it| now - it.0 >= SECOND_CHOICE_AFTER + round_trip)
+            && self.heard() < at
+        {
+            self.follow(now, &path, None);
+            moved = true;
+        }
         if let Some(found) =
             self.found.as_mut().filter(|it| self.up || now - it.since >= HOMING + round_trip * 3)
             && let Some(socket) = found.fallback.take()

@@ -33,7 +33,7 @@ impl World {
     }
 
     /// Gives the node a key, unless it has one.
-    fn public_key(&self, node: usize) -> String {
+    pub fn public_key(&self, node: usize) -> String {
         if !self.path(node, "key").exists() {
             let public = neap::keygen(&self.path(node, "key")).unwrap();
             fs::write(self.path(node, "public"), public.to_string()).unwrap();

@@ -537,16 +537,7 @@ fn with_a_peer_that_moved() -> World {
 #[test]
 fn a_lost_peers_new_address_does_not_displace_a_network_that_a_live_node_serves() {
     let _together = together();
-    assert!(with_a_peer_that_moved().read(1, "log").contains("desktop: not calling it at 10.70.0.3"));
-}
-
-#[test]
-#[should_panic(expected = "known issue: a peer that moves into a served network is not called")]
-fn a_peer_that_moves_into_a_network_that_a_live_node_serves_is_called_outside_the_overlay() {
-    let _together = together();
-    let way = with_a_peer_that_moved().way(1, "10.70.0.3 mark 78");
-    assert_eq!(way, "overlay", "the call no longer takes the overlay");
-    assert_eq!(way, "default", "known issue: a peer that moves into a served network is not called");
+    assert!(with_a_peer_that_moved().read(1, "log").contains("desktop: calling it at 10.70.0.3 outside"));
 }
 
 #[test]

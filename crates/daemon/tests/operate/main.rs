@@ -19,6 +19,7 @@ mod history;
 mod leaks;
 mod map;
 mod measuring;
+mod moving;
 mod purging;
 mod removing;
 mod restarts;

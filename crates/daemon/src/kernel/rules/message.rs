@@ -8,6 +8,7 @@ use neap_packet::longest_default;
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 
+use crate::kernel::bypass;
 use crate::kernel::netlink::Netlink;
 use crate::kernel::published::ANSWER_MARK;
 use crate::kernel::route_message::PROTOCOL;
@@ -133,6 +134,7 @@ fn read(message: &RuleMessage) -> Found {
     found.ours &= rule.priority.is_none_or(|it| it == LATE)
         || rule.jump.is_some()
         || rule.marks == Marks::Answers
+        || rule.table == bypass::TABLE
         || (rule.from_device.is_some() || rule.to.is_some()) && rule.longer_than.is_some();
     found
 }

@@ -13,11 +13,12 @@ mod to_exit;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
 use neap_packet::is_default;
-use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 
 use self::early::Early;
 use self::message::{Found, Marks, PRIORITY, Rule, dump, write};
@@ -25,7 +26,7 @@ use super::exit::Exit;
 use super::mirror::LOCAL_TABLE;
 use super::netlink::{self, Netlink};
 use super::route_message::FAMILIES;
-use super::{backing, fence};
+use super::{backing, bypass, fence};
 use crate::config::{Config, MAIN_TABLE};
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
@@ -45,6 +46,8 @@ struct Family {
     by_source: bool,
     /// A rule that is not ours looks at the mark.
     by_mark: bool,
+    /// Some calls take the [`bypass`].
+    has_bypass: bool,
 }
 
 #[derive(Default)]
@@ -80,6 +83,13 @@ impl Rules {
         let networks = suspended.iter().filter(is_network).filter(|_| config.table != MAIN_TABLE);
         let lost: Vec<_> = networks.take(MAX_STAND_INS).copied().collect();
         std::mem::replace(&mut self.lost, lost) != self.lost
+    }
+
+    pub fn set_bypassed(&mut self, addresses: &BTreeSet<IpAddr>) {
+        for (family, state) in FAMILIES.into_iter().zip(&mut self.families) {
+            state.has_bypass = addresses.iter().any(|&it| netlink::family(it.into()) == family);
+        }
+        self.invalidate();
     }
 
     pub fn fenced(&self) -> &BTreeSet<u32> {
@@ -121,7 +131,9 @@ impl Rules {
             let answering = Early::find_for_answers(config, &found).filter(|_| exit.serves(family));
             let mut wanted = answering.map_or_else(Vec::new, |early| early.answers(family));
             let of_family = |it: &IpNet| netlink::family(*it) == family;
+            let mut bypass = if state.has_bypass { to_bypass(config, family) } else { Vec::new() };
             if let Some(early) = Early::find(config, &found) {
+                wanted.extend(bypass.drain(..).map(|rule| early.place(rule)));
                 let jumps = if exit.serves(family) { early.jumps(exit, family) } else { Vec::new() };
                 let lost = self.lost.iter().copied().filter(of_family).map(|to| Rule::within(MAIN_TABLE, to));
                 let passages = early.passages(family, self.wide.iter().copied().filter(of_family));
@@ -129,6 +141,7 @@ impl Rules {
                 self.passage_tables.extend(early.tables());
             }
             wanted.sort_by_key(|rule| rule.priority);
+            wanted.extend(bypass);
             let from = |(name, table)| Rule { from_device: Some(name), ..Rule::lookup(table) };
             wanted.extend(self.to_routers.iter().cloned().map(from));
             wanted.extend(self.fenced.get(&fence::DIVERSIONS).copied().map(Rule::lookup));
@@ -221,6 +234,16 @@ impl Family {
         }
         rules
     }
+}
+
+/// A reverse-path filter's lookup for the peer's answer has no mark, but it has the ports. The kernel reads those only if a
+/// rule that is not for `lo` asks for a protocol, and it takes no range that has 65535.
+fn to_bypass(config: &Config, family: AddressFamily) -> Vec<Rule> {
+    let (port, udp) =
+        (config.encryption.port, Rule { protocol: Some(IpProtocol::Udp), ..Rule::lookup(bypass::TABLE) });
+    let answers = Rule { from_device: Some("lo".into()), source_ports: Some((port, port)), ..udp.clone() };
+    let answers = (family == AddressFamily::Inet && port < u16::MAX).then_some(answers);
+    [Rule { marks: Marks::Tunnels, ..udp }].into_iter().chain(answers).collect()
 }
 
 /// The tables in which the host may look for what comes out of the overlay.

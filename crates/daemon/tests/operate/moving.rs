@@ -1,0 +1,90 @@
+//! A peer's name comes to lead into a network that another node serves.
+
+use std::fs;
+
+use neap::control::PeerState;
+
+use crate::{World, together};
+
+/// The client (1) calls a desktop (2) by its name, and hears of the office from its gateway (3). The desktop never calls. It is the
+/// client's router too, and was last heard at `old`. Its name now gives its `address` in the office.
+fn moved_name(lines: &str, old: &str, address: &str) -> World {
+    let mut world = World::new(3, &[(1, 3)]);
+    [(1, 2), (1, 3)].into_iter().for_each(|(a, b)| world.plug(a, b));
+    for (node, far) in [(1, 2), (2, 1)] {
+        let script = format!(
+            "set -e; sysctl -qw net.ipv4.conf.all.rp_filter=1; ip link set to{far} mtu 1500
+            ip address add 30.0.0.{node}/24 dev to{far}; ip address add 2b00::{node}/64 dev to{far} nodad
+            ip route add default via 30.0.0.{far}; ip route add default via 2b00::{far}"
+        );
+        world.run(node, &script);
+    }
+    world.run(2, &format!("ip address add {address} dev lo"));
+    if lines.contains("table") {
+        world.run(1, "for v in -4 -6; do ip $v rule add lookup 100 priority 100; done");
+    }
+    world.run(3, "ip address add 10.70.0.7/24 dev lo && ip address add fd70::7/64 dev lo");
+    world.configure(3, "announce = ['10.70.0.0/24', 'fd70::/64']");
+    world.configure(2, "accept = ['10.9.0.0/16', 'fd00:9::/64']");
+    world.configure(1, lines);
+    world.keep_state(1);
+    for (node, far, endpoint) in [(1, 2, "endpoint = 'desktop.test'"), (2, 1, "")] {
+        let peer = format!("[[peer]]\nname = 'far'\npublic_key = '{}'\n{endpoint}\n", world.public_key(far));
+        fs::write(world.path(node, "toml"), world.read(node, "toml") + &peer).unwrap();
+    }
+    fs::create_dir(world.path(1, "state")).unwrap();
+    let state =
+        serde_json::json!({ "version": 1, "paths": { "far": { "remote": format!("[{old}]:6328") } } });
+    fs::write(world.path(1, "state/state.json"), state.to_string()).unwrap();
+    fs::write(world.path(1, "hosts"), "30.0.9.9 desktop.test\n").unwrap();
+    let prelude = format!("mount --bind {:?} /etc/hosts", world.path(1, "hosts"));
+    fs::write(world.path(1, "prelude"), prelude).unwrap();
+    [1, 3].into_iter().for_each(|node| world.start(node));
+    world.converge();
+    world.until("the office is in use", || world.way(1, address) == "overlay");
+    fs::write(world.path(1, "hosts"), format!("{address} desktop.test\n")).unwrap();
+    world.crash_and_start(1);
+    world.until("the name is looked up", || world.read(1, "log").contains("in another node's network"));
+    world.until("the office is still in use", || world.way(1, address) == "overlay");
+    world
+}
+
+fn is_up(world: &World) -> bool {
+    world.peers(1).iter().any(|it| it.interface == "far" && it.state == PeerState::Up)
+}
+
+fn is_found_at(lines: &str, address: &str) {
+    let _together = together();
+    let mut world = moved_name(lines, "::ffff:30.0.9.9", address);
+    world.start(2);
+    world.until("the desktop answers", || {
+        is_up(&world) && world.attempt(1, "ping -c1 -W0.3 10.9.0.2").is_ok()
+    });
+    world.until("the bypass is gone", || {
+        !world.run(1, "ip rule; ip -6 rule; ip route show table all").contains("632900000")
+    });
+}
+
+#[test]
+fn a_peer_that_moves_into_a_served_ipv4_network_is_called_outside_the_overlay() {
+    is_found_at("", "10.70.0.3");
+}
+
+#[test]
+fn a_peer_that_moves_into_a_served_ipv6_network_is_called_past_the_operators_table() {
+    is_found_at("table = 100", "fd70::3");
+}
+
+#[test]
+fn a_peer_that_answers_at_its_old_address_too_costs_no_network() {
+    let _together = together();
+    let mut world = moved_name("", "::ffff:30.0.0.2", "10.70.0.3");
+    // No call reaches the old address, so the one that is answered is in the office.
+    world.firewall(2, "input", "ip daddr 30.0.0.2 udp dport 6328 @th,64,8 1 drop");
+    world.start(2);
+    world.until("the desktop answers", || {
+        is_up(&world) && world.attempt(1, "ping -c1 -W0.3 10.9.0.2").is_ok()
+    });
+    world.run(1, "ping -c8 -i0.25 -w10 10.70.0.7");
+    assert!(is_up(&world) && !world.neap(1, "routes").contains("refused"));
+}
