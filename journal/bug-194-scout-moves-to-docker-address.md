@@ -10,4 +10,6 @@
 
 **Test.** `a_tunnel_shares_again_when_the_private_address_that_a_scout_found_stops_working`, in `secure/tests/providers.rs`. The tester's script passes.
 
-**Cost.** The tunnel still moves to such an address, and is down for some seconds when the host's NAT goes.
+**The rest.** The tunnel still moved to such an address, and was down for some seconds when the host's NAT went. Now the peer does not answer a scout that it sees come from the tunnel's present address, as that has found no other provider (`a_tunnel_does_not_move_to_an_address_that_is_masqueraded_as_its_present_one`).
+
+**Cost.** Two private addresses behind one NAT count as one.

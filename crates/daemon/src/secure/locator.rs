@@ -251,6 +251,10 @@ impl Locator {
         }
         match held {
             Some(found) if found.keys.is_some_and(|known| known != keys) => Verdict::Ignore,
+            // The scout went through the NAT of the present path, so it has found no other provider.
+            Some(found) if datagram == SCOUT && found.inward.remote.ip() == path.remote.ip() => {
+                Verdict::Ignore
+            }
             _ if datagram == SCOUT => Verdict::AnswerThere,
             None => Verdict::Follow,
             // It was sent before the peer learned of the path that our handshake took, or of our return from a spare.

@@ -21,6 +21,8 @@ const TICK: Span = Span::millis(150);
 const LIFE: Span = Span::secs(120);
 const HELLO: u8 = 1;
 const DATA: u8 = 0x80;
+/// A NAT adds this to a port.
+const TRANSLATED: u8 = 100;
 
 /// Those from 200 on are private.
 pub fn ip(address: u8) -> Ipv6Addr {
@@ -70,6 +72,8 @@ pub struct Hosts {
     pub unreachable: Option<Ipv6Addr>,
     /// What is sent from this address takes twice as long.
     pub slow: Option<Ipv6Addr>,
+    /// What is sent from the first address is given the second, and another port.
+    pub masquerade: Option<[Ipv6Addr; 2]>,
     /// When a sealed message last could not be opened, or fell to a broken port.
     pub lost_at: Time,
     /// The last initiations that were sent, with their source and destination.
@@ -108,6 +112,7 @@ impl Hosts {
             failed: Vec::new(),
             unreachable: None,
             slow: None,
+            masquerade: None,
             lost_at: Time(0),
             initiations: Vec::new(),
             under_way: BTreeMap::new(),
@@ -214,6 +219,11 @@ impl Hosts {
     }
 
     pub fn receive(&mut self, remote: SocketAddrV6, to: SocketAddrV6, message: &[u8]) {
+        let (remote, to) = match (self.masquerade, remote.port() as u8, to.port() as u8) {
+            (Some([inner, outer]), port, _) if *remote.ip() == inner => (at(outer, port + TRANSLATED), to),
+            (Some([inner, _]), _, port @ TRANSLATED..) => (remote, at(inner, port - TRANSLATED)),
+            _ => (remote, to),
+        };
         if self.failed.contains(remote.ip())
             || self.failed.contains(to.ip())
             || self.unreachable == Some(*to.ip())

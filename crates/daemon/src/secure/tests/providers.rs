@@ -122,3 +122,15 @@ fn a_tunnel_shares_again_when_the_private_address_that_a_scout_found_stops_worki
         assert_eq!(hosts.sources(), [Some(ip(16)); 2]);
     });
 }
+
+#[test]
+fn a_tunnel_does_not_move_to_an_address_that_is_masqueraded_as_its_present_one() {
+    for_many_seeds(10, |hosts| {
+        hosts.call_two_providers(&[16]);
+        hosts.run(REPAIR * 2);
+        hosts.hosts[0].addresses.push(ip(224));
+        hosts.masquerade = Some([ip(224), ip(16)]);
+        hosts.run(REPAIR * 2);
+        assert_eq!(hosts.sources(), [Some(ip(16)); 2]);
+    });
+}
