@@ -76,6 +76,8 @@ pub struct Dialer {
     /// The first of them that could have used a spare port.
     afresh_since: Option<usize>,
     duplicate: Duplicate,
+    /// The peer's end of the last handshake that moved on.
+    far_end: Option<Index>,
     lanes: Lanes,
 }
 
@@ -110,6 +112,7 @@ impl Dialer {
             tries: 0,
             afresh_since: None,
             duplicate: Duplicate::default(),
+            far_end: None,
             lanes: Lanes::new(link, random >> 16),
         };
         dialer.set_keys(now, guard, keys);
@@ -146,12 +149,14 @@ impl Dialer {
     }
 
     fn pair_with(&mut self, now: Time, key: PublicKey) -> Pairing {
-        self.serial = self.serial.wrapping_add(1);
         // Challenges use up the indices, so they come round.
-        while self.pairings.iter().any(|it| it.main.index == Index::new(self.link, false, self.serial)) {
+        loop {
             self.serial = self.serial.wrapping_add(1);
+            let index = Index::main(self.link, self.identity.tag, self.serial);
+            if self.pairings.iter().all(|it| it.main.index != index) {
+                return Pairing::new(now, &self.identity, key, index);
+            }
         }
-        Pairing::new(now, &self.identity, key, Index::new(self.link, false, self.serial))
     }
 
     fn publish(&self) {
@@ -301,7 +306,9 @@ impl Dialer {
     ) -> Result<bool, Refused> {
         self.catch_up(now, transmit);
         let is_foreign = self.locator.is_held_against(now, &message.path);
-        let may_be_clone = is_foreign && self.locator.up && !self.locator.may_be_parallel(&message.path);
+        let is_parallel = self.locator.may_be_parallel(&message.path)
+            || self.far_end.is_some_and(|it| it.is_sibling_of(message.sender()));
+        let may_be_clone = is_foreign && self.locator.up && !is_parallel;
         if let Vetted::For(index) = vetted {
             if self.duplicate.challenger().is_some_and(|it| it.index == index) {
                 if self.duplicate.is_answered_by(message) {
@@ -356,7 +363,7 @@ impl Dialer {
                 if is_response || !self.gave_way {
                     (self.progressed, self.gave_way) = (Some(now), !is_response);
                 }
-                self.handshakes += 1;
+                (self.handshakes, self.far_end) = (self.handshakes + 1, Some(message.sender()));
                 self.promote(now);
                 Ok(is_response)
             }

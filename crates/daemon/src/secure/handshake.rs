@@ -51,6 +51,11 @@ impl Handshake {
         matches!(Tunn::parse_incoming_packet(self.bytes()), Ok(Packet::PacketCookieReply(_)))
     }
 
+    /// The tunnel that made an initiation or a response.
+    pub(super) fn sender(&self) -> Index {
+        Index::of_keys(u32::from_le_bytes(std::array::from_fn(|at| self.bytes[4 + at])))
+    }
+
     pub(super) fn bytes(&self) -> &[u8] {
         &self.bytes[..self.length]
     }
@@ -110,6 +115,7 @@ impl Budget {
 #[derive(Clone)]
 pub(super) struct Identity {
     pub key: PrivateKey,
+    pub tag: u32,
     limiter: Arc<RateLimiter>,
 }
 
@@ -130,6 +136,8 @@ impl Identity {
 
 pub struct HandshakeGuard {
     pub key: PrivateKey,
+    /// By this a peer tells our further tunnels from a clone's. See [`Index`].
+    pub(super) tag: u32,
     /// Its limiter has no limit, and serves the tunnels too, which would otherwise count each message again.
     pub mac_filter: MacFilter,
     /// Its limit is zero, so it checks every message for a cookie.
@@ -153,12 +161,13 @@ impl HandshakeGuard {
             shares: vec![Budget::new(50, Span::millis(20)); SHARES],
             hasher: RandomState::new(),
             replies: [const { RateLimit::new(REPLIES_AT_ONCE, REPLY_EVERY) }; 2],
+            tag: getrandom::u32().unwrap_or_default(),
             key,
         }
     }
 
     pub(super) fn identity(&self) -> Identity {
-        Identity { key: self.key.clone(), limiter: self.mac_filter.0.clone() }
+        Identity { key: self.key.clone(), tag: self.tag, limiter: self.mac_filter.0.clone() }
     }
 
     pub(super) fn tunnel(&self, peer: PublicKey, index: Index) -> Tunn {

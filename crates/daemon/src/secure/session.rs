@@ -34,14 +34,25 @@ pub fn room(payload: usize) -> usize {
 }
 
 /// The 24 bits of a WireGuard index that are ours to choose: the link, whether it is a lane, and a serial number.
+/// In a main tunnel's, the serial number begins with a tag that all tunnels of one daemon share.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Index(pub(super) u32);
 
 impl Index {
     const LANE: u32 = 1 << 11;
+    const TAG: u32 = 0b11111 << 6;
 
     pub(super) fn new(link: LinkId, lane: bool, serial: u32) -> Self {
         Self(u32::from(link.0) << 12 | if lane { Self::LANE } else { 0 } | serial & (Self::LANE - 1))
+    }
+
+    pub(super) fn main(link: LinkId, tag: u32, serial: u32) -> Self {
+        Self::new(link, false, tag & Self::TAG | serial & !Self::TAG)
+    }
+
+    /// Whether both are of one daemon, as far as their tags show, and of different links.
+    pub(super) fn is_sibling_of(self, other: Self) -> bool {
+        (self.0 ^ other.0) & Self::TAG == 0 && self.link() != other.link()
     }
 
     /// The tunnel that a message is for. An initiation names none.

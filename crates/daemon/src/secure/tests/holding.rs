@@ -334,7 +334,6 @@ fn steps_of_either_wall_clock_cost_a_tunnel_neither_data_nor_its_changes_of_keys
 }
 
 #[test]
-#[should_panic(expected = "known issue: a peer's further tunnel is named as a duplicate")]
 fn a_third_tunnel_that_only_the_peer_lists_is_no_duplicate() {
     let hosts = &mut Hosts::new(0);
     hosts.add(1, &[16, 32, 48]);
@@ -347,5 +346,23 @@ fn a_third_tunnel_that_only_the_peer_lists_is_no_duplicate() {
     hosts.list(1, 0, Some(48), Some(49));
     hosts.stays(REPAIR * 2);
     let named = hosts.first(0).dialer.duplicate(hosts.now);
-    assert_eq!(named, None, "known issue: a peer's further tunnel is named as a duplicate");
+    assert_eq!(named, None);
+}
+
+#[test]
+fn a_clone_is_named_even_if_it_has_the_peers_tag_or_numbers_its_links_otherwise() {
+    for has_the_tag in [true, false] {
+        let hosts = &mut Hosts::new(0);
+        hosts.join();
+        hosts.add(2, &[30]);
+        hosts.add(3, &[40]);
+        let tag = hosts.hosts[1].guard.tag;
+        hosts.hosts[2].guard.tag = if has_the_tag { tag } else { !tag };
+        if !has_the_tag {
+            hosts.list(2, 3, None, None);
+        }
+        hosts.list(2, 0, Some(10), None);
+        hosts.run(REPAIR * 2);
+        assert_eq!(hosts.first(0).dialer.duplicate(hosts.now).map(|at| *at.ip()), Some(ip(30)));
+    }
 }
