@@ -10,4 +10,8 @@
 
 **Test.** `the_peer_does_not_follow_a_slow_scout_whose_answer_cannot_get_back`, in `secure/tests/providers.rs`. The tester's script now loses nothing.
 
-**Cost.** A peer that still runs 0d14617 follows scouts, so this loss remains with such a peer until it is upgraded.
+**A peer of 0d14617** follows scouts, so the loss remained with it. A flag in each frame now says that its sender does not, and a peer without the flag is scouted only from the address that the tunnel last had to itself. The test above has such a peer in half of its seeds, and `a_tunnel_to_a_peer_that_follows_scouts_goes_back_to_an_address_that_it_has_had` keeps bug 128 fixed for it.
+
+**Cost.** Until such a peer is upgraded, a tunnel that has never had an address of its own goes on sharing one.
+
+**What is left.** If the tunnel's own address comes back and works only outwards, that peer still loses traffic. Only a scout can show that, and without any the tunnel would never go back. `a_peer_that_follows_scouts_loses_nothing_to_an_address_that_is_back_only_outwards` is expected to fail.

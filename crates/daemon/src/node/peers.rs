@@ -143,7 +143,7 @@ impl Peer {
 
     /// Has the peer answer by another path, if an encrypted tunnel wants to try one.
     pub fn scout(&mut self, now: Time, plane: &Plane) {
-        let Some(path) = self.dialer_mut().and_then(|dialer| dialer.locator.scout(now)) else { return };
+        let Some(path) = self.dialer_mut().and_then(|dialer| dialer.scout(now)) else { return };
         if let Some(tunnel) = self.open_tunnel(true) {
             let _ = tunnel.send_by(plane, &SCOUT, 0, &path);
             tunnel.send_whole(plane, &SCOUT);

@@ -197,6 +197,11 @@ impl Dialer {
         self.duplicate.named(now)
     }
 
+    /// The path by which to send a scout now, if any.
+    pub fn scout(&mut self, now: Time) -> Option<Path> {
+        self.locator.scout(now, self.session.knows_scouts.load(Relaxed))
+    }
+
     /// Whether the next tries would use a spare port.
     pub fn wants_spare(&self, now: Time) -> bool {
         self.tries > 0 && now - self.last_up >= SPARE_AFTER && !self.locator.configured.is_empty()
