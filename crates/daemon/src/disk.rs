@@ -42,24 +42,41 @@ pub fn sync_in_children() {
 }
 
 fn sync(file: &File) -> io::Result<()> {
-    let in_child = || {
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("neap").arg("sync").stdin(file.try_clone().ok()?);
-        command.stdout(Stdio::null()).stderr(Stdio::null()).status().ok()?.code()
-    };
-    match IN_CHILDREN.load(Relaxed).then(in_child).flatten() {
+    match IN_CHILDREN.load(Relaxed) {
+        true => sync_by(Command::new("/proc/self/exe").arg0("neap").arg("sync"), file),
+        false => file.sync_all(),
+    }
+}
+
+/// The child prints its result, as one that could not be loaded or has panicked exits with a number too.
+fn sync_by(child: &mut Command, file: &File) -> io::Result<()> {
+    let output = file.try_clone().and_then(|file| child.stdin(file).stderr(Stdio::null()).output());
+    match output.ok().and_then(|it| str::from_utf8(&it.stdout).ok()?.trim().parse().ok()) {
         Some(0) => Ok(()),
-        Some(code) => Err(io::Error::from_raw_os_error(code)),
+        Some(errno) => Err(io::Error::from_raw_os_error(errno)),
         // A host that has no room for another process must still store a drain.
         None => file.sync_all(),
     }
 }
 
-/// That child's whole life. It exits with the number of the error.
+/// That child's whole life. It prints the number of the error, or 0, unless its parent has gone.
 pub fn sync_input() -> ! {
-    process::exit(nix::unistd::fsync(io::stdin()).map_or_else(|errno| errno as i32, |()| 0))
+    let errno = nix::unistd::fsync(io::stdin()).map_or_else(|errno| errno as i32, |()| 0);
+    process::exit(writeln!(io::stdout(), "{errno}").is_err().into())
 }
 
 fn directory(file: &Path) -> io::Result<PathBuf> {
     Ok(path::absolute(file)?.with_file_name(""))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_what_a_child_prints_is_taken_for_the_disks_error() {
+        let file = tempfile::tempfile().unwrap();
+        let errno = |script| sync_by(Command::new("sh").args(["-c", script]), &file).err()?.raw_os_error();
+        assert_eq!(["exit 127", "echo 0", "echo 28"].map(errno), [None, None, Some(libc::ENOSPC)]);
+    }
 }

@@ -40,8 +40,9 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// The keeper's abstract socket. Each network namespace has such names of its own, and room for one daemon. Any user can
 /// take this name first. The keeper then adds a number to it that nobody can foresee.
 const NAME: &str = "neap/keeper";
-/// The pause before a keeper is replaced, so that one that cannot run keeps no core busy.
+/// The pause before a keeper is replaced. It doubles while keepers exit by themselves, as they do if they cannot run.
 const RESTART_AFTER: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// Ample for emptying the device's queue, though programs go on filling it.
 const DISCARD_FOR: Span = Span::millis(20);
 
@@ -110,14 +111,16 @@ pub fn maintain(device: OwnedFd, notes: Arc<Notes>) -> io::Result<()> {
         tracing::warn!("a restart will give programs errors for a moment: cannot start the keeper: {error}");
     });
     let watch = move || {
+        let mut pause = RESTART_AFTER;
         loop {
             if let Ok((_lifeline, mut process)) = keeper
                 && let Ok(status) = process.wait()
                 && !stop::has_begun()
             {
                 tracing::warn!("the keeper has ended ({status}); starting another");
+                pause = if status.code().is_some() { LONGEST_PAUSE.min(pause * 2) } else { RESTART_AFTER };
             }
-            thread::sleep(RESTART_AFTER);
+            thread::sleep(pause);
             // A service manager that ends all of the daemon's processes must not have to wait for a new one.
             if stop::has_begun() {
                 return;
