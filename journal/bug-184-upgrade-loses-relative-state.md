@@ -6,4 +6,8 @@
 
 **Cause.** The path means something else now, and the changelog did not say so.
 
-**What was done.** The changelog has the upgrade step: make the path absolute. The code is unchanged, so the tester's script still fails. No page of 0d14617 allowed a relative path, and looking in the old place too would bring back bug 165.
+**Fix.** At first the changelog only got the upgrade step. Now the old meaning holds while the old place has this node's history and the new one has none. The history's name has the id, so another node's state is never taken. A new installation never has state in the old place, so bug 165 stays fixed for it.
+
+**Test.** `state_that_an_earlier_release_kept_relative_to_the_working_directory_is_not_left_behind`.
+
+**Cost.** Such an upgraded node still depends on its working directory, as it did, until its path is made absolute.

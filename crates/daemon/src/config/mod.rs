@@ -31,6 +31,11 @@ pub const DEFAULT_MTU: u16 = 1320;
 pub const DEFAULT_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 6327);
 pub const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 
+/// The history's place in `state_dir`. It has the id in its name, since a disk may be cloned from another node's, or shared with it.
+pub fn history_dir(id: NodeId) -> String {
+    format!("history-{id}")
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Config {
     pub name: String,

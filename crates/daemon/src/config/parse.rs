@@ -14,7 +14,7 @@ use super::parse_peers::RawPeer;
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
 use super::source::{Error, Source, Text, read};
 use super::values::{interface_name, network, node_name, path, prefix, routable, within};
-use super::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics};
+use super::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, history_dir};
 use crate::keys::{PrivateKey, hide_keys};
 use crate::text::Plain;
 
@@ -161,11 +161,15 @@ impl Source<'_> {
         let mut seen = BTreeSet::new();
         let file =
             |field, text: Option<Text>| text.map_or(Ok(None), |it| self.check(field, &it, |it| path(it)));
+        let encryption = self.encryption(&raw)?;
+        let name =
+            self.check("name", &raw.name.ok_or_else(|| missing("name", "\"fra-01\""))?, |n| node_name(n))?;
+        let id =
+            NodeId(self.check("id", &raw.id.ok_or_else(|| missing("id", "1"))?, within(1..=u16::MAX))?);
         let config = Config {
-            encryption: self.encryption(&raw)?,
-            name: self
-                .check("name", &raw.name.ok_or_else(|| missing("name", "\"fra-01\""))?, |n| node_name(n))?,
-            id: NodeId(self.check("id", &raw.id.ok_or_else(|| missing("id", "1"))?, within(1..=u16::MAX))?),
+            encryption,
+            name,
+            id,
             site: raw.site.map_or(Ok(String::new()), |it| self.check("site", &it, |it| node_name(it)))?,
             addresses: self.list("addresses", &raw.addresses, |text| {
                 let address = prefix(text)?;
@@ -200,7 +204,7 @@ impl Source<'_> {
             copy_dscp: raw.copy_dscp.unwrap_or(false),
             state_dir: raw
                 .state_dir
-                .map_or(Ok(None), |it| self.check("state_dir", &it, |it| self.directory(it)))?,
+                .map_or(Ok(None), |it| self.check("state_dir", &it, |it| self.directory(it, id)))?,
             control_socket: file("control_socket", raw.control_socket)?,
             change_log: file("change_log", raw.change_log)?,
             peers: self.peers(&raw.peer, &device)?,
@@ -214,12 +218,17 @@ impl Source<'_> {
         Ok(config)
     }
 
-    /// A relative one starts at the configuration's, so that it is the same wherever a command is typed.
-    fn directory(&self, text: &str) -> Result<Option<PathBuf>, String> {
+    /// A relative one starts at the configuration's, so that it is the same wherever a command is typed. Up to 0d14617 it
+    /// started at the working directory, and state that is only there is not left behind.
+    fn directory(&self, text: &str, id: NodeId) -> Result<Option<PathBuf>, String> {
         if text.trim().starts_with('~') {
             return Err("begins with `~`, which only a shell knows; write the path out".into());
         }
-        Ok(path(text)?.map(|path| self.file.with_file_name("").join(path)))
+        let Some(former) = path(text)? else { return Ok(None) };
+        let dir = self.file.with_file_name("").join(&former);
+        // The history's name shows whose state it is.
+        let is_used = |dir: &Path| dir.join(history_dir(id)).exists();
+        Ok(Some(if former.is_relative() && !is_used(&dir) && is_used(&former) { former } else { dir }))
     }
 }
 

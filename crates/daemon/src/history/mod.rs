@@ -65,9 +65,8 @@ pub(crate) struct Writer {
 }
 
 impl Archive {
-    /// The directory has the id in its name, since a disk may be cloned from another node's, or shared with it.
     pub fn new(state_dir: Option<&Path>, id: NodeId) -> Self {
-        let dir = state_dir.map(|dir| dir.join(format!("history-{id}")));
+        let dir = state_dir.map(|dir| dir.join(crate::config::history_dir(id)));
         let rings = Class::ALL.map(|class| Ring::new(dir.as_deref(), class));
         Self(Kept { rings, clock: Clock::new(sys::now(), Timestamp::now()) }.into())
     }

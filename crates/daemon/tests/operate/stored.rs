@@ -208,3 +208,21 @@ fn a_first_start_does_not_search_the_interfaces_for_settings_of_an_earlier_run()
     assert!(opened.contains("/proc/sys/net/ipv4/conf/neap0/"), "{opened}");
     assert!(!opened.contains("/proc/sys/net/ipv4/conf/to2/"), "{opened}");
 }
+
+#[test]
+fn state_that_an_earlier_release_kept_relative_to_the_working_directory_is_not_left_behind() {
+    let _together = together();
+    let mut world = west_drained();
+    let (state, cwd) = (world.path(2, "state"), world.path(2, "cwd"));
+    world.until("there is a history", || state.join("history-2").exists());
+    world.crash(2);
+    fs::create_dir(&cwd).unwrap();
+    fs::rename(&state, cwd.join("state")).unwrap();
+    fs::write(world.path(2, "toml"), world.read(2, "toml").replace(state.to_str().unwrap(), "state"))
+        .unwrap();
+    fs::write(world.path(2, "prelude"), format!("cd {cwd:?}")).unwrap();
+    world.start(2);
+    world.converge();
+    assert_eq!(drained_peers(&world, 2), ["west"]);
+    world.neap(2, "reload");
+}
