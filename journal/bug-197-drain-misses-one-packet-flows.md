@@ -6,8 +6,8 @@
 
 **Cause.** The same sum as in bug 196. The sender stayed because the first node was under 0.5 ms nearer, which is no reason to change.
 
-**Fix.** That of bug 196. The drain is now refused, and nothing moves. The second part is not fixed: undoing a drain does not bring back anycast senders for whom both nodes are about equally near.
+**Fix.** That of bug 196. The drain is now refused, and nothing moves. For the second part, a sender now notes the node that a drain took from it, and goes back if that is undrained within a minute and is about as near as any. After a restart or longer work it stays, as a move may break connections.
 
-**Test.** That of bug 196. The second part has none.
+**Test.** That of bug 196, and `a_drain_that_is_soon_undone_brings_back_a_sender_for_whom_both_nodes_are_equally_near`.
 
-**Cost.** None.
+**Cost.** A drain that is undone within a minute changes an equally near gateway twice, as it does a nearer one.

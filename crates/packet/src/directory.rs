@@ -340,6 +340,7 @@ impl Directory {
             if let Some(node) = restarting {
                 entry.resume(now, node);
             }
+            entry.note_drain(now, |node| self.drained.contains(node) && !self.stopping.contains(node));
             let is_drained = |node| self.drained.contains(&node) && Some(node) != restarting;
             let patience = if is_exit { LASTING } else { Span::ZERO };
             let chosen =

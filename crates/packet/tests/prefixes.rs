@@ -70,6 +70,26 @@ fn a_gateway_whose_path_has_failed_is_left_at_once_and_not_taken_again_within_th
 }
 
 #[test]
+fn a_drain_that_is_soon_undone_brings_back_a_sender_for_whom_both_nodes_are_equally_near() {
+    let serves_after = |seconds: u64, stopping, metric| {
+        let mut directory = Directory::new(NodeId(9));
+        let mut announce = |node, at, drained: bool, metrics: [u32; 2]| {
+            let roles = Some(Roles { drained, stopping: drained && stopping, ..Roles::default() });
+            let record = Record { prefixes: vec![net("10.0.0.0/8")], roles, ..Record::default() };
+            directory.set_record(NodeId(node), Some(&record), |_| true);
+            directory.refresh(Time(0) + Span::secs(at), |it| Metric(metrics[usize::from(it.0)]), |_, _| {});
+            directory.table().lookup([10, 0, 0, 1].into()).unwrap().0
+        };
+        assert_eq!([0, 1].map(|node| announce(node, 0, false, [1_000, 1_200])), [0, 0]);
+        assert_eq!(announce(0, 100, true, [1_000, 1_200]), 1);
+        announce(0, 100 + seconds, false, [metric, 1_200])
+    };
+    assert_eq!([1_000, 1_400, 3_000].map(|metric| serves_after(20, false, metric)), [0, 0, 1]);
+    // Neither a restart nor the end of long work is a reason to break connections again.
+    assert_eq!([serves_after(2, true, 1_000), serves_after(600, false, 1_000)], [1, 1]);
+}
+
+#[test]
 fn a_drained_gateway_is_better_than_one_whose_path_has_failed() {
     let mut serves = two_gateways(true);
     assert_eq!(serves(0, [50_000, DRAIN]), Some(0));

@@ -51,6 +51,8 @@ pub struct Entry {
     pub chosen: Option<NodeId>,
     /// The node that had this address in the last run.
     pub former: Option<NodeId>,
+    /// The node that was chosen when an operator drained it, and until when it is taken back for being as near as any.
+    displaced: Option<(NodeId, Time)>,
     settling_until: Time,
     held_until: Time,
     /// A choice from before a restart stands until then, as a new daemon's first metrics are rough.
@@ -140,6 +142,11 @@ impl Entry {
         (self.chosen, self.resumed_until) = (Some(node), now + AWAIT + SETTLING);
     }
 
+    /// A drain that is soon undone, as one whose traffic did not fit, must put that traffic back.
+    pub fn note_drain(&mut self, now: Time, is_drained: impl Fn(&NodeId) -> bool) {
+        self.displaced = self.chosen.filter(is_drained).map(|node| (node, now + HOLD)).or(self.displaced);
+    }
+
     /// The chosen node, if it has no route and may only be restarting. Its absences add up, and each takes ten times its
     /// length to be forgotten, so one that keeps failing is given up.
     pub fn awaited(&mut self, now: Time, metric: impl Fn(NodeId) -> Metric) -> Option<NodeId> {
@@ -184,11 +191,19 @@ impl Entry {
             offers.retain(|offer| !is_drained(offer.1));
         }
         let (least, nearest) = *offers.iter().min()?;
+        // A fifth, plus half a millisecond: well above what prices wander by, and well under the 2x of locality.
+        let margin = Metric(least.without_last_resorts().0.0 / 5 + 500);
+        let is_back = |&mut (node, until): &mut (NodeId, Time)| {
+            now < until.min(self.settling_until)
+                && !is_drained(node)
+                && offers.iter().any(|offer| offer.1 == node && offer.0 <= least + margin)
+        };
+        if let Some((node, _)) = self.displaced.take_if(is_back) {
+            return Some(node);
+        }
         let Some((present, chosen)) = offers.into_iter().find(|&(_, node)| Some(node) == self.chosen) else {
             return Some(nearest);
         };
-        // A fifth, plus half a millisecond: well above what prices wander by, and well under the 2x of locality.
-        let margin = Metric(least.without_last_resorts().0.0 / 5 + 500);
         if present <= least + margin || now < self.resumed_until {
             Some(chosen)
         } else if now < self.settling_until {
