@@ -417,6 +417,9 @@ fn quic_is_bulk_on_any_port_and_other_udp_is_not() {
             && !is_bulk(1, 1300, |nth| nth as u8 & 0x7f)
     );
     assert!(!is_bulk(1, 300, |nth| scrambled(nth) & 0x5f));
+    assert!(!is_bulk(1, 1300, |nth| (nth * 3) as u8 & 0x7f), "flows may share a counter");
+    assert!(!is_bulk(1, 1300, |nth| (nth + nth / 4) as u8 & 0x7f), "some may have been lost");
+    assert!(!is_bulk(1, 1300, |nth| b'0' + (nth % 10) as u8), "it may be a digit");
 }
 
 #[test]
