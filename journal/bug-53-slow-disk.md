@@ -17,4 +17,5 @@ Fixed. Found by the check of the operator's tools and stored files at 0d14617, b
 **A disk that needs over 4 s.** A new tester, a Claude model, found that a restart still lost packets with an fsync of 5 s. Skipping the last write did not help, as a process cannot end while one of its threads is in fsync.
 So a child process now does each fsync of the state. If the daemon exits first, the file keeps its last contents. `a_restart_loses_nothing_on_a_disk_that_it_cannot_wait_for` failed before, and with the first attempt.
 
-**What is left.** A file system that blocks in `write` or `rename` can still hold up the exit.
+**What is left.** A file system that blocks in `write` or `rename` can still hold up the exit. `a_file_system_that_hangs_in_a_renaming_holds_up_no_stop` is expected to fail.
+No fix was built. A child could do the state's whole write, but its late renaming could then replace the next daemon's newer drain, and the history and the change log would hold up the exit all the same. All three would have to move to a process that outlives the daemon.

@@ -59,3 +59,20 @@ fn the_routes_of_a_killed_daemon_are_dead_within_four_and_a_half_seconds() {
     std::thread::sleep(std::time::Duration::from_millis(4500).saturating_sub(killed.elapsed()));
     assert_eq!(world.way(1, "10.9.0.2"), "refused");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a renaming that hangs holds up the exit")]
+fn a_file_system_that_hangs_in_a_renaming_holds_up_no_stop() {
+    let _together = together();
+    let mut world = World::new(1, &[]);
+    world.keep_state(1);
+    let strace =
+        "strace -D -f -qq --seccomp-bpf -o /dev/null -e trace=/^rename -e inject=/^rename:delay_enter=12s";
+    fs::write(world.path(1, "prelude"), format!("set -- {strace} \"$@\"")).unwrap();
+    let began = std::time::Instant::now();
+    world.start(1);
+    world.until("it writes its state", || world.path(1, "state/state.json.new").exists());
+    world.signal(1, Signal::SIGTERM);
+    world.reap(1);
+    assert!(began.elapsed().as_secs() < 12, "known issue: a renaming that hangs holds up the exit");
+}
