@@ -123,6 +123,7 @@ impl Restarts {
     pub fn route_changed(&mut self, now: Time, node: NodeId, cause: Cause) {
         if cause == Cause::Repair && self.restarting.contains_key(&node) {
             self.rerouted.insert(node, now + NEWS_SPREADS);
+            self.returns.left(now, node);
         } else {
             self.rerouted.remove(&node);
         }
@@ -284,7 +285,8 @@ impl Node {
             (matches!(it.stage, Stage::Back) && it.is_good).then_some((link, it.node))
         };
         let (back, led): (BTreeSet<_>, BTreeSet<_>) = absences.iter().filter_map(is_back).unzip();
-        let worse = returns.review(now, |node| route(&self.router, node).filter(|_| !led.contains(&node)));
+        let present = |node| route(&self.router, node).filter(|_| !led.contains(&node));
+        let worse = returns.review(now, present, |node| restarting.contains_key(&node));
         let mut held: BTreeSet<_> = paused
             .map(|it| it.node)
             .chain(just_left.keys().chain(rerouted.keys()).copied())

@@ -3,6 +3,9 @@
 //! The first route to return is often not the one that traffic had: it may be a drained, thin or long tunnel that merely
 //! answered first. So the route from before the stop is noted, and packets go on waiting for a moment if the new one is
 //! clearly worse.
+//!
+//! They also wait if it is by another neighbour, while nothing shows that the node is back. Such a route may be left over
+//! from the last run. That neighbour would then hold the packets, and if its real route is by us, they could never take it.
 
 use std::collections::BTreeMap;
 
@@ -75,16 +78,25 @@ impl Returns {
         self.0.retain(|&other, former| other != node || former.left.is_some());
     }
 
-    /// The nodes whose packets should wait, although they have a route.
-    pub fn review(&mut self, now: Time, route: impl Fn(NodeId) -> Option<Route>) -> Vec<NodeId> {
+    /// The nodes whose packets should wait, although they have a route. `is_away` says that a node's last word was that it may stop.
+    pub fn review(
+        &mut self,
+        now: Time,
+        route: impl Fn(NodeId) -> Option<Route>,
+        is_away: impl Fn(NodeId) -> bool,
+    ) -> Vec<NodeId> {
         self.0.retain(|_, former| former.left.is_none_or(|left| now < left + RESTART_WAIT + LONGEST_WAIT));
         let gone = self.0.iter_mut().filter(|(_, former)| former.left.is_some());
         let waits = |(&node, former): (&NodeId, &mut Former)| {
-            let worse =
-                route(node).filter(|new| new.may_do_harm() && new.is_clearly_worse_than(former.route));
+            let old = former.route;
+            let may_be_stale = |new: Route| !new.is_direct && new.link != old.link && is_away(node);
+            let worse = route(node)
+                .filter(|&new| may_be_stale(new) || new.may_do_harm() && new.is_clearly_worse_than(old));
             let usual = (Span(TRIPS * u64::from(former.route.delay().0)) + SLACK).min(LONGEST_WAIT);
             // After much news a link gathers its messages, and the old route takes longer. A last resort is worth that wait.
-            let wait = |new: Route| if new.metric.without_last_resorts().1 { LONGEST_WAIT } else { usual };
+            let wait = |new: Route| {
+                if new.metric.without_last_resorts().1 || may_be_stale(new) { LONGEST_WAIT } else { usual }
+            };
             former.patience = worse.map(|new| former.patience.unwrap_or(now + wait(new)));
             former.patience.is_some_and(|until| now < until).then_some(node)
         };
@@ -95,5 +107,25 @@ impl Returns {
     pub fn deadline(&self, now: Time) -> Time {
         let ends = self.0.values().filter_map(|former| former.patience);
         ends.filter(|&until| until > now).min().unwrap_or(Time::NEVER)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packets_take_no_other_neighbours_route_to_a_node_that_has_left_until_it_is_heard_of_again() {
+        let (node, by) =
+            (NodeId(7), |link| Route { link: LinkId(link), metric: Metric(20_000), is_direct: false });
+        let mut returns = Returns::default();
+        returns.may_stop(node, by(0));
+        returns.left(Time(0), node);
+        let mut waits = |ms, link, is_away| {
+            returns.review(Time(0) + Span::millis(ms), |_| Some(by(link)), |_| is_away) == [node]
+        };
+        assert_eq!([waits(10, 1, true), waits(400, 1, true), waits(410, 1, false)], [true, true, false]);
+        assert!(!waits(420, 0, true), "the old way has no such trap");
+        assert_eq!([waits(1000, 1, true), waits(1500, 1, true)], [true, false], "it may be the only way now");
     }
 }
