@@ -18,7 +18,7 @@ use super::backlog::Datagrams;
 use super::outbox::Outbox;
 use super::pacer::Pacer;
 use super::sockets::Queue;
-use super::waiting::{self, RESTART_WAIT, Serving, Source, may_mend};
+use super::waiting::{self, Serving, Source, may_mend};
 use super::{Device, Plane, Snapshot, Tunnel, bump};
 use crate::inbox::Envelope;
 use crate::secure::{self, Handshake, Opener, Refused};
@@ -304,11 +304,7 @@ impl Filler<'_> {
             Source::Host => self.node_for(bytes, switch),
             _ => DataPacket::parse(bytes).ok().map(|packet| packet.header.dest),
         };
-        // A daemon that has just started may not know whose the address is.
-        let given_up =
-            dest.map_or_else(|| awaited.restarting.values().max(), |it| awaited.restarting.get(&it));
-        let until =
-            self.now + given_up.map_or(STALE_AFTER, |&at| (at - self.now).clamp(STALE_AFTER, RESTART_WAIT));
+        let until = self.now + awaited.patience(self.now, source, dest);
         let has_arrived = source != Source::Host && dest == Some(table.me());
         waiting::Packet { since: self.read, until, fate, source, dest, has_arrived, bytes: bytes.into() }
     }

@@ -33,6 +33,8 @@ const EXPIRE_EVERY: Span = Span::millis(50);
 pub struct Awaited {
     /// This node has just restarted, and may not have heard of every route and prefix yet.
     pub own: bool,
+    /// Until then the host's packets wait for any node, as one that began to stop meanwhile could not say so.
+    pub any_until: Time,
     /// The nodes that have said that they may stop, until a moment after they are lost, and all that are `held`.
     pub nodes: BTreeSet<NodeId>,
     /// Those of them that have only just said so, and when each is given up. Their packets wait until then, for
@@ -44,6 +46,15 @@ pub struct Awaited {
     pub held: BTreeSet<NodeId>,
     /// The links on which such a node has just begun a new epoch, if they were a good way to it.
     pub back: BTreeSet<LinkId>,
+}
+
+impl Awaited {
+    /// How long a packet may wait for this node. A daemon that has just started may not know whose an address is.
+    pub(super) fn patience(&self, now: Time, source: Source, dest: Option<NodeId>) -> Span {
+        let announced = dest.map_or_else(|| self.restarting.values().max(), |it| self.restarting.get(&it));
+        let given_up = announced.copied().max((source == Source::Host).then_some(self.any_until));
+        given_up.map_or(STALE_AFTER, |at| (at - now).clamp(STALE_AFTER, RESTART_WAIT))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -320,4 +331,18 @@ impl Drop for Serving<'_> {
 /// Whether news of a route or a prefix can change this fate.
 pub fn may_mend(fate: Fate) -> bool {
     matches!(fate, Fate::NoRoute | Fate::Revisit | Fate::ForeignSource)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_daemons_packets_outwait_the_restart_of_a_node_that_could_not_announce_it() {
+        let awaited = Awaited { own: true, any_until: Time(0) + RESTART_WAIT, ..Awaited::default() };
+        for dest in [None, Some(NodeId(2))] {
+            let patience = |second| awaited.patience(Time(0) + Span::secs(second), Source::Host, dest);
+            assert_eq!([0, 2, 9].map(patience), [RESTART_WAIT, Span::secs(2), STALE_AFTER]);
+        }
+    }
 }

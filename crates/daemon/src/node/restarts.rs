@@ -308,7 +308,15 @@ impl Node {
         let given_up = |(&node, &until): (&NodeId, &Time)| {
             (node, stopping.get(&node).map_or(until, |it| until.min(*it)))
         };
-        let new = Awaited { own, nodes, restarting: restarting.iter().map(given_up).collect(), held, back };
+        let any_until = if own { self.started + RESTART_WAIT } else { Time(0) };
+        let new = Awaited {
+            own,
+            any_until,
+            nodes,
+            restarting: restarting.iter().map(given_up).collect(),
+            held,
+            back,
+        };
         (new != **old).then(|| Arc::new(new))
     }
 
