@@ -338,6 +338,25 @@ mod tests {
     }
 
     #[test]
+    fn it_is_still_written_when_a_copy_has_taken_its_directorys_place() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [dir, copy, old] = ["state", "copy", "old"].map(|name| scratch.path().join(name));
+        let store = Store::open(Some(&dir), NodeId(1));
+        let add_guard = || {
+            store.with(|state| state.guards.push("10.1.0.0/24".parse().unwrap()));
+            store.flush().unwrap();
+        };
+        add_guard();
+        fs::create_dir(&copy).unwrap();
+        fs::copy(dir.join(FILE), copy.join(FILE)).unwrap();
+        add_guard();
+        fs::rename(&dir, old).unwrap();
+        fs::rename(&copy, &dir).unwrap();
+        add_guard();
+        assert_eq!(opened(&dir, 1).guards.len(), 3);
+    }
+
+    #[test]
     fn a_bad_file_is_an_empty_one() {
         for text in
             ["", "\0\0\0", r#"{"version": 1, "capa"#, r#"{"version": 2, "capacity_mbit": {"wg0": 1}}"#]

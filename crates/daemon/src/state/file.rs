@@ -21,13 +21,15 @@ struct Stored {
     version: u32,
     /// Whose state it is. A disk may have been cloned from another node's.
     id: Option<u16>,
+    /// Which run of the daemon wrote it.
+    run: Option<u32>,
     #[serde(flatten)]
     state: State,
 }
 
 enum Found {
     Nothing,
-    Ours(Box<State>),
+    Ours(Box<Stored>),
     Theirs(u16),
     Unreadable(anyhow::Error),
 }
@@ -41,6 +43,7 @@ pub struct StateFile {
     pub dir: PathBuf,
     path: PathBuf,
     id: NodeId,
+    run: Option<u32>,
     /// The directory, locked against other daemons.
     held: Option<File>,
     /// What the file held when it had this stamp.
@@ -74,7 +77,7 @@ impl StateFile {
             (found, path, held) = (load(&own, id), own, None);
         }
         let (written, stamp) = match found {
-            Found::Ours(state) => (*state, stamp(&path)),
+            Found::Ours(stored) => (stored.state, stamp(&path)),
             Found::Unreadable(why) => {
                 let path = path.display();
                 tracing::error!("{path} cannot be read, so its drains and guards are not in force: {why:#}");
@@ -83,7 +86,11 @@ impl StateFile {
             Found::Nothing | Found::Theirs(_) => Default::default(),
         };
         let (dir, place) = (dir.to_owned(), place(dir));
-        (Self { dir, path, id, held, written: written.clone(), stamp, place, has_command: false }, written)
+        let run = getrandom::u32().ok();
+        (
+            Self { dir, path, id, run, held, written: written.clone(), stamp, place, has_command: false },
+            written,
+        )
     }
 
     /// What the file holds, unless someone else has changed or removed it.
@@ -104,7 +111,7 @@ impl StateFile {
             self.make_room(place == self.place)?;
         }
         self.held = new_hold.or(self.held.take());
-        let stored = Stored { version: VERSION, id: Some(self.id.0), state };
+        let stored = Stored { version: VERSION, id: Some(self.id.0), run: self.run, state };
         crate::disk::replace(&self.path, &serde_json::to_vec_pretty(&stored)?)?;
         // If another directory has taken the place during the wait for the disk, its file is not the one just written.
         let stamp = stamp(&self.path).filter(|_| place == self::place(&self.dir));
@@ -117,6 +124,10 @@ impl StateFile {
         let is_missed = match load(&self.path, self.id) {
             Found::Nothing => return Ok(()),
             Found::Ours(_) if self.stamp.is_some() && is_same_place => return Ok(()),
+            // It is a copy of this run's file, as when the directory has been moved to another disk.
+            Found::Ours(it) if it.run.is_some() && it.run == self.run || it.state == self.written => {
+                return Ok(());
+            }
             Found::Theirs(other) => bail!("it has the state of node {other}; give each daemon its own"),
             Found::Ours(_) => true,
             Found::Unreadable(why) => why.is::<io::Error>(),
@@ -154,14 +165,13 @@ fn stamp(path: &Path) -> Option<Stamp> {
 
 fn load(path: &Path, id: NodeId) -> Found {
     let read = || {
-        let Stored { version, id: owner, mut state } =
-            serde_json::from_reader(BufReader::new(File::open(path)?.take(MAX_SIZE)))?;
-        if let Some(other) = owner.filter(|&owner| owner != id.0) {
+        let mut stored: Stored = serde_json::from_reader(BufReader::new(File::open(path)?.take(MAX_SIZE)))?;
+        if let Some(other) = stored.id.filter(|&owner| owner != id.0) {
             return Ok(Found::Theirs(other));
         }
-        ensure!(version == VERSION, "its version, {version}, needs another release");
-        state.capacity_mbit.retain(|_, mbit| (0.001..1e7).contains(mbit));
-        Ok(Found::Ours(state.into()))
+        ensure!(stored.version == VERSION, "its version, {}, needs another release", stored.version);
+        stored.state.capacity_mbit.retain(|_, mbit| (0.001..1e7).contains(mbit));
+        Ok(Found::Ours(stored.into()))
     };
     match path.symlink_metadata().map_err(|error| error.kind()) {
         Err(io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Found::Nothing,
