@@ -62,18 +62,14 @@ fn append(file: &mut File, lines: &mut &[u8]) -> io::Result<()> {
 }
 
 impl ChangeLog {
-    /// A pipe is opened for reading too, since it would otherwise not open before it has a reader. A write to
-    /// it never waits, so that one which nobody reads cannot hold up a stop.
+    /// A pipe that has no reader yet opens only for reading too, which its mode may forbid. A write to a pipe never
+    /// waits, so that one which nobody reads cannot hold up a stop.
     pub fn open(path: &Path) -> io::Result<Self> {
         let is_pipe = path.metadata().is_ok_and(|it| it.file_type().is_fifo());
-        Self::to(
-            File::options()
-                .create(true)
-                .append(true)
-                .read(is_pipe)
-                .custom_flags(libc::O_NONBLOCK)
-                .open(path)?,
-        )
+        let open = |read| {
+            File::options().create(true).append(true).read(read).custom_flags(libc::O_NONBLOCK).open(path)
+        };
+        Self::to(open(is_pipe).or_else(|_| open(false))?)
     }
 
     fn to(file: impl Into<OwnedFd>) -> io::Result<Self> {

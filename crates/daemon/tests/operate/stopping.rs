@@ -31,6 +31,19 @@ fn a_blocked_change_log_holds_up_no_stop() {
 }
 
 #[test]
+fn a_change_log_may_be_a_pipe_that_the_daemon_can_only_write() {
+    let _together = together();
+    let mut reader = None;
+    World::prepared(2, &[(1, 2)], |world| {
+        reader = Some(full_pipe(&world.path(1, "changes")));
+        world.run(1, &format!("chmod 200 {:?}", world.path(1, "changes")));
+        let unprivileged = "setpriv --bounding-set -dac_override,-dac_read_search";
+        fs::write(world.path(1, "prelude"), format!("set -- {unprivileged} \"$@\"")).unwrap();
+    })
+    .ping(1, 2);
+}
+
+#[test]
 fn a_daemon_whose_change_log_has_no_reader_or_that_waits_to_read_its_state_can_be_stopped() {
     let _together = together();
     let mut world = World::new(2, &[]);
