@@ -18,7 +18,7 @@ use super::surroundings::outwards;
 use crate::config::MAIN_TABLE;
 
 /// [`super::rules`] look there for what the main table has only a default route for.
-pub const TABLE: u32 = 632_900_000;
+pub const TABLE: u32 = 632_899_999;
 /// By then the overlay has taken over, unless no other node has the prefix any more.
 const LINGER: Span = Span::secs(5);
 

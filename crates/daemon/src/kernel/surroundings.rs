@@ -22,13 +22,13 @@ use netlink_packet_route::route::RouteType;
 
 use super::mirror::{LOCAL_TABLE, Mirror, Route};
 use super::routes::Routes;
-use super::{KernelThread, backing, lookup};
+use super::{KernelThread, bypass, lookup};
 use crate::config::MAIN_TABLE;
 use crate::forward::Plane;
 use crate::sys;
 
 /// An interface's table is this plus its index, which is never 0.
-const FIRST_TABLE: u32 = backing::TABLE;
+const FIRST_TABLE: u32 = bypass::TABLE;
 const READ_EVERY: Span = Span::secs(5);
 /// The main table may be huge, so a read is followed by a rest of so many times the processor time that it took: the
 /// first if there is a new question, and otherwise the second.

@@ -244,7 +244,7 @@ fn a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost() {
     assert_eq!(["10.60.1.7", "fd60:0:1::7", "20.0.0.1"].map(|it| world.way(1, it)), ["default"; 3]);
     world.signal(1, Signal::SIGCONT);
     world.until("nothing is left of them", || {
-        !world.run(1, "for v in -4 -6; do ip $v rule; ip $v route show table all; done").contains("632900000")
+        !world.run(1, "for v in -4 -6; do ip $v rule; ip $v route show table all; done").contains("632899999")
     });
 }
 
