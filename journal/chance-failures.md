@@ -70,3 +70,13 @@ Priority is no help against other copies of the tests. A scenario still plays in
 
 The daemon's tests held namespaces with `unshare` and entered them with `nsenter`, because a process with threads cannot enter a user namespace. A constructor now enters the lab's sandbox before the harness starts any.
 A runner in `.cargo/config.toml` would have wrapped every test program, and taken real-time priority from the lab.
+
+## Turns
+
+CI took over 25 minutes, 770 s of them in `operate` and 300 s in the lab's `run`. Tests that count every packet ran one at a time, and each that waited for its turn kept all others from starting.
+A test now joins those of its kind whoever waits, and one such test runs for every 16 cores. Two cores still get one at a time.
+
+More at once would be faster, but namespaces share the kernel's routing lock. Four at a time on five cores of a busy machine, beside other tests, 3 of the first 133 runs failed, all in a minute in which those cores were saturated.
+The test that allows a restart 300 ms failed once beside a build. So it and three others with short limits still run with no other test.
+
+`ping -i 0.004` spins while it waits, so each test of `causes` takes most of a core. Copies of those overload a machine far sooner than their traffic suggests.

@@ -391,7 +391,7 @@ fn what_arrives_on_a_peers_interface_for_the_overlay_does_not_take_a_wider_route
 
 #[test]
 fn a_route_that_is_flushed_does_not_wait_for_a_backlog_to_end() {
-    let _alone = crate::alone();
+    let _alone = crate::with_the_kernel_to_itself();
     let world = World::running(8, &(2..=8).map(|node| (1, node)).collect::<Vec<_>>());
     let is_listening = || world.run(1, "awk 'NR > 1 && $2 == 0 && $4 != 0' /proc/net/netlink").contains(' ');
     let configs: Vec<_> = (0..=8).map(|node| world.read(node, "toml")).collect();

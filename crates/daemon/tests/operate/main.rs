@@ -41,7 +41,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use neap::control::PeerState;
-use turns::{alone, together};
+use turns::{alone, together, with_the_kernel_to_itself};
 use world::{NEAP, Process, World};
 
 const SQUARE: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (4, 1)];

@@ -125,7 +125,7 @@ fn restart_loses_nothing(mut world: World, node: usize, others: &[usize]) -> Vec
 
 #[test]
 fn a_restart_holds_no_packet_for_over_300_ms_beyond_a_round_trip() {
-    let _alone = alone();
+    let _alone = crate::with_the_kernel_to_itself();
     for round_trip_ms in [20, 100, 200] {
         let mut world = World::new(4, &[(2, 3), (3, 4)]);
         [(2, 3), (3, 4)].into_iter().for_each(|(a, b)| world.plug(a, b));
@@ -624,7 +624,7 @@ fn a_program_that_has_the_keepers_name_does_not_keep_it_from_running() {
 
 #[test]
 fn a_drained_node_with_a_dead_peer_holds_its_packets_no_longer_for_that() {
-    let _alone = alone();
+    let _alone = crate::with_the_kernel_to_itself();
     let mut world = World::prepared(3, &[(1, 2), (1, 3)], |world| world.keep_state(1));
     world.crash(3);
     world.neap(1, "drain --wait 0");

@@ -63,7 +63,7 @@ fn a_daemon_whose_change_log_has_no_reader_or_that_waits_to_read_its_state_can_b
 
 #[test]
 fn the_routes_of_a_killed_daemon_are_dead_within_four_and_a_half_seconds() {
-    let _alone = crate::alone();
+    let _alone = crate::with_the_kernel_to_itself();
     let mut world = World::running(2, &[(1, 2)]);
     world.add_uplink(1);
     assert_eq!(world.way(1, "10.9.0.2"), "overlay");
