@@ -1,15 +1,18 @@
-# Bug 204: a short spell of loss bars a sound tunnel for a minute (open)
+# Bug 204: a short spell of loss barred a sound tunnel for a minute (partly fixed)
 
-**Found** by a tester of this round's fixes, a Claude model that had not written them, on real daemons. The fix of bug 75 causes it.
+**Found** by a tester of this round's fixes, a Claude model that had not written them, on real daemons. The fix of bug 75 caused it.
 
-**How it shows.** A busy tunnel loses 30% for 1.3 s, and then nothing. It stays lossy for over 60 s, while its flow loses 45% on a narrow standby. After a spell of 5 s the flow is back in 8 s.
+**How it showed.** A busy tunnel lost 30% for 1.3 s, and then nothing. It stayed lossy for over 60 s, while its flow lost 45% on a narrow standby. After a spell of 5 s the flow was back in 8 s.
+In the simulator, so did a spell of 0.4 or 0.6 s in which all data was lost.
 
-The same tester saw a policer that drops 43% set off this bar for 11 of 48 senders, with no lucky timing. Why it passed for a failure was not traced.
+**Cause.** A loss that ended just as the traffic left was taken for that traffic's doing, as with a policer that has a deep bucket. That was so even where the link had evidence against it.
 
-**Cause.** A loss that ends just as the traffic leaves is taken for that traffic's doing, and padding is then not believed for a minute.
+**Fix.** The load is not suspected if a trial has sent less and the loss went on, or if no data at all got through. A policer does neither.
+A barred link also earns its credit during the bar, so it is sound as soon as that ends.
 
-**Why the fix stays.** From the sender, such a spell looks like a policer with a deep bucket, which swung a flow 462 times in 300 s. Bounded flapping ranks above room and Locality, and the design lets no flow return within a minute to a path that it left for loss.
+**Tests.** `a_short_spell_of_loss_costs_no_more_than_a_long_one` in `sim/tests/sim/false_failures.rs` was expected to fail. The one after it has the spell without data. The fix was checked in the simulator only.
 
-**Next to try.** Offer the barred tunnel the overflow alone, while the other way loses more than it did. Or suspect the load only at the second failure, which costs one swing. Neither was tried.
+**What is left.** A spell that loses over half, but not all, gets no trial, since it must be repaired at once. If it ends as the traffic leaves, it still bars the tunnel. Its test is expected to fail.
+The same tester saw a policer that drops 43% set off the bar for 11 of 48 senders. That was not traced.
 
-**Test.** `a_short_spell_of_loss_costs_no_more_than_a_long_one`, which is expected to fail.
+**Set aside on paper.** Suspecting the load only at the second failure costs a swing, which ranks higher. Offering the barred tunnel the overflow alone was not tried.

@@ -1,21 +1,31 @@
-# Bug 205: three fault scenarios fail more often than their tests say (open)
+# Bug 205: three fault scenarios failed more often than their tests said (two fixed)
 
-**Found** by the lead developer, a Claude model, on measuring the tests' rates again with 100 or 200 draws.
+**Found** by the lead developer, a Claude model, on measuring the tests' rates again with 100 or 200 draws. The tests run 20 draws, which cannot tell such rates apart, so they passed.
 
-**How it shows.** The share of draws that leave flows stuck beside room:
+**How it showed.** The share of 100 or 200 draws that leave flows stuck beside room:
 
-| scenario | in the test | 2061bbb | with the fixes of 81 and 82 | and those of 75 |
+| scenario | in the test then | 2061bbb | after the fixes of 75, 81 and 82 | now |
 |---|---|---|---|---|
-| `loop-load-raises-loss-penalty-judge-passes-it` | 13% | 37% | 13% | 49% |
-| `flap-own-overload-taken-for-failure` | 18.5% | 27% | 31% | 36% |
-| `full-queue-among-four` | 38% | 46% | 47% | 50% |
+| `loop-load-raises-loss-penalty-judge-passes-it` | 13% | 37% | 49% | 3% |
+| `flap-own-overload-taken-for-failure` | 18.5% | 27% | 36% | 13% |
+| `full-queue-among-four` | 38% | 46% | 50% | 47% |
 
-The tests run 20 draws, which cannot tell such rates apart, so they pass. Any change to the core may now fail the first by chance. The rates in the tests were not raised.
-Severe flaps in the second fell from 7% to 2%, so some of this is the trade that the order of the promises asks for. The seeded search shows no change beyond its noise.
+**Causes and fixes.**
 
-**Cause, for one draw of the first.** Other people's traffic floods a spare tunnel. It is called lossy sooner than before, and its limit of zero lapses. When the main tunnel overflows by 16%, thin flows flee to the
-spare one, which loses 8%. The overflow ends within seconds, and the hold keeps them there. Which change makes the tunnel lossy sooner was not traced, nor why 2061bbb was worse than the test.
+| the wrong belief | the fix | draws that fail, after it |
+|---|---|---|
+| Other people's flood has ended. Its standing queue had passed for distance, and its drops for the path's own, so a test with filler refuted its limit of zero. Thin flows then fled there, and lost 8% for a hold. | A failed link with a shared limit is not measured for a claim. | 23% of the first |
+| The same, when a jam that two links had shared seemed over. | That waits for the loss to end too. | 3% of the first |
+| A link that was barred for its load must earn all its credit afterwards. | It earns it meanwhile ([bug 204](bug-204-short-spell-bars-tunnel.md)). | 20% of the second |
+| A failure that padding was the first to show may always have been there. So no window opened, the route spent its hold on leaving, and it lost 98% for a minute after the tunnel was sound. | The data's own past says when it began to lose over half. | 13% of the second |
 
-**Not fixed.** Refusing room on a lossy tunnel was set aside on paper, as the move was right when it was made.
+Forbidding traffic to refute such a limit gave 39% alone, and nothing beside the first two, so it was not kept.
 
-**Tests.** `flows_that_fled_an_overflow_never_stay_on_a_flooded_tunnel_once_it_is_over` and its neighbours in `sim/tests/sim/faults.rs`, which are expected to fail.
+**Counts.** Of 2,000 plain seeds from 9,300,000, before and after: herding 50 and 48, severe stuck 27 and 24, Locality 12 and 10, flaps 8 and 9, swings 6 and 6, Repair 1 and 1. All are within the noise.
+
+**Tests.** The two scenarios in `sim/tests/sim/faults.rs`, whose rates were lowered, and `a_failure_that_padding_is_the_first_to_show_is_still_news` in `link/health/tests.rs`.
+
+**Cost.** If other people's traffic goes but the tunnel still loses over 5%, it grants no more than it did, for up to ten minutes.
+
+**Not fixed.** In the third, flows lose for a second or so after each of many restarts. The draws that were read fail when the last spill comes after the last restart, which takes up to 2.9 s. Why it takes so long was not traced.
+Its rate in the test was not raised, so a change to the core fails it by chance about once in a hundred times.

@@ -190,6 +190,9 @@ impl Link {
                 epoch.hear_hello(hello, arrival.at, self.host.lateness, &mut self.capacity)
             {
                 let began = self.health.observe(arrival.at, sample, diagnosis);
+                if began.is_some() {
+                    self.health.hear_own_loss(self.capacity.own_loss());
+                }
                 // Loss that began with a rise of the load may be that load's doing. It then counts as no
                 // change of topology.
                 self.failed_at = self.failed_at.max(began.filter(|_| self.capacity.is_load_steady()));
@@ -463,6 +466,7 @@ impl Link {
         self.capacity.slow = epoch.sender.budget.seems_slow(now);
         self.capacity.has_hole = self.health.fits().is_some();
         self.capacity.failed_under_load = self.health.blames_load() && !self.health.is_lossy();
+        self.capacity.failed = self.health.has_failed();
         self.capacity.bursty = self.health.is_bursty(now);
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
@@ -539,7 +543,9 @@ impl Link {
     /// Asks whether the link could carry a total of `rate`. This is cheap to repeat, because a measurement
     /// starts only if one is due.
     pub fn measure(&mut self, now: Time, rate: Rate) {
-        self.capacity.measure(now, rate);
+        if !self.capacity.is_flooded() {
+            self.capacity.measure(now, rate);
+        }
     }
 
     pub fn view(&self, now: Time) -> LinkView {

@@ -132,20 +132,37 @@ fn an_uplink_that_collapses_is_paced() {
 }
 
 /// What a flow loses in the minute from the start of a spell of loss on its tunnel, beside a standby that is too narrow.
-fn loss_after_a_spell(spell_s: f64) -> f64 {
+/// `field` is the kind of loss, as an event names it.
+fn loss_after_a_spell(spell_s: f64, field: &str, share: f64) -> f64 {
     let standby = json!({"a": "a", "b": "b", "delay_ms": 8, "rate_mbit": 1.2});
     let tunnels = json!([tunnel("a", "z", 2), standby, tunnel("b", "z", 8)]);
-    let set = |at_s: f64, loss: f64| json!({"at_s": at_s, "do": "set", "a": "a", "b": "z", "loss": loss});
-    let events = json!([set(20.0, 0.3), set(20.0 + spell_s, 0.0)]);
+    let set = |at_s: f64, loss: f64| json!({"at_s": at_s, "do": "set", "a": "a", "b": "z", field: loss});
+    let events = json!([set(20.0, share), set(20.0 + spell_s, 0.0)]);
     let scenario = scenario(80, tunnels, json!([flow("a", "z", 2.0)]), events);
     simulate(&scenario, Options::default(), |_| {}).last_minute.loss
 }
 
-#[test]
-#[should_panic(expected = "known issue: a short spell of loss bars a tunnel")]
-fn a_short_spell_of_loss_costs_no_more_than_a_long_one() {
-    let long = loss_after_a_spell(5.0);
+fn worst_loss_after_a_short_spell(field: &str, share: f64) -> f64 {
+    let long = loss_after_a_spell(5.0, field, share);
     assert!(long < 0.2, "{long}");
-    let worst = (4..16).map(|tenths| loss_after_a_spell(f64::from(tenths) / 10.0)).fold(0.0, f64::max);
-    assert!(worst < 0.2, "known issue: a short spell of loss bars a tunnel, and {worst} is lost");
+    (4..16).map(|tenths| loss_after_a_spell(f64::from(tenths) / 10.0, field, share)).fold(0.0, f64::max)
+}
+
+#[test]
+fn a_short_spell_of_loss_costs_no_more_than_a_long_one() {
+    let worst = worst_loss_after_a_short_spell("loss", 0.3);
+    assert!(worst < 0.2, "{worst} is lost");
+}
+
+#[test]
+fn a_short_spell_without_any_data_costs_no_more_than_a_long_one() {
+    let worst = worst_loss_after_a_short_spell("data_loss", 1.0);
+    assert!(worst < 0.2, "{worst} is lost");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a short spell of heavy loss bars a tunnel")]
+fn a_short_spell_that_loses_over_half_costs_no_more_than_a_long_one() {
+    let worst = worst_loss_after_a_short_spell("data_loss", 0.6);
+    assert!(worst < 0.2, "known issue: a short spell of heavy loss bars a tunnel, and {worst} is lost");
 }

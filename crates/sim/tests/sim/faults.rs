@@ -9,57 +9,59 @@ use crate::rates::{assert_rates, failures};
 const DRAWS: u64 = 20;
 
 /// The command that replays each draw, and its failures. The first draw is the scenario's own.
-fn runs(name: &str, draws: u64) -> Vec<(String, Vec<String>)> {
+fn runs(name: &str, draws: u64) -> impl ParallelIterator<Item = (String, Vec<String>)> {
     let file = format!("{}/tests/sim/faults/{name}.json", env!("CARGO_MANIFEST_DIR"));
     let scenario = Scenario::load(&file).unwrap();
-    let run = |seed| {
+    let seeds = scenario.seed..scenario.seed + draws;
+    let run = move |seed| {
         let report = simulate(&scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
         (format!("neap-lab sim {file} --seed {seed}"), failures(&report))
     };
-    (scenario.seed..scenario.seed + draws).into_par_iter().map(run).collect()
+    seeds.into_par_iter().map(run)
 }
 
 /// `rates` is as for [`assert_rates`], and is measured on 200 draws.
 #[track_caller]
 fn replay(name: &str, rates: &[(&str, f64)]) {
-    assert_rates(&runs(name, DRAWS), rates);
+    assert_rates(&runs(name, DRAWS).collect::<Vec<_>>(), rates);
 }
 
-/// Asserts what is promised, where a test below allows a rate of failures.
+/// Asserts what is promised, where a test below allows a rate of failures. It stops at the first failure, so it can
+/// afford enough draws to meet a rare one.
 #[track_caller]
-fn never_fails(name: &str, kind: &str, draws: u64) {
-    let failed = runs(name, draws).into_iter().find(|run| run.1.iter().any(|it| it == kind));
+fn never_fails(name: &str, kind: &str) {
+    let failed = runs(name, 20 * DRAWS).find_any(|run| run.1.iter().any(|it| it == kind));
     assert_eq!(failed, None, "known issue: {kind} in {name}");
 }
 
 #[test]
 #[should_panic(expected = "known issue: no_herding in full-queue-among-four")]
 fn flows_among_four_nodes_always_leave_their_full_queue() {
-    never_fails("full-queue-among-four", "no_herding", DRAWS);
+    never_fails("full-queue-among-four", "no_herding");
 }
 
 #[test]
 #[should_panic(expected = "known issue: no_herding in resume-behind-a-small-queue")]
 fn a_crowd_beside_a_node_that_resumes_always_leaves_its_full_queue() {
-    never_fails("resume-behind-a-small-queue", "no_herding", DRAWS);
+    never_fails("resume-behind-a-small-queue", "no_herding");
 }
 
 #[test]
 #[should_panic(expected = "known issue: no_herding in flap-own-overload")]
 fn flows_always_leave_an_overload_of_our_own() {
-    never_fails("flap-own-overload-taken-for-failure", "no_herding", DRAWS);
+    never_fails("flap-own-overload-taken-for-failure", "no_herding");
 }
 
 #[test]
 #[should_panic(expected = "known issue: severe.stuck in loop-load-raises-loss")]
 fn flows_that_fled_an_overflow_never_stay_on_a_flooded_tunnel_once_it_is_over() {
-    never_fails("loop-load-raises-loss-penalty-judge-passes-it", "severe.stuck", DRAWS);
+    never_fails("loop-load-raises-loss-penalty-judge-passes-it", "severe.stuck");
 }
 
 #[test]
 #[should_panic(expected = "known issue: repair in repair-49-percent")]
 fn a_tunnel_that_loses_almost_half_always_ranks_above_a_hole() {
-    never_fails("repair-49-percent-loss-ranked-below-a-hole", "repair", 10 * DRAWS);
+    never_fails("repair-49-percent-loss-ranked-below-a-hole", "repair");
 }
 
 // In these four, new flows started in an overflow, or the only way round it was shunned.
@@ -112,10 +114,10 @@ fn our_own_overload_is_seldom_taken_for_a_failure() {
     replay(
         "flap-own-overload-taken-for-failure",
         &[
-            ("no_herding", 0.185),
-            ("flaps", 0.03),
-            ("severe.stuck", 0.1),
-            ("severe.flaps", 0.03),
+            ("no_herding", 0.15),
+            ("flaps", 0.02),
+            ("severe.stuck", 0.02),
+            ("severe.flaps", 0.02),
             ("severe.swings", 0.01),
         ],
     );
@@ -136,9 +138,9 @@ fn flows_seldom_swing_when_their_load_raises_a_tunnels_loss() {
     replay(
         "loop-load-raises-loss-penalty-judge-passes-it",
         &[
-            ("no_herding", 0.13),
+            ("no_herding", 0.04),
             ("flaps", 0.005),
-            ("severe.stuck", 0.13),
+            ("severe.stuck", 0.04),
             ("severe.flaps", 0.02),
             ("severe.swings", 0.015),
         ],

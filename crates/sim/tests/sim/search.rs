@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use neap_scenario::Scenario;
-use neap_sim::search::{Family, scenario};
+use neap_sim::search::{Family, Trial, scenario};
+use rayon::prelude::*;
 
 use crate::rates::{assert_rates, failures};
 
@@ -53,12 +54,15 @@ fn random_networks_on_troubled_hosts_never_loop_restart_unsafely_or_panic_and_se
     assert_rates(&search(Family::Hosts, 0..150), RATES_WITH_HOSTS);
 }
 
+/// About one seed in a hundred fails, so the search stops long before its end.
 #[test]
 #[should_panic(expected = "known issue: a promise is broken")]
-fn the_first_hundred_seeds_keep_the_five_promises() {
-    let mut runs = search(Family::Faults, 0..100);
-    runs.retain(|run| run.1.iter().any(|kind| kind != "no_herding" && kind != "severe.stuck"));
-    assert_eq!(runs, [], "known issue: a promise is broken");
+fn the_first_thousand_seeds_keep_the_five_promises() {
+    let breaks = |&seed: &u64| {
+        let failures = failures(&Trial::run(Family::Faults, seed).report.unwrap());
+        failures.iter().any(|kind| kind != "no_herding" && kind != "severe.stuck")
+    };
+    assert_eq!((0..1000).into_par_iter().find_any(breaks), None, "known issue: a promise is broken");
 }
 
 #[test]

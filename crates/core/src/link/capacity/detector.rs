@@ -81,7 +81,7 @@ pub(super) struct Detector {
     /// The share of packets that has lately been lost.
     pub loss: f64,
     /// The share of packets that the path loses whatever we send, as a trial has shown.
-    own_loss: f64,
+    pub own_loss: f64,
     /// The share of packets that is lost while there is no queue.
     unqueued_loss: f64,
     /// The usual load, averaged only over the times when there is no queue or loss.

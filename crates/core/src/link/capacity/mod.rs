@@ -102,6 +102,8 @@ pub(crate) struct Capacity {
     /// The tunnel has lost packets under a load that it had been carrying, and stopped when that left. A policer
     /// with a deep bucket does so. The next such loss gets a trial however heavy it is, and is no news.
     pub failed_under_load: bool,
+    /// The tunnel loses so much that it counts as failed.
+    pub failed: bool,
     bottleneck: Bottleneck,
     far_host: FarHost,
     schedule: Schedule,
@@ -251,6 +253,18 @@ impl Capacity {
         self.bottleneck.limit.map(Limit::capacity)
     }
 
+    /// Whether other people's traffic has been found on a tunnel that still loses much. A queue that stays full
+    /// soon passes for distance, and its drops for the path's own, so neither its calm nor a test can show that
+    /// this traffic has gone. Only the end of the loss does.
+    pub fn is_flooded(&self) -> bool {
+        self.failed && self.bottleneck.limit.is_some_and(Limit::is_shared)
+    }
+
+    /// The share of packets that a trial has shown to be lost whatever we send.
+    pub fn own_loss(&self) -> f64 {
+        self.detector.own_loss
+    }
+
     pub fn host_limit(&self, now: Time) -> Option<Rate> {
         self.far_host.capacity(now)
     }
@@ -359,7 +373,8 @@ impl Capacity {
             self.surge_until = now + ANSWERED_WITHIN;
         }
         self.shared_jam |= self.beside_jam && now < self.jammed_until;
-        if now > self.troubled_until && !self.is_congested(now) && std::mem::take(&mut self.shared_jam) {
+        let calm = now > self.troubled_until && !self.is_congested(now) && !self.is_flooded();
+        if calm && std::mem::take(&mut self.shared_jam) {
             self.bottleneck.unjam();
         }
         self.bottleneck.tick(now, self.load());

@@ -205,6 +205,8 @@ impl Health {
         if self.data.is_suspect() && finding.seen.share() > 0.5 {
             self.dark_shape = Some(self.shape.size());
         }
+        // Padding may be the first to show the loss, but has too short a past to show that it is new.
+        let changed_at = finding.changed_at.or(self.data.went_dark_at());
         self.forget_suspicion();
         if !self.is_lossy() {
             self.misled.take_if(|(cleared, _)| now - *cleared > RELAPSE);
@@ -212,8 +214,7 @@ impl Health {
         let term = self.misled.map_or(Span::ZERO, |(_, times)| FIRST_TERM * (1 << times.min(MOST_DOUBLINGS)));
         self.recovery = Some(Recovery::new(finding.seen, now + term));
         let share = finding.seen.share();
-        let began =
-            finding.changed_at.filter(|&at| share >= FAILURE && !self.bursts.came_before(at, share))?;
+        let began = changed_at.filter(|&at| share >= FAILURE && !self.bursts.came_before(at, share))?;
         self.bursts.forget_since(began);
         self.recovery.iter_mut().for_each(|recovery| recovery.suspect_load(now, sample));
         Some(began.min(known_until))
@@ -295,6 +296,12 @@ impl Health {
     /// The most loss that the link's cost already allows for.
     fn allowed(&self) -> f64 {
         TOLERATED.max(2.0 * self.loss())
+    }
+
+    /// Takes the share that a trial has shown to be lost whatever we send. If that is most of the link's loss,
+    /// our load is not suspected of it.
+    pub fn hear_own_loss(&mut self, share: f64) {
+        self.recovery.iter_mut().filter(|it| 2.0 * share > it.loss()).for_each(Recovery::acquit_load);
     }
 
     /// Whether the link's last failure ended as soon as its traffic had left.

@@ -109,6 +109,12 @@ impl Onset {
             .then_some(Time(began.0.saturating_sub(luck.0)))
     }
 
+    /// The earliest that the series is likely to have begun to lose over half, if it has and was surely better
+    /// until then.
+    pub fn went_dark_at(&self) -> Option<Time> {
+        (self.total.share() > 0.5).then(|| self.changed_at(0, self.total))?
+    }
+
     pub fn forget_suspicion(&mut self) {
         (self.samples, self.total) = Default::default();
     }

@@ -89,9 +89,14 @@ impl Recovery {
         }
     }
 
-    /// Notes the sample in which the link was found to have failed.
+    /// Notes the sample in which the link was found to have failed. A policer always passes some data.
     pub fn suspect_load(&mut self, now: Time, sample: &Sample) {
-        self.load = (data_rate(sample) > BUSY).then(|| (data_rate(sample), now + AWAY_FOR));
+        let may_be_policed = data_rate(sample) > BUSY && !sample.data.is_all_lost();
+        self.load = may_be_policed.then(|| (data_rate(sample), now + AWAY_FOR));
+    }
+
+    pub fn acquit_load(&mut self) {
+        self.load = None;
     }
 
     /// Takes a sample, and returns whether the link is sound again.
@@ -103,7 +108,15 @@ impl Recovery {
         if std::mem::replace(&mut self.has_left, has_left) && has_left && sample.all.lost > 0.0 {
             self.load = None;
         }
-        if now < self.disbelieved_until && !self.padding_was_lost || has_left && self.load.is_some() {
+        let misleads = now < self.disbelieved_until && !self.padding_was_lost;
+        let Terms { fine, enough } = self.terms;
+        if !misleads {
+            // Credit is earned while the load is suspected too, so that the link is ready when that ends.
+            for (credit, tally) in [(&mut self.credit, sample.all), (&mut self.padding_credit, padding)] {
+                *credit = (*credit + tally.packets - tally.lost * fine).clamp(0.0, enough);
+            }
+        }
+        if misleads || has_left && self.load.is_some() {
             self.disbelieving |= padding.packets > 0.0;
             return false;
         }
@@ -111,16 +124,15 @@ impl Recovery {
         // Data is a mix of sizes, of which only some may be lost. So it is used only near a loss of one half,
         // where precision matters.
         self.estimate.add(if self.estimate.is_near_half() { padding + sample.data } else { padding });
-        let Terms { fine, enough } = self.terms;
-        for (credit, tally) in [(&mut self.credit, sample.all), (&mut self.padding_credit, padding)] {
-            *credit = (*credit + tally.packets - tally.lost * fine).clamp(0.0, enough);
-        }
         self.credit == enough && self.padding_credit == enough
     }
 
     pub fn padding_gap(&self) -> Span {
         if self.estimate.is_in_doubt() && !self.disbelieving {
             return Span::ZERO;
+        }
+        if self.disbelieving && self.padding_credit == self.terms.enough {
+            return LONGEST_GAP;
         }
         LONGEST_GAP / (1 + (self.credit - HEAD_START).min(self.padding_credit) as u64).pow(2)
     }

@@ -93,6 +93,19 @@ fn a_black_hole_fails_the_link_for_as_long_as_it_lasts_at_the_cost_of_little_pad
 }
 
 #[test]
+fn a_failure_that_padding_is_the_first_to_show_is_still_news() {
+    let (mut health, mut failed) = (Health::default(), None);
+    for step in 0..53 {
+        let (began, is_dark) = (Time(0) + STEP * step, f64::from(step >= 50));
+        let data = Tally { packets: 1000.0, lost: 900.0 * is_dark };
+        let padding = Tally { packets: 4.0, lost: 4.0 }.scaled(is_dark);
+        let sample = Sample { began, all: data + padding, data, padding, ..Sample::default() };
+        failed = failed.or(health.sample(began + STEP, &sample, Diagnosis::Path));
+    }
+    assert!(health.is_lossy() && failed.is_some(), "{failed:?}");
+}
+
+#[test]
 fn a_size_hole_that_only_a_thin_flow_meets_is_found_and_only_large_padding_clears_it() {
     let narrow = |shape| f64::from(matches!(shape, Shape::Data(401..) | Shape::Padding(401..)));
     let mut tunnel = Tunnel::new(&[(100, 5000.0), (900, 0.5)]);
