@@ -74,6 +74,8 @@ pub(crate) struct Cost {
     mean: Span,
     /// The number of samples since that change.
     samples: u64,
+    /// The announced queue has been over twice the band since it began to count.
+    was_long: bool,
 }
 
 fn apart(a: Span, b: Span) -> Span {
@@ -87,7 +89,15 @@ pub(super) fn band(least: Span) -> Span {
 impl Cost {
     pub fn new(now: Time, rtt: Span) -> Self {
         let total = rtt / 2;
-        Self { total, distance: total, recent: Recent::all(total), sampled: now, mean: total, samples: 0 }
+        Self {
+            total,
+            distance: total,
+            recent: Recent::all(total),
+            sampled: now,
+            mean: total,
+            samples: 0,
+            was_long: false,
+        }
     }
 
     /// Whether this delay is so far from the announced one that more like it could change the cost.
@@ -116,12 +126,12 @@ impl Cost {
         self.mean = (self.mean * (weight - 1) + delay) / weight;
 
         // A queue starts to count when it passes the band, and counts until it is under half of that.
+        // That margin is for a queue that hovers near the band. What is left of a long one gets none, or
+        // the usual delay of the hosts would keep its price for good.
         let (queue, counted) = (self.mean - least, self.queue());
-        let wanted = if queue > if counted > Span::ZERO || jitter > band { band / 2 } else { band } {
-            self.mean
-        } else {
-            least
-        };
+        self.was_long = counted > band * 2 || self.was_long && counted > Span::ZERO;
+        let hovers = counted > Span::ZERO && !self.was_long || jitter > band;
+        let wanted = if queue > if hovers { band / 2 } else { band } { self.mean } else { least };
         let correcting = self.samples <= SAMPLES && self.samples.is_power_of_two();
         let margin = match () {
             // Under jitter, the least delay ever seen keeps creeping down although the path is no shorter. So
@@ -262,23 +272,27 @@ mod tests {
         }
     }
 
+    /// The cost long after a minute in which the hosts added `spell` microseconds.
+    fn cost_after(spell: u64) -> Metric {
+        // The path takes 250 µs, and the hosts add 220 µs outside the spell.
+        let delay = |second| 250 + if (20..80).contains(&second) { spell } else { 220 };
+        let mut cost = Cost::new(Time(0), Span(500));
+        for step in 1..3000 {
+            let (least, delay) = (Span(250), Span(delay(step / 5)));
+            cost.sample(Time(step * 200_000), Met { least, delay, jitter: Span(100), most_foreign: delay });
+        }
+        cost.total()
+    }
+
     #[test]
-    #[should_panic(expected = "known issue: a busy spell leaves a price")]
     fn a_busy_spell_leaves_no_price_that_the_link_would_not_have_without_it() {
-        let cost_after = |spell: u64| {
-            // The path takes 250 µs, and the hosts add 220 µs outside the spell.
-            let delay = |second| 250 + if (20..80).contains(&second) { spell } else { 220 };
-            let mut cost = Cost::new(Time(0), Span(500));
-            for step in 1..3000 {
-                let (least, delay) = (Span(250), Span(delay(step / 5)));
-                cost.sample(
-                    Time(step * 200_000),
-                    Met { least, delay, jitter: Span(100), most_foreign: delay },
-                );
-            }
-            cost.total()
-        };
-        assert_eq!(cost_after(1500), cost_after(220), "known issue: a busy spell leaves a price");
+        assert_eq!([1500, 3000, 12_000].map(cost_after), [cost_after(220); 3]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a slightly busy spell leaves a price")]
+    fn a_slightly_busy_spell_leaves_no_price_either() {
+        assert_eq!(cost_after(500), cost_after(220), "known issue: a slightly busy spell leaves a price");
     }
 
     #[test]
