@@ -42,6 +42,33 @@ fn no_bucket_passes_for_room() {
     }
 }
 
+/// To a train, a shaper whose bucket has filled looks just like a line that has become faster.
+#[test]
+fn a_survey_keeps_the_limit_that_traffic_has_met() {
+    for seed in 0..5 {
+        let mut pair = Pair::with_tunnels(seed, &[tunnel(20.0)]);
+        pair.tunnels[0].load = steady(25.0);
+        pair.run(12 * SECOND);
+        pair.tunnels[0].load = steady(0.0);
+        pair.run(5 * SECOND);
+        pair.set(0, |params| *params = tunnel(30.0));
+        for _ in 0..3 {
+            let time = pair.time();
+            pair.routers[0].begin_survey(time, LinkId(0), 50.0 / MBIT);
+            let shown = loop {
+                pair.run(SECOND / 20);
+                let time = pair.time();
+                if let Some(shown) = pair.routers[0].finish_survey(time, LinkId(0)) {
+                    break shown;
+                }
+            };
+            pair.run(2 * SECOND);
+            assert!(shown.rate * MBIT < 21.0 && !shown.exact, "{shown:?}, seed {seed}");
+            assert!(pair.usage(0).measured && pair.mbit(0) < 21.0, "{:?}, seed {seed}", pair.usage(0));
+        }
+    }
+}
+
 #[test]
 fn loss_that_has_ended_neither_inflates_a_limit_nor_hides_an_overload() {
     for seed in 0..5 {

@@ -147,6 +147,9 @@ impl Capacity {
             reach.most = Rate::INFINITY;
         }
         line.reported(reach);
+        if self.keeps_limit() && line.rate > self.bottleneck.line.rate {
+            line = self.bottleneck.line;
+        }
         self.own_line.reported(reach);
         self.survey.iter_mut().for_each(|survey| survey.hear_train(reach));
         let Feeler { at, before, rise } = self.feeler;
