@@ -21,3 +21,4 @@
 **Test.** `sixteen_tunnels_that_narrow_together_are_measured_within_ten_seconds` in `packet/tests/narrow.rs` was expected to fail.
 
 **Cost.** In those 10 s, a wide tunnel that loses half of everything is taken for a narrow one once in eight tests, until the next. A test may still not be due for 5 s, so the very last of sixteen can take just over 10 s, and more tunnels take longer.
+A test with forty is expected to fail. Only a larger budget of probes would mend that, and none was tried.

@@ -226,6 +226,16 @@ fn each_datagram_is_either_whole_or_counted_as_lost() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: many tunnels that narrow together")]
+fn forty_tunnels_that_narrow_together_are_measured_within_ten_seconds() {
+    let found = all_limits_found(40, 1331, 952).unwrap();
+    assert!(
+        found <= Time(0) + Span::secs(10),
+        "known issue: many tunnels that narrow together take {found:?}"
+    );
+}
+
+#[test]
 fn sixteen_tunnels_that_narrow_together_are_measured_within_ten_seconds() {
     for most in [1232, 952, 352] {
         let found = all_limits_found(16, 1331, most).unwrap();
