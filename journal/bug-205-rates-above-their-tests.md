@@ -21,7 +21,7 @@
 
 Forbidding traffic to refute such a limit gave 39% alone, and nothing beside the first two, so it was not kept.
 
-**Counts.** Of 2,000 plain seeds from 9,300,000, before and after: herding 50 and 48, severe stuck 27 and 24, Locality 12 and 10, flaps 8 and 9, swings 6 and 6, Repair 1 and 1. All are within the noise.
+**Counts.** Of 2,000 plain seeds from 9,300,000, before and after: herding 50 and 48, severe stuck 27 and 24, Locality 12 and 10, flaps 8 and 9, swings 6 and 6, Repair 1 and 1. Of 200 with hosts: herding 16 and 17, flaps 10 and 9, swings 4 and 3. All are within the noise.
 
 **Tests.** The two scenarios in `sim/tests/sim/faults.rs`, whose rates were lowered, and `a_failure_that_padding_is_the_first_to_show_is_still_news` in `link/health/tests.rs`.
 
