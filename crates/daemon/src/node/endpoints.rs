@@ -63,13 +63,17 @@ impl Node {
         let reached = self.peers.iter().filter_map(|(link, peer)| {
             let (locator, known) = (&peer.dialer()?.locator, before.get(&peer.name).copied());
             let remote = locator.path().map(|path| path.remote.ip().to_canonical());
-            let known = known.filter(|known| remote.is_none_or(|remote| remote == known.0));
+            let is_up = self.router.table().port(link).is_some();
+            let is_configured = |ip| locator.configured.iter().any(|it| it.ip().to_canonical() == ip);
+            // A name that has no answer yet says nothing, and its server may be in that very network.
+            let known = known.filter(|&(ip, _)| {
+                remote.is_none_or(|remote| remote == ip)
+                    && (is_up || locator.configured.is_empty() || is_configured(ip))
+            });
             let is_meant = |&ip: &IpAddr| {
-                known.is_some()
-                    || locator.configured.iter().any(|it| it.ip().to_canonical() == ip)
-                        && !self.endpoints.once_attached.contains(&ip)
+                known.is_some() || is_configured(ip) && !self.endpoints.once_attached.contains(&ip)
             };
-            let working = remote.filter(is_meant).filter(|_| self.router.table().port(link).is_some());
+            let working = remote.filter(is_meant).filter(|_| is_up);
             Some((peer.name.clone(), working.zip(locator.source().map(|it| it.to_canonical())).or(known)?))
         });
         let reached: BTreeMap<_, _> = reached.collect();

@@ -484,9 +484,8 @@ fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_but_against_the_tu
     assert_eq!(world.way(1, "20.0.0.1"), "default");
 }
 
-#[test]
-fn the_network_in_which_a_tunnel_works_is_left_to_the_hosts_routes_until_the_host_moves() {
-    let _together = together();
+/// Node 1's peer announced the network in which it is called, and has died since. Node 1 has restarted.
+fn with_a_tunnel_that_worked_in_a_guarded_network() -> World {
     let mut world = crate::exits::network("", "30.0.3.9");
     world.reload(3, &world.read(3, "toml").replace("'0.0.0.0/0', '::/0'", "'30.0.3.0/24'")).unwrap();
     world.until("the exit is gone", || world.way(1, "20.0.0.1") == "default");
@@ -502,6 +501,21 @@ fn the_network_in_which_a_tunnel_works_is_left_to_the_hosts_routes_until_the_hos
     world.until("it runs", || world.status(1).is_some());
     world.neap(1, "reload");
     assert_eq!(world.way(1, "30.0.3.2"), "default");
+    world
+}
+
+#[test]
+fn the_network_in_which_a_tunnel_works_is_left_to_the_hosts_routes_until_the_peer_is_called_elsewhere() {
+    let _together = together();
+    let world = with_a_tunnel_that_worked_in_a_guarded_network();
+    world.reload(1, &world.read(1, "toml").replace("30.0.3.9", "30.0.4.9")).unwrap();
+    world.until_refused(1, &["30.0.3.2"]);
+}
+
+#[test]
+fn the_network_in_which_a_tunnel_works_is_left_to_the_hosts_routes_until_the_host_moves() {
+    let _together = together();
+    let world = with_a_tunnel_that_worked_in_a_guarded_network();
     world.run(1, "ip address add 30.0.2.9/24 dev to2 && ip route replace default via 30.0.2.2");
     world.run(1, "ip address delete 30.0.1.9/24 dev to2");
     world.until_refused(1, &["30.0.3.2"]);
