@@ -23,4 +23,7 @@ No fix is safe unless the host stores each prefix's owners. Take two histories, 
 
 The kernel, the configuration and every live node's record are the same in both, as a dead node's record reaches no new daemon. So any rule that lifts the guard in the first leaks in the second. That holds even if A's record names what it has withdrawn.
 
-Storing the owners is what `state_dir` does, and the packaged configuration sets it. The kernel could hold them too, as one guard for each owner with the id in its metric. That was not built: it ends the sharing of routes by blocks of hosts, and the last release would neither know nor remove such guards. A file under `/run` would be a `state_dir` that nobody asked for.
+Storing the owners is what `state_dir` does, and the packaged configuration sets it. A file under `/run` would be a `state_dir` that nobody asked for.
+
+**Tried: the owners in the kernel.** A prototype kept a route for each prefix and owner in a table that no rule looks in, wrote it every 5 s, and started from it. On real daemons it lifted the guard in the first history and kept it in the second. But it lifted it wrongly, so that traffic took the default route, when the standby had begun to announce a second before the kill.
+Writing at each change should narrow that gap, and has not been tried. It also costs a route for each prefix, which blocks of hosts exist to avoid. It was not kept, as today's error only refuses traffic.

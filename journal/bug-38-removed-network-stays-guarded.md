@@ -11,6 +11,7 @@
 **Still open.** No fix fits the room that a record's part has, which is about 120 bytes with the filter's own. A receiver may have missed any editions, so the record alone must tell which of up to 2,048 addresses are lost, and that takes about a bit for each. These were weighed, and none was built:
 
 - Naming what was withdrawn is exact, but only some five IPv6 addresses fit.
+- A second filter of 32 bytes, of what was withdrawn, is safe if the sender checks that no lost address matches it. In a model with random hashes it held a median of 25 addresses beside 50 lost ones, and 10 beside 1,000. So it would only narrow the bug.
 - Announcing the lost addresses for one edition would clear the rest with no new format. It would also draw their traffic from the nodes that have them now.
 - The whole list in parts of its own is a safe and full fix. It adds up to 17 kB to a record that goes to every node at each container's end, and changes how parts are joined beside the last release. There was no time left for a tester to try that, and today's error only keeps a guard, which `neap forget` lifts.
 
