@@ -54,4 +54,29 @@ The first guess was the doubt of bug 7, which a print of every request ruled out
 | 8813665 | a tunnel that had healed was taken for lossy for 20 s more | the daemon |
 | 8811190 | a shared uplink falls to a 150th of its rate behind a deep queue, and its links are taken for lossy and not paced | the daemon, as in bug 85 |
 
-**The rate has not fallen.** With all of these fixes, Repair failed in 21 of the 20,000 fresh seeds from 9100000, and in 11 a flow was dark for over 10 s in all. They have not been examined.
+**The rate has not fallen.** With all of these fixes, Repair failed in 21 of the 20,000 fresh seeds from 9100000, and in 11 a flow was dark for over 10 s in all.
+
+**Those 21 seeds,** sorted by a Claude model from each trace around its first breach. Only the first two kinds were shrunk to a scenario. Neither the judge nor the simulator was changed.
+
+| seeds | what happens | who is wrong | now |
+|---|---|---|---|
+| 9114149, 9118852 | A tunnel loses all data for some seconds, and the load is suspected. Traffic returns to it from a dark path and passes, which lifts the cap on a loss that is still estimated at 100%. So it leaves again, every 2 s for up to a minute. | the daemon | fixed: a loss of all data is no longer put down to the load |
+| 9105363, 9112383, 9119786, 9117184 | A tunnel loses 52 or 53%, or about as much, and every other way has a hole or loses over 40%. The estimate needs long to tell which is over half, and 50 to 55% ranks before most holes. | the daemon | open; 9119786 passes, probably by chance |
+| 9111299 | A loss of 53.6% is taken for a limit of the capacity, and the tunnel is not found lossy in the 15 s that it lasts. | the daemon | open; 90 draws of a triangle did not show it |
+| 9106149 | An uplink's rate falls far behind a deep queue, and its tunnels pass for failed, as in 8811190. | the daemon | open |
+| 9103839 | A loss of 88% under bulk is found after 5 s, and a ring with hops of 100 ms takes 5 s more to turn. | the daemon | open |
+| 9109297, 9111707, 9112782 | Cross traffic and ours overfill a queue of 1.5 to 1.9 s, and routes are missing 10 s after an event. That the queue holds them up is likely, but was not traced. | neither, if so: the promise assumes a second for the whole way | open |
+| 9100729 | Cross traffic takes over 99% of the way back, hellos included, of a node's only tunnel. | the judge, which looks only at the flow's own direction | left, as a mend would make it more lenient |
+| 9108707, 9118128, 7702329 | A sound tunnel is given up for 0.1 s or less: beside bulk and cross traffic in a deep queue, or on a lossy policer. The judge counts from the last event. | the daemon, but no flow is dark for 10 s | open |
+| 9101148, 9110447 | A flow moves onto an idle tunnel that has begun to drop data unseen, and is dark for 0.6 or 2.8 s. The judge counts from an earlier event. | the same | open |
+| 9101221, 9103973, 9108000 | A spike of delay or another new fault leaves the flow dark for 0.2 to 2.5 s, and the judge counts from an earlier event. | the same, or the judge | open |
+| 9106410 | An overloaded tunnel that counts as lossy is left for a dark path for 0.15 s. | the same | passes |
+
+7700198, 7700791, 7702771 and 5006249 keep Repair.
+The guess that the simulator's wait jumps to the whole buffer at full load was not borne out by its code: the random wait is at most half the buffer, and ends above full load, where the backlog grows by the excess.
+
+**Tests.** `traffic_that_passes_a_mended_tunnel_does_not_drive_itself_into_a_hole`, whose flow waited 60 s before the first kind was fixed.
+`a_flow_leaves_a_tunnel_that_loses_just_over_half_for_a_hole_that_it_passes` is expected to fail.
+
+**Tried and dropped.** Keeping the cap on a suspected tunnel's loss until a sample loses over a quarter. After a partial loss it shortened the wait by 0.3 to 3 s in 9 of 30 small scenarios,
+but it mended no further seed, and the wait of 9106149 rose from 13 to 21 s.

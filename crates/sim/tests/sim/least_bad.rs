@@ -1,8 +1,9 @@
 //! Routes on which every path has a fault.
 
+use neap_sim::{Options, simulate};
 use serde_json::json;
 
-use crate::{run, scenario, tunnel};
+use crate::{flow, run, scenario, tunnel};
 
 /// Both ways round the ring have a hole for large packets, and only the long way passes the flow from `r1`.
 #[test]
@@ -30,4 +31,36 @@ fn holes_never_add_up_to_no_route_for_packets_that_fit_them_all() {
     let small = json!([{"from": "n0", "to": "n20", "rate_mbit": 0.1, "packet_bytes": 100}]);
     let report = run(&scenario(70, (0..20).map(narrow).collect(), small, json!([])));
     assert_eq!(report.last_minute.loss, 0.0, "{report}");
+}
+
+/// The direct tunnel loses most data for a moment, and the only other way has a hole that the flow does not pass.
+/// The flow must come back for good, although the loss ended just as it left.
+#[test]
+fn traffic_that_passes_a_mended_tunnel_does_not_drive_itself_into_a_hole() {
+    let hole = json!({"a": "a", "b": "c", "delay_ms": 2, "rate_mbit": 100, "max_bytes": 400});
+    let tunnels = json!([tunnel("a", "b", 5), hole, tunnel("c", "b", 5)]);
+    let flows = json!([{"from": "a", "to": "b", "rate_mbit": 2, "packet_bytes": 1000}]);
+    for data_loss in [0.9, 0.95, 1.0] {
+        let events = json!([
+            {"at_s": 20, "do": "set", "a": "a", "b": "b", "data_loss": data_loss},
+            {"at_s": 21.3, "do": "set", "a": "a", "b": "b", "data_loss": 0},
+        ]);
+        run(&scenario(120, tunnels.clone(), flows.clone(), events));
+    }
+}
+
+/// A loss of 50 to 55% ranks with the widest hole, so it is preferred to a narrower one that the flow would pass.
+/// Four draws in five fail.
+#[test]
+#[should_panic(expected = "known issue: a loss of just over half is preferred to a hole")]
+fn a_flow_leaves_a_tunnel_that_loses_just_over_half_for_a_hole_that_it_passes() {
+    let hole = json!({"a": "a", "b": "c", "delay_ms": 5, "rate_mbit": 100, "max_bytes": 1000});
+    let tunnels = json!([tunnel("a", "b", 5), hole, tunnel("c", "b", 5)]);
+    let events = json!([{"at_s": 25, "do": "set", "a": "a", "b": "b", "loss": 0.52}]);
+    let scenario = scenario(60, tunnels, json!([flow("a", "b", 0.1)]), events);
+    for seed in 1..=20 {
+        let report = simulate(&scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
+        let dark = report.severe.unwrap().dark;
+        assert_eq!(dark, 0, "known issue: a loss of just over half is preferred to a hole");
+    }
 }
