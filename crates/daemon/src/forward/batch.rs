@@ -225,6 +225,11 @@ impl Filler<'_> {
         switch.destination(self.now, self.snapshot.view(), &IpPacket::parse(packet).ok()?).ok()
     }
 
+    /// Has a datagram that the last daemon had admitted go on waiting.
+    pub fn take_inherited(&mut self, datagram: &mut [u8], switch: &mut Switch) {
+        self.wait(Fate::NoRoute, Source::Tunnel, datagram, switch);
+    }
+
     /// Takes the waiting packets that may leave.
     pub fn take_waiting(&mut self, lines: &mut Serving<'_>, switch: &mut Switch) {
         let (snapshot, now) = (self.snapshot, self.now);
@@ -248,6 +253,8 @@ impl Filler<'_> {
             match relay(false) {
                 // The route that has come back leads along the trail, and the destination's own link never does.
                 Fate::Revisit => relay(true),
+                // A daemon relays nothing after its goodbye, nor the next one until it has heard from its neighbours.
+                Fate::NoTransit => Fate::NoRoute,
                 fate => fate,
             }
         });

@@ -126,11 +126,6 @@ impl Plane {
         *self.reads_host.write() = false;
     }
 
-    /// Takes away the host's packets that wait, each with the time at which it came.
-    pub fn take_waiting(&self) -> Vec<(Time, Vec<u8>)> {
-        self.waiting.take_own()
-    }
-
     /// Returns once no batch is being routed by an earlier snapshot.
     pub fn await_batches(&self) {
         drop(self.reads_host.write());

@@ -249,13 +249,14 @@ impl Waiting {
         Serving { waiting: self, queue }
     }
 
-    /// Empties the lines, and gives the host's packets in the order in which they came.
-    pub fn take_own(&self) -> Vec<(Time, Vec<u8>)> {
+    /// Empties the lines. Gives the host's packets and the tunnels' datagrams, each in the order in which they came.
+    pub fn take_all(&self) -> [Vec<(Time, Vec<u8>)>; 2] {
         let lines = std::mem::take(&mut *self.lock().queue).lines;
-        let own = lines.into_values().flat_map(Line::into_packets).filter(|it| it.source == Source::Host);
-        let mut own: Vec<_> = own.map(|packet| (packet.since, packet.bytes)).collect();
-        own.sort_by_key(|&(since, _)| since);
-        own
+        let mut packets: Vec<_> = lines.into_values().flat_map(Line::into_packets).collect();
+        packets.sort_by_key(|packet| packet.since);
+        [Source::Host, Source::Tunnel].map(|source| {
+            packets.extract_if(.., |it| it.source == source).map(|it| (it.since, it.bytes)).collect()
+        })
     }
 }
 

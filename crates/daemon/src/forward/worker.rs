@@ -74,11 +74,13 @@ struct ReadState {
     counter_span: CounterSpan,
 }
 
-/// The host's packets that the last daemon left behind when it stopped.
+/// The packets that the last daemon left behind when it stopped.
 pub struct Unsent {
-    /// Those that it had read, and when.
+    /// Those of the host's that it had read, and when.
     pub packets: Vec<(Time, Vec<u8>)>,
-    /// Since when the rest have gathered in the device.
+    /// The same for other nodes' datagrams that waited for a third node's restart.
+    pub relayed: Vec<(Time, Vec<u8>)>,
+    /// Since when the rest of the host's have gathered in the device.
     pub unread_since: Time,
 }
 
@@ -228,7 +230,7 @@ impl<'a> Worker<'a> {
 
     /// Has the packets from before the start wait as if they had been read as they came, so that they leave at that
     /// pace. The device keeps no times, so its packets are taken to have come evenly.
-    fn take_over(&mut self, Unsent { packets, unread_since }: Unsent) {
+    fn take_over(&mut self, Unsent { packets, relayed, unread_since }: Unsent) {
         let (mut frames, mut bytes, mut emptied) = (Vec::new(), 0, false);
         while !emptied && bytes < MOST_BYTES {
             emptied = self.reader.read(&self.shared.device).unwrap_or(true);
@@ -237,6 +239,10 @@ impl<'a> Worker<'a> {
         }
         let (gap, count) = (sys::now() - unread_since, frames.len() as u64);
         self.send_apart(|filler, switch| {
+            for (since, mut datagram) in relayed {
+                filler.read = since;
+                filler.take_inherited(&mut datagram, switch);
+            }
             for (since, mut packet) in packets {
                 filler.read = since;
                 filler.take_from_host(&mut packet, switch);

@@ -1,7 +1,6 @@
 //! What a daemon that stops leaves with the keeper, so that the next one need not ask for it.
 //!
-//! It holds no key, no next hop and no other node's packet. The next daemon runs without it too, but loses some of the
-//! host's packets.
+//! It holds no key and no next hop. The next daemon runs without it too, but loses the packets that were waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -49,6 +48,9 @@ pub struct Bequest {
     /// The host's packets that were still waiting, in Base64, and when each came.
     #[serde(default)]
     pub packets: Vec<(u64, String)>,
+    /// The same for other nodes' datagrams, with their trails. They wait until the next daemon may relay.
+    #[serde(default)]
+    pub relayed: Vec<(u64, String)>,
     /// When the daemon stopped reading the device.
     pub unread_since_us: Option<u64>,
     /// See [`neap_core::Router::memento`].
@@ -89,8 +91,10 @@ impl Bequest {
     pub fn unsent(&self, now: Time) -> Unsent {
         let decode = |(since, text): &(u64, String)| Some((Time(*since), BASE64_STANDARD.decode(text).ok()?));
         let unread_since = Time(self.unread_since_us.unwrap_or(self.written_us));
-        let recent = self.packets.iter().filter(|(since, _)| now - Time(*since) < RESTART_WAIT);
-        Unsent { packets: recent.filter_map(decode).collect(), unread_since }
+        let [packets, relayed] = [&self.packets, &self.relayed].map(|packets| {
+            packets.iter().filter(|(since, _)| now - Time(*since) < RESTART_WAIT).filter_map(decode).collect()
+        });
+        Unsent { packets, relayed, unread_since }
     }
 
     /// Those that can still be answered.

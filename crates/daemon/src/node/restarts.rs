@@ -475,6 +475,7 @@ impl Node {
             self.peers.iter().filter_map(|(_, peer)| Some((peer.name.clone(), peer.sizing.narrow()?)));
         let lossy =
             self.peers.iter().filter_map(|(link, it)| Some((it.name.clone(), self.router.loss(link)?)));
+        let [packets, relayed] = self.plane.waiting.take_all().map(Bequest::encode_packets);
         Bequest {
             lossy: lossy.collect(),
             mtu_limits: self
@@ -493,7 +494,8 @@ impl Node {
             narrow: narrow.collect(),
             last_resorts: std::mem::take(&mut self.restarts.last_resorts),
             restarting: self.restarts.restarting.keys().map(|node| node.0).collect(),
-            packets: Bequest::encode_packets(self.plane.take_waiting()),
+            packets,
+            relayed,
             unread_since_us: left_host.map(|time| time.0),
             memento: self.router.memento(),
         }

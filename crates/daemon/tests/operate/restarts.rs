@@ -286,6 +286,14 @@ fn no_packet_goes_to_wait_at_a_second_relay_where_it_would_overtake_those_at_the
     assert_eq!(peer(&world, 1, "far4").sent_packets, before.1);
     world.start(3);
     assert_eq!(lost(&world, &streams), before.0);
+
+    // Those that wait at the first outlast its own restart.
+    let before = until_nothing_is_lost(&world, &streams);
+    world.signal(3, Signal::SIGTERM);
+    assert!(world.reap(3));
+    restart(&mut world, 2);
+    world.start(3);
+    assert_eq!(lost(&world, &streams), before);
 }
 
 /// Nodes 2 and 3 have the same addresses, and the first is nearer to node 1. No daemon runs yet.
