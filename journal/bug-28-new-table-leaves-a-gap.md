@@ -12,6 +12,6 @@
 
 Linux before 6.2 cannot rename a device that is up, and none can if the new name is taken. There the routes now move to the new device before the old one is deleted, so programs get no errors. `a_restart_onto_a_device_that_is_made_anew_refuses_nothing` failed before.
 
-**Still open.** In that case the packets that waited in the old device are lost. Taking it down to rename it would drop them too. `a_restart_onto_a_device_that_is_made_anew_loses_nothing` is expected to fail.
+The packets that waited in the old device are read out between those two steps. `a_restart_onto_a_device_that_is_made_anew_loses_nothing` failed before.
 
-**Cost.** None.
+**Cost.** None. The second way is tested with a name that is taken, and was not run on an old kernel.

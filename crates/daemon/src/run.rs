@@ -10,7 +10,7 @@ use anyhow::Context;
 
 use crate::config::{Config, DEFAULT_METRICS, Metrics, PORT};
 use crate::control::DEFAULT_SOCKET;
-use crate::forward::{self, Device};
+use crate::forward::{self, Device, Unsent};
 use crate::inbox::{Command, Inbox};
 use crate::keeper;
 use crate::kernel::{self, KernelThread};
@@ -42,7 +42,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let notes = Arc::new(keeper::Notes::new().context("cannot make a file in memory; allow memfd_create")?);
     let (kept, inheritance) = keeper::take_over().unzip();
     kernel::rename_former_device(&config.device)?;
-    let device = Device::create(&config.device, kept).with_context(|| {
+    let mut kept = kept.map(Device::from);
+    let device = Device::create(&config.device, &mut kept).with_context(|| {
         format!(
             "cannot make the TUN device {}; that needs CAP_NET_ADMIN, /dev/net/tun and a free name",
             config.device
@@ -52,7 +53,10 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
 
     config.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
 
-    let kernel_thread = KernelThread::new(file, config.clone(), device.index()?, inbox.clone())?;
+    let mut frames = Vec::new();
+    let empty_former = || frames.extend(kept.into_iter().flat_map(|former| former.empty()));
+    let kernel_thread =
+        KernelThread::new(file, config.clone(), device.index()?, inbox.clone(), empty_former)?;
     // Only now does the host have the node's own addresses.
     let metrics = metrics_listener(config.metrics)?;
     let (kernel, handover) = (kernel_thread.shared.clone(), (inheritance.flatten(), notes.clone()));
@@ -64,7 +68,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         Daemon { inbox: inbox.clone(), kernel: kernel_thread.shared.clone(), history: node.history.clone() };
     let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());
     spawn("sweep", &inbox, move |_| forward::sweep(&traffic))?;
-    let unsent = node.take_unsent();
+    let unsent = node.take_unsent().map(|unsent| Unsent { frames, ..unsent });
     spawn("forward", &inbox, move |_| forward::run(plane, device, unsent))?;
     let (plane, kernel) = (node.plane.clone(), kernel_thread.shared.clone());
     spawn("state", &inbox, move |_| kernel.store.keep_saving())?;

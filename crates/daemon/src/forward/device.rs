@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use neap_packet::offload::{self, FRAME_HEADER};
 
+use super::waiting::MOST_BYTES;
 use crate::sys::tun;
 
 const LONGEST_FRAME: usize = FRAME_HEADER + (1 << 16);
@@ -23,8 +24,10 @@ impl Device {
     pub const MAX_SEGMENTS: usize = 64;
 
     /// Makes the device and leaves it down, or takes up the one that an earlier run left, which may still be open as `kept`.
-    pub fn create(name: &str, kept: Option<OwnedFd>) -> io::Result<Self> {
-        let kept = kept.filter(|kept| tun::name(kept.as_fd()).is_ok_and(|it| it == name));
+    /// One of another name stays there.
+    pub fn create(name: &str, kept: &mut Option<Self>) -> io::Result<Self> {
+        let kept = kept.take_if(|kept| tun::name(kept.as_fd()).is_ok_and(|it| it == name));
+        let kept = kept.map(|it| OwnedFd::from(it.file));
         let file = kept.map_or_else(|| tun::open(name, true)?.as_fd().try_clone_to_owned(), Ok)?;
         tun::offload_udp(file.as_fd());
         Ok(Self { file: file.into() })
@@ -39,8 +42,25 @@ impl Device {
         Ok(nix::net::if_::if_nametoindex(tun::name(self.as_fd())?.as_str())?)
     }
 
+    /// Takes out the frames that have gathered in it.
+    pub fn empty(&self) -> Vec<Vec<u8>> {
+        let (mut reader, mut frames, mut bytes, mut emptied) = (Reader::new(), Vec::new(), 0, false);
+        while !emptied && bytes < MOST_BYTES {
+            emptied = reader.read(self).unwrap_or(true);
+            bytes += reader.bytes();
+            reader.take_frames(|frame| frames.push(frame.to_vec()));
+        }
+        frames
+    }
+
     pub(super) fn write(&self, frame: &[u8]) -> io::Result<()> {
         (&self.file).write(frame).map(drop)
+    }
+}
+
+impl From<OwnedFd> for Device {
+    fn from(file: OwnedFd) -> Self {
+        Self { file: file.into() }
     }
 }
 

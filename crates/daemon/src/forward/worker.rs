@@ -26,7 +26,6 @@ use super::pool::{Work, WorkerPool};
 use super::reorder::{Contents, Flows, ReorderBuffer, Ticket};
 use super::shedding::{self, Backlogs};
 use super::sockets::{Queue, SOCKETS};
-use super::waiting::MOST_BYTES;
 use super::{Device, Plane, bump};
 use crate::secure::CounterSpan;
 use crate::sys;
@@ -80,7 +79,9 @@ pub struct Unsent {
     pub packets: Vec<(Time, Vec<u8>)>,
     /// The same for other nodes' datagrams that waited for a third node's restart.
     pub relayed: Vec<(Time, Vec<u8>)>,
-    /// Since when the rest of the host's have gathered in the device.
+    /// Those that were in its device, if that has been replaced.
+    pub frames: Vec<Vec<u8>>,
+    /// Since when they and the rest of the host's have gathered in a device.
     pub unread_since: Time,
 }
 
@@ -230,13 +231,8 @@ impl<'a> Worker<'a> {
 
     /// Has the packets from before the start wait as if they had been read as they came, so that they leave at that
     /// pace. The device keeps no times, so its packets are taken to have come evenly.
-    fn take_over(&mut self, Unsent { packets, relayed, unread_since }: Unsent) {
-        let (mut frames, mut bytes, mut emptied) = (Vec::new(), 0, false);
-        while !emptied && bytes < MOST_BYTES {
-            emptied = self.reader.read(&self.shared.device).unwrap_or(true);
-            bytes += self.reader.bytes();
-            self.reader.take_frames(|frame| frames.push(frame.to_vec()));
-        }
+    fn take_over(&mut self, Unsent { packets, relayed, mut frames, unread_since }: Unsent) {
+        frames.extend(self.shared.device.empty());
         let (gap, count) = (sys::now() - unread_since, frames.len() as u64);
         self.send_apart(|filler, switch| {
             for (since, mut datagram) in relayed {

@@ -82,7 +82,7 @@ impl Interfaces {
 
     /// The devices that earlier runs left under other names.
     fn former_devices(&self, device: u32) -> impl Iterator<Item = (&u32, &Entry)> {
-        self.our_devices().filter(move |&(&index, it)| index != device && !it.running)
+        self.our_devices().filter(move |&(&index, _)| index != device)
     }
 
     pub fn has_former_device(&self, device: u32) -> bool {

@@ -125,8 +125,15 @@ pub struct KernelThread {
 }
 
 impl KernelThread {
-    /// Sets the TUN device up, and takes a first look at the host.
-    pub fn new(file: &Path, config: Arc<Config>, device: u32, inbox: Arc<Inbox>) -> anyhow::Result<Self> {
+    /// Sets the TUN device up, and takes a first look at the host. If that replaces the last run's device, `empty_former` is
+    /// called between the move of the routes and its deletion.
+    pub fn new(
+        file: &Path,
+        config: Arc<Config>,
+        device: u32,
+        inbox: Arc<Inbox>,
+        empty_former: impl FnOnce(),
+    ) -> anyhow::Result<Self> {
         let mut requests = Netlink::open(0)?;
         settings::apply(&config.device);
         let mut notices = listen()?;
@@ -143,6 +150,7 @@ impl KernelThread {
         let published = Published::new(config.table, routes.guards().next().is_some());
         if interfaces.has_former_device(device) {
             routes.renew(&mut requests)?;
+            empty_former();
             interfaces.delete_former_device(&mut requests, device)?;
         }
         // Reading the interfaces again would mean more waits for the routing lock.

@@ -94,7 +94,7 @@ impl Bequest {
         let [packets, relayed] = [&self.packets, &self.relayed].map(|packets| {
             packets.iter().filter(|(since, _)| now - Time(*since) < RESTART_WAIT).filter_map(decode).collect()
         });
-        Unsent { packets, relayed, unread_since }
+        Unsent { packets, relayed, frames: Vec::new(), unread_since }
     }
 
     /// Those that can still be answered.

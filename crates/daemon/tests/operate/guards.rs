@@ -240,7 +240,6 @@ fn a_restart_onto_a_device_that_is_made_anew_refuses_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: what waited in the old device is lost")]
 fn a_restart_onto_a_device_that_is_made_anew_loses_nothing() {
     let _together = together();
     let mut world = stopped_for_a_device_whose_name_is_taken();
@@ -249,7 +248,7 @@ fn a_restart_onto_a_device_that_is_made_anew_loses_nothing() {
     world.start(1);
     world.converge();
     world.ping(1, 2);
-    assert_eq!(world.counted(2), [1], "known issue: what waited in the old device is lost");
+    assert_eq!(world.counted(2), [1]);
 }
 
 #[test]
