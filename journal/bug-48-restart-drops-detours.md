@@ -22,3 +22,5 @@ Safe restart is as it was: these paths carry only the node's own packets, and th
 A daemon of 0d14617 leaves no detours behind, so the upgrade from it still loses them once.
 
 **Tests.** `a_restart_loses_nothing_of_flows_that_need_a_detour` restarts each end, and lost 708 packets before. `restarts_lose_nothing_beside_tunnels_that_are_overloaded_nearly_full_drained_slow_and_narrow` has everything at once.
+
+**Open: a restart of the detour's relay.** Eight flows overfilled a tunnel of 6 Mbit/s, and the relay of their detour was restarted, one run each. With no other relay they lost 936 packets, or 265 if the ingress restarted too, which they must while nothing has room. With a second relay they still lost 203, or 8. The cause was not traced, no fix was tried, and it has no test.
