@@ -20,6 +20,8 @@ const TRIPS: u64 = 5;
 const SLACK: Span = Span::millis(100);
 /// Packets that have waited this long for a better route still have time to take the worse one.
 pub const LONGEST_WAIT: Span = Span::millis(500);
+/// The old route can take up to 0.6 s to come back, even over short tunnels. A packet is stale after a second.
+const LAST_RESORT_WAIT: Span = Span::millis(750);
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Route {
@@ -95,7 +97,8 @@ impl Returns {
             let usual = (Span(TRIPS * u64::from(former.route.delay().0)) + SLACK).min(LONGEST_WAIT);
             // After much news a link gathers its messages, and the old route takes longer. A last resort is worth that wait.
             let wait = |new: Route| {
-                if new.metric.without_last_resorts().1 || may_be_stale(new) { LONGEST_WAIT } else { usual }
+                let wait = if may_be_stale(new) { LONGEST_WAIT } else { usual };
+                if new.metric.without_last_resorts().1 { LAST_RESORT_WAIT } else { wait }
             };
             former.patience = worse.map(|new| former.patience.unwrap_or(now + wait(new)));
             former.patience.is_some_and(|until| now < until).then_some(node)
@@ -127,5 +130,16 @@ mod tests {
         assert_eq!([waits(10, 1, true), waits(400, 1, true), waits(410, 1, false)], [true, true, false]);
         assert!(!waits(420, 0, true), "the old way has no such trap");
         assert_eq!([waits(1000, 1, true), waits(1500, 1, true)], [true, false], "it may be the only way now");
+    }
+
+    #[test]
+    fn packets_take_no_last_resort_while_the_old_way_may_still_be_on_its_way() {
+        let (node, old) = (NodeId(7), Route { link: LinkId(0), metric: Metric(15_000), is_direct: false });
+        let drained = Route { link: LinkId(1), metric: Metric(30_000_050), is_direct: true };
+        let mut returns = Returns::default();
+        returns.stops(node, old);
+        returns.left(Time(0), node);
+        let waits = |ms| returns.review(Time(0) + Span::millis(ms), |_| Some(drained), |_| false) == [node];
+        assert_eq!([0, 600, 900].map(waits), [true, true, false]);
     }
 }
