@@ -6,8 +6,10 @@
 
 **Cause.** The sender had lost its route, and then found a stale one by another neighbour, so it let its packets go. That neighbour's real route came back by way of the sender, which was on their trail.
 
-**Fix** (`node/returns.rs`). Once a stopping node's route is lost or repaired, a route by another neighbour is not taken until the node's new record has come, or for half a second.
+**Fix** (`node/returns.rs`). Once a stopping node's route is lost or repaired, a clearly longer route by another neighbour is not taken until the node's new record has come, or for half a second.
 
-**Test.** `packets_take_no_other_neighbours_route_to_a_node_that_has_left_until_it_is_heard_of_again`. The tester's script failed before, and passed four times after, with the node down for 0 to 1 s.
+**A mistake on the way.** The first version held an equal route too. That cost senders with two equal ways a third round trip, and failed the test of the longest wait in three runs of five.
 
-**Cost.** Packets wait up to 0.5 s, where it was 0.1, if their path fails within 12 s of their destination's drain. A stale route that lasts longer than that can still strand some.
+**Test.** `packets_take_no_other_neighbours_longer_route_to_a_node_that_has_left_until_it_is_heard_of_again`. The tester's script failed before, and passed four times after, with the node down for 0 to 1 s.
+
+**Cost.** Packets wait up to 0.5 s, where it was 0.1, if their path fails within 12 s of their destination's drain. A stale route that lasts longer than that, or is within a quarter of the old one, can still strand some.

@@ -4,7 +4,7 @@
 //! answered first. So the route from before the stop is noted, and packets go on waiting for a moment if the new one is
 //! clearly worse.
 //!
-//! They also wait if it is by another neighbour, while nothing shows that the node is back. Such a route may be left over
+//! That includes one by another neighbour, while nothing shows that the node is back. Such a route may be left over
 //! from the last run. That neighbour would then hold the packets, and if its real route is by us, they could never take it.
 
 use std::collections::BTreeMap;
@@ -91,9 +91,9 @@ impl Returns {
         let gone = self.0.iter_mut().filter(|(_, former)| former.left.is_some());
         let waits = |(&node, former): (&NodeId, &mut Former)| {
             let old = former.route;
-            let may_be_stale = |new: Route| !new.is_direct && new.link != old.link && is_away(node);
+            let may_be_stale = |new: Route| !new.is_direct && is_away(node);
             let worse = route(node)
-                .filter(|&new| may_be_stale(new) || new.may_do_harm() && new.is_clearly_worse_than(old));
+                .filter(|&new| (may_be_stale(new) || new.may_do_harm()) && new.is_clearly_worse_than(old));
             let usual = (Span(TRIPS * u64::from(former.route.delay().0)) + SLACK).min(LONGEST_WAIT);
             // After much news a link gathers its messages, and the old route takes longer. A last resort is worth that wait.
             let wait = |new: Route| {
@@ -118,9 +118,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn packets_take_no_other_neighbours_route_to_a_node_that_has_left_until_it_is_heard_of_again() {
-        let (node, by) =
-            (NodeId(7), |link| Route { link: LinkId(link), metric: Metric(20_000), is_direct: false });
+    fn packets_take_no_other_neighbours_longer_route_to_a_node_that_has_left_until_it_is_heard_of_again() {
+        let (node, by) = (NodeId(7), |link: u16| Route {
+            link: LinkId(link),
+            metric: Metric([20_000, 40_000, 20_500][usize::from(link)]),
+            is_direct: false,
+        });
         let mut returns = Returns::default();
         returns.may_stop(node, by(0));
         returns.left(Time(0), node);
@@ -129,6 +132,7 @@ mod tests {
         };
         assert_eq!([waits(10, 1, true), waits(400, 1, true), waits(410, 1, false)], [true, true, false]);
         assert!(!waits(420, 0, true), "the old way has no such trap");
+        assert!(!waits(430, 2, true), "an equal way is not worth another round trip");
         assert_eq!([waits(1000, 1, true), waits(1500, 1, true)], [true, false], "it may be the only way now");
     }
 
