@@ -29,3 +29,7 @@ Forbidding traffic to refute such a limit gave 39% alone, and nothing beside the
 
 **Not fixed.** In the third, flows lose for a second or so after each of many restarts. The draws that were read fail when the last spill comes after the last restart, which takes up to 2.9 s. Why it takes so long was not traced.
 Its rate in the test was not raised, so a change to the core fails it by chance about once in a hundred times.
+
+**Two draws that got worse.** The second scenario's own draw passed before, and is now among the 13%. At 19.5 s the tunnel's delay rises by 24 ms, which passes for a queue until 25 s, so it grants nothing until 29 s.
+The judge needs the spill before 30 s. It came at 29.1 s, and now at 31.6 s, although the tunnel is sound 5 s sooner. Granting again as soon as the rise counts as distance was not tried, since other people's flood comes to count as distance too.
+Another developer, a Claude model, saw the wait of seed 9117184 rise from 22 to 34 s, with loss near a half. That was not traced. The same developer saw these fixes mend four other seeds that broke Repair.

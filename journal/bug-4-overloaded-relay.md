@@ -21,3 +21,6 @@ A sender of 0d14617 still floods. The host's own shedding is as blind as before:
 In the case that showed the bug, the game lost 0.0% from 70 to 100 s with the first version. With the final one it lost 3.1% and 0.7%, on a busier machine where the other way's relays were overloaded too. How much of that is due to the shorter limit was not found out.
 
 **An open lead.** A later tester saw a limit outlive a slow spell by over 90 s in one run of 34, on saturated cores, and could not repeat it.
+
+**Run again** after the fix of [bug 169](bug-169-overloaded-host-left-unpaced.md), three times on cores that other work shared. The game lost 0.9%, 0.8% and 1.6% from 70 to 100 s, and the last run failed the script's bound of 1%.
+Both the relay and the destination still shed data now and then. The likely cause is the pace's own tests, each of which ends in a moment of blind shedding, but that was not traced. No fix was tried, and this rest has no test.
