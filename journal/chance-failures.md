@@ -80,3 +80,15 @@ More at once would be faster, but namespaces share the kernel's routing lock. Fo
 The test that allows a restart 300 ms failed once beside a build. So it and three others with short limits still run with no other test.
 
 `ping -i 0.004` spins while it waits, so each test of `causes` takes most of a core. Copies of those overload a machine far sooner than their traffic suggests.
+
+## Tests of capacity on other seeds
+
+These are deterministic, so they cannot fail CI by chance, but a change to the core draws them anew. With the rig's seeds shifted ten times, each shift failed one to six of the 37 tests, and twelve failed at least once. None of this is mended.
+
+| test | shifts that fail | how |
+|---|---|---|
+| `an_overload_is_known_in_a_third_of_a_second` | 8 | 0.45 to 1.4 s, always at three times the line's rate |
+| `a_delay_that_keeps_climbing_does_not_walk_a_limit_down_under_the_traffic_that_fits_it` | 8 | 16.7 to 17.9 Mbit/s |
+| `a_load_that_creeps_up_is_measured_before_it_overflows` | 5 | mostly not measured in time |
+| `tunnels_behind_one_policer_are_joined` | 5 | |
+| eight others | 1 or 2 | |
