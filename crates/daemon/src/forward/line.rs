@@ -209,6 +209,7 @@ mod tests {
             let left = departures(1, wait_ms, fill);
             let fullest = left.windows(501).map(|run| run[500].1 - run[0].1).min().unwrap();
             assert!((0.89..0.91).contains(&(fill * 500.0 / fullest as f64)), "{fullest} after {wait_ms} ms");
+            assert!(left.last().unwrap().1 < wait_ms * 11, "after {wait_ms} ms");
         }
     }
 
@@ -223,6 +224,8 @@ mod tests {
         for wait_ms in [1000, 2000, 3900] {
             let left = departures(1, wait_ms, 0.01);
             assert!(left.last().unwrap().1 > wait_ms + 4500, "after {wait_ms} ms");
+            let in_a_second = left.iter().filter(|it| it.1 < wait_ms + 1000).count() as u64;
+            assert!(in_a_second <= 1010 + wait_ms / 5, "{in_a_second} after {wait_ms} ms");
         }
     }
 

@@ -408,20 +408,22 @@ fn a_route_that_is_flushed_does_not_wait_for_a_backlog_to_end() {
             world.until("they are being gathered", || !is_listening() || world.routes_to(1, "10.20.0.0/24"));
         }
         world.run(1, "ip route flush proto 78 exact 10.9.0.2");
-        let (flushed, first) = (Instant::now(), turn);
-        world.until("the route is back", || {
-            if flushed.elapsed() >= Duration::from_millis(120) * (turn - first) as u32 {
+        let flushed = Instant::now();
+        let took = std::thread::scope(|scope| {
+            let watch = scope.spawn(|| {
+                world.until("the route is back", || world.routes_to(1, "10.9.0.2"));
+                flushed.elapsed()
+            });
+            while !watch.is_finished() {
                 turn += 1;
+                let next = Instant::now() + Duration::from_millis(120);
                 announce(turn);
+                std::thread::sleep(next.saturating_duration_since(Instant::now()));
             }
-            // The daemon looks every 0.75 s. This test's own commands may be slow, so only a route that is seen missing counts.
-            let (asked, is_back) = (flushed.elapsed(), world.routes_to(1, "10.9.0.2"));
-            assert!(
-                is_back || asked < Duration::from_millis(1400),
-                "still away after {asked:?}, {is_backlog_first}"
-            );
-            is_back
+            watch.join().unwrap()
         });
+        // The daemon looks every 0.75 s. The rest is for that look and for this test's own commands.
+        assert!(took < Duration::from_millis(1400), "it took {took:?}, {is_backlog_first}");
         world.until("the backlog has ended", is_listening);
     }
 }

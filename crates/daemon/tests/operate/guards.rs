@@ -241,13 +241,14 @@ fn a_restart_onto_a_device_that_is_made_anew_refuses_nothing() {
 
 #[test]
 fn a_restart_onto_a_device_that_is_made_anew_loses_nothing() {
-    let _together = together();
+    let _alone = crate::with_the_kernel_to_itself();
     let mut world = stopped_for_a_device_whose_name_is_taken();
     world.firewall(2, "input", "udp dport 9 counter");
     world.send_to("10.9.0.2");
     world.start(1);
     world.converge();
     world.ping(1, 2);
+    world.until("the packet arrives", || world.counted(2) != [0]);
     assert_eq!(world.counted(2), [1]);
 }
 

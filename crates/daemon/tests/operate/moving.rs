@@ -77,7 +77,7 @@ fn a_peer_that_moves_into_a_served_ipv6_network_is_called_past_the_operators_tab
 
 #[test]
 fn a_peer_that_answers_at_its_old_address_too_costs_no_network() {
-    let _together = together();
+    let _alone = crate::alone();
     let mut world = moved_name("", "::ffff:30.0.0.2", "10.70.0.3");
     // No call reaches the old address, so the one that is answered is in the office.
     world.firewall(2, "input", "ip daddr 30.0.0.2 udp dport 6328 @th,64,8 1 drop");

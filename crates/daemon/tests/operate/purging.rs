@@ -84,3 +84,20 @@ fn a_downgrade_leaves_only_rules_that_the_last_release_can_delete_and_they_still
         assert!(SERVERS.iter().all(|it| world.way(1, it) != "default"));
     }
 }
+
+/// As after a downgrade by hand, which runs no script.
+#[test]
+#[should_panic(expected = "known issue: the last release cannot delete")]
+fn the_last_release_can_delete_the_rules_that_an_exits_client_leaves() {
+    let _together = together();
+    let mut world = network("", "30.0.3.9");
+    world.browses_by_the_exit();
+    world.crash(1);
+    world.run(1, "ip -6 rule add priority 7 protocol 78 ipproto tcp sport 1-65534 lookup 77");
+    world.run(1, "while ip -6 rule delete protocol 78 ipproto tcp sport 1-65534; do :; done");
+    let rules = world.run(1, "ip -6 rule");
+    assert!(!rules.contains("lookup 77"), "not even a rule that names TCP is deleted: {rules}");
+    let is_ours = |rule: &str| rule.contains("proto 78") && !rule.contains("ipproto tcp");
+    assert!(rules.lines().filter(|it| it.contains("sport")).all(is_ours), "another is left: {rules}");
+    assert!(!rules.contains("sport"), "known issue: the last release cannot delete one of {rules}");
+}

@@ -166,7 +166,7 @@ fn a_restart_that_takes_over_two_seconds_loses_nothing_and_keeps_the_order() {
 /// Without word of the room on their paths, the streams would lag for longer than this waits.
 #[test]
 fn what_has_waited_long_for_a_restart_catches_up_where_there_is_room() {
-    let _together = together();
+    let _alone = alone();
     let mut world = World::chain(3);
     let streams = [(1, 3), (3, 1)].map(|(a, b)| Stream::start(&world, a, b, &format!("10.9.0.{b}")));
     restart_slowly(&mut world, 1);

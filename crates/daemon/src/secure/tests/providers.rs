@@ -95,9 +95,13 @@ fn tunnels_that_cross_both_providers_are_repaired_when_one_fails_and_cross_no_mo
 
 #[test]
 fn the_peer_does_not_follow_a_slow_scout_whose_answer_cannot_get_back() {
-    for_many_seeds(20, |hosts| {
+    [false, true].into_iter().for_each(meets_a_slow_scout);
+}
+
+fn meets_a_slow_scout(follows_scouts: bool) {
+    for_many_seeds(10, |hosts| {
         hosts.call_two_providers(&[16]);
-        hosts.hosts[1].follows_scouts = hosts.rng.random();
+        hosts.hosts[1].follows_scouts = follows_scouts;
         hosts.run(REPAIR * 2);
         hosts.hosts[0].addresses.push(ip(32));
         (hosts.unreachable, hosts.slow) = (Some(ip(32)), Some(ip(32)));
