@@ -261,6 +261,13 @@ impl<'a> Passage<'a> {
             }
             if let Some(watch) = watch {
                 self.check_harm(watch, tickets)?;
+                let stranded = watch.stranded(&self.target.socket.socket);
+                let stranded = stranded.context("drained, but cannot tell how the traffic fares")?;
+                ensure!(
+                    stranded.is_empty(),
+                    "drained, but traffic still needs this node:\n{}",
+                    stranded.join("\n")
+                );
             }
             let is_back = self.look()?;
             let wait = self.wait;

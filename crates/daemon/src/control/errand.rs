@@ -34,7 +34,7 @@ pub enum Errand {
     Senders { link: Option<u16>, limit: usize },
     /// Who would get the traffic for the prefixes that this node gives up when it is drained. Answered with [`Heir`]s.
     Heirs { node: u16 },
-    /// What the node sends from the prefixes that it would give up. Answered with [`Replies`].
+    /// What the node sends from each of its prefixes. Answered with [`Replies`].
     Replies,
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },
@@ -116,6 +116,7 @@ pub struct Sender {
 }
 
 /// The node that would serve a prefix next, and the traffic for it that the present one gets from the node that was asked.
+/// If no other would, it is the present one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Heir {
     pub prefix: IpNet,

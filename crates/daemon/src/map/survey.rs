@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use super::fit::{Demand, Drain, Fit, Shortage, fit};
-use super::shared::{Handover, handover, has_heirs};
+use super::shared::{Handover, Shared, handover};
 use super::watch::Watch;
 use super::{FleetMap, NodeState, Tunnel};
 use crate::columns::mbit;
@@ -126,13 +126,13 @@ fn crossing(socket: &Path, map: &FleetMap, me: u16, tunnels: &BTreeSet<usize>) -
 /// Finds out whether the traffic of this node, or of the tunnels of any `peers`, fits elsewhere. What is drained already is only
 /// to be watched, unless the question is asked `anyway`.
 pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, Error> {
-    let Status { id: me, drained, .. } = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
+    let status @ Status { id: me, drained, .. } = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
+    let shared = if peers.is_empty() { Shared::ask(socket, &status)? } else { Shared::default() };
     if peers.is_empty() && drained && !anyway {
-        let watch = Watch::new(census(socket, false)?, Drain::Node(me), &[], true);
+        let watch = Watch::new(census(socket, false)?, Drain::Node(me), &[], true, shared);
         return Ok(Verdict { watch: Some(watch), ..Verdict::default() });
     }
-    let is_shared = peers.is_empty() && has_heirs(socket, me);
-    if peers.is_empty() && !is_shared && relayed(socket)?.listed.is_empty() {
+    if peers.is_empty() && shared.is_empty() && relayed(socket)?.listed.is_empty() {
         return Ok(Verdict::default());
     }
     // The capacity that each tunnel has been asked to show. It is 0 for one that was only measured again.
@@ -147,11 +147,14 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
                 (it.capacity_mbit, it.measured) = (Some(mbit), true);
             }
         }
-        let Handover { demands: shared, unknown_mbit } = handed_over
-            .get_or_insert_with(|| if is_shared { handover(socket, &map, me) } else { Handover::default() });
+        let Handover { demands: handed, unknown_mbit, stranded } =
+            handed_over.get_or_insert_with(|| handover(socket, &map, me, &shared));
+        if !stranded.is_empty() {
+            return Ok(Verdict { obstacles: stranded.clone(), ..Verdict::default() });
+        }
         let mut has_begun = false;
         let (drain, demands) = match peers {
-            [] => (Drain::Node(me), [spread(&map, me, &relayed(socket)?), shared.clone()].concat()),
+            [] => (Drain::Node(me), [spread(&map, me, &relayed(socket)?), handed.clone()].concat()),
             peers => {
                 let mut tunnels = BTreeSet::new();
                 for peer in peers {
@@ -190,7 +193,7 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
                 unknown_mbit: *unknown_mbit,
                 obstacles: obstacles(&map, &Fit { shortages, ..fit }),
                 watch: (has_begun || !demands.is_empty())
-                    .then(|| Watch::new(map, drain, &demands, has_begun)),
+                    .then(|| Watch::new(map, drain, &demands, has_begun, shared)),
             });
         }
         asked.extend(wanted.iter().map(|&(it, mbit)| (key(it), mbit)));
@@ -213,15 +216,19 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
     unreachable!("all is settled in the last round")
 }
 
+pub(super) fn name(map: &FleetMap, id: u16) -> String {
+    let node = map.nodes.iter().find(|it| it.id == id);
+    node.map_or_else(|| format!("node {id}"), |it| Plain(&it.name).to_string())
+}
+
 fn obstacles(map: &FleetMap, fit: &Fit) -> Vec<String> {
     let node = |id| map.nodes.iter().find(|it| it.id == id);
-    let name = |id| node(id).map_or_else(|| format!("node {id}"), |it| Plain(&it.name).to_string());
     let stranded = fit.stranded.iter().map(|(&[from, to], &rate)| {
         format!(
             "{} from {} to {} has no other way that is sound and undrained",
             mbit(Some(rate)),
-            name(from),
-            name(to)
+            name(map, from),
+            name(map, to)
         )
     });
     let short = fit.shortages.iter().map(|&Shortage { tunnel, load_mbit, short_mbit, .. }| {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ipnet::IpNet;
 
 use super::fit::{Demand, Drain, TAKEN, would_return};
+use super::shared::{Shared, handover};
 use super::survey::{FAR_SENDERS, Key, MOST_LISTED, census, key};
 use super::{FleetMap, Tunnel};
 use crate::columns::mbit;
@@ -30,6 +31,7 @@ pub struct Watch {
     moving: BTreeSet<[u16; 2]>,
     /// The drain was in force already, wholly or in part, so `before` may show its harm as well.
     has_begun: bool,
+    shared: Shared,
 }
 
 /// A tunnel that may have taken traffic.
@@ -47,7 +49,10 @@ impl Prefixes {
     fn ask(socket: &Path) -> Result<Self, Error> {
         let own: Status = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
         let routes: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
-        let all = routes.into_iter().map(|it| (it.id, it.prefixes)).chain([(own.id, own.prefixes)]);
+        let all = routes
+            .into_iter()
+            .map(|it| (it.id, [it.prefixes, it.refused].concat()))
+            .chain([(own.id, own.prefixes)]);
         Ok(Self(all.map(|(id, prefixes)| (id, prefixes.into_iter().collect())).collect()))
     }
 
@@ -58,12 +63,29 @@ impl Prefixes {
 }
 
 impl Watch {
-    pub(super) fn new(before: FleetMap, drain: Drain, demands: &[Demand], has_begun: bool) -> Self {
+    pub(super) fn new(
+        before: FleetMap,
+        drain: Drain,
+        demands: &[Demand],
+        has_begun: bool,
+        shared: Shared,
+    ) -> Self {
         Self {
             before,
             drain,
             moving: demands.iter().flat_map(|it| [[it.from, it.to], it.becomes]).collect(),
             has_begun,
+            shared,
+        }
+    }
+
+    /// Gives in words the traffic for shared prefixes that has no node but the drained one, as after its standby has failed.
+    pub fn stranded(&self, socket: &Path) -> Result<Vec<String>, Error> {
+        match self.drain {
+            Drain::Node(me) if !self.shared.is_empty() => {
+                Ok(handover(socket, &census(socket, true)?, me, &self.shared).stranded)
+            }
+            _ => Ok(Vec::new()),
         }
     }
 

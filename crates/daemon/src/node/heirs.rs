@@ -25,11 +25,14 @@ fn longest_match(prefixes: &[IpNet]) -> impl Fn(IpAddr) -> Option<IpNet> {
 }
 
 impl Node {
+    fn is_known_drained(&self, node: NodeId) -> bool {
+        self.router.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained)
+    }
+
     /// For each of the node's prefixes, the nearest other that would serve it.
     fn successors(&self, node: NodeId) -> BTreeMap<IpNet, NodeId> {
-        let is_drained = |it| self.router.record(it).and_then(|it| it.roles).is_some_and(|it| it.drained);
         let others = self.routed.iter().copied().chain([self.config.id]);
-        let mut others: Vec<_> = others.filter(|&it| it != node && !is_drained(it)).collect();
+        let mut others: Vec<_> = others.filter(|&it| it != node && !self.is_known_drained(it)).collect();
         others.sort_by_key(|&it| (it != self.config.id, self.router.metric(it)));
         let (given_up, mut successors) = (self.directory.prefixes(node), BTreeMap::new());
         for other in others {
@@ -65,26 +68,36 @@ impl Node {
         flows.iter().map(|(flow, tuple)| (flow.dest, tuple.addresses, rate(flow) / MBIT)).collect()
     }
 
-    /// The heaviest first.
+    /// The heaviest first. A prefix that no other node would take has the node itself for its heir. Its traffic includes
+    /// the connections that have stayed with drained nodes, as those count on this one.
     pub(super) fn heirs(&self, now: Time, node: NodeId) -> Vec<Heir> {
-        let (prefix_of, mut rates) =
-            (longest_match(self.directory.prefixes(node)), BTreeMap::<_, f64>::new());
-        for (_, [_, to], mbit) in self.flow_rates(now, |dest| dest == node) {
-            *rates.entry(prefix_of(to)).or_default() += mbit;
+        let successors = self.successors(node);
+        let (mut prefix_of, mut rates) = (BTreeMap::new(), BTreeMap::<_, f64>::new());
+        let drained =
+            BTreeSet::from_iter(self.routed.iter().copied().filter(|&it| self.is_known_drained(it)));
+        for (dest, [_, to], mbit) in self.flow_rates(now, |dest| dest == node || drained.contains(&dest)) {
+            let prefix =
+                prefix_of.entry(dest).or_insert_with(|| longest_match(self.directory.prefixes(dest)))(to);
+            if let Some(prefix) = prefix.filter(|it| dest == node || !successors.contains_key(it)) {
+                *rates.entry(prefix).or_default() += mbit;
+            }
         }
-        let heir =
-            |(prefix, NodeId(node))| Heir { prefix, node, mbit: rates.remove(&Some(prefix)).unwrap_or(0.0) };
-        let mut heirs: Vec<_> = self.successors(node).into_iter().map(heir).collect();
-        heirs.sort_by(|a, b| b.mbit.total_cmp(&a.mbit));
+        let heir = |&prefix| Heir {
+            prefix,
+            node: successors.get(&prefix).unwrap_or(&node).0,
+            mbit: rates.get(&prefix).copied().unwrap_or(0.0),
+        };
+        let mut heirs: Vec<_> = self.directory.prefixes(node).iter().map(heir).collect();
+        heirs.sort_by(|a, b| b.mbit.total_cmp(&a.mbit).then((a.node == node.0).cmp(&(b.node == node.0))));
         heirs.truncate(MOST_HEIRS);
         heirs
     }
 
     pub(super) fn replies(&self, now: Time) -> Vec<Replies> {
-        let (me, mut rates) = (self.config.id, BTreeMap::<_, f64>::new());
-        let (prefix_of, successors) = (longest_match(self.directory.prefixes(me)), self.successors(me));
-        for (dest, [from, _], mbit) in self.flow_rates(now, |_| !successors.is_empty()) {
-            if let Some(prefix) = prefix_of(from).filter(|it| successors.contains_key(it)) {
+        let (prefix_of, mut rates) =
+            (longest_match(self.directory.prefixes(self.config.id)), BTreeMap::<_, f64>::new());
+        for (dest, [from, _], mbit) in self.flow_rates(now, |_| true) {
+            if let Some(prefix) = prefix_of(from) {
                 *rates.entry((prefix, dest.0)).or_default() += mbit;
             }
         }

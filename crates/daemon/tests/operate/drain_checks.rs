@@ -10,7 +10,7 @@ use neap::control::errand::{self, Errand, Heir};
 use neap::map::turn::Turn;
 
 use crate::room::{narrow, ring_with_longer_way_round, traffic};
-use crate::{World, alone, together};
+use crate::{Process, World, alone, together};
 
 const FLOWS: &str = "-u -b 1M -P 10 -l 1100 -t 90";
 
@@ -56,7 +56,9 @@ fn the_traffic_of_an_anycast_address_must_fit_the_way_to_its_next_node_and_back(
         let _server = world.serve(2, 5201, "exec iperf3 -s -B 10.9.9.9");
         let _flows = world.spawn(1, &format!("exec iperf3 -c 10.9.9.9 -B 10.9.0.1 {FLOWS} {options}"));
         world.until("it flows", || world.counters(1).delivered + world.counters(2).delivered > 2_000);
-        assert!(world.neap(2, "drain --check").contains("0.0 Mbit/s would move"));
+        world.until("the last node that is not drained is refused", || {
+            world.try_neap(2, "drain --check").is_err_and(|it| it.contains("has no other node"))
+        });
         world.neap(3, "undrain");
         world.until("that is known", || {
             [1, 2].iter().all(|&it| !world.neap(it, "why 10.9.9.9").contains("drained"))
@@ -197,4 +199,53 @@ fn short_calls_and_single_datagrams_to_an_anycast_address_are_counted_at_their_r
             is_over.store(true, Relaxed);
         });
     }
+}
+
+/// Nodes 2 and 3 are exits, which do not accept each other's default route, and node 1 sends to the Internet by node 2.
+fn two_exits() -> (World, Process) {
+    let world = World::prepared(3, &[(1, 2), (1, 3)], |world| {
+        world.configure(1, "accept = ['0.0.0.0/0']");
+        for node in [2, 3] {
+            world.run(
+                node,
+                "ip link add up0 type veth peer name up1 && ip link set up0 up && ip link set up1 up",
+            );
+            world.run(node, "ip address add 198.18.0.1/24 dev up0 && ip route add default via 198.18.0.9");
+            world.configure(node, "announce = ['0.0.0.0/0']");
+        }
+    });
+    world.neap(3, "drain --force --wait 0");
+    world.until("2 is the exit, and 3 is known to be drained", || {
+        let why = world.try_neap(1, "why --local 8.8.8.8");
+        why.is_ok_and(|it| it.starts_with("node2") && it.contains("and drained"))
+    });
+    let load = world.spawn(1, "exec ping -q -i 0.02 -s 1200 8.8.8.8");
+    (world, load)
+}
+
+const STRANDED: &str = "between node1 and 0.0.0.0/0 has no other node";
+
+#[test]
+fn an_exits_drain_counts_its_traffic_and_is_refused_while_no_other_exit_would_take_that() {
+    let _together = together();
+    let (world, _load) = two_exits();
+    let check = || world.try_neap(2, "drain --check");
+    world.until("the last exit is refused", || check().is_err_and(|it| it.contains(STRANDED)));
+    world.neap(3, "undrain");
+    world.until("the traffic would move", || {
+        [2, 3]
+            .iter()
+            .any(|&it| world.try_neap(it, "drain --check").is_ok_and(|it| !it.contains(" 0.0 Mbit/s")))
+    });
+}
+
+#[test]
+fn an_exits_drain_fails_if_the_exit_still_has_its_traffic_at_the_end() {
+    let _together = together();
+    let (world, _load) = two_exits();
+    world.until("the traffic is seen", || world.try_neap(2, "drain --check").is_err());
+    world.neap(2, "drain --force --wait 0");
+    world.until("the drain fails", || {
+        [2, 3].iter().any(|&it| world.try_neap(it, "drain").is_err_and(|it| it.contains(STRANDED)))
+    });
 }
