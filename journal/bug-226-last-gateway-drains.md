@@ -11,3 +11,5 @@
 **Tests.** That of bug 225, and `the_traffic_of_an_anycast_address_must_fit_the_way_to_its_next_node_and_back`, which had asserted the bug. The tester's script failed before, and passes.
 
 **Cost.** A gateway whose standby is dead needs `--force`.
+
+**A mistake on the way.** The first version missed a prefix whose traffic only went out, and failed the second test.

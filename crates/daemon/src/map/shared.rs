@@ -83,7 +83,7 @@ pub(super) fn handover(socket: &Path, map: &FleetMap, me: u16, shared: &Shared) 
             if node != me {
                 let sums = by_heir.entry(node).or_default();
                 *sums = [sums[0] + there, sums[1] + back];
-            } else if there > 0.0
+            } else if there + back > 0.0
                 && shared.prefixes.contains(&prefix)
                 && handover.stranded.len() < MOST_LISTED
             {
