@@ -322,3 +322,22 @@ fn masquerading_does_not_choose_an_address_that_another_node_has_too() {
     world.reload(2, &world.read(2, "toml").replace(", 'fd53::1'", "")).unwrap();
     sends_from(&world, "fd53::1");
 }
+
+#[test]
+fn what_a_host_lost_while_its_daemon_was_down_is_guarded_for_a_dead_standby() {
+    let _together = together();
+    let mut world = gateways(3, LAN);
+    world.until("the guards are saved", || {
+        let state = serde_json::from_str::<serde_json::Value>(&world.read(2, "state/state.json"));
+        state.is_ok_and(|it| it["backed"].as_array().is_some_and(|it| it.len() == 2))
+    });
+    [3, 2].into_iter().for_each(|node| world.crash(node));
+    world.run(2, "ip link delete lan");
+    world.start(2);
+    world.until("the guards from the start have gone", || {
+        !world.run(2, "ip route; ip -6 route").contains("2000000002")
+    });
+    for host in LAN_HOSTS {
+        assert_ne!(world.way(2, host), "default");
+    }
+}

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Roles, Span, Time};
 
-use super::{Change, Directory};
+use super::Directory;
 use crate::Refusal;
 
 /// How long a prefix waits for its node before it counts as lost. That covers a daemon that is down for 3 s, and leaves
@@ -52,10 +52,10 @@ impl Recall {
 }
 
 impl Directory {
-    /// Takes up a prefix that the last run guarded. If it `was_reachable`, its packets wait for its node.
+    /// Takes up a prefix that the last run knew as another node's. If it `was_reachable`, its packets wait for its node.
+    /// It is reported afresh, as the kernel has no guard for one that the host had itself.
     pub fn inherit(&mut self, now: Time, prefix: IpNet, was_reachable: bool) {
-        let entry = self.entries.entry(prefix).or_default();
-        (entry.orphaned, entry.reported) = (true, Some(Change::Unreachable));
+        self.entries.entry(prefix).or_default().orphaned = true;
         self.recall.began = now;
         self.recall.inherited.insert(prefix);
         match was_reachable {
