@@ -52,6 +52,13 @@ impl KernelThread {
         }
     }
 
+    /// Gives the device its settings and its addresses again, the latter in their order.
+    pub(super) fn set_up_device(&mut self) -> anyhow::Result<()> {
+        let outcome = interfaces::set_up_device(&mut self.requests, self.device, &self.config);
+        self.order_addresses()?;
+        outcome
+    }
+
     /// Tries again to put the addresses back, as IPv6 may have been off. The first failure has been logged.
     pub(super) fn restore_addresses(&mut self) {
         if interfaces::set_up_device(&mut self.requests, self.device, &self.config).is_ok() {

@@ -555,7 +555,7 @@ impl KernelThread {
         if device.is_some() && (lost_address || before.is_some() && before != device) {
             // An MTU that was too small for IPv6 has cost the device its settings for that.
             settings::apply(&self.config.device);
-            if let Err(error) = interfaces::set_up_device(&mut self.requests, self.device, &self.config) {
+            if let Err(error) = self.set_up_device() {
                 tracing::warn!("{error:#}");
             }
             self.next_audit = Time(0);

@@ -282,16 +282,19 @@ fn a_shared_address_does_not_come_first_on_the_device_when_the_nodes_own_changes
         });
         world.until("it is shared", || world.read(1, "log").contains("both announce 10.53.0.1/32"));
         world.reload(1, &world.read(1, "toml").replace("'10.9.0.1'", "'10.9.0.11'")).unwrap();
-        world.until("its own is first", || {
+        let is_first = || {
             world
                 .run(1, "ip -4 -brief address show neap0")
                 .split_whitespace()
                 .skip(2)
                 .eq(["10.9.0.11/32", shared])
-        });
+        };
+        world.until("its own is first", is_first);
         assert_eq!(world.way(1, "10.9.0.2"), "overlay");
         assert!(world.run(1, "ip route get 10.53.0.1").starts_with("local"));
         assert!(!world.read(1, "log").contains("up again"));
+        world.run(1, "ip address delete 10.9.0.11/32 dev neap0");
+        world.until("it is put back first", is_first);
     }
 }
 
