@@ -55,6 +55,7 @@ use self::published::Published;
 use self::routes::Routes;
 use self::rules::Rules;
 use self::subnets::Subnets;
+use self::surroundings::outwards;
 use crate::config::{Config, MAIN_TABLE};
 use crate::forward::Plane;
 use crate::inbox::{Command, Inbox};
@@ -428,12 +429,14 @@ impl KernelThread {
     }
 
     fn mend_published(&mut self) {
-        let addresses = self.exit.published();
+        let is_announced = |ip: IpAddr| outwards(ip.into()).any(|it| self.routes.served().contains(&it));
+        let address = |ip| published::Address { ip, is_announced: is_announced(ip) };
+        let addresses: Vec<_> = self.exit.published().into_iter().map(address).collect();
         // A rule of the operator's for a mark would decide the filter's lookups too, and could lock the host out.
         let is_called = |&index: &u32| {
             index != self.device
                 && !self.rules.has_foreign_ipv4_mark_rule()
-                && addresses.iter().any(|&it| it.is_ipv4() && self.interfaces.has(index, it))
+                && addresses.iter().any(|it| it.ip.is_ipv4() && self.interfaces.has(index, it.ip))
         };
         let outside =
             self.interfaces.indices().filter(is_called).filter_map(|index| self.interfaces.name(index));

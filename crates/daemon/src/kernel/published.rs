@@ -8,6 +8,8 @@
 //! ```
 //!
 //! A caller that came out of the overlay, as by the exit, must be answered that way. Its connection gets a label, and no mark.
+//! One that began while the table was missing has no room for a label. So at an address that the overlay leads to, only a
+//! connection with the other label, of a caller from outside, gets the mark.
 //!
 //! In a table of the operator's, the tunnels pass all of the overlay's routes by. An answer may be for a caller in the
 //! overlay, so there it gets [`ANSWER_MARK`], which passes only the exit by.
@@ -25,7 +27,7 @@ use netfilter_core::{
 use netlink_packet_netfilter::nftables::{
     Bitwise, ChainAttribute, ChainMessage, Cmp, DataAttribute, Expressions, Hook, HookNumber, Immediate,
     InetHookNumber, Meta, MetaKey, NfTablesMessage, Operator, Register, RuleAttribute, RuleMessage,
-    TableAttribute, TableMessage,
+    TableAttribute, TableMessage, Verdict, VerdictAttribute,
 };
 use netlink_packet_netfilter::none::ControlMessage;
 use netlink_packet_netfilter::{
@@ -40,11 +42,14 @@ use crate::sys::udp::MARK;
 pub const ANSWER_MARK: u32 = MARK + 1;
 /// The label of a connection that came out of the overlay.
 const INSIDE: u128 = 1 << 78;
+const OUTSIDE: u128 = 1 << 79;
 /// An operator may well have called a table `neap`.
 const TABLE: &str = "neap_daemon";
 const CHAIN: &str = "published";
-/// The kernel numbers the contents of a new table from 1, and the chain comes first.
-const FIRST_RULE: u64 = 2;
+/// The other chains share its one rule for each address, as the whole table must fit one datagram.
+const MARKING: &str = "marking";
+/// The kernel numbers the contents of a new table from 1, and the three chains come first.
+const FIRST_RULE: u64 = 4;
 /// After DNAT, and after the chains in which an operator sets marks, so that those win.
 const PRIORITY: i32 = libc::NF_IP_PRI_NAT_DST + 10;
 /// The attributes of a `ct` expression, and the values that they take here. The library has no type for them.
@@ -61,11 +66,19 @@ const FIB_OIF: (u16, i32) = (2, 1);
 const FIB_OIFNAME: (u16, i32) = (2, 2);
 const FIB_TYPE: (u16, i32) = (2, 3);
 
+/// One of the host's addresses outside the overlay.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Address {
+    pub ip: IpAddr,
+    /// Callers may reach it by the overlay too.
+    pub is_announced: bool,
+}
+
 #[derive(Default)]
 pub struct Published {
     mark: u32,
     /// The addresses that the table was last written for, and whether it marks the callers' packets too.
-    written: (Vec<IpAddr>, bool),
+    written: (Vec<Address>, bool),
     /// The interfaces that count marks. `None` if the last run may have left some.
     counting: Option<BTreeSet<String>>,
     failing: bool,
@@ -80,7 +93,7 @@ impl Published {
 
     /// Makes the table right for these addresses of the host's, also if a firewall's reload has flushed it. `outside` are the
     /// interfaces that may count marks.
-    pub fn mend<'a>(&mut self, addresses: &[IpAddr], outside: impl Iterator<Item = &'a str>, device: &str) {
+    pub fn mend<'a>(&mut self, addresses: &[Address], outside: impl Iterator<Item = &'a str>, device: &str) {
         // The table would turn connection tracking on. A host that has none has no DNAT either.
         let is_tracking = || {
             fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count").is_ok_and(|it| it.trim() != "0")
@@ -103,7 +116,7 @@ impl Published {
         }
     }
 
-    fn write(&mut self, addresses: &[IpAddr], device: &str, is_strict: bool) -> io::Result<()> {
+    fn write(&mut self, addresses: &[Address], device: &str, is_strict: bool) -> io::Result<()> {
         let table = || TableMessage { attributes: vec![TableAttribute::Name(TABLE.into())] };
         let first_rule = vec![
             RuleAttribute::Table(TABLE.into()),
@@ -118,14 +131,20 @@ impl Published {
         }
         let mut changes = vec![NfTablesMessage::NewTable(table()), NfTablesMessage::DeleteTable(table())];
         if !addresses.is_empty() {
-            let answers = || addresses.iter().map(|&address| rule(address, self.mark, REPLY, Vec::new()));
-            let called = addresses.iter().filter(|it| it.is_ipv4() && is_strict);
-            let calls = called.flat_map(|&address| caller_rules(address, self.mark, device));
-            let forwarded = [label_rule(device)].into_iter().chain(answers()).chain(calls);
-            changes.push(NfTablesMessage::NewTable(table()));
-            changes.extend(chain(CHAIN, "filter", InetHookNumber::PreRouting, forwarded));
-            // The destination may be another address of the host's. A chain of this type routes a marked packet again.
-            changes.extend(chain("local", "route", InetHookNumber::LocalOut, answers()));
+            let labels = [(Operator::Equal, INSIDE), (Operator::NotEqual, OUTSIDE)];
+            let labels = labels.map(|(operator, label)| label_rule(operator, device, label));
+            let calls = caller_rules(device).into_iter().filter(|_| is_strict);
+            changes.extend([
+                NfTablesMessage::NewTable(table()),
+                chain(CHAIN, Some(("filter", InetHookNumber::PreRouting))),
+                // The destination may be another address of the host's. A chain of this type routes a marked packet again.
+                chain("local", Some(("route", InetHookNumber::LocalOut))),
+                chain(MARKING, None),
+            ]);
+            let forwarded = labels.into_iter().chain([to_marking(REPLY, Vec::new())]).chain(calls);
+            changes.extend(forwarded.map(|it| rule(CHAIN, it)));
+            changes.push(rule("local", to_marking(REPLY, Vec::new())));
+            changes.extend(addresses.iter().map(|&it| rule(MARKING, marking_rule(it, self.mark))));
         }
         let last = changes.len() - 1;
         // The kernel makes a batch's changes all at once. It answers each failure, and is asked to confirm the last.
@@ -141,27 +160,23 @@ impl Published {
     }
 }
 
-fn chain(
-    name: &str,
-    kind: &str,
-    hook: InetHookNumber,
-    rules: impl Iterator<Item = Vec<Expressions>>,
-) -> impl Iterator<Item = NfTablesMessage> {
+/// `base` is the type and the hook of a chain that the kernel calls.
+fn chain(name: &str, base: Option<(&str, InetHookNumber)>) -> NfTablesMessage {
+    let mut attributes = vec![ChainAttribute::Table(TABLE.into()), ChainAttribute::Name(name.into())];
+    if let Some((kind, hook)) = base {
+        let hook = vec![Hook::Number(HookNumber::Inet(hook)), Hook::Priority(PRIORITY as u32)];
+        attributes.extend([ChainAttribute::Type(kind.into()), ChainAttribute::Hook(hook)]);
+    }
+    NfTablesMessage::NewChain(ChainMessage { attributes })
+}
+
+fn rule(chain: &str, expressions: Vec<Expressions>) -> NfTablesMessage {
     let attributes = vec![
-        ChainAttribute::Table(TABLE.into()),
-        ChainAttribute::Name(name.into()),
-        ChainAttribute::Type(kind.into()),
-        ChainAttribute::Hook(vec![Hook::Number(HookNumber::Inet(hook)), Hook::Priority(PRIORITY as u32)]),
+        RuleAttribute::Table(TABLE.into()),
+        RuleAttribute::Chain(chain.into()),
+        RuleAttribute::Expressions(expressions.into_iter().map(Into::into).collect()),
     ];
-    let rules = rules.map(move |expressions| {
-        let attributes = vec![
-            RuleAttribute::Table(TABLE.into()),
-            RuleAttribute::Chain(name.into()),
-            RuleAttribute::Expressions(expressions.into_iter().map(Into::into).collect()),
-        ];
-        NfTablesMessage::NewRule(RuleMessage { attributes })
-    });
-    [NfTablesMessage::NewChain(ChainMessage { attributes })].into_iter().chain(rules)
+    NfTablesMessage::NewRule(RuleMessage { attributes })
 }
 
 /// Rules know the device by its name, since a saved copy of one with its index would not load at a boot.
@@ -226,10 +241,20 @@ fn translated(direction: u8, rest: impl IntoIterator<Item = Expressions>) -> Vec
     conditions.into_iter().chain(rest).collect()
 }
 
-fn label_rule(device: &str) -> Vec<Expressions> {
-    let from_device = [meta(MetaKey::Iifname), compare_name(Operator::Equal, device)];
-    let label = [load(&INSIDE.to_ne_bytes()), tracked(CT_SET, libc::NFT_CT_LABELS, None)];
-    translated(ORIGINAL, from_device.into_iter().chain(label))
+/// `operator` compares the interface that the caller's packet came by with the device.
+fn label_rule(operator: Operator, device: &str, label: u128) -> Vec<Expressions> {
+    let came_by = [meta(MetaKey::Iifname), compare_name(operator, device)];
+    let label = [load(&label.to_ne_bytes()), tracked(CT_SET, libc::NFT_CT_LABELS, None)];
+    translated(ORIGINAL, came_by.into_iter().chain(label))
+}
+
+/// `operator` compares that bit of the connection's labels with zero.
+fn compare_label(label: u128, operator: Operator) -> [Expressions; 3] {
+    [tracked(CT_READ, libc::NFT_CT_LABELS, None), mask(&label.to_ne_bytes()), compare(operator, &[0; 16])]
+}
+
+fn is_version(version: i32) -> [Expressions; 2] {
+    [meta(MetaKey::Nfproto), compare(Operator::Equal, &[version as u8])]
 }
 
 fn route(result: (u16, i32)) -> Expressions {
@@ -239,8 +264,8 @@ fn route(result: (u16, i32)) -> Expressions {
     }
 }
 
-/// The rules for the callers' packets that are for the host itself, or are routed elsewhere than into the device.
-fn caller_rules(address: IpAddr, mark: u32, device: &str) -> [Vec<Expressions>; 2] {
+/// The rules for the callers' IPv4 packets that are for the host itself, or are routed elsewhere than into the device.
+fn caller_rules(device: &str) -> [Vec<Expressions>; 2] {
     let local = vec![route(FIB_TYPE), compare(Operator::Equal, &u32::from(libc::RTN_LOCAL).to_ne_bytes())];
     let routed = vec![
         route(FIB_OIF),
@@ -248,31 +273,37 @@ fn caller_rules(address: IpAddr, mark: u32, device: &str) -> [Vec<Expressions>; 
         route(FIB_OIFNAME),
         compare_name(Operator::NotEqual, device),
     ];
-    [local, routed].map(|conditions| rule(address, mark, ORIGINAL, conditions))
+    [local, routed]
+        .map(|it| to_marking(ORIGINAL, is_version(libc::NFPROTO_IPV4).into_iter().chain(it).collect()))
 }
 
-fn rule(address: IpAddr, mark: u32, direction: u8, conditions: Vec<Expressions>) -> Vec<Expressions> {
-    let (version, key, octets) = match address {
+/// A rule for the packets that have no mark, and whose connection is not known to have come out of the overlay.
+fn to_marking(direction: u8, conditions: Vec<Expressions>) -> Vec<Expressions> {
+    let unmarked = [meta(MetaKey::Mark), compare(Operator::Equal, &[0; 4])];
+    let verdict = vec![VerdictAttribute::Code(Verdict::Jump), VerdictAttribute::Chain(MARKING.into())];
+    let jump = Expressions::Immediate(vec![
+        Immediate::DestinationRegister(Register::Verdict),
+        Immediate::Data(DataAttribute::Verdict(verdict)),
+    ]);
+    let all = compare_label(INSIDE, Operator::Equal).into_iter().chain(unmarked).chain(conditions);
+    translated(direction, all.chain([jump]))
+}
+
+fn marking_rule(address: Address, mark: u32) -> Vec<Expressions> {
+    let (version, key, octets) = match address.ip {
         IpAddr::V4(v4) => (libc::NFPROTO_IPV4, libc::NFT_CT_DST_IP, v4.octets().to_vec()),
         IpAddr::V6(v6) => (libc::NFPROTO_IPV6, libc::NFT_CT_DST_IP6, v6.octets().to_vec()),
     };
-    let mut expressions = vec![
-        meta(MetaKey::Nfproto),
-        compare(Operator::Equal, &[version as u8]),
-        tracked(CT_READ, key, Some(ORIGINAL)),
-        compare(Operator::Equal, &octets),
-        tracked(CT_READ, libc::NFT_CT_LABELS, None),
-        mask(&INSIDE.to_ne_bytes()),
-        compare(Operator::Equal, &[0; 16]),
-        meta(MetaKey::Mark),
-        compare(Operator::Equal, &[0; 4]),
-    ];
-    expressions.extend(conditions);
+    let mut expressions = Vec::from(is_version(version));
+    expressions.extend([tracked(CT_READ, key, Some(ORIGINAL)), compare(Operator::Equal, &octets)]);
+    if address.is_announced {
+        expressions.extend(compare_label(OUTSIDE, Operator::NotEqual));
+    }
     expressions.extend([
         load(&mark.to_ne_bytes()),
         Expressions::Meta(vec![Meta::Key(MetaKey::Mark), Meta::SourceRegister(Register::Reg1)]),
     ]);
-    translated(direction, expressions)
+    expressions
 }
 
 fn encode(inner: impl Into<NetfilterMessageInner>, flags: u16) -> Vec<u8> {

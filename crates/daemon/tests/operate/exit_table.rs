@@ -1,7 +1,9 @@
 //! What must and must not take an exit, as "Exit nodes" in the manual lists it.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
 
+use nix::sys::signal::Signal;
 use socket2::{Domain, Socket, Type};
 
 use crate::exits::{SERVERS, network};
@@ -280,6 +282,83 @@ fn a_published_port_answers_by_the_exit_a_caller_that_came_by_it_and_the_operato
             assert_eq!(world.counted(1), [0], "answers took the uplink");
             answer.is_ok_and(|it| it == "welcome\n")
         });
+    }
+}
+
+/// Has the container echo datagrams. Returns the command that publishes that port, too.
+fn echoing(world: &World) -> (Process, String) {
+    let container = world.read(1, "container");
+    let echo = format!("exec nsenter -t {} -n socat UDP6-RECVFROM:80,fork EXEC:cat", container.trim());
+    (world.spawn(1, &echo), PUBLISH.replace("iifname to2 tcp", "udp"))
+}
+
+/// A UDP flow from the Internet to that port.
+fn flow(world: &World, from: &str, to: &str) -> UdpSocket {
+    let socket = world.within(2, || UdpSocket::bind((from, 0)).unwrap());
+    socket.connect((to, 80)).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+    socket
+}
+
+fn is_echoed(flow: &UdpSocket, byte: u8) -> bool {
+    let (_, mut heard) = (flow.send(&[byte]), [0]);
+    flow.recv(&mut heard).is_ok() && heard == [byte]
+}
+
+#[test]
+fn a_connection_that_came_by_the_exit_before_the_answers_were_marked_is_still_answered_by_it() {
+    let _together = together();
+    let (world, _servers) = publishing("announce = ['10.60.1.0/24', 'fd60::/64']");
+    world.browses_by_the_exit();
+    world.run(
+        3,
+        "nft 'table inet d { chain c { type nat hook prerouting priority -100;
+        udp dport 80 dnat ip to 10.60.1.1; udp dport 80 dnat ip6 to fd60::1; }; }'",
+    );
+    let (_echo, publish) = echoing(&world);
+    let flows = [flow(&world, "20.0.0.2", "30.0.3.9"), flow(&world, "2a00::1", "2b00:3::9")];
+    let call = |byte| flows.iter().for_each(|it| world.until("it is answered", || is_echoed(it, byte)));
+    // This flushes the daemon's table. If that is back before the calls, the test passes and shows less.
+    world.run(1, &publish);
+    call(1);
+    world.neap(1, "reload");
+    world.until("the answers are marked", || world.run(1, "nft list ruleset").contains("daddr fd60::1 "));
+    world.firewall(1, "postrouting", "oifname to2 udp sport 80 counter");
+    call(2);
+    assert_eq!(world.counted(1), [0], "answers took the uplink");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the flow has no room for a label")]
+fn a_caller_from_outside_of_an_announced_address_is_answered_if_it_began_before_the_marks() {
+    let _together = together();
+    let (world, _servers) = publishing("announce = ['30.0.1.0/24']");
+    let (_echo, publish) = echoing(&world);
+    world.browses_by_the_exit();
+    // A strict filter would drop the first datagram, and leave no trace of it.
+    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
+    world.pause(1);
+    world.run(1, &publish);
+    let early = flow(&world, "20.0.0.2", "30.0.1.9");
+    assert!(!is_echoed(&early, 1));
+    world.signal(1, Signal::SIGCONT);
+    world.until("a new caller is answered", || is_echoed(&flow(&world, "20.0.0.2", "30.0.1.9"), 2));
+    assert!((0..3).any(|_| is_echoed(&early, 3)), "known issue: the flow has no room for a label");
+}
+
+#[test]
+fn a_published_port_answers_on_a_host_with_many_addresses_that_it_announces() {
+    let _together = together();
+    let (world, _servers) = publishing("announce = ['30.0.1.0/24', '2b00:1::/64']");
+    world.run(
+        1,
+        "for it in $(seq 10 250); do echo address add 2b00:1::$it/64 dev to2 nodad; done | ip -batch -",
+    );
+    world.run(1, PUBLISH);
+    world.browses_by_the_exit();
+    for address in ["30.0.1.9:80,bind=20.0.0.2", "[2b00:1::250]:80,bind=[2a00::1]"] {
+        let call = format!("socat -u TCP:{address},connect-timeout=1 -");
+        world.until(address, || world.attempt(2, &call).is_ok_and(|it| it == "welcome\n"));
     }
 }
 
