@@ -266,6 +266,18 @@ fn an_exit_is_left_only_for_a_gain_that_outlasts_a_relays_restart() {
     assert_eq!(serves(300, [10_000, DARK, LOST]), 0, "a failure never waits");
 }
 
+#[test]
+fn a_standby_exit_that_was_away_only_briefly_is_no_newcomer() {
+    let mut serves = three_exits();
+    assert_eq!(serves(0, [4_000, 6_500, LOST]), 0);
+    assert_eq!([100, 106].map(|at| serves(at, [4_000, LOST, LOST])), [0, 0]);
+    assert_eq!([serves(107, [4_000, 6_500, LOST]), serves(111, [10_000, 6_500, LOST])], [0, 0]);
+    assert_eq!([200, 212].map(|at| serves(at, [10_000, LOST, LOST])), [0, 0]);
+    assert_eq!(serves(213, [10_000, 6_500, LOST]), 1, "after a long absence it is one");
+    assert_eq!([300, 304].map(|at| serves(at, [10_000, LOST, LOST])), [1, 0]);
+    assert_eq!(serves(313, [10_000, 6_500, LOST]), 1, "and so is one that had to be left");
+}
+
 /// A new daemon remembers two nodes with one address, and has heard only of the first, which is drained.
 fn first_heard_is_drained(other_was_reachable: bool) -> Directory {
     let (mut directory, address) = (Directory::new(NodeId(9)), [net("10.53.0.1/32")]);

@@ -46,8 +46,10 @@ pub struct Entry {
     owners: u32,
     suspensions: u32,
     pub reported: Option<Change>,
-    /// How many announcers were reachable at the last choice.
+    /// How many announcers were reachable at the last choice, and since when there have been fewer, if those that
+    /// went may only be restarting.
     reachable: usize,
+    fewer_since: Option<Time>,
     pub chosen: Option<NodeId>,
     /// The node that had this address in the last run.
     pub former: Option<NodeId>,
@@ -162,7 +164,7 @@ impl Entry {
         missing.filter(|&node| self.missed.entry(node).or_insert((Span::ZERO, now, true)).0 < AWAIT)
     }
 
-    /// A mere gain must have lasted for `patience`.
+    /// A mere gain must have lasted for `patience`. So must a standby's absence, for its return to be news.
     pub fn choose(
         &mut self,
         (now, patience): (Time, Span),
@@ -178,7 +180,11 @@ impl Entry {
             self.eligible().map(|node| (metric(node), node)).filter(|(m, _)| m.is_finite()).collect();
         let undrained = offers.iter().filter(|offer| !is_drained(offer.1)).count();
         let reachable = if undrained > 0 { undrained } else { offers.len() };
-        if reachable > std::mem::replace(&mut self.reachable, reachable) {
+        let stays = offers.iter().any(|&(_, node)| Some(node) == self.chosen && !is_drained(node));
+        let fewer_since = self.fewer_since.take().unwrap_or(now);
+        if reachable < self.reachable && stays && now < fewer_since + patience {
+            self.fewer_since = Some(fewer_since);
+        } else if reachable > std::mem::replace(&mut self.reachable, reachable) {
             self.settling_until = now + SETTLING;
         }
         // A path that has failed is left at once. That starts the hold, since our own load may have been the failure.
