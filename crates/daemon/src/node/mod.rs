@@ -218,7 +218,7 @@ impl Node {
     /// Runs until the node has left the network, or another thread fails.
     pub fn run(mut self) -> anyhow::Result<()> {
         let (mut inputs, mut last_turn) = (Inputs::default(), self.started);
-        while !(self.leaving && self.router.has_left()) {
+        while !self.restarts.has_said_goodbye() {
             let prefixes = self.prefixes_due().min(self.next_nearest).min(self.restarts.deadline(last_turn));
             self.plane.inbox.wait(self.router.deadline().min(prefixes) - sys::now());
             self.answer_at_once();
@@ -226,6 +226,10 @@ impl Node {
             self.plane.inbox.take(&mut inputs);
             last_turn = sys::now();
             self.turn(last_turn, &mut inputs)?;
+        }
+        // The goodbyes can take several rounds. A whole turn would record every route and detour as lost.
+        while !self.router.has_left() {
+            self.transmit();
         }
         let _ = self.bequest().write(&self.notes.bequest);
         self.remember_anycast(true);

@@ -141,6 +141,10 @@ impl Restarts {
         self.absences.contains_key(&link)
     }
 
+    pub fn has_said_goodbye(&self) -> bool {
+        self.farewell.as_ref().is_some_and(|farewell| farewell.left_host.is_some())
+    }
+
     /// When packets that wait for a better route must next be let go, or an answer may be due.
     pub fn deadline(&self, now: Time) -> Time {
         let own = if now < self.choosy_until { self.choosy_until } else { Time::NEVER };

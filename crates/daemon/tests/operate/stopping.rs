@@ -89,3 +89,18 @@ fn a_file_system_that_hangs_in_a_renaming_holds_up_no_stop() {
     world.reap(1);
     assert!(began.elapsed().as_secs() < 12, "known issue: a renaming that hangs holds up the exit");
 }
+
+#[test]
+fn a_daemon_whose_goodbyes_are_slow_to_leave_records_no_route_as_lost() {
+    let _together = together();
+    let mut world = World::prepared(3, &[(1, 2), (2, 3)], |world| {
+        let strace =
+            "strace -D -f -qq --seccomp-bpf -o /dev/null -e trace=/^sendm -e inject=/^sendm:delay_exit=3ms";
+        fs::write(world.path(2, "prelude"), format!("set -- {strace} \"$@\"")).unwrap();
+    });
+    world.signal(2, Signal::SIGTERM);
+    assert!(world.reap(2));
+    let changes = world.read(2, "changes");
+    let (_, after) = changes.split_once(" closed\n").unwrap();
+    assert!(!after.contains("route"), "{changes}");
+}
