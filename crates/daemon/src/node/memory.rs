@@ -123,26 +123,38 @@ impl Node {
         ended.into_iter().for_each(|(node, _)| self.read_record(now, node));
         self.prune_known_nodes();
         // A daemon that is starting or stopping lacks routes for reasons of its own.
-        if self.leaving || now - self.started < AWAIT {
-            return;
+        let is_steady = !self.leaving && now - self.started >= AWAIT;
+        if is_steady {
+            self.remember_reach();
         }
+        if self.remember_choices(is_steady) {
+            self.kernel.save();
+        }
+    }
+
+    /// A node that is restarting counts as reachable, so that the next daemon waits for it too.
+    fn remember_reach(&self) {
         let today = sys::unix_time().as_secs();
-        let chosen = self.directory.choices().map(|(prefix, node)| (prefix, node.0)).collect();
-        let has_moved = self.kernel.store.with(|state| {
+        self.kernel.store.with(|state| {
             for (node, known) in known_nodes(state) {
                 let was_reachable = !known.unreachable && !self.recalled.contains_key(&node);
-                known.unreachable = !self.routed.contains(&node);
+                known.unreachable = !self.routed.contains(&node) && !self.restarts.awaits(node);
                 known.last_reached = Some(match known.unreachable {
                     true => known.last_reached.filter(|_| !was_reachable).unwrap_or(today),
                     // The file must tell its own age after a power cut, but should not be written every second.
                     false => today - today % 60,
                 });
             }
-            std::mem::replace(&mut state.chosen, chosen) != state.chosen
         });
-        if has_moved {
-            self.kernel.save();
-        }
+    }
+
+    /// Says whether any has changed. Unless the daemon `is_steady`, a network without a node keeps the one that it had.
+    pub(super) fn remember_choices(&self, is_steady: bool) -> bool {
+        self.kernel.store.with(|state| {
+            let mut chosen = if is_steady { BTreeMap::new() } else { state.chosen.clone() };
+            chosen.extend(self.directory.choices().map(|(prefix, node)| (prefix, node.0)));
+            std::mem::replace(&mut state.chosen, chosen) != state.chosen
+        })
     }
 
     /// Call it as the daemon begins to stop, so that the next one knows how long the nodes have gone unheard.

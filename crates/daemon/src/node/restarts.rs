@@ -145,6 +145,11 @@ impl Restarts {
         self.farewell.as_ref().is_some_and(|farewell| farewell.left_host.is_some())
     }
 
+    /// Whether the node has said that it may stop, and has not been given up since.
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.stopping.contains_key(&node)
+    }
+
     /// When packets that wait for a better route must next be let go, or an answer may be due.
     pub fn deadline(&self, now: Time) -> Time {
         let own = if now < self.choosy_until { self.choosy_until } else { Time::NEVER };
@@ -155,11 +160,7 @@ impl Restarts {
 
     /// An awaited node keeps the prefixes that no other serves, so that their packets are known to be its own.
     pub fn nearness(&self, node: NodeId, metric: Metric) -> Metric {
-        if !metric.is_finite() && self.stopping.contains_key(&node) {
-            neap_packet::RESTARTING
-        } else {
-            metric
-        }
+        if !metric.is_finite() && self.awaits(node) { neap_packet::RESTARTING } else { metric }
     }
 }
 
@@ -451,6 +452,7 @@ impl Node {
             self.plane.leave_host();
             farewell.left_host = Some(sys::now());
             farewell.detours = self.save_detours(now);
+            self.remember_choices(false);
             self.send_last_packets();
             self.router.say_goodbye(now);
         } else if now >= farewell.next_ask {

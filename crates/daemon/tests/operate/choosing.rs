@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::Signal;
 use serde_json::Value;
 
 use crate::{World, together};
@@ -42,6 +43,39 @@ fn a_client_keeps_an_exit_that_is_killed_and_soon_back_but_not_one_that_stays_de
     let crashed = Instant::now();
     world.until("the other takes over", || world.counted(other) != [0]);
     assert!(crashed.elapsed() < Duration::from_secs(10));
+}
+
+#[test]
+fn an_exit_that_is_chosen_while_its_client_starts_or_stops_is_kept_through_the_restart() {
+    let _together = together();
+    let (mut world, _) = shared("0.0.0.0/0", "20.0.0.1");
+    let stored = |world: &World| {
+        serde_json::from_str::<Value>(&world.read(1, "state/state.json")).unwrap()["chosen"]["0.0.0.0/0"]
+            .clone()
+    };
+    // A node that sends takes 2.5 s to stop. A slow machine may miss that time, and then has another try.
+    let _ping = world.spawn(1, "exec ping -q -i 0.01 20.0.0.1");
+    for _ in 0..5 {
+        let used = world.server_of("20.0.0.1");
+        let other = 5 - used;
+        world.signal(1, Signal::SIGTERM);
+        world.neap(used, "drain --force --wait 0");
+        let mut why = Err(String::new());
+        world.until("it has the other exit, or is gone", || {
+            why = world.try_neap(1, "why --local 20.0.0.1");
+            why.as_ref().map_or(true, |it| it.starts_with(&format!("node{other}")))
+        });
+        assert!(world.reap(1));
+        world.neap(used, "undrain");
+        let saved = stored(&world);
+        world.start(1);
+        world.converge();
+        if why.is_ok() {
+            assert_eq!(saved, other);
+            return world.until("it still has that one", || world.server_of("20.0.0.1") == other);
+        }
+    }
+    panic!("the client never changed its exit while it stopped");
 }
 
 #[test]

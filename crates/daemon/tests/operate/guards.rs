@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::net::UdpSocket;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 
@@ -87,6 +87,22 @@ fn a_new_daemon_gives_a_wider_prefix_nothing_of_a_node_that_it_has_yet_to_hear_o
         world.until("the branch answers", || world.answers(1, HOST));
         assert_eq!(world.counted(2), [0], "beside {wide}");
     }
+}
+
+#[test]
+fn a_new_daemon_gives_a_wider_prefix_nothing_of_a_node_whose_restart_the_last_one_awaited() {
+    let _together = together();
+    let mut world = star(["", "announce = ['10.64.0.0/10']\naccept = ['10.9.0.0/16']", BRANCH]);
+    world.count_for(2, "prerouting", HOST);
+    world.until("its start is over", || world.status(1).is_some_and(|it| it.uptime_s > 4.0));
+    let stopped = Instant::now();
+    world.stop(3);
+    world.until("it is missed", || world.status(1).is_some_and(|it| it.reachable == 1));
+    world.stop(1);
+    world.start(1);
+    world.until("the other has its record", || world.answers(1, "10.9.0.2"));
+    world.send_to(HOST);
+    assert!(world.counted(2) == [0] || stopped.elapsed() > Duration::from_secs(4));
 }
 
 #[test]
