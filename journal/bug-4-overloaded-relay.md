@@ -23,4 +23,17 @@ In the case that showed the bug, the game lost 0.0% from 70 to 100 s with the fi
 **An open lead.** A later tester saw a limit outlive a slow spell by over 90 s in one run of 34, on saturated cores, and could not repeat it.
 
 **Run again** after the fix of [bug 169](bug-169-overloaded-host-left-unpaced.md), three times on cores that other work shared. The game lost 0.9%, 0.8% and 1.6% from 70 to 100 s, and the last run failed the script's bound of 1%.
-Both the relay and the destination still shed data now and then. The likely cause is the pace's own tests, each of which ends in a moment of blind shedding, but that was not traced. No fix was tried, and this rest has no test.
+
+## The thin flow's last percent
+
+**Cause.** The pace tests the limit about every 5 s. The host then falls 100 ms behind, and refuses all data until it is 25 ms behind. Those 75 ms in 5 s are 1.5%, of the game as of the flood.
+That was worked out from the code, and agrees with the figures above.
+
+**Fix.** The host first refuses only messages that are over half as long as the flood's. The script's game then lost 0.0%, while the relay and the destination each shed some 19,000 messages.
+
+**Tests.** `short_messages_are_spared_until_they_fill_the_queue_or_the_spell_drags_on` in `forward/shedding.rs`, and the test of the kernel's filter in `sys/udp/mod.rs`.
+
+**Cost.** A flood of short messages beside a few long ones may fill a further sixteenth of the queue, or take 0.3 s more, before it is refused.
+
+**What is left.** The kernel sees only lengths. A thin flow still loses if the flood's messages are as short as its own, or if a network card merges its packet into one of them.
+`a_host_that_stays_overloaded_sheds_nothing_once_it_is_paced` is expected to fail. Rarer tests were set aside, as the manual promises one every 5 s. So was dropping by flow after opening the packets, which would save a relay too little work.

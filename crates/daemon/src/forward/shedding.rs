@@ -2,6 +2,9 @@
 //!
 //! A full queue drops hellos with the rest, and one that is far behind holds up our own. Either would end a sound
 //! tunnel. So well before that the kernel is told to drop data, which costs us nothing, until most of the backlog is gone.
+//!
+//! The kernel cannot tell flows apart. But a flood comes in long messages and a game in short ones, so those are spared
+//! for as long as the queue can afford it.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,6 +19,35 @@ use crate::sys::udp::{Backlog, PLAIN, QUEUES, Received};
 const LONGEST_LAG: Span = Span::millis(100);
 /// Shedding ends at this part of what began it.
 const HYSTERESIS: u64 = 4;
+/// No longer message is ever spared. This is two full datagrams, as a thin flow's may be merged with one of the flood's.
+const LONGEST_SPARED: usize = 3000;
+/// Nothing is spared once shedding has lasted this long, or the queue has grown by this part of its room meanwhile. The short
+/// messages may then be the flood.
+const SPARES_FOR: Span = Span::millis(300);
+const SPARED_PART: u32 = 16;
+
+/// One spell in which a queue sheds.
+#[derive(Clone, Copy)]
+pub struct Spell {
+    began: Time,
+    /// The bytes in the queue then.
+    bytes: u32,
+    /// Messages of data that are longer than this are refused.
+    pub spared: u16,
+}
+
+impl Spell {
+    /// `longest` is the length of the longest message that was just read, which stands for those of the flood.
+    pub fn begin(now: Time, backlog: Backlog, longest: usize) -> Self {
+        Self { began: now, bytes: backlog.bytes, spared: (longest / 2).min(LONGEST_SPARED) as u16 }
+    }
+
+    pub fn go_on(self, now: Time, backlog: Backlog) -> Self {
+        let grown = backlog.bytes.saturating_sub(self.bytes);
+        let affords = now - self.began < SPARES_FOR && grown < backlog.limit / SPARED_PART;
+        Self { spared: if affords { self.spared } else { 0 }, ..self }
+    }
+}
 
 /// The bytes in each of a port's queues, as of its last read.
 #[derive(Default)]
@@ -75,6 +107,18 @@ mod tests {
         assert!(behind(1, 300, false) && !behind(2, 90, false) && behind(0, 700, false));
         [1, 2].into_iter().for_each(|queue| backlogs.emptied(queue));
         assert!(behind(0, 300, true) && !behind(0, 200, true));
+    }
+
+    #[test]
+    fn short_messages_are_spared_until_they_fill_the_queue_or_the_spell_drags_on() {
+        let (backlog, at) =
+            (|bytes| Backlog { bytes, limit: 1600, drops: 0 }, |ms| Time(0) + Span::millis(ms));
+        let [single, merged] = [1300, 65_000].map(|longest| Spell::begin(at(0), backlog(800), longest));
+        assert_eq!([single.spared, merged.spared], [650, 3000]);
+        let later =
+            [(100, 850), (100, 900), (300, 400)].map(|(ms, bytes)| single.go_on(at(ms), backlog(bytes)));
+        assert_eq!(later.map(|it| it.spared), [650, 0, 0]);
+        assert_eq!(later[1].go_on(at(110), backlog(400)).spared, 0);
     }
 
     #[test]

@@ -24,7 +24,7 @@ use super::migration::Migration;
 use super::pacer::Pacer;
 use super::pool::{Work, WorkerPool};
 use super::reorder::{Contents, Flows, ReorderBuffer, Ticket};
-use super::shedding::{self, Backlogs};
+use super::shedding::{self, Backlogs, Spell};
 use super::sockets::{Queue, SOCKETS};
 use super::{Device, Plane, bump};
 use crate::secure::CounterSpan;
@@ -66,8 +66,8 @@ struct ReadState {
     empty_at: Time,
     /// The start of the turn that first read it since then, unless that is still to come. What waited any longer was behind other packets.
     resumed_at: Option<Time>,
-    /// The socket is letting in only control packets.
-    shedding: bool,
+    /// The socket is refusing data.
+    shedding: Option<Spell>,
     /// Until this time it counts as having lately done so.
     shed_until: Time,
     counter_span: CounterSpan,
@@ -352,11 +352,12 @@ impl<'a> Worker<'a> {
         let (before, read_size) = (sys::now(), state.read_size.max(1));
         let emptied = self.receiver.receive(socket, number, queue, read_size);
         let clocks = Clocks::read(sys::unix_time, sys::now, state.empty_at);
-        let (longest, bytes) = self.receiver.messages().fold((1, 0), |(longest, bytes), message| {
-            let bytes = bytes + message.bytes.len();
-            (message.datagrams().len().max(longest), bytes)
-        });
-        state.read_size = (BATCH_DATAGRAMS / longest).min(2 * read_size).min(BATCH);
+        let (mut most_datagrams, mut longest, mut bytes) = (1, 0, 0);
+        for message in self.receiver.messages() {
+            (longest, bytes) = (longest.max(message.bytes.len()), bytes + message.bytes.len());
+            most_datagrams = most_datagrams.max(message.datagrams().len());
+        }
+        state.read_size = (BATCH_DATAGRAMS / most_datagrams).min(2 * read_size).min(BATCH);
         let resumed = *state.resumed_at.get_or_insert(woken);
         let backlogs = &backlogs[usize::from(number)];
         if emptied {
@@ -364,11 +365,14 @@ impl<'a> Worker<'a> {
             (state.empty_at, state.resumed_at) = (before, None);
         }
         let last = (!emptied).then(|| self.receiver.messages().last()).flatten();
-        let shed = last.is_some_and(|last| {
-            let lag = before - clocks.arrival(last.stamp).max(resumed);
-            backlogs.is_behind(queue, socket.backlog(queue), lag, state.shedding)
+        let shed = last.and_then(|last| {
+            let (backlog, lag) = (socket.backlog(queue), before - clocks.arrival(last.stamp).max(resumed));
+            backlogs.is_behind(queue, backlog, lag, state.shedding.is_some()).then(|| match state.shedding {
+                Some(spell) => spell.go_on(before, backlog),
+                None => Spell::begin(before, backlog, longest),
+            })
         });
-        if shed || state.shedding {
+        if shed.or(state.shedding).is_some() {
             state.shed_until = before + OVERRUN_TOLD_FOR;
         }
         if before < state.shed_until {
@@ -379,14 +383,15 @@ impl<'a> Worker<'a> {
                 state.shed_until,
             );
         }
-        if shed != state.shedding && socket.refuse(queue, shed).is_ok() {
+        let [spared, spared_before] = [shed, state.shedding].map(|spell| spell.map(|it| it.spared));
+        if spared != spared_before && socket.refuse(queue, spared).is_ok() {
             state.shedding = shed;
         }
         let weight = match number {
             PLAIN => 0,
             _ => state.counter_span.measure(self.receiver.messages().flat_map(Received::datagrams)),
         };
-        let mut waited = Waited { overruns: state.shedding.into(), ..Waited::default() };
+        let mut waited = Waited { overruns: state.shedding.is_some().into(), ..Waited::default() };
         let is_bulk = bytes >= FULL_BYTES;
         let contents = Contents { flows: Flows::one(source.0 as u64), weight, is_full: is_bulk || !emptied };
         // Small packets must not wait while bulk is opened and sealed.

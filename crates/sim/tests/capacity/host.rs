@@ -1,6 +1,6 @@
 //! A far host is limited in packets a second. What a flood of small ones shows must not hold back large ones.
 
-use neap_core::{Condition, LinkId, Metric};
+use neap_core::{Condition, LinkId, Meter, Metric};
 use neap_scenario::{MILLISECOND, Params, SECOND};
 
 use crate::rig::{Load, MBIT, PACKET, Pair, SlowHost, steady};
@@ -33,6 +33,20 @@ fn a_host_that_owns_up_to_its_drops_is_a_bottleneck_that_adds_nothing_to_the_cos
     let lost = pair.tunnels[0].lost;
     pair.run(SECOND);
     assert!(pair.tunnels[0].lost == lost && pair.mbit(0) > 66.0, "{:?}", pair.usage(0));
+}
+
+/// The host spares only messages that are shorter than the flood's, so any other thin flow loses at each of those moments.
+#[test]
+#[should_panic(expected = "known issue: each test of a host's limit makes it shed")]
+fn a_host_that_stays_overloaded_sheds_nothing_once_it_is_paced() {
+    let mut pair = flooded(SlowHost { packets: 20e3, owns_up: true }, 3);
+    let before = pair.counts[1].waited().overruns;
+    pair.run(12 * SECOND);
+    assert_eq!(
+        pair.counts[1].waited().overruns,
+        before,
+        "known issue: each test of a host's limit makes it shed"
+    );
 }
 
 #[test]

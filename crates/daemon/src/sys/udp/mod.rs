@@ -201,19 +201,21 @@ impl Socket {
         })
     }
 
-    /// Has the kernel drop all data for a queue, or ends that.
-    pub fn refuse(&self, queue: usize, refused: bool) -> io::Result<()> {
-        use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LEN, BPF_RET};
+    /// Has the kernel drop a queue's messages of data that have `over` so many bytes, or ends that.
+    pub fn refuse(&self, queue: usize, over: Option<u16>) -> io::Result<()> {
+        use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_LD, BPF_LEN, BPF_RET};
         const UDP_HEADER: u32 = 8;
         let socket = SockRef::from(&self.queues[queue]);
+        let Some(over) = over else { return socket.detach_filter() };
         let (load, mask, value) = match self.data {
-            _ if !refused => return socket.detach_filter(),
             Data::Plain => (BPF_B | BPF_ABS, 0x80, 0x80),
             Data::Sealed => (BPF_LEN, 15, UDP_HEADER),
         };
         let step =
             |code: u32, skip_if_false, operand| SockFilter::new(code as u16, 0, skip_if_false, operand);
         socket.attach_filter(&[
+            step(BPF_LD | BPF_LEN, 0, 0),
+            step(BPF_JMP | BPF_JGT, 4, UDP_HEADER + u32::from(over)),
             step(BPF_LD | load, 0, UDP_HEADER),
             step(BPF_ALU | BPF_AND, 0, mask),
             step(BPF_JMP | BPF_JEQ, 1, value),
@@ -267,10 +269,13 @@ mod tests {
             let socket = Socket::bind(0, Data::Plain).unwrap();
             assert!(Socket::bind(socket.port(), Data::Plain).is_err());
             let (runs, loopback) = ([(&[0x80, 1, 0x80, 2, 0x80][..], 2), (&[0, 3], 2)], 1);
-            socket.refuse(loopback, true).unwrap();
+            socket.refuse(loopback, Some(4)).unwrap();
+            let short = (&[0x80, 4, 4, 4][..], 4);
+            assert_eq!(echo(&socket, loopback, ip, &[runs[0], short, runs[1]]), [short.0, &[0, 3]]);
+            socket.refuse(loopback, Some(0)).unwrap();
             assert_eq!(echo(&socket, loopback, ip, &runs), [[0, 3]]);
             assert!(socket.backlog(loopback).drops > 0);
-            socket.refuse(loopback, false).unwrap();
+            socket.refuse(loopback, None).unwrap();
             assert_eq!(echo(&socket, loopback, ip, &runs), [&[0x80, 1][..], &[0x80, 2], &[0x80], &[0, 3]]);
         }
     }
@@ -278,7 +283,7 @@ mod tests {
     #[test]
     fn sealed_messages_go_to_the_queue_of_their_link_and_each_queue_refuses_data_by_itself() {
         let socket = Socket::bind(0, Data::Sealed).unwrap();
-        socket.refuse(3, true).unwrap();
+        socket.refuse(3, Some(0)).unwrap();
         for (link, ip) in (0..20_u32).zip(["::1", "127.0.0.7"].into_iter().cycle()) {
             let message = |first, size: usize| {
                 [&[first, 0, 0, 0][..], &(link << 20 | 0xf_ffff).to_le_bytes(), &vec![0; size - 8]].concat()
