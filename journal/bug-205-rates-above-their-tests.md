@@ -1,4 +1,4 @@
-# Bug 205: three fault scenarios failed more often than their tests said (two fixed)
+# Bug 205: three fault scenarios failed more often than their tests said
 
 **Found** by the lead developer, a Claude model, on measuring the tests' rates again with 100 or 200 draws. The tests run 20 draws, which cannot tell such rates apart, so they passed.
 
@@ -8,7 +8,7 @@
 |---|---|---|---|---|
 | `loop-load-raises-loss-penalty-judge-passes-it` | 13% | 37% | 49% | 3% |
 | `flap-own-overload-taken-for-failure` | 18.5% | 27% | 36% | 13% |
-| `full-queue-among-four` | 38% | 46% | 50% | 47% |
+| `full-queue-among-four` | 38% | 46% | 50% | 28% |
 
 **Causes and fixes.**
 
@@ -27,8 +27,15 @@ Forbidding traffic to refute such a limit gave 39% alone, and nothing beside the
 
 **Cost.** If other people's traffic goes but the tunnel still loses over 5%, it grants no more than it did, for up to ten minutes.
 
-**Not fixed.** In the third, flows lose for a second or so after each of many restarts. The draws that were read fail when the last spill comes after the last restart, which takes up to 2.9 s. Why it takes so long was not traced.
-Its rate in the test was not raised, so a change to the core fails it by chance about once in a hundred times.
+**The third,** which still failed in 47%. Its flows lose after each of many restarts of a relay, until they have spilled again. A print of every claim showed three reasons for a late spill.
+
+| cause | fix | draws that fail, after it |
+|---|---|---|
+| A claim reached the restarted relay before its link's first tick. No train could start yet, so the link was reported to have no room. | The claim waits for the train. | 41% |
+| A grant was unusable, because a tunnel's cost had jumped. It stood for 2.5 s and kept out the same route's next claims. | It is given back. | 32% |
+| A claim was lost with the relay, and was awaited for 3 s. | The report of a failure ends that wait. | 28% |
+
+Each has a unit test, in `link/capacity/mod.rs` or `negotiation/claims.rs`, and the scenario's rate was lowered. What is left is a restart so quick that no failure is reported, and reports of a dead tunnel that are believed for a second after its return.
 
 **Two draws that got worse.** The second scenario's own draw passed before, and is now among the 13%. At 19.5 s the tunnel's delay rises by 24 ms, which passes for a queue until 25 s, so it grants nothing until 29 s.
 The judge needs the spill before 30 s. It came at 29.1 s, and now at 31.6 s, although the tunnel is sound 5 s sooner. Granting again as soon as the rise counts as distance was not tried, since other people's flood comes to count as distance too.

@@ -342,8 +342,12 @@ impl Ingress {
         self.cx.probes.reports.learn(node.now, owner, hop);
         let since = Time(node.now.0.saturating_sub(NOTICE_TAKES.0));
         self.entries.values_mut().for_each(|entry| entry.route.hear_report(node, since, owner, &hop));
-        let waiting = self.entries.iter().filter(|(_, entry)| entry.route.is_waiting());
-        for dest in waiting.map(|(&dest, _)| dest).collect::<Vec<_>>() {
+        let tunnel = Tunnel { owner, link: hop.link };
+        let waiting = self.entries.iter_mut().filter_map(|(&dest, entry)| {
+            let has_ended_wait = entry.negotiation.as_mut().is_some_and(|it| it.hear_failure(tunnel));
+            (has_ended_wait || entry.route.is_waiting()).then_some(dest)
+        });
+        for dest in waiting.collect::<Vec<_>>() {
             self.with(node, dest, |_, _, _| {});
         }
     }

@@ -78,7 +78,7 @@ fn a_crowd_of_sessions_on_a_ladder_leaves_its_full_queue() {
 
 #[test]
 fn flows_among_four_nodes_leave_their_full_queue() {
-    replay("full-queue-among-four", &[("no_herding", 0.38)]);
+    replay("full-queue-among-four", &[("no_herding", 0.33)]);
 }
 
 #[test]

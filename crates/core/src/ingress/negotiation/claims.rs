@@ -44,6 +44,8 @@ pub(super) struct Claims {
     awaited: BTreeMap<u16, Vec<Move>>,
     /// The moves that have been granted room, each with the reports that its claim brought back.
     pub secured: Vec<(Move, Vec<Hop>)>,
+    /// By ticket, the claims that may hold room which no flow will use.
+    void: BTreeMap<u16, Vec<Move>>,
     /// The ticket of the claim that secured each flow.
     tickets: BTreeMap<FlowId, u16>,
     /// Some grant is clearly larger than the flows that fit into it. The unused part keeps our other claims
@@ -148,6 +150,25 @@ impl Claims {
         self.is_waiting()
     }
 
+    /// Stops waiting for the claims that cross a tunnel which has gone down or become far worse. Returns whether there were any.
+    pub fn hear_failure(&mut self, tunnel: Tunnel) -> bool {
+        let before = self.awaited.len();
+        self.void.extend(self.awaited.extract_if(.., |_, moves| crosses(&moves[0].to, tunnel)));
+        self.awaited.len() < before
+    }
+
+    /// Shrinks the void claims to next to nothing. Until they lapsed, they would keep out this route's own next claims.
+    pub fn give_back(&mut self, node: &mut Node<'_>, probes: &mut Probes, survey: &Survey) {
+        for (ticket, moves) in std::mem::take(&mut self.void) {
+            let Move { flow, to, .. } = &moves[0];
+            let claim = claim_for(&moves, fresh(&survey.paths[&flow.path], to));
+            if claim.class != Class::Bulk {
+                let least = Purpose::Reserve(Claim { rate: 1.0, least: 1.0, ..claim });
+                probes.send_as(ticket, node, (flow.dest, None), links(to), least);
+            }
+        }
+    }
+
     pub fn hear(&mut self, now: Time, probe: &Probe) {
         let Some(moves) = self.awaited.remove(&probe.ticket) else { return };
         let (Move { to, class, pressing, .. }, seen) = (moves[0].clone(), steps(probe.ingress, &probe.hops));
@@ -158,6 +179,9 @@ impl Claims {
         let unplanned = to.iter().zip(&seen).find(differs).map(|(planned, _)| planned.tunnel);
         let mut granted = if unplanned.is_none() && is_same(&to, &seen) { probe.granted() } else { 0.0 };
         let (before, least) = (self.secured.len(), claim_for(&moves, 0).least);
+        if granted < probe.granted() {
+            self.void.insert(probe.ticket, moves.clone());
+        }
         for it in moves {
             if granted > 0.0 && (class == Class::Bulk || granted >= ROUNDING * it.flow.rate) {
                 granted -= it.flow.rate;
@@ -268,6 +292,24 @@ mod tests {
     fn a_claim_that_waits_for_a_measurement_still_joins_the_change() {
         let claims = after(&[(1, 20, 10.0), (2, 1300, 10.0)]);
         assert!(claims.secured.len() == 2 && !claims.is_over(Time(1_300_000)));
+    }
+
+    #[test]
+    fn a_claim_is_not_awaited_once_its_tunnel_has_failed() {
+        let (mut claims, tunnel) = (after(&[(1, 20, 10.0)]), |link| Tunnel { owner: ME, link: LinkId(link) });
+        assert_eq!([3, 2].map(|link| claims.hear_failure(tunnel(link))), [false, true]);
+        assert!(!claims.is_waiting() && claims.void.keys().eq(&[2]));
+    }
+
+    #[test]
+    fn a_grant_on_a_path_that_has_become_far_longer_is_to_be_given_back() {
+        let (mut claims, purpose) = (after(&[]), Purpose::Reserve(claim_for(&[spill(1)], 1)));
+        let (hops, ahead, back) = (vec![Hop { cost: Metric(90_000), ..path(1)[0] }], Vec::new(), Vec::new());
+        claims.hear(
+            Time(0),
+            &Probe { ingress: ME, dest: DEST, ticket: 1, purpose, homeward: true, ahead, back, hops },
+        );
+        assert!(claims.secured.is_empty() && claims.void.keys().eq(&[1]));
     }
 
     #[test]

@@ -204,6 +204,11 @@ impl Negotiation {
         self.claims.hear(now, probe);
     }
 
+    /// Takes the news that a tunnel has gone down or become far worse. Returns whether that ends a wait.
+    pub fn hear_failure(&mut self, tunnel: Tunnel) -> bool {
+        self.claims.hear_failure(tunnel)
+    }
+
     /// Goes on to the next stage. Returns false once the negotiation is over.
     pub fn step(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) -> bool {
         let timed_out = !std::mem::take(&mut self.awaited).is_empty();
@@ -229,6 +234,7 @@ impl Negotiation {
             }
             Stage::Offering => (self.stage, self.claims) = (Stage::Claiming, Claims::begin(node.now)),
             Stage::Claiming => {
+                self.claims.give_back(node, &mut cx.probes, &self.survey);
                 if !self.search_on(node, cx, route) {
                     self.finish(node, cx, route);
                     return false;

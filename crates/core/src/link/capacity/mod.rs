@@ -220,6 +220,8 @@ impl Capacity {
     /// The usage without the far host's limit, which the other links of an uplink do not share.
     pub fn bottleneck_usage(&self, now: Time) -> Usage {
         let Load { bulk, bulk_flows, .. } = self.meter.load;
+        // No train starts before an epoch's first tick, but a claim that comes sooner must still wait for one.
+        let is_early = !self.is_up() && !self.passive && self.schedule.asked(now) > 0.0;
         Usage {
             capacity: self.bottleneck.capacity(),
             left: if now < self.closed_until {
@@ -230,7 +232,7 @@ impl Capacity {
             line_rate: self.bottleneck.rate(),
             measured: self.bottleneck.is_measured(),
             beside_hint: self.bottleneck.beside_hint(),
-            measuring: (self.train.is_some() || self.wants_train(now))
+            measuring: (self.train.is_some() || self.wants_train(now) || is_early)
                 && (self.bottleneck.is_measured() || self.schedule.may_show_more(self.bottleneck.line.rate))
                 || self.bottleneck.is_adjusting()
                 || self.beside_test && (self.membership.is_some() || self.bottleneck.left.is_some()),
@@ -497,5 +499,18 @@ impl Capacity {
             () if self.losing_since.is_some_and(awaited) => Diagnosis::Pending,
             () => Diagnosis::Path,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_claim_that_comes_before_an_epochs_first_tick_has_a_measurement_to_wait_for() {
+        let (now, mut capacity) = (Time(1), Capacity::new(Time(0), None, false));
+        assert!(!capacity.usage(now).measuring);
+        capacity.measure(now, 1e6);
+        assert!(capacity.usage(now).measuring);
     }
 }
