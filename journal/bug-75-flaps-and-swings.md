@@ -51,11 +51,29 @@ So the plain family did not improve. Its lines have no bursts, swings or deep bu
 | Only light room for a minute on any busy link that has failed | 13 against 14. |
 | Taking a second for a policer on every bursty link | The overload of a swinging line then passed for a failure, in 4 of 16 draws. It now applies only where no hello has met a queue. |
 
+## Swings that no inferred failure caused
+
+A Claude model read the traces of 14 of the 16 swings in the 8,000 seeds from 9400000. The guess had been that they came from windows that an inferred failure opens. Only one or two did.
+
+| seeds | what happened | fix |
+|---|---|---|
+| 6 | An ingress moved a flow from a detour to the vector. A relay on both paths, which was not on hold, then changed its next hop to the detour's. | Such a flow gets a detour along the vector's present path, for its hold. |
+| 3 | A sound detour was dropped as unconfirmed. Its probes went home through a queue of 1 to 1.6 s that lost a quarter, and each repeat waited a round trip. | A short segment is sent three times on such a link. |
+| 2 | The same on a detour of 30 to 40 hops, whose probes also waited for hellos. | Those of a path of over 0.5 s do not wait. |
+
+The 4,000 seeds from 9404000, before and after: swings 10 and 2, severe flaps 11 and 8, any flap 35 and 22, Locality 18 and 23, herding 85 and 92. Those seeds were among the ones read, so the gain is overstated.
+
+**Tests.** The three in `sim/tests/sim/swings.rs`, each of which fails without its fix.
+
+**Cost.** A flow that returns to the vector can count as detoured for a minute more, and is repaired as a detour is. Short segments cost three times as much on the links named.
+
+**Not done.** Forbidding every return after an inferred failure. A link cannot tell those from real short cuts and spikes, after which a prompt return is promised.
+
 ## What is left
 
 - A false suspicion sends traffic round a way without room, and it spills back.
 - A silence of 0.2 s or more, from a stall or a long burst, suspends a link, and routes return when it resumes. A tunnel that loses 95% does that again and again.
-- A relay changes its next hop just after an ingress has, which puts a flow back on the path that it left.
+- A relay changes its next hop just after another node has, or an ingress takes a detour over the next hop that a relay has just left. Either puts a flow back on the path that it left.
 - Traffic returns to a line that its load made lossy, and leaves again when the loss comes back and opens a new window.
 - Bursts in a link's first seconds have no history to be compared with.
 - Several seeds with cross traffic rest on the simulator's mean wait, which jumps to the whole buffer within a millisecond when the load touches 100%.

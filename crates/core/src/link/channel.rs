@@ -27,6 +27,11 @@ const RETRY_SLACK: Span = Span::millis(120);
 /// the oldest segments are repeated after this time divided by the number of their repeats.
 const REPEAT: Span = Span::millis(100);
 const QUICKEST_REPEAT: Span = Span::millis(10);
+/// Behind a deep queue that overflows, even the first repeat would come seconds late, and a detour is dropped if its
+/// probes take too long. So where a repeat would wait for longer than this, a short segment is followed by
+/// [`COPIES`], each after a [`REPEAT`].
+const COPIED_FROM: Span = Span::millis(700);
+const COPIES: u8 = 2;
 /// A segment that is unacknowledged for this long, beyond two round trips, ends the epoch.
 const GIVE_UP: Span = Span::secs(5);
 /// On a tunnel that is too slow for the budget, the epoch ends only after this long without progress. Such a
@@ -71,6 +76,8 @@ pub(crate) struct Timing {
     pub grace: Span,
     /// Packets are known to be getting lost, so a missing acknowledgement is probably not just late.
     pub lossy: bool,
+    /// The tunnel loses so much that it counts as failed.
+    pub failed: bool,
     /// Data may be filling the tunnel in one direction or the other. That passes, and says nothing of how
     /// slow the tunnel is.
     pub flooded: bool,
@@ -89,6 +96,8 @@ struct Unacked {
     written: Time,
     retry: Time,
     retries: u8,
+    /// How many copies are still to be sent without waiting for an acknowledgement.
+    copies: u8,
     can_wait: bool,
 }
 
@@ -168,13 +177,23 @@ impl SegmentSender {
                 (earlier.retry, earlier.can_wait) = (earlier.retry.min(retry), false);
             }
         }
-        self.unacked.push_back(Unacked { messages, written: now, retry, retries: 0, can_wait });
+        let is_at_risk =
+            timing.lossy && (timing.failed || timing.flooded) && timing.retry_after() > COPIED_FROM;
+        let is_cheap = messages.len() < MAX_SEGMENT * 3 / 4 && !self.budget.seems_slow(now);
+        let (retry, copies) = if is_at_risk && is_cheap { (now + REPEAT, COPIES) } else { (retry, 0) };
+        self.unacked.push_back(Unacked { messages, written: now, retry, retries: 0, copies, can_wait });
         self.segment(now, self.unacked.len() - 1)
     }
 
     /// Takes the oldest segment whose acknowledgement is overdue, to be sent again.
     pub fn retry(&mut self, now: Time, timing: Timing) -> Option<Segment<'_>> {
         let index = self.unacked.iter().position(|segment| segment.retry <= now)?;
+        if let segment @ Unacked { copies: 1.., .. } = &mut self.unacked[index] {
+            segment.copies -= 1;
+            segment.retry = now + if segment.copies > 0 { REPEAT } else { timing.retry_after() };
+            self.budget.spend(now, segment.messages.len());
+            return Some(self.segment(now, index));
+        }
         self.judge_budget(now, timing, true);
         let segment = &mut self.unacked[index];
         let quick = (REPEAT / segment.retries.max(1).into()).max(QUICKEST_REPEAT);
@@ -312,6 +331,7 @@ mod tests {
                 queue: (free_at - now) / 2,
                 grace: Span::ZERO,
                 lossy,
+                failed: lossy,
                 flooded: false,
             };
             waiting = if now.0 % 1_000_000 == 0 { segments } else { waiting };
@@ -370,6 +390,7 @@ mod tests {
             queue: Span::ZERO,
             grace: Span::ZERO,
             lossy: false,
+            failed: false,
             flooded: false,
         };
         let (mut flights, mut waiting) = (VecDeque::new(), 0);

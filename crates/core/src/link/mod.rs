@@ -353,6 +353,7 @@ impl Link {
                 queue: epoch.delay.queue(),
                 grace: grace.max(epoch.liveness.grace),
                 lossy,
+                failed: self.health.has_failed(),
                 flooded,
             };
             if epoch.sender.retry_due() <= now {

@@ -19,6 +19,7 @@ mod sabotage;
 mod search;
 mod shipped;
 mod skew;
+mod swings;
 mod transit;
 mod underlay;
 

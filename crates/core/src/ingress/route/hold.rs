@@ -5,9 +5,11 @@
 //! The other is *growth*: the route's own new flows have made a tunnel overflow. A change that could wait
 //! uses neither excuse, and growth never moves a flow that has already moved within the hold.
 
-use super::{Route, carried};
-use crate::ingress::plan::crosses;
-use crate::map::Tunnel;
+use super::{MOST_DETOURS, Route, carried};
+use crate::ingress::plan::{Move, crosses};
+use crate::ingress::probes::is_same;
+use crate::link::FAILED;
+use crate::map::{Step, Tunnel};
 use crate::node::{Node, POLICER_WINDOW};
 use crate::routes::SETTLING;
 use crate::wire::{Growth, Hop};
@@ -109,6 +111,26 @@ impl Route {
     pub fn may_move(&self, node: &Node<'_>, flow: FlowId) -> bool {
         self.excused_for(node) > POLICER_WINDOW
             || self.moved.get(&flow).is_none_or(|(_, stays_until)| node.now >= *stays_until)
+    }
+
+    /// Whether the move takes a flow from a detour to the vector's path, and a relay could take it back. The hold binds
+    /// only our own next hop, so a relay that is on both paths may change its own to the detour's at any time. Such a
+    /// flow gets a detour along the vector's present path instead, for the length of its hold.
+    pub(super) fn must_pin(&self, it: &Move) -> bool {
+        let first = |steps: &[Step]| steps.first().map(|step| step.tunnel);
+        is_same(&self.paths[&PathId::VECTOR].steps, &it.to)
+            && self.paths.len() <= MOST_DETOURS
+            && self.detours().any(|(id, path)| id == it.flow.path && first(&path.steps) == first(&it.to))
+    }
+
+    /// Drops the pinned detours whose time is over. One that the vector has left meanwhile stays, like any other detour.
+    pub(super) fn release_pins(&mut self, node: &mut Node<'_>) {
+        let (now, vector) = (node.now, self.paths[&PathId::VECTOR].steps.clone());
+        let is_over = |until: Time| now >= until;
+        self.retain(node, |_, path| {
+            !(path.pinned_until.is_some_and(is_over) && is_same(&path.steps, &vector))
+        });
+        self.paths.values_mut().for_each(|path| _ = path.pinned_until.take_if(|until| is_over(*until)));
     }
 
     /// How much more these flows send into the tunnel than the route did at its last change.

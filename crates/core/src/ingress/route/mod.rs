@@ -37,6 +37,8 @@ const DOUBTED_AFTER: Span = Span::millis(4800);
 /// Probes that are at least this far apart wait for hellos and share their packets. More frequent ones cannot
 /// afford the wait.
 const LEISURELY: Span = Span::secs(1);
+/// Nor can those of a path that is longer than this. They would come home after it had been dropped as unconfirmed.
+const LONG: Metric = Metric(500_000);
 /// A detour without flows is still offered to new flows for this long.
 const KEPT_UNUSED: Span = Span::secs(26);
 /// After [`KEPT_UNUSED`], a detour is kept for this much longer, so that a flow that has just started on it
@@ -63,6 +65,8 @@ pub(super) struct Path {
     narrowest: Option<Rate>,
     /// See [`quota`].
     quota: Option<NonZeroU64>,
+    /// Set for a detour that only copies the vector's path, until this time. See [`Route::must_pin`].
+    pinned_until: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -171,7 +175,8 @@ impl Route {
                 // Only a survey brings the loads of tunnels that are under half full. They matter if two new
                 // flows could fill the other half.
                 let is_narrow = path.narrowest.is_some_and(|capacity| capacity / 2.0 < 2.0 * heaviest);
-                let whole = hurried || is_narrow || path.has_old_quota();
+                let whole =
+                    hurried || is_narrow || path.has_old_quota() || length(&path.steps).plain() > LONG;
                 self.probe(node, probes, id, if whole { Purpose::Survey } else { Purpose::Refresh });
             }
         }
@@ -267,6 +272,7 @@ impl Route {
         let is_retired = |path: &Path| now - path.used >= self.kept_unused(node, path) + RETIRED_FOR;
         let retired: Vec<_> = self.detours().filter(|(_, path)| is_retired(path)).map(|(id, _)| id).collect();
         self.retain(node, |id, _| !retired.contains(&id));
+        self.release_pins(node);
         self.choose_newborn(node);
     }
 
@@ -327,7 +333,9 @@ impl Route {
         self.moved.retain(|flow, _| running.contains(flow));
         let (mut left, mut joined) = (BTreeSet::new(), BTreeSet::new());
         for (it, hops) in moves {
-            let known = self.paths.iter().find(|(_, path)| is_same(&path.steps, &it.to)).map(|(&id, _)| id);
+            let pins = self.must_pin(it);
+            let mut known = self.paths.iter().skip(pins.into());
+            let known = known.find(|(_, path)| is_same(&path.steps, &it.to)).map(|(&id, _)| id);
             let id = known.unwrap_or_else(|| {
                 *next_id = next_id.checked_add(1).unwrap_or(1);
                 let (steps, hops) = (it.to.to_vec(), hops.clone());
@@ -344,7 +352,11 @@ impl Route {
                 );
                 PathId(*next_id)
             });
-            self.moved.insert(it.flow.id, (id, now + node.routes.hold_left(now, self.dest)));
+            let stays_until = now + node.routes.hold_left(now, self.dest);
+            self.moved.insert(it.flow.id, (id, stays_until));
+            if let Some(path) = self.paths.get_mut(&id).filter(|_| pins) {
+                path.pinned_until = Some(stays_until);
+            }
             if let Some(path) = self.paths.get_mut(&id).filter(|path| path.confirmed == now) {
                 path.reported += it.flow.rate;
             }
@@ -361,7 +373,7 @@ impl Route {
         }
         // The vector may now follow the same tunnels as a detour, which is then no longer needed.
         let vector = self.paths[&PathId::VECTOR].steps.clone();
-        self.retain(node, |_, path| !is_same(&path.steps, &vector));
+        self.retain(node, |_, path| path.pinned_until > Some(now) || !is_same(&path.steps, &vector));
         self.note_change(node);
     }
 }

@@ -1,0 +1,61 @@
+//! A flow that has just moved must not be put back on the path that it left.
+
+use neap_scenario::Scenario;
+use neap_sim::{Options, Trace, simulate};
+use serde_json::{Value, json};
+
+use crate::{flow, scenario, tunnel};
+
+/// The times of the lines of one draw's trace that have all these words.
+fn times_of(scenario: &Scenario, seed: u64, words: [&str; 2]) -> Vec<f64> {
+    let mut log = Vec::new();
+    let trace = Some(Trace::new(&mut log, Vec::new()));
+    simulate(scenario, Options { seed: Some(seed), trace, ..Options::default() }, |_| {});
+    let log = String::from_utf8(log).unwrap();
+    let lines = log.lines().filter(|line| words.iter().all(|word| line.contains(word)));
+    lines.filter_map(|line| line.split(' ').next()?.parse().ok()).collect()
+}
+
+/// The relay spends its hold on leaving `m`, so the flow needs a detour while the direct tunnel is quick. It comes back to
+/// the vector when that turns slow. When it is quick again the relay is free to take it, but the flow is not.
+#[test]
+fn a_relay_does_not_take_a_flow_back_to_the_detour_that_it_has_just_left() {
+    let ways = [("a", "r", 2), ("r", "z", 40), ("r", "m", 8), ("m", "z", 8), ("r", "k", 10), ("k", "z", 10)];
+    let tunnels = json!(ways.map(|(a, b, ms)| tunnel(a, b, ms)));
+    let set = |(at_s, from, ms)| json!({"at_s": at_s, "do": "set", "a": from, "b": "z", "delay_ms": ms});
+    let events = [(15, "m", 60), (30, "r", 5), (65, "r", 40), (115, "r", 5)].map(set);
+    let scenario = scenario(180, tunnels, json!([flow("a", "z", 1.0)]), json!(events));
+    let moves = times_of(&scenario, 1, ["flow 0", "moved"]);
+    let [.., left, returned] = moves[..] else { panic!("{moves:?}") };
+    assert!(left > 65.0 && (60.0..70.0).contains(&(returned - left)), "{moves:?}");
+}
+
+/// How often a detour is dropped in eight draws. The direct tunnel is too narrow, and nothing on the way round fails.
+fn detours_dropped(way_round: Vec<Value>, events: Value) -> usize {
+    let narrow = json!({"a": "a", "b": "z", "delay_ms": 5, "rate_mbit": 2});
+    let scenario =
+        scenario(200, json!([way_round, vec![narrow]].concat()), json!(vec![flow("a", "z", 1.0); 3]), events);
+    let dropped = |seed| {
+        assert!(!times_of(&scenario, seed, ["detour a", "Spill"]).is_empty());
+        times_of(&scenario, seed, ["detour a", "Repair"]).len()
+    };
+    (0..8).map(dropped).sum()
+}
+
+#[test]
+fn a_detour_outlives_a_deep_queue_that_overflows_on_its_probes_way_home() {
+    let deep = json!({"a": "b", "b": "a", "delay_ms": 5, "rate_mbit": 100, "buffer_ms": 1500});
+    let events = json!([{"at_s": 20, "do": "set", "a": "b", "b": "a", "cross_mbit": 130}]);
+    let dropped = detours_dropped(vec![deep, tunnel("b", "z", 5)], events);
+    assert!(dropped <= 1, "{dropped}");
+}
+
+#[test]
+fn a_very_long_detour_is_confirmed_in_time() {
+    let names: Vec<_> =
+        ["a".into()].into_iter().chain((1..30).map(|it| format!("n{it}"))).chain(["z".into()]).collect();
+    assert_eq!(
+        detours_dropped(names.windows(2).map(|ends| tunnel(&ends[0], &ends[1], 45)).collect(), json!([])),
+        0
+    );
+}
