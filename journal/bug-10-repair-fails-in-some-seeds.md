@@ -76,7 +76,27 @@ The first guess was the doubt of bug 7, which a print of every request ruled out
 The guess that the simulator's wait jumps to the whole buffer at full load was not borne out by its code: the random wait is at most half the buffer, and ends above full load, where the backlog grows by the excess.
 
 **Tests.** `traffic_that_passes_a_mended_tunnel_does_not_drive_itself_into_a_hole`, whose flow waited 60 s before the first kind was fixed.
-`a_flow_leaves_a_tunnel_that_loses_just_over_half_for_a_hole_that_it_passes` is expected to fail.
 
 **Tried and dropped.** Keeping the cap on a suspected tunnel's loss until a sample loses over a quarter. After a partial loss it shortened the wait by 0.3 to 3 s in 9 of 30 small scenarios,
 but it mended no further seed, and the wait of 9106149 rose from 13 to 21 s.
+
+## Four more causes
+
+A Claude model traced the seeds above again.
+
+| cause | fix | test |
+|---|---|---|
+| No estimate tells 48% from 52% in time, so the vector may prefer such a tunnel to a hole. Flows that would pass the hole were kept off it for a minute. | They take a detour through the hole once the vector's path loses 45%. If it loses over half, neither the hold nor a relay's ban on its old next hop stops them. | `repair-52-percent-loss-beside-a-hole` |
+| Behind a deep queue that overflows, each repeat of a lost segment waited for a round trip of over a second. | Short segments are sent three times there ([bug 75](bug-75-flaps-and-swings.md)). | that bug's |
+| Congestion excused a loss unless every sample for 4 s lost over half, which a loss of 53% never does. | On a link without a pace, a fading sum over 44% does. | `nor_does_it_explain_a_loss_of_only_just_over_half` |
+| Samples with filler are ignored, and a ramp on a failed tunnel saw no sign and ran for 15 s. | A ramp ends when over half of the data is lost, and none starts while a quarter is. | `a_ramp_with_filler_hides_no_failure` |
+
+In the first scenario a flow was dark for over 10 s in four draws of five, and now in 5 of 400. The judge's stricter wait is over 10 s in 23, mostly because the vector returns to the tunnel as its estimate falls under 55%. That has a test that is expected to fail.
+
+Of the 21 seeds, 10 still fail: 9100729, 9106149 and 9117184 with over 10 s in the dark, and 9101148, 9101221, 9103973, 9108000, 9108707, 9110447 and 9112383 by a late relapse. 7702329 passes. Any change redraws seeds, so some of that is chance.
+**The rate on fresh seeds has not measurably fallen:** 7 of the 8,000 from 9400000 before, and 8 with the first two fixes. Six of those seven are relapses of a few seconds at most, as when a flow moves onto an idle tunnel that drops data unseen.
+
+**Tried and dropped.** The fading sum on paced links too. The tests of a limit then passed for a failure, and `flap-own-overload-taken-for-failure` swung in 13 draws of 100.
+Testing an idle tunnel with padding before each move onto it was set aside on paper, since every first move would wait half a second.
+
+**Cost.** A tunnel that other people's traffic makes lose 44 to 50% may now count as lossy.

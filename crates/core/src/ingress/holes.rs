@@ -1,10 +1,12 @@
 //! Keeps flows of small packets from going straight back to a tunnel that drops large ones.
 //!
 //! The vector leaves such a tunnel even if all of a route's packets fit. For these flows that was no repair, so
-//! going straight back would be a flap. They count as too large for the tunnel until a hold has passed.
+//! going straight back would be a flap. They count as too large for the tunnel until a hold has passed, unless
+//! the vector's path loses about half.
 
 use super::{Context, URGENT};
-use crate::map::{FRESH_MAP, is_longer, length};
+use crate::link::NEARLY_FAILED;
+use crate::map::{FRESH_MAP, Step, is_longer, length};
 use crate::node::Node;
 use crate::routes::spans_last_resort;
 use crate::{Flow, Metric, NodeId};
@@ -15,6 +17,11 @@ pub(super) fn must_stay_away(node: &Node<'_>, cx: &mut Context, flows: &[Flow]) 
     node.now - cx.map.hole_found.min(node.routes.changed(first.dest)) < node.routes.law.hold
         && (cx.map.graph(node, FRESH_MAP).holes.values().max())
             .is_some_and(|&widest| flows.iter().all(|flow| flow.largest <= widest))
+}
+
+/// Whether the path loses so much that any flow which passes a hole is better off there at once.
+pub(super) fn is_worse_than_a_hole(path: &[Step]) -> bool {
+    path.iter().any(|step| step.cost > NEARLY_FAILED)
 }
 
 /// Whether the route should save its one change until its flows may go back. It should if every other path is

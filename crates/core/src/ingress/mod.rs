@@ -29,6 +29,7 @@ use self::plan::worth_taking;
 use self::probes::Probes;
 pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
+use crate::link::{FAILED, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::node::Node;
 use crate::routes::Routes;
@@ -201,7 +202,7 @@ impl Entry {
                 let rate = flows.iter().filter(is_urgent).map(|flow| flow.rate).sum();
                 cx.probes.send(node, (route.dest, None), probes::links(&way), Purpose::Query(rate));
             }
-            if route.has_detours() {
+            if route.has_detours() || urgent && slowest > FAILED && held > Span::ZERO {
                 route.refresh(node, &mut cx.probes, period);
             } else if self.negotiation.is_none() && held == Span::ZERO {
                 return None;
@@ -286,7 +287,9 @@ impl Ingress {
             let metric = node.routes.metric(dest);
             let slow = metric.is_finite()
                 && is_longer(metric, 1.5, self.cx.map.graph(node, RECENT_MAP).distance(dest));
-            if slow && !self.entries.contains_key(&dest) && !node.routes.may_settle(now, dest) {
+            // The vector may yet find the shorter path by itself, but not a hole that only some flows pass.
+            let may_follow = node.routes.may_settle(now, dest) && metric < NEARLY_FAILED;
+            if slow && !self.entries.contains_key(&dest) && !may_follow {
                 self.with(node, dest, |entry, _, _| entry.next_refresh = now);
             }
         }

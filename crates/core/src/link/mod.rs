@@ -30,7 +30,7 @@ pub(crate) use cost::{LAST_RESORT, SHUNNED};
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
 pub use health::FAILED;
-pub(crate) use health::hole_penalty;
+pub(crate) use health::{NEARLY_FAILED, hole_penalty};
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 
@@ -468,6 +468,7 @@ impl Link {
         self.capacity.has_hole = self.health.fits().is_some();
         self.capacity.failed_under_load = self.health.blames_load() && !self.health.is_lossy();
         self.capacity.failed = self.health.has_failed();
+        self.health.is_paced = self.capacity.paced_at().is_some();
         self.capacity.bursty = self.health.is_bursty(now);
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {

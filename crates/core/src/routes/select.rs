@@ -101,10 +101,11 @@ impl Routes {
     }
 
     /// Whether the route left this link less than a hold ago, so that none of its flows may be sent back
-    /// there. A settling window lifts that ban.
+    /// there. A settling window lifts that ban, and so does a path in use that has failed.
     pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId) -> bool {
         self.slot(dest).is_some_and(|slot| self.dests[slot].left == Some(link))
             && now - self.changed(dest) < self.law.hold
+            && self.metric(dest) < FAILED
             && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
     }
 

@@ -182,3 +182,25 @@ fn test_traffic_has_one_bound_for_the_node_whatever_is_asked() {
     // The allowances give 16 MB at once and 1.1 MB a second, and hellos come on top.
     assert!((16_000_000..84_000_000).contains(&sent), "{sent}");
 }
+
+/// A policer has gone, and filler tests its limit. Then the tunnel begins to drop most packets.
+#[test]
+fn a_ramp_with_filler_hides_no_failure() {
+    for seed in 0..5 {
+        let mut pair = Pair::with_tunnels(seed, &[tunnel(100.0)]);
+        (pair.tunnels[0].policer, pair.tunnels[0].load) = (Some((2.0, 0.0)), steady(3.0));
+        pair.run(10 * SECOND);
+        (pair.tunnels[0].policer, pair.tunnels[0].load) = (None, steady(1.0));
+        let fills = (0..1000).any(|_| {
+            let (time, before) = (pair.time(), pair.tunnels[0].control_bytes);
+            pair.routers[0].measure(time, LinkId(0), 8.0 / MBIT);
+            pair.run(SECOND / 20);
+            pair.usage(0).measuring && (3000..9000).contains(&(pair.tunnels[0].control_bytes - before))
+        });
+        pair.set(0, |params| params.loss = 0.6);
+        let took = pair.seconds_until(20, |pair| {
+            pair.routers[0].link_view(pair.time(), LinkId(0)).condition == Condition::Lossy
+        });
+        assert!(fills && took < 3.5, "{took} s with seed {seed}");
+    }
+}

@@ -64,6 +64,12 @@ fn a_tunnel_that_loses_almost_half_always_ranks_above_a_hole() {
     never_fails("repair-49-percent-loss-ranked-below-a-hole", "repair");
 }
 
+#[test]
+#[should_panic(expected = "known issue: repair in repair-52-percent")]
+fn a_flow_always_leaves_a_tunnel_that_loses_just_over_half_in_time() {
+    never_fails("repair-52-percent-loss-beside-a-hole", "repair");
+}
+
 // In these four, new flows started in an overflow, or the only way round it was shunned.
 
 #[test]
@@ -158,6 +164,12 @@ fn a_tunnel_that_loses_almost_half_ranks_above_a_hole() {
         "repair-49-percent-loss-ranked-below-a-hole",
         &[("repair", 0.04), ("flaps", 0.02), ("severe.dark", 0.02)],
     );
+}
+
+/// The vector prefers a loss of 50 to 55% to all but the widest hole, so the flow needs a detour.
+#[test]
+fn a_flow_leaves_a_tunnel_that_loses_just_over_half_for_a_hole_that_it_passes() {
+    replay("repair-52-percent-loss-beside-a-hole", &[("repair", 0.06), ("severe.dark", 0.015)]);
 }
 
 #[test]

@@ -1,9 +1,8 @@
 //! Routes on which every path has a fault.
 
-use neap_sim::{Options, simulate};
 use serde_json::json;
 
-use crate::{flow, run, scenario, tunnel};
+use crate::{run, scenario, tunnel};
 
 /// Both ways round the ring have a hole for large packets, and only the long way passes the flow from `r1`.
 #[test]
@@ -46,21 +45,5 @@ fn traffic_that_passes_a_mended_tunnel_does_not_drive_itself_into_a_hole() {
             {"at_s": 21.3, "do": "set", "a": "a", "b": "b", "data_loss": 0},
         ]);
         run(&scenario(120, tunnels.clone(), flows.clone(), events));
-    }
-}
-
-/// A loss of 50 to 55% ranks with the widest hole, so it is preferred to a narrower one that the flow would pass.
-/// Four draws in five fail.
-#[test]
-#[should_panic(expected = "known issue: a loss of just over half is preferred to a hole")]
-fn a_flow_leaves_a_tunnel_that_loses_just_over_half_for_a_hole_that_it_passes() {
-    let hole = json!({"a": "a", "b": "c", "delay_ms": 5, "rate_mbit": 100, "max_bytes": 1000});
-    let tunnels = json!([tunnel("a", "b", 5), hole, tunnel("c", "b", 5)]);
-    let events = json!([{"at_s": 25, "do": "set", "a": "a", "b": "b", "loss": 0.52}]);
-    let scenario = scenario(60, tunnels, json!([flow("a", "b", 0.1)]), events);
-    for seed in 1..=20 {
-        let report = simulate(&scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
-        let dark = report.severe.unwrap().dark;
-        assert_eq!(dark, 0, "known issue: a loss of just over half is preferred to a hole");
     }
 }

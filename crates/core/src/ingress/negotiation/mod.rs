@@ -259,7 +259,8 @@ impl Negotiation {
             flow.rate *= Flow::LEAST_METERED.as_secs() / age.as_secs();
         }
         flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
-        if holes::must_stay_away(node, cx, &flows) {
+        let flees = self.survey.paths.get(&PathId::VECTOR).is_some_and(|it| holes::is_worse_than_a_hole(it));
+        if !flees && holes::must_stay_away(node, cx, &flows) {
             flows.iter_mut().for_each(|flow| flow.largest = u16::MAX);
         }
         self.survey.flows = flows;

@@ -75,6 +75,14 @@ impl Route {
         node.routes.hold_left(node.now, self.dest).max(self.hold.held_until - node.now)
     }
 
+    /// Ends the hold if the last probe of the vector's path has found a tunnel that loses over half. The vector takes
+    /// such a tunnel where the other ways have holes, and the flows that pass those must not wait a minute for them.
+    pub(super) fn yield_to_loss(&mut self, node: &mut Node<'_>) {
+        if self.paths[&PathId::VECTOR].steps.iter().any(|step| step.cost > FAILED) {
+            node.routes.end_hold(self.dest);
+        }
+    }
+
     /// Whether the hold forbids the route's flows to leave the tunnel that `hop` describes.
     pub fn is_held_on(&self, node: &Node<'_>, hop: &Hop) -> bool {
         match hop.is_overflowing() {

@@ -197,6 +197,7 @@ impl Route {
         if id == PathId::VECTOR {
             (path.steps, path.hops) = if whole { (seen, hops.to_vec()) } else { Default::default() };
             path.confirmed = sent;
+            self.yield_to_loss(node);
         } else if whole && is_same(&path.steps, &seen) {
             seen.iter()
                 .zip(hops)

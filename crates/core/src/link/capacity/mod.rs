@@ -471,6 +471,10 @@ impl Capacity {
         if self.leads() {
             self.bottleneck.observe(now, it, &mut self.detector, load, rtt);
         }
+        // Loss beside filler is never put down to the path, so a ramp must not go on while the tunnel may have failed.
+        if it.data.lost >= 2.0 && it.data.share() > 0.5 && self.bottleneck.filled_to() > 0.0 {
+            self.bottleneck.interrupt(now);
+        }
         if !self.is_load_light() && it.queue > it.queue_before {
             // Only the next hellos can tell a queue from jitter, and all traffic on the link waits in that
             // queue until they have. So they are hurried.

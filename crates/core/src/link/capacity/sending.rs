@@ -14,6 +14,8 @@ use crate::{Rate, Span, Time};
 
 /// The highest rate of filler, 100 Mbit/s. The control thread can send that much beside its other work.
 const MOST_FILLER: Rate = 12.5e6;
+/// No ramp starts on a tunnel that has lately lost more than this. Filler would hide whether it has failed.
+const MOST_LOSS: f64 = 0.25;
 /// Filler leaves in clumps this far apart.
 const CLUMP: Span = Span::millis(1);
 
@@ -178,6 +180,7 @@ impl Capacity {
             });
             if let Some(from) = doubted.filter(|_| {
                 now >= self.troubled_until
+                    && self.detector.loss < MOST_LOSS
                     && self.load().bulk == 0.0
                     && !self.is_holding_back()
                     && !self.is_congested(now)

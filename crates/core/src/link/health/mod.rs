@@ -20,6 +20,7 @@
 //!    failure near by, and never faster than [`BUDGET`].
 
 mod bursts;
+mod darkness;
 mod estimate;
 mod onset;
 mod penalty;
@@ -27,9 +28,10 @@ mod recovery;
 mod shape;
 
 pub use self::penalty::FAILED;
-pub(crate) use self::penalty::of_hole as hole_penalty;
+pub(crate) use self::penalty::{NEARLY_FAILED, of_hole as hole_penalty};
 
 use self::bursts::Bursts;
+use self::darkness::Darkness;
 use self::onset::{Finding, Onset};
 use self::recovery::Recovery;
 use self::shape::Shape;
@@ -51,11 +53,8 @@ const VERY_LOSSY: f64 = 0.25;
 const PROBATION: Span = Span::secs(3);
 /// The size of the padding that tests a link once in each epoch. It is the size that every IPv6 path must carry.
 const FIRST_SHAPE: usize = 1280;
-/// Pacing ends the loss from an overload sooner than this. So a loss of over half that lasts longer is not of
-/// our making.
-const PACED_WITHIN: Span = Span::secs(4);
-/// The weight that the earlier samples keep beside each new one, in the judgment of such a loss.
-const FADING: f64 = 0.75;
+/// Chance seldom takes a loss of over half under this share, and no load that needs no pace loses as much.
+const ABOUT_HALF: f64 = 0.44;
 /// The most padding that one link is sent, in bytes a second.
 const BUDGET: u64 = 32_000;
 /// The least time between two packets of padding, which bounds the number of small ones.
@@ -82,6 +81,7 @@ const MOST_DOUBLINGS: u32 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Health {
+    pub is_paced: bool,
     /// All packets of the last whole period of [`RECENT`] and of the present one. They are only shown to
     /// operators.
     recent: [Tally; 2],
@@ -117,11 +117,10 @@ pub(crate) struct Health {
     dark_shape: Option<usize>,
     /// Until this time the link is not tested again for the failure of another tunnel.
     suspected_until: Time,
-    /// Since when every sample has lost over half, whatever its diagnosis.
-    dark_since: Option<Time>,
-    /// Since when the samples that were diagnosed as unknown have lost over half of their data, and a sum of
-    /// that data in which older samples fade.
-    unexplained: Option<(Time, Tally)>,
+    /// The heavy loss of all packets, whatever its diagnosis.
+    dark: Darkness,
+    /// The heavy loss of data that began in a sample which was diagnosed as unknown.
+    dark_data: Darkness,
 }
 
 impl Health {
@@ -152,10 +151,7 @@ impl Health {
         } else {
             *sample
         };
-        let dark = sample.all.share() > 0.5;
-        self.dark_since = self.dark_since.or(Some(sample.began)).filter(|_| dark);
-        let outlasted = self.dark_since.is_some_and(|since| now - since > PACED_WITHIN);
-        let outlasted = self.outlasts_excuse(now, sample, diagnosis) || outlasted;
+        let outlasted = self.outlasts_excuses(now, sample, diagnosis);
         let diagnosis = if outlasted { Diagnosis::Path } else { diagnosis };
         // A full tunnel still delivers something, so congestion does not explain the loss of all data.
         if diagnosis == Diagnosis::Unknown || diagnosis == Diagnosis::Congestion && !sample.data.is_all_lost()
@@ -220,19 +216,18 @@ impl Health {
         Some(began.min(known_until))
     }
 
-    /// Whether over half of the data has been lost for longer than a host that sheds can excuse. The data is
-    /// counted by itself, as the hellos that pass would outnumber a thin flow.
-    fn outlasts_excuse(&mut self, now: Time, sample: &Sample, diagnosis: Diagnosis) -> bool {
-        let data = sample.data + sample.padding;
-        if diagnosis == Diagnosis::Unknown && data.lost > 0.0 {
-            self.unexplained.get_or_insert((sample.began, Tally::default()));
+    /// Whether about half has been lost for longer than our load, or a host that sheds, can excuse. For the latter the
+    /// data is counted by itself, as the hellos that pass would outnumber a thin flow.
+    fn outlasts_excuses(&mut self, now: Time, sample: &Sample, diagnosis: Diagnosis) -> bool {
+        let (data, is_unknown) = (sample.data + sample.padding, diagnosis == Diagnosis::Unknown);
+        let is_dark = sample.all.share() > 0.5;
+        self.dark.add(is_dark, sample.began, sample.all, ABOUT_HALF);
+        if self.is_paced && !is_dark {
+            // The tests of a limit can keep the loss near a half, but not over it all the time.
+            self.dark = Darkness::default();
         }
-        if let Some((_, sum)) = self.unexplained.as_mut().filter(|_| data.packets > 0.0) {
-            *sum = sum.scaled(FADING) + data;
-        }
-        self.unexplained.take_if(|(_, sum)| 2.0 * sum.lost <= sum.packets);
-        diagnosis == Diagnosis::Unknown
-            && self.unexplained.is_some_and(|(since, _)| now - since > PACED_WITHIN)
+        self.dark_data.add(is_unknown && data.lost > 0.0, sample.began, data, 0.5);
+        self.dark.has_lasted(now) || is_unknown && self.dark_data.has_lasted(now)
     }
 
     /// Calls for a test of the link. Anything may have happened to the tunnel while it was down, or before

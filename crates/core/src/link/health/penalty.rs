@@ -14,6 +14,8 @@ const PENALTY: f64 = 4e6;
 /// A metric above this shows that the path has a hole or loses over half. A move that gains this much is in
 /// effect a repair.
 pub const FAILED: Metric = Metric(4 * LAST_RESORT.0);
+/// A tunnel that costs this much may lose over half. Only thousands of packets could tell 48% from 52%.
+pub(crate) const NEARLY_FAILED: Metric = Metric(3 * LAST_RESORT.0);
 
 pub(super) fn of_loss(loss: f64) -> Metric {
     let last_resorts = match loss {

@@ -309,6 +309,13 @@ fn our_load_does_not_explain_a_lasting_loss_of_over_half() {
     assert!(tunnel.until(true, 6, |_| 0.7).is_some_and(|after| after > 4.0));
 }
 
+/// Many of so thin a load's samples lose under half by chance.
+#[test]
+fn nor_does_it_explain_a_loss_of_only_just_over_half() {
+    let mut tunnel = Tunnel { diagnosis: Diagnosis::Congestion, ..Tunnel::new(&[(500, 150.0)]) };
+    assert!(tunnel.until(true, 9, |_| 0.53).is_some());
+}
+
 #[test]
 fn a_black_hole_in_a_working_tunnel_is_one_failure_however_long_it_lasts() {
     let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
