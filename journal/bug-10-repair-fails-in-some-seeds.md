@@ -94,7 +94,7 @@ A Claude model traced the seeds above again.
 In the first scenario a flow was dark for over 10 s in four draws of five, and now in 5 of 400. The judge's stricter wait is over 10 s in 23, mostly because the vector returns to the tunnel as its estimate falls under 55%. That has a test that is expected to fail.
 
 Of the 21 seeds, 10 still fail: 9100729, 9106149 and 9117184 with over 10 s in the dark, and 9101148, 9101221, 9103973, 9108000, 9108707, 9110447 and 9112383 by a late relapse. 7702329 passes. Any change redraws seeds, so some of that is chance.
-**The rate on fresh seeds has not measurably fallen:** 7 of the 8,000 from 9400000 before, and 8 with the first two fixes. Six of those seven are relapses of a few seconds at most, as when a flow moves onto an idle tunnel that drops data unseen.
+**The rate on fresh seeds has not measurably fallen:** 7 of the 8,000 from 9400000 before, and 8 with the first two fixes. Five of those seven are relapses of a few seconds at most, as when a flow moves onto an idle tunnel that drops data unseen.
 
 **Tried and dropped.** The fading sum on paced links too. The tests of a limit then passed for a failure, and `flap-own-overload-taken-for-failure` swung in 13 draws of 100.
 Testing an idle tunnel with padding before each move onto it was set aside on paper, since every first move would wait half a second.

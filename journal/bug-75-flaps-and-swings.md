@@ -53,7 +53,7 @@ So the plain family did not improve. Its lines have no bursts, swings or deep bu
 
 ## Swings that no inferred failure caused
 
-A Claude model read the traces of 14 of the 16 swings in the 8,000 seeds from 9400000. The guess had been that they came from windows that an inferred failure opens. Only one or two did.
+A Claude model read the traces of the 16 swings in the 8,000 seeds from 9400000. The guess had been that they came from windows that an inferred failure opens. Only three did.
 
 | seeds | what happened | fix |
 |---|---|---|
