@@ -12,4 +12,4 @@ The rule itself has to stay in this release: it keeps traffic to port 65535 from
 **Test.** `a_downgrade_leaves_only_rules_that_the_last_release_can_delete_and_they_still_guard` runs the script. It replaces the test that was expected to fail. With 0d14617 itself, the use of the processor fell from 2.6 s in 3 s to 0.02 s.
 That run also showed that the first version deleted all the host's rules, as `ip rule show protocol 78` filters nothing. The test had listed them the same way, and now compares the others too.
 
-**Cost.** One more restart in a downgrade. The script's calls to systemd have not been run.
+**Cost.** One more restart in a downgrade. Under systemd 252, a downgrade of an exit's IPv4 client and the upgrade after it each lost none of 600 pings.

@@ -25,6 +25,13 @@ Sampled daemons had 300 to 1,700 kernel routes, under 0d14617 too, where blocks 
 The spinning is gone from the profile, but these runs are too few and too noisy to show a gain, and the two that never converged are not explained. A daemon still takes about 0.5 s of processor time to converge, against 0.25 to 0.46 s.
 A daemon with a host of its own does not share these locks.
 
+A later series had a fresh machine of 32 cores to itself, with `bench-fleet`'s 900 quiet daemons for 20 s, in turn. The gap is a fifth there, and the daemons then use the same time, 1.8 to 1.9% of a core each.
+
+| build | seconds to converge | the machine waited for its host, s |
+|---|---|---|
+| 0d14617 | 13.8, 13.1, 12.3; the lab called all three invalid | 71, 117, 125 |
+| c93bef7 | 13.9, 16.1, 15.6 | 10, 24, 17 |
+
 **Wrong guesses.** The dumps of routes during a backlog (bug 30), the search for long paths (13), and requests for seqnos (10). None shows in the profile.
 
 **Tests.** `a_first_start_does_not_search_the_interfaces_for_settings_of_an_earlier_run`, which failed before, and `a_large_fleets_prefixes_are_saved_at_once_and_then_together`. The rest needs a whole machine, and is speed, so it is left to `scripts/bench-fleet`.

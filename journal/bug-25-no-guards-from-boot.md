@@ -8,6 +8,6 @@
 
 **Fix.** `neap guard` puts them back from the state file, and a unit runs it before the network. Starting the daemon itself that early was rejected, as it would then stop after the network. The host has no addresses yet at that time, so a daemon that fails to start fits the rules to them, or an exit's client could not answer SSH.
 
-**Test.** `guards_stand_from_the_boot_and_a_daemon_that_cannot_start_locks_nobody_out`. The unit itself has not been run under systemd.
+**Test.** `guards_stand_from_the_boot_and_a_daemon_that_cannot_start_locks_nobody_out`. The package also ran by hand under systemd 252, in two containers. After a boot with an error in the configuration, the unit had set the guards, and both the overlay's and the exit's traffic were refused. Restarts, a reinstall, the watchdog and a purge worked too.
 
 **Cost.** An exit's client has no Internet from the boot until its daemon runs.
