@@ -145,6 +145,33 @@ fn drafts_and_edited_copies_beside_the_configurations_are_left_alone() {
 }
 
 #[test]
+fn a_slip_in_a_generated_file_does_not_make_it_anothers() {
+    let slips: [(&str, &[u8]); 4] =
+        [("", b"site = fra\n"), ("", b"addresses = [\n"), ("", b"# K\xf6ln\n"), ("\u{feff}", b"")];
+    for (before, after) in slips {
+        let desk = Desk::new();
+        desk.write(&nodes(&["a", "gone"])).unwrap();
+        for file in ["out/a.toml", "out/gone.toml"].map(|it| desk.path(it)) {
+            let text = fs::read_to_string(&file).unwrap();
+            let (head, rest) = text.split_at(text.find("addresses").unwrap());
+            fs::write(file, [before.as_bytes(), head.as_bytes(), after, rest.as_bytes()].concat()).unwrap();
+        }
+        let expected = Written { changed: 1, removed: 1, ..Written::default() };
+        assert_eq!(desk.write(&nodes(&["a"])), Ok(expected), "{before:?} {after:?}");
+    }
+
+    // Without its name or its id, nothing shows whose it is.
+    for (right, wrong) in [("id = 1", "id = 1x"), ("id = 1", "id = 1\nid = 7"), ("\"a\"", "a")] {
+        let desk = Desk::new();
+        desk.write(&nodes(&["a"])).unwrap();
+        let text = fs::read_to_string(desk.path("out/a.toml")).unwrap().replacen(right, wrong, 1);
+        fs::write(desk.path("out/a.toml"), &text).unwrap();
+        assert!(desk.write(&nodes(&["a"])).unwrap_err().contains("has been changed"), "{wrong}");
+        assert_eq!(fs::read_to_string(desk.path("out/a.toml")).unwrap(), text);
+    }
+}
+
+#[test]
 fn the_id_that_a_renumbered_node_had_goes_to_no_other() {
     let desk = Desk::new();
     for names in [&["a", "db", "c"][..], &["a", "db=20", "c"], &["a", "db=21", "c", "new"]] {

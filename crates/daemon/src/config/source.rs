@@ -27,6 +27,15 @@ pub type Text = Spanned<String>;
 
 /// Reads a file that someone wrote. `remedy` is for one that cannot be opened.
 pub fn read(file: &Path, remedy: &str) -> Result<String, Error> {
+    let message = "it is not UTF-8; save it as UTF-8".into();
+    String::from_utf8(read_bytes(file, remedy)?).map_err(|_| Error {
+        file: file.to_owned(),
+        line: None,
+        message,
+    })
+}
+
+pub(super) fn read_bytes(file: &Path, remedy: &str) -> Result<Vec<u8>, Error> {
     let refuse = |message| Error { file: file.to_owned(), line: None, message };
     let mut bytes = Vec::new();
     let size = File::open(file)
@@ -35,7 +44,7 @@ pub fn read(file: &Path, remedy: &str) -> Result<String, Error> {
     if size as u64 > MAX_FILE_MIB << 20 {
         return Err(refuse(format!("it is over {MAX_FILE_MIB} MiB; is it the right file?")));
     }
-    String::from_utf8(bytes).map_err(|_| refuse("it is not UTF-8; save it as UTF-8".into()))
+    Ok(bytes)
 }
 
 pub struct Source<'a> {

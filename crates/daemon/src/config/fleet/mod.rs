@@ -15,7 +15,7 @@ use anyhow::{Context, bail, ensure};
 use serde::Deserialize;
 
 use self::ids::Ids;
-use super::source::{Source, read};
+use super::source::{Source, read, read_bytes};
 
 /// A file is replaced or removed only if it begins like this, and has a name and an id that the ids file knows together.
 const MARK: &str = "# Written by `neap fleet`. Edit the inventory, not this file.\n";
@@ -46,7 +46,11 @@ pub fn write(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow
         let (file, is_there, ids_file) =
             (file.display(), file.symlink_metadata().is_ok(), ids_file.display());
         match present.get(name) {
-            None => ensure!(!is_there, "{file} was not written by `neap fleet`; move it away"),
+            None => ensure!(
+                !is_there,
+                "{file} was not written by `neap fleet`, or its first line, `name` or `id` has been changed, \
+                 or it cannot be read; move it away"
+            ),
             Some(old) if is_known(name, old) || old.text == *config => {}
             Some(old) if known.is_none() => ensure!(
                 ids.has_given(name, old.id),
@@ -102,9 +106,12 @@ impl Marked {
             name: String,
             id: u16,
         }
-        // The keys that matter come first, and a fleet's tables can be long.
-        let head: Head =
-            toml::from_str(text.strip_prefix(MARK.trim_end())?.split("\n[").next()?.trim_end()).ok()?;
+        // Only the two lines that matter are read, so a slip elsewhere does not make the file another's.
+        let head = text.trim_start_matches('\u{feff}').strip_prefix(MARK.trim_end())?.split("\n[").next()?;
+        let matters =
+            |line: &&str| line.split_once('=').is_some_and(|it| matches!(it.0.trim(), "name" | "id"));
+        let lines: Vec<_> = head.lines().filter(matters).map(str::trim_end).collect();
+        let head: Head = toml::from_str(&lines.join("\n")).ok()?;
         (head.name == name).then_some(Self { id: head.id, text })
     }
 }
@@ -117,7 +124,8 @@ fn marked_files(out: &Path) -> io::Result<BTreeMap<String, Marked>> {
     };
     let generated = |entry: fs::DirEntry| {
         let name = entry.file_name().to_str()?.strip_suffix(".toml")?.to_owned();
-        let marked = Marked::parse(&name, read(&entry.path(), "").ok()?)?;
+        let marked =
+            Marked::parse(&name, String::from_utf8_lossy(&read_bytes(&entry.path(), "").ok()?).into())?;
         Some((name, marked))
     };
     Ok(entries.collect::<io::Result<Vec<_>>>()?.into_iter().filter_map(generated).collect())
