@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left as it is.** The lab still calls a run valid however long its daemons waited for a core, and prints that wait. The promises hold for starved daemons too, so calling such a run invalid would excuse what it broke.
+**Starved daemons.** The lab called a run valid however long its daemons waited for a core. It is now invalid if the mean one waited over half of the time (`a_run_whose_daemons_mostly_waited_for_a_core_is_invalid`). The promises hold for starved daemons too, so the report keeps its verdicts, and the limit is high: runs that waited 2 to 11% stay valid, and one of 900 daemons that waited 80% does not. One starved daemon among many spoils no run, as that is a fault which the others must bear.

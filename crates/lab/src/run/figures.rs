@@ -18,6 +18,8 @@ const SENDER_MAX_LIMIT_MS: f64 = 350.0;
 const EVENT_MAX_LIMIT_MS: f64 = 500.0;
 /// A tenth of the loss that ends calm. Control packets are lost with the probes, and daemons would notice more.
 const TRANSPORT_LOSS_LIMIT: f64 = 1e-4;
+/// If the mean daemon waits for a core for more of the time than this, delays and failures are mostly the machine's.
+const STARVED_LIMIT_PERCENT: f64 = 50.0;
 
 /// How late something happened, or how long it took, in nanoseconds.
 #[derive(Clone, Serialize, Deserialize)]
@@ -371,8 +373,18 @@ impl RunFigures {
                 TRANSPORT_LOSS_LIMIT * 100.0
             )
         });
-        failed.map(reason).chain(loss).collect()
+        failed.map(reason).chain(loss).chain(starvation(self.daemon.starved_percent)).collect()
     }
+}
+
+fn starvation(percent: Spread) -> Option<String> {
+    (percent.mean > STARVED_LIMIT_PERCENT).then(|| {
+        format!(
+            "the daemons fell behind: the mean one waited for a core {:.0}% of the time, limit {STARVED_LIMIT_PERCENT}%; \
+             use a smaller --scale, more cores or a quieter machine",
+            percent.mean
+        )
+    })
 }
 
 impl std::fmt::Display for RunFigures {
@@ -423,5 +435,16 @@ impl std::fmt::Display for RunFigures {
             self.lab_cores,
             self.cores
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_whose_daemons_mostly_waited_for_a_core_is_invalid() {
+        assert_eq!(starvation(Spread::of(vec![2.0, 10.0, 90.0])), None);
+        assert!(starvation(Spread::of(vec![70.0, 90.0])).unwrap().contains("waited for a core 80%"));
     }
 }
