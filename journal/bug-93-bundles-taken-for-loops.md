@@ -17,5 +17,5 @@ At first one mark in the whole run was enough. The tester of the fix, a Claude m
 
 **A path that strips the mark for under 20 s** still hid its tracers, and the verdict was "held". The sender's capture now notes each marked tracer as it leaves, so a lookalike that arrives in its place counts, and the loop is caught.
 A host may strip the mark before its own capture. That shows when a tracer gets somewhere without having been seen on the way. Until that tunnel's next mark, a loop that its lookalikes would make then gives `NOT SHOWN`. `a_loop_is_caught_or_not_judged_while_a_path_takes_marks_off_for_a_moment` has both; it needs the two new kinds of event, so it could not be run on the old code.
-If a host strips the mark and no tracer at all gets through that tunnel meanwhile, nothing shows it.
+If a host strips the mark and no tracer at all gets through that tunnel meanwhile, nothing shows it. The records are then the same as those of a tracer that was dropped beside two bundles, so calling them `NOT SHOWN` would do that to every busy run with a fault, which was this bug. Marked beacons would show only a host that strips all traffic, and be lost on a path that drops marks. It stays open, with `a_loop_is_not_passed_while_both_its_hosts_take_marks_off_and_no_tracer_gets_through` expected to fail.
 On three real daemons with some 4,000 lookalikes in 24 s, loop freedom held. With two hosts stripping the mark for 6 s of that, it was not shown.

@@ -222,6 +222,19 @@ fn a_loop_is_caught_or_not_judged_while_a_path_takes_marks_off_for_a_moment() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a loop without marks looks like bundles")]
+fn a_loop_is_not_passed_while_both_its_hosts_take_marks_off_and_no_tracer_gets_through() {
+    let marked = [76, 84].into_iter().fold(Run::honest(), |run, second| {
+        let run = run.with(A, second * SECOND, Event::Tracer { from: B, source: B });
+        run.with(B, second * SECOND, Event::Tracer { from: A, source: A })
+    });
+    // The tracer goes from `a` to `b` and back, and is dropped there.
+    let step = |from| Event::Lookalike { from, source: A };
+    let findings = marked.with(B, 80_100 * MS, step(A)).with(A, 80_110 * MS, step(B)).findings();
+    assert_ne!(exit_code(&findings), 0, "known issue: a loop without marks looks like bundles");
+}
+
+#[test]
 fn a_slow_clock_does_not_put_a_tracer_into_the_slot_before() {
     let step = |from| Event::Tracer { from, source: A };
     // One tracer goes from `b` to `d`, and the next from `d` to `b`, whose clock is 90 ms slow.
