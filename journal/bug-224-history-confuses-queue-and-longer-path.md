@@ -14,6 +14,8 @@
 
 **Cost.** A very even queue shows after about twenty seconds, where it took ten. The node names a gap meanwhile. A path that grows longer in one direction only, while its jitter is over 2 ms, may be told as a queue and then as delay.
 
-**Left.** A queue that never varies is told as a longer path, and so may one that stands in both directions. In one of the first 96 runs, with the cores far overloaded, the link took the longer path for its own overload and set a limit for 10 s. The history repeated that.
+**What cannot be told apart.** A queue that never varies gives the two ends the same timestamps as a longer path, and one that stands both ways may. Its entry is a `delay`, whose figures are true. The line now says that the cause may be either (`a_rise_in_delay_is_not_put_down_to_a_longer_path_alone`).
+
+**Left.** In one of the first 96 runs, with the cores far overloaded, the link took the longer path for its own overload and set a limit for 10 s. The history repeated that.
 
 **A wrong turn.** The first fix let a rise turn with up to half of its queue still standing, which would have hidden more real queues. It now allows an eighth.

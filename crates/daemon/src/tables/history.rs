@@ -131,7 +131,9 @@ fn event(event: &Event, dest: &str) -> String {
                 Some(Direction::Out) => " out",
                 Some(Direction::Back) => " back",
             };
-            format!("delay{way} from {} to {}", millis(Some(*from_ms)), millis(Some(*to_ms)))
+            // No measurement at the two ends tells these apart.
+            let why = if to_ms > from_ms { ": a longer path, or a buffer that stays full" } else { "" };
+            format!("delay{way} from {} to {}{why}", millis(Some(*from_ms)), millis(Some(*to_ms)))
         }
         Event::Loss { from, to } => format!("loss from {} to {}", percent(from), percent(to)),
         Event::Queue { from_ms, to_ms } => {
@@ -182,5 +184,17 @@ fn event(event: &Event, dest: &str) -> String {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rise_in_delay_is_not_put_down_to_a_longer_path_alone() {
+        let words = |from_ms, to_ms| event(&Event::Delay { direction: None, from_ms, to_ms }, "");
+        assert!(words(1.0, 40.0).ends_with("40.00 ms: a longer path, or a buffer that stays full"));
+        assert_eq!(words(40.0, 1.0), "delay from 40.00 ms to 1.00 ms");
     }
 }
