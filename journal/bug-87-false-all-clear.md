@@ -15,7 +15,9 @@ The asker keeps the spells in which a prefix had no known node, and makes an ent
 
 **Considered.** Matching a renamed peer by its neighbour needs no new entry, but blames a parallel tunnel. Writing every first route after a start would close most gaps, at 900 entries a start.
 
-**Left.** A rename that a node of 0d14617 made is in no file, and its files do not show what a full disk lost. `history NAME --local` lacks the entries from before that node took the name.
+**The files of 0d14617** show neither a rename nor what a full disk lost. So a time in one of its runs is a gap, going by the version in the run's `started`. So is a past run whose `started` has rolled out. The entries still show. Cases of the same test, and `a_past_run_whose_start_has_rolled_out_may_have_been_an_older_releases`, cover that.
+
+**Left.** `history NAME --local` lacks the entries from before that node took the name.
 
 **The fix caused a bug.** The tester of these fixes, a Claude model, found that a longer prefix which came and went was credited with all earlier times, since only its going made an entry. Now neither does while it is idle, and its lifetime is a gap: `a_longer_prefix_that_came_and_went_is_not_credited_with_earlier_times`.
 

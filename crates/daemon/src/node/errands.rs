@@ -164,6 +164,7 @@ impl Node {
             time: jiff::Timestamp::now(),
             has_just_changed: self.recorder.holds_change_for(traffic),
             left_out: self.recorder.left_out(),
+            lasting: self.recorder.lasting(&self.peers, &self.router),
             undecided: self.recorder.undecided(&self.peers),
             ..Present::default()
         };

@@ -2,7 +2,7 @@
 //!
 //! A rate limit for each [`Class`] bounds the work, and keeps a storm from pushing out what came before it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -50,8 +50,7 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     pub fn named(&self, node: NodeId) -> Named {
-        let name = self.router.record(node).map_or_else(|| format!("node {node}"), |it| it.name.clone());
-        Named { id: node.0, name }
+        named(self.router, node)
     }
 
     fn class_of_route(&self, dest: NodeId) -> Class {
@@ -114,6 +113,13 @@ pub struct Recorder {
     time: Timestamp,
     next_look: Time,
     next_count: Time,
+}
+
+fn named(router: &Router, node: NodeId) -> Named {
+    Named {
+        id: node.0,
+        name: router.record(node).map_or_else(|| format!("node {node}"), |it| it.name.clone()),
+    }
 }
 
 fn wall_clock() -> Timestamp {
@@ -419,6 +425,29 @@ impl Recorder {
         peers.iter().filter_map(of_peer).chain(drafted).collect()
     }
 
+    /// Each tunnel's present loss and queue, as steps from that level. It leaves out those whose entries are on their way.
+    pub fn lasting(&self, peers: &Peers, router: &Router) -> Vec<entry::Entry> {
+        let drafted = BTreeSet::from_iter(self.drafts.iter().filter_map(|it| it.1.tunnel.as_ref()));
+        let mut entries = Vec::new();
+        for (link, peer) in peers.iter().filter(|it| !drafted.contains(&it.1.name)) {
+            let Some(tunnel) = self.tunnels.get(&link).filter(|it| it.serial == peer.serial) else {
+                continue;
+            };
+            let (loss, queue) = (tunnel.loss.level(), tunnel.queue.level());
+            let events = [
+                entry::Event::Loss { from: loss, to: loss },
+                entry::Event::Queue { from_ms: queue, to_ms: queue },
+            ];
+            entries.extend(events.into_iter().filter(entry::Event::is_trouble).map(|event| entry::Entry {
+                time: self.time,
+                tunnel: Some(peer.name.clone()),
+                node: router.last_neighbour(link).map(|id| named(router, id)),
+                event,
+            }));
+        }
+        entries
+    }
+
     pub fn stop(&mut self, context: Context<'_>) {
         let now = context.now;
         for (link, _) in context.peers.iter() {
@@ -492,7 +521,7 @@ impl Recorder {
             for wait in tunnel.queue.read(self.time, view.queue.as_secs() * 1e3, distance, QUEUE_MS) {
                 match wait {
                     Wait::Queue(step) => steps.push((step.began, queue_step(step))),
-                    Wait::LongerPath(step) if DELAY_MS.parts(step.from, step.to) => {}
+                    Wait::LongerPath(step) if DELAY_MS.parts(step.from, step.to) => tunnel.delay.expect(step),
                     // It makes no step in the delay, but was enough to count as a queue.
                     Wait::LongerPath(step) => steps.push((step.began, delay(None, step))),
                 }

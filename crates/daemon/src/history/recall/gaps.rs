@@ -6,7 +6,7 @@ use jiff::{SignedDuration, Timestamp};
 
 use super::{Parts, Present, USUAL_AFTER, is_start, route};
 use crate::control::errand::{Recall, Traffic};
-use crate::control::history::{Class, Entry, Event};
+use crate::control::history::{Class, Entry, Event, LEAST_LOSS, LEAST_QUEUE_MS};
 
 /// One count of entries that were left out covers ten seconds, and a lasting overload is noted again after a minute.
 const LEFT_OUT_HIDES: SignedDuration = SignedDuration::from_secs(70);
@@ -28,19 +28,60 @@ fn end(entry: &Entry) -> Timestamp {
     lasted.and_then(|it| entry.time.checked_add(it).ok()).unwrap_or(Timestamp::MAX)
 }
 
+fn seconds(from: Timestamp, to: Timestamp) -> f64 {
+    to.duration_since(from).as_secs_f64()
+}
+
+fn stepped_by(entry: &Entry) -> Option<f64> {
+    if let Event::ClockStep { by_s, .. } = entry.event { Some(by_s) } else { None }
+}
+
 /// Whether the entry is of a step of the clock that has misplaced entries about the time. That is the run until then, and
 /// after a step back also the time until those entries are past.
 fn misplaces(entry: &Entry, begins: Timestamp, ends: Timestamp) -> bool {
     let Event::ClockStep { by_s, uptime_s } = entry.event else { return false };
-    let after = |time: Timestamp| time.duration_since(entry.time).as_secs_f64();
+    let after = |time| seconds(entry.time, time);
     after(ends) >= -uptime_s && after(begins) <= (-by_s).clamp(0.0, USUAL_AFTER.as_secs_f64())
+}
+
+/// A step that may have put entries on the wrong side of the time, though they are not of its own run. Earlier runs may
+/// have had the same wrong clock, so that is any later step if there is an entry within its reach.
+fn later_step<'a>(parts: &Parts<'a>, begins: Timestamp, ends: Timestamp) -> Option<&'a Entry> {
+    let steps = || parts.all().filter(|it| it.time >= begins).filter_map(|it| Some((it, stepped_by(it)?)));
+    let reach: f64 = steps().map(|it| it.1.abs()).sum();
+    let is_near = |it: &Entry| {
+        stepped_by(it).is_none() && seconds(it.time, begins).max(seconds(ends, it.time)) <= reach
+    };
+    steps().next().filter(|_| parts.all().any(is_near)).map(|it| it.0)
+}
+
+/// After a step back, entries by the two clocks are mingled. If one of them is a trouble, their order no longer shows
+/// whether that lasts, for the rest of the run.
+fn mingling_step<'a>(parts: &Parts<'a>, begins: Timestamp) -> Option<&'a Entry> {
+    let earlier = || parts.all().filter(|it| it.time <= begins);
+    let started = earlier().rfind(|it| is_start(it)).map_or(Timestamp::MIN, |it| it.time);
+    earlier().find(|step| {
+        let Some(back) = stepped_by(step).map(|by| -by).filter(|&back| seconds(step.time, started) <= back)
+        else {
+            return false;
+        };
+        let is_mingled =
+            |it: &&Entry| stepped_by(it).is_none() && (0.0..=back).contains(&seconds(step.time, it.time));
+        let mingled = || earlier().filter(is_mingled);
+        mingled().nth(1).is_some() && mingled().any(|it| it.event.is_trouble() && !is_start(it))
+    })
+}
+
+/// The releases before 0.3 left no sign of what a full disk lost, or of a peer's new name.
+fn marks_no_losses(entry: &Entry) -> bool {
+    matches!(&entry.event, Event::Started { version } if version.starts_with("0.2."))
 }
 
 /// The start after a run whose last entries may be missing and may have been about the time. That is any run without an
 /// entry for its stop, as one that was killed or whose disk was full.
 fn start_after_loss<'a>(parts: &Parts<'a>, begins: Timestamp, ends: Timestamp) -> Option<&'a Entry> {
     let (mut last, mut has_stopped) = (None, false);
-    for entry in parts.before.iter().chain(parts.during).chain(parts.after) {
+    for entry in parts.all() {
         if is_start(entry) {
             let is_near = |last| ends.duration_since(last) > -LAST_WORDS;
             if !std::mem::take(&mut has_stopped) && entry.time >= begins && last.is_some_and(is_near) {
@@ -75,8 +116,10 @@ pub(super) fn gaps(
     if begins < whole_from {
         gaps.push(format!("has no history from before {}", utc(whole_from)));
     }
-    let mut all = parts.before.iter().chain(parts.during).chain(parts.after);
-    if let Some(step) = all.find(|it| misplaces(it, begins, ends)) {
+    let step = parts.all().find(|it| misplaces(it, begins, ends));
+    if let Some(step) =
+        step.or_else(|| later_step(parts, begins, ends)).or_else(|| mingling_step(parts, begins))
+    {
         gaps.push(format!("has entries at wrong times, as its clock was stepped at {}", utc(step.time)));
     }
     if present.has_just_changed {
@@ -106,8 +149,27 @@ pub(super) fn gaps(
             utc(start.time)
         ));
     }
-    if around().any(|it| leaves_out(it, [Class::Tunnels, Class::Overloads])) {
+    let hides_trouble = |it: &&Entry| leaves_out(it, [Class::Tunnels, Class::Overloads]);
+    // An entry that came too fast is made again while its trouble lasts. One that the disk lost is not.
+    let was_lost = |it: &&Entry| matches!(it.event, Event::LeftOut { lasted_s: Some(_), .. });
+    if around().any(|it| hides_trouble(&it)) {
         gaps.push("left out entries about that time, as they came too fast or its disk failed".into());
+    } else if let Some(lost) = parts.leading_up().filter(hides_trouble).find(was_lost) {
+        gaps.push(format!(
+            "cannot tell of troubles that began before {} and lasted, as its disk lost entries of that run",
+            utc(end(lost))
+        ));
+    }
+    let starts = || parts.all().filter(|it| is_start(it));
+    let running = starts().rfind(|it| it.time <= begins);
+    if running
+        .into_iter()
+        .chain(starts().filter(|it| begins < it.time && it.time <= ends))
+        .any(marks_no_losses)
+    {
+        gaps.push("ran an older release then, whose history does not show what it lacks".into());
+    } else if running.is_none() && begins >= whole_from && starts().next().is_some() {
+        gaps.push("may have run an older release then, whose history does not show what it lacks".into());
     }
     if !matches!(question.traffic, Traffic::Entering(_) | Traffic::Passing(_)) {
         return gaps;
@@ -130,4 +192,27 @@ pub(super) fn gaps(
         }
     }
     gaps
+}
+
+/// The tunnels that had a loss or a queue at the time, of which the entry has rolled out of the files. The next entry on
+/// the matter shows that, or else the `present` does.
+pub(super) fn outlasted<'a>(
+    parts: &Parts<'a>,
+    present: &'a Present,
+    whole_from: Timestamp,
+) -> Vec<&'a Entry> {
+    let has_rolled = parts.before.iter().rfind(|it| is_start(it)).is_none_or(|it| it.time < whole_from);
+    let mut seen = BTreeSet::new();
+    let mut is_first_and_troubled = |entry: &'a Entry| {
+        let (matter, was_trouble) = match entry.event {
+            Event::Loss { from, .. } => ("loss", from >= LEAST_LOSS),
+            Event::Queue { from_ms, .. } => ("queue", from_ms >= LEAST_QUEUE_MS),
+            _ => return false,
+        };
+        seen.insert((parts.names.of(entry), matter)) && was_trouble
+    };
+    parts.leading_up().for_each(|it| _ = is_first_and_troubled(it));
+    let later = parts.during.iter().chain(parts.after).chain(&present.lasting);
+    let rest_of_run = later.take_while(|it| has_rolled && !is_start(it));
+    rest_of_run.filter(|it| is_first_and_troubled(it)).collect()
 }

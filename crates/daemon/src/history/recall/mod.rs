@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::{SignedDuration, Timestamp};
 
-use self::gaps::gaps;
+use self::gaps::{gaps, outlasted};
 use self::names::Names;
 use super::servers::Keepers;
 use crate::control::errand::{Recall, Recalled, Traffic};
@@ -37,6 +37,8 @@ pub(crate) struct Present {
     pub left_out: Vec<Entry>,
     /// The tunnels whose packets have begun to take longer, and since when, if the cause is not known yet.
     pub undecided: Vec<(String, Timestamp)>,
+    /// Each tunnel's loss and queue as they were last noted, in the form of steps that go nowhere.
+    pub lasting: Vec<Entry>,
 }
 
 /// The entries before, in and after the time that is asked about, each the earliest first.
@@ -73,6 +75,10 @@ pub(super) fn may_bear_on(traffic: &Traffic, entry: &Entry) -> bool {
 }
 
 impl<'a> Parts<'a> {
+    fn all(&self) -> impl DoubleEndedIterator<Item = &'a Entry> + use<'a> {
+        self.before.iter().chain(self.during).chain(self.after)
+    }
+
     /// The entries of the run that was going on at the start, the latest first.
     fn leading_up(&self) -> impl Iterator<Item = &'a Entry> + use<'a> {
         self.before.iter().rev().take_while(|it| !is_start(it))
@@ -220,6 +226,10 @@ pub(super) fn recall(
     gaps.extend(present.undecided.iter().filter(is_asked_about).map(|(tunnel, _)| {
         format!("cannot tell yet whether its tunnel {tunnel} has a queue or a longer path; ask again")
     }));
+    let untold = outlasted(&parts, present, whole_from).into_iter().filter(|it| is_crossed(it));
+    gaps.extend(BTreeSet::from_iter(untold.filter_map(|it| parts.names.of(it))).into_iter().map(|tunnel| {
+        format!("had a loss or a queue on its tunnel {tunnel}, from before its history begins")
+    }));
     Recalled {
         entries: during[earlier..].iter().copied().cloned().collect(),
         earlier,
@@ -301,9 +311,13 @@ mod tests {
         assert_eq!(told(entries, 140, 145, 0), ("c".into(), vec![], vec![]));
     }
 
+    fn start(second: i64, version: &str) -> Entry {
+        Entry { node: None, ..entry(second, None, Event::Started { version: version.into() }) }
+    }
+
     /// What the node says about the seconds from 110 to 120, if its history is whole from the given second on.
     fn asked(more: &[Entry], whole_from: i64) -> Recalled {
-        let mut entries = [&history(), more].concat();
+        let mut entries = [&[start(0, "0.3.0")], &history()[..], more].concat();
         entries.sort_by_key(|it| it.time);
         let (since, until) = (Some(at(110)), Some(at(120)));
         let question = Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10 };
@@ -321,7 +335,18 @@ mod tests {
         let step = |second, by_s, uptime_s| own(second, Event::ClockStep { by_s, uptime_s });
         for (more, whole_from, words) in [
             (vec![step(700, 600.0, 590.0)], 0, "clock"),
-            (vec![step(700, 600.0, 570.0), step(100, 600.0, 50.0), step(100, -9.0, 50.0)], 0, ""),
+            (vec![step(700, 9.0, 570.0), step(100, 600.0, 50.0), step(100, -9.0, 50.0)], 0, ""),
+            // An earlier run may have had the same clock.
+            (vec![step(700, 600.0, 570.0)], 0, "clock"),
+            (vec![step(700, -6.0, 5.0), step(800, -6.0, 5.0)], 0, "clock"),
+            // The start is by the clock before the step, and hides the troubles at 50 and 60.
+            (vec![step(40, -30.0, 5.0), started(65), entry(70, None, Event::Up)], 0, "clock"),
+            (vec![step(40, -30.0, 5.0), started(71)], 0, ""),
+            (vec![step(10, -30.0, 5.0), started(35), entry(36, Some("b"), Event::Up)], 0, ""),
+            (vec![lost(10, Some(1.0))], 0, "lost entries of that run"),
+            (vec![lost(10, Some(1.0)), started(20)], 0, ""),
+            (vec![start(20, "0.2.0"), own(300, Event::Stopped), started(301)], 0, "older release"),
+            (vec![start(20, "0.2.0"), started(30)], 0, ""),
             (vec![step(100, -11.0, 50.0)], 0, "clock"),
             (vec![], 110, ""),
             (vec![], 111, "no history from before"),
@@ -344,6 +369,40 @@ mod tests {
                 "{more:?} {gaps:?}"
             );
         }
+    }
+
+    /// The gaps for the seconds from 110 to 120, if the entries before the given second have rolled out of the files.
+    fn gaps_after_rolling(more: &[Entry], whole_from: i64, queue_ms: f64) -> String {
+        let mut entries = [&history(), more].concat();
+        entries.retain(|it| it.time >= at(whole_from));
+        let (since, until) = (Some(at(110)), Some(at(120)));
+        let question = Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10 };
+        let lasting = vec![entry(1000, Some("b"), Event::Queue { from_ms: queue_ms, to_ms: queue_ms })];
+        let present = Present { time: at(1000), next_hop: by("c"), lasting, ..Present::default() };
+        recall(entries, at(whole_from), &question, &present).gaps.unwrap().concat()
+    }
+
+    #[test]
+    fn a_past_run_whose_start_has_rolled_out_may_have_been_an_older_releases() {
+        assert_eq!(gaps_after_rolling(&[], 40, 0.0), "");
+        assert!(
+            gaps_after_rolling(&[start(300, "0.3.0")], 40, 0.0).contains("may have run an older release")
+        );
+    }
+
+    #[test]
+    fn a_trouble_whose_entry_has_rolled_out_is_a_gap_for_as_long_as_it_lasted() {
+        // The loss on `b` lasts from 50 to 150.
+        assert!(gaps_after_rolling(&[], 55, 0.0).contains("tunnel b"));
+        assert!(gaps_after_rolling(&[], 40, 30.0).contains("tunnel b"), "its queue still lasts");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a slow host's entry has rolled out")]
+    fn a_slow_host_whose_entry_has_rolled_out_is_a_gap() {
+        let host = |second, ms| Entry { node: None, ..entry(second, None, Event::HostDelay { ms }) };
+        let gaps = gaps_after_rolling(&[host(30, 20.0), host(300, 0.0)], 40, 0.0);
+        assert!(!gaps.is_empty(), "known issue: a slow host's entry has rolled out");
     }
 
     #[test]
