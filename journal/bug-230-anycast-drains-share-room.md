@@ -1,4 +1,4 @@
-# Bug 230: two drains of anycast nodes count on the same room (open)
+# Bug 230: two drains of anycast nodes count on the same room
 
 **Found** by the third tester of the operator's tools, a Claude model that had not written the code, on real daemons. 0d14617 has it too.
 
@@ -6,4 +6,8 @@
 
 **Cause.** Running connections stay with a drained node, so the first drain's traffic has not moved when its turn ends. The second check adds only its own node's traffic.
 
-**Next to try.** Add what other drained nodes still serve of the same prefixes to the demands, from their present node to the heir. The fix of bug 226 already asks their senders. No fix was built, and there is no test yet.
+**Fix.** The check places the traffic a second time, with what drained nodes still serve moved to their heirs (`map/later.rs`). That holds for any drain that moves traffic or gives up a prefix, and for any shared prefix. One placement for both would count on room that is only freed later. A shortage that would come without this drain too is not held against it.
+
+**Test.** `connections_that_have_stayed_with_a_drained_node_count_against_the_drains_that_they_bear_on`.
+
+**Cost.** A node that stays drained for long, with connections, keeps their room on the way to its heir from other drains.

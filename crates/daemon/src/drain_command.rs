@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use neap::control::{self, Connections, Drained, Peer, Request, Status};
+use neap::map::shared::Shared;
 use neap::map::survey::{self, Verdict};
 use neap::map::turn::Turn;
 use neap::map::watch::Watch;
@@ -59,7 +60,7 @@ pub fn drain(mut args: Args) -> anyhow::Result<()> {
         .then(|| Turn::take(socket, target.names.first().map(String::as_str), tell))
         .transpose()?;
     let verdict = (!force).then(|| survey::drain(socket, &target.names, check)).transpose()?;
-    let Verdict { moved_mbit, unknown_mbit, obstacles, watch } = verdict.unwrap_or_default();
+    let Verdict { moved_mbit, unknown_mbit, obstacles, watch, shared } = verdict.unwrap_or_default();
     if unknown_mbit > 0.0 {
         warn(format!(
             "{unknown_mbit:.1} Mbit/s of this node's own traffic is not counted, as its far ends did not say whether it would move"
@@ -82,7 +83,7 @@ pub fn drain(mut args: Args) -> anyhow::Result<()> {
     let mut passage = Passage::new(target, Duration::from_secs(wait.into()))?;
     let settle = |passage: &mut Passage<'_>| match wait {
         0 => Ok("drained; traffic is moving away".into()),
-        _ => passage.settle(watch.as_ref(), &tickets),
+        _ => passage.settle(watch.as_ref(), &shared, &tickets),
     };
     let mut outcome = settle(&mut passage)?;
     drop(turn);
@@ -90,6 +91,8 @@ pub fn drain(mut args: Args) -> anyhow::Result<()> {
         await_connections(&target.socket, Duration::from_secs(seconds.into()), &mut passage)?;
         if !passage.is_quiet() {
             outcome = settle(&mut passage)?;
+        } else if wait > 0 {
+            passage.check_stranded(&shared)?;
         }
         outcome += "\nall connections to this node's anycast addresses have ended";
     } else if target.peer.is_none()
@@ -253,22 +256,26 @@ impl<'a> Passage<'a> {
 
     /// Returns once no traffic has passed from before a look at the fleet until after it. Traffic that finds no other
     /// way comes back, as what is drained is a last resort.
-    fn settle(&mut self, watch: Option<&Watch>, tickets: &[Option<u64>]) -> anyhow::Result<String> {
+    fn settle(
+        &mut self,
+        watch: Option<&Watch>,
+        shared: &Shared,
+        tickets: &[Option<u64>],
+    ) -> anyhow::Result<String> {
         loop {
             while !self.is_quiet() && !self.is_late() {
                 std::thread::sleep(LOOK_EVERY);
                 self.look()?;
             }
             if let Some(watch) = watch {
+                let is_early = self.began.elapsed() < watch.moves_until;
                 self.check_harm(watch, tickets)?;
-                let stranded = watch.stranded(&self.target.socket.socket);
-                let stranded = stranded.context("drained, but cannot tell how the traffic fares")?;
-                ensure!(
-                    stranded.is_empty(),
-                    "drained, but traffic still needs this node:\n{}",
-                    stranded.join("\n")
-                );
+                if is_early {
+                    std::thread::sleep(watch.moves_until.saturating_sub(self.began.elapsed()));
+                    self.check_harm(watch, tickets)?;
+                }
             }
+            self.check_stranded(shared)?;
             let is_back = self.look()?;
             let wait = self.wait;
             ensure!(
@@ -280,6 +287,14 @@ impl<'a> Passage<'a> {
                 return Ok(format!("drained; the last packet passed after {took:.1} s"));
             }
         }
+    }
+
+    /// A shared prefix's traffic is delivered here and not relayed, so only its senders know whether it is back.
+    fn check_stranded(&self, shared: &Shared) -> anyhow::Result<()> {
+        let stranded = shared.stranded(&self.target.socket.socket);
+        let stranded = stranded.context("drained, but cannot tell how the traffic fares")?.join("\n");
+        ensure!(stranded.is_empty(), "drained, but traffic still needs this node:\n{stranded}");
+        Ok(())
     }
 
     /// Takes back what this command changed, if the traffic that went elsewhere is being lost.

@@ -117,11 +117,17 @@ pub struct Sender {
 
 /// The node that would serve a prefix next, and the traffic for it that the present one gets from the node that was asked.
 /// If no other would, it is the present one.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heir {
     pub prefix: IpNet,
     pub node: u16,
     pub mbit: f64,
+    /// The further nodes that could serve it, the nearest first. Only the heaviest prefixes have them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub others: Vec<u16>,
+    /// No other node would serve it, though one is known that has had it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_last: bool,
 }
 
 /// All that is sent from one prefix to one node.

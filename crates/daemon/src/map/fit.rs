@@ -23,12 +23,68 @@ const NOTHING_MBIT: f64 = 1e-6;
 const SHORTAGE_MS: f64 = 1e6;
 
 /// Paths that differ by less than this, in milliseconds, are equally likely to be used.
-const NOISE_MS: f64 = 1.0;
+pub(super) const NOISE_MS: f64 = 1.0;
 
 /// What is to be drained. Tunnels are given by their places in the map's list.
 pub enum Drain {
     Node(u16),
     Tunnels(BTreeSet<usize>),
+}
+
+impl Drain {
+    pub(super) const NOTHING: Self = Self::Tunnels(BTreeSet::new());
+}
+
+/// The tunnels that traffic may use while a drain is in force, by their places in the map's list.
+struct Open {
+    sound: Vec<bool>,
+    relayed: Vec<bool>,
+}
+
+impl Open {
+    fn new(map: &FleetMap, drain: &Drain) -> Self {
+        let relays = map
+            .nodes
+            .iter()
+            .filter(|it| !it.drained && !it.never_transit && it.state != NodeState::Unreachable);
+        let relays: BTreeSet<_> =
+            relays.map(|it| it.id).filter(|&id| !matches!(*drain, Drain::Node(it) if it == id)).collect();
+        let is_sound = |(index, it): (usize, &Tunnel)| {
+            !it.drained && !it.lossy && !matches!(drain, Drain::Tunnels(drained) if drained.contains(&index))
+        };
+        Self {
+            sound: map.tunnels.iter().enumerate().map(is_sound).collect(),
+            relayed: map.tunnels.iter().map(|it| relays.contains(&it.from_id)).collect(),
+        }
+    }
+
+    /// Whether it is open to the traffic that enters at `from`.
+    fn has(&self, tunnels: &[Tunnel], tunnel: usize, from: u16) -> bool {
+        self.sound[tunnel] && (self.relayed[tunnel] || tunnels[tunnel].from_id == from)
+    }
+}
+
+/// The delays between nodes while a drain is in force.
+pub(super) struct Distances<'a> {
+    network: Network<'a>,
+    open: Open,
+    /// The last sender that was asked about, and its search.
+    last: Option<(u16, Search)>,
+}
+
+impl<'a> Distances<'a> {
+    pub fn new(map: &'a FleetMap, drain: &Drain) -> Self {
+        Self { network: Network::new(&map.tunnels, |_| true), open: Open::new(map, drain), last: None }
+    }
+
+    /// It is infinite if only a last resort joins the two.
+    pub fn ms(&mut self, from: u16, to: u16) -> f64 {
+        let Self { network, open, last } = self;
+        last.take_if(|it| it.0 != from);
+        let toll = |tunnel| open.has(network.tunnels, tunnel, from).then_some(0.0);
+        let (_, best) = last.get_or_insert_with(|| (from, network.search(from, None, toll)));
+        best.get(usize::from(to)).filter(|it| it.0 < u64::MAX).map_or(f64::INFINITY, |it| it.0 as f64 / 1e3)
+    }
 }
 
 /// Traffic between two nodes that must leave a tunnel, or else get another node for one end.
@@ -62,6 +118,9 @@ pub struct Fit {
     /// The tunnels that would get clearly more than now, each with the capacity that it needs. The greatest gain is first.
     pub takers: Vec<(usize, f64)>,
 }
+
+/// By id, each node's distance in microseconds, and the last tunnel on its way.
+type Search = Vec<(u64, Option<usize>)>;
 
 /// A tunnel by itself, or all that share an uplink.
 #[derive(Clone, Copy, Default)]
@@ -124,14 +183,18 @@ impl<'a> Network<'a> {
 
     /// The shortest path over the tunnels that have a `toll`, which adds to their delay.
     fn shortest(&self, from: u16, to: u16, toll: impl Fn(usize) -> Option<f64>) -> Option<Vec<usize>> {
-        let mut best = vec![(u64::MAX, None); self.ids.max(usize::from(from.max(to)) + 1)];
+        let best = self.search(from, Some(to), toll);
+        let before = |&tunnel: &usize| best[usize::from(self.tunnels[tunnel].from_id)].1;
+        let &(_, last) = best.get(usize::from(to)).filter(|it| it.0 < u64::MAX)?;
+        Some(std::iter::successors(last, before).collect())
+    }
+
+    /// The search ends at `to`, if that is given.
+    fn search(&self, from: u16, to: Option<u16>, toll: impl Fn(usize) -> Option<f64>) -> Search {
+        let mut best = vec![(u64::MAX, None); self.ids.max(usize::from(from) + 1)];
         best[usize::from(from)].0 = 0;
         let mut open = BinaryHeap::from([Reverse((0, from))]);
-        while let Some(Reverse((distance, node))) = open.pop() {
-            if node == to {
-                let before = |&tunnel: &usize| best[usize::from(self.tunnels[tunnel].from_id)].1;
-                return Some(std::iter::successors(best[usize::from(to)].1, before).collect());
-            }
+        while let Some(Reverse((distance, node))) = open.pop().filter(|it| Some(it.0.1) != to) {
             let is_news = distance == best[usize::from(node)].0;
             for &(tunnel, next) in self.leaving.get(&node).filter(|_| is_news).into_iter().flatten() {
                 let Some(toll) = toll(tunnel) else { continue };
@@ -143,7 +206,7 @@ impl<'a> Network<'a> {
                 }
             }
         }
-        None
+        best
     }
 
     /// The tunnels that the demand is taken to cross now. No node knows them all.
@@ -226,19 +289,10 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
     }
     lots.sort_by(|a, b| b.each_mbit.total_cmp(&a.each_mbit));
 
-    let relays =
-        map.nodes.iter().filter(|it| !it.drained && !it.never_transit && it.state != NodeState::Unreachable);
-    let relays: BTreeSet<_> =
-        relays.map(|it| it.id).filter(|&id| !matches!(*drain, Drain::Node(it) if it == id)).collect();
-    let is_sound = |(index, it): (usize, &Tunnel)| {
-        !it.drained && !it.lossy && !matches!(drain, Drain::Tunnels(drained) if drained.contains(&index))
-    };
-    let sound: Vec<_> = map.tunnels.iter().enumerate().map(is_sound).collect();
-    let relayed: Vec<_> = map.tunnels.iter().map(|it| relays.contains(&it.from_id)).collect();
+    let open = Open::new(map, drain);
     let mut stranded = BTreeMap::new();
     for Lot { ends: ends @ [from, to], mut mbit, each_mbit } in lots {
-        let is_open =
-            |tunnel: usize| sound[tunnel] && (relayed[tunnel] || map.tunnels[tunnel].from_id == from);
+        let is_open = |tunnel: usize| open.has(&map.tunnels, tunnel, from);
         while mbit > NOTHING_MBIT {
             let least = each_mbit.min(mbit);
             let fits =

@@ -3,9 +3,10 @@
 mod export;
 mod findings;
 pub mod fit;
+mod later;
 mod layout;
 mod page;
-mod shared;
+pub mod shared;
 pub mod survey;
 mod table;
 pub mod turn;

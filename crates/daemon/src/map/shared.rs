@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use ipnet::IpNet;
+use neap_packet::is_default;
 
 use super::FleetMap;
-use super::fit::Demand;
-use super::survey::{MOST_LISTED, name};
+use super::fit::{Demand, Distances, Drain, NOISE_MS};
+use super::survey::{MOST_LISTED, census, name};
 use crate::columns::mbit;
 use crate::control::errand::{self, Errand, Heir, Replies};
 use crate::control::{self, DEFAULT_TIMEOUT, Error, Request, Route, Status};
 
 /// So many of the nodes with the most traffic to and from the drained one are asked.
-const MOST_ASKED: usize = 256;
+pub(super) const MOST_ASKED: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Handover {
@@ -26,16 +27,26 @@ pub(super) struct Handover {
 
 /// The prefixes of this node that others have too, and those others.
 #[derive(Clone, Default)]
-pub(super) struct Shared {
+pub struct Shared {
+    me: u16,
     prefixes: BTreeSet<IpNet>,
     nodes: BTreeSet<u16>,
+    /// An exit keeps no note of the default routes that it does not accept, so only its clients know of lost fellows.
+    is_exit: bool,
 }
 
 impl Shared {
     /// It is for the senders to say who may serve a prefix. An exit, for one, does not accept another's default route.
-    pub fn ask(socket: &Path, own: &Status) -> Result<Self, Error> {
+    pub(super) fn ask(socket: &Path, own: &Status) -> Result<Self, Error> {
         let routes: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
-        let (own, mut shared) = (BTreeSet::from_iter(&own.prefixes), Self::default());
+        let heirs: Vec<Heir> = errand::ask(socket, None, Errand::Heirs { node: own.id }).unwrap_or_default();
+        let mut shared = Self {
+            me: own.id,
+            prefixes: heirs.iter().filter(|it| it.is_last).map(|it| it.prefix).collect(),
+            nodes: BTreeSet::new(),
+            is_exit: own.prefixes.iter().copied().any(is_default),
+        };
+        let own = BTreeSet::from_iter(&own.prefixes);
         for Route { id, prefixes, refused, suspended, .. } in routes {
             for prefix in [prefixes, refused, suspended].into_iter().flatten().filter(|it| own.contains(it)) {
                 shared.prefixes.insert(prefix);
@@ -45,13 +56,69 @@ impl Shared {
         Ok(shared)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.prefixes.is_empty()
+    /// Gives in words the traffic that has no node but this one, as after its standby has failed.
+    pub fn stranded(&self, socket: &Path) -> Result<Vec<String>, Error> {
+        if self.is_empty() {
+            return Ok(Vec::new());
+        }
+        Ok(handover(socket, &census(socket, true)?, self).stranded)
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.prefixes.is_empty() && !self.is_exit
     }
 }
 
+/// Which of some nodes a sender would take once a drain is in force.
+pub(super) struct Choice<'a> {
+    before: Distances<'a>,
+    after: Distances<'a>,
+}
+
+impl<'a> Choice<'a> {
+    pub fn new(map: &'a FleetMap, drain: &Drain) -> Self {
+        Self { before: Distances::new(map, &Drain::NOTHING), after: Distances::new(map, drain) }
+    }
+
+    pub fn is_lengthened(&mut self, from: u16, to: u16) -> bool {
+        self.after.ms(from, to) > self.before.ms(from, to) + NOISE_MS
+    }
+
+    /// `nodes` are in the sender's present order. That allows for more than delay, so it stands unless the way to the
+    /// first leads over what is drained.
+    pub fn nearest(&mut self, from: u16, mut nodes: impl Iterator<Item = u16>) -> Option<u16> {
+        let first = nodes.next()?;
+        let rivals = self.is_lengthened(from, first).then_some(nodes).into_iter().flatten();
+        let all = std::iter::once(first).chain(rivals).map(|node| (self.after.ms(from, node), node));
+        all.min_by(|a, b| a.0.total_cmp(&b.0)).map(|it| it.1)
+    }
+
+    /// Whether the sender would leave the one node for the other. It does for a fifth and half a millisecond.
+    pub fn would_change(&mut self, from: u16, present: u16, other: u16) -> bool {
+        self.after.ms(from, present) > 1.2 * self.after.ms(from, other) + 0.5
+    }
+}
+
+/// What the node sends from each of its prefixes to each other node. A node that does not say sends nothing.
+pub(super) fn replies(socket: &Path, node: u16) -> BTreeMap<(IpNet, u16), f64> {
+    let replies: Vec<Replies> = errand::ask(socket, Some(node), Errand::Replies).unwrap_or_default();
+    replies.iter().map(|it| ((it.prefix, it.to), it.mbit)).collect()
+}
+
+/// Both directions of a sender's traffic with one node, which another is to take over.
+pub(super) fn passing(
+    far: u16,
+    [node, heir]: [u16; 2],
+    [there, back]: [f64; 2],
+) -> impl Iterator<Item = Demand> {
+    let both = [([far, node], [far, heir], there), ([node, far], [heir, far], back)];
+    let demands = both.map(|([from, to], becomes, mbit)| Demand { tunnel: None, from, to, becomes, mbit });
+    demands.into_iter().filter(|it| it.mbit > 0.0)
+}
+
 /// Running connections stay with a drained node, but only until it stops. So all of them count.
-pub(super) fn handover(socket: &Path, map: &FleetMap, me: u16, shared: &Shared) -> Handover {
+pub(super) fn handover(socket: &Path, map: &FleetMap, shared: &Shared) -> Handover {
+    let me = shared.me;
     if shared.is_empty() {
         return Handover::default();
     }
@@ -67,8 +134,7 @@ pub(super) fn handover(socket: &Path, map: &FleetMap, me: u16, shared: &Shared) 
     }
     let mut partners = Vec::from_iter(partners);
     partners.sort_by(|a, b| b.1.total_cmp(&a.1));
-    let replies: Vec<Replies> = errand::ask(socket, None, Errand::Replies).unwrap_or_default();
-    let replies = BTreeMap::from_iter(replies.iter().map(|it| ((it.prefix, it.to), it.mbit)));
+    let (replies, mut choice) = (replies(socket, me), Choice::new(map, &Drain::Node(me)));
     let ask = |&(far, _): &_| errand::ask::<Vec<Heir>>(socket, Some(far), Errand::Heirs { node: me }).ok();
     let mut answers = errand::for_each(&partners[..partners.len().min(MOST_ASKED)], ask).into_iter();
     let mut handover = Handover::default();
@@ -78,13 +144,16 @@ pub(super) fn handover(socket: &Path, map: &FleetMap, me: u16, shared: &Shared) 
             continue;
         };
         let mut by_heir = BTreeMap::<_, [f64; 2]>::new();
-        for Heir { prefix, node, mbit: there } in heirs {
+        for Heir { prefix, node, mbit: there, others, is_last } in heirs {
             let back = replies.get(&(prefix, far)).copied().unwrap_or(0.0);
+            if there + back <= 0.0 {
+                continue;
+            }
             if node != me {
-                let sums = by_heir.entry(node).or_default();
+                let heir = choice.nearest(far, std::iter::once(node).chain(others)).unwrap_or(node);
+                let sums = by_heir.entry(heir).or_default();
                 *sums = [sums[0] + there, sums[1] + back];
-            } else if there + back > 0.0
-                && shared.prefixes.contains(&prefix)
+            } else if (shared.prefixes.contains(&prefix) || is_last && is_default(prefix))
                 && handover.stranded.len() < MOST_LISTED
             {
                 handover.stranded.push(format!(
@@ -94,12 +163,7 @@ pub(super) fn handover(socket: &Path, map: &FleetMap, me: u16, shared: &Shared) 
                 ));
             }
         }
-        for (heir, [there, back]) in by_heir {
-            let both = [([far, me], [far, heir], there), ([me, far], [heir, far], back)];
-            let demands =
-                both.map(|([from, to], becomes, mbit)| Demand { tunnel: None, from, to, becomes, mbit });
-            handover.demands.extend(demands.into_iter().filter(|it| it.mbit > 0.0));
-        }
+        handover.demands.extend(by_heir.into_iter().flat_map(|(heir, mbit)| passing(far, [me, heir], mbit)));
     }
     handover
 }

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
-use super::fit::{Demand, Drain, Fit, Shortage, fit};
+use super::fit::{Demand, Drain, Fit, Shortage};
+use super::later::Later;
 use super::shared::{Handover, Shared, handover};
 use super::watch::Watch;
 use super::{FleetMap, NodeState, Tunnel};
@@ -31,6 +32,8 @@ pub(super) const FAR_SENDERS: usize = 400;
 const RATES_LAG: Duration = Duration::from_secs(1);
 const AGREE: f64 = 0.1;
 pub(super) const MOST_LISTED: usize = 10;
+const LATER: &str = "That includes traffic which would go over to another node of its prefix later, as that is then the \
+                     nearest, or as its present one is drained and will stop.";
 
 /// A tunnel's sender and link.
 pub(super) type Key = (u16, Option<u16>);
@@ -44,6 +47,8 @@ pub struct Verdict {
     pub obstacles: Vec<String>,
     /// What to look out for once it is drained, if any traffic is to move or may have moved already.
     pub watch: Option<Watch>,
+    /// The prefixes that the node gives up, whose traffic must not come back.
+    pub shared: Shared,
 }
 
 pub(super) fn key(tunnel: &Tunnel) -> Key {
@@ -129,8 +134,8 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
     let status @ Status { id: me, drained, .. } = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
     let shared = if peers.is_empty() { Shared::ask(socket, &status)? } else { Shared::default() };
     if peers.is_empty() && drained && !anyway {
-        let watch = Watch::new(census(socket, false)?, Drain::Node(me), &[], true, shared);
-        return Ok(Verdict { watch: Some(watch), ..Verdict::default() });
+        let watch = Watch::new(census(socket, false)?, Drain::Node(me), &[], true);
+        return Ok(Verdict { watch: Some(watch), shared, ..Verdict::default() });
     }
     if peers.is_empty() && shared.is_empty() && relayed(socket)?.listed.is_empty() {
         return Ok(Verdict::default());
@@ -140,6 +145,7 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
     // The capacity that has just been found, where that is exact.
     let mut found = BTreeMap::<Key, f64>::new();
     let (mut last_load, mut handed_over, mut may_remeasure) = (0.0, None, MOST_REMEASURED);
+    let mut later = None;
     for round in 1.. {
         let mut map = census(socket, true)?;
         for it in map.tunnels.iter_mut().filter(|it| it.uplink.is_none()) {
@@ -148,7 +154,7 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
             }
         }
         let Handover { demands: handed, unknown_mbit, stranded } =
-            handed_over.get_or_insert_with(|| handover(socket, &map, me, &shared));
+            handed_over.get_or_insert_with(|| handover(socket, &map, &shared));
         if !stranded.is_empty() {
             return Ok(Verdict { obstacles: stranded.clone(), ..Verdict::default() });
         }
@@ -170,7 +176,12 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
             round == MOST_ROUNDS
                 || asked.get(&key(it)).is_some_and(|&mbit| mbit > 0.0 && it.capacity_mbit < Some(mbit))
         };
-        let fit = fit(&map, &drain, &demands, is_settled);
+        let later = match &mut later {
+            Some(later) => later,
+            none if demands.is_empty() && shared.is_empty() => none.insert(Later::default()),
+            none => none.insert(Later::ask(socket, &map, (me, &status.prefixes), &drain, &demands)?),
+        };
+        let fit = later.fit(&map, &drain, &demands, is_settled);
         let short = fit.shortages.iter().map(|it| (&map.tunnels[it.tunnel], it.needed_mbit * MARGIN));
         let wanted: Vec<_> = short.filter(|it| !is_settled(it.0)).collect();
         let takers = fit.takers.iter().map(|&(tunnel, mbit)| (&map.tunnels[tunnel], mbit * MARGIN));
@@ -188,12 +199,16 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
                 std::thread::sleep(RATES_LAG);
                 continue;
             }
+            let mut obstacles = obstacles(&map, &Fit { shortages, ..fit });
+            obstacles.extend((!obstacles.is_empty() && !later.is_empty()).then(|| LATER.into()));
             return Ok(Verdict {
                 moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
                 unknown_mbit: *unknown_mbit,
-                obstacles: obstacles(&map, &Fit { shortages, ..fit }),
-                watch: (has_begun || !demands.is_empty())
-                    .then(|| Watch::new(map, drain, &demands, has_begun, shared)),
+                obstacles,
+                watch: (has_begun || !demands.is_empty()).then(|| {
+                    Watch::new(map, drain, &demands, has_begun).awaiting_clients(later.changes_exit)
+                }),
+                shared,
             });
         }
         asked.extend(wanted.iter().map(|&(it, mbit)| (key(it), mbit)));

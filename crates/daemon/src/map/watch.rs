@@ -8,7 +8,6 @@ use std::time::Duration;
 use ipnet::IpNet;
 
 use super::fit::{Demand, Drain, TAKEN, would_return};
-use super::shared::{Shared, handover};
 use super::survey::{FAR_SENDERS, Key, MOST_LISTED, census, key};
 use super::{FleetMap, Tunnel};
 use crate::columns::mbit;
@@ -17,12 +16,17 @@ use crate::control::{self, DEFAULT_TIMEOUT, Error, Request, Route, Status};
 
 /// A tunnel that has taken traffic is harmed if it then loses this much more.
 const HARM: f64 = 0.02;
+/// A few packets that an all but idle tunnel has lost are a large share for many seconds. So its loss must come to this
+/// much, unless it is surely lossy.
+const LEAST_HARM_MBIT: f64 = 0.01;
 /// A tunnel's loss takes seconds to be known, and comes and goes while its capacity is being found. Detours may end it,
 /// too. So it counts only if it shows in half of several looks.
 const LOOKS: usize = 6;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Traffic has left a tunnel that carries under this share of its greatest load.
 const LEFT: f64 = 0.1;
+/// A client leaves its exit for a nearer one after 12 s, and the drain takes a moment to reach it.
+const EXIT_IS_LEFT: Duration = Duration::from_secs(13);
 
 pub struct Watch {
     before: FleetMap,
@@ -31,7 +35,8 @@ pub struct Watch {
     moving: BTreeSet<[u16; 2]>,
     /// The drain was in force already, wholly or in part, so `before` may show its harm as well.
     has_begun: bool,
-    shared: Shared,
+    /// Some of the traffic moves only this long after the drain.
+    pub moves_until: Duration,
 }
 
 /// A tunnel that may have taken traffic.
@@ -40,6 +45,12 @@ struct Taker {
     most_mbit: f64,
     /// Its loss in each look that found harm.
     losses: Vec<f64>,
+}
+
+impl Taker {
+    fn is_harmed(&self, tunnel: &Tunnel, lost: f64, lost_before: f64) -> bool {
+        lost > lost_before + HARM && (tunnel.lossy || self.most_mbit * lost >= LEAST_HARM_MBIT)
+    }
 }
 
 /// Each node's prefixes.
@@ -63,30 +74,18 @@ impl Prefixes {
 }
 
 impl Watch {
-    pub(super) fn new(
-        before: FleetMap,
-        drain: Drain,
-        demands: &[Demand],
-        has_begun: bool,
-        shared: Shared,
-    ) -> Self {
+    pub(super) fn new(before: FleetMap, drain: Drain, demands: &[Demand], has_begun: bool) -> Self {
         Self {
             before,
             drain,
             moving: demands.iter().flat_map(|it| [[it.from, it.to], it.becomes]).collect(),
             has_begun,
-            shared,
+            moves_until: Duration::ZERO,
         }
     }
 
-    /// Gives in words the traffic for shared prefixes that has no node but the drained one, as after its standby has failed.
-    pub fn stranded(&self, socket: &Path) -> Result<Vec<String>, Error> {
-        match self.drain {
-            Drain::Node(me) if !self.shared.is_empty() => {
-                Ok(handover(socket, &census(socket, true)?, me, &self.shared).stranded)
-            }
-            _ => Ok(Vec::new()),
-        }
+    pub(super) fn awaiting_clients(self, changes_exit: bool) -> Self {
+        Self { moves_until: if changes_exit { EXIT_IS_LEFT } else { Duration::ZERO }, ..self }
     }
 
     /// Watches the fleet for some seconds, and gives in words the tunnels that have taken the drain's traffic and go on
@@ -110,7 +109,7 @@ impl Watch {
                 if load > TAKEN * load_before || takers.contains_key(&key(&it)) {
                     let taker = takers.entry(key(&it)).or_insert_with(|| taker(&it, 0.0));
                     taker.most_mbit = taker.most_mbit.max(load);
-                    losing.extend((lost > lost_before + HARM).then_some((it, lost)));
+                    losing.extend(taker.is_harmed(&it, lost, lost_before).then_some((it, lost)));
                 }
             }
             // Traffic may leave a tunnel as soon as its loss is known, and then nobody can say whose it was. If traffic
@@ -151,5 +150,22 @@ impl Watch {
             })
         };
         ends.clone().any(has_moved) || would_return(&self.before, &self.drain, tunnel, ends)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_packets_that_an_idle_tunnel_has_lost_are_no_harm() {
+        let is_harmed = |most_mbit, lossy| {
+            let taker = Taker { name: String::new(), most_mbit, losses: Vec::new() };
+            taker.is_harmed(&Tunnel { lossy, ..Tunnel::default() }, 0.05, 0.0)
+        };
+        assert_eq!(
+            [is_harmed(0.004, false), is_harmed(0.004, true), is_harmed(0.3, false)],
+            [false, true, true]
+        );
     }
 }

@@ -12,6 +12,9 @@ use crate::units::MBIT;
 
 /// So many fit a reply to another node.
 const MOST_HEIRS: usize = 300;
+/// So many of the heaviest prefixes name further nodes, and each up to so many.
+const HEIRS_WITH_OTHERS: usize = 10;
+const MOST_OTHERS: usize = 64;
 /// The rate of a flow of this age is taken as it is.
 const STEADY_AFTER: Span = Span::secs(5);
 
@@ -29,20 +32,30 @@ impl Node {
         self.router.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained)
     }
 
-    /// For each of the node's prefixes, the nearest other that would serve it.
-    fn successors(&self, node: NodeId) -> BTreeMap<IpNet, NodeId> {
+    /// For each of the node's prefixes, the nearest others that would serve it, in order.
+    fn successors(&self, node: NodeId) -> BTreeMap<IpNet, Vec<u16>> {
         let others = self.routed.iter().copied().chain([self.config.id]);
         let mut others: Vec<_> = others.filter(|&it| it != node && !self.is_known_drained(it)).collect();
         others.sort_by_key(|&it| (it != self.config.id, self.router.metric(it)));
-        let (given_up, mut successors) = (self.directory.prefixes(node), BTreeMap::new());
+        let (given_up, mut successors) = (self.directory.prefixes(node), BTreeMap::<_, Vec<_>>::new());
         for other in others {
             for &prefix in self.directory.prefixes(other) {
                 if given_up.binary_search(&prefix).is_ok() && self.directory.may_serve(other, prefix) {
-                    successors.entry(prefix).or_insert(other);
+                    let nodes = successors.entry(prefix).or_default();
+                    nodes.extend((nodes.len() <= MOST_OTHERS).then_some(other.0));
                 }
             }
         }
         successors
+    }
+
+    /// Those of the node's prefixes that another has too. The state still knows nodes that have long been lost.
+    fn known_elsewhere(&self, node: NodeId) -> BTreeSet<IpNet> {
+        let (given_up, id) = (self.directory.prefixes(node), node.to_string());
+        self.kernel.store.with(|state| {
+            let others = state.nodes.iter().filter(|it| *it.0 != id).flat_map(|it| &it.1.prefixes);
+            others.copied().filter(|it| given_up.binary_search(it).is_ok()).collect()
+        })
     }
 
     /// This node's flows to the nodes that are `wanted`: each one's node, its source and destination, and its Mbit/s.
@@ -82,14 +95,21 @@ impl Node {
                 *rates.entry(prefix).or_default() += mbit;
             }
         }
+        let known_elsewhere = self.known_elsewhere(node);
         let heir = |&prefix| Heir {
             prefix,
-            node: successors.get(&prefix).unwrap_or(&node).0,
+            node: successors.get(&prefix).map_or(node.0, |nodes| nodes[0]),
             mbit: rates.get(&prefix).copied().unwrap_or(0.0),
+            others: Vec::new(),
+            is_last: !successors.contains_key(&prefix) && known_elsewhere.contains(&prefix),
         };
         let mut heirs: Vec<_> = self.directory.prefixes(node).iter().map(heir).collect();
-        heirs.sort_by(|a, b| b.mbit.total_cmp(&a.mbit).then((a.node == node.0).cmp(&(b.node == node.0))));
+        let is_sole = |it: &Heir| it.node == node.0 && !it.is_last;
+        heirs.sort_by(|a, b| b.mbit.total_cmp(&a.mbit).then(is_sole(a).cmp(&is_sole(b))));
         heirs.truncate(MOST_HEIRS);
+        for heir in heirs.iter_mut().filter(|it| it.node != node.0).take(HEIRS_WITH_OTHERS) {
+            heir.others = successors[&heir.prefix][1..].to_vec();
+        }
         heirs
     }
 

@@ -202,7 +202,7 @@ fn short_calls_and_single_datagrams_to_an_anycast_address_are_counted_at_their_r
 }
 
 /// Nodes 2 and 3 are exits, which do not accept each other's default route, and node 1 sends to the Internet by node 2.
-fn two_exits() -> (World, Process) {
+pub fn two_exits() -> (World, Process) {
     let world = World::prepared(3, &[(1, 2), (1, 3)], |world| {
         world.configure(1, "accept = ['0.0.0.0/0']");
         for node in [2, 3] {
@@ -223,7 +223,7 @@ fn two_exits() -> (World, Process) {
     (world, load)
 }
 
-const STRANDED: &str = "between node1 and 0.0.0.0/0 has no other node";
+pub const STRANDED: &str = "between node1 and 0.0.0.0/0 has no other node";
 
 #[test]
 fn an_exits_drain_counts_its_traffic_and_is_refused_while_no_other_exit_would_take_that() {

@@ -15,6 +15,7 @@ mod flows;
 mod fragments;
 mod gateways;
 mod guards;
+mod heirs;
 mod history;
 mod leaks;
 mod map;
