@@ -13,6 +13,7 @@ use super::inheritance;
 use super::interfaces::Interfaces;
 use super::labels::{Labels, Source};
 use super::netlink::Netlink;
+use super::published::Published;
 use super::routes::Routes;
 use super::rules::Rules;
 use crate::config::{Config, Whereabouts};
@@ -28,7 +29,7 @@ pub fn guard(file: &Path) -> anyhow::Result<()> {
 }
 
 /// Fits the guards from the boot to the addresses that the host has got since, for a daemon that cannot start.
-/// Otherwise an exit's guard would refuse the host's answers to SSH.
+/// Otherwise an exit's guard would refuse the host's answers to SSH, and those of its published ports.
 pub fn refit_guards(file: &Path) -> anyhow::Result<()> {
     put_back(file, |found| found.guards().next().is_some())
 }
@@ -84,11 +85,13 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     fence.want(now, config, std::iter::empty(), &exit);
     fence.install(&mut netlink, NO_DEVICE, &routes)?;
     let (mut rules, mut labels) = (Rules::default(), Labels::default());
-    rules.mend(now, &mut netlink, config, &fence.tables() & &[backing::TABLE].into(), &exit)?;
+    let changes = rules.plan(now, &mut netlink, config, &fence.tables() & &[backing::TABLE].into(), &exit)?;
+    rules.apply(&mut netlink, changes)?;
+    Published::new(config.table, true).follow(&exit, &routes, &rules, &interfaces, &config.device);
     labels.source = Source::needed(&[], &rules, &routes, &interfaces);
     labels.mend(&mut netlink, NO_DEVICE, &interfaces)?;
     while routes.backlog() > 0 {
         routes.install(now, &mut netlink)?;
     }
-    Ok(())
+    Ok(routes.remove_strays(&mut netlink)?)
 }

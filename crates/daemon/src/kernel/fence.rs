@@ -138,41 +138,52 @@ impl Fence {
         Ok(())
     }
 
+    /// Adds what is wanted, and removes nothing.
     pub fn install(&mut self, netlink: &mut Netlink, device: u32, routes: &Routes) -> io::Result<()> {
-        let source = |(table, prefix, _): Place, kind| {
+        let mut new = Vec::new();
+        for (&place @ (table, prefix, _), &(kind, _)) in &self.wanted {
             let is_diversion = kind == RouteType::Unicast && [MAIN_TABLE, DIVERSIONS].contains(&table);
-            routes.source(prefix).filter(|_| is_diversion)
-        };
-        let wanted =
-            self.wanted.iter().map(|(&place, &(kind, _))| (place, (kind, source(place, kind)))).collect();
-        let before = std::mem::replace(&mut self.present, wanted);
-        let request = |&(table, prefix, metric): &Place, kind, source: Option<IpAddr>| {
-            let mut route = route_to(table, prefix, kind, metric);
-            route.attributes.extend((kind == RouteType::Unicast).then_some(RouteAttribute::Oif(device)));
-            route.attributes.extend(source.map(|it| RouteAttribute::PrefSource(it.into())));
-            // IPv4 looks for a new route's gateway among routes of this scope, and would find the exit's in the operator's table.
-            if kind == RouteType::Throw && ![TABLE, exit::TABLE].contains(&table) {
-                route.header.scope = RouteScope::Link;
+            let source = routes.source(prefix).filter(|_| is_diversion);
+            if self.present.insert(place, (kind, source)) != Some((kind, source)) {
+                new.push(Message::NewRoute(request(place, kind, source, device)));
             }
-            route
-        };
-        let new = self.present.iter().filter(|&(place, route)| before.get(place) != Some(route));
-        let new = new.map(|(place, &(kind, source))| Message::NewRoute(request(place, kind, source)));
+        }
         let failure = netlink.change_all(new)?;
         if let Some(error) = failure.filter(|_| !std::mem::replace(&mut self.failing, true)) {
             tracing::error!(
                 "traffic from the overlay may take the default route: cannot add to table {TABLE}: {error}"
             );
         }
-        let gone = before.iter().filter(|(place, _)| !self.present.contains_key(place));
-        let deletion = |(place, &(kind, _))| {
-            let mut route = request(place, kind, None);
+        Ok(())
+    }
+
+    /// Removes what is not wanted.
+    pub fn prune(&mut self, netlink: &mut Netlink, device: u32) -> io::Result<()> {
+        let gone = self.present.extract_if(.., |place, _| !self.wanted.contains_key(place));
+        let deletions = gone.map(|(place, (kind, _))| {
+            let mut route = request(place, kind, None, device);
             // This matches any scope.
             route.header.scope = RouteScope::Nowhere;
             Message::DelRoute(route)
-        };
-        netlink.change_all(gone.map(deletion)).map(drop)
+        });
+        netlink.change_all(Vec::from_iter(deletions)).map(drop)
     }
+}
+
+fn request(
+    (table, prefix, metric): Place,
+    kind: RouteType,
+    source: Option<IpAddr>,
+    device: u32,
+) -> RouteMessage {
+    let mut route = route_to(table, prefix, kind, metric);
+    route.attributes.extend((kind == RouteType::Unicast).then_some(RouteAttribute::Oif(device)));
+    route.attributes.extend(source.map(|it| RouteAttribute::PrefSource(it.into())));
+    // IPv4 looks for a new route's gateway among routes of this scope, and would find the exit's in the operator's table.
+    if kind == RouteType::Throw && ![TABLE, exit::TABLE].contains(&table) {
+        route.header.scope = RouteScope::Link;
+    }
+    route
 }
 
 fn halves(networks: &BTreeSet<IpNet>) -> impl Iterator<Item = IpNet> {

@@ -37,22 +37,32 @@ pub fn reached(state: &State, interfaces: &Interfaces) -> BTreeSet<IpAddr> {
 }
 
 impl KernelThread {
-    /// Gives the last run's prefixes this run's routes, before any rule of that run goes.
+    /// Gives the last run's prefixes this run's routes. What this run needs shows only bit by bit, so the last run's rules, its
+    /// fence and its routes in another table all stay until the end.
     pub(super) fn take_over_routes(&mut self, now: Time) -> io::Result<()> {
+        self.is_taking_over = true;
         self.new_addresses.extend(self.routes.passed_over.iter().map(|&address| (address, now)));
         self.choose_sources(now, &self.config.clone());
         let endpoints = self.last_endpoints.0.clone();
         self.routes.set_reached(self.shared.store.with(|state| reached(state, &self.interfaces)));
         self.routes.set_filter(&self.config.filter, &endpoints);
         self.routes.sweep(now);
-        self.exit = self.needed_exit(&endpoints);
         self.review_subnets(now)?;
         self.routes.set_filter(&self.host.filter, &endpoints);
         self.exit = self.needed_exit(&endpoints);
+        self.mend_rules(now)?;
         self.review_surroundings(now)?;
+        // An exit's holes come before its route, and a diversion can only come after the routes.
+        self.raise_fence(now)?;
         self.install_all_routes(now)?;
+        self.raise_fence(now)?;
         self.split_networks = self.routes.split_networks();
-        self.mend_network_routes().map(drop)
+        self.mend_network_routes()?;
+
+        self.is_taking_over = false;
+        self.mend_rules(now)?;
+        self.routes.remove_strays(&mut self.requests)?;
+        self.raise_fence(now)
     }
 
     /// Tells the routes where the host and its peers are now, and returns the peers' addresses.

@@ -55,7 +55,6 @@ use self::published::Published;
 use self::routes::Routes;
 use self::rules::Rules;
 use self::subnets::Subnets;
-use self::surroundings::outwards;
 use crate::config::{Config, MAIN_TABLE};
 use crate::forward::Plane;
 use crate::inbox::{Command, Inbox};
@@ -112,6 +111,8 @@ pub struct KernelThread {
     on_link: OnLink,
     published: Published,
     neighbours: Neighbours,
+    /// See [`Self::take_over_routes`].
+    is_taking_over: bool,
     /// Peers' interfaces that refused an address, and have been complained of.
     unaddressable: BTreeSet<u32>,
     /// The TUN device was last seen without one of its addresses.
@@ -189,6 +190,7 @@ impl KernelThread {
             on_link,
             published,
             neighbours: Neighbours::default(),
+            is_taking_over: false,
             file: file.to_owned(),
             unaddressable: BTreeSet::new(),
             next_audit: sys::first_time(now, AUDIT_EVERY)?,
@@ -208,7 +210,6 @@ impl KernelThread {
         kernel_thread.backing.inherit(now, kernel_thread.fence.present_backing());
         *kernel_thread.shared.inherited.lock() = kernel_thread.routes.inherited();
         kernel_thread.take_over_routes(now)?;
-        kernel_thread.mend_rules(now)?;
         if let Some(table) = kernel_thread.shared.faults.lock().unused_table {
             tracing::warn!(
                 "no rule looks in table {table}, so this host does not use the overlay's routes yet"
@@ -273,6 +274,7 @@ impl KernelThread {
             self.prepare_exit(plane, now)?;
             if now >= self.bypass.due {
                 self.bypass.mend(&mut self.requests)?;
+                self.rules.set_outside(&self.config, self.interfaces.addresses_outside(self.device));
             }
             if now >= self.rules.due() {
                 self.mend_rules(now)?;
@@ -417,11 +419,19 @@ impl KernelThread {
         self.fence.backing = self.backing.guards(&self.routes);
         self.fence.want(now, &self.config, self.subnets.networks(), &self.exit);
         self.fence.install(&mut self.requests, self.device, &self.routes)?;
+        if !self.is_taking_over {
+            self.fence.prune(&mut self.requests, self.device)?;
+        }
         if self.fence.tables() == *self.rules.fenced() { Ok(()) } else { self.mend_rules(now) }
     }
 
     fn mend_rules(&mut self, now: Time) -> std::io::Result<()> {
-        self.rules.mend(now, &mut self.requests, &self.config, self.fence.tables(), &self.exit)?;
+        let changes =
+            self.rules.plan(now, &mut self.requests, &self.config, self.fence.tables(), &self.exit)?;
+        if self.is_taking_over {
+            return Ok(());
+        }
+        self.rules.apply(&mut self.requests, changes)?;
         let unused = self.config.table != MAIN_TABLE && !self.rules.consult_table();
         self.shared.faults.lock().unused_table = unused.then_some(self.config.table);
         self.mend_published();
@@ -429,18 +439,8 @@ impl KernelThread {
     }
 
     fn mend_published(&mut self) {
-        let is_announced = |ip: IpAddr| outwards(ip.into()).any(|it| self.routes.served().contains(&it));
-        let address = |ip| published::Address { ip, is_announced: is_announced(ip) };
-        let addresses: Vec<_> = self.exit.published().into_iter().map(address).collect();
-        // A rule of the operator's for a mark would decide the filter's lookups too, and could lock the host out.
-        let is_called = |&index: &u32| {
-            index != self.device
-                && !self.rules.has_foreign_ipv4_mark_rule()
-                && addresses.iter().any(|it| it.ip.is_ipv4() && self.interfaces.has(index, it.ip))
-        };
-        let outside =
-            self.interfaces.indices().filter(is_called).filter_map(|index| self.interfaces.name(index));
-        self.published.mend(&addresses, outside, &self.config.device);
+        let Self { exit, routes, rules, interfaces, .. } = self;
+        self.published.follow(exit, routes, rules, interfaces, &self.config.device);
     }
 
     fn needed_source(&self) -> Source {

@@ -35,7 +35,12 @@ use netlink_packet_netfilter::{
 };
 use netlink_sys::Socket;
 
+use super::exit::Exit;
+use super::interfaces::Interfaces;
+use super::routes::Routes;
+use super::rules::Rules;
 use super::settings;
+use super::surroundings::outwards;
 use crate::config::MAIN_TABLE;
 use crate::sys::udp::MARK;
 
@@ -68,10 +73,10 @@ const FIB_TYPE: (u16, i32) = (2, 3);
 
 /// One of the host's addresses outside the overlay.
 #[derive(Clone, Copy, PartialEq)]
-pub struct Address {
-    pub ip: IpAddr,
+struct Address {
+    ip: IpAddr,
     /// Callers may reach it by the overlay too.
-    pub is_announced: bool,
+    is_announced: bool,
 }
 
 #[derive(Default)]
@@ -91,9 +96,29 @@ impl Published {
         Self { mark, counting: (!has_guards).then(BTreeSet::new), ..Self::default() }
     }
 
-    /// Makes the table right for these addresses of the host's, also if a firewall's reload has flushed it. `outside` are the
-    /// interfaces that may count marks.
-    pub fn mend<'a>(&mut self, addresses: &[Address], outside: impl Iterator<Item = &'a str>, device: &str) {
+    /// Makes the table right, also if a firewall's reload has flushed it.
+    pub fn follow(
+        &mut self,
+        exit: &Exit,
+        routes: &Routes,
+        rules: &Rules,
+        interfaces: &Interfaces,
+        device: &str,
+    ) {
+        let is_announced = |ip: IpAddr| outwards(ip.into()).any(|it| routes.served().contains(&it));
+        let address = |ip| Address { ip, is_announced: is_announced(ip) };
+        let addresses: Vec<_> = exit.published().into_iter().map(address).collect();
+        // A rule of the operator's for a mark would decide the filter's lookups too, and could lock the host out.
+        let is_called = |&index: &u32| {
+            !rules.has_foreign_ipv4_mark_rule()
+                && addresses.iter().any(|it| it.ip.is_ipv4() && interfaces.has(index, it.ip))
+        };
+        let called = interfaces.indices().filter(is_called).filter_map(|index| interfaces.name(index));
+        self.mend(&addresses, called.filter(|&name| name != device), device);
+    }
+
+    /// `outside` are the interfaces that may count marks.
+    fn mend<'a>(&mut self, addresses: &[Address], outside: impl Iterator<Item = &'a str>, device: &str) {
         // The table would turn connection tracking on. A host that has none has no DNAT either.
         let is_tracking = || {
             fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count").is_ok_and(|it| it.trim() != "0")

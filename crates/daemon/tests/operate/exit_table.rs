@@ -285,6 +285,31 @@ fn a_published_port_answers_by_the_exit_a_caller_that_came_by_it_and_the_operato
     }
 }
 
+#[test]
+fn a_published_port_answers_after_a_boot_at_which_the_daemon_cannot_start() {
+    let _together = together();
+    let (mut world, _servers) = publishing("");
+    world.browses_by_the_exit();
+    world.signal(1, Signal::SIGTERM);
+    world.reap(1);
+    world.run(1, &format!("ip link delete neap0; {PUBLISH}"));
+    world.run(
+        1,
+        "for v in -4 -6; do ip $v route flush proto 78 table all; ip $v rule flush protocol 78; done",
+    );
+    world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
+    world.run(1, "nft delete table inet neap_daemon; true");
+    world.configure(1, "typo = 1");
+    for address in ["30.0.1.9:80", "[2b00:1::9]:80"] {
+        // The service is started again every second.
+        world.until(address, || {
+            world.try_neap(1, &format!("run --config {:?}", world.path(1, "toml"))).unwrap_err();
+            answers(&world, address)
+        });
+    }
+    assert_eq!(SERVERS.map(|it| world.way(1, it)), ["refused"; 2]);
+}
+
 /// Has the container echo datagrams. Returns the command that publishes that port, too.
 fn echoing(world: &World) -> (Process, String) {
     let container = world.read(1, "container");

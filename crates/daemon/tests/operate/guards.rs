@@ -374,6 +374,26 @@ fn visits_by_an_untried_router() -> u64 {
 }
 
 #[test]
+fn a_restart_of_a_hub_keeps_what_stops_a_dead_branchs_packets_from_circling() {
+    let _together = together();
+    let mut world = hub_with_router();
+    world.crash(3);
+    world.until("the router gets them", || world.way(1, HOST) == "default");
+    world.until("it has the rule", || world.run(1, "ip rule").contains("iif to4"));
+    world.assert_a_restart_deletes_nothing(1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the node's own address has no guard")]
+fn the_nodes_own_ipv6_address_is_refused_while_the_device_is_down() {
+    let _together = together();
+    let world = star(["", "", ""]);
+    world.pause(1);
+    world.run(1, "ip link set neap0 down");
+    assert_eq!(world.way(1, "fd00:9::1"), "refused", "known issue: the node's own address has no guard");
+}
+
+#[test]
 fn what_an_untried_router_sends_back_for_a_dead_branch_goes_no_further() {
     assert_eq!(visits_by_an_untried_router(), 2);
 }

@@ -32,6 +32,7 @@ mod standby;
 mod standing_aside;
 mod stopping;
 mod stored;
+mod taking_over;
 mod turns;
 mod upheaval;
 mod vouching;

@@ -56,6 +56,15 @@ fn is_up(world: &World) -> bool {
 fn is_found_at(lines: &str, address: &str) {
     let _together = together();
     let mut world = moved_name(lines, "::ffff:30.0.9.9", address);
+    // This is the reverse-path filter that firewalld has by default.
+    world.firewall(
+        1,
+        "prerouting",
+        "meta nfproto ipv6 udp sport 6328 fib saddr . mark . iif oif missing drop",
+    );
+    for protocol in ["tcp", "udp"] {
+        assert_eq!(world.way(1, &format!("{address} ipproto {protocol} dport 53")), "overlay");
+    }
     world.start(2);
     world.until("the desktop answers", || {
         is_up(&world) && world.attempt(1, "ping -c1 -W0.3 10.9.0.2").is_ok()

@@ -82,6 +82,14 @@ impl Routes {
         netlink.change_all(outdated.map(|&route| self.request(self.table_of(route), route, true))).map(drop)
     }
 
+    /// Call it once this run has its own routes, and the rules that lead to them.
+    pub fn remove_strays(&mut self, netlink: &mut Netlink) -> io::Result<()> {
+        let strays = std::mem::take(&mut self.strays);
+        netlink
+            .change_all(strays.into_iter().map(|(table, route)| self.request(table, route, false)))
+            .map(drop)
+    }
+
     fn adopt(&mut self, now: Time) {
         let strays = self.strays.iter().map(|it| it.1);
         let routes = self.present.iter().copied().chain(strays).map(|route| (whole(route), route.1));

@@ -131,7 +131,7 @@ impl Routes {
     /// When `install` next has work to do.
     pub fn due(&self) -> Time {
         match self.gathering {
-            _ if self.backlog() == 0 && self.strays.is_empty() => self.next_release,
+            _ if self.backlog() == 0 => self.next_release,
             Some((began, grew)) => (grew + GATHER.0).min(began + GATHER.1),
             None => Time(0),
         }
@@ -567,10 +567,6 @@ impl Routes {
         let (prefixes, changes) = self.plan();
         let failures = netlink
             .change(changes.iter().map(|&(route, add)| self.request(self.table_of(route), route, add)))?;
-        if self.backlog() == 0 {
-            let strays = std::mem::take(&mut self.strays);
-            netlink.change_all(strays.into_iter().map(|(table, route)| self.request(table, route, false)))?;
-        }
         // A host without IPv6 has no use for such routes, and lacks nothing.
         let mut needless = Vec::new();
         for (position, error) in failures {

@@ -50,6 +50,13 @@ struct Family {
     has_bypass: bool,
 }
 
+/// All our rules of one IP version, and those that are to take their place.
+pub struct Replacement {
+    family: AddressFamily,
+    ours: Vec<Rule>,
+    wanted: Vec<Rule>,
+}
+
 #[derive(Default)]
 pub struct Rules {
     families: [Family; 2],
@@ -61,6 +68,8 @@ pub struct Rules {
     pub wide: Vec<IpNet>,
     /// The networks that this node has lost its way to.
     lost: Vec<IpNet>,
+    /// The host's IPv6 addresses outside the overlay, while some calls take the [`bypass`].
+    outside: Vec<IpAddr>,
     /// The fence's tables.
     fenced: BTreeSet<u32>,
     stale: bool,
@@ -92,6 +101,12 @@ impl Rules {
         self.invalidate();
     }
 
+    pub fn set_outside(&mut self, config: &Config, addresses: impl Iterator<Item = IpAddr>) {
+        let is_outside = |it: &IpAddr| it.is_ipv6() && config.addresses.iter().all(|own| own.addr() != *it);
+        let outside: Vec<_> = addresses.filter(is_outside).take(MAX_STAND_INS).collect();
+        self.stale |= std::mem::replace(&mut self.outside, outside) != self.outside;
+    }
+
     pub fn fenced(&self) -> &BTreeSet<u32> {
         &self.fenced
     }
@@ -112,16 +127,17 @@ impl Rules {
         self.families.iter().filter_map(|family| family.consulted).min() == Some(true)
     }
 
-    /// Makes the rules right, with those for these tables of the fence.
-    pub fn mend(
+    /// Reads the rules, and finds out what must change. Those for these tables of the fence are among them.
+    pub fn plan(
         &mut self,
         now: Time,
         netlink: &mut Netlink,
         config: &Config,
         fenced: BTreeSet<u32>,
         exit: &Exit,
-    ) -> io::Result<()> {
+    ) -> io::Result<Vec<Replacement>> {
         (self.stale, self.fenced) = (false, fenced);
+        let mut changes = Vec::new();
         self.passage_tables.clear();
         for (family, state) in FAMILIES.into_iter().zip(&mut self.families) {
             let found = dump(netlink, family)?;
@@ -131,7 +147,8 @@ impl Rules {
             let answering = Early::find_for_answers(config, &found).filter(|_| exit.serves(family));
             let mut wanted = answering.map_or_else(Vec::new, |early| early.answers(family));
             let of_family = |it: &IpNet| netlink::family(*it) == family;
-            let mut bypass = if state.has_bypass { to_bypass(config, family) } else { Vec::new() };
+            let mut bypass =
+                if state.has_bypass { to_bypass(config, family, &self.outside) } else { Vec::new() };
             if let Some(early) = Early::find(config, &found) {
                 wanted.extend(bypass.drain(..).map(|rule| early.place(rule)));
                 let jumps = if exit.serves(family) { early.jumps(exit, family) } else { Vec::new() };
@@ -155,15 +172,21 @@ impl Rules {
             }
             let early = found.iter().filter(|it| it.ours && it.priority != PRIORITY);
             let last = found.iter().filter(|it| it.priority == PRIORITY).skip_while(|it| !it.ours);
-            if early.chain(last).map(|it| it.ours.then_some(&it.rule)).eq(wanted.iter().map(Some)) {
-                continue;
+            if !early.chain(last).map(|it| it.ours.then_some(&it.rule)).eq(wanted.iter().map(Some)) {
+                changes.push(Replacement { family, ours: ours.into_iter().cloned().collect(), wanted });
             }
+        }
+        Ok(changes)
+    }
+
+    pub fn apply(&mut self, netlink: &mut Netlink, changes: Vec<Replacement>) -> io::Result<()> {
+        for Replacement { family, ours, wanted } in changes {
             // The new ones go behind the old, which then go from the last to the first. So at each moment a packet is
             // treated as by all the old or all the new. A deletion takes the first rule that has all that it names, so
             // no rule may stand behind one that only adds a condition to it.
             let failure =
                 netlink.change_all(wanted.iter().map(|rule| Message::NewRule(write(family, rule))))?;
-            netlink.change_all(ours.into_iter().rev().map(|rule| Message::DelRule(write(family, rule))))?;
+            netlink.change_all(ours.iter().rev().map(|rule| Message::DelRule(write(family, rule))))?;
             let failure = failure.filter(|error| {
                 family == AddressFamily::Inet || error.raw_os_error() != Some(libc::EAFNOSUPPORT)
             });
@@ -236,14 +259,19 @@ impl Family {
     }
 }
 
-/// A reverse-path filter's lookup for the peer's answer has no mark, but it has the ports. The kernel reads those only if a
-/// rule that is not for `lo` asks for a protocol, and it takes no range that has 65535.
-fn to_bypass(config: &Config, family: AddressFamily) -> Vec<Rule> {
+/// A reverse-path filter's lookup for the peer's answer has no mark. For IPv4 it has the ports. The kernel reads those only if a
+/// rule that is not for `lo` asks for a protocol, and it takes no range that has 65535. For IPv6 it is known only by its source.
+fn to_bypass(config: &Config, family: AddressFamily, outside: &[IpAddr]) -> Vec<Rule> {
     let (port, udp) =
         (config.encryption.port, Rule { protocol: Some(IpProtocol::Udp), ..Rule::lookup(bypass::TABLE) });
-    let answers = Rule { from_device: Some("lo".into()), source_ports: Some((port, port)), ..udp.clone() };
-    let answers = (family == AddressFamily::Inet && port < u16::MAX).then_some(answers);
-    [Rule { marks: Marks::Tunnels, ..udp }].into_iter().chain(answers).collect()
+    let answer = Rule { from_device: Some("lo".into()), ..udp.clone() };
+    let mut rules = vec![Rule { marks: Marks::Tunnels, ..udp }];
+    if family == AddressFamily::Inet6 {
+        rules.extend(outside.iter().map(|&from| Rule { from: Some(from), ..answer.clone() }));
+    } else if port < u16::MAX {
+        rules.push(Rule { source_ports: Some((port, port)), ..answer });
+    }
+    rules
 }
 
 /// The tables in which the host may look for what comes out of the overlay.

@@ -1,0 +1,13 @@
+# Bug 266: behind firewalld's IPv6 reverse-path filter, a peer that moved into a served network was never reached
+
+**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 183.
+
+**How it showed.** The peer answered each call, and the filter dropped the answers.
+
+**Cause.** That filter's lookup has no mark and no ports, so it found the overlay's route.
+
+**Fix.** UDP from the host's IPv6 addresses outside the overlay looks in the bypass's table too. The source is all that tells that lookup apart.
+
+**Test.** `a_peer_that_moves_into_a_served_ipv6_network_is_called_past_the_operators_table` now has that filter, and failed before. The tester's script passes.
+
+**Cost.** A rule for each such address, and the address labels, while such a peer is lost. UDP from a socket that is bound to one of them, for that peer's address, takes the host's own route meanwhile.
