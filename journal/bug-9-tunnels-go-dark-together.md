@@ -20,5 +20,16 @@
 
 **Test.** `sixteen_tunnels_that_narrow_together_are_measured_within_ten_seconds` in `packet/tests/narrow.rs` was expected to fail.
 
-**Cost.** In those 10 s, a wide tunnel that loses half of everything is taken for a narrow one once in eight tests, until the next. A test may still not be due for 5 s, so the very last of sixteen can take just over 10 s, and more tunnels take longer.
-A test with forty is expected to fail. Only a larger budget of probes would mend that, and none was tried.
+**Cost.** In those 10 s, a wide tunnel that loses half of everything is taken for a narrow one once in eight tests, until the next.
+
+## Dozens that narrow together
+
+**Cause.** Even three misses each took forty tunnels over 10 s.
+
+**Fix.** A tunnel need not be measured to be safe, since pieces pass a wide tunnel too. Once three have narrowed within 10 s, the others that send such datagrams cut at the least of their limits, each until its own test ends.
+Forty, or 300, then all cut within 5 s of the first test, which may itself not be due for 5 s.
+
+**Tests.** `any_number_of_tunnels_that_narrow_together_soon_cut_what_they_would_drop` in `packet/tests/narrow.rs` replaces the test with forty that was expected to fail. That one asked for each tunnel's own measurement, which is as slow as before.
+The one after it shows that wide tunnels stop cutting.
+
+**Cost.** For some seconds wide tunnels send pieces, which is slower, and `neap peers` shows the limit for them too.

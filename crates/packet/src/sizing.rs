@@ -27,6 +27,9 @@ const MISSES: u8 = 12;
 const FEW_MISSES: u8 = 3;
 /// For how long they do.
 const TOGETHER: Span = Span::secs(10);
+/// Nor can it pay for a few misses on dozens. So once this many tunnels have narrowed together, the others that send such
+/// datagrams cut them too, until their own tests end.
+const SEVERAL: usize = 3;
 /// The longest step is 256 bytes.
 const STEPS: u32 = 9;
 /// The exact size is sought only under this, so that the steps to it stay cheap.
@@ -59,6 +62,12 @@ pub struct Sizing {
     closing_in: bool,
     number: u8,
     test: Option<Test>,
+    /// When the last test that found no limit sent its last try.
+    checked: Time,
+    /// When the tunnel was last found to have become narrow.
+    narrowed: Option<Time>,
+    /// The limit of other tunnels that is used until this one has been tested, and when they began to narrow.
+    precaution: Option<(usize, Time)>,
 }
 
 #[derive(Clone)]
@@ -92,6 +101,11 @@ impl Sizing {
     /// The largest datagram that the tunnel has been seen to carry, if it drops larger ones.
     pub fn carries(&self) -> Option<usize> {
         self.narrow.map(|(carries, _)| carries)
+    }
+
+    /// Datagrams larger than this are to be cut into pieces, if only as a precaution.
+    pub fn cut_at(&self) -> Option<usize> {
+        self.limit().or(self.precaution.map(|(limit, _)| limit))
     }
 
     /// Datagrams larger than this must be cut into pieces.
@@ -137,7 +151,7 @@ impl Sizing {
         let overdue = now - test.last_try >= PATIENCE;
         let tries = match *test {
             Test { tries: MOST_TRIES.., .. } => {
-                self.test.take_if(|_| overdue);
+                self.checked = self.test.take_if(|_| overdue).map_or(self.checked, |test| test.last_try);
                 return;
             }
             Test { misses: 1.., .. } => TRIES_AT_ONCE.min(test.needed - test.misses),
@@ -186,8 +200,11 @@ impl Sizing {
         };
         match usize::from(u16::from_be_bytes([high, low])) {
             _ if number != self.number => {}
-            size if size >= self.tested => (self.narrow, self.test) = (None, None),
+            size if size >= self.tested => {
+                (self.checked, self.narrow, self.test) = (test.last_try, None, None)
+            }
             HEADER if test.misses + 1 >= test.needed || known.is_some_and(|known| test.passed >= known) => {
+                self.narrowed = if known.is_none() { Some(test.last_try) } else { self.narrowed };
                 self.closing_in = known != Some(test.passed);
                 self.next_test = test.last_try + if self.closing_in { Span::ZERO } else { NARROW_EVERY };
                 (self.narrow, self.test) = (Some((test.passed, self.tested)), None)
@@ -196,6 +213,25 @@ impl Sizing {
             size => test.passed = test.passed.max(size),
         }
     }
+}
+
+/// Gives and lifts the precautions of all of a node's tunnels. Returns whether any [`Sizing::cut_at`] has changed.
+pub fn take_precautions<'a>(now: Time, sizings: impl Iterator<Item = &'a mut Sizing>) -> bool {
+    let sizings: Vec<_> = sizings.collect();
+    let lately =
+        sizings.iter().filter_map(|it| it.limit().zip(it.narrowed)).filter(|(_, at)| now - *at < TOGETHER);
+    let shared =
+        lately.clone().reduce(|a, b| (a.0.min(b.0), a.1.min(b.1))).filter(|_| lately.count() >= SEVERAL);
+    let mut changed = false;
+    for sizing in sizings {
+        let (before, at_stake) =
+            (sizing.cut_at(), sizing.test.as_ref().map_or(0, |_| sizing.tested).max(sizing.largest));
+        let precaution = sizing.precaution.or(shared.filter(|&(limit, _)| at_stake > limit));
+        sizing.precaution =
+            precaution.filter(|&(_, since)| sizing.narrow.is_none() && sizing.checked < since);
+        changed |= sizing.cut_at() != before;
+    }
+    changed
 }
 
 /// The bound on all of a node's probes.

@@ -2,7 +2,7 @@
 
 use neap_core::{Span, Time};
 use neap_packet::pieces::{LEAST_LIMIT, LONGEST, Reassembly, cut};
-use neap_packet::sizing::{ProbeBudget, Sizing, answer};
+use neap_packet::sizing::{ProbeBudget, Sizing, answer, take_precautions};
 use proptest::prelude::*;
 
 /// Polls for that long over a tunnel that carries what `carries` says, and gives the bytes of probes sent.
@@ -141,15 +141,24 @@ fn a_size_that_the_host_cuts_anyway_does_not_keep_a_tunnel_narrow() {
 /// Plays a node whose tunnels all send datagrams of `largest` bytes and carry `most`, and checks its bound. Says when
 /// the last of them had a limit, if that was within two minutes.
 fn all_limits_found(tunnels: usize, largest: usize, most: usize) -> Option<Time> {
-    let (mut budget, mut sizings, mut found) =
-        (ProbeBudget::default(), vec![Sizing::default(); tunnels], None);
+    let mut found = None;
+    play_node(&vec![most; tunnels], largest, |now, sizings| {
+        found = found.or(sizings.iter().all(|(sizing, _)| sizing.limit().is_some()).then_some(now));
+    });
+    found
+}
+
+/// The same for tunnels that each carry their own size. `look` is given them after each tick.
+fn play_node(carried: &[usize], largest: usize, mut look: impl FnMut(Time, &[(Sizing, usize)])) {
+    let mut budget = ProbeBudget::default();
+    let mut sizings: Vec<_> = carried.iter().map(|&most| (Sizing::default(), most)).collect();
     let (mut bytes_left, mut packets_left) = (64_000, 320);
     for now in (1..600).map(|tick| Time(tick * 200_000)) {
         (bytes_left, packets_left) =
             ((bytes_left + 24_000 / 5).min(64_000), (packets_left + 120 / 5).min(320));
-        sizings.iter_mut().for_each(|sizing| sizing.note(largest));
-        sizings.sort_by_key(Sizing::due);
-        for sizing in &mut sizings {
+        sizings.iter_mut().for_each(|(sizing, _)| sizing.note(largest));
+        sizings.sort_by_key(|(sizing, _)| sizing.due());
+        for &mut (ref mut sizing, most) in &mut sizings {
             let Some(probes) = budget.poll(now, sizing, 99) else { break };
             for probe in probes {
                 (bytes_left, packets_left) = (bytes_left - probe.len() as i64 - 99, packets_left - 1);
@@ -160,9 +169,9 @@ fn all_limits_found(tunnels: usize, largest: usize, most: usize) -> Option<Time>
             }
         }
         assert!(bytes_left >= 0 && packets_left >= 0, "{bytes_left} and {packets_left} at {now:?}");
-        found = found.or(sizings.iter().all(|sizing| sizing.limit().is_some()).then_some(now));
+        take_precautions(now, sizings.iter_mut().map(|(sizing, _)| sizing));
+        look(now, &sizings);
     }
-    found
 }
 
 #[test]
@@ -226,13 +235,23 @@ fn each_datagram_is_either_whole_or_counted_as_lost() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: many tunnels that narrow together")]
-fn forty_tunnels_that_narrow_together_are_measured_within_ten_seconds() {
-    let found = all_limits_found(40, 1331, 952).unwrap();
-    assert!(
-        found <= Time(0) + Span::secs(10),
-        "known issue: many tunnels that narrow together take {found:?}"
-    );
+fn any_number_of_tunnels_that_narrow_together_soon_cut_what_they_would_drop() {
+    for (tunnels, most) in [(40, 952), (40, 352), (300, 1232)] {
+        play_node(&vec![most; tunnels], 1331, |now, sizings| {
+            let all_cut = sizings.iter().all(|(sizing, _)| sizing.cut_at().is_some_and(|it| it <= most));
+            assert!(all_cut || now < Time(0) + Span::secs(5), "{tunnels} of {most} bytes at {now:?}");
+        });
+    }
+}
+
+#[test]
+fn a_wide_tunnel_cuts_only_beside_several_that_narrow_and_only_until_it_is_tested() {
+    for (narrow, seconds) in [(2, 0), (3, 20), (20, 20)] {
+        play_node(&[vec![952; narrow], vec![9000; 60]].concat(), 1331, |now, sizings| {
+            let some_cut = sizings.iter().any(|(sizing, most)| *most == 9000 && sizing.cut_at().is_some());
+            assert!(!some_cut || now < Time(0) + Span::secs(seconds), "beside {narrow} at {now:?}");
+        });
+    }
 }
 
 #[test]

@@ -191,6 +191,7 @@ impl Node {
         }
         self.next_tend = now + TEND_EVERY;
         self.tend_dialers(now);
+        self.peers.take_size_precautions(now);
         let (plane, life) = (&self.plane, self.config.encryption.rekey);
         let (mut changed, mut live) = (false, Vec::new());
         for (link, peer) in self.peers.iter_mut() {

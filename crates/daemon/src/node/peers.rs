@@ -110,7 +110,7 @@ impl Peer {
 
     /// Larger datagrams go in pieces.
     pub fn size_limit(&self) -> Option<usize> {
-        self.sizing.limit().into_iter().chain(self.mtu_limit).min()
+        self.sizing.cut_at().into_iter().chain(self.mtu_limit).min()
     }
 
     /// Lets the core know if the tunnel has a hole. Pieces make up for a path that is merely narrow.
@@ -315,6 +315,11 @@ impl Peers {
         let peer = &mut self.peers[link.index()];
         let overhead = peer.overhead();
         self.size_probes.poll(now, &mut peer.sizing, overhead)
+    }
+
+    /// Has tunnels that are yet to be tested cut large datagrams, if several others have just narrowed.
+    pub fn take_size_precautions(&mut self, now: Time) {
+        self.changed |= sizing::take_precautions(now, self.iter_mut().map(|(_, peer)| &mut peer.sizing));
     }
 
     /// The addresses of the encrypted peers.
