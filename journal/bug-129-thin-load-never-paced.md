@@ -12,3 +12,6 @@
 
 **What is left.** A line that less than that overflows is still not paced, and its test is expected to fail. A lower bound would put games on trial in other people's jams.
 One of four runs of 0.6 Mbit/s into 0.3 lost 14%, since the link was called lossy first and its padding filled the line.
+
+**Tried and dropped.** A bound of 100 kbit/s for packets of over 700 bytes. In eight draws of 0.35 Mbit/s into 0.2 the mean loss fell from 45% to 15%, but five still ended with the link lossy or underused. Into 0.1 nothing changed.
+That was too little for putting thin flows of large packets on trial in other people's jams.

@@ -16,3 +16,5 @@ A barred link also earns its credit during the bar, so it is sound as soon as th
 The same tester saw a policer that drops 43% set off the bar for 11 of 48 senders. That was not traced.
 
 **Set aside on paper.** Suspecting the load only at the second failure costs a swing, which ranks higher. Offering the barred tunnel the overflow alone was not tried.
+
+Offering it would be a return within the minute after an inferred failure, from a path that loses under half, and bounded flapping ranks higher. Only filler at the old load could tell such a spell from a deep bucket. That was not tried either.

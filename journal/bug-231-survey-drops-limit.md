@@ -13,3 +13,7 @@
 **Cost.** A line that has really become faster is reported as `over` its old limit, until routing asks it for more or ten minutes have passed.
 
 **What is left.** A train that a detour's claim asks for still drops the limit, until traffic meets it again. Leaving that to a ramp was set aside on paper: filler cannot outlast a bucket on an idle line of over some 10 Mbit/s, so a real gain would go unused for ten minutes.
+
+`a_claim_keeps_the_limit_that_traffic_has_met_on_a_shaper` shows that with a real bucket in the model, and is expected to fail: 23 Mbit/s are offered on a shaper of 20.
+
+**Tried and dropped.** Trains of 32 ms on an idle link that has a limit. That test then passed. But it cannot help on a link in use or with a larger bucket, and a game on such a link would wait behind each train.

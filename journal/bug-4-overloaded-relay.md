@@ -37,3 +37,4 @@ That was worked out from the code, and agrees with the figures above.
 
 **What is left.** The kernel sees only lengths. A thin flow still loses if the flood's messages are as short as its own, or if a network card merges its packet into one of them.
 `a_host_that_stays_overloaded_sheds_nothing_once_it_is_paced` is expected to fail. Rarer tests were set aside, as the manual promises one every 5 s. So was dropping by flow after opening the packets, which would save a relay too little work.
+With the game's packets as long as the flood's, the script's game lost 1.7%, since the sender puts them into the same messages.

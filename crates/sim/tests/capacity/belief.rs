@@ -3,7 +3,7 @@
 use neap_core::{Condition, LinkId};
 use neap_scenario::{MILLISECOND, Params, SECOND};
 
-use crate::rig::{MBIT, Pair, steady, tunnel};
+use crate::rig::{MBIT, Pair, Shaper, steady, tunnel};
 
 fn meets_policer_within(pair: &mut Pair, seconds: u64) -> bool {
     pair.seconds_until(seconds, |pair| pair.usage(0).policed) < seconds as f64
@@ -65,6 +65,26 @@ fn a_survey_keeps_the_limit_that_traffic_has_met() {
             pair.run(2 * SECOND);
             assert!(shown.rate * MBIT < 21.0 && !shown.exact, "{shown:?}, seed {seed}");
             assert!(pair.usage(0).measured && pair.mbit(0) < 21.0, "{:?}, seed {seed}", pair.usage(0));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a claim's train overrates a shaper")]
+fn a_claim_keeps_the_limit_that_traffic_has_met_on_a_shaper() {
+    for seed in 0..5 {
+        let mut pair = Pair::with_tunnels(seed, &[tunnel(1000.0)]);
+        pair.tunnels[0].shaper = Some(Shaper { mbit: 20.0, bucket_bytes: 5000, ..Shaper::default() });
+        pair.tunnels[0].load = steady(25.0);
+        pair.run(12 * SECOND);
+        assert!(pair.mbit(0) < 21.0, "{:?}", pair.usage(0));
+        pair.tunnels[0].load = steady(0.0);
+        for _ in 0..600 {
+            let time = pair.time();
+            pair.routers[0].measure(time, LinkId(0), 30.0 / MBIT);
+            pair.run(SECOND / 10);
+            let room = pair.usage(0).room() * MBIT;
+            assert!(room < 22.0, "known issue: a claim's train overrates a shaper, at {room} Mbit/s");
         }
     }
 }

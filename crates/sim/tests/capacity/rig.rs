@@ -64,6 +64,25 @@ pub struct SlowHost {
     pub owns_up: bool,
 }
 
+/// A token bucket with a queue of 100 ms, in front of the tunnel.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Shaper {
+    pub mbit: f64,
+    pub bucket_bytes: usize,
+    /// When all that it has taken will have been paid for.
+    pub paid: Nanos,
+}
+
+impl Shaper {
+    /// When a packet leaves, unless it is dropped.
+    fn take(&mut self, now: Nanos, bytes: usize) -> Option<Nanos> {
+        let [cost, bucket] = [bytes, self.bucket_bytes].map(|it| (it as f64 * 8e3 / self.mbit) as Nanos);
+        let paid = self.paid.max(now) + cost;
+        let leaves = now.max(paid.saturating_sub(bucket));
+        (leaves - now <= 100 * MILLISECOND).then(|| self.paid = paid).map(|()| leaves)
+    }
+}
+
 pub struct Tunnel {
     /// Each direction, and what is under way in it. An empty datagram is data.
     pipes: [Pipe; 2],
@@ -74,6 +93,7 @@ pub struct Tunnel {
     pub demand: Option<f64>,
     /// A policer in front of the tunnel: its rate in Mbit/s, and the bytes that it would let through at once.
     pub policer: Option<(f64, f64)>,
+    pub shaper: Option<Shaper>,
     /// Packets that the application and the pace would allow, and when each one under way is acknowledged.
     wanted: f64,
     credit: f64,
@@ -116,6 +136,7 @@ impl Tunnel {
         if let (Some((_, tokens)), 0) = (&mut self.policer, side) {
             *tokens = Some(*tokens - bytes as f64).filter(|&left| left >= 0.0)?;
         }
+        let now = self.shaper.as_mut().filter(|_| side == 0).map_or(Some(now), |it| it.take(now, bytes))?;
         let arrives = self.pipes[side].offer(now, bytes, rng)?;
         self.flying[side].push_back((arrives, datagram));
         Some(arrives)
@@ -147,6 +168,7 @@ impl Pair {
             packet: PACKET,
             demand: None,
             policer: None,
+            shaper: None,
             wanted: 0.0,
             credit: 0.0,
             unacknowledged: VecDeque::new(),

@@ -4,7 +4,7 @@ use neap_scenario::Scenario;
 use neap_sim::{Options, Trace, simulate};
 use serde_json::{Value, json};
 
-use crate::{flow, run, scenario, tunnel};
+use crate::{bare, flow, run, scenario, tunnel};
 
 /// In how many of sixteen draws a route flaps or a flow swings back, with no event anywhere.
 fn draws_that_flap(scenario: &Scenario) -> usize {
@@ -106,6 +106,20 @@ fn loss_in_bursts_seldom_sets_a_limit() {
 #[should_panic(expected = "known issue: bursts of loss can set a false limit")]
 fn loss_in_bursts_never_sets_a_limit() {
     assert_eq!(seconds_paced_by_bursts(), 0, "known issue: bursts of loss can set a false limit");
+}
+
+/// The line's rate is drawn anew every 0.2 s, between 5 and 10 Mbit/s, and its buffer rides out each low spell.
+#[test]
+#[should_panic(expected = "known issue: a varying line is paced under a load that fits")]
+fn a_load_that_a_varying_line_carries_is_not_dropped() {
+    let line = json!({
+        "a": "a", "b": "z", "delay_ms": 20, "rate_mbit": 5, "buffer_ms": 500, "rate_swing": 2, "swing_ms": 200,
+    });
+    let scenario = scenario(130, json!([line]), json!([flow("a", "z", 6.0)]), json!([]));
+    assert_eq!(bare(&scenario).last_minute.loss, 0.0);
+    let draw = |seed| simulate(&scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
+    let loss = (0..4).map(|seed| draw(seed).last_minute.loss).fold(0.0, f64::max);
+    assert!(loss < 0.001, "known issue: a varying line is paced under a load that fits, and {loss} is lost");
 }
 
 #[test]
