@@ -25,8 +25,8 @@ use self::anycast::Standing;
 pub use self::conflicts::{Conflict, ConflictKind};
 pub use self::entry::RESTARTING;
 use self::entry::{Entry, Role, SETTLING};
-use self::recall::Recall;
 pub use self::recall::{AWAIT, Recollection};
+use self::recall::{NEIGHBOURS_ANSWER, Recall};
 use crate::prefix_table::{PrefixTable, Service, Slot};
 use crate::{Filter, Refusal, is_default};
 
@@ -339,8 +339,13 @@ impl Directory {
                 let mut undrained = entry.eligible().filter(|node| !self.drained.contains(node));
                 undrained.clone().all(is_awaited) && undrained.any(|node| unheard[&node])
             };
+            let lacks_nearest = || {
+                let anycast = self.table.anycast(prefix.addr()).filter(|_| prefix == prefix.addr().into());
+                now - self.recall.began < NEIGHBOURS_ANSWER
+                    && anycast.is_some_and(|it| is_awaited(it.chosen) && unheard[&it.chosen])
+            };
             let is_waiting = (last_runs.is_some_and(is_awaited)
-                || self.recall.awaited.contains_key(&prefix) && lacks_undrained())
+                || self.recall.awaited.contains_key(&prefix) && (lacks_undrained() || lacks_nearest()))
                 && !entry.may_serve(self.me);
             if let Some(node) = last_runs.filter(|_| !is_waiting) {
                 entry.resume(now, node);

@@ -15,6 +15,9 @@ use crate::Refusal;
 /// How long a prefix waits for its node before it counts as lost. That covers a daemon that is down for 3 s, and leaves
 /// a standby time to take over within the 10 s of repair.
 pub const AWAIT: Span = Span::secs(4);
+/// How long an anycast address waits for the node that had its new connections. Any other can serve them, but would keep
+/// them for life.
+pub(super) const NEIGHBOURS_ANSWER: Span = Span::secs(1);
 /// By then the kernel refuses a prefix that nobody has announced, so its packets no longer come here.
 const GUARDED_AFTER: Span = Span::secs(20);
 

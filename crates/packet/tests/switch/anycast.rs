@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 
 use neap_core::{Metric, NodeId, Record, Roles, Span, Time};
-use neap_packet::{DataPacket, Directory, RESTARTING, SavedAnycast, Switch, Traffic, View};
+use neap_packet::{DataPacket, Directory, RESTARTING, Recollection, SavedAnycast, Switch, Traffic, View};
 
 use crate::mesh::{RING, Seen};
 use crate::sources::packet;
@@ -384,4 +384,30 @@ fn connections_leave_a_node_whose_path_drops_all_data_unless_that_is_brief_or_no
         }
         assert_eq!(ingress.running(1000), [node; 2], "after {seconds} s without {dark:?}");
     }
+}
+
+#[test]
+fn a_new_daemon_waits_a_second_for_the_node_that_new_connections_went_to() {
+    let addresses = ["10.53.0.1/32", "fd53::1/128"].map(|it| it.parse().unwrap());
+    let far_is_heard_first = || {
+        let old = Ingress::new(&[2, 3]);
+        let mut new = Ingress::restored(&old.traffic.connections.save(old.directory.table(), true));
+        addresses.iter().for_each(|&address| new.directory.inherit(new.now, address, true));
+        for node in [2, 3] {
+            let known =
+                Recollection { prefixes: &addresses, addresses: &[], suspended: &[], was_reachable: true };
+            new.directory.recall(NodeId(node), known, |_| Ok(()));
+        }
+        new.announce(3, false);
+        assert_eq!(addresses.map(|it| new.directory.table().lookup(it.addr())), [None; 2]);
+        new
+    };
+    for (is_drained, node) in [(false, 2), (true, 3)] {
+        let mut new = far_is_heard_first();
+        new.announce(2, is_drained);
+        assert_eq!(new.udp(1), node);
+    }
+    let mut new = far_is_heard_first();
+    new.wait(1);
+    assert_eq!(new.udp(1), 3, "the near one has died meanwhile");
 }

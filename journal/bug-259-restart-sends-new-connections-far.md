@@ -1,0 +1,13 @@
+# Bug 259: a sender's restart sent new anycast flows to a far node
+
+**Found** by the tester of the record against the promises, a Claude model that had not written the code, on real daemons. Our own fixes caused it, as 0d14617 passes.
+
+**How it showed.** After a restart, 2 to 6 new UDP flows went to a node that was 2.5 times as far, and stayed there for life.
+
+**Cause.** That node answered first, as its tunnel needed no handshake. Since the fix of bug 56 a flow that is not listed is new, and takes the best node that is known so far.
+
+**Fix** (`directory.rs`). An anycast address waits until the node that had its new connections is heard, for a second at most. The choice is then made afresh, so a drain in between counts.
+
+**Test.** `a_new_daemon_waits_a_second_for_the_node_that_new_connections_went_to`, which failed before. The tester's script passed twice.
+
+**Cost.** If that node dies or restarts during the sender's restart, all packets for the address wait a second.
