@@ -8,4 +8,4 @@
 
 **Not fixed.** The old program cannot be changed. The client could wait out every drain of an exit for as long as a stop takes, but that would slow all drains for good, for the sake of one upgrade. The changelog says to upgrade exits last.
 
-**Test.** None in the project, which has no build of 0d14617 to run.
+**Test.** `a_client_keeps_an_exit_that_restarts_behind_a_relay_of_the_last_release` gives the directory the record that such a relay passes on, and is expected to fail.

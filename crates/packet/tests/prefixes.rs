@@ -296,6 +296,31 @@ fn a_standby_exit_that_was_away_only_briefly_is_no_newcomer() {
     assert_eq!(serves(313, [10_000, 6_500, LOST]), 1, "and so is one that had to be left");
 }
 
+#[test]
+fn an_exit_is_not_charged_with_an_outage_that_took_all_exits() {
+    let mut serves = three_exits();
+    assert_eq!(serves(0, [4_000, 22_000, LOST]), 0);
+    assert_eq!([serves(100, [LOST; 3]), serves(103, [4_000, 22_000, LOST])], [0, 0]);
+    assert_eq!([106, 109, 110].map(|at| serves(at, [LOST, 22_000, LOST])), [0, 0, 1]);
+}
+
+/// A relay of 0d14617 passes a record on without the flag that tells a stop from a drain.
+#[test]
+#[should_panic(expected = "known issue: the last release's relay makes a restart look like a drain")]
+fn a_client_keeps_an_exit_that_restarts_behind_a_relay_of_the_last_release() {
+    let mut directory = Directory::new(NodeId(9));
+    let mut announce = |node, at, drained| {
+        let roles = Some(Roles { drained, ..Roles::default() });
+        let record = Record { prefixes: vec![net("0.0.0.0/0")], roles, ..Record::default() };
+        directory.set_record(NodeId(node), Some(&record), |_| true);
+        directory.refresh(Time(0) + Span::secs(at), |it| Metric(4_000 << it.0), |_, _| {});
+        directory.table().lookup([20, 0, 0, 1].into()).unwrap().0
+    };
+    assert_eq!([announce(0, 0, false), announce(1, 0, false)], [0, 0]);
+    let during = [announce(0, 100, true), announce(0, 101, false)];
+    assert_eq!(during, [0, 0], "known issue: the last release's relay makes a restart look like a drain");
+}
+
 /// A new daemon remembers two nodes with one address, and has heard only of the first, which is drained.
 fn first_heard_is_drained(other_was_reachable: bool) -> Directory {
     let (mut directory, address) = (Directory::new(NodeId(9)), [net("10.53.0.1/32")]);

@@ -64,6 +64,8 @@ pub struct Entry {
     /// How long each node has lately been without a route while it was chosen, when that was counted, and whether it
     /// was then.
     missed: BTreeMap<NodeId, (Span, Time, bool)>,
+    /// At some time in the chosen node's present absence, no other had a route either.
+    is_cut_off: bool,
     /// Since when another node has been clearly nearer than the chosen one.
     outdone_since: Option<Time>,
     /// The last node to go was forgotten, and did not withdraw the prefix.
@@ -160,9 +162,15 @@ impl Entry {
     }
 
     /// The chosen node, if it has no route and may only be restarting. Its absences add up, and each takes ten times its
-    /// length to be forgotten, so one that keeps failing is given up.
+    /// length to be forgotten, so one that keeps failing is given up. An outage that took all the nodes is held against none.
     pub fn awaited(&mut self, now: Time, metric: impl Fn(NodeId) -> Metric) -> Option<NodeId> {
-        let missing = self.chosen.filter(|&node| [RESTARTING, Metric::INFINITE].contains(&metric(node)));
+        let is_missing = |&node: &NodeId| [RESTARTING, Metric::INFINITE].contains(&metric(node));
+        let missing = self.chosen.filter(is_missing);
+        if self.is_cut_off && missing.is_none() {
+            self.missed.clear();
+        }
+        self.is_cut_off =
+            missing.is_some() && (self.is_cut_off || self.eligible().all(|node| is_missing(&node)));
         self.missed.retain(|&node, absence| {
             let missed = match *absence {
                 (missed, counted, true) => (missed + (now - counted)).min(AWAIT),
