@@ -247,7 +247,8 @@ impl Node {
                 returns.may_stop(node, route);
             }
             (Some(_), false) => {
-                stopping.remove(&node);
+                // Its first route may be by a neighbour that is about to stop, and be lost before another has come.
+                stopping.entry(node).and_modify(|until| *until = (now + STALE_AFTER).min(*until));
                 restarting.remove(&node);
                 returns.stays(node);
             }
