@@ -108,6 +108,13 @@ impl Line {
         (is_late && now >= self.paced + SHOWS_AFTER).then_some(dest)
     }
 
+    /// Goes back to the least pace, until there is news of its room that is newer than this.
+    pub fn slow_down(&mut self, now: Time) {
+        if self.pace.is_finite() {
+            (self.pace, self.paced) = (LEAST_PACE, now);
+        }
+    }
+
     /// Offers `place` the packets that are due. Returns when the next one is, if there is any.
     pub fn release(
         &mut self,
@@ -211,6 +218,37 @@ mod tests {
             assert!((0.89..0.91).contains(&(fill * 500.0 / fullest as f64)), "{fullest} after {wait_ms} ms");
             assert!(left.last().unwrap().1 < wait_ms * 11, "after {wait_ms} ms");
         }
+    }
+
+    #[test]
+    fn a_line_that_is_slowed_down_stays_so_until_a_report_can_show_why() {
+        let (mut line, mut sizes) = (Line::default(), Sizes::default());
+        for since in [Time(0), Time(1000)] {
+            let (until, fate, source, dest) = (Time::NEVER, Fate::NoRoute, Source::Host, Some(NodeId(2)));
+            line.insert(
+                Packet { since, until, fate, source, dest, has_arrived: false, bytes: vec![] },
+                &mut sizes,
+            );
+        }
+        let at = |ms| Time(0) + Span::millis(ms);
+        let is_fast = |line: &mut Line, ms| {
+            line.adjust(at(ms), |_| Some(Room { asked: at(ms), growth: 1.4 }));
+            line.pace > LEAST_PACE
+        };
+        assert!(line.retry(at(2000), &mut sizes, |_| true) && is_fast(&mut line, 3500));
+        line.slow_down(at(4500));
+        assert_eq!([5000, 6000].map(|ms| is_fast(&mut line, ms)), [false, true]);
+    }
+
+    /// Three lines fill 80% of one uplink, and each is told that it has all of it.
+    #[test]
+    #[should_panic(expected = "known issue: lines count on the same room")]
+    fn lines_whose_tunnels_share_an_uplink_unknown_do_not_overflow_it() {
+        let left = departures(1, 2000, 0.8 / 3.0);
+        assert!(
+            left.windows(126).all(|run| run[125].1 - run[0].1 >= 100),
+            "known issue: lines count on the same room"
+        );
     }
 
     #[test]

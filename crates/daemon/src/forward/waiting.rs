@@ -181,6 +181,11 @@ impl Waiting {
         std::mem::take(&mut mail.questions)
     }
 
+    /// Takes back all that the lines have been allowed to speed up by.
+    pub fn slow_down(&self, now: Time) {
+        self.queue.lock().lines.values_mut().for_each(|line| line.slow_down(now));
+    }
+
     /// Whether a packet that is routed by this snapshot could overtake one that waits.
     #[inline]
     pub fn may_be_ahead(&self, snapshot: &Snapshot) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use neap_core::wire::Hop;
-use neap_core::{NodeId, PathId, Span, Time};
+use neap_core::{NodeId, PathId, Span, Time, UNHINDERED};
 
 use super::Node;
 use crate::forward::Room;
@@ -20,6 +20,8 @@ pub struct CatchingUp {
     asked: BTreeMap<NodeId, Time>,
     /// Those whose paths have just been, and when.
     answered: BTreeMap<NodeId, Time>,
+    /// How many of this node's tunnels were paced at the last turn in which packets were catching up.
+    paced: usize,
 }
 
 /// The capacity of a tunnel that has not been measured is a lower bound, which rises with its load. Bulk makes way.
@@ -29,6 +31,7 @@ fn growth(hop: &Hop) -> f64 {
 
 impl Node {
     pub(super) fn find_room_to_catch_up(&mut self, now: Time) {
+        self.watch_paces(now);
         let mut answers = BTreeMap::new();
         for (dest, asked) in std::mem::take(&mut self.catching_up.asked) {
             if let Some(growth) = self.least_growth(now, dest) {
@@ -40,10 +43,22 @@ impl Node {
         }
         self.catching_up.answered.retain(|_, at| now - *at < REST);
         for dest in self.plane.waiting.exchange_room(answers) {
-            let CatchingUp { asked, answered } = &mut self.catching_up;
+            let CatchingUp { asked, answered, .. } = &mut self.catching_up;
             if !answered.contains_key(&dest) && !asked.contains_key(&dest) {
                 asked.insert(dest, now);
                 self.least_growth(now, dest);
+            }
+        }
+    }
+
+    /// No trace shows a shared uplink, or a shaper with a deep bucket, before it has been full. The first sign of one is a
+    /// pace, which would drop the packets long before the next trace.
+    fn watch_paces(&mut self, now: Time) {
+        if self.plane.waiting.is_moving() {
+            let is_paced = |link| self.router.table().pace(link).is_some_and(|pace| pace < UNHINDERED);
+            let paced = self.peers.iter().filter(|it| is_paced(it.0)).count();
+            if paced > std::mem::replace(&mut self.catching_up.paced, paced) {
+                self.plane.waiting.slow_down(now);
             }
         }
     }
