@@ -11,3 +11,4 @@
 **Tests.** `a_third_tunnel_that_only_the_peer_lists_is_no_duplicate`, which was expected to fail, and `a_clone_is_named_even_if_it_has_the_peers_tag_or_numbers_its_links_otherwise`.
 
 **Cost.** One clone in 32 goes unnamed if none of its links has the number of the peer's. It is turned away all the same. A further tunnel of a peer of 0d14617 is still named, and no fix is possible for that: its calls are a clone's in every respect.
+`a_third_tunnel_that_only_a_peer_of_the_last_release_lists_is_no_duplicate` is expected to fail.

@@ -92,3 +92,20 @@ These are deterministic, so they cannot fail CI by chance, but a change to the c
 | `a_load_that_creeps_up_is_measured_before_it_overflows` | 5 | mostly not measured in time |
 | `tunnels_behind_one_policer_are_joined` | 5 | |
 | eight others | 1 or 2 | |
+
+## Tests of restarts on saturated cores
+
+Four tests had each failed once. A Claude model ran ten copies at once on four cores, beside four busy loops at the tests' own priority, and then eight beside loops at the usual one.
+
+| test | saturated | busy | cause |
+|---|---|---|---|
+| `a_restart_loses_nothing_of_flows_that_need_a_detour` | 0 of 25 | 1 of 53 | see below |
+| `..._whose_own_tunnel_is_the_slower_way` | 3 of 56 | 0 of 27 | the daemon paced a tunnel at about its load, and dropped the rest. We take it that the threads of the delay line were starved, which makes a real queue. Not mended |
+| `..._drained_tunnel_in_either_direction` | 0 of 22 | 0 of 25 | not found; [bug 238](bug-238-restart-uses-drained-tunnel.md) had it |
+| `what_has_waited_for_a_restart_overflows_no_tunnel` | 0 of 23 | 0 of 26 | not found |
+
+Real-time priority for the delay line made things far worse: 19 of 33 runs failed, with daemons that stalled until their sockets overflowed. That was undone, but it showed [bug 255](bug-255-slow-goodbye-records-losses.md), a fault of the daemon that failed the first test.
+
+That test's other failures were drops in its tunnel's queue of 20 ms. With each train logged, they came with a train, which a busy host makes longer, or with none, which we take for a stall. Both happen without a restart, and the first is a known issue of measuring.
+So the test rested on a fast machine. It and its twin now have a queue of 100 ms, with the same load and no loss allowed; the twin had allowed nine packets. A deep queue would hide a moment without the detour, so they also check that no second stream sends one packet by the full tunnel.
+They then passed 110 of 110 runs, ten at once on busy cores. They no longer catch a burst of under 100 ms, which `what_has_waited_for_a_restart_overflows_no_tunnel` does down to 50.

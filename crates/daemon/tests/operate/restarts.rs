@@ -32,6 +32,7 @@ struct Tally {
 /// 500 numbered datagrams a second, from a connected socket, which is told of every error.
 struct Stream {
     name: String,
+    port: u16,
     tally: Arc<Tally>,
     thread: Option<JoinHandle<()>>,
 }
@@ -47,7 +48,7 @@ impl Stream {
         source.connect(sink.local_addr().unwrap()).unwrap();
         sink.set_nonblocking(true).unwrap();
         enlarge(&sink);
-        let tally = Arc::new(Tally::default());
+        let (port, tally) = (sink.local_addr().unwrap().port(), Arc::new(Tally::default()));
         let counts = tally.clone();
         let run = move || {
             let (mut number, mut left, mut datagram) = ([0; 4], Vec::new(), vec![0; size]);
@@ -66,7 +67,7 @@ impl Stream {
                 thread::sleep(Duration::from_millis(2));
             }
         };
-        Self { name: format!("from {from} to {address}"), tally, thread: Some(thread::spawn(run)) }
+        Self { name: format!("from {from} to {address}"), port, tally, thread: Some(thread::spawn(run)) }
     }
 
     /// Waits until it has flowed for a while, and gives the numbers up to now that never arrived.
@@ -433,10 +434,14 @@ fn until_nothing_is_lost(world: &World, streams: &[Stream]) -> usize {
 /// How many datagrams a restart of the node loses, once the streams have settled.
 fn lost_by_restart_of(world: &mut World, node: usize, streams: &[Stream]) -> usize {
     let before = until_nothing_is_lost(world, streams);
+    lost_after_restart_of(world, node, streams) - before
+}
+
+fn lost_after_restart_of(world: &mut World, node: usize, streams: &[Stream]) -> usize {
     restart(world, node);
     let back = Instant::now();
     world.until("it has been back for a while", || back.elapsed() > Duration::from_secs(1));
-    lost(world, streams) - before
+    lost(world, streams)
 }
 
 #[test]
@@ -490,10 +495,14 @@ fn a_restart_brings_no_traffic_back_to_a_tunnel_that_is_lossy_or_has_a_hole() {
 
 /// Node 1 sends more to node 2 than their tunnel carries, and the rest needs a detour by node 3.
 fn overflowing_triangle(detour_ms: u64) -> (World, Arc<AtomicU64>, [Stream; 4]) {
+    overflowing_triangle_with_queue(detour_ms, 20)
+}
+
+fn overflowing_triangle_with_queue(detour_ms: u64, queue_ms: u64) -> (World, Arc<AtomicU64>, [Stream; 4]) {
     let mut world = World::new(3, &[(1, 2), (2, 3)]);
     [(1, 2), (2, 3)].into_iter().for_each(|(a, b)| world.plug(a, b));
     let line = world.plug_delayed(1, 3, detour_ms);
-    world.run(1, "tc qdisc add dev to2 root tbf rate 6mbit burst 4kb latency 20ms");
+    world.run(1, &format!("tc qdisc add dev to2 root tbf rate 6mbit burst 4kb latency {queue_ms}ms"));
     (1..=3).for_each(|node| world.start(node));
     world.converge();
     let streams = [(); 4].map(|()| Stream::of_size(&world, 1, 2, "10.9.0.2", 1100));
@@ -529,37 +538,41 @@ fn a_detour_is_kept_though_its_relay_reports_a_restart_only_when_that_is_over() 
     assert_eq!(repairs(&world), before, "{}", world.read(1, "changes"));
 }
 
+/// A measurement of the tunnel, or a stall of 25 ms, overflows a shorter queue with or without a restart.
+const DEEP_QUEUE_MS: u64 = 100;
+
+/// Such a queue would hide a moment without the detour. So not one packet of a second stream may take the full tunnel.
+fn restart_keeps_the_detour(world: &mut World, node: usize, streams: &[Stream]) {
+    let before = until_nothing_is_lost(world, streams);
+    let direct = |it: &Stream| format!("iifname neap0 ip ttl 64 udp dport {} counter", it.port);
+    world.firewall(2, "input", &streams.iter().map(direct).collect::<Vec<_>>().join("; "));
+    assert_eq!(lost_after_restart_of(world, node, streams) - before, 0);
+    let counted = world.counted(2);
+    assert!(counted.iter().filter(|&&packets| packets > 0).count() <= 1, "{counted:?}");
+}
+
 #[test]
 fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
     let _alone = alone();
-    let (mut world, _line, streams) = overflowing_triangle(5);
-    assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
-    // The new daemon has no state, so it soon measures the tunnel again. That overflows the tunnel's short queue.
-    let drops = || world.run(1, "tc -s qdisc show dev to2 | grep -o 'dropped [0-9]*'");
-    let mut last = (drops(), Instant::now());
-    world.until("the tunnel has been measured", || {
-        let now = (drops(), Instant::now());
-        if now.0 != last.0 {
-            last = now;
-        }
-        last.1.elapsed() > Duration::from_secs(3)
-    });
-    assert_eq!(lost_by_restart_of(&mut world, 2, &streams), 0);
+    let (mut world, _line, streams) = overflowing_triangle_with_queue(5, DEEP_QUEUE_MS);
+    restart_keeps_the_detour(&mut world, 1, &streams);
+    let back = Instant::now();
+    world.until("the new daemon has measured the tunnel", || back.elapsed() > Duration::from_secs(3));
+    restart_keeps_the_detour(&mut world, 2, &streams);
     let (since, changes) = (Instant::now(), || world.read(1, "changes"));
     world.until("the detour has been probed again", || since.elapsed() > Duration::from_millis(2500));
     assert!(!changes().contains("detour 2 repair"), "{}", changes());
 }
 
-/// The same without the pause. The known loss of a few packets to the measurement is allowed, and a lost detour costs hundreds.
 #[test]
 fn a_detour_outlasts_a_restart_of_its_destination_while_its_ingress_is_still_measuring() {
     let _alone = alone();
-    let (mut world, _line, streams) = overflowing_triangle(5);
-    assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
-    let lost = lost_by_restart_of(&mut world, 2, &streams);
-    assert!(lost < 10, "{lost}");
+    let (mut world, _line, streams) = overflowing_triangle_with_queue(5, DEEP_QUEUE_MS);
+    restart_keeps_the_detour(&mut world, 1, &streams);
+    restart_keeps_the_detour(&mut world, 2, &streams);
 }
 
+/// `NEAP_STEPS` asks for more restarts.
 #[test]
 fn restarts_lose_nothing_beside_tunnels_that_are_overloaded_nearly_full_drained_slow_and_narrow() {
     let _alone = alone();
@@ -583,7 +596,7 @@ fn restarts_lose_nothing_beside_tunnels_that_are_overloaded_nearly_full_drained_
     let flows =
         [(1, 2, 1100), (1, 2, 1100), (1, 4, 1100), (4, 1, 1100), (1, 5, 200), (1, 6, 200), (1, 7, 1280)];
     let streams = flows.map(|(a, b, size)| Stream::of_size(&world, a, b, &format!("10.9.0.{b}"), size));
-    for _ in 0..2 {
+    for _ in 0..std::env::var("NEAP_STEPS").map_or(2, |it| it.parse().unwrap()) {
         assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
     }
 }
@@ -646,4 +659,23 @@ fn a_drained_node_with_a_dead_peer_holds_its_packets_no_longer_for_that() {
     };
     let waits: Vec<_> = (0..2).map(wait).collect();
     assert!(waits.iter().any(|&wait| wait < Duration::from_millis(300)), "{waits:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: each peer's keys are worked out before the start")]
+fn a_node_with_4000_encrypted_peers_is_back_within_300_ms() {
+    let _together = together();
+    let mut world = World::new(1, &[]);
+    world.public_key(1);
+    let peer =
+        |number| format!("[[peer]]\nname = 'p{number}'\npublic_key = '{number:04}{}='\n", "Q".repeat(39));
+    fs::write(world.path(1, "toml"), world.read(1, "toml") + &(0..4000).map(peer).collect::<String>())
+        .unwrap();
+    let began = Instant::now();
+    world.start(1);
+    world.until("it has its peers", || world.status(1).is_some_and(|it| it.peers == 4000));
+    assert!(
+        began.elapsed().as_millis() < 300,
+        "known issue: each peer's keys are worked out before the start"
+    );
 }
