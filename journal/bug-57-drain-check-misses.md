@@ -19,4 +19,5 @@ Fixed but for shapers with large buckets. Found by the review of 0d14617, by a m
 **Still open: a shaper with a large bucket.** A measurement lasts milliseconds, and a bucket of 1 MB lets it through. `--check` then says that the traffic fits, and the drain itself finds the loss and undoes itself. `a_shaper_with_a_large_bucket_fails_the_check` checks the second, and is expected to fail for the first.
 No test of bounded length can do it for every bucket: until the bucket is empty, such a line behaves exactly like a fast one. And one that empties it overloads the line as the drain would, for the traffic that is on it already.
 
-The bucket need not be large. With 10.8 Mbit/s of anycast traffic and a standby behind a shaper of 4 Mbit/s, the check refused at 4 kB, and passed at 8, 16 and 32 kB (one run each). Longer trains in a survey would raise that bound, and were not tried.
+The bucket need not be large. With 10.8 Mbit/s of anycast traffic and a standby behind a shaper of 4 Mbit/s, the check refused at 4 kB, and passed at 8, 16 and 32 kB (one run each). Longer trains were tried by measuring further than the check needs, on that shaper with buckets of 8, 16, 32, 64 and 256 kB (one run each). Up to 13 Mbit/s found none of the five, and the shaper dropped nothing. Up to 50 found that of 8 kB, and up to 200 only that of 32 kB.
+Those two passes made the shapers drop some 1,700 packets, which on a used line would include its traffic's. A check that overloads lines and still misses most buckets is worse, so it stays as it is.
