@@ -330,6 +330,11 @@ impl Capacity {
         self.load().bulk == 0.0 && self.load().firm <= share * self.bottleneck.capacity()
     }
 
+    /// Whether the link carries traffic, and its samples are overdue.
+    fn is_unheard(&self, now: Time) -> bool {
+        self.is_up() && self.meter.packets > BUSY && now - self.heard > self.rtt + ANSWERED_WITHIN
+    }
+
     /// Makes a hello due that asks for an answer at once.
     pub fn hurry_hello(&mut self, now: Time) {
         self.hello_at.get_or_insert(now);

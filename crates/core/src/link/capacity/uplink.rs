@@ -219,8 +219,13 @@ impl Uplinks {
     /// link loses, and links that began to lose together with the ramping one are taken to share its uplink.
     fn watch_ramps<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
         let filling = each(links).any(|(_, link)| link.filler > 0.0);
+        // Filler that overfills a shallow buffer also keeps out the hellos that would show the loss.
+        let is_blind = filling && each(links).any(|(_, link)| link.is_unheard(now));
         let mut hurt = Vec::new();
         for (index, link) in each(links) {
+            if is_blind && link.filler > 0.0 {
+                link.bottleneck.interrupt(now);
+            }
             link.ramped_at = if link.bottleneck.is_ramping() { Some(now) } else { link.ramped_at };
             link.beside_filler = if filling && link.filler == 0.0 { Some(now) } else { link.beside_filler };
             hurt.extend(link.hurt_at.filter(|&at| now - at < ANSWERED_WITHIN).map(|at| (index, at)));
@@ -325,5 +330,32 @@ fn act_as_one<L: AsMut<Capacity>>(now: Time, members: &[usize], links: &mut [Opt
         link.siblings_sent = link.siblings_sent.wrapping_add(sent - link.sent_in_tick);
         let id = UplinkId(LinkId(members[0] as u16));
         link.membership = Some(Membership { id, load, leads: index == leader });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Span;
+
+    impl AsMut<Capacity> for Capacity {
+        fn as_mut(&mut self) -> &mut Capacity {
+            self
+        }
+    }
+
+    #[test]
+    fn filler_stops_when_a_busy_link_beside_it_is_no_longer_heard() {
+        let now = Time(0) + Span::secs(2);
+        let goes_on = |heard| {
+            let mut filling = Capacity { filler: 1e6, ..Capacity::default() };
+            filling.bottleneck.start_ramp(Time(0), Limit::exclusive(1e6), Some(2e6));
+            let mut busy = Capacity { sent: Some(0), heard, ..Capacity::default() };
+            busy.meter.packets = 1000.0;
+            let mut links = [Some(filling), Some(busy)];
+            Uplinks::default().watch_ramps(now, &mut links);
+            at(&mut links, 0).bottleneck.is_ramping()
+        };
+        assert_eq!([now, Time(0)].map(goes_on), [true, false]);
     }
 }
