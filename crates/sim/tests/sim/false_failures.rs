@@ -169,6 +169,12 @@ fn a_short_spell_of_loss_costs_no_more_than_a_long_one() {
 }
 
 #[test]
+fn a_short_spell_that_loses_over_half_both_ways_costs_no_more_than_a_long_one() {
+    let worst = worst_loss_after_a_short_spell("loss", 0.65);
+    assert!(worst < 0.2, "{worst} is lost");
+}
+
+#[test]
 fn a_short_spell_without_any_data_costs_no_more_than_a_long_one() {
     let worst = worst_loss_after_a_short_spell("data_loss", 1.0);
     assert!(worst < 0.2, "{worst} is lost");
