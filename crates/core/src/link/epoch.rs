@@ -180,12 +180,16 @@ impl Epoch {
         let trip = round_trip(hello, now)
             .filter(|&(rtt, _)| outage.is_none() && !self.slew.doubts(now, held, shortest - rtt));
         let queue = trip.and_then(|(rtt, outbound)| {
+            let base = self.delay.base();
             let queue = self.delay.sample(
                 now,
                 rtt,
                 outbound,
                 capacity.may_keep_a_queue(now) || self.neighbour_saturated,
             );
+            if self.delay.base() > base {
+                capacity.path_is_longer(now);
+            }
             (!capacity.hear_echo(left, queue)).then_some(queue)
         });
         capacity.trip_jitter = self.delay.jitter();

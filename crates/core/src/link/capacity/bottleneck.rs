@@ -36,9 +36,12 @@ const CHANGEABLE_FOR: Span = Span::secs(20);
 /// from a longer path, it is taken for distance in that time. A limit also counts as newly found for this
 /// long.
 const LEFT_ALONE: Span = Span::secs(5);
+/// A train confirms that a line has become faster only this long after the first that showed it.
+const CONFIRMED_AFTER: Span = Span::secs(2);
 /// A limit that nothing has run into for this long no longer sets a pace.
 const PACES_FOR: Span = Span::secs(60);
-/// A limit that nothing has run into for this long is forgotten.
+/// A limit that nothing has run into for this long is forgotten, and so is other people's traffic of which there
+/// has been no sign.
 pub(super) const KEPT_FOR: Span = Span::secs(600);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -57,6 +60,10 @@ pub(super) struct Bottleneck {
     /// The rate that other people's traffic seems to leave us, judged by a train or by an unexplained queue.
     /// It bounds grants, and never sets a pace.
     pub left: Option<Rate>,
+    /// When a train or a ramp last had anything to say of other people's traffic.
+    left_at: Time,
+    /// `left` is only a limit that one train has refuted, and lasts until a later one.
+    awaits_train: bool,
     bucket: Bucket,
     /// The rate that got through at the last sign of congestion, or the highest that has got through since.
     passed: Rate,
@@ -206,6 +213,8 @@ impl Bottleneck {
             self.interrupt(now);
         }
         self.limit.take_if(|_| self.met_at.is_some_and(|met| now - met > KEPT_FOR));
+        // Through jitter no train can tell that other people have gone, and filler reaches only so far.
+        self.left.take_if(|_| now - self.left_at.max(self.met_at.unwrap_or_default()) > KEPT_FOR);
         let held_back = self.pace(now, load).is_some_and(|pace| GAIN * load.offered() > pace);
         // Firm traffic above the limit is being dropped anyway, so it has nothing to lose by frequent tests.
         let rarest = if load.firm > self.rate() { LEFT_ALONE } else { RAREST_TEST };
@@ -246,7 +255,11 @@ impl Bottleneck {
     pub fn hear_train(&mut self, now: Time, line: Line, left: Option<Range<Rate>>) -> Option<Limit> {
         let was_line_bound = self.is_line_bound();
         self.line = line;
-        if let Some(left) = left {
+        if self.awaits_train && now - self.left_at >= CONFIRMED_AFTER {
+            (self.left, self.awaits_train) = (None, false);
+        }
+        if let Some(left) = left.filter(|_| !self.awaits_train) {
+            self.left_at = now;
             // One hello's delay is a rough measure. So the first train that suggests other people's traffic
             // leaves only half of the room that it shows. A later train that may have met none gives back half
             // of the further room that it shows, because one train in many is wrong by that much.
@@ -269,8 +282,10 @@ impl Bottleneck {
             self.met_at = self.met_at.map(|_| now);
         } else if was_line_bound && (!line.exact || line.rate > ALIKE.sqrt() * limit.rate) {
             // An earlier train agreed with the limit, so no policer is in the way. This train shows that the
-            // line may be faster now, and can be believed.
-            self.limit = None;
+            // line may be faster now, and can be believed. It may be so only for a moment, and a grant that is
+            // wrong costs a minute. So the room stays at what traffic has met until a later train agrees.
+            (self.limit, self.left) = (None, self.met_at.map(|_| limit.capacity()));
+            (self.left_at, self.awaits_train) = (now, self.left.is_some());
         }
         self.limit.filter(|_| !self.is_line_bound())
     }
@@ -315,7 +330,7 @@ impl Bottleneck {
                 } else {
                     // Delay alone sets no limit, so this only bounds the room.
                     self.left = Some(found.capacity().max(self.left.unwrap_or(self.line.rate)));
-                    self.congested_until = now + LINGER;
+                    (self.left_at, self.congested_until) = (now, now + LINGER);
                 }
             }
             (Phase::Steady, Some((Sign::Standing, _)))
@@ -482,6 +497,37 @@ impl Bottleneck {
             self.acted_at.max(Time(now.0.saturating_sub(LINGER.0)))
         };
         // A limit that traffic has met is better evidence than a train's guess at what other people leave.
-        self.left = None;
+        (self.left, self.awaits_train) = (None, false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn room_beyond_a_limit_that_traffic_has_met_takes_two_trains_some_seconds_apart() {
+        // A train shows 250 at time 0, and another shows `rate` so many seconds later.
+        let room = |(seconds, rate): (u64, Rate)| {
+            let line = |rate| Line { rate, exact: true };
+            let mut bottleneck = Bottleneck { line: line(100.0), ..Bottleneck::default() };
+            bottleneck.meet(Time(0), Limit::exclusive(100.0));
+            bottleneck.hear_train(Time(0), line(250.0), Some(250.0..250.0));
+            bottleneck.hear_train(Time(0) + Span::secs(seconds), line(rate), None);
+            bottleneck.room()
+        };
+        assert_eq!([(1, 250.0), (3, 100.0), (3, 250.0)].map(room), [100.0, 100.0, 250.0]);
+    }
+
+    #[test]
+    fn other_peoples_traffic_is_forgotten_once_there_has_long_been_no_sign_of_it() {
+        let (mut bottleneck, line) = (Bottleneck::default(), Line { rate: 100.0, exact: true });
+        bottleneck.hear_train(Time(0), line, Some(40.0..40.0));
+        let is_whole = [KEPT_FOR / 2, KEPT_FOR * 2].map(|later| {
+            bottleneck.hear_train(Time(0) + later, line, None);
+            bottleneck.tick(Time(0) + later, Load::default());
+            bottleneck.room() == 100.0
+        });
+        assert_eq!(is_whole, [false, true]);
     }
 }

@@ -245,6 +245,11 @@ impl Capacity {
         }
     }
 
+    /// Takes the finding that the path has become longer, so that what seemed a queue was none.
+    pub fn path_is_longer(&mut self, now: Time) {
+        self.closed_until = self.closed_until.min(now);
+    }
+
     /// Asks whether the link could carry a total of `rate`.
     pub fn measure(&mut self, now: Time, rate: Rate) {
         self.schedule.ask(now, rate + self.load().offered() - self.meter.load.offered());
