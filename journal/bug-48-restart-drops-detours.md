@@ -23,4 +23,4 @@ A daemon of 0d14617 leaves no detours behind, so the upgrade from it still loses
 
 **Tests.** `a_restart_loses_nothing_of_flows_that_need_a_detour` restarts each end, and lost 708 packets before. `restarts_lose_nothing_beside_tunnels_that_are_overloaded_nearly_full_drained_slow_and_narrow` has everything at once.
 
-**Open: a restart of the detour's relay.** Eight flows overfilled a tunnel of 6 Mbit/s, and the relay of their detour was restarted, one run each. With no other relay they lost 936 packets, or 265 if the ingress restarted too, which they must while nothing has room. With a second relay they still lost 203, or 8. The cause was not traced, no fix was tried, and it has no test.
+**A restart of the detour's relay.** Eight flows overfilled a tunnel of 6 Mbit/s, and the relay of their detour was restarted, one run each. With no other relay they lost 936 packets, or 265 if the ingress restarted too, which they must while nothing has room. With a second relay they still lost 203, or 8. That became [bug 271](bug-271-drained-relay-drops-detour.md).

@@ -211,6 +211,9 @@ impl Entry {
                 self.next_refresh = self.next_refresh.min(now + held);
             }
         }
+        if self.negotiation.is_none() && self.route.is_vacating() {
+            self.negotiation = Some(Negotiation::review(node, cx, &self.route));
+        }
         while let Some(negotiation) = self.negotiation.as_mut().filter(|it| it.deadline() <= now) {
             if !negotiation.step(node, cx, &mut self.route) {
                 self.negotiation = None;
@@ -220,9 +223,10 @@ impl Entry {
             }
         }
         let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline);
+        let vacated = self.route.finish_vacating(node, self.negotiation.is_none());
         let silence = self.route.check_silence(node, &mut cx.probes);
         let route = self.route.finish_baseline(node).min(self.route.watch_births(node));
-        Some(negotiation.min(self.next_refresh).min(silence).min(route).min(absence))
+        Some(negotiation.min(self.next_refresh).min(silence).min(route).min(absence).min(vacated))
     }
 }
 
@@ -348,7 +352,7 @@ impl Ingress {
         let tunnel = Tunnel { owner, link: hop.link };
         let waiting = self.entries.iter_mut().filter_map(|(&dest, entry)| {
             let has_ended_wait = entry.negotiation.as_mut().is_some_and(|it| it.hear_failure(tunnel));
-            (has_ended_wait || entry.route.is_waiting()).then_some(dest)
+            (has_ended_wait || entry.route.is_waiting() || entry.route.is_vacating()).then_some(dest)
         });
         for dest in waiting.collect::<Vec<_>>() {
             self.with(node, dest, |_, _, _| {});

@@ -92,6 +92,12 @@ impl Route {
         }
     }
 
+    /// Ends the hold, because a change of topology is about to move the route's flows.
+    pub(super) fn end_hold(&mut self, node: &mut Node<'_>) {
+        self.hold.held_until = Time(0);
+        node.routes.end_hold(self.dest);
+    }
+
     /// Starts the hold for a change that could wait. Returns false if the route is already on hold.
     pub fn begin_shortcut(&self, node: &mut Node<'_>) -> bool {
         node.now >= self.hold.held_until && node.routes.begin_hold(node.now, self.dest)

@@ -2,6 +2,7 @@
 
 mod birth;
 mod calls;
+mod drain;
 mod hold;
 mod quota;
 mod restart;
@@ -63,6 +64,8 @@ pub(super) struct Path {
     baseline: Rate,
     /// The least capacity in the last probe that told of any.
     narrowest: Option<Rate>,
+    /// When the flows must have left, if a node on the path is drained. See [`drain`].
+    vacated_by: Option<Time>,
     /// See [`quota`].
     quota: Option<NonZeroU64>,
     /// Set for a detour that only copies the vector's path, until this time. See [`Route::must_pin`].
@@ -246,7 +249,11 @@ impl Route {
             super::plan::crosses(&path.steps, tunnel)
                 && flows.iter().any(|flow| flow.path == id && Some(flow.largest) > hop.fits)
         };
-        if self.abandon(node, |id, path| crosses(path) || too_large(id, path)) {
+        let left = self.detours().filter(|&(id, path)| crosses(path) && !too_large(id, path));
+        let mut staying: Vec<_> = left.map(|(id, _)| id).collect();
+        staying.retain(|&id| self.vacate(node, id, tunnel, hop));
+        let is_dropped = |id, path: &Path| crosses(path) && !staying.contains(&id) || too_large(id, path);
+        if self.abandon(node, is_dropped) || !staying.is_empty() {
             self.excuse(since + hop.window);
         }
     }
