@@ -22,3 +22,12 @@ To find the kinds, each slow flow of seeds 0 to 2,000 was printed beside the pat
 | A gap of about a millisecond, on a line of 20 Mbit/s or one that others nearly fill. It can last for good. | The cost leaves out a packet's time on the line, and any queue that our own load shares in. Counting the second would break the rule that our load never raises a cost. Not tried. |
 | The best path opens seconds after the move, as when its shunning ends. It ends with the hold. | Only a second change within the minute would cure it, and flapping ranks higher. Waiting for a shunned tunnel was not tried. |
 | An idle tunnel is believed full, by other people's traffic that has gone or by a false uplink. It can last for good. | In seed 602 the trains cannot measure the line exactly, and filler reaches only a tenth of it. Giving room back without proof would cost a minute's loss wherever that traffic is real. Not tried. |
+
+## A second pass
+
+By a Claude model. The tests for what is left now each build a small network, which must pass without its cause.
+
+- **Seed 7700258.** A route spent its hold on the second-best path 1 s before the best one stopped being shunned. For 20 s after its last change, a route now waits if the map has a path that is 1.8 times as short but for shunning.
+  That seed failed 9 of 12 draws, and now 1. The test is `the_hold_is_not_spent_just_before_a_far_shorter_tunnel_stops_being_shunned`. The cost is up to 20 s more on the slower path, and a second search of the map while any tunnel is shunned.
+- **An idle tunnel that is believed full.** Other people filled a jittery gigabit line for 10 s, and 300 Mbit/s then stayed on a path four times as long for good. No train could tell that they had gone, and the allowance ended every ramp.
+  That belief now ends after ten minutes without a sign, as a limit does. The ten minutes are still a breach, and have a test that is expected to fail. If the traffic is still there, the flows that return lose packets for a hold, every eleven minutes.

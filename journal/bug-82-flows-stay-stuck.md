@@ -45,3 +45,39 @@ So the gain on the first row was mostly chance: any change redraws about a quart
 | Small packets wait a minute to return to a hole. | 3% | Going back at once is a flap whenever the hole was found late. |
 
 Most of the rest are false limits and uplinks, which are bugs 83 and 85.
+
+## A second pass
+
+The fixes of this round had made herding commoner: 609 of 20,000 seeds against 563. A Claude model printed each stuck flow's lost seconds beside its route's solicits, claims and hold, and switched single rules off to see how many failures each caused.
+It used the small networks with a heavy steady load, which are a seventh of the seeds and hold nearly half of the failures. No kind was over a tenth of them.
+
+| wrong belief | fix | test in `sim/tests/sim/relief.rs` |
+|---|---|---|
+| An offer that comes within 0.1 s of a round's end can wait for the next. A sender 440 ms away was just as late every time, for good. | A round that left senders out does not delay the next. | `an_offer_that_always_comes_just_after_its_round_is_taken` |
+| A claim that met a dead end keeps what the first tunnels granted. That kept the route's own next claims out for 2.5 s. | Such grants shrink to nothing on the way home. | `a_claim_that_meets_a_dead_end_keeps_no_room_from_the_next` |
+| Any flow that is detoured over a relay's old next hop is going back. | Only an ingress whose traffic follows the relay's route is refused. | `a_relay_that_has_changed_its_next_hop_grants_the_old_one_to_flows_that_never_used_it` |
+| A survey that was lost with its path is worth 3 s of waiting. | It is sent again at the next solicit, and any probe of the path answers it. | `a_survey_that_is_lost_with_its_path_does_not_hold_up_the_relief` |
+| The first room that is found is all there is (7701216). | A move that relieves under half of the overflow waits for one renewal. | `the_hold_is_not_spent_on_a_little_room_a_moment_before_there_is_enough` |
+| A move onto a mended tunnel is the last for a minute, and so must wait for more room. | It does not wait if that tunnel's window will excuse another. | `flows_take_what_room_a_long_tunnel_has_as_soon_as_it_is_mended` |
+| A delay that has come to count as distance may still be a queue for 4 s more (`flap-own-overload-taken-for-failure`). | The tunnel grants again at once. | `a_tunnel_grants_room_as_soon_as_its_longer_path_is_known_to_be_no_queue` |
+| One train refutes a limit that traffic has met. In 7701297 it fell into a fast spell of 0.6 s. | Grants wait for a second train, 2 s or more later. | in `link/capacity/bottleneck.rs` |
+| Loss that ends as its traffic leaves was that traffic's doing (7700036). | See [bug 204](bug-204-short-spell-bars-tunnel.md). | |
+
+The five seeds that were named for this bug and for bug 81 now pass. 7700039 does so by chance: its only ways round are long and jittery, and most other draws of it still fail.
+
+**Counts.** Of 4,105 such networks from seed 9,520,000 on, which were not used in tuning, `no_herding` failed in 325 before and 287 after, and 135 and 123 had severely stuck flows. Flaps were 20 and 24, swings 7 and 5, and Locality 34 and 36, all within the noise.
+That build lacked the last few refinements.
+
+**Tried, and not kept.** These are counts of `no_herding` and of severe stuck flows, among 2,753 such seeds.
+
+| attempt | result |
+|---|---|
+| Moving flows after each round of grants, while a window allows more moves | 184, 68 against 184, 77, and later 188, 77 against 181, 77. It makes many more changes. |
+| Asking for offers every 0.7 s during an overflow, instead of 2 s | 185, 68 against 186, 73. |
+| Waiting 5 or 9 s with a slight relief | It mended some seeds, and kept 7700036 waiting beside the only room that there was. |
+| Holding a pressing claim while a ramp runs | 7701216 still failed. |
+| Holding a first claim until a longer train has looked for other people's traffic | 181, 74 against 183, 74. In the scenario for that kind, 13 of 40 draws failed against 22, but every first spill came up to 0.25 s later. |
+
+**Cost.** A move that relieves under half of an overflow comes up to 1.8 s later. A line that has really become faster grants its new room 2 to 5 s later.
+
+Each kind that is left now has a small network of its own in `known_issues.rs`, which must pass without its cause. Those tests used to accept any breach in a list of seeds.

@@ -89,12 +89,13 @@ impl Admission {
         send_on(node, probe, hop);
     }
 
-    /// Handles a probe on its way home. This node's grant shrinks to what the whole path has granted.
+    /// Handles a probe on its way home. This node's grant shrinks to what the whole path has granted, which is
+    /// nothing if the path ended short of the destination.
     pub fn pass_back(&mut self, node: &mut Node<'_>, mut probe: Probe) {
-        let (key, at) = ((probe.ingress, probe.ticket), probe.back.len());
-        if let (Purpose::Reserve(claim), Some(hop)) = (probe.purpose, probe.hops.get_mut(at)) {
+        let (key, at, granted) = ((probe.ingress, probe.ticket), probe.back.len(), probe.granted());
+        if let (Purpose::Reserve(_), Some(hop)) = (probe.purpose, probe.hops.get_mut(at)) {
             for (queue, _) in queues(node, hop.link) {
-                self.accounts.entry(queue).and_modify(|account| account.amend_grant(key, claim.rate));
+                self.accounts.entry(queue).and_modify(|account| account.amend_grant(key, granted));
             }
             *hop = self.describe(node, hop.link);
         } else if let Some(hop) = probe.hops.get_mut(at).filter(|hop| hop.is_unreported()) {
@@ -134,8 +135,9 @@ impl Admission {
             }
         }
         // Flows that have just followed the vector off this link must not come back to it by a detour, which
-        // would be a flap.
-        let barred = node.routes.has_left(now, probe.dest, link);
+        // would be a flap. An ingress that sends nothing by this node's route has no such flows.
+        let barred =
+            node.routes.has_left(now, probe.dest, link) && follows_vector(node, probe.ingress, probe.dest);
         claim.rate = if barred { 0.0 } else { granted(&hop, claim) };
         for &(queue, usage) in &queues {
             if !self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage)).can_agree() {
@@ -200,6 +202,12 @@ impl Admission {
             !watchers.until.is_empty()
         });
     }
+}
+
+/// Whether traffic from `ingress` to `dest` leaves by this node's next hop.
+fn follows_vector(node: &mut Node<'_>, ingress: NodeId, dest: NodeId) -> bool {
+    let next_hop = node.routes.table.next_hop(dest);
+    next_hop.is_some_and(|link| node.senders(link).iter().any(|it| (it.ingress, it.dest) == (ingress, dest)))
 }
 
 /// Shortens a report for a refresh probe. A tunnel under half full leaves out its load, and says only that it works.

@@ -56,6 +56,8 @@ pub(super) struct Shedding {
     passed_over: BTreeMap<Route, Time>,
     /// When the last round ended.
     closed: Time,
+    /// It ended before all its senders had answered, so it was no short round.
+    left_out_some: bool,
     backoff: Span,
 }
 
@@ -70,9 +72,11 @@ impl Shedding {
     pub fn is_due(&self, now: Time, hop: &Hop, prompted: bool) -> bool {
         let backoff =
             if hop.full { self.backoff.min(LONGEST_BACKOFF) } else { self.backoff.max(LONGEST_BACKOFF) };
+        // A far sender answers each round just as late, so its offer must not be refused for being too soon after it.
+        let takes_offer = prompted && (self.left_out_some || now - self.closed >= FIRST_BACKOFF);
         self.round.is_none()
             && (hop.full || hop.is_crowded())
-            && (now - self.closed >= backoff || prompted && now - self.closed >= FIRST_BACKOFF)
+            && (now - self.closed >= backoff || takes_offer)
     }
 
     /// Begins a round by asking the heaviest senders for offers. `hop` describes the queue, and each sender
@@ -166,6 +170,7 @@ impl Shedding {
             }
         }
         if let Some(Round { awaited, relieved, .. }) = self.round.take_if(|_| last) {
+            self.left_out_some = !awaited.is_empty();
             let silent = awaited.into_keys().filter(|_| !relieved);
             self.passed_over.extend(silent.map(|route| (route, now + ROUND + PASS_OVER)));
             let longer = if hop.is_overflowing() { self.backoff * 5 / 4 } else { self.backoff * 2 };

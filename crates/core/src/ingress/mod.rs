@@ -29,10 +29,10 @@ use self::plan::worth_taking;
 use self::probes::Probes;
 pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
-use crate::link::{FAILED, NEARLY_FAILED};
+use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::node::Node;
-use crate::routes::Routes;
+use crate::routes::{Routes, spans_last_resort};
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
 use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
 
@@ -121,6 +121,17 @@ fn fresh_mends(
     })
 }
 
+/// Whether the route should save its one change for a far shorter path that will soon open. A tunnel that the
+/// route has just left is shunned for some seconds more, and a hold that began now would outlast that.
+fn is_worth_waiting(node: &mut Node<'_>, cx: &mut Context, dest: NodeId) -> bool {
+    let graph = cx.map.graph(node, RECENT_MAP);
+    let awaits_shunned = node.now - node.routes.changed(dest) < LONGEST_SHUN
+        && is_longer(graph.distance(dest), URGENT, graph.distance_unshunned(dest))
+        && !spans_last_resort(node.routes.metric(dest) - graph.distance(dest))
+        && !node.routes.may_settle(node.now, dest);
+    awaits_shunned || holes::is_worth_waiting(node, cx, dest)
+}
+
 impl Entry {
     /// Answers a tunnel's request for an offer, and starts a negotiation if none is running. Returns false if
     /// no offer will be made for now.
@@ -177,7 +188,7 @@ impl Entry {
             let review =
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
             let rested = now - self.reviewed >= if urgent { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
-            if review && held == Span::ZERO && rested && !holes::is_worth_waiting(node, cx, route.dest) {
+            if review && held == Span::ZERO && rested && !is_worth_waiting(node, cx, route.dest) {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }
             // A route on hold may move onto a tunnel that has just come back, since that is a change of
@@ -305,7 +316,7 @@ impl Ingress {
         self.with(node, dest, |entry, node, cx| {
             if entry.negotiation.is_none()
                 && entry.route.hold_left(node) == Span::ZERO
-                && !holes::is_worth_waiting(node, cx, dest)
+                && !is_worth_waiting(node, cx, dest)
             {
                 entry.negotiation = Some(Negotiation::begin(node, cx, &entry.route, Some(link)));
             }
@@ -340,7 +351,10 @@ impl Ingress {
         } else if self.entries.contains_key(&sent.dest) {
             self.with(node, sent.dest, |entry, node, _| {
                 sent.path.into_iter().for_each(|path| entry.route.confirm(node, path, sent.at, &probe.hops));
-                entry.negotiation.iter_mut().for_each(|negotiation| negotiation.hear_probe(node.now, probe));
+                entry
+                    .negotiation
+                    .iter_mut()
+                    .for_each(|negotiation| negotiation.hear_probe(node.now, sent.path, probe));
             });
         }
     }

@@ -26,7 +26,7 @@ pub(crate) use capacity::Uplinks;
 pub use capacity::{BULK_SHARE, Shown, UNHINDERED, UplinkId, Usage};
 pub(crate) use channel::Messages;
 pub(crate) use clock::Clock;
-pub(crate) use cost::{LAST_RESORT, SHUNNED};
+pub(crate) use cost::{LAST_RESORT, LONGEST_SHUN, SHUNNED};
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
 pub use health::FAILED;

@@ -47,6 +47,8 @@ pub(crate) struct Graph {
     starts: Vec<u32>,
     /// The length of the shortest path from `me` to each node.
     distances: Vec<Metric>,
+    /// The same once no tunnel is shunned any more. It is empty if none is now.
+    unshunned: Vec<Metric>,
     /// The tunnels that drop large packets, with the largest that each carries.
     pub holes: BTreeMap<Tunnel, u16>,
 }
@@ -125,8 +127,20 @@ impl Graph {
             }
         }
 
-        let tree = dijkstra(me, |node| usable(from[index(node)]).map(|it| (it.to, it.cost)));
-        Self { me, steps, starts, distances: lengths(tree, count), holes }
+        let distances = |cost: fn(Metric) -> Metric| {
+            lengths(
+                dijkstra(me, |node| usable(from[index(node)]).map(move |it| (it.to, cost(it.cost)))),
+                count,
+            )
+        };
+        let shuns = steps.iter().any(|it| it.cost.without_shunning() != it.cost);
+        let unshunned = if shuns { distances(Metric::without_shunning) } else { Vec::new() };
+        Self { me, steps, starts, distances: distances(|cost| cost), unshunned, holes }
+    }
+
+    /// What [`Self::distance`] will be when the terms of the tunnels that are now shunned have ended.
+    pub fn distance_unshunned(&self, dest: NodeId) -> Metric {
+        self.unshunned.get(index(dest)).copied().unwrap_or(self.distance(dest))
     }
 
     /// The length of the shortest path from each node to this one, by id.

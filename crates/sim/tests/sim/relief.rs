@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 
 use crate::{flow, run, scenario};
 
-fn sized(a: &str, b: &str, delay_ms: u32, rate_mbit: u32) -> Value {
+pub fn sized(a: &str, b: &str, delay_ms: u32, rate_mbit: u32) -> Value {
     json!({"a": a, "b": b, "delay_ms": delay_ms, "rate_mbit": rate_mbit})
 }
 
@@ -93,4 +93,150 @@ fn a_new_flow_does_not_start_on_an_idle_detour_that_is_too_narrow_for_it() {
     flows.extend([starting(30.0, 9), starting(40.0, 9)]);
     let report = run(&scenario(100, tunnels, flows.into(), json!([])));
     assert!(report.lost_gbit < 0.001, "{report}");
+}
+
+/// So many flows of 1 Mbit/s, which all begin at once.
+pub fn crowd(count: usize, start_s: f64) -> Value {
+    vec![starting(start_s, 1); count].into()
+}
+
+fn on_tunnel(at_s: f64, verb: &str, a: &str, b: &str) -> Value {
+    json!({"at_s": at_s, "do": verb, "a": a, "b": b})
+}
+
+pub fn on_node(at_s: f64, verb: &str, node: &str) -> Value {
+    json!({"at_s": at_s, "do": verb, "node": node})
+}
+
+pub fn new_delay(at_s: f64, a: &str, b: &str, delay_ms: u32) -> Value {
+    json!({"at_s": at_s, "do": "set", "a": a, "b": b, "delay_ms": delay_ms})
+}
+
+/// A direct tunnel of 20 Mbit/s, and a way round it of 100.
+fn narrow_beside_wide() -> Value {
+    json!([sized("a", "z", 5, 20), sized("a", "b", 5, 100), sized("b", "z", 5, 100)])
+}
+
+#[test]
+fn an_offer_that_always_comes_just_after_its_round_is_taken() {
+    // The query of the way round takes 440 ms, and a round on an overflowing tunnel ends after 400.
+    let tunnels = json!([sized("a", "z", 230, 20), sized("a", "b", 220, 100), sized("b", "z", 20, 100)]);
+    let events = json!([on_tunnel(0.1, "cut", "b", "z"), on_tunnel(40.0, "mend", "b", "z")]);
+    let report = run(&scenario(120, tunnels, crowd(25, 0.0), events));
+    assert_eq!(report.last_minute.loss, 0.0, "{report}");
+}
+
+#[test]
+fn a_claim_that_meets_a_dead_end_keeps_no_room_from_the_next() {
+    // Both ways round start with the same narrow tunnel. The nearer goes on by c, which restarts and awaits e.
+    let tunnels = json!([
+        sized("a", "z", 5, 20),
+        sized("a", "b", 5, 20),
+        sized("b", "c", 5, 100),
+        sized("c", "z", 5, 100),
+        sized("b", "d", 7, 100),
+        sized("d", "z", 7, 100),
+        sized("c", "e", 5, 100)
+    ]);
+    for step in 0..8 {
+        let at_s = 20.0 + 0.05 * f64::from(step);
+        let events =
+            [on_node(10.0, "kill", "e"), on_node(at_s, "kill", "c"), on_node(at_s + 0.01, "start", "c")];
+        let report = run(&scenario(35, tunnels.clone(), crowd(30, 20.0), json!(events)));
+        assert!(report.lost_gbit < 0.025, "step {step}: {report}");
+    }
+}
+
+#[test]
+fn a_relay_that_has_changed_its_next_hop_grants_the_old_one_to_flows_that_never_used_it() {
+    // The way through c becomes b's shortest, and is far too narrow for a's excess.
+    let tunnels = json!([
+        sized("a", "z", 6, 20),
+        sized("a", "b", 5, 100),
+        sized("b", "z", 9, 100),
+        sized("b", "c", 15, 1),
+        sized("c", "z", 2, 1)
+    ]);
+    let mut flows = vec![starting(45.0, 1); 30];
+    flows.push(flow("b", "z", 0.1));
+    let report = run(&scenario(100, tunnels, flows.into(), json!([new_delay(20.0, "b", "c", 2)])));
+    assert!(report.lost_gbit < 0.03, "{report}");
+}
+
+#[test]
+fn a_survey_that_is_lost_with_its_path_does_not_hold_up_the_relief() {
+    let tunnels = json!([
+        sized("a", "b", 30, 100),
+        sized("b", "c", 30, 20),
+        sized("c", "z", 5, 100),
+        sized("a", "d", 70, 100),
+        sized("d", "z", 8, 25),
+        sized("a", "e", 90, 100),
+        sized("e", "z", 8, 100)
+    ]);
+    for step in 0..4 {
+        let events = json!([on_node(20.25 + 0.03 * f64::from(step), "kill", "b")]);
+        let report = run(&scenario(45, tunnels.clone(), crowd(30, 20.0), events));
+        assert!(report.lost_gbit < 0.019, "step {step}: {report}");
+    }
+}
+
+#[test]
+fn the_hold_is_not_spent_on_a_little_room_a_moment_before_there_is_enough() {
+    let tunnels = json!([sized("a", "z", 5, 20), sized("a", "b", 5, 100), sized("b", "z", 5, 20)]);
+    let mut flows = vec![starting(20.0, 1); 32];
+    flows.push(json!({"from": "b", "to": "z", "rate_mbit": 14, "stop_s": 20.8}));
+    let report = run(&scenario(80, tunnels, flows.into(), json!([])));
+    assert!(report.lost_gbit < 0.1, "{report}");
+}
+
+#[test]
+fn flows_take_what_room_a_long_tunnel_has_as_soon_as_it_is_mended() {
+    let tunnels = json!([sized("a", "z", 5, 20), sized("a", "b", 230, 20), sized("b", "z", 5, 100)]);
+    let events = json!([on_tunnel(0.1, "cut", "a", "b"), on_tunnel(40.0, "mend", "a", "b")]);
+    let report = run(&scenario(70, tunnels, crowd(45, 0.0), events));
+    // Up to the mending, 1 Gbit is lost. A move 5 s later would lose 0.08 more.
+    assert!(report.lost_gbit < 1.32, "{report}");
+}
+
+#[test]
+fn a_tunnel_grants_room_as_soon_as_its_longer_path_is_known_to_be_no_queue() {
+    let events = json!([new_delay(20.0, "b", "z", 30)]);
+    let report = run(&scenario(60, narrow_beside_wide(), crowd(30, 26.0), events));
+    assert!(report.lost_gbit < 0.02, "{report}");
+}
+
+#[test]
+fn the_hold_is_not_spent_just_before_a_far_shorter_tunnel_stops_being_shunned() {
+    let tunnels = json!([
+        sized("a", "z", 2, 100),
+        sized("a", "b", 40, 100),
+        sized("b", "z", 15, 100),
+        sized("a", "c", 25, 100),
+        sized("c", "z", 25, 100)
+    ]);
+    let flap = |at_s| [on_tunnel(at_s, "cut", "a", "z"), on_tunnel(at_s + 2.0, "mend", "a", "z")];
+    let mut events = [10.0, 20.0, 30.0, 42.0].map(flap).concat();
+    events.push(new_delay(52.0, "a", "b", 15));
+    let report = run(&scenario(130, tunnels, crowd(1, 0.0), events.into()));
+    assert!(report.last_minute.excess_ms.max < 1.0, "{report}");
+}
+
+/// What a crowd loses in the last minute, in which the relay of its detour stops. A `spare` relay may have room.
+fn loss_when_the_relay_stops(spare: Value) -> f64 {
+    let mut tunnels = narrow_beside_wide().as_array().unwrap().clone();
+    tunnels.extend([sized("a", "c", 8, 100), spare]);
+    let report = run(&scenario(80, tunnels.into(), crowd(32, 0.0), json!([on_node(30.0, "stop", "b")])));
+    assert_eq!(report.outage_s.all.max, 0.0, "{report}");
+    report.last_minute.loss
+}
+
+#[test]
+fn flows_go_straight_from_a_relay_that_stops_to_another() {
+    assert_eq!(loss_when_the_relay_stops(sized("c", "z", 8, 100)), 0.0);
+}
+
+#[test]
+fn flows_leave_a_relay_that_stops_in_time_though_no_other_has_room() {
+    assert!(loss_when_the_relay_stops(sized("c", "z", 8, 1)) < 0.4);
 }

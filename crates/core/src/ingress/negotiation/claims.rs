@@ -26,6 +26,8 @@ const GATHER_FOR: Span = Span::secs(10);
 const RECOVERING: Metric = Metric(200_000);
 /// How long such a tunnel is waited for.
 const RECOVERS_WITHIN: Span = Span::secs(5);
+/// A search that has found little room in less than this time has had no time to hear of any more.
+const LOOKS_AGAIN_WITHIN: Span = Span::secs(1);
 /// The flows move at most this long after the first grant is heard. The other 0.7 s of the grant's life are
 /// for the grant to travel home and the traffic to reach the tunnel.
 pub(super) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
@@ -66,12 +68,19 @@ impl Claims {
     }
 
     /// Waits until the grants must be renewed, if one is for most of the room on a tunnel that may be recovering.
-    /// Such a tunnel grants little, and some seconds later all that it has. Returns whether it waits.
-    pub fn linger(&mut self, now: Time) -> bool {
+    /// Such a tunnel grants little, and some seconds later all that it has. A relief that `is_slight` also waits
+    /// once, as the measurements that its claims have started may show more room. Returns whether it waits.
+    pub fn linger(&mut self, now: Time, is_slight: bool) -> bool {
         let mut hops = self.secured.iter().flat_map(|(_, hops)| hops);
-        self.lingering = now - self.began < RECOVERS_WITHIN
-            && hops.any(|hop| hop.cost.plain() > RECOVERING && hop.fullness() > 0.5);
+        let may_recover = hops.any(|hop| hop.cost.plain() > RECOVERING && hop.fullness() > 0.5);
+        self.lingering = may_recover && now - self.began < RECOVERS_WITHIN
+            || is_slight && !self.secured.is_empty() && now - self.began < LOOKS_AGAIN_WITHIN;
         self.lingering
+    }
+
+    /// The longest settling window on the paths of the secured moves, as their claims found it.
+    pub fn window(&self) -> Span {
+        self.secured.iter().flat_map(|(_, hops)| hops).map(|hop| hop.window).max().unwrap_or_default()
     }
 
     pub fn move_by(&self) -> Time {

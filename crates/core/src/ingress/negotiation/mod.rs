@@ -69,7 +69,10 @@ struct Survey {
 pub(super) struct Negotiation {
     stage: Stage,
     timeout: Time,
-    /// The tickets of the probes that this stage waits for. [`Claims`] keeps track of its own.
+    /// The paths of which the survey has had no probe back, and when they were last probed.
+    unsurveyed: BTreeSet<PathId>,
+    probed: Time,
+    /// The tickets of the other probes that this stage waits for. [`Claims`] keeps track of its own.
     awaited: BTreeSet<u16>,
     /// The negotiation cuts its waits short. Traffic is being lost, and the route is excused from its hold
     /// for long enough to put a mistake right.
@@ -86,10 +89,10 @@ impl Negotiation {
     /// Starts with a survey of the route's paths. `next_hop` is a feasible next hop that the vector would
     /// rather use, if there is one.
     pub fn begin(node: &mut Node<'_>, cx: &mut Context, route: &Route, next_hop: Option<LinkId>) -> Self {
-        let mut tickets = route.survey(node, &mut cx.probes, |_, age| age > SURVEY_KEEPS);
+        let paths = route.survey(node, &mut cx.probes, |_, age| age > SURVEY_KEEPS);
         let reroute = next_hop.map(|link| Reroute::explore(node, &mut cx.probes, route.dest, link));
-        tickets.extend(reroute.as_ref().map(|it| it.ticket));
-        Self { reroute, ..Self::awaiting(node, tickets) }
+        let awaited = reroute.iter().map(|it| it.ticket).collect();
+        Self { reroute, awaited, ..Self::awaiting(node, paths) }
     }
 
     /// Starts a negotiation because a tunnel, which `hop` describes, has asked for an offer.
@@ -116,9 +119,9 @@ impl Negotiation {
     /// path may need a survey.
     pub fn review(node: &mut Node<'_>, cx: &mut Context, route: &Route) -> Self {
         let on_vector = route.flows_and_next_call(node, cx).iter().any(|flow| flow.path == PathId::VECTOR);
-        let tickets = route
+        let paths = route
             .survey(node, &mut cx.probes, |id, age| id == PathId::VECTOR && on_vector && age > SURVEY_KEEPS);
-        Self::awaiting(node, tickets)
+        Self::awaiting(node, paths)
     }
 
     /// Starts a negotiation that looks for shorter paths although the route is on hold. Only a tunnel that
@@ -127,11 +130,13 @@ impl Negotiation {
         Self { mended: Some(during), ..Self::begin(node, cx, route, None) }
     }
 
-    fn awaiting(node: &Node<'_>, awaited: BTreeSet<u16>) -> Self {
+    fn awaiting(node: &Node<'_>, unsurveyed: BTreeSet<PathId>) -> Self {
         Self {
             stage: Stage::Surveying,
             timeout: node.now + ANSWERED_WITHIN,
-            awaited,
+            unsurveyed,
+            probed: node.now,
+            awaited: BTreeSet::new(),
             hasty: false,
             mended: None,
             survey: Survey::default(),
@@ -146,7 +151,7 @@ impl Negotiation {
         match self.stage {
             Stage::Offering if self.offers.is_waiting() => self.timeout,
             Stage::Claiming if self.claims.is_waiting() => self.timeout.min(self.claims.move_by()),
-            _ if !self.awaited.is_empty() => self.timeout,
+            _ if !self.awaited.is_empty() || !self.unsurveyed.is_empty() => self.timeout,
             _ => Time(0),
         }
     }
@@ -159,6 +164,11 @@ impl Negotiation {
         route: &Route,
         tunnel: Tunnel,
     ) -> bool {
+        if self.stage == Stage::Surveying && node.now - self.probed > SURVEY_KEEPS {
+            // A probe is lost with any tunnel that fails under it, and the tunnel that asks is still waiting.
+            self.unsurveyed = route.survey(node, &mut cx.probes, |id, _| self.unsurveyed.contains(&id));
+            self.probed = node.now;
+        }
         let reports = &cx.probes.reports;
         match self.stage {
             // This tunnel is losing traffic, so its offer cannot wait until those that asked first have answered.
@@ -197,7 +207,9 @@ impl Negotiation {
         offering && self.offers.hear(tunnel, release)
     }
 
-    pub fn hear_probe(&mut self, now: Time, probe: &Probe) {
+    /// Takes a probe that has come back. `path` is the route's path that it followed, if any.
+    pub fn hear_probe(&mut self, now: Time, path: Option<PathId>, probe: &Probe) {
+        self.unsurveyed.retain(|&id| Some(id) != path);
         if self.awaited.remove(&probe.ticket) {
             self.reroute.iter_mut().for_each(|reroute| reroute.hear(probe));
         }
@@ -215,6 +227,7 @@ impl Negotiation {
         self.timeout = node.now + ANSWERED_WITHIN;
         match self.stage {
             Stage::Surveying => {
+                self.unsurveyed.clear();
                 let known = route.paths.iter().filter(|(_, path)| !path.steps.is_empty());
                 self.survey.paths = known.map(|(&id, path)| (id, path.steps.clone())).collect();
                 self.read_flows(node, cx, route);
@@ -296,9 +309,11 @@ impl Negotiation {
     /// Sends the next round of claims. Returns false if the time has come to move the flows.
     fn search_on(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
         // No other change can follow for a minute after one that starts the hold. So while traffic is being
-        // lost, such a change waits for as long as more room is being found.
+        // lost, such a change waits for as long as more room is being found. A window on the new path will
+        // excuse another.
         let gathers = route.excused_for(node) == Span::ZERO
             && self.mended.is_none()
+            && self.claims.window() <= CORRECTED_WITHIN
             && self.offers.is_losing(&cx.probes.reports);
         let renew = if self.claims.is_over(node.now) {
             gathers
@@ -308,7 +323,8 @@ impl Negotiation {
             let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
             let is_loose = self.claims.loose && self.offers.is_short(relief);
             let is_partial = gathers && self.offers.leaves_overflow(&cx.probes.reports, relief);
-            if !is_loose && is_partial && self.claims.linger(node.now) {
+            let is_slight = self.offers.leaves_overflow(&cx.probes.reports, |it| 2.0 * relief(it));
+            if !is_loose && is_partial && self.claims.linger(node.now, is_slight) {
                 return true;
             }
             is_loose
@@ -354,13 +370,11 @@ impl Negotiation {
     }
 
     fn finish(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) {
-        let secured = &mut self.claims.secured;
         // A claim leaves out the tunnels that the flow already crosses. If the flow's detour has failed
         // since, it has left those tunnels and has no grant for them.
-        secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
-        let window =
-            secured.iter().flat_map(|(_, hops)| hops).map(|hop| hop.window).max().unwrap_or_default();
-        let mended = self.mended.is_some() && window > MOVE_WITHIN;
+        self.claims.secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
+        let mended = self.mended.is_some() && self.claims.window() > MOVE_WITHIN;
+        let secured = &mut self.claims.secured;
         let changed = match &self.reroute {
             Some(reroute) => reroute.take(node, route),
             None if secured.iter().any(|(it, _)| !it.relieves.is_empty()) => {

@@ -153,18 +153,20 @@ impl Route {
         !hops.any(|(step, hop)| step.tunnel == tunnel && hop.measured && hop.room(Class::Steady, FILL) < rate)
     }
 
-    /// Probes each path that `is_stale` picks, given its id and the time since it was confirmed. Returns the
-    /// probes' tickets.
+    /// Probes each path that `is_stale` picks, given its id and the time since it was confirmed. Returns those
+    /// paths.
     pub fn survey(
         &self,
         node: &mut Node<'_>,
         probes: &mut Probes,
         is_stale: impl Fn(PathId, Span) -> bool,
-    ) -> BTreeSet<u16> {
+    ) -> BTreeSet<PathId> {
         let age =
             |path: &Path| if path.steps.is_empty() { Span(u64::MAX) } else { node.now - path.confirmed };
-        let stale: Vec<_> = self.paths.iter().filter(|&(&id, path)| is_stale(id, age(path))).collect();
-        stale.into_iter().map(|(&id, _)| self.probe(node, probes, id, Purpose::Survey)).collect()
+        let stale = self.paths.iter().filter(|&(&id, path)| is_stale(id, age(path)));
+        let stale: BTreeSet<_> = stale.map(|(&id, _)| id).collect();
+        stale.iter().for_each(|&id| _ = self.probe(node, probes, id, Purpose::Survey));
+        stale
     }
 
     /// Sends the regular probes that keep the paths confirmed. Call it once in each `period`.
