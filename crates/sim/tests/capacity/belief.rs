@@ -90,6 +90,23 @@ fn a_claim_keeps_the_limit_that_traffic_has_met_on_a_shaper() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a train overfills a shallow queue")]
+fn a_survey_costs_a_line_with_a_shallow_queue_no_packet() {
+    for seed in 0..5 {
+        let mut pair = Pair::with_tunnels(seed, &[Params { buffer: 20 * MILLISECOND, ..tunnel(6.0) }]);
+        pair.tunnels[0].load = steady(4.6);
+        pair.run(5 * SECOND);
+        let lost = pair.tunnels[0].lost;
+        pair.run(SECOND);
+        assert_eq!(pair.tunnels[0].lost, lost, "the load does not fit");
+        let time = pair.time();
+        pair.routers[0].begin_survey(time, LinkId(0), 50.0 / MBIT);
+        pair.run(4 * SECOND);
+        assert_eq!(pair.tunnels[0].lost, lost, "known issue: a train overfills a shallow queue");
+    }
+}
+
+#[test]
 fn loss_that_has_ended_neither_inflates_a_limit_nor_hides_an_overload() {
     for seed in 0..5 {
         let mut pair = Pair::with_tunnels(seed, &[Params { policed: true, ..tunnel(10.0) }]);

@@ -145,6 +145,24 @@ fn an_uplink_that_collapses_is_paced() {
     assert!(!(0..16).any(is_dark), "known issue: a collapsed uplink passes for failed tunnels");
 }
 
+/// Other people's traffic suddenly fills a queue of 1.5 s, so nothing arrives for a moment.
+#[test]
+#[should_panic(expected = "known issue: a sudden flood passes for a failure")]
+fn a_tunnel_that_others_suddenly_flood_is_not_given_up() {
+    let line = json!({"a": "a", "b": "z", "delay_ms": 5, "rate_mbit": 100, "buffer_ms": 1500});
+    let flood = |at_s, mbit| json!({"at_s": at_s, "do": "set", "a": "a", "b": "z", "cross_mbit": mbit});
+    let scenario =
+        scenario(30, json!([line]), json!([flow("a", "z", 0.3)]), json!([flood(20.0, 2000), flood(20.1, 0)]));
+    let mut log = Vec::new();
+    simulate(
+        &scenario,
+        Options { trace: Some(Trace::new(&mut log, Vec::new())), ..Options::default() },
+        |_| {},
+    );
+    let is_given_up = String::from_utf8(log).unwrap().contains("Suspended");
+    assert!(!is_given_up, "known issue: a sudden flood passes for a failure");
+}
+
 /// What a flow loses in the minute from the start of a spell of loss on its tunnel, beside a standby that is too narrow.
 /// `field` is the kind of loss, as an event names it.
 fn loss_after_a_spell(spell_s: f64, field: &str, share: f64) -> f64 {
