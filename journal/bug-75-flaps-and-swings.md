@@ -62,10 +62,14 @@ A Claude model read the traces of the 16 swings in the 8,000 seeds from 9400000.
 | 2 | The same on a detour of 30 to 40 hops, whose probes also waited for hellos. | Those of a path of over 0.5 s do not wait. |
 
 The 4,000 seeds from 9404000, before and after: swings 10 and 2, severe flaps 11 and 8, any flap 35 and 22, Locality 18 and 23, herding 85 and 92. Those seeds were among the ones read, so the gain is overstated.
+With the later fixes of bugs 10 and 161 too, the 4,000 before them gave: swings 6 and 3, severe flaps 9 and 7, Locality 24 and 20, herding 128 and 113, Repair 4 and 4. Of 500 with hosts, 5 and 3 swung, and 65 and 64 failed in any way.
 
 **Tests.** The three in `sim/tests/sim/swings.rs`, each of which fails without its fix.
 
 **Cost.** A flow that returns to the vector can count as detoured for a minute more, and is repaired as a detour is. Short segments cost three times as much on the links named.
+
+**Seed 7701778** had another cause. A route that was not on hold left a new policer in haste, and the policer's window then excused a second move. The first move now uses that window up, and gathers room like any move that spends the hold.
+That seed flapped in 28 of 60 draws, and now in none (`a_route_that_is_not_on_hold_retreats_from_a_policer_in_one_move`). Among 851 fresh seeds with a policer nothing changed: 9 and 10 flapped, and 68 were stuck.
 
 **Not done.** Forbidding every return after an inferred failure. A link cannot tell those from real short cuts and spikes, after which a prompt return is promised.
 
@@ -75,6 +79,7 @@ The 4,000 seeds from 9404000, before and after: swings 10 and 2, severe flaps 11
 - A silence of 0.2 s or more, from a stall or a long burst, suspends a link, and routes return when it resumes. A tunnel that loses 95% does that again and again.
 - A relay changes its next hop just after another node has, or an ingress takes a detour over the next hop that a relay has just left. Either puts a flow back on the path that it left.
 - Traffic returns to a line that its load made lossy, and leaves again when the loss comes back and opens a new window.
+- A hole that nothing has met is found just after a move onto it, and the vector goes back, although the flow would pass (seed 7700433).
 - Bursts in a link's first seconds have no history to be compared with.
 - Several seeds with cross traffic rest on the simulator's mean wait, which jumps to the whole buffer within a millisecond when the load touches 100%.
 

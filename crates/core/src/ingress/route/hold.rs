@@ -59,7 +59,10 @@ impl Route {
     }
 
     pub fn excused_for(&self, node: &Node<'_>) -> Span {
-        self.reported_window(node.now).max(self.window(node))
+        // A policer excuses one move. A route that is free has that move anyway, and must make the most of it.
+        let reported = self.reported_window(node.now);
+        let is_needless = reported <= POLICER_WINDOW && self.hold_left(node) == Span::ZERO;
+        if is_needless { Span::ZERO } else { reported }.max(self.window(node))
     }
 
     pub fn note_use(&mut self, node: &mut Node<'_>) {
@@ -115,6 +118,9 @@ impl Route {
             }
             node.routes.restart_hold(node.now, self.dest);
         } else {
+            if self.reported_window(node.now) > Span::ZERO {
+                self.hold.retreated_until = node.now + node.routes.law.hold;
+            }
             return self.begin_shortcut(node);
         }
         true
