@@ -10,8 +10,10 @@
 
 A LAN with an encrypted peer on it first had no such guard, as that cut tunnels off (bugs 172 and 173). Its guard now stands in a table that is tried after the main table's specific routes, with a `throw` route for each peer.
 
-**Still open.** Traffic to the peer's own address passes through that hole, for up to a second. A hole for the tunnels' mark alone will not do: a reverse-path filter's lookup has no mark, so the peer's datagrams would be dropped, for as long as a port has no carrier. `the_address_of_a_peer_on_a_shared_lan_is_refused_from_the_moment_that_it_is_lost` is expected to fail.
+Traffic to the peer's own address then passed through that hole, for up to a second. A hole for the tunnels' mark alone will not do: a reverse-path filter's lookup has no mark, so the peer's datagrams would be dropped, for as long as a port has no carrier. So further rules refuse what is surely neither: the host's unmarked TCP, ICMP and UDP, but for IPv4 from the tunnels' port. `the_address_of_a_peer_on_a_shared_lan_is_refused_from_the_moment_that_it_is_lost` was expected to fail, and now passes.
+
+**Still open.** What the host forwards or marks, and other protocols, still pass the hole. Rules for forwarded traffic would make the IPv4 filter read ports, and it would then drop a tunnel on its spare port. On an exit's client it reads them anyway, so there such a tunnel, behind that filter, cannot take the default route to a peer on a lost LAN until the guard goes. `what_a_host_forwards_to_a_peer_on_a_shared_lan_is_refused_from_the_moment_that_it_is_lost` is expected to fail.
 
 **Test.** `what_a_host_loses_takes_no_uplink_before_another_node_takes_it_over`. Without the fix it fails at its wait for the guards. The tester's script shows the leak, and passes now. `a_wider_route_over_the_same_port_does_not_cost_a_lan_its_guard` failed likewise. `a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost` was expected to fail, and now passes.
 
-**Cost.** One route for each such prefix, and a read of the main table every 5 s on such a node. Two rules where a peer is on such a LAN.
+**Cost.** One route for each such prefix, and a read of the main table every 5 s on such a node. Up to six rules where a peer is on such a LAN.

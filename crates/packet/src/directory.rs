@@ -330,11 +330,13 @@ impl Directory {
         self.dirty.extend(self.vacant.keys());
         let unheard = std::mem::take(&mut self.recall.unheard);
         let metric = |node| if unheard.contains_key(&node) { Metric::INFINITE } else { metric(node) };
+        self.recall.lost.retain(|&node, _| metric(node) >= RESTARTING);
         for prefix in std::mem::take(&mut self.dirty) {
             self.recall.expire(now, prefix);
             let entry = self.entries.entry(prefix).or_default();
             let is_awaited = |node| unheard.contains_key(&node) && entry.may_serve(node);
             let last_runs = self.recall.awaited.get(&prefix).copied().flatten();
+            let last_runs = last_runs.filter(|&node| !self.recall.has_given_up(now, node));
             let lacks_undrained = || {
                 let mut undrained = entry.eligible().filter(|node| !self.drained.contains(node));
                 undrained.clone().all(is_awaited) && undrained.any(|node| unheard[&node])
@@ -351,7 +353,8 @@ impl Directory {
                 entry.resume(now, node);
             }
             let is_exit = is_default(prefix) && entry.announcers() > 1;
-            let away = entry.awaited(now, metric).filter(|_| is_exit);
+            let away =
+                entry.awaited(now, metric).filter(|&node| is_exit && !self.recall.has_given_up(now, node));
             let restarting = away.or(entry.chosen.filter(|node| is_exit && self.stopping.contains(node)));
             let metric = |node| if Some(node) == away { RESTARTING } else { metric(node) };
             if let Some(node) = restarting {
@@ -443,6 +446,7 @@ impl Directory {
         anycast.review(now, entry.eligible(), |node| match entry.may_serve(node) {
             true if metric(node) < RESTARTING && metric(node) - least <= DARK => Standing::Serving,
             false if self.nodes.contains_key(&node) => Standing::Withdrawn,
+            _ if self.recall.has_given_up(now, node) => Standing::Withdrawn,
             _ => Standing::Absent,
         });
         self.table.set_anycast(address, Some(anycast))

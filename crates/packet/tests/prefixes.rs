@@ -370,3 +370,25 @@ fn a_new_daemon_keeps_its_exit_though_that_is_stopping() {
     directory.refresh(Time(0), |node| Metric(if node.0 == 0 { DRAIN + 3_000 } else { 31_000 }), |_, _| {});
     assert_eq!(directory.table().lookup([20, 0, 0, 1].into()), Some(NodeId(0)));
 }
+
+#[test]
+fn a_new_daemon_does_not_begin_the_wait_for_a_lost_exit_again() {
+    let all = net("0.0.0.0/0");
+    for has_its_record in [false, true] {
+        let mut directory = Directory::new(NodeId(9));
+        directory.inherit(Time(0), all, true);
+        directory.resume_choice(all, NodeId(0));
+        directory.resume_wait(Time(0), NodeId(0), Span::secs(3));
+        let known = Recollection { prefixes: &[all], addresses: &[], suspended: &[], was_reachable: false };
+        directory.recall(NodeId(0), known, |_| Ok(()));
+        (u16::from(!has_its_record)..2)
+            .for_each(|node| directory.set_prefixes(NodeId(node), Some(vec![all])));
+        let is_left = [0, 1, 2].map(|seconds| {
+            directory.touch_shared();
+            let metric = |node: NodeId| if node.0 == 0 { Metric::INFINITE } else { Metric(31_000) };
+            directory.refresh(Time(0) + Span::secs(seconds), metric, |_, _| {});
+            directory.table().lookup([20, 0, 0, 1].into()) == Some(NodeId(1))
+        });
+        assert_eq!(is_left, [false, false, true]);
+    }
+}

@@ -4,7 +4,8 @@
 //! its traffic must not take the default route meanwhile. Until then only a socket that is bound to another device meets the guard.
 //!
 //! A tunnel must be able to take the default route to its peer, and the main table cannot leave one address out of a
-//! guard. So the guard of a prefix with a peer in it stands in [`TABLE`], with a hole for each peer.
+//! guard. So the guard of a prefix with a peer in it stands in [`TABLE`], with a hole for each peer. What the host sends that
+//! surely is no tunnel's, nor a reverse-path filter's question about one, meets a guard for that address in [`PEERS`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,7 @@ use crate::config::MAIN_TABLE;
 
 /// [`super::rules`] look there for what the main table has only a default route for.
 pub const TABLE: u32 = 632_899_999;
+pub const PEERS: u32 = TABLE - 1;
 /// By then the overlay has taken over, unless no other node has the prefix any more.
 const LINGER: Span = Span::secs(5);
 
@@ -47,7 +49,9 @@ impl Backing {
         for &prefix in self.prefixes().filter(|&&prefix| !is_taken_over(prefix)) {
             let table = if routes.peers_in(prefix).next().is_some() { TABLE } else { MAIN_TABLE };
             guards.insert((table, prefix), RouteType::Unreachable);
-            guards.extend(routes.peers_in(prefix).map(|peer| ((TABLE, peer.into()), RouteType::Throw)));
+            for peer in routes.peers_in(prefix).map(IpNet::from) {
+                guards.extend([((TABLE, peer), RouteType::Throw), ((PEERS, peer), RouteType::Unreachable)]);
+            }
         }
         guards
     }

@@ -85,7 +85,13 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     fence.want(now, config, std::iter::empty(), &exit);
     fence.install(&mut netlink, NO_DEVICE, &routes)?;
     let (mut rules, mut labels) = (Rules::default(), Labels::default());
-    let changes = rules.plan(now, &mut netlink, config, &fence.tables() & &[backing::TABLE].into(), &exit)?;
+    let changes = rules.plan(
+        now,
+        &mut netlink,
+        config,
+        &fence.tables() & &[backing::TABLE, backing::PEERS].into(),
+        &exit,
+    )?;
     rules.apply(&mut netlink, changes)?;
     Published::new(config.table, true).follow(&exit, &routes, &rules, &interfaces, &config.device);
     labels.source = Source::needed(&[], &rules, &routes, &interfaces);

@@ -56,12 +56,12 @@ pub struct Fence {
 }
 
 impl Fence {
-    /// Those of [`TABLE`], [`DIVERSIONS`] and [`backing::TABLE`] that need a rule.
+    /// Those of [`TABLE`], [`DIVERSIONS`] and the tables of [`backing`] that need a rule.
     pub fn tables(&self) -> BTreeSet<u32> {
         self.wanted
             .keys()
             .map(|it| it.0)
-            .filter(|table| [TABLE, DIVERSIONS, backing::TABLE].contains(table))
+            .filter(|table| [TABLE, DIVERSIONS, backing::TABLE, backing::PEERS].contains(table))
             .collect()
     }
 

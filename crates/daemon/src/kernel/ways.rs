@@ -105,7 +105,9 @@ impl Ways {
         let (exits, lost): (Vec<_>, Vec<_>) =
             suspended.difference(&self.suspended).partition(|&&it| is_default(it));
         if let Some(exits) = some(exits.into_iter()) {
-            tracing::warn!("announce: withdrawing {exits}, as the host has lost its default route");
+            tracing::warn!(
+                "announce: withdrawing {exits}, as the host has lost its default route; if it needs none, move that to `announce_via_default`"
+            );
         }
         if let Some(lost) = some(lost.into_iter()) {
             tracing::warn!(

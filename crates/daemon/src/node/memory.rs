@@ -58,6 +58,9 @@ impl Node {
                 addresses.extend(single.filter(|_| !known.unreachable).map(|&address| (address, node)));
                 let away = known.last_reached.map_or(0, |then| today.saturating_sub(then));
                 let left = Span(CLAIMS_LAST.0.saturating_sub(away.saturating_mul(Span::secs(1).0)));
+                if known.unreachable {
+                    self.directory.resume_wait(now, node, CLAIMS_LAST - left);
+                }
                 // A node that was reachable is awaited, however long this daemon was down.
                 let left = if known.unreachable { left } else { left.max(AWAIT) };
                 self.recalled.extend((left > Span::ZERO).then_some((node, now + left)));
@@ -133,12 +136,15 @@ impl Node {
     }
 
     /// A node that is restarting counts as reachable, so that the next daemon waits for it too.
-    fn remember_reach(&self) {
+    fn remember_reach(&mut self) {
         let today = sys::unix_time().as_secs();
         self.kernel.store.with(|state| {
             for (node, known) in known_nodes(state) {
                 let was_reachable = !known.unreachable && !self.recalled.contains_key(&node);
-                known.unreachable = !self.routed.contains(&node) && !self.restarts.awaits(node);
+                let is_lost = !self.routed.contains(&node) && !self.restarts.awaits(node);
+                // The next run goes on with the wait for a lost exit or anycast node, also after a kill.
+                self.prefix_save.is_due |= std::mem::replace(&mut known.unreachable, is_lost) != is_lost
+                    && known.prefixes.iter().any(|&prefix| self.directory.is_shared(prefix));
                 known.last_reached = Some(match known.unreachable {
                     true => known.last_reached.filter(|_| !was_reachable).unwrap_or(today),
                     // The file must tell its own age after a power cut, but should not be written every second.

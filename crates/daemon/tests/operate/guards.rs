@@ -946,3 +946,46 @@ fn an_upgrade_does_not_wait_for_a_prefix_that_was_lost_already() {
         "known issue: the last release does not say what was lost"
     );
 }
+
+/// Leaves node 1 as `neap guard` finds it at a boot, and runs that.
+fn boot(world: &mut World) {
+    world.stop(1);
+    world.run(1, "ip link delete neap0");
+    world.run(
+        1,
+        "for v in -4 -6; do ip $v route flush proto 78 table all; ip $v rule flush protocol 78; done",
+    );
+    world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the guard from the boot is not in pieces")]
+fn the_guards_from_a_boot_leave_a_gateway_its_network_inside_another_nodes() {
+    let _together = together();
+    let mut world = star(["announce = ['10.8.0.0/24']", "announce_via_default = ['10.8.0.0/16']", ""]);
+    world.run(1, "ip route add 10.0.0.0/8 via 192.0.2.7");
+    let ways = |world: &World| ["10.8.0.7", "10.8.1.7"].map(|it| world.way(1, it));
+    world.until("it is in pieces", || ways(&world) == ["default", "overlay"]);
+    world.until_saved(1, "10.8.0.0/16");
+    boot(&mut world);
+    assert_eq!(ways(&world)[1], "refused");
+    assert_eq!(ways(&world)[0], "default", "known issue: the guard from the boot is not in pieces");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the guards from the boot have no address labels")]
+fn a_rule_for_an_ipv6_source_that_comes_after_the_boots_guards_does_not_pass_them() {
+    let _together = together();
+    let mut world = star(["", "", ""]);
+    world.until_saved(1, "fd00:9::2");
+    boot(&mut world);
+    let ping = |world: &World| world.attempt(1, "ping -c1 -W0.1 fd00:9::2").unwrap_err();
+    ping(&world);
+    assert_eq!(world.leaked(1), 0);
+    world.run(
+        1,
+        "ip route add default via 2001:db8::2 table 100 && ip -6 rule add from 2001:db8::1 lookup 100",
+    );
+    ping(&world);
+    assert_eq!(world.leaked(1), 0, "known issue: the guards from the boot have no address labels");
+}

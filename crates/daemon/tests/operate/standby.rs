@@ -244,19 +244,44 @@ fn a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost() {
     assert_eq!(["10.60.1.7", "fd60:0:1::7", "20.0.0.1"].map(|it| world.way(1, it)), ["default"; 3]);
     world.signal(1, Signal::SIGCONT);
     world.until("nothing is left of them", || {
-        !world.run(1, "for v in -4 -6; do ip $v rule; ip $v route show table all; done").contains("632899999")
+        !world.run(1, "for v in -4 -6; do ip $v rule; ip $v route show table all; done").contains("63289999")
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: the guard has a hole for the peer")]
 fn the_address_of_a_peer_on_a_shared_lan_is_refused_from_the_moment_that_it_is_lost() {
     let _together = together();
     let world = host_with_peers_on_a_shared_lan();
+    let peers = ["10.60.1.7", "fd60:0:1::7"];
+    assert_eq!(peers.map(|it| world.way(1, &format!("{it} ipproto tcp dport 22"))), ["default"; 2]);
     world.pause(1);
     world.run(1, "ip link set lan down");
-    let way = world.way(1, "10.60.1.7 ipproto tcp dport 22");
-    assert_eq!(way, "refused", "known issue: the guard has a hole for the peer");
+    for peer in peers {
+        for traffic in ["tcp dport 22", "udp sport 40000 dport 53", "udp sport 123 dport 123"] {
+            assert_eq!(world.way(1, &format!("{peer} ipproto {traffic}")), "refused", "{peer} {traffic}");
+        }
+        world.attempt(1, &format!("ping -c1 -W0.1 {peer}")).unwrap_err();
+        // The tunnel, from its spare port, and the lookups of nftables' reverse-path filter.
+        for traffic in ["ipproto udp sport 40000 dport 6328 mark 78", "ipproto udp", ""] {
+            assert_eq!(world.way(1, &format!("{peer} {traffic}")), "default", "{peer} {traffic}");
+        }
+    }
+    // That of the kernel's own filter.
+    assert_eq!(world.way(1, "10.60.1.7 ipproto udp sport 6328 dport 6328"), "default");
+    assert_eq!(world.leaked(1), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the guard has a hole for the peer")]
+fn what_a_host_forwards_to_a_peer_on_a_shared_lan_is_refused_from_the_moment_that_it_is_lost() {
+    let _together = together();
+    let world = host_with_peers_on_a_shared_lan();
+    world.run(1, "ip link add inner up type veth peer name guest && ip address add 10.61.0.1/24 dev inner");
+    world.pause(1);
+    world.run(1, "ip link set lan down");
+    let way = |to| world.way(1, &format!("{to} from 10.61.0.9 iif inner ipproto tcp dport 22"));
+    assert_eq!([way("20.0.0.1"), way("10.60.1.9")], ["default", "refused"]);
+    assert_eq!(way("10.60.1.7"), "refused", "known issue: the guard has a hole for the peer");
 }
 
 #[test]

@@ -10,6 +10,7 @@ use ipnet::IpNet;
 use neap_core::{NodeId, Record, Roles, Span, Time};
 
 use super::Directory;
+use super::anycast::GRACE;
 use crate::Refusal;
 
 /// How long a prefix waits for its node before it counts as lost. That covers a daemon that is down for 3 s, and leaves
@@ -18,6 +19,8 @@ pub const AWAIT: Span = Span::secs(4);
 /// How long an anycast address waits for the node that had its new connections. Any other can serve them, but would keep
 /// them for life.
 pub(super) const NEIGHBOURS_ANSWER: Span = Span::secs(1);
+/// A new daemon has heard of a live node within this time.
+const HEARD_WITHIN: Span = Span::secs(2);
 /// By then the kernel refuses a prefix that nobody has announced, so its packets no longer come here.
 const GUARDED_AFTER: Span = Span::secs(20);
 
@@ -41,9 +44,15 @@ pub(super) struct Recall {
     pub inherited: BTreeSet<IpNet>,
     /// Those that it could reach, and the node to wait for if others will not do.
     pub awaited: BTreeMap<IpNet, Option<NodeId>>,
+    /// The nodes that it had lost already and that are still away, and when the wait for each ends.
+    pub lost: BTreeMap<NodeId, Time>,
 }
 
 impl Recall {
+    pub fn has_given_up(&self, now: Time, node: NodeId) -> bool {
+        self.lost.get(&node).is_some_and(|&until| now >= until)
+    }
+
     pub fn expire(&mut self, now: Time, prefix: IpNet) {
         if now - self.began >= AWAIT {
             self.awaited.remove(&prefix);
@@ -71,6 +80,11 @@ impl Directory {
     /// Has an inherited network wait for the node that was in use. Another may translate addresses or keep a firewall's state.
     pub fn resume_choice(&mut self, prefix: IpNet, node: NodeId) {
         self.recall.awaited.entry(prefix).and_modify(|awaited| *awaited = Some(node));
+    }
+
+    /// Says that the last run had lost the node, `ago` before now. The wait for it goes on from there, and does not begin again.
+    pub fn resume_wait(&mut self, now: Time, node: NodeId, ago: Span) {
+        self.recall.lost.insert(node, now + (GRACE - ago).max(HEARD_WITHIN));
     }
 
     /// Says which node has the running connections to an inherited address, should that get a second node at once.

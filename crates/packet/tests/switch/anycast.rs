@@ -411,3 +411,29 @@ fn a_new_daemon_waits_a_second_for_the_node_that_new_connections_went_to() {
     new.wait(1);
     assert_eq!(new.udp(1), 3, "the near one has died meanwhile");
 }
+
+#[test]
+fn a_restart_of_the_ingress_does_not_begin_the_wait_for_a_lost_node_again() {
+    // The last of them is the node that the connections have 2, 3 and 4 s after the start.
+    for (ago, is_back, nodes) in [(1, false, [2, 2, 3]), (4, false, [3; 3]), (4, true, [2; 3])] {
+        let mut old = Ingress::new(&[2, 3]);
+        assert_eq!(old.open(1), [2, 2]);
+        old.lose(&[2]);
+        let mut new = Ingress::restored(&old.traffic.connections.save(old.directory.table(), true));
+        new.directory.resume_wait(new.now, NodeId(2), Span::secs(ago));
+        new.lost = vec![2];
+        [3, 2].into_iter().for_each(|node| new.announce(node, false));
+        new.wait(1);
+        assert_eq!(new.running(1), [2, 2], "it may be back, and not yet heard of");
+        new.lose(if is_back { &[] } else { &[2] });
+        for node in nodes {
+            new.wait(1);
+            assert_eq!(new.running(1), [node; 2], "lost {ago} s before");
+        }
+        if is_back {
+            new.lose(&[2]);
+            new.wait(4);
+            assert_eq!(new.running(1), [2, 2], "a new loss has its whole wait");
+        }
+    }
+}

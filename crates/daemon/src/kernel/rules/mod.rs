@@ -237,6 +237,9 @@ impl Family {
         let is_for_all = has_exit || !self.stand_ins.is_empty() || backing.is_some();
         rules.extend(is_for_all.then(|| specific(MAIN_TABLE)));
         rules.extend(backing);
+        if fenced.contains(&backing::PEERS) {
+            rules.extend(to_peers(config, family));
+        }
         if fenced.contains(&fence::TABLE) {
             let listed = config.announce_table.filter(|&table| table != MAIN_TABLE);
             let tables = (!is_for_all).then_some(MAIN_TABLE).into_iter().chain(listed).map(specific);
@@ -272,6 +275,21 @@ fn to_bypass(config: &Config, family: AddressFamily, outside: &[IpAddr]) -> Vec<
         rules.push(Rule { source_ports: Some((port, port)), ..answer });
     }
     rules
+}
+
+/// These are for the host's own traffic, but for its tunnels' and for a reverse-path filter's lookups for those. Such a
+/// lookup has no mark. It has no protocol or no ports either, or for IPv4 the tunnels' port.
+fn to_peers(config: &Config, family: AddressFamily) -> Vec<Rule> {
+    let own = Rule { from_device: Some("lo".into()), marks: Marks::None, ..Rule::lookup(backing::PEERS) };
+    if family == AddressFamily::Inet6 {
+        return vec![Rule { destination_ports: to_exit::ANY_PORT, ..own }];
+    }
+    let of = |protocol| Rule { protocol: Some(protocol), ..own.clone() };
+    let port = config.encryption.port;
+    let others = [(1, port.saturating_sub(1)), (port.saturating_add(1), u16::MAX - 1)];
+    let others = others.into_iter().filter(|(first, last)| first <= last);
+    let udp = others.map(|ports| Rule { source_ports: Some(ports), ..of(IpProtocol::Udp) });
+    [IpProtocol::Tcp, IpProtocol::Icmp].map(of).into_iter().chain(udp).collect()
 }
 
 /// The tables in which the host may look for what comes out of the overlay.

@@ -8,7 +8,7 @@ use crate::config::{Config, MAIN_TABLE};
 use crate::kernel::exit::{self, Exit};
 
 /// The kernel takes no range that has 0 or 65535. A lookup without ports is outside this one.
-const ANY_PORT: Option<(u16, u16)> = Some((1, u16::MAX - 1));
+pub const ANY_PORT: Option<(u16, u16)> = Some((1, u16::MAX - 1));
 /// Linux gives a socket one of these if its program names none.
 const CLIENT_PORTS: Option<(u16, u16)> = Some((32768, 60999));
 const ECHO_REQUEST: Option<(u16, u16)> = Some((8 << 8, 8 << 8));
