@@ -274,7 +274,10 @@ impl KernelThread {
             self.prepare_exit(plane, now)?;
             if now >= self.bypass.due {
                 self.bypass.mend(&mut self.requests)?;
-                self.rules.set_outside(&self.config, self.interfaces.addresses_outside(self.device));
+                let record = &self.host.record;
+                let is_announced = |it: &IpAddr| record.prefixes.iter().any(|own| own.contains(it));
+                let outside = self.interfaces.addresses_outside(self.device).filter(|it| !is_announced(it));
+                self.rules.set_outside(outside);
             }
             if now >= self.rules.due() {
                 self.mend_rules(now)?;

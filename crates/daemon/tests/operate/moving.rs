@@ -97,3 +97,15 @@ fn a_peer_that_answers_at_its_old_address_too_costs_no_network() {
     world.run(1, "ping -c8 -i0.25 -w10 10.70.0.7");
     assert!(is_up(&world) && !world.neap(1, "routes").contains("refused"));
 }
+
+#[test]
+fn udp_from_an_announced_address_stays_in_the_overlay_while_a_peer_is_called_outside_it() {
+    let _together = together();
+    let mut world = moved_name("announce = ['fd60:0:1::/64']", "::ffff:30.0.9.9", "fd70::3");
+    world.raise_lan(1);
+    world.crash_and_start(1);
+    let way = |from| world.way(1, &format!("fd70::3 from {from} ipproto udp sport 5353 dport 5353"));
+    world.until("the calls have their rules", || way("2b00::1") == "default");
+    world.until("the office is in use", || way("fd00:9::1") == "overlay");
+    assert_eq!(way("fd60:0:1::1"), "overlay");
+}

@@ -101,9 +101,9 @@ impl Rules {
         self.invalidate();
     }
 
-    pub fn set_outside(&mut self, config: &Config, addresses: impl Iterator<Item = IpAddr>) {
-        let is_outside = |it: &IpAddr| it.is_ipv6() && config.addresses.iter().all(|own| own.addr() != *it);
-        let outside: Vec<_> = addresses.filter(is_outside).take(MAX_STAND_INS).collect();
+    /// Takes the host's addresses that it does not announce, and so cannot send from in the overlay.
+    pub fn set_outside(&mut self, addresses: impl Iterator<Item = IpAddr>) {
+        let outside: Vec<_> = addresses.filter(IpAddr::is_ipv6).take(MAX_STAND_INS).collect();
         self.stale |= std::mem::replace(&mut self.outside, outside) != self.outside;
     }
 
