@@ -7,7 +7,8 @@
 **Cause.** A new daemon gave each node the whole wait, though the last one had nearly used it up.
 
 **Fix.** For a node that the state has as lost, the wait ends 5 s after that loss, to within a second or two. It lasts 2 s at least, so that a node that has come back meanwhile is heard of. The loss of a node that shares a prefix is now saved at once, for the sake of a kill.
+A first version went by the time when the node counted as unreachable. For a drained node that is 4 s later, and the case still measured 9.9 s.
 
 **Test.** `a_restart_of_the_ingress_does_not_begin_the_wait_for_a_lost_node_again` and `a_new_daemon_does_not_begin_the_wait_for_a_lost_exit_again`, in virtual time. They use the new call, so only the script was seen to fail before. It now measures 7 to 9 s in the same cases. No test of real daemons checks that the daemon makes that call, as it would need a limit on time.
 
-**Cost.** One more write of the state when such a node goes or returns. A sender that is itself down for 3 s just then can still be dark for about 10 s. A drained node counts as lost only once it is no longer awaited, 4 s later, so there the same case still measured 9.9 s, plus any time that the sender is down.
+**Cost.** One more write of the state when such a node goes or returns. A sender that is itself down for 3 s just then can still be dark for about 10 s. The state has one more field.

@@ -83,6 +83,9 @@ pub struct KnownNode {
     pub unreachable: bool,
     /// In seconds since 1970. While the node is reachable, it is rounded down to a minute.
     pub last_reached: Option<u64>,
+    /// When its route went, if it has none. One that may only be restarting is not yet `unreachable` then.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_at: Option<u64>,
 }
 
 /// How the host reaches a network, other than by its default route.

@@ -1,6 +1,7 @@
 //! What the state file says of other nodes' prefixes, and how a new daemon starts from it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Span, Time};
@@ -58,8 +59,9 @@ impl Node {
                 addresses.extend(single.filter(|_| !known.unreachable).map(|&address| (address, node)));
                 let away = known.last_reached.map_or(0, |then| today.saturating_sub(then));
                 let left = Span(CLAIMS_LAST.0.saturating_sub(away.saturating_mul(Span::secs(1).0)));
-                if known.unreachable {
-                    self.directory.resume_wait(now, node, CLAIMS_LAST - left);
+                if let Some(then) = known.lost_at {
+                    let ago = sys::unix_time().saturating_sub(Duration::from_secs(then));
+                    self.directory.resume_wait(now, node, Span(ago.as_micros() as u64));
                 }
                 // A node that was reachable is awaited, however long this daemon was down.
                 let left = if known.unreachable { left } else { left.max(AWAIT) };
@@ -100,7 +102,8 @@ impl Node {
             let guarded = BTreeSet::from_iter(&known.prefixes);
             let has_new = prefixes.iter().any(|prefix| !guarded.contains(prefix));
             let unreachable = known.unreachable && !self.routed.contains(&node);
-            *known = KnownNode { name, prefixes, addresses, suspended, unreachable, ..*known };
+            let lost_at = known.lost_at.filter(|_| !self.routed.contains(&node));
+            *known = KnownNode { name, prefixes, addresses, suspended, unreachable, lost_at, ..*known };
             has_new
         })
     }
@@ -141,10 +144,12 @@ impl Node {
         self.kernel.store.with(|state| {
             for (node, known) in known_nodes(state) {
                 let was_reachable = !known.unreachable && !self.recalled.contains_key(&node);
-                let is_lost = !self.routed.contains(&node) && !self.restarts.awaits(node);
+                let is_lost = !self.routed.contains(&node);
                 // The next run goes on with the wait for a lost exit or anycast node, also after a kill.
-                self.prefix_save.is_due |= std::mem::replace(&mut known.unreachable, is_lost) != is_lost
+                self.prefix_save.is_due |= known.lost_at.is_some() != is_lost
                     && known.prefixes.iter().any(|&prefix| self.directory.is_shared(prefix));
+                known.lost_at = is_lost.then(|| known.lost_at.unwrap_or(today));
+                known.unreachable = is_lost && !self.restarts.awaits(node);
                 known.last_reached = Some(match known.unreachable {
                     true => known.last_reached.filter(|_| !was_reachable).unwrap_or(today),
                     // The file must tell its own age after a power cut, but should not be written every second.
