@@ -10,4 +10,6 @@
 
 **Test.** `a_standby_exit_that_was_away_only_briefly_is_no_newcomer`, which failed before. The tester's script passes, with and without its control.
 
-**Cost.** A nearer exit that appears within 12 s of a standby's going is taken only after 12 s. A standby that was away for longer, as in a reboot, is still a newcomer.
+**A mistake on the way.** The first version only counted the exits, so one that was undrained just after another had gone was taken 12 s late. A new tester, a Claude model, found that. The exits are now known by name, and `an_exit_that_returns_is_taken_at_once_though_another_has_just_gone` failed before.
+
+**Cost.** A standby that was away for longer, as in a reboot, is still a newcomer.

@@ -297,6 +297,13 @@ fn a_standby_exit_that_was_away_only_briefly_is_no_newcomer() {
 }
 
 #[test]
+fn an_exit_that_returns_is_taken_at_once_though_another_has_just_gone() {
+    let mut serves = three_exits();
+    assert_eq!(serves(0, [LOST, 20_000, 40_000]), 1);
+    assert_eq!([serves(100, [LOST, 20_000, LOST]), serves(104, [2_000, 20_000, LOST])], [1, 0]);
+}
+
+#[test]
 fn an_exit_is_not_charged_with_an_outage_that_took_all_exits() {
     let mut serves = three_exits();
     assert_eq!(serves(0, [4_000, 22_000, LOST]), 0);

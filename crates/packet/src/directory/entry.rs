@@ -46,10 +46,10 @@ pub struct Entry {
     owners: u32,
     suspensions: u32,
     pub reported: Option<Change>,
-    /// How many announcers were reachable at the last choice, and since when there have been fewer, if those that
-    /// went may only be restarting.
+    /// How many announcers were reachable at the last choice.
     reachable: usize,
-    fewer_since: Option<Time>,
+    /// The exits that have been on offer beside the chosen one, and until when each one's return is no news.
+    lately: BTreeMap<NodeId, Time>,
     pub chosen: Option<NodeId>,
     /// The node that had this address in the last run.
     pub former: Option<NodeId>,
@@ -198,13 +198,18 @@ impl Entry {
             self.eligible().map(|node| (metric(node), node)).filter(|(m, _)| m.is_finite()).collect();
         let undrained = offers.iter().filter(|offer| !is_drained(offer.1)).count();
         let reachable = if undrained > 0 { undrained } else { offers.len() };
-        let stays = offers.iter().any(|&(_, node)| Some(node) == self.chosen && !is_drained(node));
-        let fewer_since = self.fewer_since.take().unwrap_or(now);
-        if reachable < self.reachable && stays && now < fewer_since + patience {
-            self.fewer_since = Some(fewer_since);
-        } else if reachable > std::mem::replace(&mut self.reachable, reachable) {
+        let sound = offers.iter().map(|offer| offer.1).filter(|&node| !is_drained(node));
+        let is_known = |node| self.lately.get(&node).is_some_and(|&until| now < until);
+        let has_newcomer = undrained == 0 || !sound.clone().all(is_known);
+        if reachable > std::mem::replace(&mut self.reachable, reachable) && has_newcomer {
             self.settling_until = now + SETTLING;
         }
+        let stays = sound.clone().any(|node| Some(node) == self.chosen);
+        self.lately.retain(|_, until| {
+            *until = (*until).min(now + patience);
+            stays && now < *until
+        });
+        self.lately.extend(sound.filter(|_| patience > Span::ZERO).map(|node| (node, Time::NEVER)));
         // A path that has failed is left at once. That starts the hold, since our own load may have been the failure.
         let (least, _) = *offers.iter().min()?;
         if offers.iter().any(|&(metric, node)| Some(node) == self.chosen && has_failed(metric, least)) {
