@@ -36,6 +36,8 @@ pub enum Errand {
     Heirs { node: u16 },
     /// What the node sends from each of its prefixes. Answered with [`Replies`].
     Replies,
+    /// Answered with the ids of the nodes that the node remembers, reachable or not.
+    Known,
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },
 }
@@ -125,9 +127,9 @@ pub struct Heir {
     /// The further nodes that could serve it, the nearest first. Only the heaviest prefixes have them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub others: Vec<u16>,
-    /// No other node would serve it, though one is known that has had it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_last: bool,
+    /// If no other node would serve it, some that are known to have had it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost: Vec<u16>,
 }
 
 /// All that is sent from one prefix to one node.

@@ -425,6 +425,7 @@ pub(crate) enum Answer {
     Senders(errand::Senders),
     Heirs(Vec<errand::Heir>),
     Replies(Vec<errand::Replies>),
+    Known(Vec<u16>),
     Turn(String),
     /// Another node's answer to an errand.
     Relayed(serde_json::Value),

@@ -42,7 +42,7 @@ impl Shared {
         let heirs: Vec<Heir> = errand::ask(socket, None, Errand::Heirs { node: own.id }).unwrap_or_default();
         let mut shared = Self {
             me: own.id,
-            prefixes: heirs.iter().filter(|it| it.is_last).map(|it| it.prefix).collect(),
+            prefixes: heirs.iter().filter(|it| !it.lost.is_empty()).map(|it| it.prefix).collect(),
             nodes: BTreeSet::new(),
             is_exit: own.prefixes.iter().copied().any(is_default),
         };
@@ -137,6 +137,9 @@ pub(super) fn handover(socket: &Path, map: &FleetMap, shared: &Shared) -> Handov
     let (replies, mut choice) = (replies(socket, me), Choice::new(map, &Drain::Node(me)));
     let ask = |&(far, _): &_| errand::ask::<Vec<Heir>>(socket, Some(far), Errand::Heirs { node: me }).ok();
     let mut answers = errand::for_each(&partners[..partners.len().min(MOST_ASKED)], ask).into_iter();
+    // An exit that has been forgotten here is retired, though its clients may still remember it.
+    let known: BTreeSet<u16> = errand::ask(socket, None, Errand::Known).unwrap_or_default();
+    let is_remembered = |nodes: &[u16]| nodes.iter().any(|it| known.contains(it));
     let mut handover = Handover::default();
     for (far, total) in partners {
         let Some(heirs) = answers.next().flatten() else {
@@ -144,7 +147,7 @@ pub(super) fn handover(socket: &Path, map: &FleetMap, shared: &Shared) -> Handov
             continue;
         };
         let mut by_heir = BTreeMap::<_, [f64; 2]>::new();
-        for Heir { prefix, node, mbit: there, others, is_last } in heirs {
+        for Heir { prefix, node, mbit: there, others, lost } in heirs {
             let back = replies.get(&(prefix, far)).copied().unwrap_or(0.0);
             if there + back <= 0.0 {
                 continue;
@@ -153,7 +156,7 @@ pub(super) fn handover(socket: &Path, map: &FleetMap, shared: &Shared) -> Handov
                 let heir = choice.nearest(far, std::iter::once(node).chain(others)).unwrap_or(node);
                 let sums = by_heir.entry(heir).or_default();
                 *sums = [sums[0] + there, sums[1] + back];
-            } else if (shared.prefixes.contains(&prefix) || is_last && is_default(prefix))
+            } else if (shared.prefixes.contains(&prefix) || is_default(prefix) && is_remembered(&lost))
                 && handover.stranded.len() < MOST_LISTED
             {
                 handover.stranded.push(format!(

@@ -148,6 +148,7 @@ impl Node {
             Errand::Senders { link, limit } => (asker, Answer::Senders(self.senders(now, link, limit))),
             Errand::Heirs { node } => (asker, Answer::Heirs(self.heirs(now, NodeId(node)))),
             Errand::Replies => (asker, Answer::Replies(self.replies(now))),
+            Errand::Known => (asker, Answer::Known(self.known_ids())),
             Errand::Turn { drain, seconds } => {
                 let turn = &mut self.errands.turn;
                 if now >= turn.1 || turn.0 == drain {

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::{Flow, NodeId, Span, Time};
+use neap_packet::is_default;
 
 use super::Node;
 use crate::control::errand::{Heir, Replies};
@@ -49,13 +50,24 @@ impl Node {
         successors
     }
 
-    /// Those of the node's prefixes that another has too. The state still knows nodes that have long been lost.
-    fn known_elsewhere(&self, node: NodeId) -> BTreeSet<IpNet> {
-        let (given_up, id) = (self.directory.prefixes(node), node.to_string());
+    /// For each of the node's prefixes, some others that have it too. The state still knows nodes that have long been lost.
+    fn fellows(&self, node: NodeId) -> BTreeMap<IpNet, Vec<u16>> {
+        let (given_up, mut fellows) = (self.directory.prefixes(node), BTreeMap::<_, Vec<_>>::new());
         self.kernel.store.with(|state| {
-            let others = state.nodes.iter().filter(|it| *it.0 != id).flat_map(|it| &it.1.prefixes);
-            others.copied().filter(|it| given_up.binary_search(it).is_ok()).collect()
-        })
+            for (id, known) in &state.nodes {
+                let Some(id) = id.parse::<u16>().ok().filter(|&id| id != node.0) else { continue };
+                for &prefix in known.prefixes.iter().filter(|it| given_up.binary_search(it).is_ok()) {
+                    let nodes = fellows.entry(prefix).or_default();
+                    let most = if is_default(prefix) { MOST_OTHERS } else { 1 };
+                    nodes.extend((nodes.len() < most).then_some(id));
+                }
+            }
+        });
+        fellows
+    }
+
+    pub(super) fn known_ids(&self) -> Vec<u16> {
+        self.kernel.store.with(|state| state.nodes.keys().filter_map(|id| id.parse().ok()).collect())
     }
 
     /// This node's flows to the nodes that are `wanted`: each one's node, its source and destination, and its Mbit/s.
@@ -95,16 +107,20 @@ impl Node {
                 *rates.entry(prefix).or_default() += mbit;
             }
         }
-        let known_elsewhere = self.known_elsewhere(node);
+        let fellows = self.fellows(node);
         let heir = |&prefix| Heir {
             prefix,
             node: successors.get(&prefix).map_or(node.0, |nodes| nodes[0]),
             mbit: rates.get(&prefix).copied().unwrap_or(0.0),
             others: Vec::new(),
-            is_last: !successors.contains_key(&prefix) && known_elsewhere.contains(&prefix),
+            lost: fellows
+                .get(&prefix)
+                .filter(|_| !successors.contains_key(&prefix))
+                .cloned()
+                .unwrap_or_default(),
         };
         let mut heirs: Vec<_> = self.directory.prefixes(node).iter().map(heir).collect();
-        let is_sole = |it: &Heir| it.node == node.0 && !it.is_last;
+        let is_sole = |it: &Heir| it.node == node.0 && it.lost.is_empty();
         heirs.sort_by(|a, b| b.mbit.total_cmp(&a.mbit).then(is_sole(a).cmp(&is_sole(b))));
         heirs.truncate(MOST_HEIRS);
         for heir in heirs.iter_mut().filter(|it| it.node != node.0).take(HEIRS_WITH_OTHERS) {

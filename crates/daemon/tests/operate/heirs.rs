@@ -109,6 +109,17 @@ fn the_last_exit_is_refused_its_drain_while_the_other_has_no_uplink() {
 }
 
 #[test]
+fn an_exit_that_has_forgotten_its_lost_fellow_may_be_drained_though_its_clients_have_not() {
+    let _together = together();
+    let (mut world, _load) = two_exits();
+    world.signal(3, Signal::SIGTERM);
+    world.reap(3);
+    assert_refused(&world, 2, "drain --check", STRANDED);
+    world.until("it is forgotten", || world.try_neap(2, "forget node3").is_ok());
+    world.until("the drain would do", || world.try_neap(2, "drain --check").is_ok());
+}
+
+#[test]
 fn a_drain_that_has_waited_for_connections_fails_if_its_traffic_has_come_back_meanwhile() {
     let _together = together();
     let (world, _load) = two_exits();
