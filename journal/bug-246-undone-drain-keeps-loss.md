@@ -1,4 +1,4 @@
-# Bug 246: a relay's drain that was undone left its senders with a narrow gateway for a minute
+# Bug 246: a relay's drain that was undone left its senders with a narrow gateway for a minute (open)
 
 **Found** by the fourth tester of the operator's tools, a Claude model that had not written the code, on real daemons. 0d14617 has it too.
 
@@ -6,8 +6,10 @@
 
 **Cause.** The sender took the move for a mere gain, and held it. Only the end of a drain of the gateway itself brought senders back.
 
-**Fix.** That hold ends when the map shows that a tunnel on the way to the node that was left has become usable, as the hold of a route does. A better price ends no hold, and the hold after a failed path stays. The check now refuses the tester's drain outright (bug 244), so its script was also run with `--force` and `undrain`.
+**What is mended.** The check now refuses that drain (bug 244). What is left is a drain that is forced and then undone, or that a policer lets pass the check.
 
-**Test.** `a_gateway_that_was_left_for_a_gain_is_taken_back_within_the_minute_only_once_its_way_is_mended`. It calls the new function, so only the script was seen to fail before.
+**A fix that was undone.** The hold ended when the map showed a tunnel coming back on the way to the node that was left. Traffic was then back in 4 to 6 s, where it took 56. But the map knows only at which node a tunnel came back. The tester of the fix, a Claude model, showed that an unrelated leaf which came and went made a sender change its gateway five times in 82 s, where it had changed twice. Bounded flapping ranks higher.
 
-**Cost.** A sender can change its gateway twice in a minute when a relay goes and comes. The map knows only at which node a tunnel came back, so another tunnel of a node on the way ends the hold too.
+**Next to try.** Keep the time of mending for each tunnel, and remember the way that the node had when it was left.
+
+**Test.** `a_sender_goes_back_to_its_gateway_when_a_relays_drain_is_undone` is expected to fail.

@@ -303,18 +303,6 @@ impl Directory {
         self.dirty.extend(self.shared.iter().chain(self.vacant.keys()).chain(&self.recall.inherited));
     }
 
-    /// Ends the holds of the choices that left a node whose way has been mended since. `is_mended` is asked once for each
-    /// node and time.
-    pub fn review_holds(&mut self, now: Time, mut is_mended: impl FnMut(NodeId, Time) -> bool) {
-        let mut known = BTreeMap::new();
-        for prefix in &self.shared {
-            let Some(entry) = self.entries.get_mut(prefix) else { continue };
-            entry.review_hold(now, |node, since| {
-                *known.entry((node, since)).or_insert_with(|| is_mended(node, since))
-            });
-        }
-    }
-
     pub fn is_dirty(&self) -> bool {
         !self.dirty.is_empty() || self.refiltered
     }

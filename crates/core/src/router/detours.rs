@@ -119,15 +119,6 @@ impl Router {
         }
     }
 
-    /// Whether a node on the shortest way to `dest` has had a tunnel become usable since that time.
-    pub fn is_way_mended(&mut self, now: Time, dest: NodeId, since: Time) -> bool {
-        let (traffic, node) = self.traffic(now, &NoTraffic);
-        let map = &mut traffic.ingress.cx.map;
-        let graph = map.has_mended(since).then(|| map.graph(&node, RECENT_MAP));
-        let way = graph.and_then(|graph| graph.shortest(dest, Metric::INFINITE, |step| Some(step.cost)));
-        way.is_some_and(|way| map.has_mended_on(&(since..now), &way))
-    }
-
     /// Probes one of this node's paths to `dest`, and returns its tunnels. They stop short of `dest` if the
     /// path is broken.
     ///

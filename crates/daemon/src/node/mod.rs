@@ -420,7 +420,6 @@ impl Node {
     fn publish(&mut self, now: Time) {
         if now >= self.next_nearest {
             self.next_nearest = now + NEAREST_EVERY;
-            self.directory.review_holds(now, |node, since| self.router.is_way_mended(now, node, since));
             self.directory.touch_shared();
             self.remember_prefixes(now);
             self.review_endpoints(now);

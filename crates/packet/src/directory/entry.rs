@@ -57,8 +57,6 @@ pub struct Entry {
     displaced: Option<(NodeId, Time)>,
     settling_until: Time,
     held_until: Time,
-    /// The node that was last left for a mere gain, and when.
-    left: Option<(NodeId, Time)>,
     /// A choice from before a restart stands until then, as a new daemon's first metrics are rough.
     resumed_until: Time,
     /// How long each node has lately been without a route while it was chosen, when that was counted, and whether it
@@ -153,14 +151,6 @@ impl Entry {
         self.displaced = self.chosen.filter(is_drained).map(|node| (node, now + HOLD)).or(self.displaced);
     }
 
-    /// Ends a hold if the topology that caused it has changed back, as when a relay's drain is undone. `is_mended` says
-    /// whether a tunnel on the way to a node has become usable since a time.
-    pub fn review_hold(&mut self, now: Time, is_mended: impl FnOnce(NodeId, Time) -> bool) {
-        if self.left.take_if(|it| now >= self.held_until || is_mended(it.0, it.1)).is_some() {
-            self.held_until = now;
-        }
-    }
-
     /// The chosen node, if it has no route and may only be restarting. Its absences add up, and each takes ten times its
     /// length to be forgotten, so one that keeps failing is given up. An outage that took all the nodes is held against none.
     pub fn awaited(&mut self, now: Time, metric: impl Fn(NodeId) -> Metric) -> Option<NodeId> {
@@ -213,7 +203,7 @@ impl Entry {
         // A path that has failed is left at once. That starts the hold, since our own load may have been the failure.
         let (least, _) = *offers.iter().min()?;
         if offers.iter().any(|&(metric, node)| Some(node) == self.chosen && has_failed(metric, least)) {
-            (self.held_until, self.left) = (now + HOLD, None);
+            self.held_until = now + HOLD;
         }
         offers.retain(|offer| !has_failed(offer.0, least));
         if offers.iter().any(|offer| !is_drained(offer.1)) {
@@ -238,7 +228,7 @@ impl Entry {
         } else if now < self.settling_until {
             Some(nearest)
         } else if now >= self.held_until.max(outdone_since + patience) {
-            (self.held_until, self.left) = (now + HOLD, Some((chosen, now)));
+            self.held_until = now + HOLD;
             Some(nearest)
         } else {
             self.outdone_since = Some(outdone_since);
