@@ -11,3 +11,5 @@
 **Test.** `the_drain_of_a_relay_or_a_tunnel_counts_the_traffic_at_the_node_that_it_makes_the_nearest`. The second watch was tried only by script, behind a shaper with a bucket of 200 kB. The drain undid itself after 20 s, and the client was back 12 s later.
 
 **Cost.** More questions in a check, and about 18 s for a drain that changes exits. A gateway whose choice is on hold moves too late for the watch, so there only the check guards it. The traffic of a sender of 0d14617 is taken to stay.
+
+**A mistake on the way.** The command did not count packets while it waited for the second watch. The tester of the fix, a Claude model, showed that one early ping was then dated to the end, and failed the drain. It now goes on counting. Only that tester's script shows this, as a test would take over 20 s.

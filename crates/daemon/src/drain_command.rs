@@ -271,7 +271,12 @@ impl<'a> Passage<'a> {
                 let is_early = self.began.elapsed() < watch.moves_until;
                 self.check_harm(watch, tickets)?;
                 if is_early {
-                    std::thread::sleep(watch.moves_until.saturating_sub(self.began.elapsed()));
+                    // A packet is dated by the look that finds it, and the second watch ends after the usual wait.
+                    self.look()?;
+                    while self.began.elapsed() < watch.moves_until {
+                        std::thread::sleep(LOOK_EVERY);
+                        self.look()?;
+                    }
                     self.check_harm(watch, tickets)?;
                 }
             }
