@@ -180,12 +180,16 @@ impl Node {
 
     /// Of a node whose claims have ended, keeps only what is still guarded. The next run would guard the rest again.
     fn prune_known_nodes(&self) {
+        // A prefix that this node has too needs no guard for now, but it is still another's as well.
+        let (configured, announced) =
+            (self.config.record().prefixes, self.directory.prefixes(self.config.id));
+        let own = BTreeSet::from_iter(configured.iter().chain(announced).map(IpNet::trunc));
         self.kernel.store.with(|State { nodes, guards, .. }| {
             nodes.retain(|id, known| {
                 if id.parse().is_ok_and(|id| self.directory.has_record(NodeId(id))) {
                     return true;
                 }
-                known.retain(|prefix| guards.binary_search(prefix).is_ok());
+                known.retain(|prefix| guards.binary_search(prefix).is_ok() || own.contains(prefix));
                 !known.prefixes.is_empty()
             });
         });

@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use nix::sys::signal::Signal;
+use serde_json::Value;
 
 use crate::drain_checks::{STRANDED, two_exits};
 use crate::room::narrow;
@@ -76,7 +77,7 @@ fn connections_that_have_stayed_with_a_drained_node_count_against_the_drains_tha
 }
 
 #[test]
-fn the_last_node_of_an_address_remembers_its_lost_fellow_over_a_restart_until_that_is_forgotten() {
+fn the_last_node_of_an_address_remembers_a_long_lost_fellow_over_a_restart_until_that_is_forgotten() {
     let _together = together();
     let mut world = World::prepared(3, &[(1, 2), (1, 3)], |world| {
         [2, 3].into_iter().for_each(|node| share_address(world, node));
@@ -91,6 +92,10 @@ fn the_last_node_of_an_address_remembers_its_lost_fellow_over_a_restart_until_th
         world.reap(node);
     }
     world.until("3 is gone", || world.status(1).is_some_and(|it| it.reachable == 0));
+    let file = world.path(2, "state").join("state.json");
+    let mut state: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    (state["nodes"]["3"]["unreachable"], state["nodes"]["3"]["last_reached"]) = (true.into(), 1.into());
+    fs::write(file, state.to_string()).unwrap();
     world.start(2);
     world.converge();
     assert_refused(&world, 2, "drain --check", "has no other node");
