@@ -7,7 +7,7 @@
 **Cause.** That filter's lookup has no mark and no ports, so it found the overlay's route.
 
 **Fix.** UDP from the host's IPv6 addresses outside the overlay looks in the bypass's table too. The source is all that tells that lookup apart.
-A tester of the fix, a Claude model, showed that UDP from an announced LAN address then left in the clear. Announced addresses are now left out: `udp_from_an_announced_address_stays_in_the_overlay_while_a_peer_is_called_outside_it`. So a host whose tunnel has such an address as its own still drops the answers.
+A tester of the fix, a Claude model, showed that UDP from an announced LAN address then left in the clear. Announced addresses are now left out: `udp_from_an_announced_address_stays_in_the_overlay_while_a_peer_is_called_outside_it`. So a host whose tunnel has such an address as its own still drops the answers, and `an_ipv6_reverse_path_filter_passes_a_moved_peers_answers_to_an_announced_address` is expected to fail.
 
 **Test.** `a_peer_that_moves_into_a_served_ipv6_network_is_called_past_the_operators_table` now has that filter, and failed before. The tester's script passes.
 

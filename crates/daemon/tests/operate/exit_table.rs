@@ -494,6 +494,25 @@ fn a_published_port_answers_while_the_exit_in_the_operators_table_is_lost() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the answer's first lookup meets the exit's guard")]
+fn a_port_that_is_published_from_the_overlays_address_answers_while_the_exit_is_lost() {
+    let _together = together();
+    let (world, _servers) = publishing("");
+    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
+    world.run(1, &PUBLISH.replace("10.60.1.9", "10.9.0.1:22"));
+    world.browses_by_the_exit();
+    world.until("it answers a caller outside", || answers_a_stranger(&world));
+    world.run(3, "ip route delete default");
+    world.until_refused(1, &SERVERS[..1]);
+    assert_eq!(
+        world.way(1, "20.0.0.2 from 30.0.1.9"),
+        "default",
+        "the host's own ports do not answer either"
+    );
+    assert!(answers_a_stranger(&world), "known issue: the answer's first lookup meets the exit's guard");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the operator's rule takes the host's answers to the exit")]
 fn the_hosts_own_port_answers_from_outside_beside_an_exit_in_the_operators_table() {
     let _together = together();

@@ -109,3 +109,13 @@ fn udp_from_an_announced_address_stays_in_the_overlay_while_a_peer_is_called_out
     world.until("the office is in use", || way("fd00:9::1") == "overlay");
     assert_eq!(way("fd60:0:1::1"), "overlay");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the filter's lookup finds the overlay")]
+fn an_ipv6_reverse_path_filter_passes_a_moved_peers_answers_to_an_announced_address() {
+    let _together = together();
+    let world = moved_name("announce = ['2b00::/64']", "::ffff:30.0.9.9", "fd70::3");
+    world.until("the calls pass the overlay by", || world.way(1, "fd70::3 ipproto udp mark 78") == "default");
+    let way = world.way(1, "fd70::3 from 2b00::1 ipproto udp");
+    assert_eq!(way, "default", "known issue: the filter's lookup finds the overlay");
+}
