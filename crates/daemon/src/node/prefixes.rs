@@ -57,10 +57,23 @@ impl Node {
                 (self.is_drained() || self.leaving, self.leaving && !self.is_drained());
         }
         if self.router.record(self.config.id) != Some(&record) {
+            let long_lost = self.shared_with_absent_nodes();
             self.directory.set_own_record(now, &record);
+            for prefix in long_lost {
+                if !self.directory.knows(prefix) {
+                    self.directory.inherit(now, prefix, false);
+                }
+            }
             self.conflicts.invalidate();
             self.router.set_record(now, record);
         }
+    }
+
+    /// This node's prefixes that a node has too whose claims have ended. They stay the overlay's without this one.
+    fn shared_with_absent_nodes(&self) -> Vec<IpNet> {
+        let absent = self.prefixes_of_absent_nodes();
+        let own = self.directory.prefixes(self.config.id).iter().copied();
+        own.filter(|&it| absent.contains(&it) && self.filter.check(it).is_ok()).collect()
     }
 
     pub(super) fn announce_drain(&mut self, now: Time) {
@@ -161,8 +174,9 @@ impl Node {
         }
         let own = self.config.addresses.iter().map(IpNet::addr);
         let addresses = own.filter(|&address| self.directory.is_shared(address.into())).collect();
-        let shared: Shared =
-            (addresses, self.directory.claimed_by_others().filter(|&it| !is_default(it)).collect());
+        let claimed =
+            BTreeSet::from_iter(self.directory.claimed_by_others().chain(self.shared_with_absent_nodes()));
+        let shared: Shared = (addresses, claimed.into_iter().filter(|&it| !is_default(it)).collect());
         if self.conflicts.shared.replace(shared.clone()).as_ref() != Some(&shared) {
             self.kernel.set_shared(shared);
         }
@@ -216,6 +230,7 @@ impl Node {
         match result {
             Ok(mut prefixes) => {
                 prefixes.iter().for_each(|&prefix| self.directory.disinherit(prefix));
+                self.conflicts.invalidate();
                 // The directory's last word on them must not come after ours.
                 self.prefixes_published = Time(0);
                 self.publish(now);

@@ -369,3 +369,26 @@ fn what_a_host_lost_while_its_daemon_was_down_is_guarded_for_a_dead_standby() {
         assert_ne!(world.way(2, host), "default");
     }
 }
+
+#[test]
+fn a_lan_that_a_long_lost_standby_has_too_is_guarded_when_the_host_loses_it() {
+    let _together = together();
+    let mut world = gateways(3, LAN);
+    let state = |world: &World| serde_json::from_str::<serde_json::Value>(&world.read(2, "state/state.json"));
+    world.until("the standby is saved", || {
+        state(&world).is_ok_and(|it| it["nodes"]["3"]["prefixes"].as_array().is_some_and(|it| it.len() == 4))
+    });
+    [3, 2].into_iter().for_each(|node| world.crash(node));
+    let mut aged = state(&world).unwrap();
+    (aged["nodes"]["3"]["unreachable"], aged["nodes"]["3"]["last_reached"]) = (true.into(), 1.into());
+    std::fs::write(world.path(2, "state/state.json"), aged.to_string()).unwrap();
+    world.start(2);
+    world
+        .until("the guards from the start have gone", || world.status(2).is_some_and(|it| it.uptime_s > 8.0));
+    world.run(2, "ip link delete lan");
+    world.until("the LAN is withdrawn", || world.status(2).is_some_and(|it| it.suspended.len() == 2));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    for host in LAN_HOSTS {
+        assert_ne!(world.way(2, host), "default");
+    }
+}
