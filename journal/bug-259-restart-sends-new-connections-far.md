@@ -11,3 +11,4 @@
 **Test.** `a_new_daemon_waits_a_second_for_the_node_that_new_connections_went_to`, which failed before. The tester's script passed twice.
 
 **Cost.** If that node dies or restarts during the sender's restart, all packets for the address wait a second.
+A new tester, a Claude model, showed that on a running flow to a healthy node: it waited 1.04 to 1.09 s, and lost nothing. Holding only new flows needs a state of the address that the forwarding plane does not have, and was not built. `a_new_daemon_holds_no_running_connection_to_a_node_that_it_has_heard_of` is expected to fail.

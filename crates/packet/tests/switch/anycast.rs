@@ -386,20 +386,38 @@ fn connections_leave_a_node_whose_path_drops_all_data_unless_that_is_brief_or_no
     }
 }
 
+/// A new daemon that has heard of node 3 but not yet of node 2, and the nodes that it has for the addresses.
+fn hearing_of_the_far_node_first(old: &Ingress) -> (Ingress, [Option<NodeId>; 2]) {
+    let addresses = ["10.53.0.1/32", "fd53::1/128"].map(|it| it.parse().unwrap());
+    let mut new = Ingress::restored(&old.traffic.connections.save(old.directory.table(), true));
+    addresses.iter().for_each(|&address| new.directory.inherit(new.now, address, true));
+    for node in [2, 3] {
+        let known =
+            Recollection { prefixes: &addresses, addresses: &[], suspended: &[], was_reachable: true };
+        new.directory.recall(NodeId(node), known, |_| Ok(()));
+    }
+    new.announce(3, false);
+    let nodes = addresses.map(|it| new.directory.table().lookup(it.addr()));
+    (new, nodes)
+}
+
+#[test]
+#[should_panic(expected = "known issue: running connections wait with the new ones")]
+fn a_new_daemon_holds_no_running_connection_to_a_node_that_it_has_heard_of() {
+    let mut old = Ingress::new(&[2, 3]);
+    old.announce(2, true);
+    assert_eq!(old.udp(1), 3);
+    old.announce(2, false);
+    let (mut new, nodes) = hearing_of_the_far_node_first(&old);
+    assert_ne!(nodes, [None; 2], "known issue: running connections wait with the new ones");
+    assert_eq!(new.udp(1), 3);
+}
+
 #[test]
 fn a_new_daemon_waits_a_second_for_the_node_that_new_connections_went_to() {
-    let addresses = ["10.53.0.1/32", "fd53::1/128"].map(|it| it.parse().unwrap());
     let far_is_heard_first = || {
-        let old = Ingress::new(&[2, 3]);
-        let mut new = Ingress::restored(&old.traffic.connections.save(old.directory.table(), true));
-        addresses.iter().for_each(|&address| new.directory.inherit(new.now, address, true));
-        for node in [2, 3] {
-            let known =
-                Recollection { prefixes: &addresses, addresses: &[], suspended: &[], was_reachable: true };
-            new.directory.recall(NodeId(node), known, |_| Ok(()));
-        }
-        new.announce(3, false);
-        assert_eq!(addresses.map(|it| new.directory.table().lookup(it.addr())), [None; 2]);
+        let (new, nodes) = hearing_of_the_far_node_first(&Ingress::new(&[2, 3]));
+        assert_eq!(nodes, [None; 2]);
         new
     };
     for (is_drained, node) in [(false, 2), (true, 3)] {
