@@ -9,3 +9,5 @@ Open. A cost of the fix of bug 48. Found by the test of the day's fixes to resta
 **Why it is left.** No fix was built. A shorter wait would drop detours in plain restarts on long or busy paths, which is bug 48 again, and that lost more at every restart. The restarted node would have to say which tunnels it no longer has, which needs a new message, and does not cover a tunnel that is cut.
 
 **Test.** `a_detour_whose_tunnel_does_not_come_back_from_a_restart_is_left_at_once`, which is expected to fail.
+
+A restart of the detour's relay is fixed, as [bug 271](bug-271-drained-relay-drops-detour.md). That fix does not apply here, since it needs the old path to work while the new one is claimed.

@@ -1,7 +1,7 @@
 //! Keeps flows of small packets from going straight back to a tunnel that drops large ones.
 //!
 //! The vector leaves such a tunnel even if all of a route's packets fit. For these flows that was no repair, so
-//! going straight back would be a flap. They count as too large for the tunnel until a hold has passed, unless
+//! going straight back would be a flap. They keep off holes that they do not already cross until a hold has passed, unless
 //! the vector's path loses about half.
 
 use super::{Context, URGENT};

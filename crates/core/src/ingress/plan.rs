@@ -73,6 +73,8 @@ pub(super) struct Planner<'a> {
     /// The firm load and the number of bulk flows that the moves so far add to each tunnel.
     added: BTreeMap<Tunnel, (Rate, u16)>,
     pub moves: Vec<Move>,
+    /// No flow may go to a tunnel with a hole, even one that it would pass, unless it crosses that tunnel already.
+    pub avoids_holes: bool,
 }
 
 pub(super) fn crosses(path: &[Step], tunnel: Tunnel) -> bool {
@@ -96,7 +98,17 @@ impl<'a> Planner<'a> {
         flows: impl Iterator<Item = Flow>,
     ) -> Self {
         let flows = flows.filter(|flow| paths.contains_key(&flow.path)).collect();
-        Self { graph, reports, refusals, dest, paths, flows, added: BTreeMap::new(), moves: Vec::new() }
+        Self {
+            graph,
+            reports,
+            refusals,
+            dest,
+            paths,
+            flows,
+            added: BTreeMap::new(),
+            moves: Vec::new(),
+            avoids_holes: false,
+        }
     }
 
     /// The tunnel's report as it would be after the moves so far. `None` if its capacity has not been measured.
@@ -135,7 +147,8 @@ impl<'a> Planner<'a> {
     /// time, so it passes no tunnel that drops large ones.
     fn passes(&self, flow: &Flow, tunnel: Tunnel) -> bool {
         let fits = self.reports.get(tunnel).map_or(self.graph.holes.get(&tunnel).copied(), |hop| hop.fits);
-        fits.is_none_or(|fits| flow.largest <= fits && !flow.elastic)
+        let is_open = || !self.avoids_holes || crosses(&self.paths[&flow.path], tunnel);
+        fits.is_none_or(|fits| flow.largest <= fits && !flow.elastic && is_open())
     }
 
     /// Groups the flows that have the same paths to choose from, provided that their rates are equal.

@@ -240,3 +240,16 @@ fn flows_go_straight_from_a_relay_that_stops_to_another() {
 fn flows_leave_a_relay_that_stops_in_time_though_no_other_has_room() {
     assert!(loss_when_the_relay_stops(sized("c", "z", 8, 1)) < 0.4);
 }
+
+#[test]
+fn small_packets_leave_an_overflow_though_every_way_crosses_a_new_hole() {
+    let tunnels =
+        [("a", "b", 5, 20), ("b", "m", 5, 100), ("a", "c", 8, 20), ("c", "m", 8, 100), ("m", "z", 5, 100)];
+    let tunnels = tunnels.map(|(a, b, delay_ms, rate_mbit)| sized(a, b, delay_ms, rate_mbit));
+    let mut flows =
+        vec![json!({"from": "a", "to": "z", "rate_mbit": 1, "packet_bytes": 350, "start_s": 25}); 26];
+    flows.push(json!({"from": "m", "to": "z", "rate_mbit": 0.1, "packet_bytes": 1300}));
+    let hole = json!({"at_s": 15, "do": "set", "a": "m", "b": "z", "max_bytes": 540});
+    let report = run(&scenario(70, json!(tunnels), flows.into(), json!([hole])));
+    assert!(report.lost_gbit < 0.03, "{report}");
+}

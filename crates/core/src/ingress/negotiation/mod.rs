@@ -63,6 +63,8 @@ enum Stage {
 struct Survey {
     flows: Vec<Flow>,
     paths: BTreeMap<PathId, Vec<Step>>,
+    /// See [`holes::must_stay_away`].
+    avoids_holes: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -273,9 +275,7 @@ impl Negotiation {
         }
         flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
         let flees = self.survey.paths.get(&PathId::VECTOR).is_some_and(|it| holes::is_worse_than_a_hole(it));
-        if !flees && holes::must_stay_away(node, cx, &flows) {
-            flows.iter_mut().for_each(|flow| flow.largest = u16::MAX);
-        }
+        self.survey.avoids_holes = !flees && holes::must_stay_away(node, cx, &flows);
         self.survey.flows = flows;
     }
 
@@ -287,10 +287,11 @@ impl Negotiation {
 
     fn query_or_offer(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route, rounds_left: u8) {
         let (graph, reports, refusals) = (self.graph(node, cx), &cx.probes.reports, Refusals::default());
-        let Survey { flows, paths } = &self.survey;
+        let Survey { flows, paths, avoids_holes } = &self.survey;
         let movable =
             flows.iter().copied().filter(|flow| self.mended.is_some() || route.may_move(node, flow.id));
-        let planner = Planner::new((&graph, reports, &refusals), route.dest, paths, movable);
+        let mut planner = Planner::new((&graph, reports, &refusals), route.dest, paths, movable);
+        planner.avoids_holes = *avoids_holes;
         let draft = self.offers.draft(node, route, (&self.survey, reports), planner);
         // The tunnel that came back is the excuse for this change, so the owners need not ask for another.
         self.offers.held &= self.mended.is_none() || self.offers.asked_by.is_empty();
@@ -349,6 +350,7 @@ impl Negotiation {
             &self.survey.paths,
             unplaced.into_iter().filter(|flow| self.mended.is_some() || route.may_move(node, flow.id)),
         );
+        planner.avoids_holes = self.survey.avoids_holes;
         let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
         self.offers.carry_out(&mut planner, (&self.survey, reports), relief);
         let changing = !planner.moves.is_empty() || !self.claims.secured.is_empty();

@@ -80,7 +80,7 @@ impl Offers {
         known: (&Survey, &Reports),
         mut planner: Planner<'_>,
     ) -> Draft {
-        let (Survey { flows, paths }, reports) = known;
+        let (Survey { flows, paths, .. }, reports) = known;
         let in_use = paths.iter().filter(|(id, _)| flows.iter().any(|flow| flow.path == **id));
         let hops =
             in_use.flat_map(|(_, path)| path).filter_map(|it| Some((it.tunnel, *reports.get(it.tunnel)?)));
@@ -198,7 +198,7 @@ impl Offer {
     fn describing(
         dest: NodeId,
         tunnel: Tunnel,
-        (Survey { flows, paths }, reports): (&Survey, &Reports),
+        (Survey { flows, paths, .. }, reports): (&Survey, &Reports),
     ) -> Self {
         let mut offer = Self::none(tunnel.link, dest);
         for (&id, path) in paths {
