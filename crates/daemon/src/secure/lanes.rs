@@ -97,7 +97,9 @@ impl Lanes {
             return Vec::new();
         }
         let fresh = session.outbound.load().iter().filter(|lane| now - lane.born < life).count();
-        let missing = LANES.saturating_sub(fresh + self.offered.len());
+        // The surge that calls for lanes may overrun the far end and lose all the offers. It would then go on shedding for
+        // want of bundles, for long enough to teach us a false limit. So one more is offered until there is a lane.
+        let missing = LANES.saturating_sub(fresh + self.offered.len()).max(usize::from(session.lanes() == 0));
         let offer = |_| {
             let lane = self.lane(now, ends);
             self.offered.push(lane.clone());
@@ -144,6 +146,23 @@ mod tests {
     use super::*;
     use crate::keys::PrivateKey;
     use crate::secure::{Opener, Refused, SEAL, frame};
+
+    #[test]
+    fn a_busy_link_whose_offers_are_lost_has_bundles_at_the_next_poll() {
+        let guards = [1, 2].map(|byte| HandshakeGuard::new(PrivateKey::new([byte; 32])));
+        let ends = [0, 1].map(|end| (&guards[end], guards[1 - end].key.public));
+        let [(mut ours, near), (mut theirs, far)] =
+            [(); 2].map(|_| (Lanes::new(LinkId(3), 2040), Session::default()));
+        let at = |poll: u64| Time(0) + Span::millis(150 * poll);
+        assert_eq!(ours.poll(at(1), ends[0], &near, LONGEST_LIFE, 100_000).len(), LANES);
+
+        for offer in ours.poll(at(2), ends[0], &near, LONGEST_LIFE, 200_000) {
+            let answer = theirs.receive(at(2), ends[1], &far, &offer).unwrap();
+            ours.receive(at(2), ends[0], &near, &answer);
+        }
+        assert!(near.bundles());
+        assert!(ours.poll(at(3), ends[0], &near, LONGEST_LIFE, 300_000).is_empty());
+    }
 
     #[test]
     fn a_busy_link_deals_its_runs_over_lanes_and_replaces_them_in_time() {
