@@ -68,6 +68,10 @@ With the later fixes of bugs 10 and 161 too, the 4,000 before them gave: swings 
 
 **Cost.** A flow that returns to the vector can count as detoured for a minute more, and is repaired as a detour is. Short segments cost three times as much on the links named.
 
+**A regression.** A tester, a Claude model, found on real daemons that a pinned flow stayed up to 3 s on a relay that was stopping or drained, and lost a few packets at about one stop in six.
+The pin was compared with the vector, whose metric still had the same penalty. It is now dropped on any jump of a cost in a settling window (`a_pinned_flow_leaves_a_stopping_relay_as_soon_as_the_vector_does`).
+The log then names the same path as left and as joined, which was not mended.
+
 **Seed 7701778** had another cause. A route that was not on hold left a new policer in haste, and the policer's window then excused a second move. The first move now uses that window up, and gathers room like any move that spends the hold.
 That seed flapped in 28 of 60 draws, and now in none (`a_route_that_is_not_on_hold_retreats_from_a_policer_in_one_move`). Among 851 fresh seeds with a policer nothing changed: 9 and 10 flapped, and 68 were stuck.
 

@@ -59,3 +59,18 @@ fn a_very_long_detour_is_confirmed_in_time() {
         0
     );
 }
+
+/// The flow is pinned to the vector's path through `k`, as above, when `k` begins to stop.
+#[test]
+fn a_pinned_flow_leaves_a_stopping_relay_as_soon_as_the_vector_does() {
+    let ways = [("a", "r", 2), ("r", "z", 40), ("r", "m", 8), ("m", "z", 8), ("r", "k", 10), ("k", "z", 10)];
+    let tunnels = json!(ways.map(|(a, b, ms)| tunnel(a, b, ms)));
+    let set = |(at_s, from, ms)| json!({"at_s": at_s, "do": "set", "a": from, "b": "z", "delay_ms": ms});
+    for at_s in (0..6).map(|step| 110.0 + f64::from(step) / 2.0) {
+        let mut events = [(15, "m", 60), (30, "r", 5), (65, "r", 40)].map(set).to_vec();
+        events.push(json!({"at_s": at_s, "do": "stop", "node": "k"}));
+        let scenario = scenario(120, tunnels.clone(), json!([flow("a", "z", 1.0)]), json!(events));
+        let moves = times_of(&scenario, 1, ["flow 0", "moved"]);
+        assert!(moves.last().is_some_and(|last| (at_s..at_s + 0.4).contains(last)), "{at_s}: {moves:?}");
+    }
+}

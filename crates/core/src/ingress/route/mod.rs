@@ -243,7 +243,9 @@ impl Route {
             let avoided =
                 spans_last_resort(excess) && (hop.cost > LAST_RESORT || has_jumped(step.cost, hop.cost));
             let slower = excess > Metric::ZERO && has_jumped(step.cost.plain(), hop.cost.plain());
-            hop.cost > FAILED || hop.window > Span::ZERO && (avoided || slower)
+            // A pin only copies the vector, whose metric may have the same jump in it until it has moved.
+            let unpinned = path.pinned_until.is_some() && has_jumped(step.cost, hop.cost);
+            hop.cost > FAILED || hop.window > Span::ZERO && (avoided || slower || unpinned)
         };
         let crosses = |path: &Path| path.steps.iter().any(|it| it.tunnel == tunnel && failed(it, path));
         let flows = hop.fits.map_or(Vec::new(), |_| node.flows(self.dest));
@@ -253,7 +255,7 @@ impl Route {
         };
         let left = self.detours().filter(|&(id, path)| crosses(path) && !too_large(id, path));
         let mut staying: Vec<_> = left.map(|(id, _)| id).collect();
-        staying.retain(|&id| self.vacate(node, id, tunnel, hop));
+        staying.retain(|&id| self.paths[&id].pinned_until.is_none() && self.vacate(node, id, tunnel, hop));
         let is_dropped = |id, path: &Path| crosses(path) && !staying.contains(&id) || too_large(id, path);
         if self.abandon(node, is_dropped) || !staying.is_empty() {
             self.excuse(since + hop.window);
