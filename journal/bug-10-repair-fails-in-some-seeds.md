@@ -100,3 +100,6 @@ Of the 21 seeds, 10 still fail: 9100729, 9106149 and 9117184 with over 10 s in t
 Testing an idle tunnel with padding before each move onto it was set aside on paper, since every first move would wait half a second.
 
 **Cost.** A tunnel that other people's traffic makes lose 44 to 50% may now count as lossy.
+
+**A ring that still turns late, now and then.** With the sweep of [bug 161](bug-161-one-size-found-late.md), draw 8800592 of `ring-turns-behind-a-queue` waited 11.3 s, and 1 of 200 other draws failed too. One node's request took 4 s, by a shared uplink whose queue of 1.3 to 1.8 s it crosses both ways.
+Undoing the sweep does not mend that. The test allows no failure in 20 draws, so any change to the core may fail it about one time in ten.

@@ -97,8 +97,6 @@ pub(crate) struct Health {
     untested: bool,
     /// The last sample lost so much that few hellos will be echoed, but the link has not yet been found lossy.
     alarmed: bool,
-    /// A sample has counted padding since some last left.
-    padding_heard: bool,
     /// When padding last left.
     padding_sent: Time,
     /// The time that [`BUDGET`] needs to pay for that packet.
@@ -175,7 +173,6 @@ impl Health {
         self.recent[1] = self.recent[1] + sample.all;
         self.alarmed = !self.is_lossy() && sample.all.lost > 2.0 && sample.all.share() > ALARMING;
         self.shape.hear_padding(sample.padding);
-        self.padding_heard |= sample.padding.packets > 0.0;
         if sample.lost_size.is_some() {
             let pursuing = self.untested || self.padding.is_suspect() || self.is_lossy();
             self.shape.data_was_lost(sample, pursuing);
@@ -339,7 +336,6 @@ impl Health {
             None if self.padding.is_suspect() => Span::ZERO,
             // The test is repeated during probation, because the sample that had its padding may have been discarded.
             None if self.is_on_probation(self.padding_sent) => HELLO_INTERVAL,
-            None if self.shape.is_sweeping() && self.padding_heard => Span::ZERO,
             None if self.untested => BETWEEN_TESTS,
             None => return Time::NEVER,
         };
@@ -357,7 +353,7 @@ impl Health {
 
     pub fn padding_left(&mut self, now: Time, bytes: usize) {
         (self.padding_sent, self.padding_cost) = (now, LEAST_GAP.max(Span::secs(bytes as u64) / BUDGET));
-        (self.untested, self.padding_heard) = (false, false);
+        self.untested = false;
     }
 
     pub fn is_lossy(&self) -> bool {
