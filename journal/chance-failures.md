@@ -108,6 +108,6 @@ Real-time priority for the delay line made things far worse: 19 of 33 runs faile
 
 That test's other failures were drops in its tunnel's queue of 20 ms. With each train logged, they came with a train, which a busy host makes longer, or with none, which we take for a stall. Both happen without a restart, and the first is a known issue of measuring.
 So the test rested on a fast machine. It and its twin now have a queue of 100 ms, with the same load and no loss allowed; the twin had allowed nine packets. A deep queue would hide a moment without the detour, so they also check that no second stream sends one packet by the full tunnel.
-They then passed 110 of 110 runs, ten at once on busy cores. They no longer catch a burst of under 100 ms, which `what_has_waited_for_a_restart_overflows_no_tunnel` does down to 50.
+They then passed 110 of 110 runs, ten at once on busy cores. But a reviewer found them weaker, as they missed a burst of under 100 ms, and the old ones not shown to be wrong, as those drops are Neap's own. So both old tests are back unchanged, and may still fail on busy cores. The new form stands beside them as `a_restart_of_either_end_sends_no_packet_of_a_detour_by_the_full_tunnel`.
 
 Later, beside other people's work in namespaces, `..._whose_own_tunnel_is_the_slower_way` failed 3 of 60 runs in another way. The next daemon's first line came 1.3 to 2.6 s after the last one's goodbye, and the four streams overflowed the device's 2,048 packets. We guess at the kernel's routing lock, but did not trace it.

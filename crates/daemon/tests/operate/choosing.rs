@@ -47,7 +47,7 @@ fn a_client_keeps_an_exit_that_is_killed_and_soon_back_but_not_one_that_stays_de
 
 #[test]
 fn an_exit_that_is_chosen_while_its_client_starts_or_stops_is_kept_through_the_restart() {
-    let _together = together();
+    let _alone = crate::alone();
     let (mut world, _) = shared("0.0.0.0/0", "20.0.0.1");
     let stored = |world: &World| {
         serde_json::from_str::<Value>(&world.read(1, "state/state.json")).unwrap()["chosen"]["0.0.0.0/0"]

@@ -538,38 +538,58 @@ fn a_detour_is_kept_though_its_relay_reports_a_restart_only_when_that_is_over() 
     assert_eq!(repairs(&world), before, "{}", world.read(1, "changes"));
 }
 
-/// A measurement of the tunnel, or a stall of 25 ms, overflows a shorter queue with or without a restart.
+/// A measurement of the tunnel does not overflow this, so no loss need be allowed or waited for.
 const DEEP_QUEUE_MS: u64 = 100;
 
 /// Such a queue would hide a moment without the detour. So not one packet of a second stream may take the full tunnel.
 fn restart_keeps_the_detour(world: &mut World, node: usize, streams: &[Stream]) {
     let before = until_nothing_is_lost(world, streams);
     let direct = |it: &Stream| format!("iifname neap0 ip ttl 64 udp dport {} counter", it.port);
-    world.firewall(2, "input", &streams.iter().map(direct).collect::<Vec<_>>().join("; "));
+    let detoured = "iifname neap0 ip ttl 63 meta l4proto udp counter".to_owned();
+    world.firewall(2, "input", &streams.iter().map(direct).chain([detoured]).collect::<Vec<_>>().join("; "));
     assert_eq!(lost_after_restart_of(world, node, streams) - before, 0);
-    let counted = world.counted(2);
+    let mut counted = world.counted(2);
+    assert!(counted.pop() > Some(0), "the counters do not tell the paths apart");
     assert!(counted.iter().filter(|&&packets| packets > 0).count() <= 1, "{counted:?}");
+}
+
+#[test]
+fn a_restart_of_either_end_sends_no_packet_of_a_detour_by_the_full_tunnel() {
+    let _alone = alone();
+    let (mut world, _line, streams) = overflowing_triangle_with_queue(5, DEEP_QUEUE_MS);
+    restart_keeps_the_detour(&mut world, 1, &streams);
+    restart_keeps_the_detour(&mut world, 2, &streams);
 }
 
 #[test]
 fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
     let _alone = alone();
-    let (mut world, _line, streams) = overflowing_triangle_with_queue(5, DEEP_QUEUE_MS);
-    restart_keeps_the_detour(&mut world, 1, &streams);
-    let back = Instant::now();
-    world.until("the new daemon has measured the tunnel", || back.elapsed() > Duration::from_secs(3));
-    restart_keeps_the_detour(&mut world, 2, &streams);
+    let (mut world, _line, streams) = overflowing_triangle(5);
+    assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
+    // The new daemon has no state, so it soon measures the tunnel again. That overflows the tunnel's short queue.
+    let drops = || world.run(1, "tc -s qdisc show dev to2 | grep -o 'dropped [0-9]*'");
+    let mut last = (drops(), Instant::now());
+    world.until("the tunnel has been measured", || {
+        let now = (drops(), Instant::now());
+        if now.0 != last.0 {
+            last = now;
+        }
+        last.1.elapsed() > Duration::from_secs(3)
+    });
+    assert_eq!(lost_by_restart_of(&mut world, 2, &streams), 0);
     let (since, changes) = (Instant::now(), || world.read(1, "changes"));
     world.until("the detour has been probed again", || since.elapsed() > Duration::from_millis(2500));
     assert!(!changes().contains("detour 2 repair"), "{}", changes());
 }
 
+/// The same without the pause. The known loss of a few packets to the measurement is allowed, and a lost detour costs hundreds.
 #[test]
 fn a_detour_outlasts_a_restart_of_its_destination_while_its_ingress_is_still_measuring() {
     let _alone = alone();
-    let (mut world, _line, streams) = overflowing_triangle_with_queue(5, DEEP_QUEUE_MS);
-    restart_keeps_the_detour(&mut world, 1, &streams);
-    restart_keeps_the_detour(&mut world, 2, &streams);
+    let (mut world, _line, streams) = overflowing_triangle(5);
+    assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
+    let lost = lost_by_restart_of(&mut world, 2, &streams);
+    assert!(lost < 10, "{lost}");
 }
 
 /// `NEAP_STEPS` asks for more restarts.

@@ -373,7 +373,12 @@ impl RunFigures {
                 TRANSPORT_LOSS_LIMIT * 100.0
             )
         });
-        failed.map(reason).chain(loss).chain(starvation(self.daemon.starved_percent)).collect()
+        failed.map(reason).chain(loss).collect()
+    }
+
+    /// Why a run that kept its promises shows little. Starved daemons are no excuse for a broken one.
+    pub fn starvation(&self) -> Option<String> {
+        starvation(self.daemon.starved_percent)
     }
 }
 

@@ -191,7 +191,8 @@ fn report(lab: &Lab, mut collector: Collector, results: Vec<Results>) -> Result<
     let figures = RunFigures::new(lab, collector.carried, collector.causes.finish(), tallies);
     tell(&figures);
     let mut report = collector.judge.finish();
-    report.invalid.extend(spoiled.into_iter().chain(figures.shortcomings()));
+    let starvation = figures.starvation().filter(|_| report.broken().is_empty());
+    report.invalid.extend(spoiled.into_iter().chain(figures.shortcomings()).chain(starvation));
     report.run = Some(serde_json::to_value(figures)?);
     Ok(report)
 }

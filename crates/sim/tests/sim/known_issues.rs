@@ -33,6 +33,20 @@ fn no_flow_swings_back_to_a_path_that_it_has_left() {
     assert_eq!(first_to_fail("severe.swings", &FLAPPING), None, "known issue: flows swing back");
 }
 
+#[test]
+#[should_panic(expected = "known issue: the cost leaves out a short queue")]
+fn no_flow_of_the_search_stays_a_millisecond_slow_on_a_narrow_or_shared_line() {
+    let failed = first_to_fail("locality", &[210, 990, 1467, 30902, 31935]);
+    assert_eq!(failed, None, "known issue: the cost leaves out a short queue");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the hold is spent on the second-best path")]
+fn no_flow_of_the_search_stays_slow_because_the_best_path_opened_just_after_its_move() {
+    let failed = first_to_fail("locality", &[199, 1503, 30104, 30606, 7700258]);
+    assert_eq!(failed, None, "known issue: the hold is spent on the second-best path");
+}
+
 /// Whether `is_bad` holds in any of eight draws of the scenario with its cause. It must hold in none without.
 fn is_caused(scenario: impl Fn(bool) -> Scenario, is_bad: impl Fn(&Report) -> bool) -> bool {
     let any_draw = |scenario: Scenario| {
