@@ -12,11 +12,11 @@ A barred link also earns its credit during the bar, so it is sound as soon as th
 
 **Tests.** `a_short_spell_of_loss_costs_no_more_than_a_long_one` in `sim/tests/sim/false_failures.rs` was expected to fail. The one after it has the spell without data. The fix was checked in the simulator only.
 
-**Loss in both directions** no longer bars the tunnel either, since a policer on the way out does no harm to the way back. The sign is a silence of the neighbour in the last 3 s, or the patience that it asks for when it loses over 30%.
-That was the cause in seed 7700036, and in about one in twenty of the seeds that left flows stuck, most of them with a tunnel that was cut again and again. `a_short_spell_that_loses_over_half_both_ways_costs_no_more_than_a_long_one` lost 0.051 Gbit before, and 0.003 after.
-Traffic that empties deep buckets in both directions at once may now swing, as it did at 0d14617.
+**Tried and undone: loss in both directions.** A policer on the way out does no harm to the way back, so a link that also lost on the way back was not barred. That mended seed 7700036, and about one in twenty of the seeds that left flows stuck.
+But a line may have a policer each way. A tester of the fix, a Claude model, overloaded such a line on real daemons, and its flows swung back within 8 s in 11 runs of 12, against none of 12 before. Bounded flapping ranks higher, and `traffic_does_not_swing_back_to_a_line_with_a_policer_each_way` now guards that.
+`a_short_spell_that_loses_over_half_both_ways_costs_no_more_than_a_long_one` is expected to fail. Acquitting the load only while the neighbour sends little was not tried.
 
-**What is left.** A spell in one direction that loses over half, but not all, gets no trial, since it must be repaired at once. If it ends as the traffic leaves, it still bars the tunnel. Its test is expected to fail.
+**What is left.** A spell that loses over half, but not all, gets no trial, since it must be repaired at once. If it ends as the traffic leaves, it still bars the tunnel. Its test is expected to fail.
 The same tester saw a policer that drops 43% set off the bar for 11 of 48 senders. That was not traced.
 
 **Set aside on paper.** Suspecting the load only at the second failure costs a swing, which ranks higher. Offering the barred tunnel the overflow alone was not tried.

@@ -61,7 +61,7 @@ It used the small networks with a heavy steady load, which are a seventh of the 
 | A move onto a mended tunnel is the last for a minute, and so must wait for more room. | It does not wait if that tunnel's window will excuse another. | `flows_take_what_room_a_long_tunnel_has_as_soon_as_it_is_mended` |
 | A delay that has come to count as distance may still be a queue for 4 s more (`flap-own-overload-taken-for-failure`). | The tunnel grants again at once. | `a_tunnel_grants_room_as_soon_as_its_longer_path_is_known_to_be_no_queue` |
 | One train refutes a limit that traffic has met. In 7701297 it fell into a fast spell of 0.6 s. | Grants wait for a second train, 2 s or more later. | in `link/capacity/bottleneck.rs` |
-| Loss that ends as its traffic leaves was that traffic's doing (7700036). | See [bug 204](bug-204-short-spell-bars-tunnel.md). | |
+| Loss that ends as its traffic leaves was that traffic's doing (7700036). | Undone again, as it made flows swing: see [bug 204](bug-204-short-spell-bars-tunnel.md). | |
 
 The five seeds that were named for this bug and for bug 81 now pass. 7700039 does so by chance: its only ways round are long and jittery, and most other draws of it still fail.
 

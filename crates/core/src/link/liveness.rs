@@ -42,8 +42,6 @@ const EXCUSABLE: Span = Span::secs(1);
 /// The shortest silence that makes a link suspect. It is a little under two ticks, and longer than one tick
 /// that runs late.
 const LEAST_SUSPECT: Span = Span::millis(48);
-/// Heavy loss is found within this time, so a silence no longer ago may be part of it.
-const LATELY: Span = Span::secs(3);
 /// A *lull* is a silence that the link outlived. The longest is remembered, and the memory fades by half in
 /// this time.
 const LULL_HALF_LIFE: Span = Span::secs(300);
@@ -85,8 +83,6 @@ pub(crate) struct Liveness {
     longest_lull: (Span, Time),
     /// This end finds the neighbour's silence unusually long.
     suspect: bool,
-    /// When the last such silence ended.
-    suspected_at: Option<Time>,
     /// Until this time, the link is suspect because the neighbour has said that it does not hear us.
     missed_until: Time,
     /// When this end found the present silence too long.
@@ -123,7 +119,6 @@ impl Liveness {
             overdue: Span::ZERO,
             longest_lull: (Span::ZERO, now),
             suspect: false,
-            suspected_at: None,
             missed_until: Time(0),
             deaf_since: None,
             suspended_at: None,
@@ -158,9 +153,6 @@ impl Liveness {
 
     fn end_silence(&mut self, at: Time) {
         self.heard = self.heard.max(at);
-        if self.suspect {
-            self.suspected_at = Some(at);
-        }
         (self.pinging_since, self.deaf_since) = (None, None);
         (self.pings_owed, self.unanswered, self.overdue, self.suspect) = (0, 0, Span::ZERO, false);
     }
@@ -168,13 +160,6 @@ impl Liveness {
     fn usual_lull(&self, now: Time) -> Span {
         let (lull, at) = self.longest_lull;
         Span(lull.0 >> ((now - at).0 / LULL_HALF_LIFE.0).min(63))
-    }
-
-    /// Whether the way from the neighbour loses much too. It has lately been silent, or the neighbour asks for the
-    /// patience that goes with a loss of over 30%.
-    pub fn is_way_back_lossy(&self, now: Time) -> bool {
-        self.suspected_at.is_some_and(|at| now - at < LATELY)
-            || (TICK * tries(0.3)..MOST_PATIENCE).contains(&self.patience)
     }
 
     pub fn misses_neighbour(&self) -> bool {

@@ -191,9 +191,7 @@ impl Link {
             {
                 let began = self.health.observe(arrival.at, sample, diagnosis);
                 if began.is_some() {
-                    // A policer on the way out does no harm to the way back, so such loss is all the path's own.
-                    let is_both_ways = epoch.liveness.is_way_back_lossy(arrival.at);
-                    self.health.hear_own_loss(if is_both_ways { 1.0 } else { self.capacity.own_loss() });
+                    self.health.hear_own_loss(self.capacity.own_loss());
                 }
                 // Loss that began with a rise of the load may be that load's doing. It then counts as no
                 // change of topology.

@@ -34,6 +34,13 @@ fn no_flow_swings_back_to_a_path_that_it_has_left() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: flows stay in a full queue")]
+fn no_flow_stays_in_a_full_queue_beside_room() {
+    let seeds = [1, 53, 7700036, 7700039, 7700051, 7701216, 7701297];
+    assert_eq!(first_to_fail("no_herding", &seeds), None, "known issue: flows stay in a full queue");
+}
+
+#[test]
 #[should_panic(expected = "known issue: the cost leaves out a short queue")]
 fn no_flow_of_the_search_stays_a_millisecond_slow_on_a_narrow_or_shared_line() {
     let failed = first_to_fail("locality", &[210, 990, 1467, 30902, 31935]);

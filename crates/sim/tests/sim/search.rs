@@ -54,6 +54,14 @@ fn random_networks_on_troubled_hosts_never_loop_restart_unsafely_or_panic_and_se
     assert_rates(&search(Family::Hosts, 0..150), RATES_WITH_HOSTS);
 }
 
+#[test]
+fn networks_that_once_left_a_flow_twice_as_slow_keep_locality() {
+    for seed in [7700244, 7700258, 7700435, 7700528] {
+        let failures = failures(&Trial::run(Family::Faults, seed).report.unwrap());
+        assert!(!failures.iter().any(|kind| kind == "locality"), "seed {seed}");
+    }
+}
+
 /// About one seed in a hundred fails, so the search stops long before its end.
 #[test]
 #[should_panic(expected = "known issue: a promise is broken")]
