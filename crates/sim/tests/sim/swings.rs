@@ -74,3 +74,17 @@ fn a_pinned_flow_leaves_a_stopping_relay_as_soon_as_the_vector_does() {
         assert!(moves.last().is_some_and(|last| (at_s..at_s + 0.4).contains(last)), "{at_s}: {moves:?}");
     }
 }
+
+/// A flow comes back from the detour while the routes settle after the start. Then the detour's relay stops.
+#[test]
+fn a_move_that_topology_excuses_leaves_no_copy_of_the_vector_as_a_detour() {
+    let narrow = json!({"a": "b", "b": "d", "delay_ms": 2, "rate_mbit": 5});
+    let tunnels = json!([narrow, tunnel("a", "b", 2), tunnel("b", "c", 20), tunnel("c", "d", 20)]);
+    let flows = vec![json!({"from": "a", "to": "d", "rate_mbit": 0.3, "start_s": 1}); 20];
+    let scenario = scenario(25, tunnels, flows.into(), json!([{"at_s": 8, "do": "stop", "node": "c"}]));
+    for seed in 0..4 {
+        let returns = times_of(&scenario, seed, ["detour a to d Better", "joined [b d]"]);
+        assert!(returns.first().is_some_and(|&at| at < 8.0), "{returns:?}");
+        assert_eq!(times_of(&scenario, seed, ["detour a to d", "path 2 [b d]"]), [0.0; 0]);
+    }
+}

@@ -136,9 +136,12 @@ impl Route {
     /// Whether the move takes a flow from a detour to the vector's path, and a relay could take it back. The hold binds
     /// only our own next hop, so a relay that is on both paths may change its own to the detour's at any time. Such a
     /// flow gets a detour along the vector's present path instead, for the length of its hold.
-    pub(super) fn must_pin(&self, it: &Move) -> bool {
+    ///
+    /// A move that a change of topology excuses needs none. The routes are still settling, and the flow goes with them.
+    pub(super) fn must_pin(&self, node: &Node<'_>, it: &Move) -> bool {
         let first = |steps: &[Step]| steps.first().map(|step| step.tunnel);
-        is_same(&self.paths[&PathId::VECTOR].steps, &it.to)
+        self.excused_for(node) <= POLICER_WINDOW
+            && is_same(&self.paths[&PathId::VECTOR].steps, &it.to)
             && self.paths.len() <= MOST_DETOURS
             && self.detours().any(|(id, path)| id == it.flow.path && first(&path.steps) == first(&it.to))
     }

@@ -345,7 +345,7 @@ impl Route {
         self.moved.retain(|flow, _| running.contains(flow));
         let (mut left, mut joined) = (BTreeSet::new(), BTreeSet::new());
         for (it, hops) in moves {
-            let pins = self.must_pin(it);
+            let pins = self.must_pin(node, it);
             let mut known = self.paths.iter().skip(pins.into());
             let known = known.find(|(_, path)| is_same(&path.steps, &it.to)).map(|(&id, _)| id);
             let id = known.unwrap_or_else(|| {
