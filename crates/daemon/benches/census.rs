@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 use std::{env, fs};
 
-use neap::map::{self, Findings};
+use neap_cli::map::{self, Findings};
 use neap_core::{Flow, FlowId, LocalNames, PathId, Time};
 use neap_scenario::MILLISECOND;
 use neap_scenario::generate::Provider;

@@ -21,7 +21,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use neap::control::{self, Request, Status};
+use neap_api::control::{self, Request, Status};
 use neap_core::wire::{Message, Packet, RecordPart, Update};
 use neap_core::{Edition, Label, Metric, NodeId, Span};
 use nix::unistd::Pid;
@@ -129,9 +129,9 @@ fn measure(count: u16, daemon: &Daemon) {
 
 /// Announces all the destinations with each metric that comes in, until no more can.
 fn be_the_neighbour(count: u16, metrics: &mpsc::Receiver<Metric>) {
-    let socket = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, neap::PORT)).unwrap();
+    let socket = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, neap_config::PORT)).unwrap();
     let interface = nix::net::if_::if_nametoindex("to2").unwrap();
-    let everyone = SocketAddrV6::new("ff02::1".parse().unwrap(), neap::PORT, 0, interface);
+    let everyone = SocketAddrV6::new("ff02::1".parse().unwrap(), neap_config::PORT, 0, interface);
     socket.set_multicast_loop_v6(false).unwrap();
     let heard = listen(socket.try_clone().unwrap());
     let mut net = Net::new(&[]);

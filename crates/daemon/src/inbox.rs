@@ -4,12 +4,11 @@ use std::ops::Range;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
+use neap_api::control::{Answer, Request};
 use neap_core::{Arrival, LinkId, Span};
+use neap_sys::udp::Path;
+use neap_tunnel::Handshake;
 use parking_lot::{Condvar, Mutex};
-
-use crate::control::{Answer, Request};
-use crate::secure::Handshake;
-use crate::sys::udp::Path;
 
 /// Past this many packets the control thread is woken even for hellos that could wait.
 const WAKE_AT: usize = 256;

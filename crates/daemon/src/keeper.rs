@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use neap_core::Span;
 use neap_packet::STALE_AFTER;
+use neap_sys::{self as sys, descriptors};
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sched::{CloneFlags, unshare};
@@ -31,7 +32,6 @@ use nix::unistd::{Uid, chdir};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::stop;
-use crate::sys::{self, descriptors};
 
 /// A daemon that is started again within 3 s has come as far as asking by then.
 const KEEP_FOR: Span = Span::millis(3500);

@@ -1,8 +1,8 @@
 //! The log on standard error, in the form that systemd's journal wants if it is the reader.
 
-use std::os::fd::AsFd;
 use std::{fmt, io};
 
+use neap_sys::journal::{is_journal, priority};
 use tracing::{Event, Level, Subscriber};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::Targets;
@@ -23,26 +23,6 @@ pub(crate) fn start() -> WorkerGuard {
         false => log.finish().with(ours).init(),
     }
     guard
-}
-
-/// What a line on standard error starts with to have this level.
-pub fn prefix(level: Level) -> &'static str {
-    if is_journal() { priority(level) } else { "" }
-}
-
-/// Children inherit the variable, so it names the stream that it is about (systemd.exec(5)).
-fn is_journal() -> bool {
-    let stream = nix::sys::stat::fstat(io::stderr().as_fd()).map(|it| format!("{}:{}", it.st_dev, it.st_ino));
-    stream.is_ok_and(|stream| std::env::var("JOURNAL_STREAM") == Ok(stream))
-}
-
-/// As in sd-daemon(3).
-fn priority(level: Level) -> &'static str {
-    match level {
-        Level::ERROR => "<3>",
-        Level::WARN => "<4>",
-        _ => "<6>",
-    }
 }
 
 /// A priority and the message. The journal stamps each line itself.

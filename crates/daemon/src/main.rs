@@ -1,21 +1,10 @@
 //! The `neap` command.
 
-mod drain_command;
-mod history_command;
-mod map_command;
-mod measure_command;
-
-use std::fmt::Display;
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Args, CommandFactory, Parser};
-use neap::config::{Config, fleet};
-use neap::control::flows::{self, Sender};
-use neap::control::{self, Explanation, Forgotten, Reloaded, Request, metrics};
-use neap::tables;
-use serde::de::DeserializeOwned;
+use clap::{CommandFactory, Parser};
+use neap_cli::io::{File, complain, print};
 use tracing::Level;
 
 #[derive(Parser)]
@@ -25,76 +14,8 @@ enum Command {
     Run(File),
     /// Refuse the overlay's traffic from a boot until the daemon runs
     Guard(File),
-    /// Validate a configuration and exit
-    Check(File),
-    /// Make a private key, unless the file exists, and print its public key
-    Keygen {
-        /// The private key's file
-        #[arg(default_value = "/etc/neap/private.key")]
-        file: PathBuf,
-    },
-    /// Show this node's state and counters
-    Status(Query),
-    /// Show each tunnel and the neighbour at its far end
-    Peers(Query),
-    /// Show every other node and the way to it
-    Routes(Query),
-    /// Show the path to a destination, the alternatives and the recent changes
-    Why {
-        /// A node's name or id, an address, or a flow's address and port
-        destination: String,
-        #[command(flatten)]
-        sender: Sender,
-        /// Leave out the path, which takes a round trip to learn
-        #[arg(long)]
-        local: bool,
-        #[command(flatten)]
-        query: Query,
-    },
-    /// Show the heaviest flows that enter here, and whose traffic this node relays
-    Flows {
-        /// Only those to this node, address, or address and port
-        destination: Option<String>,
-        #[command(flatten)]
-        sender: Sender,
-        /// Only those that leave by this peer
-        #[arg(long, value_name = "PEER")]
-        tunnel: Option<String>,
-        /// Show so many of each
-        #[arg(long, value_name = "COUNT", default_value_t = 20)]
-        limit: usize,
-        #[command(flatten)]
-        query: Query,
-    },
-    /// Show what happened to this node's routes and tunnels, or on the way to a destination and back
-    History(history_command::Args),
-    /// Show every node and tunnel of the fleet, with their present load and loss
-    Map(map_command::Args),
-    /// Find the capacity of any tunnel now, in both directions
-    Measure(measure_command::Args),
-    /// Print the Prometheus metrics
-    Metrics(Socket),
-    /// Read the configuration again; a bad one leaves the running one in force
-    Reload(Query),
-    /// Move transit traffic away from this node, or all traffic off one tunnel, if it fits elsewhere
-    Drain(drain_command::Args),
-    /// Let traffic back onto this node, or onto one tunnel
-    Undrain(drain_command::Target),
-    /// Stop refusing traffic for the prefixes of a node that is gone, on this host
-    Forget {
-        /// An unreachable node's name or id, or a prefix that is still guarded
-        node: String,
-        #[command(flatten)]
-        query: Query,
-    },
-    /// Write every node's configuration from one inventory
-    Fleet {
-        /// The nodes, sites and tunnels; the ids that they get are kept in INVENTORY.ids
-        inventory: PathBuf,
-        /// The directory that gets a NAME.toml for each node
-        #[arg(long, value_name = "DIR")]
-        out: PathBuf,
-    },
+    #[command(flatten)]
+    Operator(neap_cli::Command),
     /// Print completions for a shell
     Completions { shell: clap_complete::Shell },
     /// Write the commands' man pages
@@ -108,135 +29,18 @@ enum Command {
     Sync,
 }
 
-#[derive(Args)]
-struct File {
-    /// The configuration file
-    #[arg(long, value_name = "FILE", default_value = "/etc/neap/neap.toml")]
-    config: PathBuf,
-}
-
-#[derive(Args)]
-struct Query {
-    /// Print JSON instead of a table
-    #[arg(long)]
-    json: bool,
-    #[command(flatten)]
-    socket: Socket,
-}
-
-#[derive(Args)]
-struct Socket {
-    /// The daemon's control socket
-    #[arg(long, value_name = "PATH", env = "NEAP_SOCKET", default_value = control::DEFAULT_SOCKET)]
-    socket: PathBuf,
-}
-
-impl Socket {
-    fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T, control::Error> {
-        control::ask(&self.socket, request, control::DEFAULT_TIMEOUT)
-    }
-}
-
-impl Query {
-    fn show<T: DeserializeOwned>(
-        &self,
-        request: &Request,
-        table: impl Fn(T) -> String,
-    ) -> anyhow::Result<()> {
-        let timeout = match request {
-            Request::Forget { .. } => drain_command::DISK_TIMEOUT,
-            _ => control::DEFAULT_TIMEOUT,
-        };
-        if self.json {
-            print(&control::ask_json(&self.socket.socket, request, timeout)?)
-        } else {
-            print(&table(control::ask(&self.socket.socket, request, timeout)?))
-        }
-    }
-}
-
-/// What the node knows itself is shown at once, while the path is being asked for.
-fn why(destination: &str, sender: &Sender, local: bool, query: &Query) -> anyhow::Result<()> {
-    let request = |local| Request::Why { destination: destination.into(), local, sender: sender.clone() };
-    if query.json || local {
-        return query.show(&request(local), |why| tables::why(&why));
-    }
-    let known: Explanation = query.socket.ask(&request(true))?;
-    print(&tables::why(&known))?;
-    if known.paths.is_empty() {
-        return Ok(());
-    }
-    query.show(&request(false), |why| format!("\n{}", tables::paths(&why)))
-}
-
-fn warn(text: impl Display) {
-    complain(Level::WARN, text);
-}
-
-fn complain(level: Level, text: impl Display) {
-    let _ = writeln!(io::stderr(), "{}neap: {text}", neap::log::prefix(level));
-}
-
-fn print(text: &str) -> anyhow::Result<()> {
-    match writeln!(io::stdout(), "{}", text.trim_end()) {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => Ok(result?),
-    }
-}
-
 fn execute(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run(file) => neap::run(&file.config).inspect_err(|_| _ = neap::refit_guards(&file.config)),
         Command::Guard(file) => neap::guard(&file.config),
-        Command::Check(file) => {
-            let config = Config::load(&file.config)?;
-            config.warnings().iter().for_each(warn);
-            let Config { name, id, peers, .. } = config;
-            print(&format!(
-                "{} is valid: node {name}, id {id}, peers: {}",
-                file.config.display(),
-                peers.len()
-            ))
-        }
-        Command::Keygen { file } => print(&neap::keygen(&file)?.to_string()),
-        Command::Status(query) => query.show(&Request::Status, |status| tables::status(&status)),
-        Command::Peers(query) => query.show(&Request::Peers, |peers: Vec<_>| tables::peers(&peers)),
-        Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),
-        Command::Why { destination, sender, local, query } => why(&destination, &sender, local, &query),
-        Command::Flows { destination, sender, tunnel, limit, query } => {
-            let request = Request::Flows(flows::Query { destination, sender, tunnel, limit: Some(limit) });
-            query.show(&request, |flows| tables::flows(&flows))
-        }
-        Command::History(args) => history_command::history(args),
-        Command::Map(args) => map_command::map(&args),
-        Command::Measure(args) => measure_command::measure(&args),
-        Command::Metrics(socket) => {
-            print(&metrics::render(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
-        }
-        Command::Reload(query) => query.show(&Request::Reload, |Reloaded { changes }| {
-            if changes.is_empty() { "nothing changed".into() } else { changes.join("\n") }
-        }),
-        Command::Drain(args) => drain_command::drain(args),
-        Command::Undrain(target) => drain_command::undrain(target),
-        Command::Forget { node, query } => query.show(&Request::Forget { node }, |Forgotten { prefixes }| {
-            let lines =
-                prefixes.iter().map(|prefix| format!("\n{prefix} now follows the host's other routes"));
-            lines.fold("forgotten".into(), |all, line| all + &line)
-        }),
-        Command::Fleet { inventory, out } => {
-            let mut warnings = Vec::new();
-            let fleet::Written { new, changed, unchanged, removed } =
-                fleet::write(&inventory, &out, &mut warnings)?;
-            warnings.iter().for_each(warn);
-            print(&format!("{new} new, {changed} changed, {unchanged} unchanged, {removed} removed"))
-        }
+        Command::Operator(command) => neap_cli::execute(command),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "neap", &mut script);
             print(&String::from_utf8(script)?)
         }
         Command::Keep => neap::keep(),
-        Command::Sync => neap::sync_input(),
+        Command::Sync => neap_config::disk::sync_input(),
         Command::Manual { directory } => Ok(clap_mangen::generate_to(Command::command(), directory)?),
     }
 }

@@ -7,24 +7,24 @@ use std::sync::Arc;
 use std::{io, panic, process, thread};
 
 use anyhow::Context;
+use neap_api::control::DEFAULT_SOCKET;
+use neap_api::text::Plain;
+use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT};
+use neap_sys::udp::{Data, Socket};
 
-use crate::config::{Config, DEFAULT_METRICS, Metrics, PORT};
-use crate::control::DEFAULT_SOCKET;
 use crate::forward::{self, Device, Unsent};
 use crate::inbox::{Command, Inbox};
 use crate::keeper;
 use crate::kernel::{self, KernelThread};
 use crate::node::{ChangeLog, Node};
 use crate::server::{self, Claim, Daemon};
-use crate::sys::udp::{Data, Socket};
-use crate::text::Plain;
 
 /// Runs the daemon until SIGTERM or SIGINT. It takes over the process: its signals, its log and its panics.
 pub fn run(file: &Path) -> anyhow::Result<()> {
     kernel::signals().thread_block()?;
     let inbox = Arc::new(Inbox::default());
     crate::stop::on_signal(inbox.clone())?;
-    crate::disk::sync_in_children();
+    neap_config::disk::sync_in_children();
     let config = Arc::new(Config::load(file)?);
     // A daemon that has lost a thread must not go on looking alive to its neighbours.
     let report = panic::take_hook();

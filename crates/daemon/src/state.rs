@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use ipnet::IpNet;
+use neap_config::Config;
 use neap_core::NodeId;
 use neap_packet::SavedAnycast;
 use parking_lot::{Condvar, Mutex};
@@ -19,7 +20,6 @@ use serde::{Deserialize, Serialize};
 
 use self::file::StateFile;
 pub use self::peers::KnownPeer;
-use crate::config::Config;
 
 /// A write that takes longer would use up too much of the time for which packets wait for a restart.
 const SLOW_WRITE: Duration = Duration::from_millis(50);

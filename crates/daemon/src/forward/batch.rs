@@ -13,6 +13,8 @@ use neap_packet::{
     DataPacket, Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, Waypoints, bundle, ecn,
     is_routable, kind, pieces, sizing,
 };
+use neap_sys::udp::{Path, Received};
+use neap_tunnel::{self as secure, Handshake, Opener, Refused};
 
 use super::backlog::Datagrams;
 use super::outbox::Outbox;
@@ -21,8 +23,6 @@ use super::sockets::Queue;
 use super::waiting::{self, Serving, Source, may_mend};
 use super::{Device, Plane, Snapshot, Tunnel, bump};
 use crate::inbox::Envelope;
-use crate::secure::{self, Handshake, Opener, Refused};
-use crate::sys::udp::{Path, Received};
 
 enum Arrived {
     Data { packets: usize, bytes: usize },
@@ -74,7 +74,7 @@ impl Batch {
 
     /// Routes what `take` hands over, which was `read` at that time. Says how many packets that was.
     pub fn fill(&mut self, plane: &Plane, read: Time, take: impl FnOnce(&mut Filler<'_>)) -> usize {
-        let (snapshot, now) = (self.snapshot.take().expect("the batch has begun"), crate::sys::now());
+        let (snapshot, now) = (self.snapshot.take().expect("the batch has begun"), neap_sys::now());
         let mut filler =
             Filler { plane, snapshot: &snapshot, batch: self, now, read, packets: 0, fates: None };
         take(&mut filler);
@@ -109,7 +109,7 @@ impl Batch {
         }
         self.read_until.drain(..).for_each(|(queue, until)| plane.sockets.progress(queue).end(until));
         // A queue dates its packets from now, and so drops them if a pause comes after this.
-        let now = crate::sys::now();
+        let now = neap_sys::now();
         if now > self.good_until {
             self.offers.clear();
             bump(&plane.totals.stale_drops, self.outbox.discard() + self.held.drain().len());

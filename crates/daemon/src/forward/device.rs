@@ -6,9 +6,9 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use neap_packet::offload::{self, FRAME_HEADER};
+use neap_sys::tun;
 
 use super::waiting::MOST_BYTES;
-use crate::sys::tun;
 
 const LONGEST_FRAME: usize = FRAME_HEADER + (1 << 16);
 /// A batch ends at this many bytes or frames.

@@ -1,17 +1,18 @@
 //! The counters that forwarding writes and the control thread reads.
 
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
+use neap_api::control::DataCounters;
 use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Time, Waited};
 use neap_packet::{Fate, Traffic};
+use neap_tunnel::Refused;
 
 use super::backlog::Backlog;
 use super::marks::Marks;
-use crate::control::DataCounters;
-use crate::secure::Refused;
 
 pub fn bump(counter: &AtomicU64, by: usize) {
     counter.fetch_add(by as u64, Relaxed);
@@ -83,7 +84,7 @@ impl LinkMeter {
 pub fn sweep(traffic: &Traffic) -> ! {
     loop {
         std::thread::sleep(Duration::from_micros(Traffic::SWEEP_EVERY.0));
-        traffic.sweep(crate::sys::now());
+        traffic.sweep(neap_sys::now());
     }
 }
 
@@ -139,7 +140,17 @@ impl Meter for Meters<'_> {
     }
 }
 
-pub type Totals = DataCounters<AtomicU64>;
+/// What has become of all packets since the start.
+#[derive(Default)]
+pub struct Totals(DataCounters<AtomicU64>);
+
+impl Deref for Totals {
+    type Target = DataCounters<AtomicU64>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
 
 impl Totals {
     pub(crate) fn refuse(&self, why: Refused) {

@@ -92,10 +92,10 @@ mod tests {
     use std::sync::atomic::Ordering::Relaxed;
     use std::thread;
 
+    use neap_sys::now;
     use nix::sched::CpuSet;
 
     use super::*;
-    use crate::sys::now;
 
     const ME: Pid = Pid::from_raw(0);
 

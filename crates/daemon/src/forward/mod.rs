@@ -32,8 +32,10 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
+use neap_config::Config;
 use neap_core::{Span, Table, Time};
 use neap_packet::{PrefixTable, Traffic, View};
+use neap_sys::udp::{Data, LISTENING, PLAIN, Socket};
 use nix::sys::epoll::{Epoll, EpollCreateFlags};
 use parking_lot::{Mutex, RwLock};
 
@@ -49,9 +51,7 @@ pub use self::tunnel::{Fragmenter, Tunnel, Tunnels, overhead};
 use self::waiting::Waiting;
 pub use self::waiting::{Awaited, RESTART_WAIT};
 pub use self::worker::{Unsent, run};
-use crate::config::Config;
 use crate::inbox::Inbox;
-use crate::sys::udp::{Data, LISTENING, PLAIN, Socket};
 
 /// The IPv6 and UDP headers around every datagram.
 pub const OUTER_HEADERS: usize = 48;
@@ -143,7 +143,7 @@ impl Plane {
     /// Datagrams that the kernel dropped because we could not keep up. It counts the damaged ones in the totals.
     pub fn socket_drops(&self) -> u64 {
         let mut drops = self.kernel_drops.lock();
-        drops.update(crate::sys::now(), self.sockets.drops());
+        drops.update(neap_sys::now(), self.sockets.drops());
         self.totals.checksum_drops.store(drops.damaged, Release);
         drops.overload
     }

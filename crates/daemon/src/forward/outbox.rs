@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::{LinkId, Time};
 use neap_packet::bundle::{self, Bundle};
 use neap_packet::{DataPacket, IpPacket, ecn};
+use neap_sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender};
+use neap_tunnel::{self as secure, Lease, SEAL};
 
 use super::{Plane, Tunnel, Tunnels, bump};
-use crate::secure::{self, Lease, SEAL};
-use crate::sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender};
 
 /// A batch with this many bytes for one link is worth a lane. With the main tunnel, threads must take turns to seal and send.
 const BULK: usize = 1024;
@@ -201,7 +201,7 @@ impl Outbox {
             let tunnel = tunnels.get(*link).expect("it was pushed to by this snapshot");
             let bytes = run.bytes.len() + run.datagrams() * tunnel.overhead();
             let dscp = run.class & ecn::DSCP;
-            if dscp != 0 && !tunnel.classes.lock().keeps_mark(crate::sys::now(), dscp, bytes) {
+            if dscp != 0 && !tunnel.classes.lock().keeps_mark(neap_sys::now(), dscp, bytes) {
                 run.class &= ecn::ECN;
             }
             if run.class != 0 {
@@ -288,7 +288,7 @@ fn send<'a>(
         let socket = socket.as_ref().expect("no socket's number falls vacant");
         while let Some((_, first)) = runs.first() {
             // A pause most often begins as a system call returns, so one look for a whole batch is too few.
-            if crate::sys::now() > good_until {
+            if neap_sys::now() > good_until {
                 bump(&plane.totals.stale_drops, runs.iter().map(|(_, run)| run.datagrams()).sum());
                 break;
             }
@@ -304,7 +304,7 @@ fn send<'a>(
             for start in first.bytes.clone().step_by(first.stride) {
                 let one = Run { bytes: start..first.bytes.end.min(start + first.stride), ..*first };
                 let sent = singly
-                    && crate::sys::now() <= good_until
+                    && neap_sys::now() <= good_until
                     && sender.send(socket, link.index(), path, [&one].into_iter(), buffer).is_ok();
                 dropped += usize::from(!sent);
             }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use neap_core::{LinkId, Time, UNHINDERED};
 use neap_packet::Offer;
+use neap_sys as sys;
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -20,7 +21,6 @@ use super::meter::LinkMeter;
 use super::outbox::Outbox;
 use super::reorder::{Contents, Flows, ReorderBuffer};
 use super::{Plane, Snapshot, bump};
-use crate::sys;
 
 type Links = Vec<(LinkId, Arc<LinkMeter>)>;
 

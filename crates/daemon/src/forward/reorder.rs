@@ -7,7 +7,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// Batches of one flow that may be under way at once, which bounds memory.
 const DEPTH: usize = 8;
-/// What they may weigh together, as a [`crate::secure::CounterSpan`]. The rest of the 1,024 is for the network's reordering.
+/// What they may weigh together, as a [`neap_tunnel::CounterSpan`]. The rest of the 1,024 is for the network's reordering.
 const HEAVIEST: u64 = 768;
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -10,10 +10,10 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{Span, Time};
+use neap_sys::udp::{Backlog, PLAIN, QUEUES, Received};
+use neap_tunnel as secure;
 
 use super::Tunnels;
-use crate::secure;
-use crate::sys::udp::{Backlog, PLAIN, QUEUES, Received};
 
 /// Queues take turns, so one of small messages can fall this far behind the others with few bytes in it.
 const LONGEST_LAG: Span = Span::millis(100);

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use arc_swap::{ArcSwapOption, Guard};
 use neap_core::{LinkId, Time};
+use neap_sys::udp::{LISTENING, Path, QUEUES, SPARES, Socket};
 use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 
 use super::meter::Counter;
 use super::progress::Progress;
-use crate::sys::udp::{LISTENING, Path, QUEUES, SPARES, Socket};
 
 pub(super) const SOCKETS: usize = SPARES.end as usize;
 

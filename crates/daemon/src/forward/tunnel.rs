@@ -7,15 +7,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
+use neap_config::PORT;
 use neap_core::{LinkId, NodeId, Table, Time};
 use neap_packet::bundle;
 use neap_packet::pieces::{self, Piece, Reassembly};
+use neap_sys::udp::Path;
+use neap_tunnel::{self as secure, Handshake, MOST_OVERHEAD, MacFilter, SEAL, Session};
 use parking_lot::Mutex;
 
 use super::{Classes, LinkMeter, OUTER_HEADERS, Plane, bump};
-use crate::config::PORT;
-use crate::secure::{self, Handshake, MOST_OVERHEAD, MacFilter, SEAL, Session};
-use crate::sys::udp::Path;
 
 /// What a link keeps about large datagrams, through every snapshot.
 #[derive(Default)]

@@ -235,7 +235,7 @@ impl Waiting {
             return false;
         }
         if !self.in_use.swap(true, SeqCst) {
-            queue.served = crate::sys::now();
+            queue.served = neap_sys::now();
         }
         queue.lines.entry(key).or_default().insert(packet, &mut queue.sizes);
         if !is_moving && !std::ptr::eq(queue.tried.as_ptr(), snapshot) {

@@ -14,6 +14,9 @@ use std::time::Duration;
 use anyhow::Context;
 use neap_core::{OVERRUN_TOLD_FOR, Span, Time, Waited};
 use neap_packet::Switch;
+use neap_sys as sys;
+use neap_sys::udp::{BATCH, PLAIN, QUEUES, Received, Receiver, SLOT};
+use neap_tunnel::CounterSpan;
 use nix::errno::Errno;
 use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};
 use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
@@ -27,9 +30,6 @@ use super::reorder::{Contents, Flows, ReorderBuffer, Ticket};
 use super::shedding::{self, Backlogs, Spell};
 use super::sockets::{Queue, SOCKETS};
 use super::{Device, Plane, bump};
-use crate::secure::CounterSpan;
-use crate::sys;
-use crate::sys::udp::{BATCH, PLAIN, QUEUES, Received, Receiver, SLOT};
 
 /// Packets come from the sockets' queues, and from the host. Each source has its own order.
 const HOST: usize = SOCKETS * QUEUES;
@@ -153,7 +153,7 @@ struct Worker<'a> {
 
 impl<'a> Worker<'a> {
     fn new(shared: &'a Arc<Shared>) -> Self {
-        let (receiver, reader) = (Receiver::new(), Reader::new());
+        let (receiver, reader) = (Receiver::default(), Reader::new());
         Self {
             shared,
             receiver,

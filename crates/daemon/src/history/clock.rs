@@ -1,10 +1,10 @@
 //! Notices steps of the wall clock, after which this run's earlier entries have times by another clock.
 
 use jiff::{SignedDuration, Timestamp};
+use neap_api::control::history::{Entry, Event};
 use neap_core::Time;
 
 use super::recall::SAME_CLOCK;
-use crate::control::history::{Entry, Event};
 
 pub(super) struct Clock {
     started: Time,

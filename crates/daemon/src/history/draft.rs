@@ -4,9 +4,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use jiff::Timestamp;
+use neap_api::control::history::{Class, Entry, Event, Named, Path};
 use neap_core::{Cause, MapSnapshot, Metric, NodeId, OnwardPaths};
-
-use crate::control::history::{Class, Entry, Event, Named, Path};
 
 pub(crate) struct Draft {
     pub time: Timestamp,

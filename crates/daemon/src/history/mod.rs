@@ -5,11 +5,9 @@
 
 mod clock;
 mod draft;
-pub mod journey;
 mod recall;
 mod ring;
 mod servers;
-pub mod time;
 
 use std::io;
 use std::path::Path;
@@ -18,7 +16,11 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::Duration;
 
 use jiff::Timestamp;
+use neap_api::control::Answer;
+use neap_api::control::errand::Recall;
+use neap_api::control::history::{Class, Entry, History, Query};
 use neap_core::NodeId;
+use neap_sys as sys;
 use parking_lot::Mutex;
 
 use self::clock::Clock;
@@ -27,11 +29,7 @@ pub(crate) use self::draft::{Draft, DraftPath, Subject};
 pub(crate) use self::recall::Present;
 use self::ring::Ring;
 pub(crate) use self::servers::Servers;
-use crate::control::Answer;
-use crate::control::errand::Recall;
-use crate::control::history::{Class, Entry, History, Query};
 use crate::stop::FILE_PATIENCE;
-use crate::sys;
 
 /// Bounds the memory that waits for a stuck disk.
 const MOST_BATCHES: usize = 8;
@@ -66,7 +64,7 @@ pub(crate) struct Writer {
 
 impl Archive {
     pub fn new(state_dir: Option<&Path>, id: NodeId) -> Self {
-        let dir = state_dir.map(|dir| dir.join(crate::config::history_dir(id)));
+        let dir = state_dir.map(|dir| dir.join(neap_config::history_dir(id)));
         let rings = Class::ALL.map(|class| Ring::new(dir.as_deref(), class));
         Self(Kept { rings, clock: Clock::new(sys::now(), Timestamp::now()) }.into())
     }

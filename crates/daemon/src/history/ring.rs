@@ -10,8 +10,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use jiff::Timestamp;
-
-use crate::control::history::{Class, Entry, Event};
+use neap_api::control::history::{Class, Entry, Event};
 
 const FILE_BYTES: u64 = 4 << 20;
 /// What stays in memory while there is no disk.

@@ -10,13 +10,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_core::{Span, Time};
 use neap_packet::is_default;
 use netlink_packet_route::route::RouteType;
 
 use super::routes::Routes;
 use super::surroundings::outwards;
-use crate::config::MAIN_TABLE;
 
 /// [`super::rules`] look there for what the main table has only a default route for.
 pub const TABLE: u32 = 632_899_999;

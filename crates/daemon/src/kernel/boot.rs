@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use neap_config::{Config, Whereabouts};
 use neap_packet::Filter;
+use neap_sys as sys;
 
 use super::backing::{self, Backing};
 use super::exit::Exit;
@@ -16,9 +18,7 @@ use super::netlink::Netlink;
 use super::published::Published;
 use super::routes::Routes;
 use super::rules::Rules;
-use crate::config::{Config, Whereabouts};
 use crate::state::Store;
-use crate::sys;
 
 /// No interface has this index.
 const NO_DEVICE: u32 = 0;

@@ -9,15 +9,15 @@ use std::io;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_core::{Span, Time};
+use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteFlags, RouteMessage, RouteType, RouteVia};
 
 use super::mirror::{Mirror, Route};
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, ours, place, route_to};
-use crate::config::MAIN_TABLE;
-use crate::sys;
 
 /// Those of [`super::surroundings`] come next.
 pub const TABLE: u32 = 632_900_000;

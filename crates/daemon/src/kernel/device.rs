@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_core::Time;
 use netlink_packet_route::address::{AddressAttribute, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
@@ -12,7 +13,6 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::route_message::{FAMILIES, place, route_to};
 use super::{AUDIT_EVERY, KernelThread, MEND_AFTER, Netlink, interfaces, settings};
-use crate::config::MAIN_TABLE;
 
 /// Whether the notice says that the device may have lost routes that are not ours, or lost ours in silence.
 pub fn is_disturbed_by(notice: &Message, device: u32) -> bool {

@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_config::{Config, MAIN_TABLE};
 use neap_packet::is_default;
 use netlink_packet_route::AddressFamily;
 
@@ -18,7 +19,6 @@ use super::interfaces::Interfaces;
 use super::netlink::family;
 use super::routes::Routes;
 use super::surroundings::outwards;
-use crate::config::{Config, MAIN_TABLE};
 
 /// The number of the UDP port for encrypted peers.
 pub const TABLE: u32 = 6328;

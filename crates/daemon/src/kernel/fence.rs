@@ -13,6 +13,7 @@ use std::io;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_config::{Config, MAIN_TABLE};
 use neap_core::{Span, Time};
 use neap_packet::is_default;
 use netlink_packet_route::RouteNetlinkMessage as Message;
@@ -23,7 +24,6 @@ use super::exit::{self, Exit};
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, metric, ours, place, route_to, source_of};
 use super::routes::Routes;
-use crate::config::{Config, MAIN_TABLE};
 
 /// The number of our UDP port.
 pub const TABLE: u32 = 6327;

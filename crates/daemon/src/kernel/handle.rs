@@ -11,13 +11,13 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, SyncSender};
 
 use ipnet::IpNet;
+use neap_config::Config;
 use neap_core::Record;
 use neap_packet::{Change, Filter};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::Mutex;
 
 use super::interfaces::Interface;
-use crate::config::Config;
 use crate::state::Store;
 
 /// What a reload changed, or why nothing did.

@@ -5,12 +5,12 @@ use std::io;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_config::{Config, PeerKind};
 use neap_core::Time;
 use neap_packet::Change;
 
 use super::KernelThread;
 use super::interfaces::Interfaces;
-use crate::config::{Config, PeerKind};
 use crate::forward::Plane;
 use crate::state::State;
 

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use ipnet::IpNet;
+use neap_config::Config;
 use neap_core::{NodeId, Span};
+use neap_sys as sys;
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
@@ -16,9 +18,7 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use super::labels;
 use super::netlink::Netlink;
 use super::route_message::place;
-use crate::config::Config;
 use crate::forward::Device;
-use crate::sys;
 
 /// The interface group of our TUN device, by which a later run knows it under any name.
 const DEVICE_GROUP: u32 = 6327;

@@ -13,6 +13,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
+use neap_sys as sys;
 use netlink_packet_route::route::{
     RouteAttribute, RouteFlags, RouteMessage, RouteNextHopAttribute, RouteProtocol, RouteType, RouteVia,
 };
@@ -20,7 +21,6 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::netlink::{Netlink, family};
 use super::route_message::{FAMILIES, PROTOCOL, address, metric, place};
-use crate::sys;
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
 /// `RTNLGRP_NEXTHOP`. The IPv4 routes that use a next-hop object go with it, and have no notices of their own.

@@ -32,8 +32,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ipnet::IpNet;
+use neap_config::{Config, MAIN_TABLE};
 use neap_core::{Span, Time};
 use neap_packet::{Filter, is_default};
+use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -55,11 +57,9 @@ use self::published::Published;
 use self::routes::Routes;
 use self::rules::Rules;
 use self::subnets::Subnets;
-use crate::config::{Config, MAIN_TABLE};
 use crate::forward::Plane;
 use crate::inbox::{Command, Inbox};
 use crate::state::{MAX_GUARDS, Store};
-use crate::sys;
 
 const SWEEP_EVERY: Span = Span::secs(5);
 const AUDIT_EVERY: Span = Span::secs(60);

@@ -7,16 +7,16 @@ use std::collections::BTreeSet;
 use std::io;
 
 use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_core::{Span, Time};
 use neap_packet::is_default;
+use neap_sys as sys;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::interfaces::Interfaces;
 use super::netlink::{Netlink, family};
 use super::route_message::{PROTOCOL, place};
-use crate::config::MAIN_TABLE;
-use crate::sys;
 
 const READ_EVERY: Span = Span::millis(200);
 /// An interface may have all the Internet's routes, so a read is followed by a rest of this many times its processor time.

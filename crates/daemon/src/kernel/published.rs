@@ -21,6 +21,8 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::{fs, io};
 
+use neap_config::MAIN_TABLE;
+use neap_sys::udp::MARK;
 use netfilter_core::{
     DefaultNla, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload,
 };
@@ -41,8 +43,6 @@ use super::routes::Routes;
 use super::rules::Rules;
 use super::settings;
 use super::surroundings::outwards;
-use crate::config::MAIN_TABLE;
-use crate::sys::udp::MARK;
 
 pub const ANSWER_MARK: u32 = MARK + 1;
 /// The label of a connection that came out of the overlay.

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use ipnet::IpNet;
+use neap_config::Config;
 use neap_core::Time;
 
 use super::handle::Outcome;
 use super::{KernelThread, interfaces};
-use crate::config::Config;
 use crate::forward::Plane;
 
 impl KernelThread {

@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use ipnet::IpNet;
+use neap_config::{Config, MAIN_TABLE};
 use neap_core::{MAX_PREFIXES, Record, Span, Time};
 use neap_packet::{Filter, is_default};
+use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use super::interfaces::Interfaces;
@@ -18,9 +20,7 @@ use super::netlink::{Netlink, family};
 use super::rules;
 use super::surroundings::outwards;
 use super::ways::{Found, Ways};
-use crate::config::{Config, MAIN_TABLE};
 use crate::state::State;
-use crate::sys;
 
 /// Every change goes to every node, so a table that churns is reviewed no more often than this.
 const REVIEW_EVERY: Span = Span::secs(1);

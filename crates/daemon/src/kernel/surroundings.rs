@@ -15,17 +15,17 @@ use std::io;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_core::{Span, Time};
 use neap_packet::is_default;
+use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::RouteType;
 
 use super::mirror::{LOCAL_TABLE, Mirror, Route};
 use super::routes::Routes;
 use super::{KernelThread, bypass, lookup};
-use crate::config::MAIN_TABLE;
 use crate::forward::Plane;
-use crate::sys;
 
 /// An interface's table is this plus its index, which is never 0.
 const FIRST_TABLE: u32 = bypass::TABLE;

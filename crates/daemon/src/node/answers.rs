@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::mpsc::SyncSender;
 
+use neap_api::control::{Answer, Counters, FlowCounters, NextHop, Peer, Request, Route, Status};
+use neap_api::units::{MBIT, millis};
 use neap_core::{LinkId, NodeId, PathId, Time};
+use neap_sys as sys;
 
 use super::Node;
 use super::drain::Wish;
 use super::paths::FlowsByPath;
-use crate::control::{Answer, Counters, FlowCounters, NextHop, Peer, Request, Route, Status};
-use crate::sys;
-use crate::units::{MBIT, millis};
 
 impl Node {
     /// Answers the questions that only read, ahead of all work on routes.
@@ -37,7 +37,7 @@ impl Node {
             Request::Reload => {
                 self.prefixes_published = Time(0);
                 self.publish(now);
-                Answer::Reloaded(crate::control::Reloaded { changes: Vec::new() })
+                Answer::Reloaded(neap_api::control::Reloaded { changes: Vec::new() })
             }
             question => self.read(now, &question),
         };

@@ -3,11 +3,11 @@
 use std::net::IpAddr;
 use std::os::unix::fs::FileExt;
 
+use neap_api::control::Connections;
 use neap_core::{NodeId, Time};
 use neap_packet::SavedAnycast;
 
 use super::Node;
-use crate::control::Connections;
 
 impl Node {
     /// Leaves the host's sockets to be counted by another thread.

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 
+use neap_api::control::Answer;
+use neap_api::map::Findings;
 use neap_core::{Answers, LocalNames, NoTraffic, Time};
 
 use super::Node;
-use crate::control::Answer;
-use crate::map::Findings;
 
 #[derive(Default)]
 pub struct CensusClients {

@@ -10,8 +10,9 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::thread;
 use std::time::Duration;
 
+use neap_sys as sys;
+
 use crate::stop::FILE_PATIENCE;
-use crate::sys;
 
 /// A lone change is written at once. A stream of them wakes the writer no more often than this.
 const REST: Duration = Duration::from_millis(20);

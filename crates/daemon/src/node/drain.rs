@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use neap_api::control::history::Event;
+use neap_api::control::{Answer, Drained};
+use neap_api::text::{self, Plain};
 use neap_core::{LinkId, NodeId, Time};
 
 use super::Node;
-use crate::control::history::Event;
-use crate::control::{Answer, Drained};
 use crate::state::KnownPeer;
-use crate::text::{self, Plain};
 
 /// The requests that want each drain. It ends when all of them have been taken back. A drain that is not listed, as one
 /// from an earlier run, can only be undrained. The key is a peer's serial, or `None` for the node.
@@ -50,7 +50,7 @@ impl Node {
 
     pub(super) fn drain(&mut self, now: Time, peer: Option<&str>, wish: Wish) -> Answer {
         // A ticket is the time of its request, so one from an earlier run matches nothing.
-        let ticket = crate::sys::now().0;
+        let ticket = neap_sys::now().0;
         let mut packets = 0;
         match peer.map(|name| (name, self.links_called(name.trim()))) {
             None if self.config.drained && wish == Wish::Undrain => {

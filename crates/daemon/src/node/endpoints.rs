@@ -7,13 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_api::text::Plain;
+use neap_config::PeerKind;
 use neap_core::{LinkId, NodeId, Time};
 use neap_packet::is_default;
+use neap_tunnel::Locator;
 
 use super::Node;
-use crate::config::PeerKind;
-use crate::secure::Locator;
-use crate::text::Plain;
 
 #[derive(Default, PartialEq)]
 struct Addresses {

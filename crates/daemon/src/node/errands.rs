@@ -6,15 +6,15 @@ use std::task::Poll;
 use std::time::Instant;
 use std::{io, thread};
 
+use neap_api::control::Answer;
+use neap_api::control::errand::{Errand, PATIENCE, Recall, Sender, Senders, Traffic};
+use neap_api::control::history::Path;
+use neap_api::units::MBIT;
 use neap_core::{ErrandId, LinkId, MAX_REPLY, MAX_REQUEST, NodeId, Span, Time};
 
 use super::Node;
 use super::measuring::Measurements;
-use crate::control::Answer;
-use crate::control::errand::{Errand, PATIENCE, Recall, Sender, Senders, Traffic};
-use crate::control::history::Path;
 use crate::history::{Archive, Present};
-use crate::units::MBIT;
 
 /// The questions about the history that may wait for its reader.
 const MOST_RECALLS: usize = 16;

@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
 
+use neap_api::text::{self, Plain};
 use neap_core::{Cause, Condition, Event, NodeId, Router, Span, Time};
 use neap_packet::{ConflictKind, RateLimit};
 use serde::Serialize;
 
 use super::ChangeLog;
 use super::peers::Peers;
-use crate::text::{self, Plain};
 
 const SUMMARY_EVERY: Span = Span::secs(10);
 

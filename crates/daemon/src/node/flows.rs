@@ -2,15 +2,15 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+use neap_api::control::Answer;
+use neap_api::control::flows::{Flow, Flows, Heaviest, PROTOCOLS, Query, Relayed, Sender};
+use neap_api::control::history::Named;
+use neap_api::text::Plain;
+use neap_api::units::MBIT;
 use neap_core::{LinkId, NodeId, PathId, Rate, Time};
 use neap_packet::FiveTuple;
 
 use super::Node;
-use crate::control::Answer;
-use crate::control::flows::{Flow, Flows, Heaviest, PROTOCOLS, Query, Relayed, Sender};
-use crate::control::history::Named;
-use crate::text::Plain;
-use crate::units::MBIT;
 
 /// What is not given matches anything.
 #[derive(Clone, Copy, Default, PartialEq)]

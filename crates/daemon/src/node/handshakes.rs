@@ -3,16 +3,16 @@
 
 use std::collections::BTreeMap;
 
+use neap_api::control;
+use neap_api::text::Plain;
+use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Span, Time};
+use neap_sys::udp::{LISTENING, Path, SPARES, mapped, unmapped};
+use neap_tunnel::{Dialer, Handshake, Parallel, Refused, Vetted};
 
 use super::Node;
-use crate::control;
 use crate::forward::{Plane, bump};
-use crate::keys::PublicKey;
-use crate::secure::{Dialer, Handshake, Parallel, Refused, Vetted};
 use crate::state::KnownPath;
-use crate::sys::udp::{LISTENING, Path, SPARES, mapped, unmapped};
-use crate::text::Plain;
 
 /// While some peer stays lost, the spare port is changed this often.
 const SPARE_LIFE: Span = Span::secs(20);

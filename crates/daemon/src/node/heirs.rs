@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_api::control::errand::{Heir, Replies};
+use neap_api::units::MBIT;
 use neap_core::{Flow, NodeId, Span, Time};
 use neap_packet::is_default;
 
 use super::Node;
-use crate::control::errand::{Heir, Replies};
-use crate::units::MBIT;
 
 /// So many fit a reply to another node.
 const MOST_HEIRS: usize = 300;

@@ -4,17 +4,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
+use neap_api::text::Plain;
 use neap_core::wire::Pause;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::{ecn, kind, sizing};
+use neap_sys::udp::Path;
+use neap_tunnel::{Dialer, HandshakeGuard, Verdict};
 
 use super::Node;
 use super::peers::Way;
 use crate::forward::MarkTests;
 use crate::inbox::Envelope;
-use crate::secure::{Dialer, HandshakeGuard, Verdict};
-use crate::sys::udp::Path;
-use crate::text::Plain;
 
 /// A little less than between hellos, for which the thread wakes anyway.
 const TEND_EVERY: Span = Span::millis(150);

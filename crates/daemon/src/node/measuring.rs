@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
+use neap_api::control::Answer;
+use neap_api::control::errand::Measured;
+use neap_api::units::MBIT;
 use neap_core::{LinkId, Rate, Router, Shown, Time};
 
 use super::errands::Asker;
-use crate::control::Answer;
-use crate::control::errand::Measured;
-use crate::units::MBIT;
 
 /// So many fit the time that an asker waits.
 const MOST_WAITING: usize = 4;

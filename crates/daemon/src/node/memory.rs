@@ -6,10 +6,10 @@ use std::time::Duration;
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Span, Time};
 use neap_packet::AWAIT;
+use neap_sys as sys;
 
 use super::Node;
 use crate::state::{KnownNode, State};
-use crate::sys;
 
 /// A node's claims outlast its last route by this long, as its record does in the router.
 const CLAIMS_LAST: Span = Span::secs(600);

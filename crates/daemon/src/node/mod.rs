@@ -33,8 +33,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use neap_api::control::PeerState;
+use neap_api::units::MBIT;
+use neap_config::Config;
 use neap_core::{Cause, Event, NodeId, Router, Span, Time};
 use neap_packet::{Directory, Filter};
+use neap_sys::{self as sys, udp::Socket};
+use neap_tunnel::HandshakeGuard;
 
 use self::bequest::Bequest;
 use self::census::CensusClients;
@@ -49,16 +54,11 @@ use self::recent::Recent;
 use self::recorder::{Context, Recorder};
 use self::restarts::Restarts;
 use self::why::PendingWhy;
-use crate::config::Config;
-use crate::control::PeerState;
 use crate::forward::{Plane, Snapshot};
 use crate::history::Archive;
 use crate::inbox::{Command, Inbox, Inputs};
 use crate::keeper::{Inheritance, Notes};
 use crate::kernel::{Host, Kernel};
-use crate::secure::HandshakeGuard;
-use crate::sys::{self, udp::Socket};
-use crate::units::MBIT;
 
 /// Forwarding may be this far behind without holding the core up: little beside the 200 ms that mean death.
 const TOLERATED_LAG: Span = Span::millis(10);

@@ -6,11 +6,11 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use jiff::Timestamp;
+use neap_api::control::history::{Event, Sender};
+use neap_api::units::MBIT;
 use neap_core::{LinkId, NodeId, Rate, Span, Time, Usage};
 
 use super::recorder::{Context, rounded};
-use crate::control::history::{Event, Sender};
-use crate::units::MBIT;
 
 /// Detours can end an overload within a second, so tunnels are looked at more often than for steps.
 const LOOK_EVERY: Span = Span::millis(200);

@@ -2,11 +2,11 @@
 
 use std::collections::HashMap;
 
+use neap_api::control::{Detour, OwnTraffic};
+use neap_api::units::{MBIT, millis};
 use neap_core::{DetourView, NodeId, PathId, Rate, Time};
 
 use super::Node;
-use crate::control::{Detour, OwnTraffic};
-use crate::units::{MBIT, millis};
 
 /// The number and total rate of this node's running flows on each path.
 pub struct FlowsByPath(HashMap<(NodeId, PathId), (usize, Rate)>);

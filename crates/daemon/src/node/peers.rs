@@ -6,21 +6,21 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use neap_api::control::PeerState;
+use neap_api::units::MBIT;
+use neap_config::{Bind, PORT, PeerConfig, PeerKind};
 use neap_core::{LinkId, Rate, Router, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::sizing::{self, ProbeBudget, Sizing};
+use neap_sys::udp::{PLAIN, Path};
+use neap_tunnel::{self as secure, Dialer, HandshakeGuard, Locator, SCOUT};
 use parking_lot::Mutex;
 
-use crate::config::{Bind, PORT, PeerConfig, PeerKind};
-use crate::control::PeerState;
 use crate::forward::{
     self, Classes, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, Tunnel, Tunnels,
 };
 use crate::kernel::Interface;
-use crate::secure::{self, Dialer, HandshakeGuard, Locator, SCOUT};
 use crate::state::State;
-use crate::sys::udp::{PLAIN, Path};
-use crate::units::MBIT;
 
 /// Every interface is in this group already, so there is nothing to join.
 const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);

@@ -4,16 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_api::control::{self, Answer, Forgotten};
+use neap_api::text::{self, Plain};
 use neap_core::{NodeId, Record, Time};
 use neap_packet::{Change, Conflict, ConflictKind, Recollection, Refusal, is_default};
 
 use super::Node;
 use super::event_log::node_name;
-use crate::config;
-use crate::control::{self, Answer, Forgotten};
 use crate::kernel::Shared;
 use crate::state::KnownNode;
-use crate::text::{self, Plain};
 
 /// So many conflicts are listed, the gravest first. All are counted.
 const LISTED: usize = 100;
@@ -214,7 +213,7 @@ impl Node {
                 .filter(|exact| !exact.is_empty())
                 .unwrap_or_else(|| named(str::eq_ignore_ascii_case))
         });
-        let result = match (&nodes[..], config::prefix(what)) {
+        let result = match (&nodes[..], neap_config::prefix(what)) {
             ([(node, prefixes)], _) => self.forget_node(now, *node, prefixes),
             ([(a, _), (b, _), ..], _) => Err(format!("may be node {a} or node {b}; give an id or a prefix")),
             ([], Ok(prefix)) if self.directory.knows(prefix.trunc()) => {

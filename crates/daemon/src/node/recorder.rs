@@ -8,18 +8,18 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
+use neap_api::control::errand::Traffic;
+use neap_api::control::history::{self as entry, Class, LEAST_LOSS, LEAST_QUEUE_MS, Named};
+use neap_api::units::{MBIT, millis};
 use neap_core::{Cause, Condition, Event, LinkId, MapSnapshot, NextHopView, NodeId, Router, Span, Time};
 use neap_packet::{PrefixTable, RateLimit};
+use neap_sys as sys;
 
 use super::overloads::Overloads;
 use super::peers::{Peer, Peers};
 use super::steps::{DelayLevel, Level, QueueLevel, Step, Threshold, Wait};
-use crate::control::errand::Traffic;
-use crate::control::history::{self as entry, Class, LEAST_LOSS, LEAST_QUEUE_MS, Named};
 use crate::forward::Plane;
 use crate::history::{Draft, DraftPath, Servers, Subject, Writer};
-use crate::sys;
-use crate::units::{MBIT, millis};
 
 const LOOK_EVERY: Span = Span::secs(1);
 /// The map takes about this long to follow a change of topology.

@@ -16,6 +16,7 @@ use neap_core::{
 };
 use neap_packet::STALE_AFTER;
 use neap_packet::sizing::Sizing;
+use neap_sys::{self as sys, udp::LISTENING, udp::Path};
 
 use super::Node;
 use super::bequest::{Bequest, Call};
@@ -24,7 +25,6 @@ use crate::forward::{Awaited, RESTART_WAIT, Unsent};
 use crate::inbox::Envelope;
 use crate::state::KnownPath;
 use crate::stop::STOP_WITHIN;
-use crate::sys::{self, udp::LISTENING, udp::Path};
 
 /// A node that has restarted has every route back within the time of a repair.
 const LEARNING: Span = Span::secs(10);

@@ -1,8 +1,7 @@
 //! Tells a step in a measurement from its noise.
 
 use jiff::Timestamp;
-
-use crate::control::history::Direction;
+use neap_api::control::history::Direction;
 
 /// A measurement that is still moving after this many readings is taken as it stands.
 const MOST_READINGS: u8 = 5;

@@ -5,17 +5,16 @@ use std::net::IpAddr;
 use std::sync::mpsc::SyncSender;
 
 use ipnet::IpNet;
+use neap_api::control::flows::Sender;
+use neap_api::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
+use neap_api::text::Plain;
+use neap_api::units::{MBIT, millis};
 use neap_core::{CandidateView, NodeId, PathId, Span, Time, wire};
 use neap_packet::is_default;
 
 use super::Node;
 use super::flows::Pattern;
 use super::recent::Entry;
-use crate::config::{self};
-use crate::control::flows::Sender;
-use crate::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
-use crate::text::Plain;
-use crate::units::{MBIT, millis};
 
 /// After this the answer goes without the hops that are still unknown.
 const TRACE_WITHIN: Span = Span::secs(2);
@@ -90,7 +89,7 @@ impl Node {
     fn question(&self, now: Time, destination: &str, sender: &Sender) -> Result<Question, String> {
         let (pattern, destination) = Pattern::parse(destination, sender)?;
         let (dest, prefix) = self.find(&destination)?;
-        let address = prefix.and(config::prefix(&destination).ok()).map(|it| it.addr());
+        let address = prefix.and(neap_config::prefix(&destination).ok()).map(|it| it.addr());
         let flows = Some(pattern).filter(Pattern::picks_flows);
         let serves = |node| prefix.is_some_and(|it| self.directory.prefixes(node).contains(&it));
         let running = flows.into_iter().flat_map(|pattern| self.placed_flows(now, Some(dest), pattern));
@@ -123,7 +122,7 @@ impl Node {
         if let Some(node) = text.parse().ok().map(NodeId).filter(known) {
             return Ok((node, None));
         }
-        let Ok(address) = config::prefix(text).map(|prefix| prefix.addr()) else {
+        let Ok(address) = neap_config::prefix(text).map(|prefix| prefix.addr()) else {
             return Err(format!(
                 "`{}` is no known node's name or id, nor an address; see `neap routes`",
                 Plain(text)

@@ -10,11 +10,11 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use neap_api::control::DEFAULT_TIMEOUT;
 use nix::poll::{PollFd, PollFlags, poll};
 use socket2::Socket;
 
 use super::Daemon;
-use crate::control::DEFAULT_TIMEOUT;
 
 /// The most that wait to send their request, and the most that are being answered.
 const MAX_CLIENTS: usize = 64;

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use neap_api::control::{Answer, Drained, Forgotten, Reloaded, Request, flows, history};
 use nix::unistd::Uid;
 
-use crate::control::{Answer, Drained, Forgotten, Reloaded, Request, flows, history};
 use crate::history::Archive;
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, Kernel};
@@ -50,7 +50,7 @@ impl Daemon {
 
     /// A name needs no looking up, so the history of a node that is gone can still be asked for.
     fn recall(&self, mut query: history::Query) -> Answer {
-        if let Some(destination) = query.destination.take_if(|it| crate::config::prefix(it).is_ok()) {
+        if let Some(destination) = query.destination.take_if(|it| neap_config::prefix(it).is_ok()) {
             match self.ask(Request::Why { destination, local: true, sender: <_>::default() }) {
                 Answer::Explained(why) => query.destination = Some(why.id.to_string()),
                 refusal => return refusal,

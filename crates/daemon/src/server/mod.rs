@@ -10,6 +10,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
+use neap_api::control::{Answer, Request, metrics};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{getsockopt, sockopt};
@@ -20,7 +21,6 @@ use self::clients::{Clients, Protocol};
 pub use self::daemon::Daemon;
 pub use self::socket::{Claim, Listener, bind};
 use self::supervisor::Supervisor;
-use crate::control::{Answer, Request, metrics};
 use crate::forward::Plane;
 
 /// How often the socket's file is looked for.

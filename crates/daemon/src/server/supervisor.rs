@@ -6,13 +6,13 @@
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
+use neap_api::control::{Answer, Request};
 use neap_core::Time;
+use neap_sys as sys;
 use sd_notify::NotifyState;
 
 use super::Daemon;
-use crate::control::{Answer, Request};
 use crate::forward::Plane;
-use crate::sys;
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 

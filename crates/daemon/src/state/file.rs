@@ -112,7 +112,7 @@ impl StateFile {
         }
         self.held = new_hold.or(self.held.take());
         let stored = Stored { version: VERSION, id: Some(self.id.0), run: self.run, state };
-        crate::disk::replace(&self.path, &serde_json::to_vec_pretty(&stored)?)?;
+        neap_config::disk::replace(&self.path, &serde_json::to_vec_pretty(&stored)?)?;
         // If another directory has taken the place during the wait for the disk, its file is not the one just written.
         let stamp = stamp(&self.path).filter(|_| place == self::place(&self.dir));
         (self.written, self.stamp, self.place) = (stored.state, stamp, place);

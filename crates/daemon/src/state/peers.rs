@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use neap_config::{Bind, PeerConfig, PeerKind};
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::config::{Bind, PeerConfig, PeerKind};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]

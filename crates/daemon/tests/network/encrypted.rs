@@ -4,7 +4,7 @@ use std::fs;
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
-use neap::control::{Encryption, PeerState};
+use neap_api::control::{Encryption, PeerState};
 use nix::sys::socket::{setsockopt, sockopt};
 
 use crate::middlebox::{Middlebox, Mode};

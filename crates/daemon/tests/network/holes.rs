@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use neap::control::Peer;
+use neap_api::control::Peer;
 use neap_core::Condition;
 use nix::sys::signal::Signal;
 

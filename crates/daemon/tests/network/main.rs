@@ -17,7 +17,7 @@ use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 
-use neap::control::{DataCounters, PeerState};
+use neap_api::control::{DataCounters, PeerState};
 use nix::sys::ptrace;
 use nix::sys::signal::Signal;
 use nix::sys::wait::{WaitPidFlag, waitpid};
@@ -45,7 +45,7 @@ fn ping_traceroute_and_tcp_cross_several_hops() {
 #[test]
 fn the_longest_path_that_a_ttl_of_64_allows_carries_full_packets() {
     let world = World::chain(65);
-    let mtu = neap::config::DEFAULT_MTU;
+    let mtu = neap_config::DEFAULT_MTU;
     world.run(1, &format!("ping -c1 -W10 -t64 -Mdo -s{} 10.9.0.65", mtu - 28));
     world.run(1, &format!("ping -c1 -W10 -t64 -Mdo -s{} fd00:9::65", mtu - 48));
     world.run(1, "ping -c1 -W10 -s9000 fd00:9::65");
@@ -128,7 +128,7 @@ fn only_a_neighbours_daemon_is_heard() {
     // Through the overlay, and over the tunnel from an ordinary user's port.
     world.run(
         2,
-        &format!("bash -c 'echo >/dev/udp/fd00:9::1/{0}; echo >/dev/udp/ff02::1%to1/{0}'", neap::PORT),
+        &format!("bash -c 'echo >/dev/udp/fd00:9::1/{0}; echo >/dev/udp/ff02::1%to1/{0}'", neap_config::PORT),
     );
     world.until("both are counted", || world.counters(1).stranger_drops == 2);
     assert_eq!(world.status(1).unwrap().counters.protocol.malformed, 0);

@@ -1,6 +1,6 @@
 //! Real TCP into a narrow tunnel with a deep buffer, which is the kernel's token bucket.
 
-use neap::control::Peer;
+use neap_api::control::Peer;
 
 use crate::world::World;
 

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use neap::control::PeerState;
+use neap_api::control::PeerState;
 
 use crate::world::World;
 
@@ -72,7 +72,7 @@ impl World {
 
     /// Where each of the node's tunnels is up, or else "-".
     fn far_ends(&self, node: usize) -> Vec<String> {
-        let far_end = |peer: neap::control::Peer| match peer.state {
+        let far_end = |peer: neap_api::control::Peer| match peer.state {
             PeerState::Up => peer.encryption.unwrap().endpoint.unwrap().ip().to_string(),
             _ => "-".into(),
         };

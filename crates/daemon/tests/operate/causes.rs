@@ -8,9 +8,9 @@ use std::thread;
 use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
-use neap::control::history::Direction::{self, Back, Out};
-use neap::control::history::Event;
-use neap::history::journey::{Journey, Sighting};
+use neap_api::control::history::Direction::{self, Back, Out};
+use neap_api::control::history::Event;
+use neap_cli::history::journey::{Journey, Sighting};
 use neap_core::{Condition, DownReason};
 use nix::sys::signal::Signal;
 

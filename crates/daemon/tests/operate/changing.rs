@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use neap::control::PeerState;
+use neap_api::control::PeerState;
 use nix::sys::signal::Signal;
 
 use crate::{Load, SQUARE, World, alone, together};

@@ -35,7 +35,7 @@ impl World {
     /// Gives the node a key, unless it has one.
     pub fn public_key(&self, node: usize) -> String {
         if !self.path(node, "key").exists() {
-            let public = neap::keygen(&self.path(node, "key")).unwrap();
+            let public = neap_config::keys::keygen(&self.path(node, "key")).unwrap();
             fs::write(self.path(node, "public"), public.to_string()).unwrap();
             self.configure(node, &format!("private_key_file = '{node}.key'"));
         }

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
-use neap::control::errand::{self, Errand, Heir};
-use neap::map::turn::Turn;
+use neap_api::control::errand::{self, Errand, Heir};
+use neap_cli::map::turn::Turn;
 
 use crate::room::{narrow, ring_with_longer_way_round, traffic};
 use crate::{Process, World, alone, together};

@@ -2,7 +2,7 @@
 
 use std::{fs, thread};
 
-use neap::map::survey;
+use neap_cli::map::survey;
 
 use crate::room::{ring_with_longer_way_round, traffic};
 use crate::{Load, World, alone, together};

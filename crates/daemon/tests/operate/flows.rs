@@ -1,8 +1,8 @@
 //! `neap flows`, and `neap why` for one flow.
 
-use neap::control::Explanation;
-use neap::control::flows::Flows;
-use neap::control::history::{Event, History};
+use neap_api::control::Explanation;
+use neap_api::control::flows::Flows;
+use neap_api::control::history::{Event, History};
 
 use crate::{Load, Process, World, alone};
 

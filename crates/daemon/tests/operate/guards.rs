@@ -729,7 +729,7 @@ fn guards_stand_from_the_boot_and_a_daemon_that_cannot_start_locks_nobody_out() 
     world.run(1, "ip address add 192.0.2.1/24 dev uplink && ip route add default via 192.0.2.2");
     assert_eq!([HOST, "10.9.0.2", "20.0.0.1"].map(|it| world.way(1, it)), ["refused"; 3]);
 
-    let taken = world.within(1, || UdpSocket::bind(("::", neap::PORT)).unwrap());
+    let taken = world.within(1, || UdpSocket::bind(("::", neap_config::PORT)).unwrap());
     world.start(1);
     assert!(!world.reap(1));
     assert_eq!([world.way(1, "20.0.0.1 from 192.0.2.1"), world.way(1, "20.0.0.1")], ["default", "refused"]);

@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use neap::control::history::{Class, Entry, Event, History, Path};
-use neap::control::{self, Drained, Request};
+use neap_api::control::history::{Class, Entry, Event, History, Path};
+use neap_api::control::{self, Drained, Request};
 use neap_core::Cause;
 use nix::sys::signal::Signal;
 use serde_json::Value;

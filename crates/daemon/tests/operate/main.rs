@@ -42,7 +42,7 @@ mod world;
 use std::collections::BTreeSet;
 use std::fs;
 
-use neap::control::PeerState;
+use neap_api::control::PeerState;
 use turns::{alone, together, with_the_kernel_to_itself};
 use world::{NEAP, Process, World};
 

@@ -1,6 +1,6 @@
 //! `neap map` on running daemons.
 
-use neap::map::{FleetMap, NodeState};
+use neap_cli::map::{FleetMap, NodeState};
 use neap_scenario::file::ScenarioFile;
 
 use crate::{SQUARE, World, alone, together};

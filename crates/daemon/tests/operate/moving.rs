@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use neap::control::PeerState;
+use neap_api::control::PeerState;
 
 use crate::{World, together};
 

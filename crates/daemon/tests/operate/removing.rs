@@ -4,7 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use neap::control::PeerState;
+use neap_api::control::PeerState;
 use nix::sys::signal::Signal;
 
 use crate::{World, together};

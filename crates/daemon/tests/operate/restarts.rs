@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use neap::control::{Peer, PeerState};
+use neap_api::control::{Peer, PeerState};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 

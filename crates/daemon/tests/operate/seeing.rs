@@ -1,6 +1,6 @@
 //! `neap why`, the metrics and the log.
 
-use neap::control::Explanation;
+use neap_api::control::Explanation;
 use neap_core::{Cause, Standing};
 
 use crate::{World, alone, together};

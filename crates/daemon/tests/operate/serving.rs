@@ -61,7 +61,7 @@ fn the_units_capabilities_allow_a_low_port() {
     let capabilities = granted("AmbientCapabilities=").replace("cap_", ",+").replace(' ', "");
 
     let mut world = World::new(1, &[]);
-    neap::keygen(&world.path(1, "key")).unwrap();
+    neap_config::keys::keygen(&world.path(1, "key")).unwrap();
     world.configure(1, "listen_port = 443\nprivate_key_file = '1.key'");
     let prelude = format!(r#"set -- setpriv --bounding-set -all{capabilities} "$@""#);
     std::fs::write(world.path(1, "prelude"), prelude).unwrap();

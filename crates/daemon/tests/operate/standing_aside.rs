@@ -2,8 +2,8 @@
 
 use std::fs;
 
-use neap::control::flows::Flows;
-use neap::control::{Explanation, PeerState};
+use neap_api::control::flows::Flows;
+use neap_api::control::{Explanation, PeerState};
 
 use crate::{Load, Process, SQUARE, World, alone, together};
 

@@ -6,8 +6,8 @@ use std::fs;
 use std::net::UdpSocket;
 
 use jiff::{SignedDuration, Timestamp};
-use neap::control::history::Event;
-use neap::history::journey::Journey;
+use neap_api::control::history::Event;
+use neap_cli::history::journey::Journey;
 use nix::sys::signal::Signal;
 
 use crate::{World, together};

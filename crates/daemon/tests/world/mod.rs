@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio, exit};
 use std::time::{Duration, Instant};
 
-use neap::control::{self, DataCounters, Peer, Request, Status};
+use neap_api::control::{self, DataCounters, Peer, Request, Status};
 use neap_sandbox::{Namespace, Side};
 use nix::sys::signal::{Signal, kill};
 use nix::sys::wait::{WaitPidFlag, waitpid};

@@ -111,5 +111,5 @@ fn page(reports: &[Report], plots: &str) -> String {
             (row("faults", &|column| faults(&reports[column])))
         }
     };
-    neap::html::document(&format!("{} - neap-lab", reports[0].scenario), include_str!("page.css"), body)
+    neap_cli::html::document(&format!("{} - neap-lab", reports[0].scenario), include_str!("page.css"), body)
 }

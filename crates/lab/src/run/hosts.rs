@@ -7,9 +7,10 @@ use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
-use neap::{Netlink, tun};
+use neap::Netlink;
 use neap_sandbox::{Namespace, sysctl};
 use neap_scenario::{DirIx, Hop, NodeIx, Scenario};
+use neap_sys::tun;
 use netlink_packet_route::link::LinkAttribute::{GsoMaxSegs, Mtu, TxQueueLen};
 use nix::sys::socket::{setsockopt, sockopt};
 use rayon::prelude::*;

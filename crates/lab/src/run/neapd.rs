@@ -5,8 +5,8 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
-use neap::config::DEFAULT_MTU;
-use neap::control::{self, Request};
+use neap_api::control::{self, Request};
+use neap_config::DEFAULT_MTU;
 use neap_scenario::{Hop, Nanos, NodeIx};
 use serde::Deserialize;
 

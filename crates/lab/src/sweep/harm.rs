@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use neap::map::Guess;
+use neap_cli::map::Guess;
 use neap_scenario::{Event, Flow, FlowKind, MILLISECOND, Nanos, Network, SECOND, Scenario};
 use neap_sim::{Checkpoint, Progress};
 use serde::Serialize;

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
-use neap::columns::table;
+use neap_cli::columns::table;
 use neap_scenario::file::{ScenarioFile, TunnelEntry};
 use neap_scenario::{FlowKind, Nanos, SECOND, Scenario};
 

@@ -1,6 +1,6 @@
 //! Flows from `a` to `d` overload the tunnel from `b` to `d`, beside a longer way by `c`.
 
-use neap::control::{Explanation, Route, Status};
+use neap_api::control::{Explanation, Route, Status};
 use serde_json::{Value, json};
 
 use crate::world::*;
@@ -70,7 +70,7 @@ fn an_overloaded_tunnel_sheds_full_size_packets_onto_a_detour_until_that_is_drai
     let relay = read::<Status>(&world, "relay").counters;
     assert!(relay.flows.detoured > 200 && relay.flows.detour_fallbacks == 0, "{relay:?}");
     assert_eq!(world.read("fragments").split_whitespace().nth(1), Some("0"));
-    let peers: Vec<neap::control::Peer> = read(&world, "egress");
+    let peers: Vec<neap_api::control::Peer> = read(&world, "egress");
     let from_relay = peers.iter().find(|peer| peer.neighbour_id == Some(3)).unwrap();
     assert!(
         from_relay.received_packets > 200 && from_relay.received_bytes / from_relay.received_packets > 1320

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use jiff::{SignedDuration, Timestamp};
+use neap_api::control::errand::{Recall, Traffic};
+use neap_api::control::history::{Class, Entry, Event, LEAST_LOSS, LEAST_QUEUE_MS};
 
 use super::{Parts, Present, USUAL_AFTER, is_start, route};
-use crate::control::errand::{Recall, Traffic};
-use crate::control::history::{Class, Entry, Event, LEAST_LOSS, LEAST_QUEUE_MS};
 
 /// One count of entries that were left out covers ten seconds, and a lasting overload is noted again after a minute.
 const LEFT_OUT_HIDES: SignedDuration = SignedDuration::from_secs(70);

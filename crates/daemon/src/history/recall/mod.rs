@@ -6,12 +6,12 @@ mod names;
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::{SignedDuration, Timestamp};
+use neap_api::control::errand::{Recall, Recalled, Traffic};
+use neap_api::control::history::{Entry, Event, Path};
 
 use self::gaps::{gaps, outlasted};
 use self::names::Names;
 use super::servers::Keepers;
-use crate::control::errand::{Recall, Recalled, Traffic};
-use crate::control::history::{Entry, Event, Path};
 
 /// Clocks that seem to differ by less than this agree. The difference is then mostly the question's time on its way.
 pub(super) const SAME_CLOCK: SignedDuration = SignedDuration::from_secs(2);
@@ -245,10 +245,10 @@ pub(super) fn recall(
 
 #[cfg(test)]
 mod tests {
+    use neap_api::control::history::{Class, Named};
     use neap_core::Cause;
 
     use super::*;
-    use crate::control::history::{Class, Named};
 
     fn at(second: i64) -> Timestamp {
         Timestamp::from_second(second).unwrap()

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use jiff::Timestamp;
-
-use crate::control::history::{Entry, Event};
+use neap_api::control::history::{Entry, Event};
 
 /// For each name, the times at which a tunnel gave it up, and the name that it took.
 pub(super) struct Names<'a>(BTreeMap<&'a str, BTreeMap<Timestamp, &'a str>>);

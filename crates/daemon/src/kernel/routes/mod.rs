@@ -21,13 +21,13 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::Bound::{Excluded, Included};
 
 use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_core::{Span, Time};
 use neap_packet::{AWAIT, Change, Filter, RateLimit, Refusal, is_default, longest_default};
 
 use self::message::Kind;
 use super::netlink::{MAX_REQUESTS, Netlink, family};
 use super::surroundings::outwards;
-use crate::config::MAIN_TABLE;
 use crate::state::MAX_GUARDS;
 
 /// A repair takes less than this. Until then senders lose packets, rather than get errors.

@@ -9,11 +9,11 @@
 //! They jump to a rule behind the operator's instead, most of them to [`LATE`].
 
 use ipnet::IpNet;
+use neap_config::{Config, MAIN_TABLE};
 use netlink_packet_route::AddressFamily;
 
 use super::message::{Found, LATE, Marks, PRIORITY, Rule};
 use super::to_exit::calls;
-use crate::config::{Config, MAIN_TABLE};
 use crate::kernel::exit::Exit;
 
 /// The place before the operator's first plain rule for `table`.

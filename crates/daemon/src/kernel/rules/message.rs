@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_packet::longest_default;
+use neap_sys::udp::MARK;
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 
@@ -12,7 +13,6 @@ use crate::kernel::bypass;
 use crate::kernel::netlink::Netlink;
 use crate::kernel::published::ANSWER_MARK;
 use crate::kernel::route_message::PROTOCOL;
-use crate::sys::udp::MARK;
 
 /// Just before the main table's. Rules of one priority apply in the order of their making.
 pub const PRIORITY: u32 = 32765;

@@ -16,6 +16,7 @@ use std::io;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_config::{Config, MAIN_TABLE};
 use neap_core::{Span, Time};
 use neap_packet::is_default;
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
@@ -27,7 +28,6 @@ use super::mirror::LOCAL_TABLE;
 use super::netlink::{self, Netlink};
 use super::route_message::FAMILIES;
 use super::{backing, bypass, fence};
-use crate::config::{Config, MAIN_TABLE};
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
 /// A script that deletes rules until none is left must come to an end.

@@ -1,10 +1,10 @@
 //! The rules that lead to the [`exit`]'s table, and those that pass it by.
 
+use neap_config::{Config, MAIN_TABLE};
 use neap_packet::is_default;
 use netlink_packet_route::{AddressFamily, IpProtocol};
 
 use super::message::{Marks, PRIORITY, Rule};
-use crate::config::{Config, MAIN_TABLE};
 use crate::kernel::exit::{self, Exit};
 
 /// The kernel takes no range that has 0 or 65535. A lookup without ports is outside this one.

@@ -1,0 +1,449 @@
+//! The control socket's protocol.
+//!
+//! A client connects, writes one [`Request`] as a line of JSON and reads one line of JSON back: the answer, or
+//! `{"error": "..."}`. The answers are what `--json` prints. Later versions add fields and never rename any.
+
+mod client;
+mod connections;
+pub mod errand;
+mod explanation;
+pub mod flows;
+pub mod history;
+pub mod metrics;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+
+pub use self::client::{DEFAULT_TIMEOUT, Error, ask, ask_json};
+pub use self::connections::Connections;
+pub use self::explanation::{Alternative, Announcer, Change, Explanation, Hop, Path as TracedPath};
+use crate::map::Findings;
+
+/// Where the socket is unless the configuration says otherwise.
+pub const DEFAULT_SOCKET: &str = "/run/neap/control.sock";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "command", rename_all = "snake_case")]
+pub enum Request {
+    /// Answered with a [`Status`].
+    Status,
+    /// Answered with an array of [`Peer`].
+    Peers,
+    /// Answered with an array of [`Route`].
+    Routes,
+    /// Answered with an [`Explanation`]. The destination is a node's name or id, or an address.
+    /// With a port, or anything in `sender`, the question is about those flows.
+    /// With `local` no other node is asked, so the paths have no hops.
+    Why {
+        destination: String,
+        #[serde(default)]
+        local: bool,
+        #[serde(flatten)]
+        sender: flows::Sender,
+    },
+    /// Answered with [`flows::Flows`].
+    Flows(flows::Query),
+    /// Answered with a [`history::History`].
+    History(history::Query),
+    /// Answered with a [`FleetMap`](crate::map::FleetMap). With `local` no other node is asked, and there are no flows.
+    Map {
+        #[serde(default)]
+        local: bool,
+        #[serde(default)]
+        flows: bool,
+    },
+    /// Has the node of that id do an errand, or with none this one. Only `neap` of the same version should send it.
+    Errand { node: Option<u16>, errand: errand::Errand },
+    /// Answered with [`Connections`].
+    Connections,
+    /// Reads the configuration file again. Answered with a [`Reloaded`], once it is in force.
+    Reload,
+    /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
+    Drain { peer: Option<String> },
+    /// Ends that. With the ticket of a drain, it takes that request back, and ends what no other has asked for.
+    /// Answered with a [`Drained`].
+    Undrain {
+        peer: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        ticket: Option<u64>,
+    },
+    /// Lifts the guards of a node that is gone, by its name or id, or of one prefix. Answered with a [`Forgotten`].
+    Forget { node: String },
+}
+
+impl Request {
+    /// An unknown key is an error: without its `peer`, a drain would be of the whole node.
+    pub fn parse(line: &[u8]) -> serde_json::Result<Self> {
+        let given: serde_json::Map<_, _> = serde_json::from_slice(line)?;
+        let request: Self = serde_json::from_slice(line)?;
+        // `deny_unknown_fields` would overlook the commands that have no fields.
+        let known = serde_json::to_value(&request)?;
+        match given.keys().find(|key| known.get(key).is_none()) {
+            Some(key) => {
+                Err(serde::de::Error::custom(format_args!("unknown key `{key}`; the form is {known}")))
+            }
+            None => Ok(request),
+        }
+    }
+
+    pub fn only_reads(&self) -> bool {
+        matches!(
+            self,
+            Self::Status | Self::Peers | Self::Routes | Self::Flows(_) | Self::Why { local: true, .. }
+        )
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reloaded {
+    /// What differs from the configuration before, in words.
+    pub changes: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Drained {
+    /// A running count of the packets that the node has relayed, or that the tunnel has carried.
+    pub packets: u64,
+    /// Why the change will not outlast a restart, if it will not.
+    pub unsaved: Option<String>,
+    /// Whether the daemon has a directory for its state at all.
+    #[serde(default)]
+    pub keeps_state: bool,
+    /// Of a drain: what takes it back.
+    #[serde(default)]
+    pub ticket: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forgotten {
+    /// Those that now follow the host's other routes.
+    pub prefixes: Vec<IpNet>,
+}
+
+/// Prefixes that more than one node lays claim to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Conflicts {
+    /// Another node's own address, or against `may_announce`.
+    pub refused: usize,
+    /// Around another node's prefix.
+    pub overlaps: usize,
+    /// Announced by several nodes, as for anycast.
+    pub shared: usize,
+    /// The first hundred of the first two kinds, in words.
+    pub listed: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub name: String,
+    pub id: u16,
+    pub version: String,
+    pub uptime_s: f64,
+    pub device: String,
+    pub public_key: Option<String>,
+    /// What this node announces.
+    pub prefixes: Vec<IpNet>,
+    /// What it has withdrawn, because the host has lost its way there.
+    #[serde(default)]
+    pub suspended: Vec<IpNet>,
+    /// The configured `table`, if a rule that looks in it is missing.
+    pub unused_table: Option<u32>,
+    #[serde(default)]
+    pub conflicts: Conflicts,
+    /// Whether this node relays other nodes' packets.
+    pub transit: bool,
+    /// It never will, as its configuration says.
+    #[serde(default)]
+    pub never_transit: bool,
+    #[serde(default)]
+    pub drained: bool,
+    /// How long packets lie here before a processor forwards them. It is zero on an ordinary host.
+    #[serde(default)]
+    pub host_delay_ms: f64,
+    /// Why the last reload was refused, if it was.
+    pub reload_error: Option<String>,
+    pub peers: usize,
+    pub peers_up: usize,
+    /// Other nodes that have a route, and whose accepted prefixes are all in the kernel.
+    pub reachable: usize,
+    /// Other nodes whose record is known, reachable or not.
+    pub known: usize,
+    /// The running flows that enter the overlay here, and those of them that are on a detour.
+    #[serde(default)]
+    pub flows: usize,
+    #[serde(default)]
+    pub detoured_flows: usize,
+    /// The detours that this node has for its own flows.
+    #[serde(default)]
+    pub detours: usize,
+    pub counters: Counters,
+}
+
+/// Totals since the start, as one flat JSON object.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    #[serde(flatten)]
+    pub data: DataCounters,
+    /// How often a prefix came to be refused or to overlap, as in [`Conflicts`].
+    #[serde(default)]
+    pub prefix_conflicts: u64,
+    #[serde(flatten)]
+    pub flows: FlowCounters,
+    #[serde(flatten)]
+    pub protocol: neap_core::Counters,
+}
+
+impl Counters {
+    /// Every counter, under its name in JSON.
+    pub fn named(&self) -> BTreeMap<String, u64> {
+        serde_json::to_value(self).and_then(serde_json::from_value).expect("counters are plain numbers")
+    }
+}
+
+/// Packets, by what detours and the flow table meant for them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FlowCounters {
+    /// Sent along a detour, this node's or another's.
+    pub detoured: u64,
+    /// Taken off their detour, since its next tunnel was down or led back.
+    pub detour_fallbacks: u64,
+    /// Forwarded, but left out of the table of flows, or of senders, since it was full.
+    pub flow_overflows: u64,
+    pub sender_overflows: u64,
+}
+
+/// What became of packets in the forwarding plane.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DataCounters<T = u64> {
+    /// Packets that entered the overlay here.
+    pub originated: T,
+    pub relayed: T,
+    /// Packets that left the overlay here.
+    pub delivered: T,
+    /// Dropped because the next hop was on the packet's trail.
+    pub guard_drops: T,
+    pub no_route_drops: T,
+    /// Dropped because this node did not relay yet.
+    pub no_transit_drops: T,
+    pub ttl_drops: T,
+    /// Sent to this node, for an address that is not its own.
+    pub not_ours_drops: T,
+    /// For this node, from a source that the packet's ingress does not speak for.
+    pub source_drops: T,
+    /// For this node, but meant for one link.
+    pub link_local_drops: T,
+    /// Marked as congested beneath the tunnel, though the packet inside takes no such mark.
+    pub congestion_drops: T,
+    /// From outside the tunnel's present epoch.
+    pub stale_drops: T,
+    pub malformed_drops: T,
+    /// Datagrams that did not come from a peer's daemon over its tunnel.
+    pub stranger_drops: T,
+    /// Encrypted messages that were altered, or made with keys that this node does not have.
+    pub unauthentic_drops: T,
+    /// Encrypted messages that had come before.
+    pub replay_drops: T,
+    /// Our own encrypted messages, which the host routed into the overlay.
+    pub nested_drops: T,
+    /// Dropped because this node could not keep up with what arrived.
+    pub overload_drops: T,
+    /// Datagrams that arrived with a wrong UDP checksum.
+    pub checksum_drops: T,
+    /// Dropped by the queue in front of a full tunnel.
+    pub pace_drops: T,
+    /// They came in pieces, and one of those did not.
+    pub piece_drops: T,
+    /// Datagrams that the kernel would not take for a tunnel.
+    pub send_drops: T,
+    /// Reads from and writes to the TUN device that failed.
+    pub device_errors: T,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peer {
+    /// The peer's name, which unless it is encrypted or renamed is its interface.
+    pub interface: String,
+    pub state: PeerState,
+    pub neighbour_id: Option<u16>,
+    pub neighbour_name: Option<String>,
+    /// The same, or while the tunnel is down, the node that was last there.
+    #[serde(default)]
+    pub last_neighbour_name: Option<String>,
+    pub up_for_s: Option<f64>,
+    /// The nodes that it is the next hop to, and this node's detours that start on it.
+    #[serde(default)]
+    pub routes: usize,
+    #[serde(default)]
+    pub detours: usize,
+    pub distance_ms: Option<f64>,
+    /// Estimates of the distance each way. Nothing while half the round trip stands for both.
+    #[serde(default)]
+    pub out_ms: Option<f64>,
+    #[serde(default)]
+    pub back_ms: Option<f64>,
+    pub price_ms: Option<f64>,
+    pub queue_ms: f64,
+    #[serde(default)]
+    pub condition: neap_core::Condition,
+    /// 0 to 1.
+    pub loss: f64,
+    /// The neighbour's [`Status::host_delay_ms`].
+    #[serde(default)]
+    pub relay_delay_ms: f64,
+    pub load_mbit: f64,
+    pub capacity_mbit: Option<f64>,
+    /// Its load over its capacity, or that of its shared uplink if that is more.
+    #[serde(default)]
+    pub used: Option<f64>,
+    /// How often it has gone down since the daemon started.
+    #[serde(default)]
+    pub downs: u64,
+    /// The most that is let into the tunnel, while it is paced, and the packets dropped for that.
+    pub pace_mbit: Option<f64>,
+    #[serde(default)]
+    pub pace_drops: u64,
+    pub shunned_for_s: f64,
+    /// By either end.
+    #[serde(default)]
+    pub drained: bool,
+    #[serde(default)]
+    pub drained_here: bool,
+    /// The tunnel drops or fragments large datagrams, so those over this many bytes go in pieces.
+    pub size_limit: Option<usize>,
+    pub encryption: Option<Encryption>,
+    pub sent_packets: u64,
+    pub sent_bytes: u64,
+    pub received_packets: u64,
+    pub received_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Encryption {
+    pub public_key: String,
+    /// Where the peer was last heard from, or else where it is configured to be.
+    pub endpoint: Option<SocketAddr>,
+    /// Where another machine with the same key is calling from, and being turned away.
+    #[serde(default)]
+    pub duplicate: Option<SocketAddr>,
+    pub handshakes: u64,
+    pub handshake_age_s: Option<f64>,
+    /// The further WireGuard tunnels that carry this node's heavy traffic to the peer.
+    pub lanes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerState {
+    /// There is no interface of that name.
+    Missing,
+    /// The interface is down, or has no carrier.
+    Down,
+    /// The interface has no IPv6 link-local address, and took none.
+    NoAddress,
+    /// The endpoint's host name has no address.
+    Unresolved,
+    /// No neighbour answers.
+    Searching,
+    Up,
+}
+
+/// Another node, and how it is reached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Route {
+    pub id: u16,
+    /// Empty until the node's record arrives.
+    pub name: String,
+    /// The node's prefixes that this node accepts.
+    pub prefixes: Vec<IpNet>,
+    /// The node's prefixes that this node refuses.
+    pub refused: Vec<IpNet>,
+    /// Those that the node has lost its way to. They stay guarded.
+    #[serde(default)]
+    pub suspended: Vec<IpNet>,
+    pub metric_ms: Option<f64>,
+    /// The path crosses something that is drained or shunned.
+    #[serde(default)]
+    pub last_resort: bool,
+    /// One, or none if the node is unreachable.
+    pub next_hops: Vec<NextHop>,
+    /// The other paths that this node's own flows take.
+    #[serde(default)]
+    pub detours: Vec<Detour>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NextHop {
+    pub interface: String,
+    pub neighbour_id: u16,
+    #[serde(flatten)]
+    pub traffic: OwnTraffic,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Detour {
+    /// The peer that it leaves by.
+    pub interface: String,
+    /// The nodes after this one, by id and by name.
+    pub ids: Vec<u16>,
+    pub names: Vec<String>,
+    pub metric_ms: Option<f64>,
+    #[serde(flatten)]
+    pub traffic: OwnTraffic,
+}
+
+/// The running flows that enter the overlay at this node and take one path.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OwnTraffic {
+    pub flows: usize,
+    pub rate_mbit: f64,
+    /// Whether flows that begin now start on it.
+    pub takes_new_flows: bool,
+}
+
+/// What the daemon may say to a [`Request`].
+#[derive(Serialize)]
+#[serde(untagged)]
+pub enum Answer {
+    Status(Box<Status>),
+    Peers(Vec<Peer>),
+    Routes(Vec<Route>),
+    Explained(Box<Explanation>),
+    Flows(flows::Flows),
+    History(history::History),
+    Map(Arc<Findings>),
+    Recalled(errand::Recalled),
+    Measured(errand::Measured),
+    Links(Vec<neap_core::LinkId>),
+    Senders(errand::Senders),
+    Heirs(Vec<errand::Heir>),
+    Replies(Vec<errand::Replies>),
+    Known(Vec<u16>),
+    Turn(String),
+    /// Another node's answer to an errand.
+    Relayed(serde_json::Value),
+    Reloaded(Reloaded),
+    Drained(Drained),
+    Connections(Connections),
+    Forgotten(Forgotten),
+    Refused(Refusal),
+}
+
+impl Answer {
+    pub fn refused(why: impl Display) -> Self {
+        Self::Refused(Refusal { error: why.to_string() })
+    }
+}
+
+/// The answer to a request that the daemon will not serve.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    pub error: String,
+}

@@ -1,0 +1,210 @@
+//! The whole fleet as `neap map` shows it: every node, and each direction of every tunnel.
+
+mod findings;
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::findings::Findings;
+use crate::text::Plain;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FleetMap {
+    /// The name of the node that made it.
+    pub seen_from: String,
+    /// By site, and then by name.
+    pub nodes: Vec<Node>,
+    pub tunnels: Vec<Tunnel>,
+    /// Only if they were asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub flows: Vec<Flows>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub id: u16,
+    pub name: String,
+    /// As configured, or else going by its name.
+    pub site: String,
+    pub state: NodeState,
+    pub drained: bool,
+    #[serde(default)]
+    pub never_transit: bool,
+    pub host_delay_ms: f64,
+    pub metric_ms: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Up,
+    /// It has a route, and was not asked.
+    Reachable,
+    /// It has a route, but it or a node on the way runs an older release, or is being asked too often.
+    NotAnswering,
+    Unreachable,
+}
+
+/// One direction of a tunnel. The figures are missing if it is down, and all but the delay if its sender did not answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tunnel {
+    pub from_id: u16,
+    pub from: String,
+    /// The sender's number for the tunnel.
+    pub link: Option<u16>,
+    /// Missing if the tunnel has not been up since its sender started. `to` is then the peer's name.
+    pub to_id: Option<u16>,
+    pub to: String,
+    /// The sender's name for the tunnel, if it has several to that node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer: Option<String>,
+    /// With `peer`: the same in both directions of one tunnel, while it is up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<u16>,
+    pub down: bool,
+    pub lossy: bool,
+    /// It, or its uplink, has no room left to grant.
+    pub full: bool,
+    pub drained: bool,
+    pub shunned: bool,
+    pub delay_ms: Option<f64>,
+    /// The estimate for this direction, where the two are told apart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub out_ms: Option<f64>,
+    pub queue_ms: Option<f64>,
+    /// What it loses by itself, 0 to 1.
+    pub loss: Option<f64>,
+    /// The share of its load, or of its uplink's, that is over a measured capacity and so is dropped.
+    pub dropped: Option<f64>,
+    pub load_mbit: Option<f64>,
+    pub capacity_mbit: Option<f64>,
+    /// If not, the capacity is only what has been seen to pass.
+    pub measured: bool,
+    /// The sender's tunnels with the same number share one capacity.
+    pub uplink: Option<u16>,
+}
+
+/// Flows of about one size.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Flows {
+    pub from_id: u16,
+    pub to_id: u16,
+    pub count: u16,
+    /// Of all of them together.
+    pub rate_mbit: f64,
+    /// TCP or QUIC.
+    pub elastic: bool,
+}
+
+/// The kinds of trouble, the least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Trouble {
+    Full,
+    Lossy,
+    Down,
+}
+
+impl Trouble {
+    pub const ALL: [Self; 3] = [Self::Down, Self::Lossy, Self::Full];
+
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Full => "full",
+            Self::Lossy => "lossy",
+            Self::Down => "down",
+        }
+    }
+}
+
+impl Node {
+    pub fn is_missing(&self) -> bool {
+        matches!(self.state, NodeState::NotAnswering | NodeState::Unreachable)
+    }
+}
+
+impl Tunnel {
+    pub fn has(&self, trouble: Trouble) -> bool {
+        match trouble {
+            Trouble::Full => self.full,
+            Trouble::Lossy => self.lossy,
+            Trouble::Down => self.down,
+        }
+    }
+
+    /// The worst that it has.
+    pub fn trouble(&self) -> Option<Trouble> {
+        Trouble::ALL.into_iter().find(|&trouble| self.has(trouble))
+    }
+
+    /// The share of its load that does not arrive, for either reason.
+    pub fn lost(&self) -> Option<f64> {
+        Some(1.0 - (1.0 - self.loss?) * (1.0 - self.dropped.unwrap_or(0.0)))
+    }
+
+    /// The far node, with the sender's name for the tunnel if it has several there.
+    pub fn far_end(&self) -> String {
+        self.peer.as_ref().map_or_else(|| self.to.clone(), |peer| format!("{} ({peer})", self.to))
+    }
+
+    /// Its load as a share of a measured capacity.
+    pub fn used(&self) -> Option<f64> {
+        Some(self.load_mbit? / self.capacity_mbit.filter(|_| self.measured)?)
+    }
+}
+
+impl fmt::Display for Tunnel {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} > {}", Plain(&self.from), Plain(&self.far_end()))
+    }
+}
+
+impl FleetMap {
+    /// Keeps the nodes that have this name, id or site, and the tunnels with an end at one of them.
+    pub fn keep_place(&mut self, place: &str) -> Result<(), String> {
+        let is_there = |node: &Node| {
+            [&node.name, &node.site, &node.id.to_string()].iter().any(|it| it.eq_ignore_ascii_case(place))
+        };
+        let ids: BTreeSet<_> = self.nodes.iter().filter(|node| is_there(node)).map(|node| node.id).collect();
+        if ids.is_empty() {
+            return Err(format!(
+                "`{}` is no known node's name or id, nor a site; see `neap map`",
+                Plain(place)
+            ));
+        }
+        self.nodes.retain(|node| ids.contains(&node.id));
+        self.tunnels.retain(|it| ids.contains(&it.from_id) || it.to_id.is_some_and(|id| ids.contains(&id)));
+        Ok(())
+    }
+
+    /// Keeps the tunnels with any of these troubles. Nodes that gave no answer stay, as they may hide more.
+    pub fn keep_troubles(&mut self, troubles: &[Trouble]) {
+        self.tunnels.retain(|tunnel| troubles.iter().any(|&trouble| tunnel.has(trouble)));
+        self.nodes.retain(Node::is_missing);
+    }
+
+    /// Two sentences that count the nodes and tunnels, and those in trouble.
+    pub fn summary(&self) -> String {
+        let nodes = |state| self.nodes.iter().filter(|node| node.state == state).count();
+        let sites: BTreeSet<_> = self.nodes.iter().map(|node| &node.site).collect();
+        let tunnels = |trouble: Trouble| {
+            format!("{} {}", self.tunnels.iter().filter(|it| it.has(trouble)).count(), trouble.word())
+        };
+        let unasked = nodes(NodeState::Reachable) > 0;
+        format!(
+            "Nodes: {}, {} unreachable, {}. Sites: {}. Tunnel directions: {}, {}{}.",
+            self.nodes.len(),
+            nodes(NodeState::Unreachable),
+            if unasked {
+                "none asked".into()
+            } else {
+                format!("{} not answering", nodes(NodeState::NotAnswering))
+            },
+            sites.len(),
+            self.tunnels.len(),
+            Trouble::ALL.map(tunnels).join(", "),
+            if unasked { " at this node" } else { "" },
+        )
+    }
+}

@@ -1,0 +1,31 @@
+//! Aligned tables for a terminal, and the cells that several of them have.
+
+use comfy_table::{CellAlignment, Table, presets};
+use neap_api::text::Plain;
+
+/// A heading that starts with `>` is of a column of numbers, which are aligned to the right.
+pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING);
+    table.add_row(headings.map(|heading| heading.trim_start_matches('>')));
+    table.add_rows(rows.into_iter().map(|row| row.map(|cell| Plain(&cell).to_string())));
+    for (column, heading) in table.column_iter_mut().zip(headings) {
+        column.set_padding((0, 2));
+        if heading.starts_with('>') {
+            column.set_cell_alignment(CellAlignment::Right);
+        }
+    }
+    table.trim_fmt()
+}
+
+pub fn or_dash(text: Option<String>) -> String {
+    text.filter(|text| !text.is_empty()).unwrap_or_else(|| "-".into())
+}
+
+pub fn millis(ms: Option<f64>) -> String {
+    or_dash(ms.map(|ms| format!("{ms:.2} ms")))
+}
+
+pub fn mbit(mbit: Option<f64>) -> String {
+    or_dash(mbit.map(|mbit| format!("{mbit:.1} Mbit/s")))
+}

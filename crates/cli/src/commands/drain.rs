@@ -1,0 +1,336 @@
+//! `neap drain` and `neap undrain`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use neap_api::control::{self, Connections, Drained, Peer, Request, Status};
+use neap_api::text::Plain;
+
+use crate::io::{DISK_TIMEOUT, Socket, print, warn};
+use crate::map::shared::Shared;
+use crate::map::survey::{self, Verdict};
+use crate::map::turn::Turn;
+use crate::map::watch::Watch;
+use crate::tables;
+
+/// A drain is complete once nothing has passed for this long.
+const QUIET: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// A peer or its neighbour, as `neap peers` names them; without one, the whole node
+    peer: Option<String>,
+    /// Only the peer of that name, even if its neighbour has that name too, and further tunnels
+    #[arg(long, requires = "peer")]
+    only: bool,
+    /// The names that the daemon is given for it.
+    #[arg(skip)]
+    names: Vec<String>,
+    #[command(flatten)]
+    socket: Socket,
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Only say whether the traffic would fit elsewhere
+    #[arg(long, conflicts_with_all = ["force", "wait", "connections"])]
+    check: bool,
+    /// Drain without asking whether the traffic fits elsewhere
+    #[arg(long)]
+    force: bool,
+    /// Fail if traffic has not gone by then; with 0, do not wait
+    #[arg(long, value_name = "SECONDS", default_value_t = 15)]
+    wait: u32,
+    /// Then wait up to this long for connections to this node's anycast addresses to end
+    #[arg(long, value_name = "SECONDS", conflicts_with = "peer")]
+    connections: Option<u32>,
+}
+
+pub fn drain(mut args: Args) -> anyhow::Result<()> {
+    args.target.resolve()?;
+    let Args { ref target, check, force, wait, connections } = args;
+    let socket = &target.socket.socket;
+    let tell = |other: Plain<'_>| warn(format!("waiting for the drain of {other} to finish"));
+    let turn = (!force && !check)
+        .then(|| Turn::take(socket, target.names.first().map(String::as_str), tell))
+        .transpose()?;
+    let verdict = (!force).then(|| survey::drain(socket, &target.names, check)).transpose()?;
+    let Verdict { moved_mbit, unknown_mbit, obstacles, watch, shared } = verdict.unwrap_or_default();
+    if unknown_mbit > 0.0 {
+        warn(format!(
+            "{unknown_mbit:.1} Mbit/s of this node's own traffic is not counted, as its far ends did not say whether it would move"
+        ));
+    }
+    if !obstacles.is_empty() {
+        let outcome = if check { "" } else { "\nNothing has changed. To drain all the same, add --force." };
+        bail!("the traffic would not fit elsewhere:\n{}{outcome}", obstacles.join("\n"));
+    }
+    if check {
+        return print(&format!("the traffic would fit elsewhere: {moved_mbit:.1} Mbit/s would move"));
+    }
+
+    let (drained, tickets) = target.change(|peer, _| Request::Drain { peer })?;
+    turn.iter().for_each(|it| it.begin(wait == 0 && watch.is_some()));
+    // This is said at once, since the command may end early, and leave the drain in force.
+    if let Some(why) = &drained.unsaved {
+        warn(format!("the drain will not outlast a restart: {why}"));
+    }
+    let mut passage = Passage::new(target, Duration::from_secs(wait.into()))?;
+    let settle = |passage: &mut Passage<'_>| match wait {
+        0 => Ok("drained; traffic is moving away".into()),
+        _ => passage.settle(watch.as_ref(), &shared, &tickets),
+    };
+    let mut outcome = settle(&mut passage)?;
+    drop(turn);
+    if let Some(seconds) = connections {
+        await_connections(&target.socket, Duration::from_secs(seconds.into()), &mut passage)?;
+        if !passage.is_quiet() {
+            outcome = settle(&mut passage)?;
+        } else if wait > 0 {
+            passage.check_stranded(&shared)?;
+        }
+        outcome += "\nall connections to this node's anycast addresses have ended";
+    } else if target.peer.is_none()
+        && let Ok(Connections { open: open @ 1.., .. }) = target.socket.ask(&Request::Connections)
+    {
+        warn(format!("{} still open; `--connections SECONDS` waits for that to end", sockets(open)));
+    }
+    if let Some(why) = drained.unsaved.filter(|_| !force && drained.keeps_state) {
+        bail!("drained, but that will not outlast a restart: {why}\nTo accept that, add --force.");
+    }
+    print(&outcome)
+}
+
+fn sockets(open: usize) -> String {
+    let (plural, verb) = if open == 1 { ("", "is") } else { ("s", "are") };
+    format!("{open} TCP connection{plural} to this node's anycast addresses {verb}")
+}
+
+fn await_connections(socket: &Socket, wait: Duration, passage: &mut Passage<'_>) -> anyhow::Result<()> {
+    let started = Instant::now();
+    loop {
+        let left: Connections = socket.ask(&Request::Connections)?;
+        passage.look()?;
+        if left.have_ended() {
+            return Ok(());
+        }
+        match left.open {
+            _ if started.elapsed() < wait => std::thread::sleep(QUIET),
+            0 => bail!("drained, but after {wait:?} packets still come for this node's anycast addresses"),
+            open => bail!("drained, but after {wait:?} {} still open", sockets(open)),
+        }
+    }
+}
+
+fn neighbour(peer: &Peer) -> Option<&str> {
+    peer.neighbour_name.as_deref().or(peer.last_neighbour_name.as_deref())
+}
+
+fn key(peer: &Peer) -> Option<&str> {
+    Some(&peer.encryption.as_ref()?.public_key)
+}
+
+impl Target {
+    /// A peer may have its neighbour's name. Whoever gives that name may be about to work on either, so it stands for
+    /// every tunnel to the neighbour.
+    fn resolve(&mut self) -> anyhow::Result<()> {
+        let Some(name) = self.peer.as_deref().map(str::trim) else { return Ok(()) };
+        self.names = vec![name.into()];
+        let peers: Vec<Peer> = self.socket.ask(&Request::Peers)?;
+        let Some(named) = peers.iter().find(|it| it.interface == name) else {
+            ensure!(!self.only, "there is no peer `{}`; see `neap peers`", Plain(name));
+            return Ok(());
+        };
+        let to_node: Vec<_> = peers.iter().filter(|it| neighbour(it) == Some(name)).collect();
+        if self.only || to_node.is_empty() {
+            return Ok(());
+        }
+        // A tunnel that has never been up is known by its key.
+        let is_meant = |it: &Peer| match neighbour(it) {
+            Some(neighbour) => neighbour == name,
+            None => key(it).is_some() && to_node.iter().any(|known| key(known) == key(it)),
+        };
+        ensure!(
+            is_meant(named) || neighbour(named).is_none(),
+            "`{}` is a neighbour, and also a tunnel to another; add --only for that tunnel, or name the neighbour's",
+            Plain(name)
+        );
+        let others = peers.iter().filter(|it| it.interface != name && is_meant(it));
+        self.names.extend(others.map(|it| it.interface.clone()));
+        if self.names.len() > 1 {
+            let (name, count) = (Plain(name), self.names.len());
+            warn(format!(
+                "`{name}` stands for all {count} tunnels to that node; with --only it is the one of that name"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Drains or undrains, by a request for each name and its place. Gives the last answer, and each one's ticket.
+    fn change(
+        &self,
+        request: impl Fn(Option<String>, usize) -> Request,
+    ) -> anyhow::Result<(Drained, Vec<Option<u64>>)> {
+        let requests = (0..self.names.len().max(1)).map(|at| request(self.names.get(at).cloned(), at));
+        let answers: Vec<_> = requests.map(|it| self.request(&it)).collect();
+        // One that is refused, as for a drain of the far end's, keeps none of the others from being made.
+        let mut answers = answers.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let tickets = answers.iter().map(|it| it.ticket).collect();
+        Ok((answers.pop().expect("there is a request"), tickets))
+    }
+
+    fn request(&self, request: &Request) -> anyhow::Result<Drained> {
+        let began = Instant::now();
+        control::ask(&self.socket.socket, request, DISK_TIMEOUT).or_else(|error| {
+            ensure!(
+                began.elapsed() < DISK_TIMEOUT,
+                "the daemon or its disk does not answer, and the node may be drained or not; see `neap status`"
+            );
+            Err(error.into())
+        })
+    }
+
+    /// The running count of the packets that have passed. It only reads, and fails unless the drain is in force.
+    fn packets(&self) -> anyhow::Result<u64> {
+        let (drained, packets) = match self.names.first().map(String::as_str) {
+            None => {
+                self.socket.ask(&Request::Status).map(|it: Status| (it.drained, it.counters.data.relayed))?
+            }
+            Some(name) => {
+                let peers: Vec<Peer> = self.socket.ask(&Request::Peers)?;
+                let is_peer = peers.iter().any(|it| it.interface == name);
+                let is_called = |it: &&Peer| match is_peer {
+                    true => self.names.contains(&it.interface),
+                    false => [&it.neighbour_name, &it.last_neighbour_name]
+                        .iter()
+                        .any(|it| it.as_deref() == Some(name)),
+                };
+                let called: Vec<_> = peers.iter().filter(is_called).collect();
+                let packets = called.iter().map(|it| it.sent_packets + it.received_packets).sum();
+                (!called.is_empty() && called.iter().all(|it| it.drained_here), packets)
+            }
+        };
+        ensure!(drained, "it was undrained meanwhile, so it is not drained");
+        Ok(packets)
+    }
+}
+
+/// What passes the drained node or tunnel.
+struct Passage<'a> {
+    target: &'a Target,
+    wait: Duration,
+    began: Instant,
+    packets: u64,
+    /// When the count was last seen to have changed.
+    last_packet: Instant,
+}
+
+impl<'a> Passage<'a> {
+    fn new(target: &'a Target, wait: Duration) -> anyhow::Result<Self> {
+        let now = Instant::now();
+        Ok(Self { target, wait, began: now, packets: target.packets()?, last_packet: now })
+    }
+
+    /// Says whether anything has passed since the last look.
+    fn look(&mut self) -> anyhow::Result<bool> {
+        let latest = self.target.packets()?;
+        let has_passed = std::mem::replace(&mut self.packets, latest) != latest;
+        if has_passed {
+            self.last_packet = Instant::now();
+        }
+        Ok(has_passed)
+    }
+
+    fn is_quiet(&self) -> bool {
+        self.last_packet.elapsed() >= QUIET
+    }
+
+    fn is_late(&self) -> bool {
+        self.last_packet - self.began > self.wait
+    }
+
+    /// Returns once no traffic has passed from before a look at the fleet until after it. Traffic that finds no other
+    /// way comes back, as what is drained is a last resort.
+    fn settle(
+        &mut self,
+        watch: Option<&Watch>,
+        shared: &Shared,
+        tickets: &[Option<u64>],
+    ) -> anyhow::Result<String> {
+        loop {
+            while !self.is_quiet() && !self.is_late() {
+                std::thread::sleep(LOOK_EVERY);
+                self.look()?;
+            }
+            if let Some(watch) = watch {
+                let is_early = self.began.elapsed() < watch.moves_until;
+                self.check_harm(watch, tickets)?;
+                if is_early {
+                    // A packet is dated by the look that finds it, and the second watch ends after the usual wait.
+                    self.look()?;
+                    while self.began.elapsed() < watch.moves_until {
+                        std::thread::sleep(LOOK_EVERY);
+                        self.look()?;
+                    }
+                    self.check_harm(watch, tickets)?;
+                }
+            }
+            self.check_stranded(shared)?;
+            let is_back = self.look()?;
+            let wait = self.wait;
+            ensure!(
+                !self.is_late(),
+                "drained, but traffic still passes after {wait:?}, and may have no other way"
+            );
+            if !is_back {
+                let took = (self.last_packet - self.began).as_secs_f64();
+                return Ok(format!("drained; the last packet passed after {took:.1} s"));
+            }
+        }
+    }
+
+    /// A shared prefix's traffic is delivered here and not relayed, so only its senders know whether it is back.
+    fn check_stranded(&self, shared: &Shared) -> anyhow::Result<()> {
+        let stranded = shared.stranded(&self.target.socket.socket);
+        let stranded = stranded.context("drained, but cannot tell how the traffic fares")?.join("\n");
+        ensure!(stranded.is_empty(), "drained, but traffic still needs this node:\n{stranded}");
+        Ok(())
+    }
+
+    /// Takes back what this command changed, if the traffic that went elsewhere is being lost.
+    fn check_harm(&self, watch: &Watch, tickets: &[Option<u64>]) -> anyhow::Result<()> {
+        let is_back = || self.target.packets().is_ok_and(|it| it != self.packets);
+        let harm = watch.lasting_harm(&self.target.socket.socket, is_back);
+        let harm = harm.context("drained, but cannot tell how the traffic fares")?.join("\n");
+        if harm.is_empty() {
+            return Ok(());
+        }
+        let (undone, _) = self.target.change(|peer, at| Request::Undrain { peer, ticket: tickets[at] })?;
+        undone.unsaved.iter().for_each(|why| warn(format!("the drain may be back after a restart: {why}")));
+        let outcome = match self.target.packets() {
+            Ok(_) => "The drain stays, as another command has asked for it too. `neap undrain` ends it.",
+            Err(_) => "The drain has been undone. To keep it, add --force.",
+        };
+        bail!("the traffic did not fit elsewhere after all:\n{harm}\n{outcome}")
+    }
+}
+
+pub fn undrain(mut target: Target) -> anyhow::Result<()> {
+    target.resolve()?;
+    // A tunnel that only its far end has drained is refused. That is a failure only if none is ours to undrain.
+    let peers: Vec<Peer> = target.socket.ask(&Request::Peers)?;
+    let is_ours = |name: &String| peers.iter().any(|it| it.interface == *name && it.drained_here);
+    if target.names.iter().any(is_ours) {
+        target.names.retain(is_ours);
+    }
+    let (undrained, _) = target.change(|peer, _| Request::Undrain { peer, ticket: None })?;
+    if let Some(why) = undrained.unsaved {
+        ensure!(!undrained.keeps_state, "undrained, but the drain may be back after a restart: {why}");
+        warn(format!("the drain may be back after a restart: {why}"));
+    }
+    let socket = target.socket;
+    print(&tables::undrained(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
+}

@@ -1,0 +1,151 @@
+//! The commands that an operator types, other than those that start the daemon.
+
+mod drain;
+mod history;
+mod map;
+mod measure;
+
+use std::path::PathBuf;
+
+use clap::Subcommand;
+use neap_api::control::flows::{self, Sender};
+use neap_api::control::{Explanation, Forgotten, Reloaded, Request, metrics};
+use neap_config::{Config, fleet};
+
+use crate::io::{File, Query, Socket, print, warn};
+use crate::tables;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Validate a configuration and exit
+    Check(File),
+    /// Make a private key, unless the file exists, and print its public key
+    Keygen {
+        /// The private key's file
+        #[arg(default_value = "/etc/neap/private.key")]
+        file: PathBuf,
+    },
+    /// Show this node's state and counters
+    Status(Query),
+    /// Show each tunnel and the neighbour at its far end
+    Peers(Query),
+    /// Show every other node and the way to it
+    Routes(Query),
+    /// Show the path to a destination, the alternatives and the recent changes
+    Why {
+        /// A node's name or id, an address, or a flow's address and port
+        destination: String,
+        #[command(flatten)]
+        sender: Sender,
+        /// Leave out the path, which takes a round trip to learn
+        #[arg(long)]
+        local: bool,
+        #[command(flatten)]
+        query: Query,
+    },
+    /// Show the heaviest flows that enter here, and whose traffic this node relays
+    Flows {
+        /// Only those to this node, address, or address and port
+        destination: Option<String>,
+        #[command(flatten)]
+        sender: Sender,
+        /// Only those that leave by this peer
+        #[arg(long, value_name = "PEER")]
+        tunnel: Option<String>,
+        /// Show so many of each
+        #[arg(long, value_name = "COUNT", default_value_t = 20)]
+        limit: usize,
+        #[command(flatten)]
+        query: Query,
+    },
+    /// Show what happened to this node's routes and tunnels, or on the way to a destination and back
+    History(history::Args),
+    /// Show every node and tunnel of the fleet, with their present load and loss
+    Map(map::Args),
+    /// Find the capacity of any tunnel now, in both directions
+    Measure(measure::Args),
+    /// Print the Prometheus metrics
+    Metrics(Socket),
+    /// Read the configuration again; a bad one leaves the running one in force
+    Reload(Query),
+    /// Move transit traffic away from this node, or all traffic off one tunnel, if it fits elsewhere
+    Drain(drain::Args),
+    /// Let traffic back onto this node, or onto one tunnel
+    Undrain(drain::Target),
+    /// Stop refusing traffic for the prefixes of a node that is gone, on this host
+    Forget {
+        /// An unreachable node's name or id, or a prefix that is still guarded
+        node: String,
+        #[command(flatten)]
+        query: Query,
+    },
+    /// Write every node's configuration from one inventory
+    Fleet {
+        /// The nodes, sites and tunnels; the ids that they get are kept in INVENTORY.ids
+        inventory: PathBuf,
+        /// The directory that gets a NAME.toml for each node
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+}
+
+pub fn execute(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Check(file) => {
+            let config = Config::load(&file.config)?;
+            config.warnings().iter().for_each(warn);
+            let Config { name, id, peers, .. } = config;
+            print(&format!(
+                "{} is valid: node {name}, id {id}, peers: {}",
+                file.config.display(),
+                peers.len()
+            ))
+        }
+        Command::Keygen { file } => print(&neap_config::keys::keygen(&file)?.to_string()),
+        Command::Status(query) => query.show(&Request::Status, |status| tables::status(&status)),
+        Command::Peers(query) => query.show(&Request::Peers, |peers: Vec<_>| tables::peers(&peers)),
+        Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),
+        Command::Why { destination, sender, local, query } => why(&destination, &sender, local, &query),
+        Command::Flows { destination, sender, tunnel, limit, query } => {
+            let request = Request::Flows(flows::Query { destination, sender, tunnel, limit: Some(limit) });
+            query.show(&request, |flows| tables::flows(&flows))
+        }
+        Command::History(args) => history::history(args),
+        Command::Map(args) => map::map(&args),
+        Command::Measure(args) => measure::measure(&args),
+        Command::Metrics(socket) => {
+            print(&metrics::render(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
+        }
+        Command::Reload(query) => query.show(&Request::Reload, |Reloaded { changes }| {
+            if changes.is_empty() { "nothing changed".into() } else { changes.join("\n") }
+        }),
+        Command::Drain(args) => drain::drain(args),
+        Command::Undrain(target) => drain::undrain(target),
+        Command::Forget { node, query } => query.show(&Request::Forget { node }, |Forgotten { prefixes }| {
+            let lines =
+                prefixes.iter().map(|prefix| format!("\n{prefix} now follows the host's other routes"));
+            lines.fold("forgotten".into(), |all, line| all + &line)
+        }),
+        Command::Fleet { inventory, out } => {
+            let mut warnings = Vec::new();
+            let fleet::Written { new, changed, unchanged, removed } =
+                fleet::write(&inventory, &out, &mut warnings)?;
+            warnings.iter().for_each(warn);
+            print(&format!("{new} new, {changed} changed, {unchanged} unchanged, {removed} removed"))
+        }
+    }
+}
+
+/// What the node knows itself is shown at once, while the path is being asked for.
+fn why(destination: &str, sender: &Sender, local: bool, query: &Query) -> anyhow::Result<()> {
+    let request = |local| Request::Why { destination: destination.into(), local, sender: sender.clone() };
+    if query.json || local {
+        return query.show(&request(local), |why| tables::why(&why));
+    }
+    let known: Explanation = query.socket.ask(&request(true))?;
+    print(&tables::why(&known))?;
+    if known.paths.is_empty() {
+        return Ok(());
+    }
+    query.show(&request(false), |why| format!("\n{}", tables::paths(&why)))
+}

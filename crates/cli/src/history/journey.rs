@@ -1,0 +1,219 @@
+//! Follows traffic to a destination and back as it went at the time, and gathers what each node on the way remembers.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use ipnet::IpNet;
+use jiff::Timestamp;
+use neap_api::control::errand::{self, Errand, Recall, Recalled, Traffic};
+use neap_api::control::history::{Direction, Entry, Event, Named, Query};
+use neap_api::control::{self, DEFAULT_TIMEOUT, Explanation, Request, Route, Status};
+use serde::{Deserialize, Serialize};
+
+/// Enough for the longest path each way. A long time may have seen more paths than that.
+const MOST_QUESTIONS: usize = 256;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Journey {
+    /// The earliest first.
+    pub along: Vec<Sighting>,
+    /// What is missing from that, in words.
+    pub gaps: Vec<String>,
+}
+
+/// An entry of some node's history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub at: Named,
+    /// Which of the two ways it bears on, unless it is both.
+    pub way: Option<Direction>,
+    /// It is from before the time that was asked about, and still held at its start.
+    pub standing: bool,
+    /// It is of a kind that slows or loses traffic.
+    pub trouble: bool,
+    #[serde(flatten)]
+    pub entry: Entry,
+}
+
+/// A question for the node of a name.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Visit {
+    node: String,
+    way: Direction,
+    traffic: Traffic,
+    /// The traffic had left this way before, so only what stood at the start matters.
+    former: bool,
+}
+
+struct Walk<'a> {
+    socket: &'a Path,
+    query: &'a Query,
+    /// This one first.
+    nodes: Vec<Named>,
+    visited: BTreeSet<Visit>,
+    /// Each with the nodes that are thought to come after it, in case it does not answer.
+    pending: Vec<(Visit, Vec<String>)>,
+    journey: Journey,
+}
+
+/// `today` says who serves the destination now. A node that is long gone has only the name in `dest`.
+pub fn follow(
+    socket: &Path,
+    query: &Query,
+    dest: &str,
+    today: Option<&Explanation>,
+) -> Result<Journey, control::Error> {
+    let dest = today.map_or(dest, |it| &it.name);
+    let prefix = today.and_then(|it| IpNet::new(it.address?, it.prefix?.prefix_len()).ok());
+    let me: Status = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
+    let others: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
+    let others = others.into_iter().map(|it| Named { id: it.id, name: it.name });
+    let nodes = [Named { id: me.id, name: me.name.clone() }].into_iter().chain(others).collect();
+    let (visited, pending, journey) = Default::default();
+    let mut walk = Walk { socket, query, nodes, visited, pending, journey };
+    let first = prefix.map_or(Traffic::Leaving, Traffic::ToPrefix);
+    let first = Visit { node: me.name.clone(), way: Direction::Out, traffic: first, former: false };
+    let recalled = walk.ask(&first, me.id)?;
+    walk.note(&first, walk.nodes[0].clone(), &recalled);
+    let mut servers = Some(recalled.servers).filter(|it| !it.is_empty()).unwrap_or_else(|| vec![dest.into()]);
+    // A connection stays with its node for as long as that announces the address.
+    servers.extend(recalled.earlier_servers);
+    for server in &servers {
+        for id in walk.called(server).into_iter().map(|it| it.id) {
+            walk.plan(Visit { traffic: Traffic::Entering(id), ..first.clone() }, &[]);
+        }
+        let back = Visit {
+            node: server.clone(),
+            way: Direction::Back,
+            traffic: Traffic::Entering(me.id),
+            former: false,
+        };
+        walk.plan(back, &[]);
+    }
+    while !walk.pending.is_empty() {
+        walk.advance();
+    }
+    let mut journey = walk.journey;
+    journey.along.sort_by_key(|it| it.entry.time);
+    if let Some(since) = query.since.filter(|&since| since > Timestamp::now()) {
+        journey.gaps =
+            vec![format!("{} has not come yet; check the date and the zone.", since.strftime("%F %T UTC"))];
+    }
+    journey.gaps.sort();
+    journey.gaps.dedup();
+    Ok(journey)
+}
+
+impl Walk<'_> {
+    fn called(&self, name: &str) -> Vec<Named> {
+        self.nodes.iter().filter(|it| it.name == name).cloned().collect()
+    }
+
+    fn plan(&mut self, visit: Visit, rest: &[String]) {
+        if self.visited.len() >= MOST_QUESTIONS {
+            self.journey
+                .gaps
+                .push("The traffic took too many paths to follow them all; narrow the time.".into());
+        } else if self.visited.insert(visit.clone()) {
+            self.pending.push((visit, rest.into()));
+        }
+    }
+
+    fn ask(&self, visit: &Visit, id: u16) -> Result<Recalled, control::Error> {
+        let Query { since, until, limit, .. } = *self.query;
+        let (until, limit) = if visit.former { (since, 0) } else { (until, limit.unwrap_or(usize::MAX)) };
+        let recall = Recall { since, until, now: Timestamp::now(), traffic: visit.traffic.clone(), limit };
+        errand::ask(self.socket, Some(id), Errand::Recall(recall))
+    }
+
+    /// Asks all the nodes that are pending, and plans the visits to the next ones.
+    fn advance(&mut self) {
+        let mut questions = Vec::new();
+        for (visit, rest) in std::mem::take(&mut self.pending) {
+            let nodes = self.called(&visit.node);
+            if nodes.is_empty() {
+                self.journey.gaps.push(format!("Nothing from {}: it is no longer known.", visit.node));
+                self.pass(&visit, &rest);
+            }
+            questions.extend(nodes.into_iter().map(|node| (node, visit.clone(), rest.clone())));
+        }
+        let answers = errand::for_each(&questions, |(node, visit, _)| self.ask(visit, node.id));
+        for ((node, visit, rest), answer) in questions.into_iter().zip(answers) {
+            match answer {
+                Ok(recalled) => {
+                    self.note(&visit, node, &recalled);
+                    recalled.next_hops.iter().for_each(|path| self.pass(&visit, path));
+                    recalled.detours.iter().for_each(|path| self.cross(&visit, path, false));
+                    recalled.former.iter().for_each(|path| self.cross(&visit, path, true));
+                }
+                Err(why) => {
+                    self.journey.gaps.push(format!("Nothing from {}: {why}.", node.name));
+                    self.pass(&visit, &rest);
+                }
+            }
+        }
+    }
+
+    /// Goes on by the vector, to the first node of the path. Both ends are asked as ingresses anyway.
+    fn pass(&mut self, from: &Visit, path: &[String]) {
+        if let (Traffic::Entering(dest) | Traffic::Passing(dest), [next, rest @ ..]) = (&from.traffic, path)
+            && self.called(next).iter().all(|it| it.id != *dest)
+        {
+            self.plan(Visit { node: next.clone(), traffic: Traffic::Passing(*dest), ..from.clone() }, rest);
+        }
+    }
+
+    /// Visits each node of a path that is given whole. Of a path that stops short, the last is asked about itself.
+    fn cross(&mut self, from: &Visit, path: &[String], former: bool) {
+        let owners = [&from.node].into_iter().chain(path);
+        let crossings = path.iter().cloned().map(Traffic::Crossing).chain([Traffic::Leaving]);
+        for (node, traffic) in owners.zip(crossings) {
+            self.plan(Visit { node: node.clone(), way: from.way, traffic, former }, &[]);
+        }
+    }
+
+    fn note(&mut self, visit: &Visit, at: Named, recalled: &Recalled) {
+        if !visit.former {
+            let unsaid = ["runs an older release, which does not say what its history lacks".into()];
+            let gaps = recalled.gaps.as_deref().unwrap_or(&unsaid);
+            self.journey.gaps.extend(gaps.iter().map(|gap| format!("{} {gap}.", at.name)));
+        }
+        if recalled.earlier > 0 && !visit.former {
+            self.journey.gaps.push(format!("{} has earlier entries too; narrow the time.", at.name));
+        }
+        let standing = recalled.standing.iter().map(|it| (it, true));
+        for (entry, standing) in standing.chain(recalled.entries.iter().map(|it| (it, false))) {
+            // Both ways pass through the hosts at the ends.
+            let is_an_end = matches!(visit.traffic, Traffic::Entering(_)) && entry.is_general();
+            let (way, along) = (Some(visit.way).filter(|_| !is_an_end), &mut self.journey.along);
+            match along.iter_mut().find(|it| it.at == at && it.entry == *entry) {
+                Some(seen) => seen.way = seen.way.filter(|_| seen.way == way),
+                None => {
+                    // A drain spares the node's own traffic.
+                    let is_spared = is_an_end && matches!(entry.event, Event::Drain { .. });
+                    let trouble = entry.event.is_trouble() && !is_spared;
+                    along.push(Sighting { at: at.clone(), way, standing, trouble, entry: entry.clone() });
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_does_not_say_what_its_history_lacks_gives_no_all_clear() {
+        let gaps = |answer: &str| {
+            let (nodes, visited, pending, journey) = Default::default();
+            let (socket, query) = (Path::new(""), &Query::default());
+            let mut walk = Walk { socket, query, nodes, visited, pending, journey };
+            let visit =
+                Visit { node: "b".into(), way: Direction::Out, traffic: Traffic::Leaving, former: false };
+            walk.note(&visit, Named { id: 2, name: "b".into() }, &serde_json::from_str(answer).unwrap());
+            walk.journey.gaps.len()
+        };
+        assert_eq!([r#"{"entries":[]}"#, r#"{"entries":[],"gaps":[]}"#].map(gaps), [1, 0]);
+    }
+}

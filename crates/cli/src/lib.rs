@@ -1,0 +1,11 @@
+//! The operator's commands. They reach a daemon only through its control socket.
+
+pub mod columns;
+mod commands;
+pub mod history;
+pub mod html;
+pub mod io;
+pub mod map;
+pub mod tables;
+
+pub use commands::{Command, execute};

@@ -1,0 +1,18 @@
+//! What the commands make of the map of the fleet: tables, a page, a scenario, and the checks of a drain.
+
+mod export;
+pub mod fit;
+mod later;
+mod layout;
+mod page;
+pub mod shared;
+pub mod survey;
+mod table;
+pub mod turn;
+pub mod watch;
+
+pub use neap_api::map::{Findings, FleetMap, Flows, Node, NodeState, Trouble, Tunnel};
+
+pub use self::export::{Exported, Guess, export, scenario_names};
+pub use self::page::page;
+pub use self::table::tables;

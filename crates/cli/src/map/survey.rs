@@ -1,0 +1,262 @@
+//! A client's questions about the fleet's room: it takes censuses, and has tunnels measured where they say too little.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use neap_api::control::errand::{self, Errand, Measured, Senders};
+use neap_api::control::{self, DEFAULT_TIMEOUT, Error, Request, Status};
+use neap_api::text::Plain;
+
+use super::fit::{Demand, Drain, Fit, Shortage};
+use super::later::Later;
+use super::shared::{Handover, Shared, handover};
+use super::watch::Watch;
+use super::{FleetMap, NodeState, Tunnel};
+use crate::columns::mbit;
+
+/// A census ends within 10 s, and may have to wait for two others.
+const CENSUS_TIMEOUT: Duration = Duration::from_secs(35);
+/// Each round measures the paths that the one before has left as the best hope.
+const MOST_ROUNDS: usize = 8;
+/// A tunnel is measured this far beyond what it needs, as the traffic is read anew afterwards.
+const MARGIN: f64 = 1.2;
+/// A line may have slowed since it was last measured. So many of those that would gain the most are measured again.
+const MOST_REMEASURED: usize = 32;
+/// How long a node that takes no errands is given to measure.
+const QUERY_TAKES: Duration = Duration::from_millis(1500);
+/// So many of the heaviest senders stand for all, at this node and at another, whose answer must be short.
+const OWN_SENDERS: usize = 2000;
+pub(super) const FAR_SENDERS: usize = 400;
+/// Traffic that has just changed its path counts on both for about this long. So a shortage stands only once two looks
+/// that far apart agree on its load, within this share.
+const RATES_LAG: Duration = Duration::from_secs(1);
+const AGREE: f64 = 0.1;
+pub(super) const MOST_LISTED: usize = 10;
+const LATER: &str = "That includes traffic which would go over to another node of its prefix later, as that is then the \
+                     nearest, or as its present one is drained and will stop.";
+
+/// A tunnel's sender and link.
+pub(super) type Key = (u16, Option<u16>);
+
+#[derive(Default)]
+pub struct Verdict {
+    pub moved_mbit: f64,
+    /// The node's own traffic of which it is not known whether it would move.
+    pub unknown_mbit: f64,
+    /// Why the traffic would not fit, in words.
+    pub obstacles: Vec<String>,
+    /// What to look out for once it is drained, if any traffic is to move or may have moved already.
+    pub watch: Option<Watch>,
+    /// The prefixes that the node gives up, whose traffic must not come back.
+    pub shared: Shared,
+}
+
+pub(super) fn key(tunnel: &Tunnel) -> Key {
+    (tunnel.from_id, tunnel.link)
+}
+
+pub fn census(socket: &Path, flows: bool) -> Result<FleetMap, Error> {
+    control::ask(socket, &Request::Map { local: false, flows }, CENSUS_TIMEOUT)
+}
+
+/// Has each tunnel measured up to its rate. A node does one at a time.
+pub fn measure<'a>(
+    socket: &Path,
+    wanted: &[(&'a Tunnel, f64)],
+) -> Vec<(&'a Tunnel, Result<Measured, Error>)> {
+    let mut by_sender = BTreeMap::<_, Vec<_>>::new();
+    wanted.iter().for_each(|it| by_sender.entry(it.0.from_id).or_default().push(*it));
+    let one = |&(tunnel, up_to_mbit): &(&'a Tunnel, f64)| {
+        let link = tunnel.link.ok_or_else(|| Error::Refused("the daemon is of an older release".into()));
+        (
+            tunnel,
+            link.and_then(|link| {
+                errand::ask(socket, Some(tunnel.from_id), Errand::Measure { link, up_to_mbit })
+            }),
+        )
+    };
+    let senders: Vec<_> = by_sender.into_values().collect();
+    errand::for_each(&senders, |tunnels| Vec::from_iter(tunnels.iter().map(one)))
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+/// The places in the map of both directions of the tunnels that this node's peer, or neighbour, of that name stands for.
+pub fn tunnels_called(socket: &Path, map: &FleetMap, me: u16, peer: &str) -> Result<BTreeSet<usize>, Error> {
+    let links: Vec<u16> = errand::ask(socket, None, Errand::Links { peer: peer.into() })?;
+    let is_out = |it: &Tunnel| it.from_id == me && it.link.is_some_and(|link| links.contains(&link));
+    let far_ends: Vec<_> = map.tunnels.iter().filter(|it| is_out(it)).map(|it| (it.to_id, it.key)).collect();
+    // Where the two ends cannot be paired, every tunnel back may be the one.
+    let is_back = |it: &Tunnel| {
+        let is_it = |&(far, key): &(Option<u16>, Option<u16>)| {
+            far == Some(it.from_id) && key.zip(it.key).is_none_or(|(ours, theirs)| ours == theirs)
+        };
+        it.to_id == Some(me) && far_ends.iter().any(is_it)
+    };
+    Ok((0..map.tunnels.len()).filter(|&at| is_out(&map.tunnels[at]) || is_back(&map.tunnels[at])).collect())
+}
+
+fn leaving(tunnel: usize, ends @ [from, to]: [u16; 2], mbit: f64) -> Demand {
+    Demand { tunnel: Some(tunnel), from, to, becomes: ends, mbit }
+}
+
+fn spread(map: &FleetMap, owner: u16, senders: &Senders) -> Vec<Demand> {
+    let own = map.tunnels.iter().enumerate().filter(|it| it.1.from_id == owner);
+    let places: BTreeMap<_, _> = own.map(|(at, it)| (it.link, at)).collect();
+    let scale = senders.mbit / senders.listed.iter().map(|it| it.mbit).sum::<f64>();
+    let demand =
+        |it: &errand::Sender| Some(leaving(*places.get(&Some(it.link))?, [it.from, it.to], it.mbit * scale));
+    senders.listed.iter().filter_map(demand).collect()
+}
+
+fn relayed(socket: &Path) -> Result<Senders, Error> {
+    errand::ask(socket, None, Errand::Senders { link: None, limit: OWN_SENDERS })
+}
+
+/// If a tunnel's sender does not say whose its load is, all of that must get from one end to the other.
+fn crossing(socket: &Path, map: &FleetMap, me: u16, tunnels: &BTreeSet<usize>) -> Vec<Demand> {
+    let of_tunnel = |&tunnel: &usize| {
+        let it = &map.tunnels[tunnel];
+        let limit = if it.from_id == me { OWN_SENDERS } else { FAR_SENDERS };
+        let senders = Errand::Senders { link: it.link, limit };
+        match (errand::ask(socket, Some(it.from_id), senders), it.to_id.zip(it.load_mbit)) {
+            (Ok(senders), _) => spread(map, it.from_id, &senders),
+            (Err(_), load) => Vec::from_iter(load.map(|(to, mbit)| leaving(tunnel, [it.from_id, to], mbit))),
+        }
+    };
+    tunnels.iter().flat_map(of_tunnel).collect()
+}
+
+/// Finds out whether the traffic of this node, or of the tunnels of any `peers`, fits elsewhere. What is drained already is only
+/// to be watched, unless the question is asked `anyway`.
+pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, Error> {
+    let status @ Status { id: me, drained, .. } = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
+    let shared = if peers.is_empty() { Shared::ask(socket, &status)? } else { Shared::default() };
+    if peers.is_empty() && drained && !anyway {
+        let watch = Watch::new(census(socket, false)?, Drain::Node(me), &[], true);
+        return Ok(Verdict { watch: Some(watch), shared, ..Verdict::default() });
+    }
+    if peers.is_empty() && shared.is_empty() && relayed(socket)?.listed.is_empty() {
+        return Ok(Verdict::default());
+    }
+    // The capacity that each tunnel has been asked to show. It is 0 for one that was only measured again.
+    let mut asked = BTreeMap::<Key, f64>::new();
+    // The capacity that has just been found, where that is exact.
+    let mut found = BTreeMap::<Key, f64>::new();
+    let (mut last_load, mut handed_over, mut may_remeasure) = (0.0, None, MOST_REMEASURED);
+    let mut later = None;
+    for round in 1.. {
+        let mut map = census(socket, true)?;
+        for it in map.tunnels.iter_mut().filter(|it| it.uplink.is_none()) {
+            if let Some(&mbit) = found.get(&key(it)).filter(|&&mbit| Some(mbit) < it.capacity_mbit) {
+                (it.capacity_mbit, it.measured) = (Some(mbit), true);
+            }
+        }
+        let Handover { demands: handed, unknown_mbit, stranded } =
+            handed_over.get_or_insert_with(|| handover(socket, &map, &shared));
+        if !stranded.is_empty() {
+            return Ok(Verdict { obstacles: stranded.clone(), ..Verdict::default() });
+        }
+        let mut has_begun = false;
+        let (drain, demands) = match peers {
+            [] => (Drain::Node(me), [spread(&map, me, &relayed(socket)?), handed.clone()].concat()),
+            peers => {
+                let mut tunnels = BTreeSet::new();
+                for peer in peers {
+                    tunnels.extend(tunnels_called(socket, &map, me, peer)?);
+                }
+                let moves = anyway || tunnels.iter().any(|&it| !map.tunnels[it].drained);
+                has_begun = tunnels.iter().any(|&it| map.tunnels[it].drained);
+                let demands = if moves { crossing(socket, &map, me, &tunnels) } else { Vec::new() };
+                (Drain::Tunnels(tunnels), demands)
+            }
+        };
+        let is_settled = |it: &Tunnel| {
+            round == MOST_ROUNDS
+                || asked.get(&key(it)).is_some_and(|&mbit| mbit > 0.0 && it.capacity_mbit < Some(mbit))
+        };
+        let later = match &mut later {
+            Some(later) => later,
+            none if demands.is_empty() && shared.is_empty() => none.insert(Later::default()),
+            none => none.insert(Later::ask(socket, &map, (me, &status.prefixes), &drain, &demands)?),
+        };
+        let fit = later.fit(&map, &drain, &demands, is_settled);
+        let short = fit.shortages.iter().map(|it| (&map.tunnels[it.tunnel], it.needed_mbit * MARGIN));
+        let wanted: Vec<_> = short.filter(|it| !is_settled(it.0)).collect();
+        let takers = fit.takers.iter().map(|&(tunnel, mbit)| (&map.tunnels[tunnel], mbit * MARGIN));
+        let is_old = |(it, _): &(&Tunnel, f64)| {
+            !asked.contains_key(&key(it)) && wanted.iter().all(|other| key(other.0) != key(it))
+        };
+        let old: Vec<_> =
+            takers.filter(is_old).take(if round < MOST_ROUNDS { may_remeasure } else { 0 }).collect();
+        may_remeasure -= old.len();
+        if wanted.is_empty() && old.is_empty() || !fit.stranded.is_empty() {
+            let shortages: Vec<_> =
+                fit.shortages.iter().filter(|it| is_settled(&map.tunnels[it.tunnel])).copied().collect();
+            let load: f64 = shortages.iter().map(|it| it.load_mbit).sum();
+            if (load - std::mem::replace(&mut last_load, load)).abs() > AGREE * load && round < MOST_ROUNDS {
+                std::thread::sleep(RATES_LAG);
+                continue;
+            }
+            let mut obstacles = obstacles(&map, &Fit { shortages, ..fit });
+            obstacles.extend((!obstacles.is_empty() && !later.is_empty()).then(|| LATER.into()));
+            return Ok(Verdict {
+                moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
+                unknown_mbit: *unknown_mbit,
+                obstacles,
+                watch: (has_begun || !demands.is_empty()).then(|| {
+                    Watch::new(map, drain, &demands, has_begun).awaiting_clients(later.changes_exit)
+                }),
+                shared,
+            });
+        }
+        asked.extend(wanted.iter().map(|&(it, mbit)| (key(it), mbit)));
+        asked.extend(old.iter().map(|(it, _)| (key(it), 0.0)));
+        let results = measure(socket, &[wanted, old].concat());
+        let exact = results.iter().filter_map(|(it, result)| Some((key(it), result.as_ref().ok()?)));
+        found.extend(exact.filter(|it| it.1.measured).map(|(key, it)| (key, it.capacity_mbit)));
+        let refused: Vec<_> = results.iter().filter(|it| it.1.is_err() && asked[&key(it.0)] > 0.0).collect();
+        for (it, link) in refused.iter().filter_map(|(it, _)| Some((it, it.link?))) {
+            errand::ask::<()>(
+                socket,
+                None,
+                Errand::Query { owner: it.from_id, link, mbit: asked[&key(it)] },
+            )?;
+        }
+        if !refused.is_empty() {
+            std::thread::sleep(QUERY_TAKES);
+        }
+    }
+    unreachable!("all is settled in the last round")
+}
+
+pub(super) fn name(map: &FleetMap, id: u16) -> String {
+    let node = map.nodes.iter().find(|it| it.id == id);
+    node.map_or_else(|| format!("node {id}"), |it| Plain(&it.name).to_string())
+}
+
+fn obstacles(map: &FleetMap, fit: &Fit) -> Vec<String> {
+    let node = |id| map.nodes.iter().find(|it| it.id == id);
+    let stranded = fit.stranded.iter().map(|(&[from, to], &rate)| {
+        format!(
+            "{} from {} to {} has no other way that is sound and undrained",
+            mbit(Some(rate)),
+            name(map, from),
+            name(map, to)
+        )
+    });
+    let short = fit.shortages.iter().map(|&Shortage { tunnel, load_mbit, short_mbit, .. }| {
+        let it = &map.tunnels[tunnel];
+        let [load, short, capacity] = [load_mbit, short_mbit, it.capacity_mbit.unwrap_or(0.0)].map(Some).map(mbit);
+        let with = if it.uplink.is_some() { ", with the others on its uplink," } else { "" };
+        match node(it.from_id).map(|it| it.state) {
+            _ if it.measured => format!("{it} is short by {short}: it{with} would be offered {load}, and carries {capacity}"),
+            Some(NodeState::Up) => format!("{it} may be short by {short}: it{with} would be offered {load}, and only {capacity} could be shown to pass"),
+            _ => format!("{it} may be short by {short}: its sender does not answer"),
+        }
+    });
+    let rest = (fit.stranded.len() + fit.shortages.len()).saturating_sub(MOST_LISTED);
+    stranded.chain(short).take(MOST_LISTED).chain((rest > 0).then(|| format!("and {rest} more"))).collect()
+}

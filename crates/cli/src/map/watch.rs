@@ -1,0 +1,171 @@
+//! Watches how the traffic fares that a drain has moved. A policer lets a measurement through, and shows only under the
+//! traffic itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use neap_api::control::errand::{self, Errand, Senders};
+use neap_api::control::{self, DEFAULT_TIMEOUT, Error, Request, Route, Status};
+
+use super::fit::{Demand, Drain, TAKEN, would_return};
+use super::survey::{FAR_SENDERS, Key, MOST_LISTED, census, key};
+use super::{FleetMap, Tunnel};
+use crate::columns::mbit;
+
+/// A tunnel that has taken traffic is harmed if it then loses this much more.
+const HARM: f64 = 0.02;
+/// A few packets that an all but idle tunnel has lost are a large share for many seconds. So its loss must come to this
+/// much, unless it is surely lossy.
+const LEAST_HARM_MBIT: f64 = 0.01;
+/// A tunnel's loss takes seconds to be known, and comes and goes while its capacity is being found. Detours may end it,
+/// too. So it counts only if it shows in half of several looks.
+const LOOKS: usize = 6;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Traffic has left a tunnel that carries under this share of its greatest load.
+const LEFT: f64 = 0.1;
+/// A client leaves its exit for a nearer one after 12 s, and the drain takes a moment to reach it.
+const EXIT_IS_LEFT: Duration = Duration::from_secs(13);
+
+pub struct Watch {
+    before: FleetMap,
+    drain: Drain,
+    /// Where the traffic that is to move enters and leaves.
+    moving: BTreeSet<[u16; 2]>,
+    /// The drain was in force already, wholly or in part, so `before` may show its harm as well.
+    has_begun: bool,
+    /// Some of the traffic moves only this long after the drain.
+    pub moves_until: Duration,
+}
+
+/// A tunnel that may have taken traffic.
+struct Taker {
+    name: String,
+    most_mbit: f64,
+    /// Its loss in each look that found harm.
+    losses: Vec<f64>,
+}
+
+impl Taker {
+    fn is_harmed(&self, tunnel: &Tunnel, lost: f64, lost_before: f64) -> bool {
+        lost > lost_before + HARM && (tunnel.lossy || self.most_mbit * lost >= LEAST_HARM_MBIT)
+    }
+}
+
+/// Each node's prefixes.
+struct Prefixes(BTreeMap<u16, BTreeSet<IpNet>>);
+
+impl Prefixes {
+    fn ask(socket: &Path) -> Result<Self, Error> {
+        let own: Status = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
+        let routes: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
+        let all = routes
+            .into_iter()
+            .map(|it| (it.id, [it.prefixes, it.refused].concat()))
+            .chain([(own.id, own.prefixes)]);
+        Ok(Self(all.map(|(id, prefixes)| (id, prefixes.into_iter().collect())).collect()))
+    }
+
+    /// Whether traffic may have gone from the one node to the other, as between two gateways of a network.
+    fn may_stand_in(&self, a: u16, b: u16) -> bool {
+        a == b || self.0.get(&a).zip(self.0.get(&b)).is_some_and(|(a, b)| !a.is_disjoint(b))
+    }
+}
+
+impl Watch {
+    pub(super) fn new(before: FleetMap, drain: Drain, demands: &[Demand], has_begun: bool) -> Self {
+        Self {
+            before,
+            drain,
+            moving: demands.iter().flat_map(|it| [[it.from, it.to], it.becomes]).collect(),
+            has_begun,
+            moves_until: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn awaiting_clients(self, changes_exit: bool) -> Self {
+        Self { moves_until: if changes_exit { EXIT_IS_LEFT } else { Duration::ZERO }, ..self }
+    }
+
+    /// Watches the fleet for some seconds, and gives in words the tunnels that have taken the drain's traffic and go on
+    /// losing it. `is_back` says whether traffic passes what is drained.
+    pub fn lasting_harm(&self, socket: &Path, is_back: impl Fn() -> bool) -> Result<Vec<String>, Error> {
+        let figures = |it: &Tunnel| it.load_mbit.zip(it.lost());
+        let before = self.before.tunnels.iter().filter(|_| !self.has_begun);
+        let before: BTreeMap<_, _> = before.filter_map(|it| Some((key(it), figures(it)?))).collect();
+        let prefixes = Prefixes::ask(socket)?;
+        let taker = |it: &Tunnel, most_mbit| Taker { name: it.to_string(), most_mbit, losses: Vec::new() };
+        // What an earlier drain had moved may have left its tunnel again by the first look.
+        let loaded = self.before.tunnels.iter().filter(|it| self.has_begun && it.load_mbit > Some(0.0));
+        let mut takers: BTreeMap<Key, _> =
+            loaded.filter_map(|it| Some((key(it), taker(it, it.load_mbit?)))).collect();
+        for looks_left in (0..LOOKS).rev() {
+            std::thread::sleep(LOOK_EVERY);
+            let mut losing = Vec::new();
+            for it in census(socket, false)?.tunnels {
+                let Some((load, lost)) = figures(&it) else { continue };
+                let (load_before, lost_before) = before.get(&key(&it)).copied().unwrap_or_default();
+                if load > TAKEN * load_before || takers.contains_key(&key(&it)) {
+                    let taker = takers.entry(key(&it)).or_insert_with(|| taker(&it, 0.0));
+                    taker.most_mbit = taker.most_mbit.max(load);
+                    losing.extend(taker.is_harmed(&it, lost, lost_before).then_some((it, lost)));
+                }
+            }
+            // Traffic may leave a tunnel as soon as its loss is known, and then nobody can say whose it was. If traffic
+            // is back on what is drained, it is taken to be that.
+            let is_back = !losing.is_empty() && is_back();
+            let is_ours = errand::for_each(&losing, |(it, _)| {
+                let Taker { most_mbit, losses, .. } = &takers[&key(it)];
+                !losses.is_empty()
+                    || is_back && it.load_mbit < Some(LEFT * most_mbit)
+                    || self.is_carried(socket, &prefixes, it)
+            });
+            for ((it, lost), _) in losing.into_iter().zip(is_ours).filter(|it| it.1) {
+                takers.entry(key(&it)).and_modify(|taker| taker.losses.push(lost));
+            }
+            let worst = takers.values().map(|it| it.losses.len()).max().unwrap_or(0);
+            if worst >= LOOKS / 2 || worst + looks_left < LOOKS / 2 {
+                break;
+            }
+        }
+        let words = |Taker { name, most_mbit, losses }: &Taker| {
+            let lost = losses.iter().copied().fold(0.0, f64::max);
+            let [load, short] = [*most_mbit, most_mbit * lost].map(Some).map(mbit);
+            format!("{name} is short by {short}: it was offered {load}, and lost up to {:.0}%", lost * 100.0)
+        };
+        Ok(takers.values().filter(|it| it.losses.len() >= LOOKS / 2).take(MOST_LISTED).map(words).collect())
+    }
+
+    /// Whether the tunnel carries traffic that the drain has moved. If its sender does not say, it may.
+    fn is_carried(&self, socket: &Path, prefixes: &Prefixes, tunnel: &Tunnel) -> bool {
+        let (owner, link) = key(tunnel);
+        let senders = errand::ask(socket, Some(owner), Errand::Senders { link, limit: FAR_SENDERS });
+        let Ok(Senders { listed, .. }) = senders else { return true };
+        let ends = listed.iter().map(|it| [it.from, it.to]);
+        let has_moved = |[from, to]: [u16; 2]| {
+            self.moving.iter().any(|&[was_from, was_to]| {
+                from == was_from && prefixes.may_stand_in(to, was_to)
+                    || to == was_to && prefixes.may_stand_in(from, was_from)
+            })
+        };
+        ends.clone().any(has_moved) || would_return(&self.before, &self.drain, tunnel, ends)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_packets_that_an_idle_tunnel_has_lost_are_no_harm() {
+        let is_harmed = |most_mbit, lossy| {
+            let taker = Taker { name: String::new(), most_mbit, losses: Vec::new() };
+            taker.is_harmed(&Tunnel { lossy, ..Tunnel::default() }, 0.05, 0.0)
+        };
+        assert_eq!(
+            [is_harmed(0.004, false), is_harmed(0.004, true), is_harmed(0.3, false)],
+            [false, true, true]
+        );
+    }
+}

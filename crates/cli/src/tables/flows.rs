@@ -1,0 +1,56 @@
+//! Flows as tables.
+
+use std::net::{IpAddr, SocketAddr};
+
+use neap_api::control::flows::{Flow, Flows, Heaviest, PROTOCOLS, Relayed};
+use neap_api::text;
+
+use crate::columns::{mbit, table};
+
+pub fn flows(Flows { own, relayed }: &Flows) -> String {
+    let row = |it: &Relayed| {
+        [it.ingress.name.clone(), it.node.name.clone(), mbit(Some(it.rate_mbit)), it.tunnel.clone()]
+    };
+    let others = table(["RELAYED FROM", "TO", ">RATE", "VIA"], relayed.listed.iter().map(row));
+    let parts =
+        [(own.count > 0).then(|| own_flows(own)), (relayed.count > 0).then(|| with_rest(others, relayed))];
+    match parts.into_iter().flatten().collect::<Vec<_>>() {
+        parts if parts.is_empty() => "No such flow is running here.".into(),
+        parts => parts.join("\n\n"),
+    }
+}
+
+/// The flows that `neap why` was asked about.
+pub(super) fn asked_about(flows: &Heaviest<Flow>) -> String {
+    match flows.count {
+        0 => "No such flow enters the overlay at this node. One that began now would take the path for new flows.".into(),
+        _ => own_flows(flows),
+    }
+}
+
+fn own_flows(flows: &Heaviest<Flow>) -> String {
+    let end = |address: IpAddr, port: Option<u16>| {
+        port.map_or_else(|| address.to_string(), |port| SocketAddr::new(address, port).to_string())
+    };
+    let row = |flow: &Flow| {
+        let protocol = PROTOCOLS.iter().find(|it| it.1 == flow.protocol);
+        [
+            protocol.map_or_else(|| flow.protocol.to_string(), |it| it.0.into()),
+            end(flow.source, flow.source_port),
+            end(flow.destination, flow.destination_port),
+            flow.node.name.clone(),
+            mbit(Some(flow.rate_mbit)),
+            flow.tunnel.clone().unwrap_or("unreachable".into()),
+            text::path(flow.detour.as_deref().unwrap_or_default()),
+        ]
+    };
+    let headings = ["PROTOCOL", "FROM", "TO", "NODE", ">RATE", "VIA", "PATH"];
+    with_rest(table(headings, flows.listed.iter().map(row)), flows)
+}
+
+fn with_rest<T>(table: String, all: &Heaviest<T>) -> String {
+    match all.count - all.listed.len() {
+        0 => table,
+        rest => format!("{table}\nand {rest} more; all together {}", mbit(Some(all.rate_mbit))),
+    }
+}

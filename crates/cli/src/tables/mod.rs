@@ -1,0 +1,342 @@
+//! The control socket's answers as aligned tables for people.
+
+mod flows;
+mod history;
+
+use ipnet::IpNet;
+use neap_api::control::{
+    Alternative, Change, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState, Route, Status,
+    TracedPath,
+};
+use neap_api::text::{self, Plain};
+use neap_api::units::excess_share;
+use neap_core::{Condition, Standing};
+
+pub use self::flows::flows;
+pub use self::history::{history, journey};
+use crate::columns::{mbit, millis, or_dash, table};
+
+fn joined(items: impl IntoIterator<Item = String>) -> String {
+    or_dash(Some(items.into_iter().collect::<Vec<_>>().join(", ")))
+}
+
+fn age(seconds: f64) -> String {
+    match seconds as u64 {
+        s @ ..60 => format!("{s}s"),
+        s @ ..3600 => format!("{}m {:02}s", s / 60, s % 60),
+        s @ ..86400 => format!("{}h {:02}m", s / 3600, s / 60 % 60),
+        s => format!("{}d {:02}h", s / 86400, s / 3600 % 24),
+    }
+}
+
+fn host_delay(ms: f64) -> Option<String> {
+    (ms > 0.0).then(|| format!("packets wait {} for a processor", millis(Some(ms))))
+}
+
+pub fn status(status: &Status) -> String {
+    let transit = match (status.transit, status.drained) {
+        _ if status.never_transit && status.drained => "never: transit = false; drained too",
+        _ if status.never_transit => "never: transit = false",
+        (false, false) => "not until a neighbour has sent its table",
+        (_, true) => "only as a last resort: drained",
+        (true, false) => "yes",
+    };
+    let facts = [
+        ("version", status.version.clone()),
+        ("running for", age(status.uptime_s)),
+        ("device", status.device.clone()),
+        ("public key", or_dash(status.public_key.clone())),
+        ("announces", joined(status.prefixes.iter().map(IpNet::to_string))),
+        ("peers up", format!("{} of {}", status.peers_up, status.peers)),
+        ("nodes reachable", format!("{} of {}", status.reachable, status.known)),
+        ("relays traffic", transit.into()),
+        ("own flows", format!("{}, of which {} on detours", status.flows, status.detoured_flows)),
+        ("detours", status.detours.to_string()),
+    ];
+    let slow = host_delay(status.host_delay_ms).map(|wait| ("slow host", wait));
+    let node = format!("{} (id {})", Plain(&status.name), status.id);
+    let facts =
+        table(["node", &node], facts.into_iter().chain(slow).map(|(name, value)| [name.into(), value]));
+    let counters = status.counters.named().into_iter().filter(|&(_, total)| total != 0);
+    let counters = table(["COUNTER", ">TOTAL"], counters.map(|(name, total)| [name, total.to_string()]));
+    let notes = [
+        status.reload_error.as_ref().map(|error| format!("The last reload was refused: {error}")),
+        status.unused_table.map(|table| {
+            format!("A rule that looks in table {table} is missing; see `ip rule` and `ip -6 rule`.")
+        }),
+        (!status.suspended.is_empty()).then(|| {
+            format!(
+                "Withdrawn, as the host has lost its way there: {}",
+                joined(status.suspended.iter().map(IpNet::to_string))
+            )
+        }),
+    ];
+    let conflicts = status.conflicts.listed.iter().map(|line| format!("Conflict: {line}"));
+    let notes = notes.into_iter().flatten().chain(conflicts).collect::<Vec<_>>().join("\n");
+    [facts, notes, counters].into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
+}
+
+pub fn peers(peers: &[Peer]) -> String {
+    let row = |peer: &Peer| {
+        let state = match peer.state {
+            PeerState::Missing => "no such interface".into(),
+            PeerState::Down => "interface down".into(),
+            PeerState::NoAddress => "no link-local address".into(),
+            PeerState::Unresolved => "unknown host name".into(),
+            PeerState::Searching => "no answer".into(),
+            PeerState::Up if peer.condition == Condition::Suspended => "up, suspended".into(),
+            PeerState::Up if peer.condition == Condition::Lossy => "up, lossy".into(),
+            PeerState::Up if peer.shunned_for_s > 0.0 => {
+                format!("up, shunned for {}", age(peer.shunned_for_s))
+            }
+            PeerState::Up => "up".into(),
+        };
+        let state = match (peer.drained_here, peer.drained) {
+            (true, _) => format!("{state}, drained"),
+            (false, true) => format!("{state}, drained at the far end"),
+            (false, false) => state,
+        };
+        // A capacity that sets no pace may be a mere hint.
+        let state = match peer
+            .pace_mbit
+            .and(peer.capacity_mbit)
+            .map(|capacity| excess_share(peer.load_mbit, capacity))
+        {
+            Some(share) if share > 0.0 => format!("{state}, overloaded: {:.0}% does not fit", share * 100.0),
+            _ => state,
+        };
+        let state = match peer.size_limit {
+            Some(limit) => format!("{state}, drops large packets (cut at {limit} bytes)"),
+            None => state,
+        };
+        let state = match peer.encryption.as_ref().and_then(|it| it.duplicate) {
+            Some(address) => format!("{state}, a duplicate calls from {address}"),
+            None => state,
+        };
+        let state = host_delay(peer.relay_delay_ms)
+            .into_iter()
+            .fold(state, |state, wait| format!("{state}, {wait} there"));
+        let when_up = |value| Some(value).filter(|_| peer.state == PeerState::Up);
+        [
+            peer.interface.clone(),
+            or_dash(peer.neighbour_name.clone()),
+            or_dash(peer.neighbour_id.map(|id| id.to_string())),
+            state,
+            or_dash(peer.up_for_s.map(age)),
+            millis(peer.distance_ms),
+            estimate(peer.out_ms),
+            estimate(peer.back_ms),
+            millis(peer.price_ms),
+            millis(when_up(peer.queue_ms)),
+            or_dash(when_up(peer.loss).map(|loss| format!("{:.1}%", loss * 100.0))),
+            mbit(when_up(peer.load_mbit)),
+            mbit(peer.capacity_mbit),
+            peer.routes.to_string(),
+            peer.detours.to_string(),
+            peer.encryption
+                .as_ref()
+                .map(|it| or_dash(it.endpoint.map(|it| it.to_string())))
+                .unwrap_or_default(),
+        ]
+    };
+    let headings = [
+        "PEER",
+        "NEIGHBOUR",
+        ">ID",
+        "STATE",
+        ">FOR",
+        ">DISTANCE",
+        ">OUT",
+        ">BACK",
+        ">PRICE",
+        ">QUEUE",
+        ">LOSS",
+        ">LOAD",
+        ">CAPACITY",
+        ">ROUTES",
+        ">DETOURS",
+        if peers.iter().any(|peer| peer.encryption.is_some()) { "ENDPOINT" } else { "" },
+    ];
+    table(headings, peers.iter().map(row)) + estimates_note(peers.iter().map(|peer| peer.out_ms))
+}
+
+fn estimate(ms: Option<f64>) -> String {
+    or_dash(ms.map(|ms| format!("~{}", millis(Some(ms)))))
+}
+
+fn estimates_note(mut figures: impl Iterator<Item = Option<f64>>) -> &'static str {
+    if figures.any(|ms| ms.is_some()) {
+        "\n\n~ is an estimate: OUT plus BACK is measured, but not its split. Paths to one node still compare exactly."
+    } else {
+        ""
+    }
+}
+
+/// Says what an `undrain` has left drained.
+pub fn undrained(status: &Status, peers: &[Peer]) -> String {
+    let tunnels = peers.iter().filter(|peer| peer.drained).map(|peer| {
+        format!("{}{}", Plain(&peer.interface), if peer.drained_here { "" } else { " (at the far end)" })
+    });
+    match status.drained.then(|| "this node".into()).into_iter().chain(tunnels).collect::<Vec<_>>() {
+        left if left.is_empty() => "undrained".into(),
+        left => format!("undrained; still drained: {}", joined(left)),
+    }
+}
+
+fn load(traffic: OwnTraffic) -> String {
+    let flows = format!("{} {}", traffic.flows, if traffic.flows == 1 { "flow" } else { "flows" });
+    let new = if traffic.takes_new_flows { ", and new flows" } else { "" };
+    format!("{flows} at {}{new}", mbit(Some(traffic.rate_mbit)))
+}
+
+/// Each route that has detours, with all its paths.
+fn detours<'a>(routes: impl Iterator<Item = &'a Route>) -> String {
+    let rows = routes.flat_map(|route| {
+        let next_hop = |hop: &NextHop| {
+            let path = format!("the next hop, {}", hop.interface);
+            [route.name.clone(), path, millis(route.metric_ms), load(hop.traffic)]
+        };
+        let detour =
+            |it: &Detour| [route.name.clone(), text::path(&it.names), millis(it.metric_ms), load(it.traffic)];
+        route.next_hops.iter().map(next_hop).chain(route.detours.iter().map(detour))
+    });
+    table(["DETOURED", "PATH", ">METRIC", "CARRIES"], rows)
+}
+
+pub fn routes(routes: &[Route]) -> String {
+    let row = |route: &Route| {
+        let refused = route.refused.iter().map(|prefix| format!("{prefix} (refused)"));
+        let refused = refused.chain(route.suspended.iter().map(|prefix| format!("{prefix} (suspended)")));
+        let notes = [(route.last_resort, "as a last resort"), (!route.detours.is_empty(), "and detours")];
+        let notes = notes.into_iter().filter(|note| note.0).map(|note| note.1.into());
+        [
+            or_dash(Some(route.name.clone())),
+            route.id.to_string(),
+            millis(route.metric_ms),
+            route
+                .next_hops
+                .first()
+                .map_or("unreachable".into(), |hop| joined([hop.interface.clone()].into_iter().chain(notes))),
+            joined(route.prefixes.iter().map(IpNet::to_string).chain(refused)),
+        ]
+    };
+    let all = table(["NODE", ">ID", ">METRIC", "VIA", "PREFIXES"], routes.iter().map(row));
+    let mut detoured = routes.iter().filter(|route| !route.detours.is_empty()).peekable();
+    if detoured.peek().is_none() { all } else { format!("{all}\n\n{}", detours(detoured)) }
+}
+
+/// All that a node knows by itself.
+pub fn why(why: &Explanation) -> String {
+    let node = format!("{} (id {})", Plain(&why.name), why.id);
+    let mut opening = match why.metric_ms {
+        _ if why.local => format!("{node} is this node."),
+        None if why.alternatives.is_empty() => {
+            format!("{node} is unreachable: no neighbour that is up has a route to it.")
+        }
+        None => format!("{node} is unreachable until a neighbour's route is known to be free of loops."),
+        metric => format!("{node} is {} away.", millis(metric)),
+    };
+    if let Some(prefix) = why.prefix {
+        opening += &format!(" It announces {prefix}.");
+    }
+    if let Some((address, what)) = why.address.zip(why.diverted.as_ref()) {
+        opening += &format!(
+            "\nBut this host's own traffic for {address} does not go there: the kernel {}. See `ip route get {address}`.",
+            Plain(what)
+        );
+    }
+    for other in &why.other_announcers {
+        let away = other.metric_ms.map_or("unreachable".into(), |ms| format!("{} away", millis(Some(ms))));
+        let drained = if other.drained { ", and drained" } else { "" };
+        opening += &format!("\nSo does {} (id {}), which is {away}{drained}.", Plain(&other.name), other.id);
+    }
+    let relays = why.alternatives.iter().map(|it| (Plain(&it.neighbour_name), it.relay_delay_ms));
+    for (name, ms) in [(Plain("this node"), why.host_delay_ms)].into_iter().chain(relays) {
+        opening.extend(host_delay(ms).map(|wait| format!("\nSlow relay: in {name}, {wait}.")));
+    }
+    if why.held_for_s > 0.0 {
+        opening +=
+            &format!("\nThe route is on hold: for {} only a failure moves it.", age(why.held_for_s.ceil()));
+    }
+    let mut parts = vec![opening];
+    parts.extend(why.flows.as_ref().map(flows::asked_about));
+    if !why.alternatives.is_empty() {
+        let row = |it: &Alternative| {
+            [it.interface.clone(), it.neighbour_name.clone(), millis(it.metric_ms), standing(it, why)]
+        };
+        parts.push(table(["VIA", "NEIGHBOUR", ">METRIC", "STANDING"], why.alternatives.iter().map(row)));
+    }
+    if !why.detours.is_empty() {
+        let row = |it: &Detour| [text::path(&it.names), millis(it.metric_ms), load(it.traffic)];
+        parts.push(table(["DETOUR", ">METRIC", "CARRIES"], why.detours.iter().map(row)));
+    }
+    if !why.changes.is_empty() {
+        let row = |it: &Change| {
+            let to = match (&it.left[..], &it.joined[..]) {
+                ([], []) => joined(it.via.iter().cloned()),
+                _ => format!("{}, from {}", text::paths(it.joined.clone()), text::paths(it.left.clone())),
+            };
+            [format!("{} ago", age(it.ago_s)), to, text::cause(it.cause).into()]
+        };
+        parts.push(table([">CHANGED", "TO", "CAUSE"], why.changes.iter().map(row)));
+    }
+    parts.join("\n\n")
+}
+
+pub fn paths(why: &Explanation) -> String {
+    why.paths.iter().map(|one| path(one, why)).collect::<Vec<_>>().join("\n\n")
+        + estimates_note(why.paths.iter().flat_map(|path| &path.hops).map(|hop| hop.out_ms))
+}
+
+fn path(path: &TracedPath, why: &Explanation) -> String {
+    let row = |(hop, number): (&Hop, u32)| {
+        let slow = host_delay(hop.relay_delay_ms).map(|wait| format!("slow host: {wait}"));
+        let bulk = format!("{} is bulk", mbit(Some(hop.bulk_mbit)));
+        let notes =
+            [(hop.overloaded, "overloaded"), (hop.bulk_mbit > 0.0, &bulk), (hop.last_resort, "last resort")];
+        let notes: Vec<_> =
+            notes.iter().filter(|note| note.0).map(|note| note.1).chain(slow.as_deref()).collect();
+        [
+            number.to_string(),
+            hop.name.clone(),
+            millis(hop.distance_ms),
+            estimate(hop.out_ms),
+            estimate(hop.back_ms),
+            millis(hop.queue_ms),
+            mbit(Some(hop.load_mbit)),
+            mbit(hop.capacity_mbit),
+            notes.join(", "),
+        ]
+    };
+    let hops = table(
+        [">HOP", "TO", ">DISTANCE", ">OUT", ">BACK", ">QUEUE", ">LOAD", ">CAPACITY", ""],
+        path.hops.iter().zip(1..).map(row),
+    );
+    let rest = match path.hops.last() {
+        None => "A node along it did not answer in time, or is yet to be upgraded.".into(),
+        Some(last) if last.id == why.id => hops,
+        Some(last) => format!("{hops}\n{} knows no way on.", Plain(&last.name)),
+    };
+    let by = Plain(&path.interface);
+    match path.detour {
+        None if why.detours.is_empty() => format!("All traffic, by {by}:\n{rest}"),
+        None => format!("The next hop's path, by {by}, carries {}:\n{rest}", load(path.traffic)),
+        Some(_) => format!("A detour, by {by}, carries {}:\n{rest}", load(path.traffic)),
+    }
+}
+
+fn standing(alternative: &Alternative, why: &Explanation) -> String {
+    let gap = alternative.metric_ms.zip(why.metric_ms).map(|(its, ours)| its - ours);
+    match alternative.standing {
+        Standing::InUse if alternative.last_resort => "in use, as a last resort".into(),
+        Standing::InUse => "in use".into(),
+        Standing::Slower if alternative.last_resort => {
+            "a last resort: drained, shunned or very lossy on the way".into()
+        }
+        Standing::Slower if gap.is_some_and(|gap| gap >= 0.005) => format!("slower by {}", millis(gap)),
+        Standing::Slower => "not faster by enough to move".into(),
+        Standing::Unfeasible => "faster, but unfeasible: not yet known to be free of loops".into(),
+        Standing::OnHold => format!("faster, but on hold for {}", age(why.held_for_s.ceil())),
+        Standing::NoRoom => "faster, but no room has been granted on it".into(),
+    }
+}

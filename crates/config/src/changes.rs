@@ -1,0 +1,81 @@
+//! What a reload would change, and whether a running daemon can follow it.
+
+use std::collections::BTreeMap;
+
+use neap_api::text::Plain;
+
+use super::{Config, PeerConfig};
+
+impl Config {
+    /// The differences from `old` in words, or why they need a restart.
+    pub fn changes_from(&self, old: &Self) -> Result<Vec<String>, String> {
+        // Naming every field makes a new one choose between the two lists.
+        let Self {
+            name,
+            id,
+            site,
+            addresses,
+            announce,
+            announce_via_default,
+            announce_table,
+            transit,
+            drained,
+            filter,
+            table,
+            metrics,
+            device,
+            mtu,
+            copy_dscp,
+            state_dir,
+            control_socket,
+            change_log,
+            encryption,
+            peers,
+        } = self;
+        let fixed = [
+            ("id", *id != old.id),
+            ("device", *device != old.device),
+            ("listen_port", encryption.port != old.encryption.port),
+            ("transit", *transit != old.transit),
+            ("mtu", *mtu != old.mtu),
+            ("table", *table != old.table),
+            ("metrics", *metrics != old.metrics),
+            ("state_dir", *state_dir != old.state_dir),
+            ("control_socket", *control_socket != old.control_socket),
+            ("change_log", *change_log != old.change_log),
+        ];
+        if let Some((key, _)) = fixed.iter().find(|(_, changed)| *changed) {
+            return Err(format!(
+                "{key} cannot change while the daemon runs; put it back, or restart the daemon"
+            ));
+        }
+        let free = [
+            ("name", *name != old.name),
+            ("site", *site != old.site),
+            ("addresses", *addresses != old.addresses),
+            ("announce", *announce != old.announce),
+            ("announce_via_default", *announce_via_default != old.announce_via_default),
+            ("announce_table", *announce_table != old.announce_table),
+            ("the private key", encryption.key != old.encryption.key),
+            ("drained", *drained != old.drained),
+            ("copy_dscp", *copy_dscp != old.copy_dscp),
+            ("rekey_seconds", encryption.rekey != old.encryption.rekey),
+            ("accept", filter.accept != old.filter.accept),
+            ("accept_sources", filter.accept_sources != old.filter.accept_sources),
+            ("may_announce", filter.origins != old.filter.origins),
+            ("protect", filter.protect != old.filter.protect),
+        ];
+        let mut changes: Vec<_> =
+            free.iter().filter(|it| it.1).map(|(key, _)| format!("changed {key}")).collect();
+        let mut before: BTreeMap<_, &PeerConfig> = old.peers.iter().map(|peer| (&peer.name, peer)).collect();
+        for peer in peers {
+            match before.remove(&peer.name) {
+                None => changes.push(format!("added peer {}", Plain(&peer.name))),
+                Some(old) if old != peer => changes.push(format!("changed peer {}", Plain(&peer.name))),
+                Some(_) => {}
+            }
+        }
+        changes.extend(before.keys().map(|name| format!("removed peer {}", Plain(name))));
+        Ok(changes)
+    }
+}

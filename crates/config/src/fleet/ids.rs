@@ -1,0 +1,101 @@
+//! The ids that a fleet has given out. A node keeps its id wherever it moves in the inventory, and the id of one
+//! that has left goes to no other, since its address may live on in firewalls and in DNS.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU16;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::source::{Error, Source, read};
+
+const FORMAT: u32 = 1;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Ids {
+    format: u32,
+    ids: BTreeMap<String, NonZeroU16>,
+    /// The ids that nodes had before they were given others.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    former: BTreeMap<String, BTreeSet<NonZeroU16>>,
+    /// The ids of configurations that this file did not account for, as after it was lost.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    strays: BTreeSet<u16>,
+    /// The ids that were seen in use, though this file may not know of them.
+    #[serde(skip)]
+    pub seen: BTreeMap<String, u16>,
+}
+
+impl Default for Ids {
+    fn default() -> Self {
+        Self {
+            format: FORMAT,
+            ids: BTreeMap::new(),
+            former: BTreeMap::new(),
+            strays: BTreeSet::new(),
+            seen: BTreeMap::new(),
+        }
+    }
+}
+
+impl Ids {
+    pub fn load(file: &Path) -> Result<Option<Self>, Error> {
+        if file.try_exists().is_ok_and(|exists| !exists) {
+            return Ok(None);
+        }
+        let source = Source { file, text: &read(file, "it holds the nodes' ids")? };
+        match toml::from_str(source.text).map_err(|error| source.syntax(&error))? {
+            ids @ Self { format: FORMAT, .. } => Ok(Some(ids)),
+            Self { format, .. } => {
+                Err(source.error(None, format!("format {format} needs a later release of neap")))
+            }
+        }
+    }
+
+    pub fn to_text(&self) -> String {
+        let body = toml::to_string(self).expect("names and numbers are valid TOML");
+        format!("# The ids that `neap fleet` has given out. Keep this file with the inventory.\n{body}")
+    }
+
+    pub fn has_given(&self, name: &str, id: u16) -> bool {
+        self.ids
+            .get(name)
+            .into_iter()
+            .chain(self.former.get(name).into_iter().flatten())
+            .any(|it| it.get() == id)
+    }
+
+    /// Gives each node the id that it asks for, or else the one that it had, or else the lowest never used.
+    /// Fails with the node's position and the problem.
+    pub fn assign(&mut self, nodes: &[(&str, Option<u16>)]) -> Result<Vec<u16>, (usize, String)> {
+        let asked = nodes.iter().filter_map(|node| node.1);
+        let mut seen = self.seen.clone();
+        nodes.iter().for_each(|node| _ = seen.remove(node.0));
+        seen.retain(|name, id| !self.has_given(name, *id));
+        self.strays.extend(seen.into_values());
+        let given = self.ids.values().chain(self.former.values().flatten()).map(|id| id.get());
+        let used: BTreeSet<_> = given.chain(asked).chain(self.strays.iter().copied()).collect();
+        let mut free = (1..=u16::MAX).filter(|id| !used.contains(id));
+        let mut owners = BTreeMap::new();
+        let mut assign = |&(name, asked): &(&str, Option<u16>)| {
+            let id = asked.or_else(|| Some(self.ids.get(name)?.get())).or_else(|| free.next());
+            let id =
+                id.and_then(NonZeroU16::new).ok_or("gets no id, as all 65535 have been used; give it one")?;
+            let in_use = self.seen.get(name).copied().filter(|&seen| seen != id.get() && asked.is_none());
+            if let Some(seen) = in_use.filter(|&seen| self.has_given(name, seen)) {
+                return Err(format!(
+                    "has the id {seen} in --out and {id} in the ids file, so one of those is out of date; \
+                     restore it, or give the node the id that it is to have"
+                ));
+            }
+            if let Some(other) = owners.insert(id, name.to_owned()) {
+                return Err(format!("has the id {id}, and so has {other}; give one of them another"));
+            }
+            if let Some(old) = self.ids.insert(name.into(), id).filter(|&old| old != id) {
+                self.former.entry(name.into()).or_default().insert(old);
+            }
+            Ok(id.get())
+        };
+        nodes.iter().enumerate().map(|(position, node)| assign(node).map_err(|why| (position, why))).collect()
+    }
+}

@@ -1,0 +1,428 @@
+//! Reads an inventory, and makes the text of each node's configuration.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+
+use ipnet::IpNet;
+use neap_api::text::Plain;
+use neap_core::NodeId;
+use neap_packet::{Filter, PRIVATE, numbered};
+use serde::Deserialize;
+use toml::{Spanned, Table, Value};
+
+use super::ids::Ids;
+use super::{MARK, claims};
+use crate::Config;
+use crate::parse_peers::RawEncrypted;
+use crate::source::{Error, MAX_FILE_MIB, Source, Text};
+use crate::values::{interface_name, network, node_name, routable, visible, within};
+
+const DEFAULT_INTERFACE: &str = "wg-{name}";
+const DEFAULT_KEY_FILE: &str = "/etc/neap/private.key";
+/// A mesh of this many nodes already has 32,640 tunnels.
+const MAX_MESH: usize = 256;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Inventory {
+    #[serde(default)]
+    networks: Vec<Text>,
+    interface: Option<String>,
+    #[serde(default)]
+    config: Table,
+    #[serde(default)]
+    site: Vec<Site>,
+    #[serde(default)]
+    node: Vec<Node>,
+    #[serde(default)]
+    tunnel: Vec<Tunnel>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[site]] table")]
+struct Site {
+    name: Text,
+    #[serde(default)]
+    mesh: bool,
+    transit: Option<bool>,
+    drained: Option<bool>,
+    may_announce: Option<Vec<Text>>,
+    #[serde(default)]
+    config: Table,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[node]] table")]
+struct Node {
+    name: Text,
+    site: Option<Text>,
+    id: Option<Spanned<i64>>,
+    public_key: Option<Text>,
+    next_public_key: Option<Text>,
+    endpoint: Option<Text>,
+    transit: Option<bool>,
+    drained: Option<bool>,
+    may_announce: Option<Vec<Text>>,
+    #[serde(default)]
+    config: Table,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[tunnel]] table")]
+struct Tunnel {
+    a: Text,
+    b: Text,
+    /// Tells it from the other tunnels between the same nodes.
+    name: Option<Text>,
+    interface: Option<String>,
+    a_endpoint: Option<Text>,
+    b_endpoint: Option<Text>,
+    a_bind: Option<Text>,
+    b_bind: Option<Text>,
+    bandwidth: Option<Spanned<Value>>,
+}
+
+/// What the inventory says of one end of a tunnel.
+#[derive(Clone, Copy, Default)]
+struct End<'a> {
+    bandwidth: Option<&'a Value>,
+    interface: Option<&'a str>,
+    /// Where this end is called, and where the far one is, if not at the nodes' own endpoints.
+    endpoints: [Option<&'a Text>; 2],
+    bind: Option<&'a Text>,
+}
+
+/// A node with its name checked, and all that refers to it gathered.
+struct Member<'a> {
+    node: &'a Node,
+    name: &'a str,
+    id: u16,
+    site: Option<usize>,
+    /// By the neighbour's position, and the tunnel's name.
+    peers: BTreeMap<(usize, Option<&'a str>), End<'a>>,
+}
+
+/// Finds sites or nodes by name, in any case: some file systems would give `a` and `A` one file.
+struct Index {
+    kind: &'static str,
+    positions: BTreeMap<String, usize>,
+}
+
+impl Index {
+    fn find(&self, name: &str) -> Result<usize, String> {
+        let missing = || format!("is no {0}; check its spelling, or add a [[{0}]]", self.kind);
+        self.positions.get(&name.trim().to_lowercase()).copied().ok_or_else(missing)
+    }
+}
+
+impl Source<'_> {
+    /// Each node's name and configuration. `warnings` gets what is allowed but looks like a slip.
+    pub(super) fn fleet(
+        &self,
+        ids: &mut Ids,
+        warnings: &mut Vec<String>,
+    ) -> Result<Vec<(String, String)>, Error> {
+        let inventory: Inventory = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
+        if inventory.node.is_empty() {
+            return Err(self.error(None, "there are no nodes; add a [[node]] with a name".into()));
+        }
+        let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
+        let mut members = self.members(&inventory, ids)?;
+        self.connect(&inventory, &mut members)?;
+        warnings.extend(oddities(&members));
+        let numbering: Vec<_> = networks.iter().map(|&network| Network::new(network, &members)).collect();
+        let (mut texts, mut claims) = (Vec::new(), Vec::new());
+        for member in &members {
+            let (text, config) = self.check("node", &member.node.name, |_| {
+                let text = inventory.configuration(member, &members, &numbering)?;
+                let config = Config::parse(self.file, &text)
+                    .map_err(|error| format!("would get a bad configuration: {}", error.message))?;
+                Ok((text, config))
+            })?;
+            let of_site = member.site.and_then(|site| inventory.site[site].may_announce.as_ref());
+            let granted = member
+                .node
+                .may_announce
+                .as_ref()
+                .or(of_site)
+                .map(|it| self.list("may_announce", it, network));
+            texts.push(text);
+            claims.push((config, granted.transpose()?));
+        }
+        warnings.extend(
+            claims.iter().find_map(|(config, _)| {
+                Some(format!("{}: {}", Plain(&config.name), config.warnings().pop()?))
+            }),
+        );
+        warnings.extend(claims::conflicts(&claims).map_err(|(id, problem)| {
+            let member = members.iter().find(|member| member.id == id.0);
+            self.error(member.map(|member| member.node.name.span().start), problem)
+        })?);
+        let table = claims::table(&networks, &claims);
+        if texts.iter().any(|text| (text.len() + table.len()) as u64 > MAX_FILE_MIB << 20) {
+            return Err(self.error(
+                None,
+                format!("the configurations would be over {MAX_FILE_MIB} MiB; announce shorter prefixes"),
+            ));
+        }
+        Ok(members.iter().zip(texts).map(|(member, text)| (member.name.to_owned(), text + &table)).collect())
+    }
+
+    fn index<'a>(&self, kind: &'static str, names: impl Iterator<Item = &'a Text>) -> Result<Index, Error> {
+        let mut positions = BTreeMap::new();
+        for (position, name) in names.enumerate() {
+            self.check(&format!("{kind}.name"), name, |name| match node_name(name)? {
+                name if name.starts_with('.') || name.contains('/') => {
+                    Err("cannot name a file; use no `/`, and no `.` at the start".into())
+                }
+                name if positions.insert(name.to_lowercase(), position).is_some() => {
+                    Err("is there twice; rename or remove one".into())
+                }
+                _ => Ok(()),
+            })?;
+        }
+        Ok(Index { kind, positions })
+    }
+
+    fn members<'a>(&self, inventory: &'a Inventory, ids: &mut Ids) -> Result<Vec<Member<'a>>, Error> {
+        let sites = self.index("site", inventory.site.iter().map(|site| &site.name))?;
+        let nodes = self.index("node", inventory.node.iter().map(|node| &node.name))?;
+        let mut keys = BTreeSet::new();
+        for node in &inventory.node {
+            let Some(key) = &node.public_key else {
+                let keyless =
+                    |_: &String| Err::<(), _>("is always encrypted; add the node's `public_key`".into());
+                node.endpoint
+                    .iter()
+                    .try_for_each(|endpoint| self.check("node.endpoint", endpoint, keyless))?;
+                let first = |_: &String| Err::<(), _>("follows no key; call it `public_key`".into());
+                node.next_public_key
+                    .iter()
+                    .try_for_each(|key| self.check("node.next_public_key", key, first))?;
+                continue;
+            };
+            // Checked here, an error names the node that is wrong instead of its first neighbour.
+            let (next_key, endpoint) = (node.next_public_key.as_ref(), node.endpoint.as_ref());
+            let raw = RawEncrypted { key, next_key, endpoint, bind: None };
+            let own = self.encrypted(raw, "", &mut BTreeMap::new())?.1.keys();
+            self.check("node", &node.name, |_| match own.into_iter().all(|key| keys.insert(key)) {
+                true => Ok(()),
+                false => Err("has another node's `public_key`; run `neap keygen` on each".into()),
+            })?;
+        }
+        let wish = |node: &'a Node| {
+            let id = node.id.as_ref().map(|id| self.check("node.id", id, within(1..=u16::MAX)));
+            Ok((node.name.get_ref().trim(), id.transpose()?))
+        };
+        let wishes = inventory.node.iter().map(wish).collect::<Result<Vec<_>, _>>()?;
+        let ids = ids
+            .assign(&wishes)
+            .or_else(|(at, why)| self.check("node", &inventory.node[at].name, |_| Err(why)))?;
+        let member = |((node, (name, _)), id): ((&'a Node, _), _)| {
+            let site = node.site.as_ref().map(|site| self.check("node.site", site, |site| sites.find(site)));
+            Ok(Member { node, name, id, site: site.transpose()?, peers: BTreeMap::new() })
+        };
+        let mut members =
+            inventory.node.iter().zip(wishes).zip(ids).map(member).collect::<Result<Vec<_>, _>>()?;
+
+        for tunnel in &inventory.tunnel {
+            let a = self.check("tunnel.a", &tunnel.a, |name| nodes.find(name))?;
+            tunnel
+                .name
+                .iter()
+                .try_for_each(|name| self.check("tunnel.name", name, |it| node_name(it)).map(drop))?;
+            let label = tunnel.name.as_ref().map(|name| name.get_ref().trim());
+            let b = self.check("tunnel.b", &tunnel.b, |name| match nodes.find(name)? {
+                b if b == a => Err("is at both ends; name another node".into()),
+                b if members[a].peers.contains_key(&(b, label)) => Err(format!(
+                    "already has a tunnel to {}; remove one, or give each a `name` of its own",
+                    Plain(members[a].name)
+                )),
+                b => Ok(b),
+            })?;
+            if let Some(bandwidth) = &tunnel.bandwidth {
+                self.check("tunnel.bandwidth", bandwidth, crate::values::bandwidth)?;
+            }
+            let Tunnel { a_endpoint, b_endpoint, a_bind, b_bind, .. } = tunnel;
+            let is_encrypted = [a, b].iter().all(|&end| members[end].node.public_key.is_some());
+            if let Some(text) =
+                [a_endpoint, b_endpoint, a_bind, b_bind].into_iter().flatten().find(|_| !is_encrypted)
+            {
+                return self.check("tunnel", text, |_| {
+                    Err("is for an encrypted tunnel; give both nodes a `public_key`".into())
+                });
+            }
+            self.check("tunnel", &tunnel.a, |_| match is_encrypted && tunnel.interface.is_some() {
+                true => {
+                    Err("and its neighbour have keys, so Neap makes the tunnel; remove `interface`".into())
+                }
+                false => Ok(()),
+            })?;
+            for (near, far, endpoints, bind) in
+                [(a, b, [a_endpoint, b_endpoint], a_bind), (b, a, [b_endpoint, a_endpoint], b_bind)]
+            {
+                let end = End {
+                    bandwidth: tunnel.bandwidth.as_ref().map(Spanned::get_ref),
+                    interface: tunnel.interface.as_deref(),
+                    endpoints: endpoints.map(Option::as_ref),
+                    bind: bind.as_ref(),
+                };
+                members[near].peers.insert((far, label), end);
+            }
+        }
+        Ok(members)
+    }
+
+    /// Adds the tunnels inside each site that is a mesh.
+    fn connect(&self, inventory: &Inventory, members: &mut [Member<'_>]) -> Result<(), Error> {
+        let mut by_site = vec![Vec::new(); inventory.site.len()];
+        for (position, member) in members.iter().enumerate() {
+            member.site.into_iter().for_each(|site| by_site[site].push(position));
+        }
+        for (site, mesh) in inventory.site.iter().zip(by_site).filter(|(site, _)| site.mesh) {
+            self.check("site", &site.name, |_| match mesh.len() {
+                ..=MAX_MESH => Ok(()),
+                _ => Err(format!("has over {MAX_MESH} nodes, too many for a mesh; list its tunnels")),
+            })?;
+            for &near in &mesh {
+                for &far in mesh.iter().filter(|&&far| far != near) {
+                    members[near].peers.entry((far, None)).or_default();
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Inventory {
+    fn configuration(
+        &self,
+        member: &Member<'_>,
+        all: &[Member<'_>],
+        networks: &[Network],
+    ) -> Result<String, String> {
+        let mut settings = self.config.clone();
+        let site = member.site.map(|site| &self.site[site]).map(|it| (&it.config, [it.transit, it.drained]));
+        let Node { config, transit, drained, .. } = member.node;
+        for (config, flags) in site.into_iter().chain([(config, [*transit, *drained])]) {
+            settings.extend(config.clone());
+            let flags = ["transit", "drained"].into_iter().zip(flags);
+            settings.extend(flags.filter_map(|(key, flag)| Some((key.to_owned(), flag?.into()))));
+        }
+        if let Some(key) =
+            ["name", "id", "peer", "may_announce"].iter().find(|key| settings.contains_key(**key))
+        {
+            return Err(format!(
+                "has `{key}` in a config table, and the inventory itself sets that; remove it"
+            ));
+        }
+        if let Some(site) = member.site {
+            settings.entry("site").or_insert(self.site[site].name.get_ref().as_str().into());
+        }
+        if member.node.public_key.is_some() {
+            settings.entry("private_key_file").or_insert(DEFAULT_KEY_FILE.into());
+        }
+        let mut addresses = Vec::new();
+        for network in networks {
+            addresses.push(Value::from(network.host(member.id)?.to_string()));
+        }
+        let public: Vec<_> =
+            networks.iter().map(|it| it.prefix).filter(|&it| Filter::default().check(it).is_err()).collect();
+        if !public.is_empty() {
+            let ranges = public.iter().chain(&PRIVATE).map(IpNet::to_string);
+            settings.entry("accept").or_insert_with(|| ranges.collect::<Vec<_>>().into());
+        }
+        match settings.remove("addresses") {
+            Some(Value::Array(more)) => addresses.extend(more),
+            other => addresses.extend(other),
+        }
+        let (name, addresses) = (Value::from(member.name), Value::from(addresses));
+        let mut text =
+            format!("{MARK}name = {name}\nid = {}\naddresses = {addresses}\n{settings}", member.id);
+
+        // In the order of ids, so that shuffling the inventory changes no file.
+        let mut peers: Vec<_> =
+            member.peers.iter().map(|(&(far, name), end)| (&all[far], name, end)).collect();
+        peers.sort_unstable_by_key(|&(far, name, _)| (far.id, name));
+        for (far, name, end) in peers {
+            let mut peer = self.peer([member, far], name, end)?;
+            peer.extend(end.bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));
+            let _ = write!(text, "\n[[peer]]\n{peer}");
+        }
+        Ok(text)
+    }
+
+    /// Two nodes that both have keys are joined by Neap itself, and any others by an interface.
+    fn peer(
+        &self,
+        [near, far]: [&Member<'_>; 2],
+        name: Option<&str>,
+        end: &End<'_>,
+    ) -> Result<Table, String> {
+        let suffix = name.map(|name| format!("-{name}")).unwrap_or_default();
+        if let (Some(_), Some(key)) = (&near.node.public_key, &far.node.public_key) {
+            let endpoint = end.endpoints[1].or(far.node.endpoint.as_ref());
+            if endpoint.or(end.endpoints[0]).or(near.node.endpoint.as_ref()).is_none() {
+                return Err(format!(
+                    "and {} cannot call each other; give one an `endpoint`",
+                    Plain(far.name)
+                ));
+            }
+            let optional = [
+                ("endpoint", endpoint),
+                ("next_public_key", far.node.next_public_key.as_ref()),
+                ("bind", end.bind),
+            ];
+            let optional =
+                optional.into_iter().filter_map(|(field, it)| Some((field, it?.get_ref().as_str())));
+            let name = format!("{}{suffix}", far.name);
+            let fields = [("name", name.as_str()), ("public_key", key.get_ref())].into_iter().chain(optional);
+            return Ok(fields.map(|(field, value)| (field.into(), value.into())).collect());
+        }
+        let usual = || format!("{}{suffix}", self.interface.as_deref().unwrap_or(DEFAULT_INTERFACE));
+        let pattern = end.interface.map_or_else(usual, str::to_owned);
+        let interface = pattern.replace("{id}", &far.id.to_string()).replace("{name}", far.name);
+        let shown = Plain(&interface);
+        visible(interface.trim()).map_err(|problem| format!("needs a tunnel `{shown}`, which {problem}"))?;
+        let checked = interface_name(&interface).ok().filter(|name| !name.contains(['{', '}']));
+        let interface = checked.ok_or_else(|| {
+            let remedy = "set interface = \"wg{id}\" at the top of the inventory";
+            format!("needs a tunnel `{shown}`, which is too long or no interface name; {remedy}")
+        })?;
+        Ok(Table::from_iter([("interface".into(), interface.into())]))
+    }
+}
+
+/// The first node without a tunnel, and the first tunnel with a key at one end only.
+fn oddities(members: &[Member<'_>]) -> impl Iterator<Item = String> {
+    let alone = members.iter().find(|member| member.peers.is_empty() && members.len() > 1);
+    let alone = alone.map(|member| format!("{} has no tunnel", Plain(member.name)));
+    let half_keyed = members.iter().filter(|near| near.node.public_key.is_some()).find_map(|near| {
+        let far =
+            near.peers.keys().map(|&(far, _)| &members[far]).find(|far| far.node.public_key.is_none())?;
+        let (near, far) = (Plain(near.name), Plain(far.name));
+        Some(format!("{far} has no `public_key`, so its tunnel to {near} must be an interface that you make"))
+    });
+    alone.into_iter().chain(half_keyed)
+}
+
+struct Network {
+    prefix: IpNet,
+    /// Addresses have the network's length, which keeps all of it off the hosts' default routes. But that would make
+    /// a broadcast address of the last one, so they have none if a node has that.
+    length: u8,
+}
+
+impl Network {
+    fn new(prefix: IpNet, members: &[Member<'_>]) -> Self {
+        let full =
+            members.iter().any(|member| numbered(prefix, NodeId(member.id)) == Some(prefix.broadcast()));
+        Self { prefix, length: if full { prefix.max_prefix_len() } else { prefix.prefix_len() } }
+    }
+
+    fn host(&self, id: u16) -> Result<IpNet, String> {
+        let address = numbered(self.prefix, NodeId(id));
+        let host = address.map(|address| IpNet::new_assert(address, self.length));
+        host.ok_or_else(|| format!("has the id {id}, which is past the end of {}; widen it", self.prefix))
+    }
+}

@@ -1,0 +1,117 @@
+//! Keys, written as WireGuard's own tools write them: 32 bytes in base64.
+
+use std::fmt;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use anyhow::{Context, anyhow};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use boringtun::x25519;
+
+/// The characters of a key before its `=`.
+const DIGITS: usize = 43;
+
+fn decode(text: &str) -> Option<[u8; 32]> {
+    BASE64_STANDARD.decode(text.trim_start_matches('\u{feff}').trim()).ok()?.try_into().ok()
+}
+
+/// Blanks all that looks like a key, since a private one may have been pasted anywhere.
+pub fn hide_keys(text: &str) -> String {
+    let hide = |part: &str| {
+        let word = part.trim_end_matches('=');
+        let before = word.trim_end_matches(|c: char| c.is_ascii_alphanumeric() || "+/".contains(c));
+        let is_key = part.ends_with('=') && word.len() - before.len() >= DIGITS;
+        if is_key { format!("{before}(a key)") } else { part.into() }
+    };
+    text.split_inclusive('=').map(hide).collect()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PublicKey(pub [u8; 32]);
+
+impl PublicKey {
+    /// Refuses the few values that would make every shared secret zero.
+    pub fn parse(text: &str) -> Option<Self> {
+        let key = decode(text)?;
+        x25519::StaticSecret::from([1; 32])
+            .diffie_hellman(&key.into())
+            .was_contributory()
+            .then_some(Self(key))
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str(&BASE64_STANDARD.encode(self.0))
+    }
+}
+
+/// It can be neither displayed nor serialised.
+#[derive(Clone)]
+pub struct PrivateKey {
+    pub secret: x25519::StaticSecret,
+    pub public: PublicKey,
+}
+
+impl PrivateKey {
+    pub fn new(bytes: [u8; 32]) -> Self {
+        let secret = x25519::StaticSecret::from(bytes);
+        Self { public: PublicKey(x25519::PublicKey::from(&secret).to_bytes()), secret }
+    }
+
+    /// The error says what is wrong with the file, without naming it or quoting from it.
+    pub fn load(path: &Path) -> Result<Self, String> {
+        let unreadable = |error: io::Error| match error.kind() {
+            io::ErrorKind::NotFound => "does not exist; make it with `neap keygen`".to_owned(),
+            _ => format!("cannot be read: {error}"),
+        };
+        // Opening a pipe could wait for ever.
+        let metadata = fs::metadata(path).map_err(unreadable)?;
+        if !metadata.is_file() {
+            return Err("is not a file; name one that `neap keygen` made".into());
+        }
+        if metadata.permissions().mode() & 0o006 != 0 {
+            return Err("is open to every user; run `chmod 600` on it".into());
+        }
+        let mut text = Vec::new();
+        File::open(path).and_then(|file| file.take(256).read_to_end(&mut text)).map_err(unreadable)?;
+        let key = decode(&String::from_utf8_lossy(&text));
+        key.map(Self::new).ok_or("holds no key; it should be one line of 44 characters".into())
+    }
+
+    /// Whether someone took this very key for a public one.
+    pub fn is_exposed_as(&self, key: PublicKey) -> bool {
+        self.secret.as_bytes() == &key.0
+    }
+}
+
+impl PartialEq for PrivateKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.public == other.public
+    }
+}
+
+impl fmt::Debug for PrivateKey {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "the private key of {}", self.public)
+    }
+}
+
+/// Writes a new private key to `path`, unless there is a file already. Gives the public key of the one there.
+pub fn keygen(path: &Path) -> anyhow::Result<PublicKey> {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes)?;
+    // Without the package, nothing else has made the default directory. A failure shows below.
+    let _ = path.parent().map(fs::create_dir_all);
+    match File::options().write(true).create_new(true).mode(0o600).open(path) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        file => file.and_then(|mut file| {
+            let written = file.write_all((BASE64_STANDARD.encode(bytes) + "\n").as_bytes());
+            written.and_then(|()| file.sync_all()).inspect_err(|_| drop(fs::remove_file(path)))
+        }),
+    }
+    .with_context(|| format!("cannot write a key to {}", path.display()))?;
+    PrivateKey::load(path).map(|key| key.public).map_err(|problem| anyhow!("{} {problem}", path.display()))
+}

@@ -1,0 +1,259 @@
+//! From a configuration's text to a [`Config`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use neap_api::text::Plain;
+use neap_core::{MAX_PREFIXES, NodeId, Span};
+use neap_packet::{Filter, Origins};
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::parse_peers::RawPeer;
+use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
+use super::source::{Error, Source, Text, read};
+use super::values::{interface_name, network, node_name, path, prefix, routable, within};
+use super::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, history_dir};
+use crate::keys::{PrivateKey, hide_keys};
+
+/// WireGuard's own time between handshakes.
+const REKEY_SECONDS: u16 = 120;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RawConfig {
+    name: Option<Text>,
+    id: Option<Spanned<i64>>,
+    site: Option<Text>,
+    #[serde(default)]
+    addresses: Vec<Text>,
+    #[serde(default)]
+    announce: Vec<Text>,
+    #[serde(default)]
+    announce_via_default: Vec<Text>,
+    announce_table: Option<Spanned<toml::Value>>,
+    table: Option<Spanned<toml::Value>>,
+    metrics: Option<Text>,
+    accept: Option<Vec<Text>>,
+    #[serde(default)]
+    protect: Vec<Text>,
+    #[serde(default)]
+    accept_sources: Vec<Text>,
+    may_announce: Option<BTreeMap<Text, Vec<Text>>>,
+    device: Option<Text>,
+    mtu: Option<Spanned<i64>>,
+    copy_dscp: Option<bool>,
+    transit: Option<bool>,
+    #[serde(default)]
+    drained: bool,
+    state_dir: Option<Text>,
+    control_socket: Option<Text>,
+    change_log: Option<Text>,
+    private_key_file: Option<Text>,
+    listen_port: Option<Spanned<i64>>,
+    rekey_seconds: Option<Spanned<i64>>,
+    #[serde(default)]
+    peer: Vec<Spanned<RawPeer>>,
+}
+
+impl Config {
+    pub fn load(file: &Path) -> Result<Self, Error> {
+        let mut config = Self::load_without_key(file)?;
+        config.load_key(file)?;
+        Ok(config)
+    }
+
+    pub fn load_without_key(file: &Path) -> Result<Self, Error> {
+        Self::parse(file, &read(file, "name the configuration with --config")?)
+    }
+
+    /// `file` only names the text in errors. The private key is not read.
+    pub fn parse(file: &Path, text: &str) -> Result<Self, Error> {
+        let source = Source { file, text };
+        source.config(toml::from_str(text).map_err(|error| source.syntax(&error))?)
+    }
+
+    /// Reads the private key. A relative path starts at the directory of `file`, the configuration.
+    fn load_key(&mut self, file: &Path) -> Result<(), Error> {
+        let Some(path) = &self.encryption.key_file else { return Ok(()) };
+        let refuse =
+            |message: String| Error { file: file.to_owned(), line: None, message: hide_keys(&message) };
+        let path = file.with_file_name("").join(path);
+        let key = PrivateKey::load(&path).map_err(|problem| {
+            refuse(format!("private_key_file: {} {problem}", Plain(&path.to_string_lossy())))
+        })?;
+        let ours = |peer: &PeerConfig| {
+            peer.kind.keys().iter().any(|&theirs| theirs == key.public || key.is_exposed_as(theirs))
+        };
+        if let Some(index) = self.peers.iter().position(ours) {
+            let place = index + 1;
+            return Err(refuse(format!(
+                "peer.public_key: peer {place} has this node's own key; use what `neap keygen` prints on that peer"
+            )));
+        }
+        self.encryption.key = Some(key);
+        Ok(())
+    }
+}
+
+impl Source<'_> {
+    fn encryption(&self, raw: &RawConfig) -> Result<Encryption, Error> {
+        let key_file = raw.private_key_file.as_ref().map(|text| {
+            self.check("private_key_file", text, |text| match text.trim() {
+                text if text.len() == 44 && hide_keys(text) != text => {
+                    Err("is no file's name; keep the key in a file of its own, and name that".into())
+                }
+                text => path(text),
+            })
+        });
+        let key_file = key_file.transpose()?.flatten();
+        if key_file.is_none() && raw.peer.iter().any(|peer| peer.get_ref().public_key.is_some()) {
+            let remedy =
+                "run `neap keygen`, and add private_key_file = \"/etc/neap/private.key\" above any [[peer]]";
+            return Err(self.error(None, format!("private_key_file is missing; {remedy}")));
+        }
+        let port = raw.listen_port.as_ref().map(|port| {
+            self.check("listen_port", port, |port| match within(1..=u16::MAX)(port)? {
+                super::PORT => Err(format!("is the port of peers that are interfaces; use {DEFAULT_PORT}")),
+                port => Ok(port),
+            })
+        });
+        let rekey =
+            raw.rekey_seconds.as_ref().map(|it| self.check("rekey_seconds", it, within(1..=REKEY_SECONDS)));
+        let rekey = Span::secs(rekey.unwrap_or(Ok(REKEY_SECONDS))?.into());
+        Ok(Encryption { key_file, key: None, port: port.unwrap_or(Ok(DEFAULT_PORT))?, rekey })
+    }
+
+    fn origins(&self, raw: &BTreeMap<Text, Vec<Text>>) -> Result<Origins, Error> {
+        let mut origins = Origins::default();
+        for (key, values) in raw {
+            let problem = "is no node's id, nor `by_id`; a key for the whole file goes above every [table]";
+            let id = |id: &str| within(1..=u16::MAX)(&id.parse().or(Err(problem))?).map(NodeId);
+            let node = (key.get_ref() != "by_id")
+                .then(|| self.check("may_announce", key, |it| id(it)))
+                .transpose()?;
+            for value in values {
+                let exact = value.get_ref().trim_start().strip_prefix('=').filter(|_| node.is_some());
+                let prefix = self.check("may_announce", value, |text| network(exact.unwrap_or(text)))?;
+                match (node, exact) {
+                    (None, _) => origins.by_id.push(prefix),
+                    (Some(node), None) => origins.nodes.entry(node).or_default().push(prefix),
+                    (Some(node), Some(_)) => _ = origins.exact.insert((node, prefix)),
+                }
+            }
+        }
+        Ok(origins)
+    }
+
+    fn config(&self, raw: RawConfig) -> Result<Config, Error> {
+        let missing = |field, example| {
+            self.error(
+                None,
+                format!("{field} is missing; add a line such as {field} = {example} above any [[peer]]"),
+            )
+        };
+        let device = match &raw.device {
+            Some(device) => self.check("device", device, |name| interface_name(name))?,
+            None => "neap0".into(),
+        };
+        let mut seen = BTreeSet::new();
+        let file =
+            |field, text: Option<Text>| text.map_or(Ok(None), |it| self.check(field, &it, |it| path(it)));
+        let encryption = self.encryption(&raw)?;
+        let name =
+            self.check("name", &raw.name.ok_or_else(|| missing("name", "\"fra-01\""))?, |n| node_name(n))?;
+        let id =
+            NodeId(self.check("id", &raw.id.ok_or_else(|| missing("id", "1"))?, within(1..=u16::MAX))?);
+        let config = Config {
+            encryption,
+            name,
+            id,
+            site: raw.site.map_or(Ok(String::new()), |it| self.check("site", &it, |it| node_name(it)))?,
+            addresses: self.list("addresses", &raw.addresses, |text| {
+                let address = prefix(text)?;
+                routable(address.addr().into())?;
+                if seen.insert(address.addr()) {
+                    Ok(address)
+                } else {
+                    Err("is there twice; remove one".into())
+                }
+            })?,
+            announce: self.list("announce", &raw.announce, |text| routable(network(text)?))?,
+            announce_via_default: self
+                .list("announce_via_default", &raw.announce_via_default, |text| routable(network(text)?))?,
+            announce_table: raw
+                .announce_table
+                .map(|it| self.check("announce_table", &it, table))
+                .transpose()?,
+            table: raw.table.map_or(Ok(MAIN_TABLE), |it| self.check("table", &it, table))?,
+            metrics: raw
+                .metrics
+                .map_or(Ok(Metrics::Default), |it| self.check("metrics", &it, |it| metrics(it)))?,
+            filter: Filter {
+                accept: raw.accept.map(|accept| self.list("accept", &accept, network)).transpose()?,
+                protect: self.list("protect", &raw.protect, network)?,
+                accept_sources: self.list("accept_sources", &raw.accept_sources, network)?,
+                origins: raw.may_announce.map(|it| self.origins(&it).map(Arc::new)).transpose()?,
+                ..Filter::default()
+            },
+            mtu: raw.mtu.map_or(Ok(DEFAULT_MTU), |mtu| self.check("mtu", &mtu, within(1280..=9000)))?,
+            transit: raw.transit.unwrap_or(true),
+            drained: raw.drained,
+            copy_dscp: raw.copy_dscp.unwrap_or(false),
+            state_dir: raw
+                .state_dir
+                .map_or(Ok(None), |it| self.check("state_dir", &it, |it| self.directory(it, id)))?,
+            control_socket: file("control_socket", raw.control_socket)?,
+            change_log: file("change_log", raw.change_log)?,
+            peers: self.peers(&raw.peer, &device)?,
+            device,
+        };
+        if config.record().prefixes.len() > MAX_PREFIXES {
+            let message =
+                format!("addresses and announce: over {MAX_PREFIXES} together; use shorter prefixes");
+            return Err(self.error(None, message));
+        }
+        Ok(config)
+    }
+
+    /// A relative one starts at the configuration's, so that it is the same wherever a command is typed. Up to 0d14617 it
+    /// started at the working directory, and state that is only there is not left behind.
+    fn directory(&self, text: &str, id: NodeId) -> Result<Option<PathBuf>, String> {
+        if text.trim().starts_with('~') {
+            return Err("begins with `~`, which only a shell knows; write the path out".into());
+        }
+        let Some(former) = path(text)? else { return Ok(None) };
+        let dir = self.file.with_file_name("").join(&former);
+        // The history's name shows whose state it is.
+        let is_used = |dir: &Path| dir.join(history_dir(id)).exists();
+        Ok(Some(if former.is_relative() && !is_used(&dir) && is_used(&former) { former } else { dir }))
+    }
+}
+
+const OWN_TABLES: RangeInclusive<u32> = 6327..=6329;
+
+fn table(value: &toml::Value) -> Result<u32, String> {
+    let number = match value {
+        toml::Value::String(name) if name.trim().eq_ignore_ascii_case("main") => Some(MAIN_TABLE),
+        toml::Value::String(number) => number.trim().parse().ok(),
+        other => other.as_integer().and_then(|number| number.try_into().ok()),
+    };
+    if number.is_some_and(|number| OWN_TABLES.contains(&number)) {
+        return Err("is one of Neap's own tables, 6327 to 6329; use another".into());
+    }
+    let number = number.filter(|&number| number != 0 && number != u32::from(libc::RT_TABLE_LOCAL));
+    number.ok_or_else(|| "is no kernel table; use \"main\", or a table's number other than 0 and 255".into())
+}
+
+fn metrics(text: &str) -> Result<Metrics, String> {
+    match text.trim() {
+        off if off.is_empty() || off.eq_ignore_ascii_case("off") => Ok(Metrics::Off),
+        address => address.parse().map(Metrics::At).map_err(|_| {
+            format!(
+                "is no address and port; write one like \"{DEFAULT_METRICS}\" or \"[::]:6327\", or \"off\""
+            )
+        }),
+    }
+}

@@ -1,0 +1,141 @@
+//! The text of a file that someone wrote, and errors that point into it without showing a key.
+
+use std::fmt::Display;
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use ipnet::IpNet;
+use neap_api::text::Plain;
+use neap_core::MAX_PREFIXES;
+use toml::Spanned;
+
+use super::values::visible;
+use crate::keys::hide_keys;
+
+pub const MAX_FILE_MIB: u64 = 4;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}{}: {message}", file.display(), line.map(|line| format!(":{line}")).unwrap_or_default())]
+pub struct Error {
+    pub(super) file: PathBuf,
+    pub(super) line: Option<usize>,
+    pub(super) message: String,
+}
+
+pub type Text = Spanned<String>;
+
+/// Reads a file that someone wrote. `remedy` is for one that cannot be opened.
+pub fn read(file: &Path, remedy: &str) -> Result<String, Error> {
+    let message = "it is not UTF-8; save it as UTF-8".into();
+    String::from_utf8(read_bytes(file, remedy)?).map_err(|_| Error {
+        file: file.to_owned(),
+        line: None,
+        message,
+    })
+}
+
+pub(super) fn read_bytes(file: &Path, remedy: &str) -> Result<Vec<u8>, Error> {
+    let refuse = |message| Error { file: file.to_owned(), line: None, message };
+    let mut bytes = Vec::new();
+    let size = File::open(file)
+        .and_then(|file| file.take((MAX_FILE_MIB << 20) + 1).read_to_end(&mut bytes))
+        .map_err(|error| refuse(format!("cannot read it: {error}; {remedy}")))?;
+    if size as u64 > MAX_FILE_MIB << 20 {
+        return Err(refuse(format!("it is over {MAX_FILE_MIB} MiB; is it the right file?")));
+    }
+    Ok(bytes)
+}
+
+pub struct Source<'a> {
+    pub(super) file: &'a Path,
+    pub(super) text: &'a str,
+}
+
+impl Source<'_> {
+    pub(super) fn error(&self, offset: Option<usize>, message: String) -> Error {
+        let line =
+            offset.map(|offset| 1 + self.text.bytes().take(offset).filter(|&byte| byte == b'\n').count());
+        Error { file: self.file.to_owned(), line, message: hide_keys(&message) }
+    }
+
+    /// Quotes the line, which shows the field that the parser's message leaves out.
+    pub(super) fn syntax(&self, error: &toml::de::Error) -> Error {
+        let message = plain_words(error.message());
+        // It may quote a key or a value of any length.
+        let message: String = hide_keys(&message).chars().take(500).collect();
+        let mut error = self.error(error.span().map(|span| span.start), Plain(&message).to_string());
+        if let Some(line) = error.line.and_then(|line| self.text.lines().nth(line - 1)) {
+            let remedy = remedy(line, &message).map(|remedy| format!("; {remedy}")).unwrap_or_default();
+            let line: String = hide_keys(line.trim()).chars().take(100).collect();
+            error.message = format!("`{}`: {}{remedy}", Plain(&line), error.message);
+        }
+        error
+    }
+
+    pub(super) fn check<T: Display, U>(
+        &self,
+        field: &str,
+        value: &Spanned<T>,
+        check: impl FnOnce(&T) -> Result<U, String>,
+    ) -> Result<U, Error> {
+        check(value.get_ref()).map_err(|problem| {
+            let shown: String = hide_keys(&value.get_ref().to_string()).chars().take(100).collect();
+            // A value that looks right would leave any other complaint a puzzle.
+            let problem = visible(shown.trim()).err().unwrap_or(problem);
+            self.error(Some(value.span().start), format!("{field}: `{}` {problem}", Plain(&shown)))
+        })
+    }
+
+    pub(super) fn list(
+        &self,
+        field: &str,
+        values: &[Text],
+        mut check: impl FnMut(&str) -> Result<IpNet, String>,
+    ) -> Result<Vec<IpNet>, Error> {
+        if values.len() > MAX_PREFIXES {
+            return Err(
+                self.error(None, format!("{field}: over {MAX_PREFIXES} entries; use shorter prefixes"))
+            );
+        }
+        values.iter().map(|value| self.check(field, value, |text| check(text))).collect()
+    }
+}
+
+/// The parser guesses a bare word's type from its first letter, so it takes `no` for a misspelt `nan`.
+fn plain_words(message: &str) -> String {
+    let guesses =
+        ["invalid float", "invalid boolean", "string values must be quoted", "unexpected leading zero"];
+    if guesses.iter().any(|guess| message.starts_with(guess)) {
+        return "that is no value; write `true` or `false` for yes or no, digits alone for a number, \
+                and anything else in quotes"
+            .into();
+    }
+    message
+        .replace("expected i64", "expected a whole number without quotes")
+        .replace("expected a boolean", "expected `true` or `false`, without quotes")
+        .replace("expected a string", "expected text in quotes")
+}
+
+/// For the slips that the parser's own words leave a puzzle.
+fn remedy(line: &str, message: &str) -> Option<&'static str> {
+    let wants_list = message.contains("expected a sequence");
+    Some(match () {
+        () if wants_list && line.trim_start().starts_with('[') => "double the brackets, as in [[peer]]",
+        () if wants_list => "put the value in brackets, as in [\"a\", \"b\"]",
+        () if message.starts_with("unknown field") && message.contains("`bandwidth`") => {
+            "a key for the whole file goes above every [[table]]"
+        }
+        () if line.contains(['“', '”', '‘', '’']) => "retype the quotes as plain ones",
+        () if line.contains('\u{a0}') => "retype the no-break space as a plain one",
+        () if line.contains('\r') => "save the file with Unix or Windows line endings",
+        () if visible(line).is_err() => "retype the line, which has an invisible character",
+        () if line.starts_with("```") => "remove the Markdown fence around the text",
+        () if line.trim_start().starts_with([';', '/']) => "start a comment with `#`",
+        () if message.starts_with("key with no value") => "write each setting as key = value",
+        () if message.starts_with("unexpected key or value") => {
+            "write one value, a number without separators, and a list in brackets"
+        }
+        () => return None,
+    })
+}

@@ -1,0 +1,222 @@
+//! Configurations as people write them, right and wrong.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use neap_config::Config;
+use proptest::prelude::*;
+
+const CLEAN: &str = r#"name = "fra-01"
+id = 1
+addresses = ["fd00:7e::a/128", "10.0.0.1/32"]
+
+[[peer]]
+interface = "wg-lon03"
+bandwidth = "1 Gbit/s"
+"#;
+
+fn parse(text: &str) -> Result<Config, String> {
+    Config::parse(Path::new("neap.toml"), text).map_err(|error| error.to_string())
+}
+
+#[test]
+fn everyday_spellings_read_like_the_clean_file() {
+    let clean = parse(CLEAN).unwrap();
+    assert_eq!(clean.peers[0].bandwidth, Some(125e6));
+    let variants = [
+        CLEAN.replace('\n', "\r\n"),
+        format!("\u{feff}{CLEAN}"),
+        CLEAN.replace("fd00:7e::a/128", "FD00:7E::A"),
+        CLEAN.replace("10.0.0.1/32", " 10.0.0.1 "),
+        CLEAN.replace("1 Gbit/s", "1000mbit"),
+        CLEAN.replace("1 Gbit/s", "1Gbps"),
+        CLEAN.replace("1 Gbit/s", "1000 Mb/s"),
+        CLEAN.replace("1 Gbit/s", "1.0\u{a0}Gbits / sec"),
+        CLEAN.replace("1 Gbit/s", "1GBit"),
+        CLEAN.replace("wg-lon03", "wg-lon03\u{a0}"),
+        format!("state_dir = \"\"\n{CLEAN}"),
+    ];
+    for text in variants {
+        assert_eq!(parse(&text).as_ref(), Ok(&clean), "{text}");
+    }
+}
+
+#[test]
+fn an_address_is_announced_as_one_host() {
+    let config = parse(&format!("announce = [\"10.9.0.0/16\"]\n{}", CLEAN.replace("/32", "/24"))).unwrap();
+    let announced: Vec<_> = config.record().prefixes.iter().map(ToString::to_string).collect();
+    assert_eq!(announced, ["10.0.0.1/32", "fd00:7e::a/128", "10.9.0.0/16"]);
+}
+
+#[test]
+fn errors_name_the_file_the_field_and_the_remedy() {
+    let cases = [
+        (CLEAN.replace("addresses", "adresses"), ["neap.toml:3:", "unknown field `adresses`", "`addresses`"]),
+        (CLEAN.replace("id = 1", "id = 0"), ["neap.toml:2:", "id: `0`", "1 to 65535"]),
+        (CLEAN.replace("id = 1", "id = \"1\""), ["neap.toml:2:", "id = \"1\"", "without quotes"]),
+        (CLEAN.replace("id = 1", ""), ["neap.toml:", "id is missing", "id = 1"]),
+        (CLEAN.replace("/32", "/33"), ["neap.toml:3:", "addresses: `10.0.0.1/33`", "0 to 32"]),
+        (CLEAN.replace("10.0.0.1/32", "fe80::1"), ["neap.toml:3:", "addresses: `fe80::1`", "link-local"]),
+        (CLEAN.replace("1 Gbit/s", "1000"), ["neap.toml:7:", "peer.bandwidth", "500 Mbit/s"]),
+        (CLEAN.replace("1 Gbit/s", "100 MBps"), ["neap.toml:7:", "peer.bandwidth", "500 Mbit/s"]),
+        (CLEAN.replace("wg-lon03", "neap0"), ["neap.toml:6:", "peer.interface", "own device"]),
+        (CLEAN.replace("wg-lon03", "a\\u001b[2J"), ["neap.toml:6:", "`a\\u{1b}[2J`", "15 bytes"]),
+        (
+            format!("{CLEAN}[[peer]]\ninterface = \"wg-lon03\""),
+            ["neap.toml:9:", "`wg-lon03`", "already a peer"],
+        ),
+        (CLEAN.replace("[[peer]]", "[peer]"), ["neap.toml:5:", "`[peer]`", "[[peer]]"]),
+        (format!("announce = '10.1.0.0/16'\n{CLEAN}"), ["neap.toml:1:", "announce", "in brackets"]),
+        (format!("{CLEAN}mtu = 1300"), ["neap.toml:8:", "`mtu`", "goes above"]),
+        (CLEAN.replace("\"fra-01\"", "“fra-01”"), ["neap.toml:1:", "name", "retype the quotes"]),
+        (format!("table = 255\n{CLEAN}"), ["neap.toml:1:", "table: `255`", "\"main\""]),
+        (format!("metrics = \"6327\"\n{CLEAN}"), ["neap.toml:1:", "metrics: `6327`", "127.0.0.1:6327"]),
+        (format!("announce = [\"10.1.2.3/16\"]\n{CLEAN}"), ["neap.toml:1:", "announce", "write 10.1.0.0/16"]),
+    ];
+    for (text, expected) in cases {
+        let error = parse(&text).unwrap_err();
+        assert!(expected.iter().all(|part| error.contains(part)), "{error}");
+    }
+}
+
+#[test]
+fn a_value_that_is_not_what_it_seems_is_refused_in_words_that_fit() {
+    let cases = [
+        ("transit = no", "`true` or `false`"),
+        ("transit = False", "`true` or `false`"),
+        ("transit = 0", "`true` or `false`"),
+        ("transit = 'false'", "`true` or `false`, without quotes"),
+        ("metrics = off", "in quotes"),
+        ("site = nyc", "in quotes"),
+        ("site = 7", "in quotes"),
+        ("announce = [10.1.0.0/16]", "in quotes"),
+        ("mtu = 1,320", "without separators"),
+        ("mtu: 1320", "key = value"),
+        ("; a note", "with `#`"),
+        ("```toml", "Markdown fence"),
+        ("mtu\u{200b} = 1320", "invisible character"),
+        ("device = 'neap0\u{200b}'", "U+200B"),
+        ("device = 'ne\u{ad}ap'", "U+00AD"),
+        ("device = 'neap\u{fe0f}'", "U+FE0F"),
+        ("device = 'neap–0'", "dash"),
+        ("site = '\u{feff}fra'", "U+FEFF"),
+        ("state_dir = '/var/lib/neap\u{200e}'", "U+200E"),
+        ("announce = ['10.1.0.0/16\u{2060}']", "U+2060"),
+        ("[[peer]]\ninterface = 'wg0\u{200b}'", "U+200B"),
+        ("[[peer]]\ninterface = 'wg0'\nbandwidth = '500 MB/s'", "bytes"),
+        ("[[peer]]\ninterface = 'wg0'\nbandwidth = '1,500 Mb/s'", "comma"),
+    ];
+    for (line, expected) in cases {
+        let error = parse(&format!("name = 'a'\nid = 1\n{line}")).unwrap_err();
+        assert!(error.contains(expected) && !error.contains("float"), "{error}");
+    }
+    for site in ["zu\u{308}rich", "मुंबई", "نیم\u{200c}روز", "🏳\u{fe0f}\u{200d}🌈", "new york"]
+    {
+        assert_eq!(parse(&format!("site = '{site}'\n{CLEAN}")).unwrap().site, site);
+    }
+}
+
+const KEY: &str = "xTIBA5rboUvnH4htodjb6e697QjLERt1NAB4mZqp8Dg=";
+
+fn encrypted(peer: &str) -> String {
+    format!("private_key_file = 'key'\n{CLEAN}[[peer]]\n{peer}\n")
+}
+
+#[test]
+fn endpoints_are_read_as_people_write_them() {
+    let cases = [
+        (" 192.0.2.1:6328 ", "192.0.2.1"),
+        ("2001:DB8::1", "2001:db8::1"),
+        ("[2001:db8::1]", "2001:db8::1"),
+        ("[2001:db8::1]:7", "[2001:db8::1]:7"),
+        ("Lon-03.Example.net:7", "lon-03.example.net:7"),
+    ];
+    for (written, name) in cases {
+        let config = parse(&encrypted(&format!("public_key = ' {KEY}'\nendpoint = '{written}'"))).unwrap();
+        assert_eq!(config.peers[1].name, name);
+    }
+    for bad in ["", "192.0.2.300", "host:0", "host:65536", "udp://host", "0.0.0.0", "fe80::1", "a b"] {
+        let error = parse(&encrypted(&format!("public_key = '{KEY}'\nendpoint = '{bad}'"))).unwrap_err();
+        assert!(error.contains("peer.endpoint"), "{error}");
+    }
+}
+
+#[test]
+fn nothing_is_sent_in_the_clear_and_no_error_repeats_a_key() {
+    let peer = format!("public_key = '{KEY}'");
+    let cases = [
+        (encrypted("endpoint = '192.0.2.1'"), "add the peer's `public_key`"),
+        (encrypted(&format!("interface = 'wg0'\n{peer}")), "remove one kind"),
+        (encrypted(&format!("{peer}\n[[peer]]\n{peer}")), "already a peer's"),
+        (encrypted(&format!("public_key = '{}='", "A".repeat(43))), "is no public key"),
+        (encrypted(&format!("{peer}\nnext_{peer}")), "the same as `public_key`"),
+        (encrypted(&format!("{peer}\nbind = 'eth1'\n[[peer]]\n{peer}")), "already a peer's"),
+        (encrypted(&format!("{peer}\nbind = '192.0.2.300'")), "nothing to send from"),
+        (encrypted(&format!("{peer}\nbind = 'neap0'")), "the daemon's own device"),
+        (encrypted(&format!("{peer}\nbind = '192.0.2.1'\nendpoint = 'fd00::1'")), "IP version"),
+        (encrypted("interface = 'wg0'\nbind = 'eth1'"), "remove one kind"),
+        (format!("{CLEAN}[[peer]]\n{peer}"), "private_key_file is missing"),
+        (format!("private_key_file = '{KEY}'\n{CLEAN}"), "a file of its own"),
+        (format!("private_key = '{KEY}'\n{CLEAN}"), "unknown field"),
+        (format!("PrivateKey = {KEY}\n{CLEAN}"), "neap.toml:1:"),
+        (KEY.into(), "neap.toml:1:"),
+    ];
+    for (text, expected) in cases {
+        let error = parse(&text).unwrap_err();
+        assert!(error.contains(expected) && !error.contains(&KEY[..20]), "{error}");
+    }
+}
+
+#[test]
+fn the_private_key_is_made_once_and_must_be_private() {
+    let dir = tempfile::tempdir().unwrap();
+    let [file, key] = ["neap.toml", "key"].map(|name| dir.path().join(name));
+    let load = |peer: &str| {
+        fs::write(&file, encrypted(&format!("public_key = '{peer}'"))).unwrap();
+        Config::load(&file).map_err(|error| error.to_string())
+    };
+    assert!(load(KEY).unwrap_err().contains("make it with `neap keygen`"));
+    let public = neap_config::keys::keygen(&key).unwrap();
+    assert_eq!(neap_config::keys::keygen(&key).unwrap(), public);
+    let secret = fs::read_to_string(&key).unwrap();
+    assert!(!format!("{:?}", load(KEY).unwrap()).contains(secret.trim()));
+    assert!(load(&public.to_string()).unwrap_err().contains("this node's own key"));
+    assert!(load(secret.trim()).unwrap_err().contains("this node's own key"));
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o644)).unwrap();
+    assert!(load(KEY).unwrap_err().contains("chmod 600"));
+}
+
+#[test]
+fn the_manuals_example_is_valid() {
+    let manual = include_str!("../../../docs/configuration.md");
+    let example = manual.split("```toml").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
+    assert_eq!(parse(example).unwrap().peers.len(), 2);
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_file_is_read_or_refused_in_one_plain_line(at in 0..CLEAN.len(), cut in 0_usize..9, text in "(?s).{0,6}") {
+        let damaged = format!("{}{text}{}", &CLEAN[..at], CLEAN.get(at + cut..).unwrap_or_default());
+        if let Err(error) = parse(&damaged) {
+            prop_assert!(error.starts_with("neap.toml") && !error.contains(char::is_control), "{error}");
+        }
+    }
+}
+
+#[test]
+fn a_relative_state_dir_starts_at_the_configurations_directory() {
+    let with =
+        |dir| Config::parse(Path::new("/etc/neap/neap.toml"), &format!("state_dir = '{dir}'\n{CLEAN}"));
+    for (dir, meant) in [("state", "/etc/neap/state"), ("/var/lib/neap", "/var/lib/neap")] {
+        assert_eq!(with(dir).unwrap().state_dir.unwrap(), Path::new(meant));
+    }
+    assert!(with("~/neap").unwrap_err().to_string().contains("only a shell"));
+}
+
+#[test]
+fn the_tables_that_the_daemon_fills_itself_are_refused() {
+    for line in ["table = 6327", "table = 6329", "announce_table = 6328"] {
+        assert!(parse(&format!("{line}\n{CLEAN}")).unwrap_err().contains("Neap's own"), "{line}");
+    }
+}

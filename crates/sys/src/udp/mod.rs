@@ -1,0 +1,296 @@
+//! A UDP socket that moves many datagrams per system call: `recvmmsg` with GRO and the kernel's timestamps,
+//! and `sendmmsg` with GSO. No call blocks or allocates.
+//!
+//! The kernel charges a datagram to its socket until it has left the interface's queue. So each tunnel sends its data
+//! through an outlet: a further socket on the same port, which receives nothing. One that is backed up then fills only
+//! its own buffer, and never that of control packets. `journal/real-networks.md` compares this module with quinn-udp.
+//!
+//! What arrives is dealt by tunnel among a few *receive queues*, which are sockets on that port too. So threads read
+//! different neighbours side by side, and one that floods us fills only its own queue.
+
+mod batch;
+mod path;
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::sync::OnceLock;
+
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::socket::{setsockopt, sockopt};
+use socket2::{Domain, SockFilter, SockRef, Type};
+
+pub use self::batch::{BATCH, MAX_MESSAGE, MAX_SEGMENTS, Received, Receiver, Run, SLOT, Sender};
+pub use self::path::{LISTENING, PLAIN, Path, SPARES, mapped, unmapped};
+
+/// The kernel doubles these, and uses the memory only while packets wait.
+/// Data is shed at half the receive buffer, which must be more than one TCP flow's 4 MiB window takes up.
+/// It must also outlast a host's ordinary stalls. This much holds about 25 ms of 3 Gbit/s.
+const RECEIVE_BUFFER: usize = 16 << 20;
+const SEND_BUFFER: usize = 32 << 20;
+/// Tunnels share outlets only beyond this many, which keeps the daemon within the usual 1,024 descriptors.
+const OUTLETS: usize = 256;
+/// As many as there can be forwarding threads.
+pub const QUEUES: usize = 8;
+
+/// The firewall mark on all that the sockets send. It keeps to the low byte, as firewalls claim the bits above.
+pub const MARK: u32 = 78;
+
+/// It takes both IP versions, or on a host without IPv6 the one that there is.
+pub struct Socket {
+    /// The first also sends control packets, and takes all multicast.
+    queues: Vec<UdpSocket>,
+    data: Data,
+    address: SocketAddr,
+    /// Each is opened when it is first needed.
+    outlets: Box<[OnceLock<Option<UdpSocket>>]>,
+}
+
+/// How the kernel can tell data from control packets, and one tunnel from another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Data {
+    /// The first byte has its top bit set, and each tunnel is an interface.
+    Plain,
+    /// The length is a multiple of 16, and the high half of the seventh byte is the low end of the link's number.
+    Sealed,
+}
+
+/// The state of a receive queue.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    pub bytes: u32,
+    pub limit: u32,
+    /// Datagrams ever dropped, for lack of room or by [`Socket::refuse`].
+    pub drops: u32,
+}
+
+/// Reads a socket option that consists of numbers.
+fn option<const N: usize>(socket: RawFd, level: libc::c_int, name: libc::c_int) -> io::Result<[u32; N]> {
+    let mut value = [0_u32; N];
+    let mut size = size_of_val(&value) as libc::socklen_t;
+    // SAFETY: the kernel writes at most `size` bytes, which is the size of `value`.
+    let result = unsafe { libc::getsockopt(socket, level, name, value.as_mut_ptr().cast(), &mut size) };
+    if result == 0 { Ok(value) } else { Err(io::Error::last_os_error()) }
+}
+
+/// A socket whose datagrams never take an exit node's route.
+fn marked(address: SocketAddr) -> io::Result<socket2::Socket> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    // This fails only without CAP_NET_ADMIN, and then there is no such route either.
+    let _ = socket.set_mark(MARK);
+    Ok(socket)
+}
+
+/// A socket that is ready to be bound to `address`.
+fn open(address: SocketAddr, data: Data) -> io::Result<socket2::Socket> {
+    let socket = marked(address)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+        socket.set_multicast_loop_v6(false)?;
+        // We follow the interfaces' addresses ourselves, so the kernel need not look up the source of each datagram.
+        socket.set_freebind_v6(data == Data::Plain)?;
+    }
+    // The kernel may ask any socket on the port whether to merge what arrives.
+    setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
+    // In a user namespace the host's limit cannot be overridden.
+    setsockopt(&socket, sockopt::SndBufForce, &SEND_BUFFER)
+        .or_else(|_| setsockopt(&socket, sockopt::SndBuf, &SEND_BUFFER))?;
+    Ok(socket)
+}
+
+/// Binds a further socket to a port that is ours.
+fn join(socket: socket2::Socket, address: SocketAddr) -> io::Result<UdpSocket> {
+    if address.is_ipv6() {
+        socket.set_multicast_all_v6(false)?;
+    }
+    socket.set_reuse_port(true)?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}
+
+fn open_outlet(address: SocketAddr, data: Data) -> io::Result<UdpSocket> {
+    let socket = open(address, data)?;
+    // Broadcasts come to every socket on the port.
+    socket.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?;
+    join(socket, address)
+}
+
+fn open_queue(address: SocketAddr, data: Data) -> io::Result<socket2::Socket> {
+    let socket = open(address, data)?;
+    setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
+    setsockopt(&socket, sockopt::IpRecvTos, &true)?;
+    if address.is_ipv6() {
+        setsockopt(&socket, sockopt::Ipv6RecvTClass, &true)?;
+        setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?;
+    } else {
+        setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
+    }
+    setsockopt(&socket, sockopt::RcvBufForce, &RECEIVE_BUFFER)
+        .or_else(|_| setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER))?;
+    Ok(socket)
+}
+
+/// The sockets on a port form a group, in the order of binding. This gives it the program that picks one for a datagram.
+fn steer(socket: &UdpSocket, data: Data) -> io::Result<()> {
+    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_LD, BPF_MOD, BPF_RET, BPF_RSH, BPF_W};
+    let (size, at, shift) = match data {
+        Data::Plain => (BPF_W, (libc::SKF_AD_OFF + libc::SKF_AD_IFINDEX) as u32, 0),
+        Data::Sealed => (BPF_B, 6, 4),
+    };
+    let mut program = [
+        (BPF_LD | size | BPF_ABS, at),
+        (BPF_ALU | BPF_RSH, shift),
+        (BPF_ALU | BPF_MOD, QUEUES as u32),
+        (BPF_RET | BPF_A, 0),
+    ]
+    .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
+    let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+    Ok(setsockopt(socket, sockopt::AttachReusePortCbpf, &program)?)
+}
+
+impl Socket {
+    pub fn bind(port: u16, data: Data) -> io::Result<Self> {
+        let [v6, v4] = [(Ipv6Addr::UNSPECIFIED, port).into(), (Ipv4Addr::UNSPECIFIED, port).into()];
+        let (first, address) = match open_queue(v6, data) {
+            Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => (open_queue(v4, data)?, v4),
+            socket => (socket?, v6),
+        };
+        // The port is shared only once it is ours, so a second daemon still finds it taken.
+        first.bind(&address.into())?;
+        first.set_reuse_port(true)?;
+        let mut queues = vec![UdpSocket::from(first)];
+        let address = queues[0].local_addr()?;
+        while queues.len() < QUEUES {
+            queues.push(join(open_queue(address, data)?, address)?);
+        }
+        steer(&queues[0], data)?;
+        let outlets = std::iter::repeat_with(OnceLock::new).take(OUTLETS).collect();
+        Ok(Self { queues, data, address, outlets })
+    }
+
+    pub fn queue(&self, queue: usize) -> BorrowedFd<'_> {
+        self.queues[queue].as_fd()
+    }
+
+    /// Which of the queues are empty.
+    pub fn empty_queues(&self) -> [bool; QUEUES] {
+        let mut queues: [_; QUEUES] =
+            std::array::from_fn(|it| PollFd::new(self.queue(it), PollFlags::POLLIN));
+        let known = poll(&mut queues, PollTimeout::ZERO).is_ok();
+        queues.map(|queue| known && queue.any() == Some(false))
+    }
+
+    pub fn port(&self) -> u16 {
+        self.address.port()
+    }
+
+    /// The socket for the data of the tunnel with this number.
+    fn outlet(&self, tunnel: usize) -> &UdpSocket {
+        self.outlets[tunnel % OUTLETS]
+            .get_or_init(|| open_outlet(self.address, self.data).ok())
+            .as_ref()
+            .unwrap_or(&self.queues[0])
+    }
+
+    /// Sends one control datagram, in fragments if it is too large for the interface.
+    /// Should other tunnels' control packets have filled the buffer, it takes its tunnel's outlet.
+    pub fn send_to(&self, tunnel: usize, datagram: &[u8], class: u8, path: &Path) -> io::Result<()> {
+        batch::send_one(&self.queues[0], datagram, class, path).or_else(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => batch::send_one(self.outlet(tunnel), datagram, class, path),
+            _ => Err(error),
+        })
+    }
+
+    /// Has the kernel drop a queue's messages of data that have `over` so many bytes, or ends that.
+    pub fn refuse(&self, queue: usize, over: Option<u16>) -> io::Result<()> {
+        use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JGT, BPF_JMP, BPF_LD, BPF_LEN, BPF_RET};
+        const UDP_HEADER: u32 = 8;
+        let socket = SockRef::from(&self.queues[queue]);
+        let Some(over) = over else { return socket.detach_filter() };
+        let (load, mask, value) = match self.data {
+            Data::Plain => (BPF_B | BPF_ABS, 0x80, 0x80),
+            Data::Sealed => (BPF_LEN, 15, UDP_HEADER),
+        };
+        let step =
+            |code: u32, skip_if_false, operand| SockFilter::new(code as u16, 0, skip_if_false, operand);
+        socket.attach_filter(&[
+            step(BPF_LD | BPF_LEN, 0, 0),
+            step(BPF_JMP | BPF_JGT, 4, UDP_HEADER + u32::from(over)),
+            step(BPF_LD | load, 0, UDP_HEADER),
+            step(BPF_ALU | BPF_AND, 0, mask),
+            step(BPF_JMP | BPF_JEQ, 1, value),
+            step(BPF_RET, 0, 0),
+            step(BPF_RET, 0, u32::MAX),
+        ])
+    }
+
+    /// Reads `SO_MEMINFO`, which every kernel with UDP GRO has.
+    pub fn backlog(&self, queue: usize) -> Backlog {
+        let info: [u32; 9] =
+            option(self.queues[queue].as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO).unwrap_or_default();
+        Backlog {
+            bytes: info[libc::SK_MEMINFO_RMEM_ALLOC as usize],
+            limit: info[libc::SK_MEMINFO_RCVBUF as usize],
+            drops: info[libc::SK_MEMINFO_DROPS as usize],
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends runs to the socket itself, each through another outlet, and gives the datagrams that arrive up to one that
+    /// starts with zero. They must all come to this queue.
+    fn echo(socket: &Socket, queue: usize, ip: &str, runs: &[(&[u8], usize)]) -> Vec<Vec<u8>> {
+        let to = mapped(SocketAddr::new(ip.parse().unwrap(), socket.port()));
+        let path = Path { local: Some(*to.ip()), ..Path::to(to, 3) };
+        for (tunnel, &(bytes, stride)) in runs.iter().enumerate() {
+            let run = Run { class: 0xba, stride, bytes: 0..bytes.len() };
+            assert_eq!(Sender::default().send(socket, tunnel, &path, [&run].into_iter(), bytes).unwrap(), 1);
+        }
+        let (mut receiver, mut datagrams) = (Receiver::default(), Vec::<Vec<u8>>::new());
+        while datagrams.last().is_none_or(|last| last[0] != 0) {
+            assert_eq!(poll(&mut [PollFd::new(socket.queue(queue), PollFlags::POLLIN)], 10_000_u16), Ok(1));
+            assert!(socket.empty_queues().iter().enumerate().all(|(it, &empty)| empty == (it != queue)));
+            receiver.receive(socket, 3, queue, BATCH);
+            for message in receiver.messages() {
+                assert_eq!(Path { device: None, ..message.path }, path);
+                assert_eq!((message.class, message.stamp.is_some()), (0xba, true));
+                datagrams.extend(message.bytes.chunks(message.stride).map(<[u8]>::to_vec));
+            }
+        }
+        datagrams
+    }
+
+    #[test]
+    fn runs_arrive_as_their_datagrams_and_data_can_be_refused() {
+        for ip in ["::1", "127.0.0.7"] {
+            let socket = Socket::bind(0, Data::Plain).unwrap();
+            assert!(Socket::bind(socket.port(), Data::Plain).is_err());
+            let (runs, loopback) = ([(&[0x80, 1, 0x80, 2, 0x80][..], 2), (&[0, 3], 2)], 1);
+            socket.refuse(loopback, Some(4)).unwrap();
+            let short = (&[0x80, 4, 4, 4][..], 4);
+            assert_eq!(echo(&socket, loopback, ip, &[runs[0], short, runs[1]]), [short.0, &[0, 3]]);
+            socket.refuse(loopback, Some(0)).unwrap();
+            assert_eq!(echo(&socket, loopback, ip, &runs), [[0, 3]]);
+            assert!(socket.backlog(loopback).drops > 0);
+            socket.refuse(loopback, None).unwrap();
+            assert_eq!(echo(&socket, loopback, ip, &runs), [&[0x80, 1][..], &[0x80, 2], &[0x80], &[0, 3]]);
+        }
+    }
+
+    #[test]
+    fn sealed_messages_go_to_the_queue_of_their_link_and_each_queue_refuses_data_by_itself() {
+        let socket = Socket::bind(0, Data::Sealed).unwrap();
+        socket.refuse(3, Some(0)).unwrap();
+        for (link, ip) in (0..20_u32).zip(["::1", "127.0.0.7"].into_iter().cycle()) {
+            let message = |first, size: usize| {
+                [&[first, 0, 0, 0][..], &(link << 20 | 0xf_ffff).to_le_bytes(), &vec![0; size - 8]].concat()
+            };
+            let (data, control, queue) = (message(4, 48), message(0, 33), link as usize % QUEUES);
+            let arrived = echo(&socket, queue, ip, &[(&data, 48), (&control, 33)]);
+            assert_eq!(arrived, [data, control][usize::from(queue == 3)..]);
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Seals and opens one peer's datagrams. `docs/encryption.md` gives the format.
+//!
+//! The library lets one thread at a time use a WireGuard tunnel. So beside the main one, a busy peer has lanes:
+//! further tunnels, each used in one direction, over which successive runs of datagrams are dealt.
+//!
+//! Whoever seals with a tunnel keeps other senders off it until the messages are sent. Otherwise those of a thread
+//! that lost its core could fall so far behind that the peer took them for replays.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+
+use arc_swap::ArcSwap;
+use boringtun::noise::errors::WireGuardError;
+use boringtun::noise::{Packet, Tunn, TunnResult};
+use neap_config::keys::PublicKey;
+use neap_core::{LinkId, Time, is_control};
+use parking_lot::{ArcMutexGuard, Mutex, RawMutex};
+
+/// What WireGuard adds to a frame.
+pub const SEAL: usize = 32;
+/// The library hands over only what starts like an IPv4 packet, and trims it to the length that it finds there.
+const FRAME: [u8; 4] = [0x40, READS_BUNDLES | KNOWS_SCOUTS, 0, 0];
+/// A flag in the second byte, without which release 0.2 sends us no bundles.
+const READS_BUNDLES: u8 = 1;
+/// Another, which says that a scout does not move the tunnel.
+const KNOWS_SCOUTS: u8 = 2;
+const BLOCK: usize = 16;
+/// The most that framing and sealing add to a data packet.
+pub const MOST_OVERHEAD: usize = SEAL + FRAME.len() + BLOCK - 1;
+
+/// The largest datagram whose message has at most `payload` bytes.
+pub fn room(payload: usize) -> usize {
+    (payload.saturating_sub(SEAL + 1) / BLOCK * BLOCK).saturating_sub(FRAME.len())
+}
+
+/// The 24 bits of a WireGuard index that are ours to choose: the link, whether it is a lane, and a serial number.
+/// In a main tunnel's, the serial number begins with a tag that all tunnels of one daemon share.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Index(pub(super) u32);
+
+impl Index {
+    const LANE: u32 = 1 << 11;
+    const TAG: u32 = 0b11111 << 6;
+
+    pub(super) fn new(link: LinkId, lane: bool, serial: u32) -> Self {
+        Self(u32::from(link.0) << 12 | if lane { Self::LANE } else { 0 } | serial & (Self::LANE - 1))
+    }
+
+    pub(super) fn main(link: LinkId, tag: u32, serial: u32) -> Self {
+        Self::new(link, false, tag & Self::TAG | serial & !Self::TAG)
+    }
+
+    /// Whether both are of one daemon, as far as their tags show, and of different links.
+    pub(super) fn is_sibling_of(self, other: Self) -> bool {
+        (self.0 ^ other.0) & Self::TAG == 0 && self.link() != other.link()
+    }
+
+    /// The tunnel that a message is for. An initiation names none.
+    pub fn of(message: &[u8]) -> Option<Self> {
+        let index = match Tunn::parse_incoming_packet(message).ok()? {
+            Packet::HandshakeInit(_) => return None,
+            Packet::HandshakeResponse(message) => message.receiver_idx,
+            Packet::PacketCookieReply(message) => message.receiver_idx,
+            Packet::PacketData(message) => message.receiver_idx,
+        };
+        Some(Self::of_keys(index))
+    }
+
+    /// The library numbers a tunnel's sessions in the other 8 bits.
+    pub(super) fn of_keys(index: u32) -> Self {
+        Self(index >> 8)
+    }
+
+    pub fn link(self) -> LinkId {
+        LinkId((self.0 >> 12) as u16)
+    }
+}
+
+/// Whether these bytes begin as a WireGuard message does.
+pub fn is_message(bytes: &[u8]) -> bool {
+    matches!(bytes, [1..=4, 0, 0, 0, ..])
+}
+
+/// The link that a message claims to be for.
+pub fn link_of(message: &[u8]) -> Option<LinkId> {
+    Index::of(message).map(Index::link)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refused {
+    Replayed,
+    /// Altered, or made with a key that we do not have.
+    Unauthentic,
+}
+
+impl From<WireGuardError> for Refused {
+    fn from(error: WireGuardError) -> Self {
+        use WireGuardError::{DuplicateCounter, InvalidCounter, UnexpectedPacket, WrongTai64nTimestamp};
+        match error {
+            DuplicateCounter | InvalidCounter | WrongTai64nTimestamp | UnexpectedPacket => Self::Replayed,
+            _ => Self::Unauthentic,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Lane {
+    pub index: Index,
+    pub born: Time,
+    /// The key that the peer has at its end.
+    pub theirs: PublicKey,
+    pub tunnel: Arc<Mutex<Tunn>>,
+}
+
+#[derive(Default)]
+pub struct Session {
+    /// One for each pair of keys that the two ends may have. The first seals.
+    pub(super) mains: ArcSwap<Vec<Lane>>,
+    pub(super) outbound: ArcSwap<Vec<Lane>>,
+    pub(super) inbound: ArcSwap<Vec<Lane>>,
+    /// WireGuard's index of the keys that opened the main tunnel's latest message.
+    pub(super) opened_with: AtomicU32,
+    /// Whether the peer's latest frame there had [`KNOWS_SCOUTS`].
+    pub(super) knows_scouts: AtomicBool,
+    turn: AtomicUsize,
+    /// Held from sealing with the main tunnel to sending. Its own lock would hold up what arrives as well.
+    sending: Mutex<()>,
+}
+
+/// The sole use of a lane. Keep it until what it sealed has been sent.
+pub struct Lease(ArcMutexGuard<RawMutex, Tunn>);
+
+impl Lease {
+    /// Seals frames of `stride` bytes into `out`, each growing by [`SEAL`].
+    pub fn seal(&mut self, frames: &[u8], stride: usize, out: &mut [u8]) -> bool {
+        seal(&mut self.0, frames, stride, out)
+    }
+}
+
+fn seal(tunnel: &mut Tunn, frames: &[u8], stride: usize, out: &mut [u8]) -> bool {
+    // Without keys, the library would queue the frames and start a handshake of its own.
+    tunnel.time_since_last_handshake().is_some()
+        && frames
+            .chunks(stride)
+            .zip(out.chunks_mut(stride + SEAL))
+            .all(|(frame, out)| matches!(tunnel.encapsulate(frame, out), TunnResult::WriteToNetwork(_)))
+}
+
+/// Appends a frame around the datagram that `write` appends. Data is padded to whole blocks and control to one
+/// byte more, by which an overloaded socket can tell them apart.
+pub fn frame<T>(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+    let start = out.len();
+    out.extend_from_slice(&FRAME);
+    let written = write(out);
+    let length = out.len() - start;
+    out[start + 2..start + 4].copy_from_slice(&(length as u16).to_be_bytes());
+    let mark = usize::from(is_control(&out[start + FRAME.len()..]));
+    out.resize(start + length.next_multiple_of(BLOCK).max(2 * BLOCK) + mark, 0);
+    written
+}
+
+impl Session {
+    /// How many lanes we send on.
+    pub fn lanes(&self) -> usize {
+        self.outbound.load().len()
+    }
+
+    /// Whether small packets are to share datagrams. They do while the link is busy enough for lanes. Below that there
+    /// is little to gain, and a path that begins to drop large packets should not take the small ones with it.
+    pub fn bundles(&self) -> bool {
+        self.lanes() > 0
+    }
+
+    /// The next lane that is free, if there is one.
+    pub fn lease(&self) -> Option<Lease> {
+        let (lanes, turn) = (self.outbound.load(), self.turn.fetch_add(1, Relaxed));
+        (0..lanes.len())
+            .find_map(|step| lanes[turn.wrapping_add(step) % lanes.len()].tunnel.try_lock_arc())
+            .map(Lease)
+    }
+
+    /// As [`Lease::seal`], with the main tunnel, and then calls `send`. `None` if there are no keys yet.
+    pub fn seal_and_send<T>(
+        &self,
+        frames: &[u8],
+        stride: usize,
+        out: &mut [u8],
+        send: impl FnOnce(&[u8]) -> T,
+    ) -> Option<T> {
+        let _sending = self.sending.lock();
+        let sealed = seal(&mut self.mains.load().first()?.tunnel.lock(), frames, stride, out);
+        sealed.then(|| send(out))
+    }
+}
+
+/// Opens a run of messages, and keeps a tunnel locked for as long as they are for the same one.
+#[derive(Default)]
+pub struct Opener(Option<(Index, ArcMutexGuard<RawMutex, Tunn>)>);
+
+impl Opener {
+    /// The index of the keys that opened a transport message and the datagram in it, or `None` for a keepalive. `out` is at least as long as the message.
+    pub fn open<'a>(
+        &mut self,
+        session: &Session,
+        message: &[u8],
+        out: &'a mut [u8],
+    ) -> Result<Option<(u32, &'a mut [u8])>, Refused> {
+        let Ok(Packet::PacketData(data)) = Tunn::parse_incoming_packet(message) else {
+            return Err(Refused::Unauthentic);
+        };
+        let index = Index::of_keys(data.receiver_idx);
+        self.0.take_if(|(held, _)| *held != index);
+        let (_, tunnel) = match &mut self.0 {
+            Some(held) => held,
+            none => {
+                let lanes = if index.0 & Index::LANE == 0 { &session.mains } else { &session.inbound }.load();
+                let lane = lanes.iter().rfind(|lane| lane.index == index).ok_or(Refused::Unauthentic)?;
+                none.insert((index, lane.tunnel.lock_arc()))
+            }
+        };
+        let frame = match tunnel.decapsulate(None, message, out) {
+            TunnResult::WriteToTunnelV4(frame, _) => frame.split_at_mut_checked(FRAME.len()),
+            TunnResult::Err(error) => return Err(error.into()),
+            _ => None,
+        };
+        if index.0 & Index::LANE == 0 {
+            session.opened_with.store(data.receiver_idx, Relaxed);
+            if let Some((head, _)) = &frame {
+                session.knows_scouts.store(head[1] & KNOWS_SCOUTS != 0, Relaxed);
+            }
+        }
+        Ok(frame.map(|(_, datagram)| (data.receiver_idx, datagram)))
+    }
+}
