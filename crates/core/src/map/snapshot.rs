@@ -26,6 +26,12 @@ impl Map {
 }
 
 impl MapSnapshot {
+    /// The work of [`Self::paths_from`], counted in tunnels. Its tables by node count too, as ids may be sparse.
+    pub fn search_size(&self) -> usize {
+        let ids = self.0.last().map_or(0, |(node, _)| usize::from(node.0));
+        self.0.iter().map(|(_, list)| list.len()).sum::<usize>() + ids / 16
+    }
+
     /// Works out the shortest paths from a neighbour to all nodes. This takes a look at every tunnel.
     pub fn paths_from(&self, neighbour: NodeId) -> OnwardPaths {
         let mut lists = vec![&[][..]; self.0.last().map_or(0, |(node, _)| usize::from(node.0) + 1)];

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use jiff::Timestamp;
 use neap_api::control::history::{Class, Entry, Event, Named, Path};
-use neap_core::{Cause, MapSnapshot, Metric, NodeId, OnwardPaths};
+use neap_core::{Cause, MapSnapshot, Metric, NodeId, OnwardPaths, Span, Time};
 
 pub(crate) struct Draft {
     pub time: Timestamp,
@@ -32,19 +32,47 @@ pub(crate) struct DraftPath {
     pub onward: Option<(Metric, Arc<MapSnapshot>)>,
 }
 
+/// Bounds the work of searching the map, counted in the tunnels that the searches look at.
+///
+/// A failure changes routes on every node at once, just when the fleet is short of processor time. So on a large map
+/// only the first few routes with traffic get their whole paths. The rest have their next hops, which are exact.
+#[derive(Default)]
+pub(super) struct SearchBudget {
+    /// When all that has been spent will have been earned again.
+    paid: Time,
+}
+
+impl SearchBudget {
+    /// A tunnel takes about 0.2 µs to look at, so searches get a thousandth of one core.
+    const PER_TUNNEL: Span = Span(200);
+    const BURST: Span = Span::secs(5);
+
+    /// A route with traffic may overdraw the budget by one search. One without must leave half of it.
+    fn allow(&mut self, now: Time, tunnels: usize, class: Class) -> bool {
+        let (debt, cost) = (self.paid - now, Self::PER_TUNNEL * tunnels as u64);
+        let is_allowed =
+            if class == Class::IdleRoutes { debt + cost <= Self::BURST / 2 } else { debt < Self::BURST };
+        if is_allowed {
+            self.paid = now + debt + cost;
+        }
+        is_allowed
+    }
+}
+
 /// Completes one batch, during which no map is freed.
 pub(super) struct EntryBuilder<'a> {
     name: &'a dyn Fn(NodeId) -> String,
+    now: Time,
+    budget: &'a mut SearchBudget,
+    /// What a search of each map costs.
+    sizes: HashMap<*const MapSnapshot, usize>,
     /// One failure moves hundreds of routes between the same few neighbours.
     searched: HashMap<(*const MapSnapshot, NodeId), OnwardPaths>,
 }
 
-/// Bounds the memory of those searches: each has twelve bytes for every node.
-const MOST_SEARCHES: usize = 256;
-
 impl<'a> EntryBuilder<'a> {
-    pub fn new(name: &'a dyn Fn(NodeId) -> String) -> Self {
-        Self { name, searched: HashMap::new() }
+    pub fn new(name: &'a dyn Fn(NodeId) -> String, now: Time, budget: &'a mut SearchBudget) -> Self {
+        Self { name, now, budget, sizes: HashMap::new(), searched: HashMap::new() }
     }
 
     pub fn entry(&mut self, draft: &Draft) -> Entry {
@@ -73,7 +101,7 @@ impl<'a> EntryBuilder<'a> {
             let mut maps = [Some(then), draft.later.as_ref()];
             maps.rotate_left(is_new.into());
             let fits = |map| {
-                let paths = self.search(map, neighbour);
+                let paths = self.search(map, neighbour, draft.class)?;
                 Some((paths.shortest(dest, *announced)?, paths.to(dest, *announced).is_some()))
             };
             match maps.into_iter().flatten().find_map(fits) {
@@ -92,11 +120,33 @@ impl<'a> EntryBuilder<'a> {
         }
     }
 
-    fn search(&mut self, map: &Arc<MapSnapshot>, neighbour: NodeId) -> &OnwardPaths {
+    fn search(&mut self, map: &Arc<MapSnapshot>, neighbour: NodeId, class: Class) -> Option<&OnwardPaths> {
         let key = (Arc::as_ptr(map), neighbour);
-        if self.searched.len() >= MOST_SEARCHES && !self.searched.contains_key(&key) {
-            self.searched.clear();
+        if !self.searched.contains_key(&key) {
+            let tunnels = *self.sizes.entry(key.0).or_insert_with(|| map.search_size());
+            if self.budget.allow(self.now, tunnels, class) {
+                self.searched.insert(key, map.paths_from(neighbour));
+            }
         }
-        self.searched.entry(key).or_insert_with(|| map.paths_from(neighbour))
+        self.searched.get(&key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many searches are made in a minute in which 1,000 routes change every second.
+    fn searches(tunnels: usize, class: Class) -> usize {
+        let mut budget = SearchBudget::default();
+        let times = (0..60_000).map(|change| Time(0) + Span::secs(change / 1000));
+        times.filter(|&now| budget.allow(now, tunnels, class)).count()
+    }
+
+    #[test]
+    fn a_storm_searches_a_large_map_only_now_and_then_and_never_for_an_idle_route() {
+        assert_eq!([Class::BusyRoutes, Class::IdleRoutes].map(|class| searches(14_000, class)), [23, 0]);
+        assert_eq!(searches(80_000, Class::BusyRoutes), 4);
+        assert!(searches(20, Class::IdleRoutes) > 15_000);
     }
 }

@@ -24,8 +24,8 @@ use neap_sys as sys;
 use parking_lot::Mutex;
 
 use self::clock::Clock;
-use self::draft::EntryBuilder;
 pub(crate) use self::draft::{Draft, DraftPath, Subject};
+use self::draft::{EntryBuilder, SearchBudget};
 pub(crate) use self::recall::Present;
 use self::ring::Ring;
 pub(crate) use self::servers::Servers;
@@ -72,10 +72,10 @@ impl Archive {
     pub fn writer(self: Arc<Self>, name: impl Fn(NodeId) -> String + Send + 'static) -> io::Result<Writer> {
         let ((sender, batches), (alive, ended)) = (mpsc::sync_channel(MOST_BATCHES), mpsc::channel());
         std::thread::Builder::new().name("history".into()).spawn(move || {
-            let _alive = alive;
+            let (_alive, mut budget) = (alive, SearchBudget::default());
             loop {
                 match batches.recv_timeout(RETRY_EVERY) {
-                    Ok(batch) => self.add(batch, EntryBuilder::new(&name)),
+                    Ok(batch) => self.add(batch, EntryBuilder::new(&name, sys::now(), &mut budget)),
                     Err(RecvTimeoutError::Timeout) => ring::save(self.0.lock().rings()),
                     Err(RecvTimeoutError::Disconnected) => return,
                 }

@@ -30,6 +30,8 @@ const LIMIT: RateLimit = RateLimit::new(1000, Span::secs(5));
 /// noted, as they would spend the class's whole allowance, and much CPU when it is most needed.
 const STARTING: Span = Span::secs(30);
 const WHILE_STARTING: RateLimit = RateLimit::new(50, Span::secs(1));
+/// One look reads the metrics of at most so many routes without traffic. On a large network they take turns.
+const IDLE_ROUTES_AT_ONCE: usize = 32;
 const LEFT_OUT_EVERY: Span = Span::secs(10);
 const HOST_DROPS_EVERY: Span = Span::secs(10);
 
@@ -98,6 +100,8 @@ pub struct Recorder {
     drafts: VecDeque<(Time, Draft)>,
     /// `None` for a route that is lost.
     routes: BTreeMap<NodeId, Option<Route>>,
+    /// The first route without traffic that the next look is to read.
+    next_idle: NodeId,
     tunnels: BTreeMap<LinkId, Tunnel>,
     /// Each peer's serial number and name at the last look.
     names: BTreeMap<LinkId, (u64, String)>,
@@ -159,6 +163,7 @@ impl Recorder {
             while_starting: WHILE_STARTING,
             drafts: VecDeque::new(),
             routes: BTreeMap::new(),
+            next_idle: NodeId(0),
             tunnels: BTreeMap::new(),
             names: BTreeMap::new(),
             servers: Servers::default(),
@@ -572,7 +577,17 @@ impl Recorder {
     /// Finds the routes that have changed behind their next hop, of which the core raises no event.
     fn look_at_routes(&mut self, context: Context<'_>) {
         let mut changes = Vec::new();
+        let (first_idle, mut idle) = (std::mem::replace(&mut self.next_idle, NodeId(0)), 0);
         for (&dest, route) in &mut self.routes {
+            if context.class_of_route(dest) == Class::IdleRoutes {
+                idle += usize::from(dest >= first_idle);
+                if idle == IDLE_ROUTES_AT_ONCE + 1 {
+                    self.next_idle = dest;
+                }
+                if !(1..=IDLE_ROUTES_AT_ONCE).contains(&idle) {
+                    continue;
+                }
+            }
             let Some((route, hop)) = route.as_mut().zip(context.router.next_hop_view(dest)) else { continue };
             if let Some(step) = route.metric.read(self.time, metric_ms(hop), METRIC_MS) {
                 let old = std::mem::replace(route, Route::new(hop, &self.map));
