@@ -19,3 +19,19 @@ At first one mark in the whole run was enough. The tester of the fix, a Claude m
 A host may strip the mark before its own capture. That shows when a tracer gets somewhere without having been seen on the way. Until that tunnel's next mark, a loop that its lookalikes would make then gives `NOT SHOWN`. `a_loop_is_caught_or_not_judged_while_a_path_takes_marks_off_for_a_moment` has both; it needs the two new kinds of event, so it could not be run on the old code.
 If a host strips the mark and no tracer at all gets through that tunnel meanwhile, nothing shows it. The records are then the same as those of a tracer that was dropped beside two bundles, so calling them `NOT SHOWN` would do that to every busy run with a fault, which was this bug. Marked beacons would show only a host that strips all traffic, and be lost on a path that drops marks. It stays open, with `a_loop_is_not_passed_while_both_its_hosts_take_marks_off_and_no_tracer_gets_through` expected to fail.
 On three real daemons with some 4,000 lookalikes in 24 s, loop freedom held. With two hosts stripping the mark for 6 s of that, it was not shown.
+
+## Closing the blind spot
+
+The two records really were the same, so no rule of the check could tell them apart. The witness had to record more.
+
+| option | against |
+|---|---|
+| chain the lookalikes by their times, from the tracer's departure | a tracer may wait in a paced queue. At the 4,000 lookalikes in 24 s above, a chain within 5 ms a hop arises by chance for about one lost tracer in 200 (reckoned, not run) |
+| marked beacons under the overlay | a firewall rule for the tunnel's port passes them |
+| forged datagrams from the tunnel's port | they raise the daemon's `unauthentic_drops` |
+| **small marked packets through the overlay, ten a second to each neighbour** | a busy tunnel that is not the route to its own neighbour gets none, and may give `NOT SHOWN` |
+
+The burden of proof has turned round: a lookalike is a bundle only if a marked packet crossed the same way within 0.3 s of it. Otherwise it is doubtful, and a cycle that it would close gives `NOT SHOWN`. One mark on either side is enough, since a cut ends marks and bundles together and would otherwise leave every fault unjudged.
+So a loop can still hide in the first or last 0.3 s of a spell without marks, or behind a rule that strips only the tracers' sizes while no tracer gets through. That is less than the 0.4 s between two tracers.
+
+The test that was expected to fail passes unchanged. The two that have a busy, honest tunnel now give it the marks that a witness would record, and each asserts `NOT SHOWN` without them.

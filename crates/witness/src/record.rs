@@ -61,7 +61,11 @@ pub enum Event {
         from: usize,
         source: usize,
     },
-    /// This node sent a neighbour such a message, with the mark.
+    /// A sealed message with the mark, of no tracer's size, came from a neighbour. So marks pass just now.
+    Marked {
+        from: usize,
+    },
+    /// This node sent a neighbour a message of the size of `source`'s tracers, with the mark.
     TracerLeft {
         to: usize,
         source: usize,
@@ -97,7 +101,7 @@ impl Event {
             Self::Sent { flow } | Self::Got { flow, .. } => flow < flows,
             Self::Hop { flow, node, .. } => flow < flows && node < nodes,
             Self::Streamed { stream, .. } => stream < plan.streams.len(),
-            Self::Beacon { from, .. } | Self::Resumed { from, .. } => from < nodes,
+            Self::Beacon { from, .. } | Self::Resumed { from, .. } | Self::Marked { from } => from < nodes,
             Self::Tracer { from: far, source }
             | Self::Lookalike { from: far, source }
             | Self::TracerLeft { to: far, source } => far < nodes && source < nodes,

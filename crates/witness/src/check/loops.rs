@@ -77,7 +77,7 @@ pub fn loop_freedom(history: &History, model: Option<&Model>) -> Finding {
     ];
     notes.extend(unseen.first().map(|&at| {
         let (count, when) = (unseen.len(), history.when(at));
-        format!("{count} tracers could not be told from other traffic while a path took their marks off, the first {when}")
+        format!("{count} tracers could not be told from other traffic while no marks crossed a tunnel, the first {when}")
     }));
     Finding { promise: "loop freedom", judged: !tracers.is_empty() && unseen.is_empty(), notes, breaches }
 }

@@ -80,6 +80,13 @@ impl Run {
         self
     }
 
+    /// Has the small marked packets cross between `a` and `b`, each way, throughout these milliseconds.
+    fn passing_marks(self, millis: Range<Micros>) -> Self {
+        millis.step_by(100).fold(self, |run, ms| {
+            run.with(A, ms * MS, Event::Marked { from: B }).with(B, ms * MS, Event::Marked { from: A })
+        })
+    }
+
     /// Adds a packet to the flow.
     fn packet(self, sent: Micros, delay: Micros, relays: u8) -> Self {
         self.with(A, sent, Event::Sent { flow: 0 }).with(
@@ -178,7 +185,10 @@ fn bundles_are_no_loop_and_hide_none() {
             run.with(B, second * SECOND, tracer(A))
         })
     };
-    let marking = || marked_at([78, 82]);
+    let marking = || marked_at([78, 82]).passing_marks(78_000..82_000);
+    // For a second no mark crosses, so the bundles of that second may be a tracer.
+    let lapse = marked_at([78, 82]).passing_marks(78_000..79_700).passing_marks(80_700..82_000);
+    assert_eq!(exit_code(&lapse.findings()), 3);
     // The marks were taken off for half a minute, so a tracer that went back and forth would look just so.
     marked_at([65, 95]).breaks(&["loop freedom"]);
     marking().breaks(&[]);
@@ -203,10 +213,13 @@ fn a_loop_is_caught_or_not_judged_while_a_path_takes_marks_off_for_a_moment() {
         let steps = [(B, unmarked(A)), (A, unmarked(B)), (C, tracer(A)), (D, tracer(C))];
         steps.into_iter().fold(marked, |run, (node, event)| run.with(node, 80_100 * MS, event))
     };
+    assert_eq!(exit_code(&looping().findings()), 3);
+    // Marks that pass meanwhile make the two messages bundles, unless something else speaks against that.
+    let looping = || looping().passing_marks(76_000..84_000);
     looping().breaks(&[]);
     let left = |to| Event::TracerLeft { to, source: A };
     looping().with(A, 80_090 * MS, left(B)).with(B, 80_100 * MS, left(A)).breaks(&["loop freedom"]);
-    // The hosts themselves take the marks off, which shows only in that other tracers arrive without having been seen.
+    // The hosts take the marks off messages of the tracers' sizes alone, which shows only in that other tracers arrive without having been seen.
     let crossed = |run: Run, (from, to)| {
         let at =
             (81_000..83_000).step_by(400).map(|ms| ms * MS).find(|&at| tracer_destination(from, at, 4) == to);
@@ -222,7 +235,6 @@ fn a_loop_is_caught_or_not_judged_while_a_path_takes_marks_off_for_a_moment() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a loop without marks looks like bundles")]
 fn a_loop_is_not_passed_while_both_its_hosts_take_marks_off_and_no_tracer_gets_through() {
     let marked = [76, 84].into_iter().fold(Run::honest(), |run, second| {
         let run = run.with(A, second * SECOND, Event::Tracer { from: B, source: B });
@@ -231,7 +243,7 @@ fn a_loop_is_not_passed_while_both_its_hosts_take_marks_off_and_no_tracer_gets_t
     // The tracer goes from `a` to `b` and back, and is dropped there.
     let step = |from| Event::Lookalike { from, source: A };
     let findings = marked.with(B, 80_100 * MS, step(A)).with(A, 80_110 * MS, step(B)).findings();
-    assert_ne!(exit_code(&findings), 0, "known issue: a loop without marks looks like bundles");
+    assert_ne!(exit_code(&findings), 0);
 }
 
 #[test]

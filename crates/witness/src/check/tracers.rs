@@ -10,13 +10,16 @@ use crate::time::{Micros, SECOND};
 
 /// A daemon that takes a mark off a tunnel does so for 30 s at least, so it did not between two that came this close.
 const MARKS_WITHIN: Micros = 20 * SECOND;
+/// Anything else may take marks off for a moment. A marked packet is sent over each tunnel ten times a second, and one
+/// that arrived this close to a message without the mark shows that this never had it.
+const MARK_NEAR: Micros = 300_000;
 
 /// From one node to the next.
 pub type Step = [usize; 2];
 
 pub struct Trace {
     pub steps: Vec<Step>,
-    /// Messages without the mark that may have been the tracer, as the path was taking marks off at about that time.
+    /// Messages without the mark that may have been the tracer, as nothing shows that marks passed at that time.
     pub doubtful: Vec<Step>,
 }
 
@@ -53,6 +56,8 @@ struct Sightings {
     marked: Vec<Step>,
     /// Those without the mark where marks pass, each with the time of the last that did.
     lookalikes: Vec<(Step, Micros)>,
+    /// Those of the lookalikes near which no mark arrived.
+    unvouched: Vec<Step>,
     /// Those that had the mark as they left.
     departures: Vec<Step>,
     has_arrived: bool,
@@ -102,6 +107,11 @@ pub fn shortest_way(steps: &[Step], source: usize, destination: usize) -> Option
 /// By the start of the tracer's slot, and its source.
 pub fn follow(history: &History, model: Option<&Model>) -> BTreeMap<(Micros, usize), Trace> {
     let (marks, mut slots) = (Marks::new(history), BTreeMap::<_, Sightings>::new());
+    let marked = history.events().filter_map(|(node, at, event)| match *event {
+        Event::Marked { from } => Some(([from, node], at)),
+        _ => None,
+    });
+    let marked = BTreeSet::from_iter(marked);
     for (node, at, event) in history.events() {
         let slot = |sent, source| (sent / TRACER_SLOT * TRACER_SLOT, source);
         // Slots go by the sender's clock.
@@ -117,7 +127,12 @@ pub fn follow(history: &History, model: Option<&Model>) -> BTreeMap<(Micros, usi
             Event::Lookalike { from, source } => {
                 let (sightings, step) = (slots.entry(seen(source)).or_default(), [from, node]);
                 match marks.last_passed(step, at) {
-                    Some(since) => sightings.lookalikes.push((step, since)),
+                    Some(since) => {
+                        sightings.lookalikes.push((step, since));
+                        if marked.range((step, at - MARK_NEAR)..=(step, at + MARK_NEAR)).next().is_none() {
+                            sightings.unvouched.push(step);
+                        }
+                    }
                     // Where marks are not seen to arrive, size alone must do, so that no tunnel is left out.
                     None => sightings.steps.push(step),
                 }
@@ -139,9 +154,9 @@ pub fn follow(history: &History, model: Option<&Model>) -> BTreeMap<(Micros, usi
             sightings.filling_holes(source, tracer_destination(source, at, history.plan.nodes.len())),
         );
     }
-    let trace = |(slot, Sightings { steps, lookalikes, .. })| {
-        let doubtful: Vec<_> =
-            lookalikes.into_iter().filter(|it| stripping.contains(it)).map(|it| it.0).collect();
+    let trace = |(slot, Sightings { steps, lookalikes, unvouched, .. })| {
+        let is_doubtful = |it: &(Step, Micros)| stripping.contains(it) || unvouched.contains(&it.0);
+        let doubtful: Vec<_> = lookalikes.into_iter().filter(is_doubtful).map(|it| it.0).collect();
         (!steps.is_empty() || !doubtful.is_empty()).then_some((slot, Trace { steps, doubtful }))
     };
     slots.into_iter().filter_map(trace).collect()

@@ -24,6 +24,9 @@ const BEACON_PERIOD: Micros = SECOND / 10;
 /// Tracers leave this far into their slot, so that a slow clock elsewhere does not put them in the last.
 const TRACER_OFFSET: Micros = 60_000;
 const TRACER_FLOW: u32 = u32::MAX;
+/// With each beacon, a small packet with the tracers' mark goes to the neighbour through the overlay. It shows that
+/// nothing takes marks off that tunnel just then.
+const MARK_FLOW: u32 = u32::MAX - 1;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
@@ -112,6 +115,8 @@ fn send(watch: &Watch) -> Result<()> {
             Job::Beacons => {
                 for node in plan.neighbours(me) {
                     post(&beacons, &watch.now().to_be_bytes(), plan.nodes[node].underlay);
+                    let payload = Label { flow: MARK_FLOW, sent, ttl: TTL }.payload(SMALLEST_BYTES);
+                    post(&tracers, &payload, plan.nodes[node].overlay);
                 }
             }
         }
@@ -137,6 +142,7 @@ fn receive(watch: &Watch, socket: &UdpSocket) -> Result<()> {
             }
             (_, None) => Event::Corrupt { what: format!("a datagram from {}", plan.nodes[from].name) },
             (_, Some(Label { flow: TRACER_FLOW, sent, .. })) => Event::TracerArrived { source: from, sent },
+            (_, Some(Label { flow: MARK_FLOW, .. })) => continue,
             (_, Some(Label { flow, sent, ttl: TTL })) => {
                 Event::Got { flow: flow as usize, sent, relays: TTL.wrapping_sub(packet.ttl) }
             }

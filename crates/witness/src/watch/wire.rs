@@ -18,6 +18,8 @@ use crate::time::{Micros, SECOND};
 
 /// Ten hellos of a tunnel that carries data.
 const SILENCE: Micros = 2 * SECOND;
+/// Other traffic may bear the mark too, and must not fill the record.
+const MARKS_NOTED_EVERY: Micros = SECOND / 20;
 const SEALED_PER_EVENT: usize = 1000;
 
 struct Ip<'a> {
@@ -56,6 +58,8 @@ fn describe(bytes: &[u8]) -> String {
 #[derive(Clone, Default)]
 struct Neighbour {
     heard: Micros,
+    /// When the last [`Event::Marked`] of it was noted.
+    marked: Micros,
     /// When its silence ended, until it sends data.
     returned: Option<Micros>,
 }
@@ -129,6 +133,9 @@ impl<'a> Observer<'a> {
         }
         if let Some(source) = source {
             note(if is_marked { Event::Tracer { from, source } } else { Event::Lookalike { from, source } });
+        } else if is_marked && at - neighbour.marked >= MARKS_NOTED_EVERY {
+            neighbour.marked = at;
+            note(Event::Marked { from });
         }
     }
 }
@@ -235,6 +242,18 @@ mod tests {
             events == [Event::Tracer { from: 1, source: 1 }]
         };
         assert_eq!([0, 1, 2, 3].map(is_tracer), [false, true, false, true]);
+    }
+
+    #[test]
+    fn short_messages_with_the_mark_are_noted_but_not_all_of_a_flood() {
+        let (plan, mut noted) = (plan(), vec![]);
+        let mut observer = Observer::new(&plan, 0);
+        for (ms, class) in [(100, 0), (200, 1), (210, 1), (300, 1)] {
+            let mut packet = udp(plan.nodes[1].underlay, plan.nodes[0].underlay, 6328, &sealed(112));
+            packet[1] = class;
+            observer.outside(ms * 1000, "eth0", &packet, |event| noted.push((ms, event)));
+        }
+        assert_eq!(noted, [200, 300].map(|ms| (ms, Event::Marked { from: 1 })));
     }
 
     #[test]
