@@ -15,8 +15,6 @@ pub struct Law {
     /// How long another next hop must stay better before it is taken, unless a change of topology has just
     /// opened a settling window.
     pub dwell: Span,
-    #[cfg(feature = "rivals")]
-    pub repair: crate::Repair,
 }
 
 impl Law {
@@ -27,8 +25,6 @@ impl Law {
         detours: true,
         hold: Span::millis(60_250),
         dwell: Span::millis(600),
-        #[cfg(feature = "rivals")]
-        repair: crate::Repair::Ranks,
     };
 }
 
@@ -37,28 +33,12 @@ impl Law {
     pub(crate) fn rival_cost(&self) -> Option<RivalCost> {
         self.cost.map(|make| make())
     }
-
-    pub(crate) fn repairs_by_ranks(&self) -> bool {
-        self.repair == crate::Repair::Ranks
-    }
-
-    pub(crate) fn floods_seqnos(&self) -> bool {
-        self.repair == crate::Repair::EagerSeqno
-    }
 }
 
-/// Without the feature these answers are constants, so the rivals' branches are compiled out of the daemon.
+/// Without the feature this answer is a constant, so the rivals' branches are compiled out of the daemon.
 #[cfg(not(feature = "rivals"))]
 impl Law {
     pub(crate) fn rival_cost(&self) -> Option<RivalCost> {
         None
-    }
-
-    pub(crate) fn repairs_by_ranks(&self) -> bool {
-        true
-    }
-
-    pub(crate) fn floods_seqnos(&self) -> bool {
-        false
     }
 }

@@ -45,9 +45,9 @@ pub use link::{BULK_SHARE, FAILED, Shown, UNHINDERED, UplinkId, Usage};
 pub use map::{DARK, MapSnapshot, OnwardPaths};
 pub use meter::{Arrival, Count, Ended, Flow, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender, Waited};
 pub use record::{Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, PrefixDigest, Record, Roles};
-pub use rivals::Reading;
 #[cfg(feature = "rivals")]
-pub use rivals::{CostRule, Repair};
+pub use rivals::CostRule;
+pub use rivals::Reading;
 pub use router::Router;
 #[cfg(feature = "sabotage")]
 pub use routes::exposed;

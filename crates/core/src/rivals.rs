@@ -12,18 +12,6 @@ pub struct Reading {
     pub capacity: Option<Rate>,
 }
 
-/// How an unfeasible route is made feasible.
-#[cfg(feature = "rivals")]
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Repair {
-    /// The nodes nearest to the requester lower their ranks. The origin is asked only when those run out.
-    Ranks,
-    /// The origin raises its seqno, which travels back to the requester and otherwise only with other news.
-    LazySeqno,
-    /// The origin raises its seqno, and every node announces it.
-    EagerSeqno,
-}
-
 /// A rival's cost for one link.
 #[cfg(feature = "rivals")]
 pub trait CostRule: Send + Sync {

@@ -2,12 +2,12 @@
 //!
 //! A rival replaces one part of the design and keeps the rest, so a difference in the results is that part's.
 
-use neap_core::{CostRule, Law, Metric, Reading, Repair, Span, Time};
+use neap_core::{CostRule, Law, Metric, Reading, Span, Time};
 
 /// Shortest paths over tunnels as they are with no daemon in the way, as a measure of what the daemon costs.
 pub(crate) const BARE: &str = "bare";
 
-pub const LAWS: [(&str, Law); 7] = [
+pub const LAWS: [(&str, Law); 5] = [
     ("neap", Law::NEAP),
     (
         "rfc9616",
@@ -16,13 +16,10 @@ pub const LAWS: [(&str, Law); 7] = [
             detours: false,
             hold: Span::ZERO,
             dwell: Span::secs(4),
-            ..Law::NEAP
         },
     ),
     ("arpanet", Law { cost: Some(|| Box::new(Arpanet::default())), detours: false, ..Law::NEAP }),
     ("vector", Law { detours: false, ..Law::NEAP }),
-    ("lazy-seqno", Law { repair: Repair::LazySeqno, ..Law::NEAP }),
-    ("eager-seqno", Law { repair: Repair::EagerSeqno, ..Law::NEAP }),
     (BARE, Law { cost: Some(|| Box::new(Distance(Span(u64::MAX)))), detours: false, ..Law::NEAP }),
 ];
 

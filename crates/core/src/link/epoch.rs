@@ -45,7 +45,6 @@ pub(crate) struct Epoch {
     pub padding_sent: u32,
     pub padding_received: u32,
     pub neighbour_drained: bool,
-    pub neighbour_reads_ecn: bool,
     pub neighbour_delay: Span,
     pub neighbour_saturated: bool,
     /// Data was sent in the last few tenths of a second.
@@ -103,7 +102,6 @@ impl Epoch {
             padding_sent: 0,
             padding_received: 0,
             neighbour_drained: false,
-            neighbour_reads_ecn: false,
             neighbour_delay: Span::ZERO,
             neighbour_saturated: false,
             sending: false,
@@ -164,7 +162,6 @@ impl Epoch {
         self.liveness.hear_promise(hello.patience, hello.grace);
         self.rest.hear_hello(now, hello.patience, is_answer(hello));
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
-        self.neighbour_reads_ecn = hello.reads_ecn;
         self.neighbour_delay = hello.host_delay;
         // Only the first echo of a hello that we really sent in this epoch is a sample.
         let echoed = hello.echo.and_then(|echo| {

@@ -310,7 +310,6 @@ impl Link {
                 grace,
                 saturated: false,
                 drained: self.drained,
-                reads_ecn: true,
                 deaf: false,
                 host_delay: self.host.delay,
                 overrun: self.host.paused || self.host.overrun && meter.may_have_shed(id),

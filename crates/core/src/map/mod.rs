@@ -3,8 +3,7 @@
 //!
 //! The node that a list describes is its *origin*. Every other node subscribes to the list at its next hop
 //! for that origin. Next hops form a tree, so a change crosses one link for each node, and what the origin
-//! says wins in the end without any sequence number. Lists have the vector's costs and never any load. A node
-//! of an older version has no list, so no detour passes through it.
+//! says wins in the end without any sequence number. Lists have the vector's costs and never any load.
 
 mod depth;
 mod graph;

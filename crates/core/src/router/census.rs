@@ -20,8 +20,6 @@ impl Router {
 
     /// Returns the answers of the census, this node's included, once every node has answered or been given
     /// up. Call it after every `advance`.
-    ///
-    /// A node of an older version neither answers nor passes other nodes' answers on.
     pub fn poll_census(&mut self, now: Time, meter: &impl Meter) -> Option<Answers> {
         let (mut answers, flows) = self.census.finish(now, &self.routes)?;
         answers.insert(self.routes.me(), self.facts(now, meter, flows));

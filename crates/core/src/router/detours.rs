@@ -122,7 +122,7 @@ impl Router {
     /// Probes one of this node's paths to `dest`, and returns its tunnels. They stop short of `dest` if the
     /// path is broken.
     ///
-    /// It returns `None` while the probe is out, and a node of an older version never answers. An answer is
+    /// It returns `None` while the probe is out. An answer is
     /// kept only briefly, so call this again after every `advance`, and before `poll_transmit`.
     pub fn trace(&mut self, now: Time, dest: NodeId, path: PathId) -> Option<Vec<Hop>> {
         let (traffic, mut node) = self.traffic(now, &NoTraffic);

@@ -25,8 +25,6 @@ impl Router {
 
     /// Polls for an errand's reply. The outcome is `None` if the node is unreachable, is being asked too
     /// much, or has taken too long.
-    ///
-    /// A node of version 723cb1e neither replies to errands nor passes them on.
     pub fn poll_errand(&mut self, now: Time, id: ErrandId) -> Poll<Option<Vec<u8>>> {
         let outcome = self.census.errands.poll(now, id, self.round_trip(id.node));
         self.send_errands();

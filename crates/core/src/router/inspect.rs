@@ -60,12 +60,6 @@ impl Router {
         self.links[link.index()].as_ref().expect("the link exists").view(now)
     }
 
-    /// Whether the neighbour has said that it passes ECN marks on.
-    pub fn reads_ecn(&self, link: LinkId) -> bool {
-        let epoch = self.links.get(link.index()).and_then(|link| link.as_ref()?.epoch.as_ref());
-        epoch.is_some_and(|epoch| epoch.neighbour_reads_ecn)
-    }
-
     /// How long the link's byte budget needs to pay for so many bytes of control traffic. That is long only
     /// on a link that has proved slow.
     pub fn control_time(&self, now: Time, link: LinkId, bytes: usize) -> Span {

@@ -4,7 +4,7 @@ use super::Router;
 use crate::link::{Greeted, Link};
 
 use crate::wire::{Greeting, Hello, Message, Packet, Padding};
-use crate::{Arrival, DownReason, Event, LinkId, Port, Span, Time};
+use crate::{Arrival, DownReason, Event, LinkId, Span, Time};
 
 /// The most answers that a link may owe to pings. A neighbour sends two pings in a tick, so answering more
 /// would only amplify a flood.
@@ -123,11 +123,7 @@ impl Router {
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
         let Self { routes, links, traffic, scratch, .. } = self;
         match message {
-            Message::Update(mut update) => {
-                // A neighbour that has no list in the map is of an older version. In its updates, the bit
-                // that now means `after_failure` is part of the settling time.
-                let is_listed = |port: Port| traffic.ingress.cx.map.list(port.neighbour).is_some();
-                update.after_failure = update.after_failure && routes.table.port(id).is_some_and(is_listed);
+            Message::Update(update) => {
                 if update.after_failure && update.settle > Span::ZERO && update.metric.is_finite() {
                     // The neighbour may turn to us next, and the fault may be at the destination's provider.
                     let leads_there = |link: &&mut Link| {

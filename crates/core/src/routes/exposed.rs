@@ -51,8 +51,8 @@ pub struct RoutingLayer {
 }
 
 impl RoutingLayer {
-    pub fn new(me: NodeId, dest: NodeId, links: usize, law: Law, ignore_feasibility: bool) -> Self {
-        let (mut routes, now) = (Routes::new(me, Law { hold: Span::ZERO, ..law }), Time(1));
+    pub fn new(me: NodeId, dest: NodeId, links: usize, ignore_feasibility: bool) -> Self {
+        let (mut routes, now) = (Routes::new(me, Law { hold: Span::ZERO, ..Law::NEAP }), Time(1));
         (0..links).for_each(|_| routes.widen());
         routes.set_transit(now, true);
         routes.ignore_feasibility = ignore_feasibility;

@@ -51,8 +51,7 @@ impl Routes {
         // would only prompt a stricter request.
         let recent = self.asked.get(&(slot, link)).is_some_and(|&(_, at)| now - at < ASK_AGAIN / 4);
         if urgency == Urgency::Repair || !recent {
-            let bound = if self.law.repairs_by_ranks() { own } else { Label::new(own.seqno(), 0) };
-            self.ask(now, slot, link, (bound, 0), urgency);
+            self.ask(now, slot, link, (own, 0), urgency);
         }
     }
 
@@ -88,9 +87,6 @@ impl Routes {
         if slot == 0 && origin_label < self.dests[0].label {
             self.dests[0].label = origin_label;
             self.counters.seqno_rises += 1;
-            if self.law.floods_seqnos() {
-                self.tell_all(now, 0, urgency);
-            }
         }
         if slot != 0 && !self.table.transit {
             return;

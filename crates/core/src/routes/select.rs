@@ -240,9 +240,8 @@ impl Routes {
         }
         let dest = &mut self.dests[slot];
         let change = dest.metric.0.abs_diff(dest.announced.0);
-        let new_seqno = self.law.floods_seqnos() && natural.seqno() > dest.label.seqno();
         let lost_or_found = dest.metric.is_finite() != dest.announced.is_finite();
-        if change <= dead_band(dest.metric.min(dest.announced)) && !new_seqno && !lost_or_found {
+        if change <= dead_band(dest.metric.min(dest.announced)) && !lost_or_found {
             return;
         }
         let shorter = dest.metric.min(dest.announced);
@@ -255,8 +254,6 @@ impl Routes {
                     .iter_mut()
                     .for_each(|peer| peer.outbox.has_last_word |= peer.outbox.is_marked(slot));
             }
-        } else if new_seqno {
-            self.tell_all(now, slot, Urgency::News);
         } else if self.table.transit {
             let row = &self.heard[slot * self.peers.len()..];
             for (peer, heard) in self.peers.iter_mut().zip(row).filter(|(peer, _)| peer.is_up()) {

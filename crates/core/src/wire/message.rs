@@ -18,7 +18,7 @@ const WANT_RECORD: u8 = 4;
 const RECORD: u8 = 5;
 const CLASH: u8 = 6;
 const TRAIN_REPORT: u8 = 8;
-// Types 7 and 9 to 11 had other meanings in version 1788d2f. They are skipped, and must not be used again.
+// Types 7 and 9 to 11 are retired. They are skipped, and must not be used again.
 const SUBSCRIBE: u8 = 16;
 const MAP: u8 = 17;
 const PROBE: u8 = 18;

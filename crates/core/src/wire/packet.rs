@@ -70,8 +70,6 @@ pub struct Hello {
     /// The sender's own traffic is queueing on the link.
     pub saturated: bool,
     pub drained: bool,
-    /// The sender passes a datagram's ECN marks on to the packet in it.
-    pub reads_ecn: bool,
     /// The sender has stopped hearing the receiver.
     pub deaf: bool,
     /// How long packets wait for a processor in the sender. The receiver compares this with its own delay,
@@ -227,7 +225,8 @@ impl Hello {
             self.echo.is_some(),
             self.saturated,
             self.drained,
-            self.reads_ecn,
+            // The flag 8 is retired.
+            false,
             self.deaf,
             padding.is_some(),
             slow,
@@ -259,7 +258,6 @@ impl Hello {
             stamp: body.u32()?,
             saturated: flags & 2 != 0,
             drained: flags & 4 != 0,
-            reads_ecn: flags & 8 != 0,
             deaf: flags & 16 != 0,
             overrun: flags & 128 != 0,
             echo: match flags & 1 {

@@ -306,7 +306,6 @@ impl Dice {
                 grace: Span::millis(25) * it.up_to(255),
                 saturated: it.flag(),
                 drained: it.flag(),
-                reads_ecn: it.flag(),
                 overrun: it.flag(),
                 clock: it.maybe(|it| ClockState {
                     era: Era {

@@ -38,15 +38,15 @@ fn nearness_goes_by_round_trip_though_metrics_do_not() {
     assert!(!metrics.iter().all(|&metric| is_about(metric, 14)), "{metrics:?}");
 }
 
-/// By round trip the way from 0 to 1 is shorter by the old node 3. Going out, it takes 46 ms and the direct tunnel 41.
+/// By round trip the way from 0 to 1 is shorter by node 3. Going out, it takes 46 ms and the direct tunnel 41.
 #[test]
-fn an_old_node_draws_no_traffic_by_the_doubt_about_its_tunnels() {
+fn a_node_without_a_clock_draws_no_traffic_by_the_doubt_about_its_tunnels() {
     for [first, second] in [[(44, 32), (2, 2)], [(2, 2), (44, 32)]] {
         let mut net = Net::new(&[(0, 1, 41), (1, 2, 50), (2, 0, 50), (0, 3, first.0), (3, 1, second.0)]);
         for (from, to, ms) in [(2, 1, 70), (3, 0, first.1), (1, 3, second.1)] {
             net.tunnel(net.end(from, to)).delay = Span::millis(ms);
         }
-        net.make_old(3);
+        net.hide_clock(3);
         net.run(10_000);
         net.assert_routed();
         assert!(net.view(net.end(0, 1)).directions.is_some());

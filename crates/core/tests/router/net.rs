@@ -24,8 +24,8 @@ pub struct Tunnel {
     far: Option<End>,
     pub delay: Span,
     cut: bool,
-    /// Its hellos lose what release 1788d2f neither sends nor reads.
-    old: bool,
+    /// Its hellos lose their virtual clocks.
+    clockless: bool,
     /// Probes and notices are taken out of what it carries.
     pub loses_probes: bool,
     pub tap: Vec<Vec<u8>>,
@@ -110,11 +110,10 @@ pub fn record(series: u16, count: u16) -> Record {
     Record { name: format!("node-{series}"), prefixes: prefixes.collect(), roles: None, site: None }
 }
 
-fn as_of_old(datagram: &[u8]) -> Vec<u8> {
+fn without_clock(datagram: &[u8]) -> Vec<u8> {
     let (mut packet, mut out) = (Packet::decode(datagram).expect("no padding is sent"), Vec::new());
     if let Some(hello) = &mut packet.hello {
-        (hello.clock, hello.patience) = (None, hello.patience.min(Span::secs(2)));
-        hello.echo.iter_mut().for_each(|echo| echo.padding = None);
+        hello.clock = None;
     }
     packet.encode(&mut out);
     out
@@ -229,11 +228,11 @@ impl Net {
         }
     }
 
-    /// Has the node and its neighbours see one another as they would if it ran release 1788d2f.
-    pub fn make_old(&mut self, node: usize) {
+    /// Hides the virtual clocks between the node and its neighbours, as if its own were too unsound to use.
+    pub fn hide_clock(&mut self, node: usize) {
         for end in (0..self.nodes[node].plane.tunnels.len()).map(|link| (node, LinkId(link as u16))) {
             for end in [Some(end), self.tunnel(end).far].into_iter().flatten() {
-                self.tunnel(end).old = true;
+                self.tunnel(end).clockless = true;
             }
         }
     }
@@ -298,8 +297,8 @@ impl Net {
                 assert!(datagram.len() <= MAX_CONTROL_PACKET || Padding::tag_of(&datagram).is_some());
                 let tunnel = &mut node.plane.tunnels[link.index()];
                 tunnel.count_control(&datagram);
-                if tunnel.old {
-                    datagram = as_of_old(&datagram);
+                if tunnel.clockless {
+                    datagram = without_clock(&datagram);
                 }
                 if tunnel.loses_probes {
                     datagram = without_probes(datagram);

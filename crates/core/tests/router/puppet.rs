@@ -95,7 +95,6 @@ impl Puppet {
             grace: Span::ZERO,
             saturated: false,
             drained: false,
-            reads_ecn: false,
             deaf: false,
             overrun: false,
             clock: None,

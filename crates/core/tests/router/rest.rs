@@ -37,14 +37,6 @@ fn an_idle_link_has_one_hello_a_second_and_a_busy_one_five() {
 }
 
 #[test]
-fn a_neighbour_of_an_older_release_gets_every_hello() {
-    let mut net = Net::new(&[(0, 1, 10)]);
-    net.make_old(1);
-    net.run(20_000);
-    assert_eq!(packets_a_second(&mut net), [5, 5]);
-}
-
-#[test]
 fn a_resting_link_that_is_cut_is_given_up_in_two_and_a_half_seconds() {
     for wait_ms in (0..2000).step_by(100) {
         let mut net = resting(&[(0, 1, 40)]);

@@ -29,7 +29,6 @@ const HELLO: Hello = Hello {
     grace: Span::millis(50),
     saturated: false,
     drained: false,
-    reads_ecn: false,
     deaf: false,
     overrun: false,
     clock: None,

@@ -5,7 +5,7 @@
 
 use neap_core::exposed::{Input, RoutingLayer};
 use neap_core::wire::Message;
-use neap_core::{Law, LinkId, Metric, NodeId, Repair, Table, Verdict};
+use neap_core::{LinkId, Metric, NodeId, Table, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::search::{Model, Numbering, Violation, explore};
@@ -51,7 +51,6 @@ struct Bounds {
     lazy: bool,
     /// Whether the moves include doubting the destination, whatever has become of it.
     doubts: bool,
-    repair: Repair,
     flaw: Option<Flaw>,
 }
 
@@ -107,9 +106,8 @@ impl Network {
         let (mut fresh, mut options) = (Vec::new(), Vec::new());
         for node in 0..=ends.iter().map(|end| end.node).max().unwrap() {
             let links: Vec<_> = ends.iter().filter(|end| end.node == node).map(|end| end.link).collect();
-            let (law, careless) =
-                (Law { repair: bounds.repair, ..Law::NEAP }, bounds.flaw == Some(Flaw::NoFeasibility));
-            fresh.push(layers.number(RoutingLayer::new(id(node), id(0), links.len(), law, careless)));
+            let careless = bounds.flaw == Some(Flaw::NoFeasibility);
+            fresh.push(layers.number(RoutingLayer::new(id(node), id(0), links.len(), careless)));
             let switches = links.iter().map(|&link| Input::Switch(link));
             options.push(
                 switches
@@ -400,16 +398,7 @@ pub fn reachable_tables(graph: Graph) -> Vec<Vec<Table>> {
 }
 
 fn bounds(graph: Graph, faults: u8, moves: u8) -> Bounds {
-    Bounds {
-        graph,
-        faults,
-        moves,
-        in_flight: 1,
-        lazy: false,
-        doubts: false,
-        repair: Repair::Ranks,
-        flaw: None,
-    }
+    Bounds { graph, faults, moves, in_flight: 1, lazy: false, doubts: false, flaw: None }
 }
 
 fn holds(all: &[Bounds]) {
@@ -420,12 +409,7 @@ fn holds(all: &[Bounds]) {
 
 #[test]
 fn three_nodes_never_form_a_cycle() {
-    holds(&[
-        bounds(TRIANGLE, 2, 2),
-        Bounds { in_flight: 2, lazy: true, ..bounds(TRIANGLE, 1, 1) },
-        Bounds { repair: Repair::LazySeqno, ..bounds(TRIANGLE, 2, 1) },
-        Bounds { repair: Repair::EagerSeqno, ..bounds(TRIANGLE, 1, 2) },
-    ]);
+    holds(&[bounds(TRIANGLE, 2, 2), Bounds { in_flight: 2, lazy: true, ..bounds(TRIANGLE, 1, 1) }]);
 }
 
 #[test]

@@ -10,7 +10,7 @@ type Error = Box<dyn Fn(f64) -> f64>;
 
 struct Host {
     error: Error,
-    /// `None` stands for a node of an older version, which has no virtual clock.
+    /// `None` stands for a node that has no virtual clock.
     clock: Option<Clock>,
     links: Vec<Skew>,
 }
