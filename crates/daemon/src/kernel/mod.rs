@@ -14,6 +14,8 @@ mod lookup;
 mod mirror;
 mod neighbours;
 mod netlink;
+#[allow(dead_code, unused_imports, reason = "the seal and the steering of exits are about to use it")]
+mod nftables;
 mod on_link;
 mod published;
 mod reload;
