@@ -6,7 +6,7 @@ use neap_api::text::Plain;
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::peer::{Bind, Endpoint, PeerConfig, PeerKind};
+use super::peer::{Bind, DEFAULT_PORT, Endpoint, PeerConfig, PeerKind};
 use super::source::{Error, Source, Text};
 use super::values::{bandwidth, interface_name, node_name};
 use crate::keys::PublicKey;
@@ -107,7 +107,8 @@ impl Source<'_> {
         let endpoint = endpoint.map(|endpoint| {
             self.check("peer.endpoint", endpoint, |text| {
                 let forms = "\"192.0.2.1\", \"[2001:db8::1]:6328\" or \"lon-03.example.net:6328\"";
-                Endpoint::parse(text).ok_or(format!("is no host to call; write one like {forms}"))
+                Endpoint::parse(text, DEFAULT_PORT)
+                    .ok_or(format!("is no host to call; write one like {forms}"))
             })
         });
         let endpoint = endpoint.transpose()?;

@@ -107,13 +107,14 @@ impl Endpoint {
         Some(SocketAddr::new(self.host.parse().ok()?, self.port))
     }
 
-    pub(super) fn parse(text: &str) -> Option<Self> {
+    /// `usual_port` is the port unless the text names one.
+    pub(super) fn parse(text: &str, usual_port: u16) -> Option<Self> {
         let text = text.trim().to_lowercase();
         let is_address = |host: &str| host.parse::<IpAddr>().is_ok();
         let (host, port) = match text.rsplit_once(':').filter(|_| !is_address(&text) && !text.ends_with(']'))
         {
             Some((host, port)) => (host, port.parse().ok().filter(|&port| port != 0)?),
-            None => (text.as_str(), DEFAULT_PORT),
+            None => (text.as_str(), usual_port),
         };
         let host = host.strip_prefix('[').and_then(|host| host.strip_suffix(']')).unwrap_or(host);
         let host = match host.parse::<IpAddr>().map(|address| address.to_canonical()) {

@@ -397,3 +397,71 @@ fn named_tunnels_lie_beside_the_nameless_one() {
         assert!(refusal.contains(error), "{refusal}");
     }
 }
+
+/// The nodes a, b and c in a mesh. The first two have these lines, and the third only calls.
+fn keyed_mesh(desk: &Desk, lines: [&str; 2]) -> String {
+    let mut text = "networks = ['10.126.0.0/16']\n[[site]]\nname = 's'\nmesh = true\n".to_owned();
+    for (name, lines) in ["a", "b", "c"].into_iter().zip([lines[0], lines[1], ""]) {
+        let key = neap_config::keys::keygen(&desk.path(name)).unwrap();
+        text += &format!("[[node]]\nname = '{name}'\nsite = 's'\npublic_key = '{key}'\n{lines}\n");
+    }
+    text
+}
+
+#[test]
+fn an_endpoint_without_a_port_has_its_nodes_listen_port() {
+    let (desk, mut warnings) = (Desk::new(), Vec::new());
+    let lines = ["endpoint = '2001:db8::1'", "endpoint = 'b.example'\nconfig.listen_port = 500"];
+    let inventory = format!("config.listen_port = 443\n{}", keyed_mesh(&desk, lines));
+    desk.write_with_warnings(&inventory, &mut warnings).unwrap();
+    assert_eq!(warnings, [""; 0]);
+    let text = fs::read_to_string(desk.path("out/c.toml")).unwrap();
+    assert!(text.contains("\"[2001:db8::1]:443\"") && text.contains("\"b.example:500\""), "{text}");
+}
+
+#[test]
+fn an_endpoint_that_cannot_work_is_refused_and_a_doubtful_one_is_pointed_out() {
+    let desk = Desk::new();
+    let said = |second: &str| {
+        let mut warnings = Vec::new();
+        let inventory = keyed_mesh(&desk, ["endpoint = '192.0.2.1'", second]);
+        desk.write_with_warnings(&inventory, &mut warnings).map(|_| warnings.join("\n"))
+    };
+    assert_eq!(said("endpoint = '192.0.2.1:99'\nconfig.listen_port = 99"), Ok(String::new()));
+    assert!(
+        said("endpoint = '192.0.2.1:6328'").unwrap_err().contains("b is called at 192.0.2.1, and so is a")
+    );
+    assert!(said("endpoint = '10.126.0.2'").unwrap_err().contains("which is in `networks`"));
+    assert!(said("endpoint = '192.0.2.2:99'").unwrap().contains("but listens on 6328"));
+    assert!(
+        said("endpoint = '10.0.0.2'\nconfig.addresses = ['10.0.0.2']")
+            .unwrap()
+            .contains("b's in the overlay")
+    );
+}
+
+#[test]
+fn nodes_that_no_relays_join_to_the_rest_are_pointed_out() {
+    let said = |inventory: &str| {
+        let mut warnings = Vec::new();
+        Desk::new().write_with_warnings(inventory, &mut warnings).unwrap();
+        warnings.join("\n")
+    };
+    let nodes = "[[node]]\nname = 'x1'\nsite = 'x'\n[[node]]\nname = 'x2'\nsite = 'x'\n";
+    let island = format!("{}[[site]]\nname = 'x'\nmesh = true\n{nodes}", example());
+    assert!(said(&island).starts_with("x1 and 1 more have no path to fra-01;"), "{}", said(&island));
+    let joined = format!("{island}[[tunnel]]\na = 'x1'\nb = 'fra-02'\n");
+    assert_eq!(said(&joined), "");
+    assert!(
+        said(&joined.replace("name = 'x1'", "name = 'x1'\ntransit = false")).starts_with("x2 has no path")
+    );
+}
+
+#[test]
+fn a_file_whose_keys_a_formatter_has_quoted_is_still_ours() {
+    let desk = Desk::new();
+    desk.write(example()).unwrap();
+    let file = desk.path("out/fra-01.toml");
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("\nname =", "\n\"name\" =")).unwrap();
+    assert_eq!(desk.write(example()), Ok(Written { changed: 1, unchanged: 2, ..Written::default() }));
+}

@@ -11,11 +11,13 @@ use serde::Deserialize;
 use toml::{Spanned, Table, Value};
 
 use super::ids::Ids;
+use super::reach::{self, Joined};
 use super::{MARK, claims};
-use crate::Config;
 use crate::parse_peers::RawEncrypted;
+use crate::peer::DEFAULT_PORT;
 use crate::source::{Error, MAX_FILE_MIB, Source, Text};
 use crate::values::{interface_name, network, node_name, routable, visible, within};
+use crate::{Config, Endpoint};
 
 const DEFAULT_INTERFACE: &str = "wg-{name}";
 const DEFAULT_KEY_FILE: &str = "/etc/neap/private.key";
@@ -102,6 +104,15 @@ struct Member<'a> {
     peers: BTreeMap<(usize, Option<&'a str>), End<'a>>,
 }
 
+impl<'a> Member<'a> {
+    /// In the order of ids, so that shuffling the inventory changes no file.
+    fn peers_in_order(&self, all: &[Member<'_>]) -> Vec<(usize, Option<&'a str>, End<'a>)> {
+        let mut peers: Vec<_> = self.peers.iter().map(|(&(far, name), &end)| (far, name, end)).collect();
+        peers.sort_unstable_by_key(|&(far, name, _)| (all[far].id, name));
+        peers
+    }
+}
+
 /// Finds sites or nodes by name, in any case: some file systems would give `a` and `A` one file.
 struct Index {
     kind: &'static str,
@@ -154,10 +165,16 @@ impl Source<'_> {
                 Some(format!("{}: {}", Plain(&config.name), config.warnings().pop()?))
             }),
         );
-        warnings.extend(claims::conflicts(&claims).map_err(|(id, problem)| {
+        let at_node = |(id, problem): (NodeId, _)| {
             let member = members.iter().find(|member| member.id == id.0);
             self.error(member.map(|member| member.node.name.span().start), problem)
-        })?);
+        };
+        warnings.extend(claims::conflicts(&claims).map_err(at_node)?);
+        let joined = members.iter().zip(&claims).map(|(member, (config, _))| Joined {
+            config,
+            far_ends: member.peers_in_order(&members).into_iter().map(|(far, ..)| far).collect(),
+        });
+        warnings.extend(reach::check(&joined.collect::<Vec<_>>(), &networks).map_err(at_node)?);
         let table = claims::table(&networks, &claims);
         if texts.iter().any(|text| (text.len() + table.len()) as u64 > MAX_FILE_MIB << 20) {
             return Err(self.error(
@@ -340,16 +357,23 @@ impl Inventory {
         let mut text =
             format!("{MARK}name = {name}\nid = {}\naddresses = {addresses}\n{settings}", member.id);
 
-        // In the order of ids, so that shuffling the inventory changes no file.
-        let mut peers: Vec<_> =
-            member.peers.iter().map(|(&(far, name), end)| (&all[far], name, end)).collect();
-        peers.sort_unstable_by_key(|&(far, name, _)| (far.id, name));
-        for (far, name, end) in peers {
-            let mut peer = self.peer([member, far], name, end)?;
+        for (far, name, end) in member.peers_in_order(all) {
+            let mut peer = self.peer([member, &all[far]], name, &end)?;
             peer.extend(end.bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));
             let _ = write!(text, "\n[[peer]]\n{peer}");
         }
         Ok(text)
+    }
+
+    /// An endpoint that names no port has its node's `listen_port`. A bad one of either is refused later, by name.
+    fn with_port(&self, endpoint: &Text, member: &Member<'_>) -> Text {
+        let site = member.site.map(|site| &self.site[site].config);
+        let mut tables = [Some(&member.node.config), site, Some(&self.config)].into_iter().flatten();
+        let port = tables.find_map(|table| table.get("listen_port")).and_then(Value::as_integer);
+        let port =
+            port.and_then(|port| u16::try_from(port).ok()).filter(|&port| port != 0 && port != DEFAULT_PORT);
+        let called = port.and_then(|port| Endpoint::parse(endpoint.get_ref(), port));
+        called.map_or_else(|| endpoint.clone(), |called| Text::new(endpoint.span(), called.to_string()))
     }
 
     /// Two nodes that both have keys are joined by Neap itself, and any others by an interface.
@@ -368,8 +392,9 @@ impl Inventory {
                     Plain(far.name)
                 ));
             }
+            let endpoint = endpoint.map(|text| self.with_port(text, far));
             let optional = [
-                ("endpoint", endpoint),
+                ("endpoint", endpoint.as_ref()),
                 ("next_public_key", far.node.next_public_key.as_ref()),
                 ("bind", end.bind),
             ];

@@ -5,6 +5,7 @@
 mod claims;
 mod ids;
 mod inventory;
+mod reach;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -108,8 +109,10 @@ impl Marked {
         }
         // Only the two lines that matter are read, so a slip elsewhere does not make the file another's.
         let head = text.trim_start_matches('\u{feff}').strip_prefix(MARK.trim_end())?.split("\n[").next()?;
-        let matters =
-            |line: &&str| line.split_once('=').is_some_and(|it| matches!(it.0.trim(), "name" | "id"));
+        let matters = |line: &&str| {
+            line.split_once('=')
+                .is_some_and(|it| matches!(it.0.trim().trim_matches(['"', '\'']), "name" | "id"))
+        };
         let lines: Vec<_> = head.lines().filter(matters).map(str::trim_end).collect();
         let head: Head = toml::from_str(&lines.join("\n")).ok()?;
         (head.name == name).then_some(Self { id: head.id, text })
