@@ -28,8 +28,11 @@ pub use self::values::prefix;
 
 /// The UDP port at both ends of every tunnel that is an interface.
 pub const PORT: u16 = 6327;
-/// Over a tunnel of 1,420 bytes this leaves room for a trail of 21 nodes. Longer paths fragment.
-pub const DEFAULT_MTU: u16 = 1320;
+/// It carries IPv6's least MTU inside VXLAN over IPv6, and QUIC's first datagram. Over a tunnel of 1,420 bytes it leaves
+/// room for a trail of 6 nodes. Full packets cross later hops in pieces.
+pub const DEFAULT_MTU: u16 = 1350;
+/// TCP has no need of so much, and sends nearly all full packets. This leaves it room for a trail of 21 nodes.
+const DEFAULT_TCP_MTU: u16 = 1320;
 pub const DEFAULT_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 6327);
 pub const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 
@@ -62,6 +65,8 @@ pub struct Config {
     pub metrics: Metrics,
     pub device: String,
     pub mtu: u16,
+    /// The size of packets to which TCP's handshakes are clamped.
+    pub tcp_mtu: u16,
     /// Whether a tunnel's datagrams take the DSCP of the packets in them.
     pub copy_dscp: bool,
     pub state_dir: Option<PathBuf>,

@@ -15,7 +15,7 @@ use super::parse_peers::RawPeer;
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
 use super::source::{Error, Source, Text, read};
 use super::values::{interface_name, network, node_name, path, prefix, routable, within};
-use super::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, history_dir};
+use super::{Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_TCP_MTU, MAIN_TABLE, Metrics, history_dir};
 use crate::keys::{PrivateKey, hide_keys};
 
 /// WireGuard's own time between handshakes.
@@ -166,6 +166,7 @@ impl Source<'_> {
             self.check("name", &raw.name.ok_or_else(|| missing("name", "\"fra-01\""))?, |n| node_name(n))?;
         let id =
             NodeId(self.check("id", &raw.id.ok_or_else(|| missing("id", "1"))?, within(1..=u16::MAX))?);
+        let mtu = raw.mtu.as_ref().map(|mtu| self.check("mtu", mtu, within(1280..=9000))).transpose()?;
         let config = Config {
             encryption,
             name,
@@ -198,7 +199,8 @@ impl Source<'_> {
                 origins: raw.may_announce.map(|it| self.origins(&it).map(Arc::new)).transpose()?,
                 ..Filter::default()
             },
-            mtu: raw.mtu.map_or(Ok(DEFAULT_MTU), |mtu| self.check("mtu", &mtu, within(1280..=9000)))?,
+            mtu: mtu.unwrap_or(DEFAULT_MTU),
+            tcp_mtu: mtu.unwrap_or(DEFAULT_TCP_MTU),
             transit: raw.transit.unwrap_or(true),
             drained: raw.drained,
             copy_dscp: raw.copy_dscp.unwrap_or(false),

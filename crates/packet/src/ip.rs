@@ -221,6 +221,11 @@ impl<'a> IpPacket<'a> {
         if matches!(first.protocol, TCP | UDP) { first } else { Self::skip_extensions(first) }
     }
 
+    pub(crate) fn transport_mut(&mut self) -> &mut [u8] {
+        let start = self.0.len() - self.transport().bytes.len();
+        &mut self.0[start..]
+    }
+
     fn skip_extensions(mut found: Transport<'_>) -> Transport<'_> {
         while let Some(&[next, length, a, b]) = found.bytes.first_chunk() {
             let skip = match found.protocol {

@@ -13,6 +13,7 @@ mod icmp;
 mod ip;
 pub mod kind;
 mod limit;
+mod mss;
 pub mod offload;
 pub mod pieces;
 mod prefix_map;

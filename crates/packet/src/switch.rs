@@ -10,7 +10,7 @@ use neap_core::{LinkId, NodeId, Span, Table, Time, Verdict};
 
 use crate::border::{Border, Server};
 use crate::{
-    DataPacket, Header, IpPacket, PrefixTable, RateLimit, Recorder, Traffic, Trail, Waypoints, icmp,
+    DataPacket, Header, IpPacket, PrefixTable, RateLimit, Recorder, Traffic, Trail, Waypoints, icmp, mss,
 };
 
 /// The state that a batch of packets is forwarded by.
@@ -20,6 +20,8 @@ pub struct View<'a> {
     pub prefixes: &'a PrefixTable,
     /// This node's own addresses, which its ICMP errors come from.
     pub addresses: &'a [IpAddr],
+    /// TCP that enters or leaves the overlay here is asked to send no larger packets.
+    pub tcp_mtu: u16,
 }
 
 /// A packet on its way into a tunnel.
@@ -111,7 +113,8 @@ impl Switch {
         packet: &mut [u8],
         output: &mut impl Output,
     ) -> Fate {
-        let Ok(inner) = IpPacket::parse(packet) else { return Fate::Malformed };
+        let Ok(mut inner) = IpPacket::parse(packet) else { return Fate::Malformed };
+        mss::clamp(&mut inner, view.tcp_mtu);
         let dest = match self.destination(now, view, &inner) {
             Ok(dest) => dest,
             Err(fate) => return fate,
@@ -206,6 +209,7 @@ impl Switch {
                         if server.is_anycast {
                             self.recorder.note_anycast(now, &inner);
                         }
+                        mss::clamp(&mut inner, view.tcp_mtu);
                         output.deliver(&inner);
                         Fate::Delivered
                     }

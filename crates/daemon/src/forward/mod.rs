@@ -161,11 +161,17 @@ pub struct Snapshot {
     pub prefixes: Arc<PrefixTable>,
     pub tunnels: Arc<Tunnels>,
     pub addresses: Arc<[IpAddr]>,
+    pub tcp_mtu: u16,
     pub awaited: Arc<Awaited>,
 }
 
 impl Snapshot {
     fn view(&self) -> View<'_> {
-        View { table: &self.table, prefixes: &self.prefixes, addresses: &self.addresses }
+        View {
+            table: &self.table,
+            prefixes: &self.prefixes,
+            addresses: &self.addresses,
+            tcp_mtu: self.tcp_mtu,
+        }
     }
 }

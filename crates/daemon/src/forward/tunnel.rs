@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, SocketAddrV6};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::{Arc, Once};
 
 use neap_config::PORT;
 use neap_core::{LinkId, NodeId, Table, Time};
 use neap_packet::bundle;
 use neap_packet::pieces::{self, Piece, Reassembly};
-use neap_sys::udp::Path;
+use neap_sys::udp::{Path, unmapped};
 use neap_tunnel::{self as secure, Handshake, MOST_OVERHEAD, MacFilter, SEAL, Session};
 use parking_lot::Mutex;
 
@@ -47,6 +47,9 @@ pub struct Tunnel {
     pub serial: u64,
     /// For an interface, the neighbour's address with that scope, or all nodes on the link until it is known.
     pub far_end: Option<Path>,
+    /// While an interface's datagrams go to all nodes, the neighbour's last address gets a copy. A host whose table
+    /// of connections is full takes no multicast, but still knows that conversation.
+    pub last_far_end: Option<Path>,
     /// An encrypted peer's keys. With these, nothing leaves unsealed.
     pub session: Option<Arc<Session>>,
     /// The path would drop or fragment larger datagrams.
@@ -105,8 +108,16 @@ impl Tunnel {
     }
 
     pub fn send_in_class(&self, plane: &Plane, datagram: &[u8], class: u8) {
-        if self.far_end.is_some_and(|to| self.send_by(plane, datagram, class, &to).is_err()) {
+        static REFUSED: Once = Once::new();
+        for to in self.far_end.iter().chain(&self.last_far_end) {
+            let Err(error) = self.send_by(plane, datagram, class, to) else { continue };
             bump(&plane.totals.send_drops, 1);
+            if error.raw_os_error() == Some(libc::EPERM) {
+                REFUSED.call_once(|| {
+                    let (to, why) = (unmapped(to.remote), "a rule drops it, or connection tracking is full");
+                    tracing::warn!("this host's firewall refuses a datagram to {to}: {why}; see send_drops");
+                });
+            }
         }
     }
 

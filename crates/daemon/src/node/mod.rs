@@ -147,6 +147,7 @@ impl Node {
             prefixes: Arc::default(),
             tunnels: Arc::default(),
             addresses: config.addresses.iter().map(|address| address.addr()).collect(),
+            tcp_mtu: config.tcp_mtu,
             awaited: Arc::default(),
         };
         let history = Arc::new(Archive::new(config.state_dir.as_deref(), config.id));
@@ -462,6 +463,7 @@ impl Node {
                 prefixes: prefixes.unwrap_or_else(|| old.prefixes.clone()),
                 tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
                 addresses: old.addresses.clone(),
+                tcp_mtu: old.tcp_mtu,
                 awaited,
             }));
         }

@@ -83,14 +83,20 @@ impl Peer {
 
     /// Also for an interface that does not work yet: what arrives on it is early, but from no stranger.
     fn tunnel(&self, in_epoch: bool) -> Option<Tunnel> {
-        let (far_end, session) = match &self.way {
+        let (far_end, last_far_end, session) = match &self.way {
             Way::Interface { found, far_end } => {
                 // Outside an epoch the far end may be a new machine, so then everyone on the link is addressed.
-                let (found, ip) = ((*found)?, far_end.filter(|_| in_epoch).unwrap_or(ALL_NODES));
-                let path = Path::to(SocketAddrV6::new(ip, PORT, 0, found.index), PLAIN);
-                (Some(Path { local: found.source, ..path }), None)
+                let found = (*found)?;
+                let to = |ip| Path {
+                    local: found.source,
+                    ..Path::to(SocketAddrV6::new(ip, PORT, 0, found.index), PLAIN)
+                };
+                match far_end.map(to) {
+                    Some(known) if in_epoch => (Some(known), None, None),
+                    last => (Some(to(ALL_NODES)), last, None),
+                }
             }
-            Way::Encrypted(dialer) => (dialer.locator.path(), Some(dialer.session.clone())),
+            Way::Encrypted(dialer) => (dialer.locator.path(), None, Some(dialer.session.clone())),
             Way::Removed => return None,
         };
         let (meter, fragmenter, limit) = (self.meter.clone(), self.fragmenter.clone(), self.size_limit());
@@ -98,6 +104,7 @@ impl Peer {
             link: self.link,
             serial: self.serial,
             far_end,
+            last_far_end,
             session,
             limit,
             copied: self.copied,

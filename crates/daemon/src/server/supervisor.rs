@@ -3,13 +3,15 @@
 //! The watchdog is fed only after a *roll call*: the control thread has answered a question, the kernel thread has
 //! been round its loop, and forwarding has read all that arrived before. So a hang of any gets the daemon restarted.
 
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
+use std::{env, io, process};
 
 use neap_api::control::{Answer, Request};
 use neap_core::Time;
 use neap_sys as sys;
-use sd_notify::NotifyState;
 
 use super::Daemon;
 use crate::forward::Plane;
@@ -17,6 +19,7 @@ use crate::forward::Plane;
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Supervisor {
+    socket: String,
     every: Duration,
     due: Instant,
     /// When the roll call that is under way began, and where the control thread's answer comes.
@@ -26,12 +29,12 @@ pub struct Supervisor {
 impl Supervisor {
     /// Nothing unless a service manager started the daemon.
     pub fn greet() -> Option<Self> {
-        std::env::var_os("NOTIFY_SOCKET")?;
-        let _ = sd_notify::notify(&[NotifyState::Ready]).inspect_err(|error| {
+        let socket = env::var("NOTIFY_SOCKET").ok()?;
+        let _ = notify(&socket, "READY=1\n").inspect_err(|error| {
             tracing::warn!("cannot tell the service manager that the daemon is ready: {error}");
         });
-        let every = sd_notify::watchdog_enabled().map_or(REPORT_EVERY, |limit| REPORT_EVERY.min(limit / 4));
-        Some(Self { every, due: Instant::now(), roll_call: None })
+        let every = watchdog().map_or(REPORT_EVERY, |limit| REPORT_EVERY.min(limit / 4));
+        Some(Self { socket, every, due: Instant::now(), roll_call: None })
     }
 
     /// Reports if it is time to, and says how long it is until the next time.
@@ -48,7 +51,7 @@ impl Supervisor {
                 let drained = if status.drained { ", drained" } else { "" };
                 let (up, peers, reachable) = (status.peers_up, status.peers, status.reachable);
                 let text = format!("{up} of {peers} peers up, {reachable} nodes reachable{drained}");
-                let _ = sd_notify::notify(&[NotifyState::Watchdog, NotifyState::Status(&text)]);
+                let _ = notify(&self.socket, &format!("WATCHDOG=1\nSTATUS={text}\n"));
             }
             self.roll_call.get_or_insert_with(|| {
                 daemon.kernel.call();
@@ -56,5 +59,35 @@ impl Supervisor {
             });
         }
         self.due - now
+    }
+}
+
+/// As in sd_notify(3). The crate of that name knows no abstract sockets, which managers in containers use.
+fn notify(socket: &str, message: &str) -> io::Result<()> {
+    let address = match socket.strip_prefix('@') {
+        Some(name) => SocketAddr::from_abstract_name(name),
+        None => SocketAddr::from_pathname(socket),
+    };
+    UnixDatagram::unbound()?.send_to_addr(message.as_bytes(), &address?).map(drop)
+}
+
+/// How long the manager waits for a sign of life, as in sd_watchdog_enabled(3).
+fn watchdog() -> Option<Duration> {
+    let is_ours = env::var("WATCHDOG_PID").map_or(true, |pid| pid.parse() == Ok(process::id()));
+    env::var("WATCHDOG_USEC").ok().filter(|_| is_ours)?.parse().ok().map(Duration::from_micros)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_abstract_socket_is_notified() {
+        let name = format!("neap-test-{}", process::id());
+        let manager = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name(&name).unwrap()).unwrap();
+        notify(&format!("@{name}"), "READY=1\n").unwrap();
+        let mut heard = [0; 8];
+        manager.recv(&mut heard).unwrap();
+        assert_eq!(&heard, b"READY=1\n");
     }
 }

@@ -250,3 +250,56 @@ fn the_count_of_control_traffic_agrees_with_the_wire() {
         });
     }
 }
+
+#[test]
+fn the_default_mtu_carries_ipv6_inside_vxlan_on_both_kinds_of_peer() {
+    for (world, far) in [(World::chain(2), 2), (World::through_router(v6), 3)] {
+        for (node, other) in [(1, far), (far, 1)] {
+            world.run(
+                node,
+                &format!("ip link add vx up type vxlan id 7 dstport 4789 remote fd00:9::{other} dev neap0"),
+            );
+            world.run(node, &format!("ip address add fd00:77::{node}/64 dev vx nodad"));
+        }
+        world.run(1, &format!("ping -c1 -W10 -Mdo -s1232 fd00:77::{far}"));
+        // The first datagram of a QUIC client.
+        world.run(1, &format!("ping -c1 -W10 -Mdo -s1280 fd00:9::{far}"));
+    }
+}
+
+#[test]
+fn tcp_between_hosts_that_hear_no_icmp_crosses_the_overlay() {
+    let mut world = World::new(4, &[(2, 3)]);
+    world.plug(2, 3);
+    for (host, node) in [(1, 2), (4, 3)] {
+        world.plug(host, node);
+        world.run(host, &format!("ip address add fd00:{host}::2/64 dev to{node} nodad"));
+        world.run(host, &format!("ip route add ::/0 via fd00:{host}::1"));
+        world.firewall(host, "input", "icmpv6 type packet-too-big drop");
+        world.run(node, &format!("ip address add fd00:{host}::1/64 dev to{host} nodad"));
+        world.run(node, "sysctl -w net.ipv6.conf.all.forwarding=1");
+        world.configure(node, &format!("announce = ['fd00:{host}::/64']"));
+        world.start(node);
+    }
+    world.until("the hosts reach each other", || world.attempt(1, "ping -c1 -W1 fd00:4::2").is_ok());
+    let _server = world.serve(4, 5000, "exec socat TCP6-LISTEN:5000 EXEC:cat");
+    let echoed =
+        world.run(1, "head -c 50000 /dev/zero | timeout 20 socat -t20 - TCP6:[fd00:4::2]:5000 | wc -c");
+    assert_eq!(echoed.trim(), "50000");
+}
+
+/// A host whose table of connections is full treats multicast like this.
+#[test]
+fn a_neighbour_that_takes_no_more_multicast_is_found_again_after_a_crash() {
+    let mut world = World::chain(2);
+    let chain =
+        |hook| format!("chain {hook} {{ type filter hook {hook} priority 0; ip6 daddr ff02::1 drop; }};");
+    world.run(2, &format!("nft 'table inet t {{ {} {} }}'", chain("input"), chain("output")));
+    for node in [2, 1] {
+        world.crash(node);
+        world.start(node);
+        world.converge();
+        world.until("a ping is answered", || world.attempt(1, "ping -c1 -W1 fd00:9::2").is_ok());
+    }
+    world.until("it says why", || world.read(2, "log").contains("firewall refuses a datagram to [ff02::1"));
+}
