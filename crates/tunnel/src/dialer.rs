@@ -199,7 +199,7 @@ impl Dialer {
 
     /// The path by which to send a scout now, if any.
     pub fn scout(&mut self, now: Time) -> Option<Path> {
-        self.locator.scout(now, self.session.knows_scouts.load(Relaxed))
+        self.locator.scout(now)
     }
 
     /// Whether the next tries would use a spare port.

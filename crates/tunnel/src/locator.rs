@@ -137,17 +137,13 @@ impl Locator {
     }
 
     /// A path from an address that no parallel tunnel has, if this one shares its own and it is time to try that.
-    ///
-    /// A peer of 0d14617 follows a scout even if its answers cannot get back. So it gets them only from an address that has
-    /// worked, and one by the present path must go next.
-    pub(super) fn scout(&mut self, now: Time, peer_knows_scouts: bool) -> Option<Path> {
+    pub(super) fn scout(&mut self, now: Time) -> Option<Path> {
         let seat = self.seat().filter(|_| self.up);
         let Some(seat) = seat.filter(|it| self.is_taken(Some(it.local))) else {
             (self.home, self.scouting) = (seat.map(|it| it.local).or(self.home), Scouting::default());
             return None;
         };
-        let local = self.scouting.poll(now, self.parallel.as_ref()?, seat);
-        let local = local.filter(|&it| peer_knows_scouts || Some(it) == self.home)?;
+        let local = self.scouting.poll(now, self.parallel.as_ref()?, seat)?;
         self.may_have_scouted |= Some(local) != self.home;
         Some(Path { local: Some(local), ..Path::to(seat.remote, LISTENING) })
     }

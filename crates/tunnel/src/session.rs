@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use arc_swap::ArcSwap;
 use boringtun::noise::errors::WireGuardError;
@@ -20,10 +20,8 @@ use parking_lot::{ArcMutexGuard, Mutex, RawMutex};
 /// What WireGuard adds to a frame.
 pub const SEAL: usize = 32;
 /// The library hands over only what starts like an IPv4 packet, and trims it to the length that it finds there.
-const FRAME: [u8; 4] = [0x40, READS_BUNDLES | KNOWS_SCOUTS, 0, 0];
-/// A flag in the second byte, without which release 0.2 sends us no bundles.
-const READS_BUNDLES: u8 = 1;
-/// Another, which says that a scout does not move the tunnel.
+const FRAME: [u8; 4] = [0x40, KNOWS_SCOUTS, 0, 0];
+/// A flag in the second byte, without which version 0.3.0 sends us no scouts from a new address.
 const KNOWS_SCOUTS: u8 = 2;
 const BLOCK: usize = 16;
 /// The most that framing and sealing add to a data packet.
@@ -121,8 +119,6 @@ pub struct Session {
     pub(super) inbound: ArcSwap<Vec<Lane>>,
     /// WireGuard's index of the keys that opened the main tunnel's latest message.
     pub(super) opened_with: AtomicU32,
-    /// Whether the peer's latest frame there had [`KNOWS_SCOUTS`].
-    pub(super) knows_scouts: AtomicBool,
     turn: AtomicUsize,
     /// Held from sealing with the main tunnel to sending. Its own lock would hold up what arrives as well.
     sending: Mutex<()>,
@@ -226,9 +222,6 @@ impl Opener {
         };
         if index.0 & Index::LANE == 0 {
             session.opened_with.store(data.receiver_idx, Relaxed);
-            if let Some((head, _)) = &frame {
-                session.knows_scouts.store(head[1] & KNOWS_SCOUTS != 0, Relaxed);
-            }
         }
         Ok(frame.map(|(_, datagram)| (data.receiver_idx, datagram)))
     }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::net::{Ipv6Addr, SocketAddrV6};
-use std::sync::atomic::Ordering::Relaxed;
 
 use neap_config::keys::{PrivateKey, PublicKey};
 use neap_config::{Bind, Endpoint};
@@ -49,8 +48,6 @@ pub struct Host {
     pub guard: HandshakeGuard,
     pub tunnels: Vec<Tunnel>,
     pub is_cut: bool,
-    /// It takes a scout for roaming, as 0d14617 does.
-    pub follows_scouts: bool,
     /// Nothing that it sends from `listen_port` arrives.
     pub is_port_broken: bool,
     /// So many of its next handshake messages pass, and then one is lost.
@@ -129,7 +126,6 @@ impl Hosts {
             guard: HandshakeGuard::new(PrivateKey::new([key; 32])),
             tunnels: Vec::new(),
             is_cut: false,
-            follows_scouts: false,
             is_port_broken: false,
             loses_handshake: None,
             clock: Span::secs(1_800_000_000),
@@ -189,7 +185,6 @@ impl Hosts {
 
     fn tick(&mut self, index: usize) {
         self.set_clock(index);
-        let peer_is_old = self.hosts.iter().any(|it| it.follows_scouts);
         let (now, host, mut sent) = (self.now, &mut self.hosts[index], Sent::new());
         host.next_tick = now + TICK;
         let dead_after = Span::millis(if self.rests { 2500 } else { 700 });
@@ -209,7 +204,6 @@ impl Hosts {
                 tunnel.next_hello = now + if self.rests { Span::millis(1500) } else { TICK };
                 seal(dialer, &[HELLO, index as u8, link as u8, hears.into(), from[0], from[1]], &mut sent);
             }
-            dialer.session.knows_scouts.fetch_and(!peer_is_old, Relaxed);
             if let Some(path) = dialer.scout(now) {
                 seal_for(Some(path), dialer, &SCOUT, &mut sent);
                 seal(dialer, &SCOUT, &mut sent);
@@ -239,8 +233,7 @@ impl Hosts {
         let has_it = |host: &Host| host.addresses.contains(to.ip()) && !host.is_cut;
         let Some(index) = self.hosts.iter().position(has_it) else { return };
         self.set_clock(index);
-        let (now, Host { guard, tunnels, follows_scouts, .. }, mut sent) =
-            (self.now, &mut self.hosts[index], Sent::new());
+        let (now, Host { guard, tunnels, .. }, mut sent) = (self.now, &mut self.hosts[index], Sent::new());
         let path = Path { remote, local: Some(*to.ip()), device: None, socket: to.port() as u8 };
         if let Some(message) = Handshake::parse(path, message) {
             let Ok(Some(vetted)) = guard.vet(now, &message, None, |_| {}) else { return };
@@ -269,9 +262,6 @@ impl Hosts {
             match tunnel.dialer.locator.hear(now, tunnel.up, &path, keys, datagram) {
                 Verdict::Stay => {}
                 Verdict::Follow => tunnel.dialer.locator.follow(now, &path, Some(keys)),
-                Verdict::AnswerThere if *follows_scouts => {
-                    tunnel.dialer.locator.follow(now, &path, Some(keys))
-                }
                 Verdict::AnswerThere => {
                     seal_for(Some(path), &tunnel.dialer, &[SIZE_ANSWER], &mut sent);
                     return self.send(index, sent);

@@ -95,13 +95,8 @@ fn tunnels_that_cross_both_providers_are_repaired_when_one_fails_and_cross_no_mo
 
 #[test]
 fn the_peer_does_not_follow_a_slow_scout_whose_answer_cannot_get_back() {
-    [false, true].into_iter().for_each(meets_a_slow_scout);
-}
-
-fn meets_a_slow_scout(follows_scouts: bool) {
     for_many_seeds(10, |hosts| {
         hosts.call_two_providers(&[16]);
-        hosts.hosts[1].follows_scouts = follows_scouts;
         hosts.run(REPAIR * 2);
         hosts.hosts[0].addresses.push(ip(32));
         (hosts.unreachable, hosts.slow) = (Some(ip(32)), Some(ip(32)));
@@ -141,10 +136,9 @@ fn a_tunnel_does_not_move_to_an_address_that_is_masqueraded_as_its_present_one()
 }
 
 #[test]
-fn a_tunnel_to_a_peer_that_follows_scouts_goes_back_to_an_address_that_it_has_had() {
+fn a_tunnel_goes_back_to_an_address_that_it_has_had() {
     for_many_seeds(10, |hosts| {
         hosts.call_two_providers(&[16, 32]);
-        hosts.hosts[1].follows_scouts = true;
         hosts.run(REPAIR);
         hosts.hosts[0].addresses.pop();
         hosts.run(REPAIR * 2);
@@ -153,22 +147,4 @@ fn a_tunnel_to_a_peer_that_follows_scouts_goes_back_to_an_address_that_it_has_ha
         hosts.run(REPAIR * 2);
         assert_eq!(hosts.sources(), [Some(ip(16)), Some(ip(32))]);
     });
-}
-
-#[test]
-#[should_panic(expected = "known issue: the last release follows a scout")]
-fn a_peer_that_follows_scouts_loses_nothing_to_an_address_that_is_back_only_outwards() {
-    let hosts = &mut Hosts::new(0);
-    hosts.call_two_providers(&[16, 32]);
-    hosts.hosts[1].follows_scouts = true;
-    hosts.run(REPAIR);
-    hosts.hosts[0].addresses.pop();
-    hosts.run(REPAIR * 2);
-    hosts.hosts[0].addresses.push(ip(32));
-    (hosts.unreachable, hosts.slow) = (Some(ip(32)), Some(ip(32)));
-    for _ in 0..2_000 {
-        hosts.run(Span::millis(10));
-        let remote = hosts.hosts[1].tunnels[1].dialer.locator.path().unwrap().remote;
-        assert_eq!(*remote.ip(), ip(16), "known issue: the last release follows a scout");
-    }
 }
