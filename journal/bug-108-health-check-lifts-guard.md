@@ -14,3 +14,5 @@
 
 This keeps a gateway's mark of a lost network up far more often, and so made bug 38 worse, as a tester of the fix showed. It needs that bug's fix. When over 1,024 are lost, single addresses are dropped first.
 The same tester showed that the receivers then kept the 1,024 lowest prefixes, so a LAN that failed after much churn had no guard. They now drop single addresses first too: `addresses_that_come_and_go_by_the_thousand_leave_room_for_the_guard_of_a_lan`.
+
+**Later.** [A guard goes only on its owner's word](guards-owners-word.md) replaces this.

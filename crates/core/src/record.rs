@@ -15,10 +15,17 @@ pub const MAX_NAME: usize = 63;
 pub struct Record {
     pub name: String,
     pub prefixes: Vec<IpNet>,
-    /// What kind of prefixes these are. It is optional on the wire, and a relay of an older version drops it.
+    /// What kind of prefixes these are. It is optional on the wire.
     pub roles: Option<Roles>,
-    /// The node's site, which is empty if it has none. It is optional on the wire in the same way.
+    /// The node's site, which is empty if it has none. It is optional on the wire too.
     pub site: Option<String>,
+}
+
+impl Record {
+    /// Whether a prefix that the record leaves out may be one that its node has lost its way to, and so is not withdrawn.
+    pub fn may_have_lost(&self, prefix: IpNet) -> bool {
+        self.roles.is_some_and(|roles| roles.suspended && roles.lost.is_none_or(|lost| lost.may_have(prefix)))
+    }
 }
 
 /// Says what kind of prefixes a record has, and how far other nodes should rely on them.
@@ -34,6 +41,9 @@ pub struct Roles {
     pub drained: bool,
     /// It is only stopping, and may be back in a moment.
     pub stopping: bool,
+    /// A random number that the node keeps for as long as it remembers what it has announced. It tells two nodes with one
+    /// id apart. Version 0.3.0 sends none, and drops it as a relay.
+    pub token: Option<u64>,
 }
 
 /// A Bloom filter of prefixes: it has all that were put in, and seldom another. Single addresses may be many, so they
@@ -61,10 +71,16 @@ impl PrefixDigest {
     }
 }
 
+impl Extend<IpNet> for PrefixDigest {
+    fn extend<I: IntoIterator<Item = IpNet>>(&mut self, prefixes: I) {
+        prefixes.into_iter().flat_map(Self::places).for_each(|(byte, bit)| self.0[byte] |= bit);
+    }
+}
+
 impl FromIterator<IpNet> for PrefixDigest {
     fn from_iter<I: IntoIterator<Item = IpNet>>(prefixes: I) -> Self {
         let mut digest = Self::default();
-        prefixes.into_iter().flat_map(Self::places).for_each(|(byte, bit)| digest.0[byte] |= bit);
+        digest.extend(prefixes);
         digest
     }
 }

@@ -14,7 +14,7 @@ use anyhow::Context;
 use ipnet::IpNet;
 use neap_config::Config;
 use neap_core::NodeId;
-use neap_packet::SavedAnycast;
+use neap_packet::{Guards, Holding, Owner, SavedAnycast};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,7 @@ pub struct State {
     pub guards: Vec<IpNet>,
     /// The [outline](Config::outline) of the configuration that was last in force.
     pub outline: String,
-    /// Whose they are, by id, for `neap forget`.
+    /// Whose they are, by id.
     pub nodes: BTreeMap<String, KnownNode>,
     /// A prefix whose guard is lifted is taken out of `nodes` too. Files of 0d14617 and before do not keep to that.
     pub nodes_follow_guards: bool,
@@ -53,6 +53,11 @@ pub struct State {
     pub held: BTreeSet<IpNet>,
     /// What `announce_table` lists, or has lost without the operator's word.
     pub listed: BTreeSet<IpNet>,
+    /// Those of them that it has lost, and the digest of the lost ones that were too many to list.
+    pub lost: BTreeSet<IpNet>,
+    pub long_lost: [u8; 32],
+    /// See [`neap_core::Roles::token`]. There is none if the state is not kept.
+    pub token: Option<u64>,
     /// Which node has which of the connections that enter here for each anycast address.
     pub anycast: BTreeMap<IpAddr, SavedAnycast>,
     /// By peer, where each encrypted one last was.
@@ -80,6 +85,13 @@ pub struct KnownNode {
     /// Those of them that are its own addresses, and those that it has lost its way to.
     pub addresses: Vec<IpNet>,
     pub suspended: Vec<IpNet>,
+    /// These are the rest of its [`Guards`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub former: Vec<Holding>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub merged: BTreeSet<IpNet>,
     pub unreachable: bool,
     /// In seconds since 1970. While the node is reachable, it is rounded down to a minute.
     pub last_reached: Option<u64>,
@@ -98,7 +110,21 @@ pub enum Way {
 }
 
 impl KnownNode {
-    pub fn retain(&mut self, keep: impl Fn(&IpNet) -> bool) {
+    pub fn guards(&self) -> Guards {
+        let owner = Owner { name: self.name.clone(), addresses: self.addresses.clone(), token: self.token };
+        let latest = Holding { owner, prefixes: self.prefixes.iter().map(IpNet::trunc).collect() };
+        Guards { latest, former: self.former.clone(), merged: self.merged.clone() }
+    }
+
+    /// `suspended` are those of them that the node has lost its way to.
+    pub fn set_guards(&mut self, guards: &Guards, suspended: &[IpNet]) {
+        let Guards { latest: Holding { owner, prefixes }, former, merged } = guards.clone();
+        (self.name, self.token, self.former, self.merged) = (owner.name, owner.token, former, merged);
+        self.addresses = owner.addresses.into_iter().filter(|it| prefixes.contains(it)).collect();
+        (self.prefixes, self.suspended) = (prefixes.into_iter().collect(), suspended.to_vec());
+    }
+
+    fn retain(&mut self, keep: impl Fn(&IpNet) -> bool) {
         [&mut self.prefixes, &mut self.addresses, &mut self.suspended]
             .into_iter()
             .for_each(|it| it.retain(&keep));
@@ -149,6 +175,9 @@ impl Store {
     pub fn of(config: &Config) -> Self {
         let store = Self::open(config.state_dir.as_deref(), config.id);
         store.with(|state| state.follow_guards(&config.record().prefixes));
+        if store.is_kept {
+            store.with(|state| state.token = state.token.or_else(|| getrandom::u64().ok()));
+        }
         store
     }
 
@@ -317,6 +346,9 @@ mod tests {
             ways: [("10.2.0.0/24".parse().unwrap(), Way::Direct)].into(),
             held: ["10.2.0.0/24".parse().unwrap()].into(),
             listed: ["10.3.0.0/24".parse().unwrap()].into(),
+            lost: ["10.3.0.0/24".parse().unwrap()].into(),
+            long_lost: [7; 32],
+            token: Some(u64::MAX),
             paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None, spare: true })].into(),
             peers: [("wg1".into(), KnownPeer { identities: vec!["interface wg1".into()], ..KnownPeer::default() })].into(),
         };

@@ -8,10 +8,13 @@
 //! An exit that stops or is lost keeps its clients for [`AWAIT`], as it may translate their connections and soon be back.
 //! For the same reason it is left for a nearer one only after [`LASTING`].
 //! While a node has a prefix as its own address, nodes that announce it as a network do not count.
+//!
+//! A prefix that no node serves stays the overlay's for as long as the rule in [`guards`] says.
 
 mod anycast;
 mod conflicts;
 mod entry;
+mod guards;
 mod recall;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +28,7 @@ use self::anycast::Standing;
 pub use self::conflicts::{Conflict, ConflictKind};
 pub use self::entry::RESTARTING;
 use self::entry::{Entry, Role, SETTLING};
+pub use self::guards::{Guards, Holding, Owner};
 pub use self::recall::{AWAIT, Recollection};
 use self::recall::{NEIGHBOURS_ANSWER, Recall};
 use crate::prefix_table::{PrefixTable, Service, Slot};
@@ -35,6 +39,9 @@ use crate::{Filter, Refusal, is_default};
 const VACANCY: Span = Span::secs(2);
 /// The way round a relay that restarts is over within this time.
 const LASTING: Span = Span::secs(12);
+/// Past so many guards for prefixes that a node does not serve, those are merged. It may lose all that it has, and still
+/// withdraw each one later.
+const MAX_WITHHELD: usize = 2 * MAX_PREFIXES;
 
 /// What became of a prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,12 +61,17 @@ pub enum Change {
 pub struct Directory {
     me: NodeId,
     nodes: BTreeMap<NodeId, Vec<IpNet>>,
-    /// What nodes have left out since their records began to say that something is suspended, and after that
-    /// what is refused here but stays the overlay's.
-    suspended: BTreeMap<NodeId, Vec<IpNet>>,
-    /// The same nodes, in order of how many prefixes they have suspended.
-    by_suspensions: BTreeSet<(usize, NodeId)>,
-    /// How many prefixes there are in `nodes` and `suspended` together.
+    /// What is guarded on each other node's account.
+    guards: BTreeMap<NodeId, Guards>,
+    /// The part of that which is not in `nodes`, in order of role.
+    withheld: BTreeMap<NodeId, Vec<IpNet>>,
+    /// The nodes whose withheld prefixes might be merged, in order of how many those are.
+    mergeable: BTreeSet<(usize, NodeId)>,
+    /// The nodes whose guards have been merged since [`Self::take_merged`].
+    merged: BTreeSet<NodeId>,
+    /// The host's own rules for prefixes, which a merged guard must obey too.
+    filter: Filter,
+    /// How many prefixes there are in `nodes` and `withheld` together.
     claims: usize,
     drained: BTreeSet<NodeId>,
     /// Those of them that are only stopping.
@@ -85,8 +97,11 @@ impl Directory {
         Self {
             me,
             nodes: BTreeMap::new(),
-            suspended: BTreeMap::new(),
-            by_suspensions: BTreeSet::new(),
+            guards: BTreeMap::new(),
+            withheld: BTreeMap::new(),
+            mergeable: BTreeSet::new(),
+            merged: BTreeSet::new(),
+            filter: Filter::default(),
             claims: 0,
             drained: BTreeSet::new(),
             stopping: BTreeSet::new(),
@@ -110,9 +125,24 @@ impl Directory {
         self.nodes.get(&node).map_or(&[], Vec::as_slice)
     }
 
-    /// The prefixes that are kept for the overlay on the node's word, though it does not serve them.
+    /// All that is guarded on the node's account, whether or not it serves that.
+    pub fn guards(&self, node: NodeId) -> Option<&Guards> {
+        self.guards.get(&node)
+    }
+
+    /// The nodes that have a record or any guards.
+    pub fn guarded_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.guards.keys().copied()
+    }
+
+    /// The nodes whose guards have been merged since the last call, which any node's record may cause.
+    pub fn take_merged(&mut self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.merged)
+    }
+
+    /// The prefixes that are guarded on the node's account, though it does not serve them.
     pub fn withheld(&self, node: NodeId) -> &[IpNet] {
-        self.suspended.get(&node).map_or(&[], Vec::as_slice)
+        self.withheld.get(&node).map_or(&[], Vec::as_slice)
     }
 
     /// Those of them that the node has lost its way to.
@@ -128,7 +158,9 @@ impl Directory {
 
     /// Whether any node that this run has heard of announces the prefix, or has suspended it.
     pub fn knows(&self, prefix: IpNet) -> bool {
-        self.entries.get(&prefix).is_some_and(|entry| entry.claimants().any(|node| !self.is_unheard(node)))
+        self.entries
+            .get(&prefix)
+            .is_some_and(|entry| entry.present_claimants().any(|node| !self.is_unheard(node)))
     }
 
     /// Whether the prefix is the overlay's, if only on the last run's word.
@@ -159,6 +191,7 @@ impl Directory {
     /// Takes the filter's rules for sources. Those for prefixes come with each record.
     pub fn set_filter(&mut self, filter: &Filter) {
         self.table.set_filter(filter);
+        self.filter.clone_from(filter);
         self.refiltered = true;
     }
 
@@ -184,7 +217,7 @@ impl Directory {
         self.vacant.extend(gone.map(|prefix| (prefix, now + VACANCY)));
     }
 
-    /// Replaces what `node` announces. `None` says that the node is forgotten.
+    /// Replaces what `node` announces. `None` says that its record has expired, which lifts no guard.
     pub fn set_record(
         &mut self,
         node: NodeId,
@@ -202,95 +235,111 @@ impl Directory {
         record: Option<&Record>,
         mut check: impl FnMut(IpNet) -> Result<(), Refusal>,
     ) {
-        let mut before = self.take_suspended(node);
-        before.extend(self.nodes.remove(&node).unwrap_or_default());
-        self.release(node, &before, record.is_none());
+        let before = self.release(node);
         self.drained.remove(&node);
         self.stopping.remove(&node);
         self.recall.unheard.remove(&node);
-        let Some(record) = record else { return };
-        self.drained.extend(record.roles.filter(|roles| roles.drained).map(|_| node));
-        self.stopping.extend(record.roles.filter(|roles| roles.stopping).map(|_| node));
-        let role = |position: usize, prefix: IpNet| match record.roles {
-            None => Role::Unknown,
-            Some(roles) if position < roles.addresses.into() && prefix == prefix.addr().into() => {
-                Role::Address
+        let mut guards = self.guards.remove(&node).unwrap_or_default();
+        let had: BTreeSet<_> = guards.prefixes().collect();
+        let mut roles = BTreeMap::new();
+        if let Some(record) = record {
+            self.drained.extend(record.roles.filter(|roles| roles.drained).map(|_| node));
+            self.stopping.extend(record.roles.filter(|roles| roles.stopping).map(|_| node));
+            guards = guards.hear(record);
+            roles.extend(guards.latest.prefixes.iter().map(|&prefix| (prefix, Role::Suspended)));
+            // Of a prefix that is listed twice, the first place counts.
+            let listed = record.prefixes.iter().map(IpNet::trunc).enumerate().rev();
+            roles.extend(listed.map(|(position, prefix)| (prefix, Role::of(record, position, prefix))));
+        }
+        guards.prefixes().for_each(|prefix| _ = roles.entry(prefix).or_insert(Role::Absent));
+        roles.retain(|&prefix, role| {
+            let Err(why) = check(prefix) else { return true };
+            *role = Role::Forbidden.max(*role);
+            match why {
+                Refusal::Unroutable | Refusal::NotAccepted | Refusal::Protected => false,
+                Refusal::Attached => true,
+                // One node's slip must not cost the others their default route, or the way to a peer. So these get no new
+                // guard, but keep the one that they have.
+                Refusal::Origin => !is_default(prefix) || had.contains(&prefix),
+                Refusal::Endpoint => self.remembers(prefix) || had.contains(&prefix),
             }
-            Some(_) => Role::Network,
-        };
-        before.sort_unstable();
-        let (mut prefixes, mut withheld) = (Vec::new(), BTreeSet::new());
-        for (position, prefix) in record.prefixes.iter().map(IpNet::trunc).enumerate() {
-            match check(prefix) {
-                Ok(()) => prefixes.push((prefix, role(position, prefix))),
-                Err(why) => {
-                    let is_kept = match why {
-                        // One node's slip must not cost the others their default route.
-                        Refusal::Origin => !is_default(prefix) || before.binary_search(&prefix).is_ok(),
-                        Refusal::Endpoint => self.remembers(prefix),
-                        why => why == Refusal::Attached,
-                    };
-                    withheld.extend(is_kept.then_some((Role::Forbidden, prefix)));
-                }
-            }
+        });
+        guards.retain(|_, prefix| roles.contains_key(&prefix));
+        if node != self.me && (record.is_some() || !roles.is_empty()) {
+            self.guards.insert(node, guards);
         }
-        prefixes.sort_unstable();
-        prefixes.dedup_by_key(|it| it.0);
-        prefixes.iter().for_each(|&(prefix, role)| self.claim(node, prefix, role));
-        let prefixes: Vec<_> = prefixes.into_iter().map(|it| it.0).collect();
-        if node != self.me && record.roles.is_some_and(|roles| roles.suspended) {
-            let lost = record.roles.and_then(|roles| roles.lost);
-            before.retain(|&it| {
-                prefixes.binary_search(&it).is_err() && lost.is_none_or(|lost| lost.may_have(it))
-            });
-            withheld.extend(before.into_iter().filter_map(|prefix| match check(prefix) {
-                Ok(()) => Some((Role::Suspended, prefix)),
-                Err(Refusal::Origin | Refusal::Attached | Refusal::Endpoint) => {
-                    Some((Role::Forbidden, prefix))
-                }
-                Err(_) => None,
-            }));
+        self.nodes.extend(record.map(|_| (node, Vec::new())));
+        self.claim(node, roles, &before);
+
+        if self.withheld(node).len() > MAX_WITHHELD {
+            self.merge_guards(node);
         }
-        if !withheld.is_empty() {
-            // Containers' addresses come and go by the thousand, and must not crowd a LAN out.
-            let mut withheld = Vec::from_iter(withheld);
-            withheld.sort_by_key(|(_, prefix)| prefix.prefix_len() == prefix.max_prefix_len());
-            withheld.truncate(MAX_PREFIXES);
-            withheld.sort_unstable();
-            withheld.iter().for_each(|&(role, prefix)| self.claim(node, prefix, role));
-            self.by_suspensions.insert((withheld.len(), node));
-            self.suspended.insert(node, withheld.into_iter().map(|it| it.1).collect());
-        }
-        self.nodes.insert(node, prefixes);
-        // The router caps what is announced, but does not see what is suspended. That gives way, the longest list first.
+        // The router caps what is announced, but does not see what is withheld. The longest list of that gives way first.
         while self.claims > MAX_FOREIGN_PREFIXES + self.prefixes(self.me).len()
-            && let Some(&(_, node)) = self.by_suspensions.last()
+            && let Some(&(_, node)) = self.mergeable.last()
         {
-            let evicted = self.take_suspended(node);
-            self.release(node, &evicted, false);
+            self.merge_guards(node);
         }
     }
 
-    fn take_suspended(&mut self, node: NodeId) -> Vec<IpNet> {
-        let prefixes = self.suspended.remove(&node).unwrap_or_default();
-        self.by_suspensions.remove(&(prefixes.len(), node));
+    /// Lifts guards at the operator's request. Set the node's record again next: what that announces comes back.
+    pub fn forget(&mut self, node: NodeId, mut is_meant: impl FnMut(Option<&Owner>, IpNet) -> bool) {
+        if let Some(guards) = self.guards.get_mut(&node) {
+            guards.retain(|owner, prefix| !is_meant(owner, prefix));
+        }
+    }
+
+    fn merge_guards(&mut self, node: NodeId) {
+        let mut idle = self.withheld(node).to_vec();
+        idle.sort_unstable();
+        let Some(guards) = self.guards.get_mut(&node) else { return };
+        guards.merge(&idle, |it| {
+            !is_default(it) && matches!(self.filter.check(it), Ok(()) | Err(Refusal::Attached))
+        });
+        let role = |prefix| self.entries.get(&prefix).and_then(|it| it.role(node)).unwrap_or(Role::Absent);
+        let roles = guards.prefixes().map(|prefix| (prefix, role(prefix))).collect();
+        let has_record = self.has_record(node);
+        let before = self.release(node);
+        self.nodes.extend(has_record.then(|| (node, Vec::new())));
+        self.claim(node, roles, &before);
+        self.merged.insert(node);
+        if self.withheld(node).len() >= idle.len() {
+            self.mergeable.remove(&(self.withheld(node).len(), node));
+        }
+    }
+
+    /// Takes the node's lists of prefixes away. The entries keep its claims until [`Self::claim`].
+    fn release(&mut self, node: NodeId) -> Vec<IpNet> {
+        let mut prefixes = self.withheld.remove(&node).unwrap_or_default();
+        self.mergeable.remove(&(prefixes.len(), node));
+        prefixes.extend(self.nodes.remove(&node).unwrap_or_default());
+        self.claims -= prefixes.len();
         prefixes
     }
 
-    fn claim(&mut self, node: NodeId, prefix: IpNet, role: Role) {
-        self.entries.entry(prefix).or_default().set_claim(node, Some(role));
-        self.dirty.insert(prefix);
-        self.claims += 1;
-    }
-
-    fn release(&mut self, node: NodeId, prefixes: &[IpNet], orphaned: bool) {
-        for &prefix in prefixes {
+    /// Gives the node these claims in place of those that it had `before`.
+    fn claim(&mut self, node: NodeId, roles: BTreeMap<IpNet, Role>, before: &[IpNet]) {
+        for &prefix in before.iter().filter(|it| !roles.contains_key(it)) {
             let entry = self.entries.entry(prefix).or_default();
             entry.set_claim(node, None);
-            entry.orphaned = orphaned;
+            entry.orphaned = false;
             self.dirty.insert(prefix);
         }
-        self.claims -= prefixes.len();
+        let mut withheld = Vec::new();
+        for (&prefix, &role) in &roles {
+            self.entries.entry(prefix).or_default().set_claim(node, Some(role));
+            self.dirty.insert(prefix);
+            match role.is_withheld() {
+                true => withheld.push((role, prefix)),
+                false => self.nodes.entry(node).or_default().push(prefix),
+            }
+        }
+        self.claims += roles.len();
+        if !withheld.is_empty() {
+            withheld.sort_unstable();
+            self.mergeable.extend((node != self.me).then_some((withheld.len(), node)));
+            self.withheld.insert(node, withheld.into_iter().map(|it| it.1).collect());
+        }
     }
 
     /// Notes that `node` became reachable or unreachable.
@@ -419,7 +468,9 @@ impl Directory {
         metric: impl Fn(NodeId) -> Metric,
     ) -> bool {
         let known = self.table.anycast(address).cloned();
-        let Some(entry) = self.entries.get(&address.into()) else {
+        let entry = self.entries.get(&address.into());
+        let is_left = |it: &Entry| it.claimants().next().is_some() && it.present_claimants().next().is_none();
+        let Some(entry) = entry.filter(|it| !is_left(it)) else {
             return self.table.set_anycast(address, known.filter(|it| now < it.restarted_until));
         };
         let is_starting = now - self.first_heard < SETTLING;

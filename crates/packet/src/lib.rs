@@ -23,7 +23,9 @@ pub mod sizing;
 mod switch;
 mod traffic;
 
-pub use directory::{AWAIT, Change, Conflict, ConflictKind, Directory, RESTARTING, Recollection};
+pub use directory::{
+    AWAIT, Change, Conflict, ConflictKind, Directory, Guards, Holding, Owner, RESTARTING, Recollection,
+};
 pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, longest_default, numbered};
 pub use header::{DataPacket, Header, Trail, Waypoints};
 pub use ip::{FiveTuple, IpPacket};

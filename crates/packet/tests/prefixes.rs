@@ -1,6 +1,6 @@
 //! Which prefixes are accepted, and which node serves each.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
 use std::time::{Duration, Instant};
 
@@ -175,28 +175,34 @@ fn thousands_of_announcers_of_nested_prefixes_take_linear_time() {
 }
 
 #[test]
-fn suspended_prefixes_count_against_the_cap_and_the_longest_lists_give_way() {
-    let (mut directory, mut guarded) = (Directory::new(NodeId(1)), 0_usize);
+fn suspended_prefixes_count_against_the_cap_and_the_longest_lists_are_merged() {
+    let (mut directory, mut guarded) = (Directory::new(NodeId(1)), BTreeSet::new());
     let suspended =
         Record { roles: Some(Roles { suspended: true, ..Roles::default() }), ..Record::default() };
     let last = (MAX_FOREIGN_PREFIXES / MAX_PREFIXES + 100) as u16;
+    let hosts = |node: u16| {
+        let host = move |number| Ipv4Addr::from(10 << 24 | u32::from(node) << 12 | (3 * number) as u32);
+        (0..if node == 2 { 3 } else { MAX_PREFIXES })
+            .map(move |number| IpNet::from(IpAddr::from(host(number))))
+    };
     for node in 2..=last {
-        let host = |number| IpAddr::from(Ipv4Addr::from(u32::from(node) << 16 | number as u32)).into();
-        let count = if node == 2 { 3 } else { MAX_PREFIXES };
-        directory.set_prefixes(NodeId(node), Some((0..count).map(host).collect()));
+        directory.set_prefixes(NodeId(node), Some(hosts(node).collect()));
         directory.set_record(NodeId(node), Some(&suspended), |_| true);
         directory.refresh(
             Time(0),
             |_| Metric(1),
-            |_, change| match change {
-                Change::Gone => guarded -= 1,
-                _ => guarded += 1,
+            |prefix, change| match change {
+                Change::Gone => _ = guarded.remove(&prefix),
+                _ => _ = guarded.insert(prefix),
             },
         );
-        assert!(guarded <= MAX_FOREIGN_PREFIXES, "{guarded} after node {node}");
+        assert!(guarded.len() <= MAX_FOREIGN_PREFIXES, "{} after node {node}", guarded.len());
     }
-    assert!(guarded > MAX_FOREIGN_PREFIXES - MAX_PREFIXES);
+    assert!(guarded.len() > MAX_FOREIGN_PREFIXES - MAX_PREFIXES);
     assert_eq!(directory.suspended(NodeId(2)).len(), 3);
+    let is_guarded =
+        |host| std::iter::successors(Some(host), IpNet::supernet).any(|it| guarded.contains(&it));
+    assert!((2..=last).flat_map(hosts).all(is_guarded));
 }
 
 proptest! {
@@ -300,23 +306,6 @@ fn an_exit_is_not_charged_with_an_outage_that_took_all_exits() {
     assert_eq!(serves(0, [4_000, 22_000, LOST]), 0);
     assert_eq!([serves(100, [LOST; 3]), serves(103, [4_000, 22_000, LOST])], [0, 0]);
     assert_eq!([106, 109, 110].map(|at| serves(at, [LOST, 22_000, LOST])), [0, 0, 1]);
-}
-
-/// A relay of 0d14617 passes a record on without the flag that tells a stop from a drain.
-#[test]
-#[should_panic(expected = "known issue: the last release's relay makes a restart look like a drain")]
-fn a_client_keeps_an_exit_that_restarts_behind_a_relay_of_the_last_release() {
-    let mut directory = Directory::new(NodeId(9));
-    let mut announce = |node, at, drained| {
-        let roles = Some(Roles { drained, ..Roles::default() });
-        let record = Record { prefixes: vec![net("0.0.0.0/0")], roles, ..Record::default() };
-        directory.set_record(NodeId(node), Some(&record), |_| true);
-        directory.refresh(Time(0) + Span::secs(at), |it| Metric(4_000 << it.0), |_, _| {});
-        directory.table().lookup([20, 0, 0, 1].into()).unwrap().0
-    };
-    assert_eq!([announce(0, 0, false), announce(1, 0, false)], [0, 0]);
-    let during = [announce(0, 100, true), announce(0, 101, false)];
-    assert_eq!(during, [0, 0], "known issue: the last release's relay makes a restart look like a drain");
 }
 
 /// A new daemon remembers two nodes with one address, and has heard only of the first, which is drained.

@@ -202,20 +202,9 @@ impl Router {
             "the record is too large"
         );
         if self.routes.record(self.routes.me()) != Some(&record) {
-            self.issue_record(now, record);
+            self.routes.set_own_record(now, record, Edition(self.rng.random_range(1..=u32::MAX)));
+            self.stir();
         }
-    }
-
-    /// Gives this node's record a new edition, so that every node fetches it again although it has not
-    /// changed.
-    pub fn reissue_record(&mut self, now: Time) {
-        let record = self.routes.record(self.routes.me()).cloned().unwrap_or_default();
-        self.issue_record(now, record);
-    }
-
-    fn issue_record(&mut self, now: Time, record: Record) {
-        self.routes.set_own_record(now, record, Edition(self.rng.random_range(1..=u32::MAX)));
-        self.stir();
     }
 
     /// Keeps this node out of transit for good: it announces only itself, and relays nothing.

@@ -162,6 +162,7 @@ impl RecordPart {
     /// The types of the items after the prefixes.
     const ROLES: u8 = 1;
     const SITE: u8 = 2;
+    const TOKEN: u8 = 3;
 
     fn encode(&self, out: &mut Vec<u8>) {
         out.node(self.node);
@@ -178,13 +179,14 @@ impl RecordPart {
                 IpNet::V6(net) => out.extend([net.prefix_len()].into_iter().chain(net.addr().octets())),
             }
         }
-        if let Some(Roles { addresses, suspended, lost, drained, stopping }) = self.roles {
+        if let Some(Roles { addresses, suspended, lost, drained, stopping, token }) = self.roles {
             out.item(Self::ROLES, |out| {
                 out.varint(u32::from(addresses) << 1 | u32::from(suspended));
                 let flags = u8::from(drained) | u8::from(stopping) << 1;
                 out.extend((flags != 0 || lost.is_some()).then_some(flags));
                 out.extend(lost.into_iter().flat_map(|digest| digest.0));
             });
+            token.into_iter().for_each(|token| out.item(Self::TOKEN, |out| out.u64(token)));
         }
         if let Some(site) = &self.site {
             out.item(Self::SITE, |out| {
@@ -218,9 +220,12 @@ impl RecordPart {
                 let addresses = u16::try_from(word >> 1).map_err(|_| Malformed::Range)?;
                 let (flags, lost) = (item.u8().unwrap_or(0), item.array().ok().map(PrefixDigest));
                 let (drained, stopping) = (flags & 1 != 0, flags & 2 != 0);
-                roles = Some(Roles { addresses, suspended: word & 1 == 1, lost, drained, stopping });
+                roles =
+                    Some(Roles { addresses, suspended: word & 1 == 1, lost, drained, stopping, token: None });
             } else if kind == Self::SITE {
                 site = Some(text(&mut item)?);
+            } else if let (Self::TOKEN, Some(roles)) = (kind, &mut roles) {
+                roles.token = Some(item.u64()?);
             }
         }
         Ok(Self { node, edition, name, offset, total, prefixes, roles, site })

@@ -189,6 +189,7 @@ impl Dice {
             addresses: it.up_to(65_535) as u16,
             suspended: it.below(2) == 1,
             drained: it.below(2) == 1,
+            token: it.maybe(|it| it.u32().into()),
             ..Roles::default()
         });
         RecordPart {

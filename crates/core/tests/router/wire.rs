@@ -373,6 +373,7 @@ fn the_longest_messages_fit_a_segment() {
             lost: Some(neap_core::PrefixDigest([0xff; 32])),
             drained: true,
             stopping: true,
+            token: Some(u64::MAX),
         }),
         site: Some("s".repeat(MAX_NAME)),
     };
@@ -483,7 +484,10 @@ fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
     assert_eq!(found, expected);
     let [Message::Record(mut part)] = expected else { unreachable!() };
     part.roles.as_mut().unwrap().drained = true;
-    assert_eq!(segment_bytes(&[Message::Record(part)]), [5, 14, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 2, 5, 1]);
+    let drained = [5, 14, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 2, 5, 1];
+    assert_eq!(segment_bytes(&[Message::Record(part.clone())]), drained);
+    part.roles.as_mut().unwrap().token = Some(0x0107);
+    assert_eq!(segment_bytes(&[Message::Record(part)])[drained.len()..], [3, 8, 0, 0, 0, 0, 0, 0, 1, 7]);
 }
 
 #[test]

@@ -15,6 +15,7 @@ use super::inheritance;
 use super::interfaces::Interfaces;
 use super::labels::{Labels, Source};
 use super::netlink::Netlink;
+use super::on_link::OnLink;
 use super::published::Published;
 use super::routes::Routes;
 use super::rules::Rules;
@@ -61,6 +62,7 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     let now = sys::now();
     let (mut netlink, mut interfaces) = (Netlink::open(0)?, Interfaces::default());
     interfaces.reload(&mut netlink)?;
+    OnLink::default().read(now, &mut netlink, &mut interfaces)?;
     let mut routes = Routes::new(NO_DEVICE, config.table);
     routes.set_addresses(&config.addresses, &BTreeSet::new());
     routes.audit(now, &mut netlink, true)?;

@@ -84,6 +84,8 @@ pub struct Kernel {
     pub(super) shared: Mutex<Option<Shared>>,
     /// So are the addresses of [`super::bypass`].
     pub(super) bypassed: Mutex<Option<BTreeSet<IpAddr>>>,
+    /// See [`Self::forget_lost`].
+    pub(super) forgotten: Mutex<Vec<Option<IpNet>>>,
     pub faults: Mutex<Faults>,
     pub store: Store,
     pub(super) host: Mutex<Option<Host>>,
@@ -110,6 +112,7 @@ impl Kernel {
             routes: Mutex::default(),
             shared: Mutex::default(),
             bypassed: Mutex::default(),
+            forgotten: Mutex::default(),
             faults: Mutex::default(),
             store,
             host: Mutex::default(),
@@ -143,6 +146,12 @@ impl Kernel {
     /// Has calls to these addresses pass the overlay's routes by.
     pub fn set_bypassed(&self, addresses: BTreeSet<IpAddr>) {
         *self.bypassed.lock() = Some(addresses);
+        let _ = self.wake.write(1);
+    }
+
+    /// Withdraws a prefix that `announce_table` has lost, or without one all of them.
+    pub fn forget_lost(&self, prefix: Option<IpNet>) {
+        self.forgotten.lock().push(prefix);
         let _ = self.wake.write(1);
     }
 

@@ -10,7 +10,8 @@ use ipnet::IpNet;
 use neap_config::Config;
 use neap_core::{NodeId, Span};
 use neap_sys as sys;
-use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
+use netlink_packet_core::{DefaultNla, Nla, NlasIterator};
+use netlink_packet_route::address::{AddressAttribute, AddressFlags, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
@@ -48,12 +49,17 @@ struct Entry {
     /// It has neighbours that must be looked for, unlike a tunnel or `lo`.
     is_lan: bool,
     is_loopback: bool,
+    is_vrf: bool,
+    /// The bridge, bond or VRF that it is a port of.
+    controller: Option<u32>,
     mtu: u32,
     up: bool,
     running: bool,
     /// Each address with its network, and whether it has passed duplicate detection.
     addresses: BTreeMap<(IpAddr, IpNet), bool>,
     deprecated: BTreeSet<IpAddr>,
+    /// The addresses for whose networks the kernel makes no route.
+    without_route: BTreeSet<IpAddr>,
 }
 
 #[derive(Default)]
@@ -61,6 +67,8 @@ pub struct Interfaces {
     all: BTreeMap<u32, Entry>,
     /// The networks that only [a route](super::on_link) puts on an interface.
     pub on_link: BTreeSet<(u32, IpNet)>,
+    /// Whether the main table was last [found](super::on_link) to lead to each of [`Self::addressed_networks`].
+    pub routed: BTreeMap<(u32, IpNet), bool>,
 }
 
 impl Interfaces {
@@ -134,6 +142,19 @@ impl Interfaces {
         all.filter(|(_, address)| address.prefix_len() == address.max_prefix_len())
     }
 
+    /// Whether its addresses and routes are in a VRF's table, which the host's other traffic does not look in.
+    pub fn is_in_vrf(&self, index: u32) -> bool {
+        let controller = self.all.get(&index).and_then(|entry| entry.controller);
+        controller.into_iter().chain([index]).any(|it| self.all.get(&it).is_some_and(|entry| entry.is_vrf))
+    }
+
+    /// The networks of the addresses on the interfaces that are up, if the host needs a route to reach them.
+    pub fn addressed_networks(&self) -> impl Iterator<Item = (u32, IpNet)> {
+        let up = self.all.iter().filter(|(_, entry)| entry.up && !entry.is_loopback);
+        let all = up.flat_map(|(&index, entry)| entry.addresses.keys().map(move |it| (index, it.1)));
+        all.filter(|&(_, it)| it.prefix_len() < it.max_prefix_len() && neap_packet::is_routable(it))
+    }
+
     pub fn indices(&self) -> impl Iterator<Item = u32> {
         self.all.keys().copied()
     }
@@ -153,10 +174,8 @@ impl Interfaces {
 
     /// The networks on the interfaces that are down.
     pub fn dead_networks(&self) -> impl Iterator<Item = IpNet> {
-        self.all
-            .values()
-            .filter(|entry| !entry.running)
-            .flat_map(|entry| entry.addresses.keys().map(|it| it.1))
+        let dead = self.all.iter().filter(|&(&index, entry)| !entry.running && !self.is_in_vrf(index));
+        dead.flat_map(|(_, entry)| entry.addresses.keys().map(|it| it.1))
     }
 
     /// Returns whether the message was about an interface.
@@ -165,7 +184,10 @@ impl Interfaces {
         let is_link = |link: &LinkMessage| link.header.interface_family == AddressFamily::Unspec;
         match message {
             Message::NewLink(link) if is_link(&link) => {
-                let entry = self.all.entry(link.header.index).or_default();
+                let index = link.header.index;
+                let before = self.all.get(&index).map(|entry| (entry.up, entry.controller));
+                let entry = self.all.entry(index).or_default();
+                entry.controller = None;
                 entry.is_lan = !link
                     .header
                     .flags
@@ -179,8 +201,15 @@ impl Interfaces {
                         LinkAttribute::IfName(name) => entry.name = name,
                         LinkAttribute::Group(group) => entry.group = group,
                         LinkAttribute::Mtu(mtu) => entry.mtu = mtu,
+                        LinkAttribute::Controller(controller) => entry.controller = Some(controller),
+                        LinkAttribute::Other(info) if info.kind() == libc::IFLA_LINKINFO => {
+                            entry.is_vrf = is_vrf(&info)
+                        }
                         _ => {}
                     }
+                }
+                if before.is_some_and(|it| it != (entry.up, entry.controller)) {
+                    self.routed.retain(|it, _| it.0 != index);
                 }
             }
             Message::DelLink(link) if is_link(&link) => drop(self.all.remove(&link.header.index)),
@@ -210,10 +239,11 @@ impl Interfaces {
     }
 
     fn set_address(&mut self, message: &AddressMessage, present: bool) {
-        let (mut local, mut network) = (None, None);
+        let (mut local, mut network, mut flags) = (None, None, AddressFlags::empty());
         for attribute in &message.attributes {
             match *attribute {
                 AddressAttribute::Local(address) => local = Some(address),
+                AddressAttribute::Flags(all) => flags = all,
                 AddressAttribute::Address(address) => {
                     network = IpNet::new(address, message.header.prefix_len).ok()
                 }
@@ -222,6 +252,13 @@ impl Interfaces {
         }
         let (Some(entry), Some(network)) = (self.all.get_mut(&message.header.index), network) else { return };
         let key = (local.unwrap_or(network.addr()), network.trunc());
+        match present && flags.contains(AddressFlags::NoPrefixRoute) {
+            true => entry.without_route.insert(key.0),
+            false => entry.without_route.remove(&key.0),
+        };
+        if !present {
+            self.routed.remove(&(message.header.index, key.1));
+        }
         match present && message.header.flags.contains(AddressHeaderFlags::Deprecated) {
             true => entry.deprecated.insert(key.0),
             false => entry.deprecated.remove(&key.0),
@@ -251,16 +288,23 @@ impl Interfaces {
         self.all.iter().map(describe).collect()
     }
 
-    /// The routable addresses and networks on every interface but one. The host has left the networks of one that is
-    /// down. Of one that only lacks its carrier, it has left those that overlap what it has `withdrawn`.
+    /// The routable addresses and networks on every interface but one. Prefixes in them get no guard, so a network counts
+    /// only if the main table leads to it. The host has left the networks of an interface that is down. Of one that only
+    /// lacks its carrier, it has left those that overlap what it has `withdrawn`.
     pub fn networks(&self, except: u32, withdrawn: &[IpNet]) -> Vec<IpNet> {
         let is_withdrawn = |net: &IpNet| withdrawn.iter().any(|it| it.contains(net) || net.contains(it));
         let others = self.all.iter().filter(|(index, _)| **index != except);
         let networks = others.flat_map(|(&index, entry)| {
             let on_link = self.on_link.range((index, IpNet::default())..).take_while(move |it| it.0 == index);
-            let networks = entry.addresses.keys().map(|it| it.1).chain(on_link.map(|it| it.1));
+            let is_apart = self.is_in_vrf(index);
+            let is_routed = move |&&(own, network): &&(IpAddr, IpNet)| {
+                let by_kernel = !is_apart && (entry.is_loopback || !entry.without_route.contains(&own));
+                self.routed.get(&(index, network)).copied().unwrap_or(by_kernel)
+            };
+            let networks =
+                entry.addresses.keys().filter(is_routed).map(|it| it.1).chain(on_link.map(|it| it.1));
             let networks = networks.filter(|net| entry.running || entry.up && !is_withdrawn(net));
-            entry.addresses.keys().map(|it| it.0.into()).chain(networks)
+            entry.addresses.keys().filter(move |_| !is_apart).map(|it| it.0.into()).chain(networks)
         });
         networks
             .filter(|&network| neap_packet::is_routable(network))
@@ -271,10 +315,17 @@ impl Interfaces {
 
     /// The broadcast addresses of the networks of the interfaces' IPv4 addresses.
     pub fn broadcasts(&self, except: u32) -> Vec<IpAddr> {
-        let others = self.all.iter().filter(|&(&index, entry)| index != except && entry.up);
+        let others =
+            self.all.iter().filter(|&(&index, entry)| index != except && entry.up && !self.is_in_vrf(index));
         let networks = others.flat_map(|(_, entry)| entry.addresses.keys().map(|it| it.1));
         networks.filter(|it| it.addr().is_ipv4() && it.prefix_len() < 31).map(|it| it.broadcast()).collect()
     }
+}
+
+/// The library could decode this too, but only together with the details of every kind of interface.
+fn is_vrf(link_info: &DefaultNla) -> bool {
+    let mut parts = NlasIterator::new(link_info.value()).into_iter().flatten();
+    parts.any(|it| it.kind() == libc::IFLA_INFO_KIND && it.value() == b"vrf\0")
 }
 
 /// Gives the last run's device this name, so that its routes and the packets that wait in it are kept. If the name is

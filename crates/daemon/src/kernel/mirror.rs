@@ -6,6 +6,8 @@
 //! have been dropped, and some tables never stand still. An IPv4 dump goes on from the prefix where it stopped, so
 //! only changes to the mirrored routes disturb it.
 
+mod next_hops;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
@@ -19,13 +21,13 @@ use netlink_packet_route::route::{
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
+use self::next_hops::NextHops;
 use super::netlink::{Netlink, family};
 use super::route_message::{FAMILIES, PROTOCOL, address, metric, place};
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
 /// `RTNLGRP_NEXTHOP`. The IPv4 routes that use a next-hop object go with it, and have no notices of their own.
 pub const NEXT_HOP_GROUP: i32 = 1 << 31;
-const RTM_DELNEXTHOP: u16 = 105;
 pub const LOCAL_TABLE: u32 = libc::RT_TABLE_LOCAL as u32;
 /// The unit of a route's lifetime.
 const TICK: Span = Span::millis(10);
@@ -42,6 +44,7 @@ pub struct Route {
     pub metric: Option<u32>,
     pub interface: Option<u32>,
     pub gateway: Option<IpAddr>,
+    pub next_hop_object: Option<u32>,
     protocol: u8,
     /// A hash of all else that can tell two routes apart.
     variant: u64,
@@ -73,68 +76,91 @@ struct Entry {
     /// How many of the latest dumps lacked it.
     missed: u8,
     expires: Time,
-    has_next_hop_object: bool,
 }
 
 #[derive(Default)]
-pub struct Mirror(BTreeMap<Route, Entry>);
+pub struct Mirror {
+    routes: BTreeMap<Route, Entry>,
+    objects: NextHops,
+}
 
 impl Mirror {
     pub fn routes(&self) -> impl Iterator<Item = (&Route, bool)> {
-        self.0.iter().map(|(route, entry)| (route, entry.alive))
+        self.routes.iter().map(|(route, entry)| (route, entry.alive))
     }
 
     /// The routes without a carrier that hide any others behind them. IPv6 passes by a router that does not answer.
     pub fn stuck(&self) -> impl Iterator<Item = &Route> {
-        let stuck = self.0.iter().filter(|it| it.1.is_stuck).map(|it| it.0);
+        let stuck = self.routes.iter().filter(|it| it.1.is_stuck).map(|it| it.0);
         stuck.filter(|it| it.gateway.is_none() || it.prefix.addr().is_ipv4())
     }
 
     /// Of two routes with the same prefix and metric, the kernel prefers the one for which this is less.
     pub fn position(&self, route: &Route) -> usize {
-        self.0.get(route).map_or(usize::MAX, |entry| entry.position)
+        self.routes.get(route).map_or(usize::MAX, |entry| entry.position)
     }
 
     pub fn next_expiry(&self) -> Time {
-        self.0.values().map(|entry| entry.expires).min().unwrap_or(Time::NEVER)
+        self.routes.values().map(|entry| entry.expires).min().unwrap_or(Time::NEVER)
     }
 
     /// Whether a mirrored route may have gone, of which the kernel gives no other notice than this.
     pub fn is_put_in_doubt_by(&self, notice: &Message) -> bool {
         match notice {
-            Message::NewRoute(new) => self.rivals(new).any(|rival| !hops(new, |_| true).contains(rival)),
+            Message::NewRoute(new) => {
+                self.rivals(new).any(|rival| !hops(new, &self.objects, |_| true).contains(rival))
+            }
             Message::DelRoute(old) => {
                 self.rivals(old).next().is_some()
-                    && hops(old, |_| true).iter().any(|hop| !self.0.contains_key(hop))
+                    && hops(old, &self.objects, |_| true).iter().any(|hop| !self.routes.contains_key(hop))
             }
             Message::NewLink(link) | Message::DelLink(link) => {
-                self.0.keys().any(|route| route.interface.is_none_or(|index| index == link.header.index))
+                self.routes.keys().any(|route| route.interface.is_none_or(|index| index == link.header.index))
             }
-            Message::Other(other) => {
-                other.message_type() == RTM_DELNEXTHOP && self.0.values().any(|it| it.has_next_hop_object)
+            _ => NextHops::is_about_one(notice) && self.routes.keys().any(|it| it.next_hop_object.is_some()),
+        }
+    }
+
+    pub fn has_next_hop_object(&self, id: u32) -> bool {
+        !self.objects.hops(id).is_empty()
+    }
+
+    /// The live next hops of the route that the host would take to the address. It need not be a mirrored one.
+    pub fn look_up(&self, netlink: &mut Netlink, address: IpAddr) -> Vec<Route> {
+        let (mut request, host) = (RouteMessage::default(), IpNet::from(address));
+        request.header.address_family = family(host);
+        request.header.destination_prefix_length = host.prefix_len();
+        request.header.flags = RouteFlags::FibMatch;
+        request.attributes.push(RouteAttribute::Destination(address.into()));
+        match netlink.get(Message::GetRoute(request)) {
+            Ok(Some(Message::NewRoute(route))) if entry(&route).is_some_and(|it| it.alive) => {
+                next_hops(&route, &self.objects)
             }
-            _ => false,
+            _ => Vec::new(),
         }
     }
 
     /// The mirrored routes with the same table, prefix and metric.
     fn rivals(&self, message: &RouteMessage) -> impl Iterator<Item = &Route> {
         bare(message).into_iter().flat_map(|first| {
-            let from_there = self.0.range(first..).map(|(route, _)| route);
+            let from_there = self.routes.range(first..).map(|(route, _)| route);
             from_there.take_while(move |&&it| {
-                Route { interface: None, gateway: None, protocol: 0, variant: 0, ..it } == first
+                (it.table, it.prefix, it.metric) == (first.table, first.prefix, first.metric)
             })
         })
     }
 
-    /// Returns whether the notice was about a route that is `wanted`.
+    /// Returns whether the notice was about a route that is `wanted`, or may have changed one.
     pub fn notice(&mut self, notice: &Message, wanted: impl Fn(&Route) -> bool) -> bool {
-        let (Message::NewRoute(message) | Message::DelRoute(message)) = notice else { return false };
-        let (hops, position) = (hops(message, wanted), self.0.len());
+        let (Message::NewRoute(message) | Message::DelRoute(message)) = notice else {
+            self.objects.notice(notice);
+            return NextHops::is_about_one(notice) && self.is_put_in_doubt_by(notice);
+        };
+        let (hops, position) = (hops(message, &self.objects, wanted), self.routes.len());
         for &route in &hops {
             match entry(message).filter(|_| matches!(notice, Message::NewRoute(_))) {
-                Some(entry) => self.0.insert(route, Entry { position, ..entry }),
-                None => self.0.remove(&route),
+                Some(entry) => self.routes.insert(route, Entry { position, ..entry }),
+                None => self.routes.remove(&route),
             };
         }
         !hops.is_empty()
@@ -147,7 +173,11 @@ impl Mirror {
         tables: &BTreeSet<u32>,
         wanted: impl Fn(&Route) -> bool,
     ) -> io::Result<bool> {
-        let (mut fresh, mut stale) = (Self::default(), Vec::new());
+        if !tables.is_empty() {
+            self.objects.read(netlink)?;
+        }
+        let mut fresh = Self { objects: std::mem::take(&mut self.objects), ..Self::default() };
+        let mut stale = Vec::new();
         for (&table, family) in tables.iter().flat_map(|table| FAMILIES.map(|family| (table, family))) {
             let mut request = RouteMessage::default();
             request.header.address_family = family;
@@ -159,16 +189,16 @@ impl Mirror {
                 if let Message::NewRoute(it) | Message::DelRoute(it) = &notice {
                     changed |= it.header.address_family == family
                         && place(it).is_some_and(|it| it.0 == table)
-                        && (family == AddressFamily::Inet6 || !hops(it, &wanted).is_empty());
+                        && (family == AddressFamily::Inet6 || !hops(it, &fresh.objects, &wanted).is_empty());
                 }
             })?;
             stale.extend((changed || !whole || !heard_all).then_some((table, family)));
         }
-        for (route, mut entry) in std::mem::replace(&mut self.0, fresh.0) {
+        for (route, mut entry) in std::mem::replace(self, fresh).routes {
             entry.missed += 1;
             let may_be_skipped = stale.contains(&(route.table, family(route.prefix)));
             if may_be_skipped && entry.missed < GONE_AFTER_DUMPS && wanted(&route) {
-                self.0.entry(route).or_insert(entry);
+                self.routes.entry(route).or_insert(entry);
             }
         }
         Ok(stale.is_empty())
@@ -179,15 +209,12 @@ impl Mirror {
 fn entry(route: &RouteMessage) -> Option<Entry> {
     let alive = !route.header.flags.intersects(RouteFlags::LinkDown | RouteFlags::Dead);
     let is_stuck = !alive && !route.header.flags.contains(RouteFlags::Dead);
-    let mut entry =
-        Entry { alive, is_stuck, position: 0, missed: 0, expires: Time::NEVER, has_next_hop_object: false };
+    let mut entry = Entry { alive, is_stuck, position: 0, missed: 0, expires: Time::NEVER };
     for attribute in &route.attributes {
-        match attribute {
-            RouteAttribute::CacheInfo(info) if info.expires != 0 => {
-                entry.expires = sys::now() + TICK * (u64::try_from(info.expires).ok()? + 3);
-            }
-            RouteAttribute::NhId(_) => entry.has_next_hop_object = true,
-            _ => {}
+        if let RouteAttribute::CacheInfo(info) = attribute
+            && info.expires != 0
+        {
+            entry.expires = sys::now() + TICK * (u64::try_from(info.expires).ok()? + 3);
         }
     }
     Some(entry)
@@ -202,13 +229,14 @@ fn bare(message: &RouteMessage) -> Option<Route> {
         metric: metric(message),
         interface: None,
         gateway: None,
+        next_hop_object: None,
         protocol: 0,
         variant: 0,
     })
 }
 
-fn hops(message: &RouteMessage, wanted: impl Fn(&Route) -> bool) -> Vec<Route> {
-    let all = next_hops(message);
+fn hops(message: &RouteMessage, objects: &NextHops, wanted: impl Fn(&Route) -> bool) -> Vec<Route> {
+    let all = next_hops(message, objects);
     let mut hops: Vec<_> = all.iter().copied().filter(wanted).collect();
     // IPv4 routes may share a next hop, and differ in their source, MTU or other hops. IPv6 routes may not.
     if !hops.is_empty() && message.header.address_family == AddressFamily::Inet {
@@ -230,12 +258,16 @@ fn via(gateway: &RouteVia) -> Option<IpAddr> {
     }
 }
 
-fn next_hops(message: &RouteMessage) -> Vec<Route> {
+fn next_hops(message: &RouteMessage, objects: &NextHops) -> Vec<Route> {
     let leads_on = matches!(message.header.kind, RouteType::Unicast | RouteType::Local);
     let foreign = u8::from(message.header.protocol) != PROTOCOL;
     let Some(bare) = bare(message).filter(|_| leads_on && foreign) else { return Vec::new() };
-    let hop =
-        |interface, gateway| Route { interface, gateway, protocol: message.header.protocol.into(), ..bare };
+    let next_hop_object = message
+        .attributes
+        .iter()
+        .find_map(|it| if let RouteAttribute::NhId(id) = it { Some(*id) } else { None });
+    let protocol = message.header.protocol.into();
+    let hop = |interface, gateway| Route { interface, gateway, next_hop_object, protocol, ..bare };
     let gateway = |it: &_| match it {
         RouteNextHopAttribute::Gateway(it) => address(it),
         RouteNextHopAttribute::Via(it) => via(it),
@@ -249,8 +281,10 @@ fn next_hops(message: &RouteMessage) -> Vec<Route> {
                 .collect();
         }
     }
-    let (interface, gateway) = single_hop(message);
-    vec![hop(interface, gateway)]
+    let told = single_hop(message);
+    let resolved = next_hop_object.filter(|_| told.0.is_none()).map(|id| objects.hops(id));
+    let hops = resolved.filter(|it| !it.is_empty()).unwrap_or_else(|| vec![told]);
+    hops.into_iter().map(|(interface, gateway)| hop(interface, gateway)).collect()
 }
 
 /// The interface and the gateway of a route that has one next hop.

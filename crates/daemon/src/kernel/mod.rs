@@ -253,6 +253,7 @@ impl KernelThread {
                 settling = std::mem::take(&mut *self.shared.settling.lock());
                 let changes = std::mem::take(&mut *self.shared.routes.lock());
                 self.change_routes(plane, now, changes);
+                self.shared.forgotten.lock().drain(..).for_each(|prefix| self.subnets.forget(prefix));
                 if let Some((addresses, prefixes)) = { self.shared.shared.lock().take() } {
                     (self.shared_addresses, self.backing.shared) = (addresses, prefixes);
                     self.deprecate_shared_addresses();

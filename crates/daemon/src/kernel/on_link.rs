@@ -1,9 +1,11 @@
-//! The LANs that the lengths of the host's addresses do not give away.
+//! The networks that the host is on, as its main table has them.
 //!
-//! DHCPv6 and some clouds give a host a /128 or a /32, and its LAN only as a route without a gateway. Other such routes
-//! say nothing of where a network lies: a VPN may well have one for all of 10.0.0.0/8.
+//! An address with a length is no proof: its route may be in another table, or missing, and the network's traffic would then
+//! take the default route. Nor does every LAN have such an address. DHCPv6 and some clouds give a host a /128 or a /32, and
+//! its LAN only as a route without a gateway. Other such routes say nothing of where a network lies: a VPN may well have
+//! one for all of 10.0.0.0/8.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use ipnet::IpNet;
@@ -48,32 +50,39 @@ impl OnLink {
 
     /// Gives `interfaces` their networks.
     pub fn read(&mut self, now: Time, netlink: &mut Netlink, interfaces: &mut Interfaces) -> io::Result<()> {
-        let (before, mut found) = (sys::thread_time(), BTreeSet::new());
-        let request = |family| {
-            let mut request = RouteMessage::default();
-            request.header.address_family = family;
+        let before = sys::thread_time();
+        let mut routes = |family, protocol, interface: Option<u32>| {
+            let (mut request, mut found) = (RouteMessage::default(), BTreeSet::new());
+            (request.header.address_family, request.header.protocol) = (family, protocol);
             request.attributes.push(RouteAttribute::Table(MAIN_TABLE));
-            request
-        };
-        let mut collect = |request, counts: &dyn Fn(u32, IpNet) -> bool| {
+            request.attributes.extend(interface.map(RouteAttribute::Oif));
             netlink.dump(Message::GetRoute(request), |message| {
                 if let Message::NewRoute(route) = message {
-                    found.extend(on_link(&route).filter(|&(index, network)| counts(index, network)));
+                    found.extend(on_link(&route));
                 }
-            })
+            })?;
+            io::Result::Ok(found)
         };
         // A router has advertised these, to the kernel or to a network manager.
-        for protocol in [RouteProtocol::Kernel, RouteProtocol::Ra] {
-            let mut request = request(AddressFamily::Inet6);
-            request.header.protocol = protocol;
-            collect(request, &|index, _| interfaces.is_lan(index))?;
-        }
+        let mut usual = routes(AddressFamily::Inet6, RouteProtocol::Kernel, None)?;
+        usual.append(&mut routes(AddressFamily::Inet6, RouteProtocol::Ra, None)?);
+        let mut found: BTreeSet<_> = usual.iter().copied().filter(|it| interfaces.is_lan(it.0)).collect();
         for (index, address) in interfaces.single_addresses() {
-            let mut request = request(family(address));
-            request.attributes.push(RouteAttribute::Oif(index));
-            collect(request, &|_, network| network.contains(&address) && is_lan_sized(network))?;
+            let all = routes(family(address), RouteProtocol::Unspec, Some(index))?;
+            found.extend(all.into_iter().filter(|&(_, it)| it.contains(&address) && is_lan_sized(it)));
         }
-        interfaces.on_link = found;
+        usual.append(&mut routes(AddressFamily::Inet, RouteProtocol::Kernel, None)?);
+        let mut routed = BTreeMap::new();
+        for (index, network) in interfaces.addressed_networks() {
+            let mut is_routed = usual.contains(&(index, network));
+            if !is_routed {
+                let all = routes(family(network), RouteProtocol::Unspec, Some(index))?;
+                is_routed = all.iter().any(|(_, it)| it.contains(&network));
+                found.extend(all.into_iter().filter(|(_, it)| network.contains(it)));
+            }
+            routed.insert((index, network), is_routed);
+        }
+        (interfaces.on_link, interfaces.routed) = (found, routed);
         self.current = true;
         self.next_read = now + READ_EVERY.max((sys::thread_time() - before) * REST_PER_READ);
         Ok(())

@@ -3,17 +3,21 @@
 //! One in `announce` is suspended while the host has lost its [way](super::ways) there. `announce_table` lists more.
 //! The kernel's tables are read every few seconds, and its notices only make that sooner.
 
+mod full_table;
+mod listing;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
-use neap_core::{MAX_PREFIXES, Record, Span, Time};
+use neap_core::{MAX_PREFIXES, PrefixDigest, Record, Span, Time};
 use neap_packet::{Filter, is_default};
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
+use self::listing::{Listing, Source};
 use super::interfaces::Interfaces;
 use super::mirror::{GONE_AFTER_DUMPS, LOCAL_TABLE, Mirror, Route};
 use super::netlink::{Netlink, family};
@@ -31,8 +35,6 @@ const REST_PER_READ: u64 = 30;
 const CHECK_EVERY: Span = Span::secs(5);
 /// But such a read waits for this many times the processor time that the last one took.
 const REST_PER_CHECK: u64 = 300;
-/// A network from `announce_table` whose interface has been down or gone for this long has left the overlay.
-const LAPSE: Span = Span::secs(24 * 3600);
 
 /// Which of the host's routes matter.
 #[derive(Default, PartialEq)]
@@ -96,11 +98,11 @@ pub struct Subnets {
     scope: Scope,
     mirror: Mirror,
     ways: Ways,
-    /// What is announced from the table, with the interface that leads there, and whether its going would be the
-    /// operator's word. A routing daemon takes a route away when it loses its way, and a health check takes the host's address.
-    listed: BTreeMap<IpNet, (Option<u32>, bool)>,
-    /// What has left the table without the operator's word, and when.
-    lapsed: BTreeMap<IpNet, Time>,
+    listing: Listing,
+    /// See [`neap_core::Roles::token`].
+    token: Option<u64>,
+    /// It takes the place of that if the state is not kept.
+    run_token: Option<u64>,
     /// The parts of suspended networks for which the kernel still uses a route that has no carrier.
     pub stranded: BTreeSet<IpNet>,
     /// The parts of the announced networks that the host has a way to.
@@ -121,15 +123,20 @@ pub struct Subnets {
 }
 
 impl Subnets {
-    /// What the last run found in the table has lapsed until it is found again, as the host may still be starting.
     pub fn recall(now: Time, state: &State) -> Self {
-        let lapsed = state.listed.iter().map(|&prefix| (prefix, now)).collect();
-        Self { ways: Ways::recall(state), lapsed, ..Self::default() }
+        let (ways, listing) = (Ways::recall(state), Listing::recall(now, state));
+        Self { ways, listing, token: state.token, run_token: getrandom::u64().ok(), ..Self::default() }
     }
 
     pub fn remember(&self, state: &mut State) {
         self.ways.remember(state);
-        state.listed = self.listed.keys().chain(self.lapsed.keys()).copied().collect();
+        self.listing.remember(state);
+    }
+
+    /// Withdraws a prefix that `announce_table` has lost, or without one all of them.
+    pub fn forget(&mut self, prefix: Option<IpNet>) {
+        self.listing.forget(prefix);
+        (self.changed, self.next_review) = (true, Time(0));
     }
 
     pub fn notice(&mut self, notice: &Message) {
@@ -145,11 +152,10 @@ impl Subnets {
             self.invalidate();
         }
         self.changed |= match notice {
-            Message::NewRoute(_) | Message::DelRoute(_) => {
+            Message::NewRoute(_) | Message::DelRoute(_) | Message::Other(_) => {
                 self.mirror.notice(notice, |route| self.scope.has(route))
             }
             Message::NewRule(_) | Message::DelRule(_) => !self.scope.exits.is_empty(),
-            Message::Other(_) => false,
             _ => !self.scope.tables().is_empty(),
         };
     }
@@ -167,10 +173,9 @@ impl Subnets {
         if !self.relied_on.iter().all(|&index| interfaces.is_running(index)) {
             return Time(0);
         }
-        let lapses = self.lapsed.values().map(|&since| since + LAPSE);
         let read = if self.reads_due > 0 { Time(0) } else { self.next_check };
         let read = read.max(self.next_read).max(self.next_review);
-        lapses.chain(self.changed.then_some(self.next_review)).fold(read, Time::min)
+        if self.changed { self.next_review } else { read }
     }
 
     fn read(&mut self, now: Time, netlink: &mut Netlink) -> io::Result<()> {
@@ -232,7 +237,19 @@ impl Subnets {
         let routes: Vec<_> = routes.map(|(route, alive)| (*route, alive && works(route))).collect();
         self.relied_on = routes.iter().filter(|it| it.1).filter_map(|it| it.0.interface).collect();
         self.served = config.announce_via_default.iter().copied().filter(|&it| !is_default(it)).collect();
-        self.review_announce(&routes, interfaces);
+        let is_way_out = |route: &Route| {
+            let is_looked_at = self.scope.exit_tables.contains(&route.table) && !is_default(route.prefix);
+            is_looked_at && route.interface != Some(device) && works(route)
+        };
+        let has_full_table = |&exit: &IpNet| {
+            let has_route = |address| self.mirror.look_up(netlink, address).iter().any(is_way_out);
+            !routes.iter().any(|(route, alive)| *alive && self.scope.reached_by(route).contains(&exit))
+                && full_table::is_present(exit.addr().is_ipv4(), has_route)
+        };
+        let by_full_table: Vec<_> = self.scope.exits.iter().copied().filter(has_full_table).collect();
+        // No notice tells of the end of such a table, so it is looked for at every chance.
+        self.changed = !by_full_table.is_empty();
+        self.review_announce(&routes, &by_full_table, interfaces);
         self.review_table(now, &routes, config, interfaces);
         self.find_stranded(&routes);
         if self.reads_due == 0 {
@@ -241,9 +258,15 @@ impl Subnets {
         Ok(())
     }
 
-    fn review_announce(&mut self, routes: &[(Route, bool)], interfaces: &Interfaces) {
+    fn review_announce(
+        &mut self,
+        routes: &[(Route, bool)],
+        by_full_table: &[IpNet],
+        interfaces: &Interfaces,
+    ) {
         let all = self.scope.announce.iter().chain(&self.scope.exits);
         let mut networks: BTreeMap<_, _> = all.map(|&network| (network, Found::default())).collect();
+        by_full_table.iter().for_each(|&exit| networks.entry(exit).or_default().has_full_table = true);
         // An address without a network around it says only where that address is.
         let tells = |dead: IpNet| {
             move |network: &IpNet| dead.prefix_len() < dead.max_prefix_len() || *network == dead
@@ -279,7 +302,7 @@ impl Subnets {
         for (route, _) in routes.iter().filter(|(route, alive)| !alive && !is_default(route.prefix)) {
             let networks = self.scope.reached_by(route).into_iter().filter(|_| route.table == MAIN_TABLE);
             let lost = networks.filter(|it| self.ways.suspended.contains(it) && it.contains(&route.prefix));
-            if lost.count() > 0 || self.lapsed.contains_key(&route.prefix) {
+            if lost.count() > 0 || self.listing.lost.contains_key(&route.prefix) {
                 self.stranded.insert(route.prefix);
             }
         }
@@ -292,64 +315,67 @@ impl Subnets {
         config: &Config,
         interfaces: &Interfaces,
     ) {
-        let before = std::mem::take(&mut self.listed);
-        let Some(table) = config.announce_table else { return self.lapsed.clear() };
+        let Some(table) = config.announce_table else { return self.listing = Listing::default() };
         let configured: BTreeSet<_> = config.record().prefixes.into_iter().collect();
         let room = MAX_PREFIXES - configured.len();
         let own: BTreeSet<IpNet> = interfaces.addresses_outside(0).map(IpNet::from).collect();
-        let mut overfull = false;
-        for (route, _) in routes.iter().filter(|(route, alive)| self.scope.lists(route) && *alive) {
-            if !configured.contains(&route.prefix) {
-                let is_own = own.contains(&route.prefix) || before.get(&route.prefix).is_some_and(|it| !it.1);
-                self.listed.insert(route.prefix, (route.interface, route.is_static() && !is_own));
-                overfull |= self.listed.len() > room && self.listed.pop_last().is_some();
+        let (mut live, mut dead) = (BTreeMap::new(), Vec::new());
+        for (route, alive) in routes.iter().filter(|it| self.scope.lists(&it.0)) {
+            let &Route { prefix, interface, next_hop_object, .. } = route;
+            let is_operators = route.is_static() && !own.contains(&prefix);
+            if !alive {
+                dead.push(prefix);
+            } else if !configured.contains(&prefix) {
+                live.insert(prefix, Source { interface, next_hop_object, is_operators });
             }
         }
-        if overfull && !self.overfull {
+        let has_failed = |source: &Source| {
+            source.interface.is_some_and(|it| !interfaces.is_running(it) || self.stripped.contains(&it))
+                || source.next_hop_object.is_some_and(|id| !self.mirror.has_next_hop_object(id))
+        };
+        let listing = &mut self.listing;
+        let before: BTreeSet<_> = listing.announced.keys().copied().collect();
+        let left_out = listing.review(now, &live, room, has_failed);
+        listing
+            .lost
+            .extend(dead.into_iter().filter(|it| !listing.announced.contains_key(it)).map(|it| (it, now)));
+        listing.lost.retain(|prefix, _| !configured.contains(prefix) && !is_default(*prefix));
+        listing.trim();
+        self.served.extend(listing.announced.keys());
+
+        if !std::mem::replace(&mut self.overfull, left_out > 0) && left_out > 0 {
             tracing::warn!(
-                "announce_table {table}: only the first {room} routes are announced, as a node may have \
-                 {MAX_PREFIXES} prefixes; use shorter ones"
+                "announce_table {table}: only {room} routes are announced, as a node may have {MAX_PREFIXES} \
+                 prefixes. New ones wait for room; use shorter ones"
             );
         }
-        self.overfull = overfull;
-        self.served.extend(self.listed.keys());
-
-        let gone: Vec<_> = before.iter().filter(|it| !self.listed.contains_key(it.0)).collect();
-        let new = self.listed.len() + gone.len() - before.len();
-        if new + gone.len() > 0 {
-            tracing::info!("announce_table {table}: announcing {new} more, withdrawing {}", gone.len());
+        let gone = before.iter().filter(|it| !listing.announced.contains_key(it)).count();
+        let new = listing.announced.len() + gone - before.len();
+        if new + gone > 0 {
+            tracing::info!("announce_table {table}: announcing {new} more, withdrawing {gone}");
         }
-        let went_with = |index| !interfaces.is_running(index) || self.stripped.contains(&index);
-        let lost =
-            gone.into_iter().filter(|(_, (index, by_operator))| !by_operator || index.is_some_and(went_with));
-        let dead = routes.iter().filter(|(route, alive)| self.scope.lists(route) && !alive);
-        self.lapsed
-            .extend(lost.map(|it| *it.0).chain(dead.map(|it| it.0.prefix)).map(|prefix| (prefix, now)));
-        self.lapsed.retain(|prefix, since| {
-            let is_announced = self.listed.contains_key(prefix) || configured.contains(prefix);
-            !is_announced && !is_default(*prefix) && now - *since < LAPSE
-        });
-        // Containers' addresses come and go by the thousand, and must not crowd a LAN out.
-        let worth = |prefix: IpNet, since| (prefix.prefix_len() < prefix.max_prefix_len(), since);
-        let mut by_age: Vec<_> =
-            self.lapsed.iter().map(|(&prefix, &since)| (worth(prefix, since), prefix)).collect();
-        by_age.sort_unstable();
-        by_age.iter().rev().skip(MAX_PREFIXES).for_each(|(_, prefix)| _ = self.lapsed.remove(prefix));
     }
 
     /// Every network that the node announces or has suspended, but for those behind the default route.
     pub fn networks(&self) -> impl Iterator<Item = IpNet> {
-        self.scope.announce.iter().chain(self.listed.keys()).copied()
+        self.scope.announce.iter().chain(self.listing.announced.keys()).copied()
     }
 
     pub fn suspended(&self) -> Vec<IpNet> {
-        self.ways.suspended.iter().chain(self.lapsed.keys()).copied().collect()
+        self.ways.suspended.iter().chain(self.listing.lost.keys()).copied().collect()
     }
 
     /// What the node announces. `config` is that of the last refresh.
     pub fn record(&self, config: &Config) -> Record {
-        let networks =
-            config.announce.iter().filter(|it| !self.ways.suspended.contains(it)).chain(self.listed.keys());
-        config.record_with(networks.copied(), &self.suspended())
+        let configured = config.announce.iter().filter(|it| !self.ways.suspended.contains(it));
+        let mut record = config.record_with(configured.chain(self.listing.announced.keys()).copied(), &[]);
+        let (roles, mut lost) = (record.roles.get_or_insert_default(), self.listing.long_lost);
+        lost.extend(self.suspended());
+        roles.lost = Some(lost).filter(|&it| it != PrefixDigest::default());
+        roles.suspended = roles.lost.is_some();
+        // A node with a new token cannot withdraw what its last run announced. That is right if it has a table, which may
+        // not be filled yet, and no memory of it. The configuration alone needs no memory.
+        roles.token = self.token.or(config.announce_table.and(self.run_token));
+        record
     }
 }

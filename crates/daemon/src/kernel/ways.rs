@@ -20,6 +20,8 @@ pub struct Found {
     pub routes: Vec<(Route, bool)>,
     /// An interface that is down has an address there.
     pub on_dead_interface: bool,
+    /// It is an exit's default route, and the host has routes to the whole Internet in place of one.
+    pub has_full_table: bool,
 }
 
 #[derive(Default)]
@@ -61,7 +63,7 @@ impl Ways {
                     || !self.held.contains(&network) && (best == Way::Upstream || !is_upstream(route))
             };
             let live = found.routes.iter().filter(|it| it.1).map(|it| &it.0);
-            if !live.clone().any(|route| counts(&route)) {
+            if !found.has_full_table && !live.clone().any(|route| counts(&route)) {
                 suspended.insert(network);
             } else if !is_default(network) {
                 served.extend(live.map(|it| if network.contains(&it.prefix) { it.prefix } else { network }));
@@ -86,7 +88,8 @@ impl Ways {
                 true => Way::Upstream,
                 false => Way::Direct,
             };
-        let ways = routes().map(rank).chain(found.on_dead_interface.then_some(Way::Direct));
+        let is_direct = found.on_dead_interface || found.has_full_table;
+        let ways = routes().map(rank).chain(is_direct.then_some(Way::Direct));
         if let Some(best) = ways.chain(self.best.get(&network).copied()).max() {
             self.best.insert(network, best);
         }
@@ -106,7 +109,7 @@ impl Ways {
             suspended.difference(&self.suspended).partition(|&&it| is_default(it));
         if let Some(exits) = some(exits.into_iter()) {
             tracing::warn!(
-                "announce: withdrawing {exits}, as the host has lost its default route; if it needs none, move that to `announce_via_default`"
+                "announce: withdrawing {exits}, as the host has lost its default route and has no full table; if it needs none, move that to `announce_via_default`"
             );
         }
         if let Some(lost) = some(lost.into_iter()) {

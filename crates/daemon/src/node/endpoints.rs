@@ -21,7 +21,7 @@ struct Addresses {
     certain: BTreeSet<IpAddr>,
     /// The others of the peers that are lost.
     possible: BTreeSet<IpAddr>,
-    /// Those of them that a lookup gives now, but that lie in a live node's network, with their peers' names. They are called
+    /// Those that a lookup gives for a lost peer now, but that lie in a live node's network, with their peers' names. They are called
     /// outside the overlay, and the network stays in use unless the peer answers there.
     rivals: BTreeSet<(String, IpAddr)>,
 }
@@ -45,11 +45,11 @@ impl Node {
         has(certain) || has(possible) && !self.directory.remembers(prefix)
     }
 
-    /// Whether a lost peer's name now gives another address than it was heard at, inside a network that a live node
-    /// announces. A name server inside that network may well answer so, and the network matters more than one tunnel.
+    /// Whether a lost peer's name now gives an address that it was not last heard at, inside a network that a live
+    /// node announces. A name server inside that network may well answer so, and the network matters more than one tunnel.
     fn is_rival_answer(&self, locator: &Locator, ip: IpAddr) -> bool {
         let mut live = self.router.records().filter(|(node, _)| self.routed.contains(node));
-        locator.path().is_some_and(|path| path.remote.ip().to_canonical() != ip)
+        locator.path().is_none_or(|path| path.remote.ip().to_canonical() != ip)
             && live.any(|(_, record)| record.prefixes.iter().any(|&it| !is_default(it) && it.contains(&ip)))
     }
 
@@ -117,6 +117,7 @@ impl Node {
                 None => addresses.possible.extend(locator.ips()),
             }
         }
+        addresses.rivals.iter().for_each(|(_, ip)| _ = addresses.possible.remove(ip));
         for (name, ip) in addresses.rivals.difference(&self.endpoints.addresses.rivals) {
             let name = Plain(name);
             self.log.refusal(

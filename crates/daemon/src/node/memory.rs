@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ipnet::IpNet;
-use neap_core::{NodeId, Record, Span, Time};
+use neap_core::{NodeId, Span, Time};
 use neap_packet::AWAIT;
 use neap_sys as sys;
 
@@ -48,12 +47,14 @@ impl Node {
     pub(super) fn resume_prefixes(&mut self, now: Time) {
         let mut inherited = std::mem::take(&mut *self.kernel.inherited.lock());
         let (me, today) = (self.config.id, sys::unix_time().as_secs());
-        let mut addresses = Vec::new();
+        let (mut addresses, mut restored) = (Vec::new(), Vec::new());
         let chosen = self.kernel.store.with(|state| {
             let mut nodes: Vec<_> = known_nodes(state).filter(|it| it.0 != me).collect();
             // A prefix was reachable if any of its nodes was, so those come last.
             nodes.sort_by_key(|(_, known)| !known.unreachable);
             for (node, known) in nodes {
+                self.directory.restore_guards(node, known.guards());
+                restored.push(node);
                 inherited.extend(known.prefixes.iter().map(|it| (it.trunc(), !known.unreachable)));
                 let single = known.prefixes.iter().filter(|it| it.prefix_len() == it.max_prefix_len());
                 addresses.extend(single.filter(|_| !known.unreachable).map(|&address| (address, node)));
@@ -76,36 +77,30 @@ impl Node {
         for (prefix, node) in chosen.into_iter().filter(|_| self.kernel.restarted) {
             self.directory.resume_choice(prefix, NodeId(node));
         }
-        self.recalled.clone().into_keys().for_each(|node| self.read_record(now, node));
+        restored.into_iter().for_each(|node| self.read_record(now, node));
     }
 
     pub(super) fn known_node(&self, node: NodeId) -> Option<KnownNode> {
         self.kernel.store.with(|state| state.nodes.get(&node.to_string()).cloned())
     }
 
-    /// What is still guarded of the nodes whose claims have ended.
-    pub(super) fn prefixes_of_absent_nodes(&self) -> BTreeSet<IpNet> {
-        self.kernel.store.with(|state| {
-            let absent = known_nodes(state).filter(|it| !self.directory.has_record(it.0));
-            absent.flat_map(|(_, known)| known.prefixes.iter().copied()).collect()
-        })
-    }
-
-    /// Call it once the directory has the record. Says whether that has a new prefix.
-    pub(super) fn remember_record(&self, node: NodeId, record: &Record) -> bool {
-        let prefixes = [self.directory.prefixes(node), self.directory.withheld(node)].concat();
-        let own = record.prefixes.iter().take(record.roles.map_or(0, |roles| roles.addresses.into()));
-        let addresses: Vec<IpNet> = own.copied().filter(|it| prefixes.contains(it)).collect();
-        let (name, suspended) = (record.name.clone(), self.directory.suspended(node).to_vec());
-        self.kernel.store.with(|state| {
-            let known = state.nodes.entry(node.to_string()).or_default();
-            let guarded = BTreeSet::from_iter(&known.prefixes);
-            let has_new = prefixes.iter().any(|prefix| !guarded.contains(prefix));
-            let unreachable = known.unreachable && !self.routed.contains(&node);
-            let lost_at = known.lost_at.filter(|_| !self.routed.contains(&node));
-            *known = KnownNode { name, prefixes, addresses, suspended, unreachable, lost_at, ..*known };
-            has_new
-        })
+    /// Copies the directory's guards for the node into the state, and those of any others that have had to make room.
+    pub(super) fn remember_guards(&mut self, node: NodeId) {
+        for node in self.directory.take_merged().into_iter().chain([node]) {
+            let is_heard = self.directory.has_record(node) && !self.directory.is_unheard(node);
+            self.kernel.store.with(|state| {
+                let Some(guards) = self.directory.guards(node) else {
+                    return drop(state.nodes.remove(&node.to_string()));
+                };
+                let known = state.nodes.entry(node.to_string()).or_default();
+                let saved: BTreeSet<_> = known.guards().prefixes().collect();
+                self.has_new_prefixes |= guards.prefixes().any(|prefix| !saved.contains(&prefix));
+                known.set_guards(guards, self.directory.suspended(node));
+                if is_heard && self.routed.contains(&node) {
+                    (known.unreachable, known.lost_at) = (false, None);
+                }
+            });
+        }
     }
 
     /// Call it when the directory has been refreshed. The kernel's guards and the keeper's connections outlast a kill,
@@ -127,7 +122,6 @@ impl Node {
     pub(super) fn remember_prefixes(&mut self, now: Time) {
         let ended: Vec<_> = self.recalled.extract_if(.., |_, until| now >= *until).collect();
         ended.into_iter().for_each(|(node, _)| self.read_record(now, node));
-        self.prune_known_nodes();
         // A daemon that is starting or stopping lacks routes for reasons of its own.
         let is_steady = !self.leaving && now - self.started >= AWAIT;
         if is_steady {
@@ -175,23 +169,6 @@ impl Node {
         self.kernel.store.with(|state| {
             let reachable = known_nodes(state).filter(|it| self.routed.contains(&it.0));
             reachable.for_each(|(_, known)| known.last_reached = Some(today));
-        });
-    }
-
-    /// Of a node whose claims have ended, keeps only what is still guarded. The next run would guard the rest again.
-    fn prune_known_nodes(&self) {
-        // A prefix that this node has too needs no guard for now, but it is still another's as well.
-        let (configured, announced) =
-            (self.config.record().prefixes, self.directory.prefixes(self.config.id));
-        let own = BTreeSet::from_iter(configured.iter().chain(announced).map(IpNet::trunc));
-        self.kernel.store.with(|State { nodes, guards, .. }| {
-            nodes.retain(|id, known| {
-                if id.parse().is_ok_and(|id| self.directory.has_record(NodeId(id))) {
-                    return true;
-                }
-                known.retain(|prefix| guards.binary_search(prefix).is_ok() || own.contains(prefix));
-                !known.prefixes.is_empty()
-            });
         });
     }
 }

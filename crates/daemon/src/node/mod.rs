@@ -333,8 +333,7 @@ impl Node {
         if filter != self.filter {
             self.directory.set_filter(&filter);
             self.filter = filter;
-            let nodes: Vec<_> =
-                self.router.records().map(|it| it.0).chain(self.recalled.keys().copied()).collect();
+            let nodes: Vec<_> = self.directory.guarded_nodes().collect();
             nodes.into_iter().for_each(|node| self.read_record(now, node));
         }
     }

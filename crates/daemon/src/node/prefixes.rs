@@ -7,7 +7,7 @@ use ipnet::IpNet;
 use neap_api::control::{self, Answer, Forgotten};
 use neap_api::text::{self, Plain};
 use neap_core::{NodeId, Record, Time};
-use neap_packet::{Change, Conflict, ConflictKind, Recollection, Refusal, is_default};
+use neap_packet::{Change, Conflict, ConflictKind, Owner, Recollection, Refusal, is_default};
 
 use super::Node;
 use super::event_log::node_name;
@@ -56,23 +56,10 @@ impl Node {
                 (self.is_drained() || self.leaving, self.leaving && !self.is_drained());
         }
         if self.router.record(self.config.id) != Some(&record) {
-            let long_lost = self.shared_with_absent_nodes();
             self.directory.set_own_record(now, &record);
-            for prefix in long_lost {
-                if !self.directory.knows(prefix) {
-                    self.directory.inherit(now, prefix, false);
-                }
-            }
             self.conflicts.invalidate();
             self.router.set_record(now, record);
         }
-    }
-
-    /// This node's prefixes that a node has too whose claims have ended. They stay the overlay's without this one.
-    fn shared_with_absent_nodes(&self) -> Vec<IpNet> {
-        let absent = self.prefixes_of_absent_nodes();
-        let own = self.directory.prefixes(self.config.id).iter().copied();
-        own.filter(|&it| absent.contains(&it) && self.filter.check(it).is_ok()).collect()
     }
 
     pub(super) fn announce_drain(&mut self, now: Time) {
@@ -85,13 +72,9 @@ impl Node {
         if record.is_some() {
             self.recalled.remove(&node);
         }
-        // What a node that returns has withdrawn meanwhile shows only beside what it had.
-        let needs_memory =
-            self.recalled.contains_key(&node) || record.is_some() && !self.directory.has_record(node);
-        let known = needs_memory.then(|| self.known_node(node)).flatten();
-        let lists = [record.map(|it| &it.prefixes), known.as_ref().map(|it| &it.prefixes)];
-        let held = self.directory.prefixes(node).iter().chain(self.directory.withheld(node));
-        let contested = lists.into_iter().flatten().flatten().chain(held).map(IpNet::trunc);
+        let known = self.recalled.contains_key(&node).then(|| self.known_node(node)).flatten();
+        let held = self.directory.guards(node).into_iter().flat_map(|it| it.prefixes());
+        let contested = record.into_iter().flat_map(|it| &it.prefixes).map(IpNet::trunc).chain(held);
         let contested: BTreeMap<_, _> = contested
             .filter(|&prefix| self.filter.check(prefix) == Err(Refusal::Endpoint))
             .map(|prefix| (prefix, self.is_needed_outside(prefix)))
@@ -104,13 +87,11 @@ impl Node {
             Some(false) => self.filter.check_origin(node, prefix),
             _ => self.filter.check_from(node, prefix),
         };
-        if let Some(KnownNode { prefixes, addresses, suspended, unreachable, .. }) = &known {
-            let known = Recollection { prefixes, addresses, suspended, was_reachable: !unreachable };
-            self.directory.recall(node, known, check);
-        }
+        let announced: BTreeSet<_> = record.iter().flat_map(|it| &it.prefixes).map(IpNet::trunc).collect();
         let mut forbidden = BTreeSet::new();
         let check = |prefix| {
             check(prefix).inspect_err(|&why| match why {
+                _ if !announced.contains(&prefix) => {}
                 Refusal::Origin => _ = forbidden.insert(prefix),
                 _ => {
                     let name = node_name(&self.router, node);
@@ -118,17 +99,30 @@ impl Node {
                 }
             })
         };
-        if record.is_some() || known.is_none() {
-            self.directory.set_checked_record(node, record, check);
+        match &known {
+            Some(KnownNode { prefixes, addresses, suspended, unreachable, .. }) => {
+                let known = Recollection { prefixes, addresses, suspended, was_reachable: !unreachable };
+                self.directory.recall(node, known, check);
+            }
+            None => self.directory.set_checked_record(node, record, check),
         }
         if !forbidden.is_empty() {
             let untold = &forbidden - &(&before.prefixes - &before.untold);
             self.conflicts.forbidden.insert(node, Forbidden { prefixes: forbidden, untold });
         }
         self.conflicts.stale = true;
-        if let Some(record) = record {
-            self.has_new_prefixes |= self.remember_record(node, record);
-        }
+        self.remember_guards(node);
+    }
+
+    /// The id and name of a node that has a guard for the address, and whose id another node has taken.
+    pub(super) fn former_owner(&self, address: IpAddr) -> Option<(NodeId, &str)> {
+        self.directory.guarded_nodes().find_map(|node| {
+            let mut former = self.directory.guards(node)?.former.iter();
+            Some((
+                node,
+                former.find(|it| it.prefixes.iter().any(|it| it.contains(&address)))?.owner.name.as_str(),
+            ))
+        })
     }
 
     /// Whether a tunnel's datagrams to the address would go into the overlay. They pass an exit node's route by.
@@ -158,24 +152,17 @@ impl Node {
         });
         found.sort_unstable_by_key(key);
         let before = std::mem::replace(&mut self.conflicts.present, found);
-        let mut is_ours = false;
         for conflict in
             self.conflicts.present.iter().filter(|it| before.binary_search_by_key(&key(it), key).is_err())
         {
             let line = text::conflict(conflict, |node| node_name(&self.router, node));
             self.log.conflict(now, conflict.kind, &line);
             self.conflicts.total += u64::from(conflict.kind != ConflictKind::Shared);
-            is_ours |= conflict.kind == ConflictKind::Address && conflict.other.0 == self.config.id;
-        }
-        if is_ours {
-            // Some nodes may have our record from a relay that dropped its roles.
-            self.router.reissue_record(now);
         }
         let own = self.config.addresses.iter().map(IpNet::addr);
         let addresses = own.filter(|&address| self.directory.is_shared(address.into())).collect();
-        let claimed =
-            BTreeSet::from_iter(self.directory.claimed_by_others().chain(self.shared_with_absent_nodes()));
-        let shared: Shared = (addresses, claimed.into_iter().filter(|&it| !is_default(it)).collect());
+        let claimed = self.directory.claimed_by_others().filter(|&it| !is_default(it));
+        let shared: Shared = (addresses, claimed.collect());
         if self.conflicts.shared.replace(shared.clone()).as_ref() != Some(&shared) {
             self.kernel.set_shared(shared);
         }
@@ -200,28 +187,26 @@ impl Node {
         }
     }
 
-    /// Lifts the guards of a node, or of one prefix, on this host.
+    /// Lifts the guards of a node, or of one prefix, on this host. What this node's own table has lost, it withdraws.
     pub(super) fn forget(&mut self, now: Time, what: &str) -> Answer {
-        let nodes: Vec<_> = self.kernel.store.with(|state| {
-            let named = |same: fn(&str, &str) -> bool| -> Vec<_> {
-                let found = state.nodes.iter().filter(|(id, node)| *id == what || same(&node.name, what));
-                found
-                    .filter_map(|(id, node)| Some((NodeId(id.parse().ok()?), node.prefixes.clone())))
-                    .collect()
-            };
-            Some(named(|a, b| a == b))
-                .filter(|exact| !exact.is_empty())
-                .unwrap_or_else(|| named(str::eq_ignore_ascii_case))
-        });
-        let result = match (&nodes[..], neap_config::prefix(what)) {
-            ([(node, prefixes)], _) => self.forget_node(now, *node, prefixes),
+        let prefix = neap_config::prefix(what).ok().map(|it| it.trunc());
+        let (lost, long_lost) = self.kernel.store.with(|state| (state.lost.clone(), state.long_lost));
+        let is_me = what == self.config.name || what == self.config.id.to_string();
+        let result = match (&self.nodes_called(what)[..], prefix) {
+            ([(node, name)], _) => self.forget_node(now, *node, name.as_deref()),
             ([(a, _), (b, _), ..], _) => Err(format!("may be node {a} or node {b}; give an id or a prefix")),
-            ([], Ok(prefix)) if self.directory.knows(prefix.trunc()) => {
+            ([], _) if is_me && (!lost.is_empty() || long_lost != [0; 32]) => {
+                self.kernel.forget_lost(None);
+                Ok(lost.into_iter().collect())
+            }
+            ([], Some(prefix)) if lost.contains(&prefix) => {
+                self.kernel.forget_lost(Some(prefix));
+                Ok(vec![prefix])
+            }
+            ([], Some(prefix)) if self.directory.knows(prefix) => {
                 Err("still belongs to a node; see `neap routes`, and forget that".into())
             }
-            ([], Ok(prefix)) if self.kernel.store.with(|state| state.guards.contains(&prefix.trunc())) => {
-                Ok(self.forget_prefix(now, prefix.trunc()))
-            }
+            ([], Some(prefix)) if self.is_guarded(prefix) => Ok(self.forget_prefix(now, prefix)),
             ([], _) => Err("is no other node that this one remembers, nor a guarded prefix; give one that \
                             `ip route show proto 78 type unreachable` lists"
                 .into()),
@@ -246,29 +231,60 @@ impl Node {
         }
     }
 
+    fn is_guarded(&self, prefix: IpNet) -> bool {
+        self.directory.remembers(prefix) || self.kernel.store.with(|state| state.guards.contains(&prefix))
+    }
+
+    /// The ids that an id or a name stands for. A name stands for only one of the nodes that have had an id, so each id
+    /// comes with that name as it is spelt.
+    fn nodes_called(&self, what: &str) -> Vec<(NodeId, Option<String>)> {
+        let find = |same: fn(&str, &str) -> bool| -> Vec<_> {
+            let called = |node: NodeId| {
+                let guards = self.directory.guards(node)?;
+                let mut names = [&guards.latest].into_iter().chain(&guards.former).map(|it| &it.owner.name);
+                match node.to_string() == what {
+                    true => Some((node, None)),
+                    false => Some((node, Some(names.find(|name| same(name, what))?.clone()))),
+                }
+            };
+            self.directory.guarded_nodes().filter_map(called).collect()
+        };
+        Some(find(|a, b| a == b))
+            .filter(|exact| !exact.is_empty())
+            .unwrap_or_else(|| find(str::eq_ignore_ascii_case))
+    }
+
     fn forget_prefix(&mut self, now: Time, prefix: IpNet) -> Vec<IpNet> {
-        self.kernel
-            .store
-            .with(|state| state.nodes.values_mut().for_each(|known| known.retain(|&it| it != prefix)));
-        self.recalled.clone().into_keys().for_each(|node| self.read_record(now, node));
+        let has_it = |&node: &NodeId| {
+            self.directory.guards(node).is_some_and(|it| it.prefixes().any(|it| it == prefix))
+        };
+        for node in self.directory.guarded_nodes().filter(has_it).collect::<Vec<_>>() {
+            self.directory.forget(node, |_, it| it == prefix);
+            self.remember_guards(node);
+            self.read_record(now, node);
+        }
         vec![prefix]
     }
 
-    fn forget_node(&mut self, now: Time, node: NodeId, prefixes: &[IpNet]) -> Result<Vec<IpNet>, String> {
-        if !self.routed.contains(&node) {
+    /// Returns the prefixes that the node had. What it announces while it is reachable comes back at once.
+    fn forget_node(&mut self, now: Time, node: NodeId, name: Option<&str>) -> Result<Vec<IpNet>, String> {
+        let guards = self.directory.guards(node).cloned().unwrap_or_default();
+        let is_meant = |owner: &Owner| name.is_none_or(|name| owner.name == name);
+        let is_latest = is_meant(&guards.latest.owner);
+        let mut meant = BTreeSet::new();
+        self.directory.forget(node, |owner, prefix| {
+            let is_theirs = owner.map_or(is_latest, is_meant);
+            meant.extend(is_theirs.then_some(prefix));
+            is_theirs
+        });
+        if is_latest && !self.routed.contains(&node) {
             self.forgotten.insert(node);
             self.recalled.remove(&node);
-            self.kernel.store.with(|state| state.nodes.remove(&node.to_string()));
-        } else if self.directory.suspended(node).is_empty()
-            && !self.directory.withheld(node).iter().any(|&it| is_default(it))
-        {
-            return Err("is reachable; change its configuration, or refuse a prefix with `protect`".into());
         }
-        // The directory does not know of a standby that has been away for long, whose guards must stay.
-        let absent = self.prefixes_of_absent_nodes();
-        let (kept, lifted) = prefixes.iter().partition(|it| absent.contains(it));
-        self.directory.set_record(node, Some(&Record { prefixes: kept, ..Record::default() }), |_| true);
         self.read_record(now, node);
-        Ok(lifted)
+        match self.routed.contains(&node) && self.directory.guards(node) == Some(&guards) {
+            true => Err("is reachable; change its configuration, or refuse a prefix with `protect`".into()),
+            false => Ok(meant.into_iter().collect()),
+        }
     }
 }

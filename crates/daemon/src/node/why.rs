@@ -153,7 +153,12 @@ impl Node {
             prefixes.filter(unserved).map(move |&prefix| (node, Plain(&record.name), prefix))
         });
         let cause = match claims.max_by_key(|(_, _, prefix)| prefix.prefix_len()) {
-            None => format!("no node announces {address}"),
+            None => match self.former_owner(address) {
+                Some((node, name)) => {
+                    format!("{} (id {node}) announced {address}, and has not withdrawn it", Plain(name))
+                }
+                None => format!("no node announces {address}"),
+            },
             Some((node, name, prefix)) => match self.filter.check_from(node, prefix) {
                 Err(why) => format!("{name} announces {prefix}, which is refused here: {why}"),
                 Ok(()) => format!("{name} has lost its way to {prefix}"),

@@ -428,31 +428,38 @@ fn a_route_that_is_flushed_does_not_wait_for_a_backlog_to_end() {
     }
 }
 
-/// An exit whose host has left its default route for routes to the whole Internet, as from BGP.
-fn exit_with_a_full_table(key: &str) -> World {
-    let world = gateways(2, "announce = ['0.0.0.0/0']");
-    world.until("it is announced", || world.announces(2, "0.0.0.0/0"));
-    world.run(
-        2,
-        "set -e; for it in $(seq 1 126) $(seq 128 223); do echo route add $it.0.0.0/8 via 192.0.2.2 proto bgp; done | ip -batch -
-        ip route delete default",
-    );
-    world.until("the default route is missed", || !world.announces(2, "0.0.0.0/0"));
-    let config = world.read(2, "toml").replace("announce = ['0.0.0.0/0']", "");
-    world.reload(2, &format!("{key} = ['0.0.0.0/0']\n{config}")).unwrap();
-    world
-}
-
 #[test]
 fn an_exit_in_announce_via_default_needs_no_default_route() {
     let _together = together();
-    assert!(exit_with_a_full_table("announce_via_default").announces(2, "0.0.0.0/0"));
+    let world = gateways(2, "announce = ['0.0.0.0/0']");
+    world.until("it is announced", || world.announces(2, "0.0.0.0/0"));
+    world.run(2, "ip route delete default");
+    world.until("the default route is missed", || !world.announces(2, "0.0.0.0/0"));
+    world.reload(2, &world.read(2, "toml").replace("announce =", "announce_via_default =")).unwrap();
+    assert!(world.announces(2, "0.0.0.0/0"));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full table does not make up for a default route")]
 fn an_exit_that_changes_its_default_route_for_a_full_table_is_announced() {
     let _together = together();
-    let is_announced = exit_with_a_full_table("announce").announces(2, "0.0.0.0/0");
-    assert!(is_announced, "known issue: a full table does not make up for a default route");
+    let world = gateways(2, "announce = ['0.0.0.0/0', '::/0']\nannounce_table = 100");
+    let announced = || ["0.0.0.0/0", "::/0"].map(|it| world.announces(2, it));
+    let change = |action: &str, ipv4: &str, ipv6: &str| {
+        let script = format!(
+            "set -e; for it in {ipv4}; do echo route {action} $it.0.0.0/8 via 192.0.2.2 proto bgp; done | ip -batch -
+            for it in {ipv6}; do ip route {action} $it via 2001:db8::2 proto bgp; done"
+        );
+        world.run(2, &script);
+    };
+    let (exchange, rest) =
+        (("$(seq 1 110)", "2001:600::/23 2a00::/12"), ("$(seq 128 223)", "2001::/17 2800::/12"));
+    change("add", exchange.0, exchange.1);
+    change("add", rest.0, rest.1);
+    world.run(2, "ip route delete default && ip -6 route delete default");
+    world.until_reviewed();
+    assert_eq!(announced(), [true; 2]);
+    change("delete", rest.0, rest.1);
+    world.soon("an exchange point's routes are not enough", || announced() == [false; 2]);
+    change("add", rest.0, rest.1);
+    world.soon("it is back with the table", || announced() == [true; 2]);
 }

@@ -374,6 +374,23 @@ fn visits_by_an_untried_router() -> u64 {
 }
 
 #[test]
+fn a_router_behind_a_group_of_next_hop_objects_is_known_though_the_route_does_not_name_it() {
+    let _together = together();
+    let mut world = hub_with_router();
+    world.run(
+        1,
+        "set -e; sysctl -qw net.ipv4.nexthop_compat_mode=0; ip nexthop add id 7 via 10.64.0.4 dev to4
+        ip nexthop add id 8 group 7; ip route replace 10.64.0.0/10 nhid 8",
+    );
+    world.crash(3);
+    world.until("the router gets them", || world.way(1, HOST) == "default");
+    world.until("the hub stands in", || world.neap(2, &format!("why --local {HOST}")).starts_with("node1"));
+    world.count_for(1, "prerouting", HOST);
+    assert!(!world.answers(2, HOST));
+    assert_eq!(world.counted(1)[0], 2);
+}
+
+#[test]
 fn a_restart_of_a_hub_keeps_what_stops_a_dead_branchs_packets_from_circling() {
     let _together = together();
     let mut world = hub_with_router();
@@ -596,10 +613,10 @@ fn a_peer_whose_name_leads_into_a_prefix_of_the_overlay_can_be_called() {
     let mut world = stopped_with_a_name_in_the_branch();
     world.start(1);
     world.converge();
-    world.until("it is refused", || world.neap(1, "routes").contains("10.70.0.0/24 (refused)"));
-    world.until("only the tunnel passes", || {
-        [world.way(1, "10.70.0.3 mark 78"), world.way(1, HOST)] == ["default", "refused"]
+    world.until("only the tunnel passes the overlay by", || {
+        [world.way(1, "10.70.0.3 mark 78 ipproto udp"), world.way(1, HOST)] == ["default", "overlay"]
     });
+    assert!(world.answers(1, HOST));
 }
 
 #[test]
@@ -628,7 +645,10 @@ fn a_restart_does_not_bring_back_a_lifted_guard_that_a_dead_node_once_shared() {
     world.start(1);
     world.until("the dead node's claims have ended", || world.way(1, "10.9.0.3") == "refused");
     world.reload(2, &world.read(2, "toml").replace(exit, "")).unwrap();
-    world.until("the guard is lifted", || world.way(1, "20.0.0.1") == "default");
+    world.until("it is withdrawn", || !world.neap(1, "routes").contains("0.0.0.0/0"));
+    world.until_refused(1, &["20.0.0.1"]);
+    world.neap(1, "forget node3");
+    assert_eq!(world.way(1, "20.0.0.1"), "default");
     world.stop(1);
     world.start(1);
     world.converge();
@@ -913,9 +933,8 @@ fn a_restart_refuses_nothing_of_a_lost_network_that_a_wider_prefix_serves() {
     world.start_unevenly(3, |world| assert_eq!(world.way(1, HOST), "overlay"));
 }
 
-/// Whether a daemon that starts without its state sends a dead branch's packets to the wider prefix once it has heard of that.
-/// `change` is done to the last run's routes.
-fn uses_the_wider_prefix_at_once(change: &str) -> bool {
+#[test]
+fn a_start_without_state_does_not_wait_for_a_prefix_that_was_lost_already() {
     let _together = together();
     let mut world = branch_inside_another();
     world.run(3, &format!("ip address delete {HOST}/24 dev lo"));
@@ -923,28 +942,12 @@ fn uses_the_wider_prefix_at_once(change: &str) -> bool {
     world.crash(3);
     world.stop(1);
     fs::remove_dir_all(world.path(1, "state")).unwrap();
-    world.run(1, change);
     world.start(1);
     world.until("the wider prefix answers", || world.answers(1, "10.70.1.7"));
     assert_eq!(world.way(1, HOST), "overlay");
     let is_answered = world.attempt(1, &format!("ping -c1 -W1 {HOST}")).is_ok();
     world.until("the wider prefix stands in again", || world.answers(1, HOST));
-    is_answered
-}
-
-#[test]
-fn a_start_without_state_does_not_wait_for_a_prefix_that_was_lost_already() {
-    assert!(uses_the_wider_prefix_at_once("true"));
-}
-
-#[test]
-#[should_panic(expected = "known issue: the last release does not say what was lost")]
-fn an_upgrade_does_not_wait_for_a_prefix_that_was_lost_already() {
-    let as_released = "ip route add 10.70.0.0/24 dev neap0 proto 78 metric 2048";
-    assert!(
-        uses_the_wider_prefix_at_once(as_released),
-        "known issue: the last release does not say what was lost"
-    );
+    assert!(is_answered);
 }
 
 /// Leaves node 1 as `neap guard` finds it at a boot, and runs that.

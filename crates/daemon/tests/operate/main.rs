@@ -21,6 +21,7 @@ mod leaks;
 mod map;
 mod measuring;
 mod moving;
+mod owners;
 mod purging;
 mod removing;
 mod restarts;

@@ -4,7 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use neap_core::{FAILED, Metric, NodeId, Span, Time};
+use ipnet::IpNet;
+use neap_core::{FAILED, Metric, NodeId, Record, Span, Time};
 use smallvec::SmallVec;
 
 use super::{AWAIT, Change};
@@ -30,12 +31,25 @@ pub enum Role {
     Suspended,
     /// It is refused here, as when it is not the node's to announce. Its traffic is still meant for the overlay.
     Forbidden,
+    /// No present record has it, but its owner has not withdrawn it either.
+    Absent,
 }
 
 impl Role {
+    /// That of the prefix at this position in the record.
+    pub fn of(record: &Record, position: usize, prefix: IpNet) -> Self {
+        match record.roles {
+            None => Self::Unknown,
+            Some(roles) if position < roles.addresses.into() && prefix == prefix.addr().into() => {
+                Self::Address
+            }
+            Some(_) => Self::Network,
+        }
+    }
+
     /// The prefix stays the overlay's, though the node does not serve it.
-    fn is_withheld(self) -> bool {
-        matches!(self, Self::Suspended | Self::Forbidden)
+    pub fn is_withheld(self) -> bool {
+        matches!(self, Self::Suspended | Self::Forbidden | Self::Absent)
     }
 }
 
@@ -66,7 +80,7 @@ pub struct Entry {
     is_cut_off: bool,
     /// Since when another node has been clearly nearer than the chosen one.
     outdone_since: Option<Time>,
-    /// The last node to go was forgotten, and did not withdraw the prefix.
+    /// The last run guarded the prefix, and no node's claim to it has ended since.
     pub orphaned: bool,
 }
 
@@ -89,6 +103,11 @@ impl Entry {
 
     pub fn claimants(&self) -> impl Iterator<Item = NodeId> {
         self.claims.keys().copied()
+    }
+
+    /// The nodes whose present records have it, or have it suspended.
+    pub fn present_claimants(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes_whose(|role| role != Role::Absent)
     }
 
     /// Whether a node has it as its own address.
@@ -129,14 +148,14 @@ impl Entry {
 
     /// The nodes that may send from it, in order. A gateway's LAN comes back a moment before its announcement does.
     pub fn speakers(&self) -> impl Iterator<Item = NodeId> {
-        self.nodes_whose(|role| role != Role::Forbidden && self.stands(role))
+        self.nodes_whose(|role| !matches!(role, Role::Forbidden | Role::Absent) && self.stands(role))
     }
 
     pub fn state(&self, me: NodeId) -> Change {
         match self.chosen {
             Some(node) if node != me => Change::Remote,
-            None if self.suspensions > 0 && self.announcers() == 0 => Change::Suspended,
-            None if self.orphaned || self.announcers() > 0 => Change::Unreachable,
+            None if self.announcers() == 0 && self.present_claimants().next().is_some() => Change::Suspended,
+            None if self.orphaned || !self.claims.is_empty() => Change::Unreachable,
             _ => Change::Gone,
         }
     }

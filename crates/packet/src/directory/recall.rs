@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Roles, Span, Time};
 
-use super::Directory;
 use super::anycast::GRACE;
+use super::{Directory, Guards};
 use crate::Refusal;
 
 /// How long a prefix waits for its node before it counts as lost. That covers a daemon that is down for 3 s, and leaves
@@ -92,23 +92,27 @@ impl Directory {
         self.entries.entry(address).and_modify(|entry| entry.former = Some(node));
     }
 
+    /// Takes up what the last run guarded on a node's account. Set the node's record next, or recall it.
+    pub fn restore_guards(&mut self, node: NodeId, guards: Guards) {
+        self.guards.insert(node, guards);
+    }
+
     /// Gives a node the claims that it had. It serves none of them until its record is set.
     pub fn recall(
         &mut self,
         node: NodeId,
         known: Recollection<'_>,
-        mut check: impl FnMut(IpNet) -> Result<(), Refusal>,
+        check: impl FnMut(IpNet) -> Result<(), Refusal>,
     ) {
-        let roles = Roles { addresses: known.addresses.len() as u16, ..Roles::default() };
-        let prefixes = [known.addresses, known.prefixes].concat();
-        let mut record = Record { prefixes, roles: Some(roles), ..Record::default() };
-        self.set_checked_record(node, Some(&record), &mut check);
-        if !known.suspended.is_empty() {
-            let suspended: BTreeSet<_> = known.suspended.iter().collect();
-            record.prefixes.retain(|prefix| !suspended.contains(prefix));
-            record.roles = Some(Roles { suspended: true, ..roles });
-            self.set_checked_record(node, Some(&record), check);
-        }
+        let owner = self.guards.get(&node).map(|it| it.latest.owner.clone()).unwrap_or_default();
+        let suspended: BTreeSet<_> = known.suspended.iter().collect();
+        let served = known.prefixes.iter().filter(|it| !suspended.contains(it));
+        let prefixes = known.addresses.iter().chain(served).copied().collect();
+        // This is not the node's own word, so it must withdraw nothing.
+        let addresses = known.addresses.len() as u16;
+        let roles = Some(Roles { addresses, suspended: true, token: owner.token, ..Roles::default() });
+        let record = Record { name: owner.name, prefixes, roles, site: None };
+        self.set_checked_record(node, Some(&record), check);
         self.recall.unheard.insert(node, known.was_reachable);
     }
 

@@ -125,9 +125,9 @@ impl Routes {
     pub fn recall(&mut self, now: Time, state: &State, announced: &[IpNet]) {
         // The list of guards may be a few seconds behind those of the nodes, which also have what this node shares.
         let ours: BTreeSet<_> = announced.iter().chain(&state.listed).collect();
-        let theirs = state.nodes.values().flat_map(|node| &node.prefixes).filter(|it| !ours.contains(it));
-        let saved = state.guards.iter().chain(theirs);
-        let saved: BTreeSet<_> = saved.map(IpNet::trunc).filter(|it| !self.own.contains(it)).collect();
+        let theirs = state.nodes.values().flat_map(|node| Vec::from_iter(node.guards().prefixes()));
+        let saved = state.guards.iter().copied().chain(theirs.filter(|it| !ours.contains(it)));
+        let saved: BTreeSet<_> = saved.map(|it| it.trunc()).filter(|it| !self.own.contains(it)).collect();
         self.returning.clone_from(&state.returning);
         for &prefix in &saved {
             // Routes for a block that was not saved itself stand for its members.
