@@ -1,7 +1,7 @@
 //! Inventories, and the configurations that come of them.
 
-use std::fs;
 use std::path::PathBuf;
+use std::{fs, io};
 
 use neap_config::Config;
 use neap_config::fleet::{self, Written};
@@ -347,25 +347,37 @@ fn an_exit_node_may_announce_its_default_routes_and_nothing_else_inside_them() {
 }
 
 #[test]
-fn the_files_of_the_last_release_open_whole() {
-    let (desk, released) = (Desk::new(), PathBuf::from("../daemon/tests/released/1788d2f"));
-    let read = |name: &str| fs::read_to_string(released.join(name)).unwrap();
-    let nodes = ["fra-01", "fra-02", "lon-01"];
-    fs::create_dir(desk.path("out")).unwrap();
-    fs::write(desk.path("fleet.toml.ids"), read("fleet.toml.ids")).unwrap();
-    for node in nodes {
-        fs::write(desk.path(&format!("out/{node}.toml")), read(&format!("configs/{node}.toml"))).unwrap();
-    }
-    let before = nodes.map(|node| desk.config(node));
-    assert_eq!(desk.write(&read("fleet.toml")), Ok(Written { changed: 3, ..Written::default() }));
-    assert_eq!(fs::read_to_string(desk.path("fleet.toml.ids")).unwrap(), read("fleet.toml.ids"));
-    for (node, old) in nodes.iter().zip(&before) {
-        let new = desk.config(node);
-        assert_eq!(new.changes_from(old).unwrap(), ["changed site", "changed may_announce"]);
-        let accepts = |other: &Config| {
-            other.record().prefixes.iter().all(|&it| new.filter.check_from(other.id, it).is_ok())
+fn the_files_of_every_release_open_whole() {
+    let releases: [(_, &[&str]); 4] = [
+        ("1788d2f", &["changed site", "changed may_announce"]),
+        ("723cb1e", &[]),
+        ("0d14617", &[]),
+        ("6485eab", &[]),
+    ];
+    for (release, gains) in releases {
+        let (desk, released) = (Desk::new(), PathBuf::from("../daemon/tests/released").join(release));
+        let read = |name: &str| fs::read_to_string(released.join(name)).unwrap();
+        fs::create_dir(desk.path("out")).unwrap();
+        fs::write(desk.path("fleet.toml.ids"), read("fleet.toml.ids")).unwrap();
+        let copy = |file: io::Result<fs::DirEntry>| {
+            let file = file.unwrap();
+            fs::write(desk.path("out").join(file.file_name()), fs::read(file.path()).unwrap()).unwrap();
+            desk.config(file.path().file_stem().unwrap().to_str().unwrap())
         };
-        assert!(before.iter().all(accepts));
+        let before: Vec<_> = fs::read_dir(released.join("configs")).unwrap().map(copy).collect();
+        let written = desk.write(&read("fleet.toml")).unwrap();
+        assert_eq!((written.new, written.removed), (0, 0), "{release}");
+        assert_eq!(fs::read_to_string(desk.path("fleet.toml.ids")).unwrap(), read("fleet.toml.ids"));
+        for old in &before {
+            let new = desk.config(&old.name);
+            assert_eq!(new.changes_from(old).unwrap(), gains, "{release}");
+            let accepts = |other: &Config| {
+                // The later samples have an exit that no node accepts.
+                let mut prefixes = other.record().prefixes.into_iter().filter(|it| it.prefix_len() > 0);
+                prefixes.all(|it| new.filter.check_from(other.id, it).is_ok())
+            };
+            assert!(before.iter().all(accepts));
+        }
     }
 }
 

@@ -315,10 +315,11 @@ mod tests {
         for text in [
             include_str!("../tests/released/723cb1e/state.json"),
             include_str!("../tests/released/0d14617/state.json"),
+            include_str!("../tests/released/6485eab/state.json"),
         ] {
             let (mut state, mut old) = (loaded(text), serde_json::from_str::<Value>(text).unwrap());
             state.follow_guards(&[]);
-            old.as_object_mut().unwrap().retain(|key, _| key != "version" && key != "id");
+            old.as_object_mut().unwrap().retain(|key, _| !["version", "id", "run"].contains(&key.as_str()));
             assert!(is_within(&old, &serde_json::to_value(&state).unwrap()), "{text}\n{state:?}");
         }
     }

@@ -81,8 +81,13 @@ fn is_kept(old: &Value, new: &Value) -> bool {
 }
 
 #[test]
-fn the_last_releases_scenario_plays_and_its_report_opens_whole() {
-    let (folder, released) = (tempfile::tempdir().unwrap(), Path::new("tests/released/1788d2f"));
+fn every_releases_scenario_plays_and_its_report_opens_whole() {
+    let [first, ..] = ["1788d2f", "723cb1e", "0d14617", "6485eab"].map(play_and_open);
+    assert_eq!(first.severe, None, "what was not counted must not read as none found");
+}
+
+fn play_and_open(release: &str) -> neap_judge::Report {
+    let (folder, released) = (tempfile::tempdir().unwrap(), Path::new("tests/released").join(release));
     for name in ["scenario.json", "report.json"] {
         fs::copy(released.join(name), folder.path().join(name)).unwrap();
     }
@@ -92,6 +97,6 @@ fn the_last_releases_scenario_plays_and_its_report_opens_whole() {
     let report: neap_judge::Report = serde_json::from_str(&stored).unwrap();
     let [old, new] =
         [stored, serde_json::to_string(&report).unwrap()].map(|text| serde_json::from_str(&text).unwrap());
-    assert!(is_kept(&old, &new));
-    assert_eq!(report.severe, None, "what was not counted must not read as none found");
+    assert!(is_kept(&old, &new), "{release}");
+    report
 }
