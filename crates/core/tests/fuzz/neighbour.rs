@@ -1,6 +1,6 @@
 //! Coverage-guided fuzzing of routers whose neighbour sends any bytes inside its epoch:
 //!
-//!     cargo +nightly fuzz run --fuzz-dir crates/core/tests/fuzz -s none -a neighbour
+//!     cargo fuzz run --fuzz-dir crates/core/tests/fuzz -s none -a neighbour
 
 #![no_main]
 #![allow(dead_code, reason = "the tests use more of the harness")]

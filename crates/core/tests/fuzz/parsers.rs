@@ -1,6 +1,6 @@
 //! Coverage-guided fuzzing of the control parsers, from the repository's root:
 //!
-//!     cargo +nightly fuzz run --fuzz-dir crates/core/tests/fuzz -s none -a parsers -- -max_len=1300
+//!     cargo fuzz run --fuzz-dir crates/core/tests/fuzz -s none -a parsers -- -max_len=1300
 
 #![no_main]
 

@@ -1,6 +1,6 @@
 //! Coverage-guided fuzzing of a neighbour's data packets on their way through a network, from the repository's root:
 //!
-//!     cargo +nightly fuzz run --fuzz-dir crates/packet/tests/fuzz -s none -a relay -- -max_len=800
+//!     cargo fuzz run --fuzz-dir crates/packet/tests/fuzz -s none -a relay -- -max_len=800
 
 #![no_main]
 
