@@ -11,3 +11,5 @@
 **Tests.** Two cases of `a_time_that_the_entries_cannot_vouch_for_is_a_gap`, and `a_trouble_whose_entry_has_rolled_out_is_a_gap_for_as_long_as_it_lasted`.
 
 **Cost.** After a late mount, a node gives no all-clear until its daemon restarts. Noting all lasting troubles again would end that sooner, but the writer's thread, which sees the loss, does not know them.
+
+**Later.** [Readings](history-readings.md) closed the rest, and replaced these gaps.

@@ -11,3 +11,5 @@
 **Test.** `a_rise_that_was_seen_as_a_queue_is_told_once_however_briefly_the_distance_has_it`. It calls the new function, so only the tester's script was seen to fail before.
 
 **Cost.** Such an entry names no direction.
+
+**Later.** [Readings](history-readings.md) show such a spell, so this fix was removed.

@@ -52,6 +52,9 @@ pub struct Recall {
     pub traffic: Traffic,
     /// So many of the latest entries are given.
     pub limit: usize,
+    /// The asker can show readings, which 0.3.0 cannot.
+    #[serde(default)]
+    pub readings: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -88,9 +91,10 @@ pub struct Recalled {
     pub servers: Vec<String>,
     /// The nodes that had served it earlier, and may still have had connections.
     pub earlier_servers: Vec<String>,
-    /// What the node cannot vouch for. Each continues a sentence that begins with its name. A node that
-    /// does not say vouches for nothing.
-    pub gaps: Option<Vec<String>>,
+    /// What the node cannot vouch for. Each continues a sentence that begins with its name.
+    pub gaps: Vec<String>,
+    /// The worst readings of the host, and of the tunnels that the traffic went on by. 0.3.0 keeps none.
+    pub readings: Option<Vec<Entry>>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

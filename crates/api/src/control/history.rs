@@ -1,9 +1,11 @@
 //! The question and the answer of `neap history`. An [`Entry`] is also one line of the history's files.
 
 use ipnet::IpNet;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use neap_core::{Cause, Condition, DownReason};
 use serde::{Deserialize, Serialize};
+
+use super::reading::{HostReading, TunnelReading};
 
 /// Less than these is no trouble, and no step.
 pub const LEAST_LOSS: f64 = 0.01;
@@ -31,6 +33,12 @@ pub struct History {
     pub earlier: usize,
     /// Why the latest entries will not outlast a restart, if they will not.
     pub unsaved: Option<String>,
+    /// The worst readings in that time, of the host and of the tunnels that the query admits.
+    #[serde(default)]
+    pub readings: Vec<Entry>,
+    /// The parts of that time that have no readings.
+    #[serde(default)]
+    pub unwatched: Vec<[Timestamp; 2]>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -127,6 +135,18 @@ pub enum Event {
     HostDelay {
         ms: f64,
     },
+    /// The worst of so many seconds from the entry's time on, in which the tunnel carried traffic.
+    TunnelReading {
+        lasted_s: f64,
+        #[serde(flatten)]
+        reading: TunnelReading,
+    },
+    /// The same for the host. These follow each other without a break while the daemon runs.
+    HostReading {
+        lasted_s: f64,
+        #[serde(flatten)]
+        reading: HostReading,
+    },
     /// A reload gave the peer the entry's name, and kept its tunnel.
     Renamed {
         from: String,
@@ -173,6 +193,9 @@ pub enum Class {
     BusyRoutes,
     IdleRoutes,
     Overloads,
+    Readings,
+    /// Readings over longer periods.
+    Summaries,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -200,7 +223,10 @@ impl Path {
 }
 
 impl Class {
-    pub const ALL: [Self; 4] = [Self::Tunnels, Self::BusyRoutes, Self::IdleRoutes, Self::Overloads];
+    pub const ALL: [Self; 6] =
+        [Self::Tunnels, Self::BusyRoutes, Self::IdleRoutes, Self::Overloads, Self::Readings, Self::Summaries];
+    /// Those that tell of what happened at one moment, and are rate-limited.
+    pub const EVENTS: [Self; 4] = [Self::Tunnels, Self::BusyRoutes, Self::IdleRoutes, Self::Overloads];
 
     pub fn of_route(traffic: bool) -> Self {
         if traffic { Self::BusyRoutes } else { Self::IdleRoutes }
@@ -219,12 +245,18 @@ impl Event {
                 from_mbit.zip(to_mbit).is_some_and(|(from, to)| to < from)
             }
             Self::Drain { drained } => drained,
+            Self::TunnelReading { reading, .. } => reading.is_trouble(),
+            Self::HostReading { reading, .. } => reading.is_trouble(),
             Self::HostDelay { ms } => ms > 0.0,
             Self::Down { .. } | Self::Overload { .. } | Self::Anycast { .. } | Self::HostDrops { .. } => true,
             Self::Started { .. } | Self::Stopped => true,
             Self::Route { .. } | Self::Detour { .. } | Self::ClockStep { .. } => false,
             Self::Up | Self::OverloadOver { .. } | Self::LeftOut { .. } | Self::Renamed { .. } => false,
         }
+    }
+
+    pub fn is_reading(&self) -> bool {
+        matches!(self, Self::TunnelReading { .. } | Self::HostReading { .. })
     }
 
     /// Whether a route was driven from its path, rather than drawn to a faster one.
@@ -236,6 +268,17 @@ impl Event {
 }
 
 impl Entry {
+    /// The end of the time that it covers. Most entries are of a single moment.
+    pub fn end(&self) -> Timestamp {
+        let seconds = match self.event {
+            Event::TunnelReading { lasted_s, .. } | Event::HostReading { lasted_s, .. } => lasted_s,
+            Event::LeftOut { lasted_s: Some(seconds), .. } => seconds,
+            _ => return self.time,
+        };
+        let lasted = SignedDuration::try_from_secs_f64(seconds).ok();
+        lasted.and_then(|it| self.time.checked_add(it).ok()).unwrap_or(Timestamp::MAX)
+    }
+
     /// Whether it concerns the whole node.
     pub fn is_general(&self) -> bool {
         self.node.is_none() && self.tunnel.is_none()
@@ -266,7 +309,7 @@ impl Query {
                 .flat_map(|it| it.tunnel.iter().chain(it.nodes.first()))
                 .any(|name| same(name, wanted))
         };
-        self.since.is_none_or(|since| entry.time >= since)
+        self.since.is_none_or(|since| entry.end() >= since)
             && self.until.is_none_or(|until| entry.time <= until)
             && (entry.is_general()
                 || self.destination.as_deref().is_none_or(is_node)

@@ -10,6 +10,7 @@ mod explanation;
 pub mod flows;
 pub mod history;
 pub mod metrics;
+pub mod reading;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -264,6 +265,11 @@ pub struct DataCounters<T = u64> {
     pub send_drops: T,
     /// Reads from and writes to the TUN device that failed.
     pub device_errors: T,
+    /// Dropped by the kernel at the TUN device, as when the daemon did not read it in time. The count is the device's,
+    /// and so outlasts a restart.
+    pub device_drops: T,
+    /// Sent into a tunnel, but not counted at its far end. The queues and firewalls of both hosts are on that way.
+    pub lost_in_tunnels: T,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

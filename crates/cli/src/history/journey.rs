@@ -12,11 +12,15 @@ use serde::{Deserialize, Serialize};
 
 /// Enough for the longest path each way. A long time may have seen more paths than that.
 const MOST_QUESTIONS: usize = 256;
+const KEEPS_NO_READINGS: &str = "runs 0.3.0, which keeps no readings, and so misses brief delays, slight loss and tunnels that bulk fills";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Journey {
     /// The earliest first.
     pub along: Vec<Sighting>,
+    /// The worst readings of each host and tunnel on the way. Those that show a trouble are in `along` too.
+    #[serde(default)]
+    pub worst: Vec<Sighting>,
     /// What is missing from that, in words.
     pub gaps: Vec<String>,
 }
@@ -50,6 +54,8 @@ struct Walk<'a> {
     query: &'a Query,
     /// This one first.
     nodes: Vec<Named>,
+    /// The names of the nodes at which the traffic entered and left the overlay.
+    ends: Vec<String>,
     visited: BTreeSet<Visit>,
     /// Each with the nodes that are thought to come after it, in case it does not answer.
     pending: Vec<(Visit, Vec<String>)>,
@@ -70,7 +76,7 @@ pub fn follow(
     let others = others.into_iter().map(|it| Named { id: it.id, name: it.name });
     let nodes = [Named { id: me.id, name: me.name.clone() }].into_iter().chain(others).collect();
     let (visited, pending, journey) = Default::default();
-    let mut walk = Walk { socket, query, nodes, visited, pending, journey };
+    let mut walk = Walk { socket, query, nodes, ends: vec![me.name.clone()], visited, pending, journey };
     let first = prefix.map_or(Traffic::Leaving, Traffic::ToPrefix);
     let first = Visit { node: me.name.clone(), way: Direction::Out, traffic: first, former: false };
     let recalled = walk.ask(&first, me.id)?;
@@ -78,6 +84,7 @@ pub fn follow(
     let mut servers = Some(recalled.servers).filter(|it| !it.is_empty()).unwrap_or_else(|| vec![dest.into()]);
     // A connection stays with its node for as long as that announces the address.
     servers.extend(recalled.earlier_servers);
+    walk.ends.extend_from_slice(&servers);
     for server in &servers {
         for id in walk.called(server).into_iter().map(|it| it.id) {
             walk.plan(Visit { traffic: Traffic::Entering(id), ..first.clone() }, &[]);
@@ -94,6 +101,7 @@ pub fn follow(
         walk.advance();
     }
     let mut journey = walk.journey;
+    journey.along.extend(journey.worst.iter().filter(|it| it.trouble).cloned());
     journey.along.sort_by_key(|it| it.entry.time);
     if let Some(since) = query.since.filter(|&since| since > Timestamp::now()) {
         journey.gaps =
@@ -122,7 +130,14 @@ impl Walk<'_> {
     fn ask(&self, visit: &Visit, id: u16) -> Result<Recalled, control::Error> {
         let Query { since, until, limit, .. } = *self.query;
         let (until, limit) = if visit.former { (since, 0) } else { (until, limit.unwrap_or(usize::MAX)) };
-        let recall = Recall { since, until, now: Timestamp::now(), traffic: visit.traffic.clone(), limit };
+        let recall = Recall {
+            since,
+            until,
+            now: Timestamp::now(),
+            traffic: visit.traffic.clone(),
+            limit,
+            readings: true,
+        };
         errand::ask(self.socket, Some(id), Errand::Recall(recall))
     }
 
@@ -174,26 +189,39 @@ impl Walk<'_> {
 
     fn note(&mut self, visit: &Visit, at: Named, recalled: &Recalled) {
         if !visit.former {
-            let unsaid = ["runs an older release, which does not say what its history lacks".into()];
-            let gaps = recalled.gaps.as_deref().unwrap_or(&unsaid);
-            self.journey.gaps.extend(gaps.iter().map(|gap| format!("{} {gap}.", at.name)));
-        }
-        if recalled.earlier > 0 && !visit.former {
-            self.journey.gaps.push(format!("{} has earlier entries too; narrow the time.", at.name));
+            let unread = recalled.readings.is_none().then_some(KEEPS_NO_READINGS);
+            let cut_off = (recalled.earlier > 0).then_some("has earlier entries too; narrow the time");
+            let gaps = recalled.gaps.iter().map(String::as_str).chain(unread).chain(cut_off);
+            self.journey.gaps.extend(gaps.map(|gap| format!("{} {gap}.", at.name)));
         }
         let standing = recalled.standing.iter().map(|it| (it, true));
-        for (entry, standing) in standing.chain(recalled.entries.iter().map(|it| (it, false))) {
-            // Both ways pass through the hosts at the ends.
+        let readings = recalled.readings.iter().flatten().filter(|_| !visit.former);
+        for (entry, standing) in standing.chain(recalled.entries.iter().chain(readings).map(|it| (it, false)))
+        {
+            // Both ways pass through the hosts at the ends, and a drain there spares the node's own traffic.
             let is_an_end = matches!(visit.traffic, Traffic::Entering(_)) && entry.is_general();
-            let (way, along) = (Some(visit.way).filter(|_| !is_an_end), &mut self.journey.along);
-            match along.iter_mut().find(|it| it.at == at && it.entry == *entry) {
-                Some(seen) => seen.way = seen.way.filter(|_| seen.way == way),
-                None => {
-                    // A drain spares the node's own traffic.
-                    let is_spared = is_an_end && matches!(entry.event, Event::Drain { .. });
-                    let trouble = entry.event.is_trouble() && !is_spared;
-                    along.push(Sighting { at: at.clone(), way, standing, trouble, entry: entry.clone() });
+            let (way, mut entry) = (Some(visit.way).filter(|_| !is_an_end), entry.clone());
+            let is_an_ends_reading = entry.is_general() && self.ends.contains(&at.name);
+            if let Event::HostReading { reading, .. } = &mut entry.event {
+                reading.drained &= !is_an_ends_reading;
+            }
+            let trouble =
+                entry.event.is_trouble() && !(is_an_end && matches!(entry.event, Event::Drain { .. }));
+            let list =
+                if entry.event.is_reading() { &mut self.journey.worst } else { &mut self.journey.along };
+            // The latest period grows between two questions.
+            let is_same = |it: &Entry| match entry.event.is_reading() {
+                true => (it.time, &it.tunnel) == (entry.time, &entry.tunnel),
+                false => *it == entry,
+            };
+            match list.iter_mut().find(|it| it.at == at && is_same(&it.entry)) {
+                Some(seen) => {
+                    seen.way = seen.way.filter(|_| seen.way == way);
+                    if entry.end() > seen.entry.end() {
+                        (seen.trouble, seen.entry) = (trouble, entry);
+                    }
                 }
+                None => list.push(Sighting { at: at.clone(), way, standing, trouble, entry }),
             }
         }
     }
@@ -204,16 +232,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_node_that_does_not_say_what_its_history_lacks_gives_no_all_clear() {
+    fn a_node_that_keeps_no_readings_gives_no_all_clear() {
         let gaps = |answer: &str| {
             let (nodes, visited, pending, journey) = Default::default();
             let (socket, query) = (Path::new(""), &Query::default());
-            let mut walk = Walk { socket, query, nodes, visited, pending, journey };
+            let mut walk = Walk { socket, query, nodes, ends: Vec::new(), visited, pending, journey };
             let visit =
                 Visit { node: "b".into(), way: Direction::Out, traffic: Traffic::Leaving, former: false };
             walk.note(&visit, Named { id: 2, name: "b".into() }, &serde_json::from_str(answer).unwrap());
             walk.journey.gaps.len()
         };
-        assert_eq!([r#"{"entries":[]}"#, r#"{"entries":[],"gaps":[]}"#].map(gaps), [1, 0]);
+        assert_eq!([r#"{"gaps":[]}"#, r#"{"gaps":[],"readings":[]}"#].map(gaps), [1, 0]);
     }
 }

@@ -1,8 +1,11 @@
 //! The history as a table.
 
+use std::collections::BTreeMap;
+
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use neap_api::control::history::{Class, Direction, Entry, Event, History, Path, Sender};
+use neap_api::control::reading::{HostReading, TunnelReading};
 use neap_api::text::{self, Plain};
 use neap_core::Cause;
 
@@ -47,13 +50,19 @@ pub fn history(history: &History, zone: &TimeZone) -> String {
         [] => NOTHING.into(),
         entries => table(["TIME", "ABOUT", "WHAT"], entries.iter().map(row)),
     };
-    framed(history, [entries])
+    let worst = worst(history.readings.iter().map(|it| (None, "here", it)));
+    let unwatched = history
+        .unwatched
+        .iter()
+        .map(|&[from, to]| format!("There are no readings from {} to {}.", time(from, zone), time(to, zone)));
+    let unwatched = Some(Vec::from_iter(unwatched).join("\n")).filter(|it| !it.is_empty());
+    framed(history, [entries].into_iter().chain(worst).chain(unwatched))
 }
 
 /// What happened on the way to a destination and back: first all that only followed or ended, and then the troubles.
 pub fn journey(own: &History, journey: &Journey, zone: &TimeZone) -> String {
     let row = |it: &Sighting| {
-        let way = it.way.map_or("both", |way| if way == Direction::Out { "out" } else { "back" });
+        let way = way(it.way);
         let since = if it.standing { "since " } else { "" };
         let time = format!("{since}{}", time(it.entry.time, zone));
         (it.entry.time, [time, way.into(), it.at.name.clone(), about(&it.entry, "the host"), what(&it.entry)])
@@ -76,7 +85,60 @@ pub fn journey(own: &History, journey: &Journey, zone: &TimeZone) -> String {
         all => table(["TIME", "WAY", "AT", "ABOUT", "TROUBLE"], all.iter().map(|it| row(it).1)),
     };
     let gaps: Vec<_> = journey.gaps.iter().map(|gap| Plain(gap).to_string()).collect();
-    framed(own, others.into_iter().chain([troubles]).chain((!gaps.is_empty()).then(|| gaps.join("\n"))))
+    let worst = worst(journey.worst.iter().map(|it| (Some(way(it.way)), it.at.name.as_str(), &it.entry)));
+    framed(
+        own,
+        others.into_iter().chain(worst).chain([troubles]).chain((!gaps.is_empty()).then(|| gaps.join("\n"))),
+    )
+}
+
+fn way(way: Option<Direction>) -> &'static str {
+    way.map_or("both", |way| if way == Direction::Out { "out" } else { "back" })
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.1}%", share * 100.0)
+}
+
+/// One row for each host and tunnel, with the worst of its readings. Each comes with its way and its node's name.
+fn worst<'a>(readings: impl Iterator<Item = (Option<&'a str>, &'a str, &'a Entry)>) -> Option<String> {
+    let (mut rows, mut places) = (Vec::new(), BTreeMap::new());
+    for (way, at, entry) in readings {
+        let place = *places.entry((at, &entry.tunnel)).or_insert_with(|| {
+            rows.push((way, at, entry, TunnelReading::default(), HostReading::default()));
+            rows.len() - 1
+        });
+        let (.., tunnel, host) = &mut rows[place];
+        match entry.event {
+            Event::TunnelReading { reading, .. } => *tunnel = tunnel.merge(reading),
+            Event::HostReading { reading, .. } => {
+                *host = HostReading { dropped: host.dropped.max(reading.dropped), ..host.merge(reading) };
+            }
+            _ => {}
+        }
+    }
+    let row = |(way, at, entry, tunnel, host): (Option<&str>, &str, &Entry, TunnelReading, HostReading)| {
+        let [delay, loss, load, full] = if entry.is_general() {
+            let wait = millis(Some(host.wait_ms.max(host.host_delay_ms)));
+            [format!("wait {wait}"), format!("{} dropped", host.dropped), "-".into(), "-".into()]
+        } else {
+            [
+                or_dash(tunnel.round_trip_ms.map(|ms| format!("round trip {}", millis(Some(ms))))),
+                format!("{:.2}%", tunnel.loss * 100.0),
+                mbit(Some(tunnel.mbit)),
+                or_dash(tunnel.fullness.map(percent)),
+            ]
+        };
+        [way.unwrap_or("-").into(), at.into(), about(entry, "the host"), delay, loss, load, full]
+    };
+    let headings = ["WAY", "AT", "ABOUT", "WORST DELAY", ">LOSS", ">LOAD", ">FULL"];
+    (!rows.is_empty()).then(|| table(headings, rows.into_iter().map(row)))
+}
+
+/// Joins the words for each trouble that a reading has.
+fn within<const N: usize>(lasted_s: f64, troubles: [(bool, String); N]) -> String {
+    let troubles = Vec::from_iter(troubles.into_iter().filter(|it| it.0).map(|it| it.1));
+    format!("within {}: {}", age(lasted_s.round().max(1.0)), troubles.join("; "))
 }
 
 fn path(path: &Path, dest: &str) -> String {
@@ -97,7 +159,6 @@ fn change(from: &[Path], to: &[Path], dest: &str) -> String {
 }
 
 fn event(event: &Event, dest: &str) -> String {
-    let percent = |share: &f64| format!("{:.1}%", share * 100.0);
     let capacity = |rate: &Option<f64>| rate.map_or("no known limit".into(), |_| mbit(*rate));
     match event {
         Event::Route { cause: None, traffic, from: Some(from), to: Some(to) }
@@ -135,7 +196,7 @@ fn event(event: &Event, dest: &str) -> String {
             let why = if to_ms > from_ms { ": a longer path, or a buffer that stays full" } else { "" };
             format!("delay{way} from {} to {}{why}", millis(Some(*from_ms)), millis(Some(*to_ms)))
         }
-        Event::Loss { from, to } => format!("loss from {} to {}", percent(from), percent(to)),
+        Event::Loss { from, to } => format!("loss from {} to {}", percent(*from), percent(*to)),
         Event::Queue { from_ms, to_ms } => {
             format!("queue from {} to {}", millis(Some(*from_ms)), millis(Some(*to_ms)))
         }
@@ -163,6 +224,26 @@ fn event(event: &Event, dest: &str) -> String {
         Event::HostDelay { ms } => {
             host_delay(*ms).unwrap_or_else(|| "packets no longer wait for a processor".into())
         }
+        &Event::TunnelReading { lasted_s, reading: it } => {
+            let [trip, excess] = [it.round_trip_ms, Some(it.excess_ms)].map(millis);
+            let full = or_dash(it.fullness.map(percent));
+            let troubles = [
+                (it.is_slow(), format!("a round trip of {trip}, and {excess} more than the least")),
+                (it.is_lossy(), format!("lost {} of {} packets", it.lost, it.packets.max(it.lost))),
+                (it.is_full(), format!("{full} full, at {}", mbit(Some(it.mbit)))),
+                (it.drained, "drained".into()),
+            ];
+            within(lasted_s, troubles)
+        }
+        &Event::HostReading { lasted_s, reading: it } => {
+            let wait = millis(Some(it.wait_ms.max(it.host_delay_ms)));
+            let troubles = [
+                (it.is_slow(), format!("packets waited up to {wait} for a processor")),
+                (it.dropped > 0, format!("packets dropped: {}", it.dropped)),
+                (it.drained, "drained".into()),
+            ];
+            within(lasted_s, troubles)
+        }
         Event::Started { version } => format!("started, at version {version}"),
         Event::Stopped => "stopped".into(),
         Event::ClockStep { by_s, .. } => format!("the clock was stepped by {by_s:+.0} s"),
@@ -172,6 +253,7 @@ fn event(event: &Event, dest: &str) -> String {
                 Class::Tunnels => "tunnels and this node",
                 Class::BusyRoutes => "routes with traffic",
                 Class::Overloads => "overloads",
+                Class::Readings | Class::Summaries => "readings",
                 Class::IdleRoutes => "routes without traffic",
             };
             match lasted_s {

@@ -17,6 +17,7 @@ mod grace;
 mod health;
 mod host_delay;
 mod liveness;
+mod observed;
 mod rest;
 mod sample;
 mod slew;
@@ -33,6 +34,7 @@ pub use health::FAILED;
 pub(crate) use health::{NEARLY_FAILED, hole_penalty};
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
+pub use observed::Observed;
 
 use self::capacity::{Capacity, LIGHT};
 use self::channel::{SegmentSender, Timing};
@@ -58,6 +60,7 @@ pub(crate) struct Link {
     pub drained: bool,
     pub capacity: Capacity,
     pub skew: Skew,
+    pub observed: Observed,
     nonce: u64,
     neighbour_nonce: u64,
     echo: Option<Echo>,
@@ -131,6 +134,7 @@ impl Link {
             // The rivals' costs read the tunnel's queue, which a pace would hide.
             capacity: Capacity::new(now, capacity, rival.is_some()),
             skew: Skew::default(),
+            observed: Observed::default(),
             nonce,
             neighbour_nonce: 0,
             echo: None,
@@ -189,6 +193,7 @@ impl Link {
             if let Some((sample, diagnosis)) =
                 epoch.hear_hello(hello, arrival.at, self.host.lateness, &mut self.capacity)
             {
+                self.observed.lost += sample.data.lost as u64;
                 let began = self.health.observe(arrival.at, sample, diagnosis);
                 if began.is_some() {
                     self.health.hear_own_loss(self.capacity.own_loss());
@@ -202,6 +207,7 @@ impl Link {
             }
             if let Some((rtt, outbound)) = epoch::round_trip(hello, arrival.at) {
                 let (base, jitter) = (epoch.delay.base().min(rtt), epoch.delay.jitter());
+                self.observed.hear_round_trip(rtt, base);
                 if !self.skew.sample(arrival.at, Exchange { outbound, rtt, base, jitter }, hello.clock) {
                     epoch.slew.clocks_were_unsound(arrival.at);
                 }

@@ -1,10 +1,10 @@
-//! Reads the router's state without changing it.
+//! Reads the router's state without changing how it routes.
 
 use super::Router;
 use crate::routes::margin;
 use crate::{
-    CandidateView, Counters, LinkId, LinkView, MapSnapshot, Metric, NextHopView, NodeId, PathId, Record,
-    RouteView, Span, Standing, Table, Time,
+    CandidateView, Counters, LinkId, LinkView, MapSnapshot, Metric, NextHopView, NodeId, Observed, PathId,
+    Record, RouteView, Span, Standing, Table, Time,
 };
 
 impl Router {
@@ -58,6 +58,11 @@ impl Router {
     /// If there is no such link.
     pub fn link_view(&self, now: Time, link: LinkId) -> LinkView {
         self.links[link.index()].as_ref().expect("the link exists").view(now)
+    }
+
+    /// The worst that the link has shown since the last call.
+    pub fn take_observed(&mut self, link: LinkId) -> Observed {
+        self.link_mut(link).map(|link| std::mem::take(&mut link.observed)).unwrap_or_default()
     }
 
     /// How long the link's byte budget needs to pay for so many bytes of control traffic. That is long only

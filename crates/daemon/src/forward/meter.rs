@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use neap_api::control::DataCounters;
-use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Time, Waited};
+use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Span, Time, Waited};
 use neap_packet::{Fate, Traffic};
 use neap_tunnel::Refused;
 
@@ -37,15 +37,26 @@ impl Counter {
 
 /// The sums of [`Waited`]. A reading may fall between them, and is then off by one batch.
 #[derive(Default)]
-pub struct Waits([AtomicU64; 3]);
+pub struct Waits {
+    sums: [AtomicU64; 3],
+    /// The longest mean wait of one read, in microseconds, since that was last taken.
+    longest: AtomicU64,
+}
 
 impl Waits {
     pub fn add(&self, Waited { packets, micros, overruns }: Waited) {
-        self.0.iter().zip([packets, micros, overruns]).for_each(|(sum, more)| bump(sum, more as usize));
+        if micros > self.longest.load(Relaxed).saturating_mul(packets) {
+            self.longest.fetch_max(micros / packets.max(1), Relaxed);
+        }
+        self.sums.iter().zip([packets, micros, overruns]).for_each(|(sum, more)| bump(sum, more as usize));
+    }
+
+    pub fn take_longest(&self) -> Span {
+        Span(self.longest.swap(0, Relaxed))
     }
 
     fn get(&self) -> Waited {
-        let [packets, micros, overruns] = self.0.each_ref().map(|sum| sum.load(Relaxed));
+        let [packets, micros, overruns] = self.sums.each_ref().map(|sum| sum.load(Relaxed));
         Waited { packets, micros, overruns }
     }
 }
@@ -202,6 +213,8 @@ impl Totals {
             piece_drops: self.piece_drops.load(Relaxed),
             send_drops: self.send_drops.load(Relaxed),
             device_errors: self.device_errors.load(Relaxed),
+            device_drops: self.device_drops.load(Relaxed),
+            lost_in_tunnels: self.lost_in_tunnels.load(Relaxed),
         }
     }
 }

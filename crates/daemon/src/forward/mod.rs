@@ -148,6 +148,12 @@ impl Plane {
         drops.overload
     }
 
+    /// Packets that the kernel has dropped at the TUN device of this name.
+    pub fn device_drops(&self, name: &str) -> u64 {
+        let drops = kernel_drops::at_device(name, self.totals.device_errors.load(Acquire));
+        self.totals.device_drops.fetch_max(drops, Release).max(drops)
+    }
+
     /// Whether everything that arrived before `time`, which is past, is counted or queued.
     pub fn has_read(&self, time: Time) -> bool {
         self.sockets.has_read(time)

@@ -1,10 +1,13 @@
 //! The history: what happened to this node's routes and tunnels, bounded, and kept over a restart.
 //!
+//! Events say what changed and when. Readings say how bad each period was, so an all-clear rests on those.
+//!
 //! The control thread only hands over [`Draft`]s, and never waits. A thread of its own completes and writes them, and
 //! each client's thread reads them. `journal/history.md` has the reasons.
 
 mod clock;
 mod draft;
+mod readings;
 mod recall;
 mod ring;
 mod servers;
@@ -26,6 +29,7 @@ use parking_lot::Mutex;
 use self::clock::Clock;
 pub(crate) use self::draft::{Draft, DraftPath, Subject};
 use self::draft::{EntryBuilder, SearchBudget};
+use self::readings::{Latest, Period, Summary};
 pub(crate) use self::recall::Present;
 use self::ring::Ring;
 pub(crate) use self::servers::Servers;
@@ -38,11 +42,16 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How often a disk that failed is tried again while nothing happens.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
 
-pub(crate) struct Archive(Mutex<Kept>);
+pub(crate) struct Archive {
+    kept: Mutex<Kept>,
+    /// The control thread takes this lock, so it is never held while a file is used.
+    latest: Mutex<Latest>,
+}
 
 struct Kept {
     rings: [Ring; Class::ALL.len()],
     clock: Clock,
+    summary: Summary,
 }
 
 impl Kept {
@@ -53,6 +62,33 @@ impl Kept {
             ring::push(&mut self.rings, Class::Tunnels as usize, &step);
         }
         &mut self.rings
+    }
+
+    fn keep(&mut self, class: Class, period: &Period) {
+        period.entries().for_each(|entry| ring::push(&mut self.rings, class as usize, entry));
+    }
+
+    /// The readings that overlap a time. Summaries stand in only where the periods themselves have made way.
+    fn readings(
+        &self,
+        unsaved: &[Period],
+        span @ [begins, ends]: [Timestamp; 2],
+    ) -> anyhow::Result<Vec<Entry>> {
+        let times = begins.checked_sub(readings::LONGEST).unwrap_or(Timestamp::MIN)..=ends;
+        let read = |class: Class, unsaved: &[Period], is_wanted: &dyn Fn(&Entry) -> bool| {
+            let mut found =
+                Vec::from_iter(unsaved.iter().flat_map(Period::entries).filter(|it| is_wanted(it)).cloned());
+            self.rings[class as usize]
+                .read_within(times.clone(), |it| found.extend(is_wanted(&it).then_some(it)))?;
+            anyhow::Ok(found)
+        };
+        let mut found = read(Class::Readings, unsaved, &|it| readings::overlaps(it, span))?;
+        let gaps = readings::unwatched(&found, span);
+        if !gaps.is_empty() {
+            let fills = |it: &Entry| gaps.iter().any(|&gap| readings::fills(it, gap));
+            found.extend(read(Class::Summaries, self.summary.0.as_slice(), &fills)?);
+        }
+        Ok(found)
     }
 }
 
@@ -66,7 +102,9 @@ impl Archive {
     pub fn new(state_dir: Option<&Path>, id: NodeId) -> Self {
         let dir = state_dir.map(|dir| dir.join(neap_config::history_dir(id)));
         let rings = Class::ALL.map(|class| Ring::new(dir.as_deref(), class));
-        Self(Kept { rings, clock: Clock::new(sys::now(), Timestamp::now()) }.into())
+        let kept =
+            Kept { rings, clock: Clock::new(sys::now(), Timestamp::now()), summary: Summary::default() };
+        Self { kept: kept.into(), latest: Mutex::default() }
     }
 
     pub fn writer(self: Arc<Self>, name: impl Fn(NodeId) -> String + Send + 'static) -> io::Result<Writer> {
@@ -76,8 +114,8 @@ impl Archive {
             loop {
                 match batches.recv_timeout(RETRY_EVERY) {
                     Ok(batch) => self.add(batch, EntryBuilder::new(&name, sys::now(), &mut budget)),
-                    Err(RecvTimeoutError::Timeout) => ring::save(self.0.lock().rings()),
-                    Err(RecvTimeoutError::Disconnected) => return,
+                    Err(RecvTimeoutError::Timeout) => self.save(&[]),
+                    Err(RecvTimeoutError::Disconnected) => return self.finish(),
                 }
             }
         })?;
@@ -87,29 +125,69 @@ impl Archive {
     fn add(&self, batch: Vec<Draft>, mut builder: EntryBuilder<'_>) {
         let entries: Vec<(Class, _)> =
             batch.iter().map(|draft| (draft.class, builder.entry(draft))).collect();
-        let mut kept = self.0.lock();
+        self.save(&entries);
+    }
+
+    fn save(&self, entries: &[(Class, Entry)]) {
+        let mut kept = self.kept.lock();
         let rings = kept.rings();
         entries.iter().for_each(|(class, entry)| ring::push(rings, *class as usize, entry));
-        ring::save(rings);
+        let closed = self.latest.lock().take_closed();
+        for period in closed {
+            kept.keep(Class::Readings, &period);
+            if let Some(summary) = kept.summary.add(period) {
+                kept.keep(Class::Summaries, &summary);
+            }
+        }
+        ring::save(&mut kept.rings);
+    }
+
+    /// Saves the period and the summary that are under way.
+    fn finish(&self) {
+        self.latest.lock().close();
+        self.save(&[]);
+        let mut kept = self.kept.lock();
+        if let Some(summary) = kept.summary.0.take() {
+            kept.keep(Class::Summaries, &summary);
+            ring::save(&mut kept.rings);
+        }
+    }
+
+    /// Takes the readings since the last call. It never waits for the disk.
+    pub fn note_readings(&self, host: Entry, tunnels: Vec<Entry>) {
+        let second = Period::new(host, tunnels);
+        self.latest.lock().note(second);
     }
 
     /// Whether any entry is about what the query names. So it may be, if the history cannot be read.
     pub fn mentions(&self, query: &Query) -> bool {
-        !matches!(self.read(query), Answer::History(it) if it.entries.iter().all(Entry::is_general))
+        !self
+            .select(|entry| query.admits(entry), None)
+            .is_ok_and(|(it, _)| it.entries.iter().all(Entry::is_general))
     }
 
     pub fn read(&self, query: &Query) -> Answer {
-        self.select(|entry| query.admits(entry)).map_or_else(Answer::refused, |(mut history, _)| {
-            history.earlier = query.limit.map_or(0, |limit| history.entries.len().saturating_sub(limit));
-            history.entries.drain(..history.earlier);
-            Answer::History(history)
-        })
+        let now = Timestamp::now();
+        let span @ [_, ends] = [query.since.unwrap_or(Timestamp::MIN), query.until.unwrap_or(now).min(now)];
+        self.select(|entry| query.admits(entry), Some(span)).map_or_else(
+            Answer::refused,
+            |(mut history, _)| {
+                history.earlier = query.limit.map_or(0, |limit| history.entries.len().saturating_sub(limit));
+                history.entries.drain(..history.earlier);
+                history.unwatched =
+                    readings::unwatched(&history.readings, [query.since.unwrap_or(ends), ends]);
+                history.readings = readings::worst(history.readings.iter().filter(|it| query.admits(it)));
+                Answer::History(history)
+            },
+        )
     }
 
     /// The earliest entries give way until the answer fits so many bytes.
     pub fn recall(&self, question: &Recall, present: &Present, most_bytes: usize) -> Answer {
-        let selected = self.select(|entry| recall::may_bear_on(&question.traffic, entry));
-        selected.map_or_else(Answer::refused, |(History { mut entries, .. }, whole_from)| {
+        let span = recall::span_of_readings(question, present);
+        let selected = self.select(|entry| recall::may_bear_on(&question.traffic, entry), span);
+        selected.map_or_else(Answer::refused, |(History { mut entries, readings, .. }, whole_from)| {
+            entries.extend(readings);
             entries.extend_from_slice(&present.left_out);
             entries.sort_by_key(|entry| entry.time);
             let mut recalled = recall::recall(entries, whole_from.unwrap_or(present.time), question, present);
@@ -122,24 +200,34 @@ impl Archive {
         })
     }
 
-    /// Also gives the time from which the history is whole, unless it has nothing about tunnels or this node.
-    fn select(&self, wanted: impl Fn(&Entry) -> bool) -> Result<(History, Option<Timestamp>), String> {
-        let kept = self.0.try_lock_for(PATIENCE);
+    /// Gives the events that are `wanted`, and all readings in the `span`. The second result is the time from which the
+    /// events are whole, unless there is none about tunnels or this node.
+    fn select(
+        &self,
+        wanted: impl Fn(&Entry) -> bool,
+        span: Option<[Timestamp; 2]>,
+    ) -> Result<(History, Option<Timestamp>), String> {
+        let kept = self.kept.try_lock_for(PATIENCE);
         let mut kept = kept.ok_or("the history is waiting for its disk, or for other readers; try again")?;
+        let unreadable = |error: anyhow::Error| format!("cannot read the history: {error:#}");
+        let latest = self.latest.lock().unsaved();
+        let readings =
+            span.map_or(Ok(Vec::new()), |span| kept.readings(&latest, span)).map_err(unreadable)?;
         let rings = kept.rings();
+        let (unsaved, rings) = (rings.iter().find_map(Ring::failure), &rings[..Class::EVENTS.len()]);
         let (mut entries, mut begins) = (Vec::new(), None);
-        for (class, ring) in Class::ALL.into_iter().zip(rings.iter()) {
+        for (class, ring) in Class::EVENTS.into_iter().zip(rings) {
             ring.read(|entry| {
                 // Each start is in this class, so the history begins where it does.
                 begins = begins.or((class == Class::Tunnels).then_some(entry.time));
                 entries.extend(wanted(&entry).then_some(entry));
             })
-            .map_err(|error| format!("cannot read the history: {error:#}"))?;
+            .map_err(unreadable)?;
         }
         entries.sort_by_key(|entry| entry.time);
         let whole_from =
             begins.map(|begins| rings.iter().filter_map(Ring::whole_from).fold(begins, Ord::max));
-        Ok((History { entries, earlier: 0, unsaved: rings.iter().find_map(Ring::failure) }, whole_from))
+        Ok((History { entries, earlier: 0, unsaved, readings, unwatched: Vec::new() }, whole_from))
     }
 }
 
@@ -156,5 +244,101 @@ impl Drop for Writer {
     fn drop(&mut self) {
         self.batches = None;
         let _ = self.ended.recv_timeout(FILE_PATIENCE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use neap_api::control::history::Event;
+    use neap_api::control::reading::{HostReading, TunnelReading};
+
+    use super::*;
+
+    const CALM: TunnelReading = TunnelReading {
+        round_trip_ms: Some(20.0),
+        excess_ms: 0.1,
+        packets: 100,
+        lost: 0,
+        loss: 0.0,
+        mbit: 1.0,
+        fullness: Some(0.1),
+        drained: false,
+    };
+
+    fn at(second: i64) -> Timestamp {
+        Timestamp::from_second(second).unwrap()
+    }
+
+    /// Runs a daemon's history over these seconds. `read` gives the reading of its one tunnel, if that carried anything.
+    fn run(
+        dir: &Path,
+        seconds: std::ops::Range<i64>,
+        read: impl Fn(i64) -> Option<TunnelReading>,
+    ) -> Archive {
+        let archive = Archive::new(Some(dir), NodeId(1));
+        for second in seconds {
+            let entry = |tunnel, event| Entry { time: at(second), tunnel, node: None, event };
+            let tunnel = |reading| entry(Some("a".into()), Event::TunnelReading { lasted_s: 1.0, reading });
+            let host = entry(None, Event::HostReading { lasted_s: 1.0, reading: HostReading::default() });
+            archive.note_readings(host, read(second).map(tunnel).into_iter().collect());
+            if second % 5 == 0 {
+                archive.save(&[]);
+            }
+        }
+        archive
+    }
+
+    /// The tunnel's worst figures, and the seconds that have no readings.
+    fn asked(archive: &Archive, since: i64, until: i64) -> (TunnelReading, Vec<[i64; 2]>) {
+        let query = Query { since: Some(at(since)), until: Some(at(until)), ..Query::default() };
+        let Answer::History(history) = archive.read(&query) else { panic!("it is refused") };
+        let worst = history.readings.iter().fold(TunnelReading::default(), |worst, it| match it.event {
+            Event::TunnelReading { reading, .. } => worst.merge(reading),
+            _ => worst,
+        });
+        (worst, history.unwatched.iter().map(|span| span.map(|it| it.as_second())).collect())
+    }
+
+    fn troubled(second: i64) -> Option<TunnelReading> {
+        Some(match second {
+            105 => TunnelReading { round_trip_ms: Some(320.0), excess_ms: 300.0, ..CALM },
+            205 => TunnelReading { lost: 5, ..CALM },
+            305 | 1998 => TunnelReading { fullness: Some(0.99), ..CALM },
+            _ => CALM,
+        })
+    }
+
+    #[test]
+    fn one_bad_second_shows_for_its_own_time_alone_and_even_before_it_is_saved() {
+        let dir = tempfile::tempdir().unwrap();
+        let archive = run(dir.path(), 0..2000, troubled);
+        let (worst, unwatched) = asked(&archive, 0, 1000);
+        assert_eq!((worst.round_trip_ms, worst.loss, worst.fullness), (Some(320.0), 0.005, Some(0.99)));
+        assert!(unwatched.is_empty() && worst.is_slow() && worst.is_lossy() && worst.is_full());
+        assert!(!asked(&archive, 111, 199).0.is_trouble());
+        assert!(asked(&archive, 105, 105).0.is_slow() && asked(&archive, 1995, 2000).0.is_full());
+    }
+
+    #[test]
+    fn summaries_stand_in_for_periods_that_have_made_way_and_a_time_with_neither_is_named() {
+        let dir = tempfile::tempdir().unwrap();
+        run(dir.path(), 0..1000, troubled).finish();
+        let archive = run(dir.path(), 1100..2000, troubled);
+        assert_eq!(asked(&archive, 900, 1200), (TunnelReading { packets: 1000, ..CALM }, vec![[1000, 1100]]));
+        std::fs::remove_file(dir.path().join("history-1/readings.jsonl")).unwrap();
+        let (worst, unwatched) = asked(&archive, 100, 1900);
+        assert_eq!((worst.excess_ms, worst.loss, unwatched), (300.0, 0.005, vec![[1000, 1100]]));
+        std::fs::remove_file(dir.path().join("history-1/summaries.jsonl")).unwrap();
+        assert_eq!(asked(&archive, 100, 200).1, [[100, 200]]);
+    }
+
+    #[test]
+    fn a_day_at_rest_is_watched_throughout_in_a_few_kilobytes() {
+        let dir = tempfile::tempdir().unwrap();
+        let archive = run(dir.path(), 0..86_400, |second| troubled(second).filter(|_| second == 305));
+        let (worst, unwatched) = asked(&archive, 0, 86_400);
+        assert!(worst.is_full() && unwatched.is_empty() && !asked(&archive, 320, 86_400).0.is_trouble());
+        let files = std::fs::read_dir(dir.path().join("history-1")).unwrap();
+        assert!(files.map(|it| it.unwrap().metadata().unwrap().len()).sum::<u64>() < 25_000);
     }
 }

@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::ops::RangeInclusive;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -80,7 +81,8 @@ fn write_line(lines: &mut VecDeque<u8>, entry: &Entry) {
 
 impl Ring {
     pub fn new(dir: Option<&Path>, class: Class) -> Self {
-        let name = ["tunnels", "busy-routes", "idle-routes", "overloads"][class as usize];
+        let names = ["tunnels", "busy-routes", "idle-routes", "overloads", "readings", "summaries"];
+        let name = names[class as usize];
         let files = dir.map(|dir| ["1.jsonl", "jsonl"].map(|ending| dir.join(format!("{name}.{ending}"))));
         let failure = files.is_none().then(|| "the configuration has no state_dir".into());
         Self {
@@ -148,10 +150,22 @@ impl Ring {
     }
 
     /// Skips a line that a power cut tore, or that a later version wrote.
-    pub fn read(&self, mut visit: impl FnMut(Entry)) -> anyhow::Result<()> {
+    pub fn read(&self, visit: impl FnMut(Entry)) -> anyhow::Result<()> {
+        self.read_within(Timestamp::MIN..=Timestamp::MAX, visit)
+    }
+
+    /// The same, but it saves decoding the entries of other times.
+    pub fn read_within(
+        &self,
+        times: RangeInclusive<Timestamp>,
+        mut visit: impl FnMut(Entry),
+    ) -> anyhow::Result<()> {
         let mut read = |lines: &mut dyn BufRead| {
             lines.split(b'\n').try_for_each(|line| {
-                serde_json::from_slice(&line?).into_iter().for_each(&mut visit);
+                let line = line?;
+                if leading_time(&line).is_none_or(|time| times.contains(&time)) {
+                    serde_json::from_slice(&line).into_iter().for_each(&mut visit);
+                }
                 io::Result::Ok(())
             })
         };
@@ -163,6 +177,11 @@ impl Ring {
         let (front, back) = self.unsaved.as_slices();
         Ok(read(&mut front.chain(back))?)
     }
+}
+
+fn leading_time(line: &[u8]) -> Option<Timestamp> {
+    let text = line.strip_prefix(br#"{"time":""#)?.split(|&byte| byte == b'"').next()?;
+    str::from_utf8(text).ok()?.parse().ok()
 }
 
 fn first_time(lines: impl BufRead) -> Option<Timestamp> {

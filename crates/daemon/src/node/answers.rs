@@ -86,6 +86,7 @@ impl Node {
         let control = self.plane.sockets.control_sent.get();
         let mut data = self.plane.totals.read();
         data.overload_drops += self.plane.socket_drops();
+        data.device_drops = self.plane.device_drops(&self.config.device);
         let flows = self.plane.traffic.flows(now);
         let detours = self.routed.iter().filter_map(|&node| table.detours(node));
         let faults = self.kernel.faults.lock().clone();

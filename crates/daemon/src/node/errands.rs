@@ -101,9 +101,9 @@ impl Node {
             let Poll::Ready(reply) = self.router.poll_errand(now, id) else { return true };
             let _ = client.send(match reply.and_then(|reply| serde_json::from_slice(&reply).ok()) {
                 Some(answer) => Answer::Relayed(answer),
-                None if self.router.metric(id.node).is_finite() => Answer::refused(
-                    "no answer; it or a node on the way runs an older release, or it is asked too much",
-                ),
+                None if self.router.metric(id.node).is_finite() => {
+                    Answer::refused("no answer; it is asked too much, or the way to it loses packets")
+                }
                 None => Answer::refused("it is unreachable"),
             });
             false
@@ -124,6 +124,7 @@ impl Node {
         let is_rate = |mbit: f64| mbit > 0.0 && mbit <= 1e6;
         let (asker, answer) = match errand {
             Errand::Recall(recall) => {
+                self.read_gauges(now);
                 let present = self.present(now, &recall.traffic);
                 let Err(error) = self.errands.recalls.try_send((recall, present, asker)) else { return };
                 let (mpsc::TrySendError::Full(job) | mpsc::TrySendError::Disconnected(job)) = error;
@@ -165,8 +166,6 @@ impl Node {
             time: jiff::Timestamp::now(),
             has_just_changed: self.recorder.holds_change_for(traffic),
             left_out: self.recorder.left_out(),
-            lasting: self.recorder.lasting(&self.peers, &self.router),
-            undecided: self.recorder.undecided(&self.peers),
             ..Present::default()
         };
         if let Traffic::ToPrefix(address) = *traffic {

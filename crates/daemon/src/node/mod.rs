@@ -11,6 +11,7 @@ mod endpoints;
 mod errands;
 mod event_log;
 mod flows;
+mod gauges;
 mod handshakes;
 mod heirs;
 mod links;
@@ -234,6 +235,7 @@ impl Node {
         }
         let _ = self.bequest().write(&self.notes.bequest);
         self.remember_anycast(true);
+        self.read_gauges(sys::now());
         let (recorder, context) = self.recording(sys::now());
         recorder.stop(context);
         self.save_last();
@@ -304,6 +306,7 @@ impl Node {
         self.log.flush(now, self.plane.totals.guard_drops.load(Relaxed));
         let (recorder, context) = self.recording(now);
         recorder.tend(context);
+        self.tend_gauges(now);
         for (request, reply) in questions {
             self.answer(now, request, reply);
         }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use jiff::Timestamp;
 use neap_api::control::history::{Event, Sender};
+use neap_api::control::reading::FULL;
 use neap_api::units::MBIT;
 use neap_core::{LinkId, NodeId, Rate, Span, Time, Usage};
 
@@ -14,8 +15,6 @@ use super::recorder::{Context, rounded};
 
 /// Detours can end an overload within a second, so tunnels are looked at more often than for steps.
 const LOOK_EVERY: Span = Span::millis(200);
-/// From about this share of its capacity, a tunnel's owner asks traffic to leave.
-const FULL: f64 = 0.92;
 /// An overload is watched for this long before it is told, as the senders' rates are those of the last second.
 const WATCHED_FOR: Span = Span::secs(1);
 /// It is told again this often, since its senders change, and at once if it has grown by this factor.

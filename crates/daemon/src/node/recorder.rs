@@ -2,7 +2,7 @@
 //!
 //! A rate limit for each [`Class`] bounds the work, and keeps a storm from pushing out what came before it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -15,8 +15,9 @@ use neap_core::{Cause, Condition, Event, LinkId, MapSnapshot, NextHopView, NodeI
 use neap_packet::{PrefixTable, RateLimit};
 use neap_sys as sys;
 
+use super::gauges::Gauges;
 use super::overloads::Overloads;
-use super::peers::{Peer, Peers};
+use super::peers::Peers;
 use super::steps::{DelayLevel, Level, QueueLevel, Step, Threshold, Wait};
 use crate::forward::Plane;
 use crate::history::{Draft, DraftPath, Servers, Subject, Writer};
@@ -93,7 +94,7 @@ fn queue_step(Step { from, to, .. }: Step) -> entry::Event {
 
 pub struct Recorder {
     writer: Writer,
-    allowances: [Allowance; Class::ALL.len()],
+    allowances: [Allowance; Class::EVENTS.len()],
     started: Time,
     while_starting: RateLimit,
     /// Each with the time at which it is handed over.
@@ -106,6 +107,7 @@ pub struct Recorder {
     /// Each peer's serial number and name at the last look.
     names: BTreeMap<LinkId, (u64, String)>,
     pub servers: Servers,
+    pub gauges: Gauges,
     overloads: Overloads,
     /// The host's count of drops at its last entry, when it was first seen to have grown, and when the next may be made.
     host_drops: u64,
@@ -119,14 +121,14 @@ pub struct Recorder {
     next_count: Time,
 }
 
-fn named(router: &Router, node: NodeId) -> Named {
+pub fn named(router: &Router, node: NodeId) -> Named {
     Named {
         id: node.0,
         name: router.record(node).map_or_else(|| format!("node {node}"), |it| it.name.clone()),
     }
 }
 
-fn wall_clock() -> Timestamp {
+pub fn wall_clock() -> Timestamp {
     Timestamp::from_millisecond(sys::unix_time().as_millis() as i64).unwrap_or(Timestamp::MAX)
 }
 
@@ -158,7 +160,7 @@ impl Recorder {
     pub fn new(now: Time, router: &Router, writer: Writer) -> Self {
         let mut recorder = Self {
             writer,
-            allowances: Class::ALL.map(|_| Allowance { limit: LIMIT, left_out: None }),
+            allowances: Class::EVENTS.map(|_| Allowance { limit: LIMIT, left_out: None }),
             started: now,
             while_starting: WHILE_STARTING,
             drafts: VecDeque::new(),
@@ -167,6 +169,7 @@ impl Recorder {
             tunnels: BTreeMap::new(),
             names: BTreeMap::new(),
             servers: Servers::default(),
+            gauges: Gauges::new(now),
             overloads: Overloads::default(),
             host_drops: 0,
             dropping_since: None,
@@ -211,28 +214,25 @@ impl Recorder {
         self.note_tunnel_at(wall_clock(), context, (link, neighbour), event);
     }
 
-    /// Says whether the entry was made.
     fn note_tunnel_at(
         &mut self,
         time: Timestamp,
         context: Context<'_>,
         (link, neighbour): (LinkId, Option<NodeId>),
         event: entry::Event,
-    ) -> bool {
+    ) {
         let class = match event {
             entry::Event::Overload { .. }
             | entry::Event::OverloadOver { .. }
             | entry::Event::Queue { .. } => Class::Overloads,
             _ => Class::Tunnels,
         };
-        let is_allowed = self.allow(context.now, class);
-        if is_allowed {
+        if self.allow(context.now, class) {
             let draft = self.draft(class, neighbour, Subject::Complete(event));
             let tunnel = Some(context.peers.get(link).name.clone());
             // The neighbour's name may still be on its way.
             self.drafts.push_back((context.now + MAP_LAG, Draft { time, tunnel, ..draft }));
         }
-        is_allowed
     }
 
     /// Notes which of these prefixes another node now serves. One that is new, and that a single node announces,
@@ -410,47 +410,7 @@ impl Recorder {
             let it = self.allowances[of as usize].left_out?;
             Some(entry::Entry { time: it.0[0], tunnel: None, node: None, event: left_out(of, it) })
         };
-        Class::ALL.into_iter().filter_map(count).collect()
-    }
-
-    /// The tunnels that have a new queue or a longer path, and since when, until the history has which.
-    pub fn undecided(&self, peers: &Peers) -> Vec<(String, Timestamp)> {
-        let of_peer = |(link, peer): (LinkId, &Peer)| {
-            let tunnel = self.tunnels.get(&link).filter(|it| it.serial == peer.serial)?;
-            Some((peer.name.clone(), tunnel.queue.undecided_since()?))
-        };
-        let drafted = self.drafts.iter().filter_map(|(_, draft)| match &draft.subject {
-            Subject::Complete(it @ (entry::Event::Queue { .. } | entry::Event::Delay { .. }))
-                if it.is_trouble() =>
-            {
-                Some((draft.tunnel.clone()?, draft.time))
-            }
-            _ => None,
-        });
-        peers.iter().filter_map(of_peer).chain(drafted).collect()
-    }
-
-    /// Each tunnel's present loss and queue, as steps from that level. It leaves out those whose entries are on their way.
-    pub fn lasting(&self, peers: &Peers, router: &Router) -> Vec<entry::Entry> {
-        let drafted = BTreeSet::from_iter(self.drafts.iter().filter_map(|it| it.1.tunnel.as_ref()));
-        let mut entries = Vec::new();
-        for (link, peer) in peers.iter().filter(|it| !drafted.contains(&it.1.name)) {
-            let Some(tunnel) = self.tunnels.get(&link).filter(|it| it.serial == peer.serial) else {
-                continue;
-            };
-            let (loss, queue) = (tunnel.loss.level(), tunnel.queue.level());
-            let events = [
-                entry::Event::Loss { from: loss, to: loss },
-                entry::Event::Queue { from_ms: queue, to_ms: queue },
-            ];
-            entries.extend(events.into_iter().filter(entry::Event::is_trouble).map(|event| entry::Entry {
-                time: self.time,
-                tunnel: Some(peer.name.clone()),
-                node: router.last_neighbour(link).map(|id| named(router, id)),
-                event,
-            }));
-        }
-        entries
+        Class::EVENTS.into_iter().filter_map(count).collect()
     }
 
     pub fn stop(&mut self, context: Context<'_>) {
@@ -526,7 +486,8 @@ impl Recorder {
             for wait in tunnel.queue.read(self.time, view.queue.as_secs() * 1e3, distance, QUEUE_MS) {
                 match wait {
                     Wait::Queue(step) => steps.push((step.began, queue_step(step))),
-                    Wait::LongerPath(step) if DELAY_MS.parts(step.from, step.to) => tunnel.delay.expect(step),
+                    // The watch on the distance tells of it.
+                    Wait::LongerPath(step) if DELAY_MS.parts(step.from, step.to) => {}
                     // It makes no step in the delay, but was enough to count as a queue.
                     Wait::LongerPath(step) => steps.push((step.began, delay(None, step))),
                 }
@@ -544,16 +505,7 @@ impl Recorder {
                 steps.push((began, entry::Event::Capacity { from_mbit, to_mbit }));
             }
             for (began, event) in steps {
-                if self.note_tunnel_at(began, context, (link, view.neighbour), event.clone()) {
-                    continue;
-                }
-                // A trouble that lasts would stay untold for good, so its step is taken again.
-                let tunnel = self.tunnels.get_mut(&link).expect("it has just been looked at");
-                match event {
-                    entry::Event::Loss { from, .. } => tunnel.loss = Level::new(from),
-                    entry::Event::Queue { from_ms, .. } => tunnel.queue.take_back(from_ms),
-                    _ => {}
-                }
+                self.note_tunnel_at(began, context, (link, view.neighbour), event);
             }
         }
     }
@@ -612,7 +564,7 @@ impl Recorder {
         let later = |(_, draft)| Draft { later: Some(self.map.clone()), ..draft };
         let mut batch: Vec<_> = self.drafts.drain(..due).map(later).collect();
         let entries = batch.len();
-        let counted = Class::ALL.into_iter().filter(|_| now >= self.next_count);
+        let counted = Class::EVENTS.into_iter().filter(|_| now >= self.next_count);
         let counts: Vec<_> =
             counted.filter_map(|of| Some((of, self.allowances[of as usize].left_out.take()?))).collect();
         for &(of, count) in &counts {

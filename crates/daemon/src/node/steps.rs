@@ -1,4 +1,4 @@
-//! Tells a step in a measurement from its noise.
+//! Tells a step in a measurement from its noise. What is too brief or too slight for a step shows in the readings.
 
 use jiff::Timestamp;
 use neap_api::control::history::Direction;
@@ -48,10 +48,6 @@ impl Level {
         Self { level, away: Vec::new() }
     }
 
-    pub fn level(&self) -> f64 {
-        self.level
-    }
-
     pub fn is_steady(&self) -> bool {
         self.away.is_empty()
     }
@@ -84,17 +80,11 @@ pub struct DelayLevel {
     ways: [f64; 2],
     /// A step, and for how many more readings it waits.
     pending: Option<(Step, u8)>,
-    /// A rise that has been seen as a queue before. It counts even if the distance has it for one reading only.
-    risen: Option<Step>,
 }
 
 impl DelayLevel {
     pub fn new(distance: f64) -> Self {
-        Self { distance: Level::new(distance), ways: [distance; 2], pending: None, risen: None }
-    }
-
-    pub fn expect(&mut self, rise: Step) {
-        self.risen = Some(rise);
+        Self { distance: Level::new(distance), ways: [distance; 2], pending: None }
     }
 
     /// Gives one step if both directions took it alike, and otherwise one for each that moved.
@@ -113,12 +103,7 @@ impl DelayLevel {
                 if self.pending.is_none() && self.distance.is_steady() {
                     self.ways = ways;
                 }
-                let risen = self.risen.take_if(|_| self.distance.is_steady());
-                let is_over = |rise: &Step| rise.to > distance && threshold.parts(rise.to, distance);
-                let Some(rise) = risen.filter(is_over).filter(|_| self.pending.is_none()) else {
-                    return Vec::new();
-                };
-                vec![(None, rise), (None, Step { began: time, from: rise.to, to: distance })]
+                Vec::new()
             }
             // A step that is already over is told at once.
             Some((step, _)) if threshold.parts(step.to, distance) => vec![(None, step)],
@@ -205,27 +190,13 @@ impl QueueLevel {
         self.held.replace((rise, RISE_READINGS)).map(|it| Wait::Queue(it.0))
     }
 
-    /// As far as it has been told.
-    pub fn level(&self) -> f64 {
-        self.held.map_or(self.queue.level, |(rise, _)| rise.from)
-    }
-
     pub fn release(&mut self) -> Option<Step> {
         self.held.take().map(|it| it.0)
-    }
-
-    /// Goes back to the level before a step that could not be told.
-    pub fn take_back(&mut self, level: f64) {
-        self.queue = Level::new(level);
     }
 
     /// When the path grew longer, if it has just done so.
     pub fn lengthened_since(&self) -> Option<Timestamp> {
         self.lengthened.map(|it| it.0)
-    }
-
-    pub fn undecided_since(&self) -> Option<Timestamp> {
-        self.held.map(|it| it.0.began).or(self.lengthened_since())
     }
 }
 
@@ -293,18 +264,6 @@ mod tests {
         let late = [[35.0, 35.0], [77.5, 77.5], [77.5, 77.5], [35.0, 120.0]];
         assert_eq!(told(&late), [(Some(Direction::Back), 35.0, 120.0)]);
         assert_eq!(told(&[[35.0, 35.0], [60.0, 10.0]]), []);
-    }
-
-    #[test]
-    fn a_rise_that_was_seen_as_a_queue_is_told_once_however_briefly_the_distance_has_it() {
-        for readings in 1..6 {
-            let mut level = DelayLevel::new(5.0);
-            level.expect(Step { began: Timestamp::UNIX_EPOCH, from: 5.0, to: 55.0 });
-            let distances = std::iter::repeat_n(55.0, readings).chain([5.0; 8]);
-            let steps =
-                distances.flat_map(|it| level.read(Timestamp::UNIX_EPOCH, it, None, Threshold(1.0, 0.2)));
-            assert_eq!(Vec::from_iter(steps.map(|(_, it)| [it.from, it.to])), [[5.0, 55.0], [55.0, 5.0]]);
-        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ use std::time::Duration;
 use jiff::{SignedDuration, Timestamp};
 use neap_api::control::history::Direction::{self, Back, Out};
 use neap_api::control::history::Event;
+use neap_api::control::reading::TunnelReading;
 use neap_cli::history::journey::{Journey, Sighting};
 use neap_core::{Condition, DownReason};
 use nix::sys::signal::Signal;
@@ -340,4 +341,58 @@ fn the_path_under_a_tunnel_grows_longer() {
     let is_queue = |it: &Sighting| matches!(it.entry.event, Event::Queue { to_ms: 30.0.., .. });
     let Journey { along, .. } = game.journey(&format!("--since {}", game.since));
     assert!(!along.iter().any(|it| it.entry.tunnel.as_deref() == Some("far4") && is_queue(it)), "{along:?}");
+}
+
+fn reads(is_it: fn(&TunnelReading) -> bool) -> impl Fn(&Event) -> bool {
+    move |event| matches!(event, Event::TunnelReading { reading, .. } if is_it(reading))
+}
+
+#[test]
+fn a_spike_and_a_loss_that_make_no_step_show_in_the_readings() {
+    let _together = together();
+    let mut world = World::new(4, &CHAIN[..2]);
+    CHAIN[..2].iter().for_each(|&(a, b)| world.plug(a, b));
+    let delay_ms = world.plug_delayed(3, 4, 1);
+    (1..=4).for_each(|node| world.start(node));
+    world.converge();
+    let game = Game::start(&world, SERVER);
+    world.firewall(2, "input", "iifname to1 numgen inc mod 200 == 0 drop");
+    delay_ms.store(60, Relaxed);
+    thread::sleep(Duration::from_millis(800));
+    delay_ms.store(1, Relaxed);
+    game.blames((3, Some("far4")), Some(Out), "a round trip of", reads(|it| it.excess_ms > 100.0));
+    game.blames((1, Some("to2")), Some(Out), " packets", reads(|it| (0.001..0.01).contains(&it.loss)));
+    assert!(world.counters(1).lost_in_tunnels > 0);
+    assert!(game.ask("").contains("WORST DELAY"));
+}
+
+#[test]
+fn bulk_fills_a_tunnel() {
+    let _together = together();
+    let world = World::running(4, &CHAIN[..3]);
+    world.run(2, "tc qdisc add dev to3 root tbf rate 10mbit burst 4kb latency 50ms");
+    let game = Game { narrow: Some((2, Some("to3"))), ..Game::start(&world, SERVER) };
+    let _bulk = world.iperf3(2, 3, "10.9.0.3", 5201, "-P 4 -t 90");
+    game.blames((2, Some("to3")), Some(Out), "% full, at", reads(TunnelReading::is_full));
+}
+
+#[test]
+fn the_ingress_stalls_and_its_device_overflows() {
+    let _together = together();
+    let world = World::running(4, &CHAIN[..3]);
+    let game = Game::start(&world, SERVER);
+    world.run(1, "ip link set neap0 txqueuelen 10");
+    let dropped = || {
+        let shown: serde_json::Value =
+            serde_json::from_str(&world.run(1, "ip -s -j link show neap0")).unwrap();
+        shown[0]["stats64"]["tx"]["dropped"].as_u64().unwrap()
+    };
+    world.pause(1);
+    world.run(1, &format!("bash -c 'for _ in {{1..100}}; do echo > /dev/udp/{SERVER}/9; done'"));
+    let lost = dropped();
+    world.signal(1, Signal::SIGCONT);
+    let counted = world.counters(1).device_drops;
+    assert!(lost >= 90 && (lost..=dropped()).contains(&counted), "{counted} of {lost}");
+    let is_told = |it: &Event| matches!(it, Event::HostReading { reading, .. } if reading.dropped >= 90);
+    game.blames((1, None), None, "packets dropped: ", is_told);
 }

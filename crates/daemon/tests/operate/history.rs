@@ -231,18 +231,22 @@ fn a_disk_that_hangs_harms_no_routing_and_holds_up_no_stop() {
 }
 
 #[test]
-fn the_last_releases_files_open_whole() {
+fn every_releases_files_open_whole_and_give_no_all_clear_for_their_time() {
     let _together = together();
-    let (released, mut lines) =
-        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/723cb1e/history-1"), Vec::new());
-    for file in fs::read_dir(released).unwrap() {
-        let text = fs::read_to_string(file.unwrap().path()).unwrap();
-        lines.extend(text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    for release in ["723cb1e", "0d14617", "6485eab"] {
+        let released = format!("{}/tests/released/{release}/history-1", env!("CARGO_MANIFEST_DIR"));
+        let mut lines = Vec::new();
+        for file in fs::read_dir(&released).unwrap() {
+            let text = fs::read_to_string(file.unwrap().path()).unwrap();
+            lines.extend(text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+        }
+        let world = network(2, &[(1, 2)], |world| {
+            format!("cp {released:?}/* {:?}", world.path(1, "state").join("history-1"))
+        });
+        let told: Value = serde_json::from_str(&world.neap(1, "history --json")).unwrap();
+        assert!(lines.iter().all(|line| told["entries"].as_array().unwrap().contains(line)), "{told}");
+        let then = lines[0]["time"].as_str().unwrap();
+        let answer = world.neap(1, &format!("history node2 --since {then} --until {then}"));
+        assert!(answer.contains("node1 has no readings"), "{answer}");
     }
-    let world = network(2, &[(1, 2)], |world| {
-        format!("cp {released:?}/* {:?}", world.path(1, "state").join("history-1"))
-    });
-    let told: Value = serde_json::from_str(&world.neap(1, "history --json")).unwrap();
-    assert_eq!(lines.len(), 10);
-    assert!(lines.iter().all(|line| told["entries"].as_array().unwrap().contains(line)), "{told}");
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use jiff::{SignedDuration, Timestamp};
 use neap_api::control::errand::{Recall, Traffic};
-use neap_api::control::history::{Class, Entry, Event, LEAST_LOSS, LEAST_QUEUE_MS};
+use neap_api::control::history::{Class, Entry, Event};
 
 use super::{Parts, Present, USUAL_AFTER, is_start, route};
 
@@ -19,13 +19,6 @@ fn utc(time: Timestamp) -> String {
 
 fn leaves_out(entry: &Entry, classes: [Class; 2]) -> bool {
     matches!(entry.event, Event::LeftOut { of, .. } if classes.contains(&of))
-}
-
-/// When the last of the entries was that this one counts.
-fn end(entry: &Entry) -> Timestamp {
-    let Event::LeftOut { lasted_s: Some(seconds), .. } = entry.event else { return entry.time };
-    let lasted = SignedDuration::try_from_secs_f64(seconds).ok();
-    lasted.and_then(|it| entry.time.checked_add(it).ok()).unwrap_or(Timestamp::MAX)
 }
 
 fn seconds(from: Timestamp, to: Timestamp) -> f64 {
@@ -53,28 +46,6 @@ fn later_step<'a>(parts: &Parts<'a>, begins: Timestamp, ends: Timestamp) -> Opti
         stepped_by(it).is_none() && seconds(it.time, begins).max(seconds(ends, it.time)) <= reach
     };
     steps().next().filter(|_| parts.all().any(is_near)).map(|it| it.0)
-}
-
-/// After a step back, entries by the two clocks are mingled. If one of them is a trouble, their order no longer shows
-/// whether that lasts, for the rest of the run.
-fn mingling_step<'a>(parts: &Parts<'a>, begins: Timestamp) -> Option<&'a Entry> {
-    let earlier = || parts.all().filter(|it| it.time <= begins);
-    let started = earlier().rfind(|it| is_start(it)).map_or(Timestamp::MIN, |it| it.time);
-    earlier().find(|step| {
-        let Some(back) = stepped_by(step).map(|by| -by).filter(|&back| seconds(step.time, started) <= back)
-        else {
-            return false;
-        };
-        let is_mingled =
-            |it: &&Entry| stepped_by(it).is_none() && (0.0..=back).contains(&seconds(step.time, it.time));
-        let mingled = || earlier().filter(is_mingled);
-        mingled().nth(1).is_some() && mingled().any(|it| it.event.is_trouble() && !is_start(it))
-    })
-}
-
-/// The releases before 0.3 left no sign of what a full disk lost, or of a peer's new name.
-fn marks_no_losses(entry: &Entry) -> bool {
-    matches!(&entry.event, Event::Started { version } if version.starts_with("0.2."))
 }
 
 /// The start after a run whose last entries may be missing and may have been about the time. That is any run without an
@@ -117,15 +88,13 @@ pub(super) fn gaps(
         gaps.push(format!("has no history from before {}", utc(whole_from)));
     }
     let step = parts.all().find(|it| misplaces(it, begins, ends));
-    if let Some(step) =
-        step.or_else(|| later_step(parts, begins, ends)).or_else(|| mingling_step(parts, begins))
-    {
+    if let Some(step) = step.or_else(|| later_step(parts, begins, ends)) {
         gaps.push(format!("has entries at wrong times, as its clock was stepped at {}", utc(step.time)));
     }
     if present.has_just_changed {
         gaps.push("has just changed the traffic's way, and has yet to record that; ask again".into());
     }
-    let is_recent = |it: &&Entry| parts.since.duration_since(end(it)) < LEFT_OUT_HIDES;
+    let is_recent = |it: &&Entry| parts.since.duration_since(it.end()) < LEFT_OUT_HIDES;
     let around = || parts.leading_up().filter(is_recent).chain(parts.during);
     let is_route_left_out = |it: &Entry| leaves_out(it, [Class::BusyRoutes, Class::IdleRoutes]);
     if let Traffic::ToPrefix(address) = question.traffic {
@@ -150,26 +119,8 @@ pub(super) fn gaps(
         ));
     }
     let hides_trouble = |it: &&Entry| leaves_out(it, [Class::Tunnels, Class::Overloads]);
-    // An entry that came too fast is made again while its trouble lasts. One that the disk lost is not.
-    let was_lost = |it: &&Entry| matches!(it.event, Event::LeftOut { lasted_s: Some(_), .. });
     if around().any(|it| hides_trouble(&it)) {
         gaps.push("left out entries about that time, as they came too fast or its disk failed".into());
-    } else if let Some(lost) = parts.leading_up().filter(hides_trouble).find(was_lost) {
-        gaps.push(format!(
-            "cannot tell of troubles that began before {} and lasted, as its disk lost entries of that run",
-            utc(end(lost))
-        ));
-    }
-    let starts = || parts.all().filter(|it| is_start(it));
-    let running = starts().rfind(|it| it.time <= begins);
-    if running
-        .into_iter()
-        .chain(starts().filter(|it| begins < it.time && it.time <= ends))
-        .any(marks_no_losses)
-    {
-        gaps.push("ran an older release then, whose history does not show what it lacks".into());
-    } else if running.is_none() && begins >= whole_from && starts().next().is_some() {
-        gaps.push("may have run an older release then, whose history does not show what it lacks".into());
     }
     if !matches!(question.traffic, Traffic::Entering(_) | Traffic::Passing(_)) {
         return gaps;
@@ -194,25 +145,13 @@ pub(super) fn gaps(
     gaps
 }
 
-/// The tunnels that had a loss or a queue at the time, of which the entry has rolled out of the files. The next entry on
-/// the matter shows that, or else the `present` does.
-pub(super) fn outlasted<'a>(
-    parts: &Parts<'a>,
-    present: &'a Present,
-    whole_from: Timestamp,
-) -> Vec<&'a Entry> {
-    let has_rolled = parts.before.iter().rfind(|it| is_start(it)).is_none_or(|it| it.time < whole_from);
-    let mut seen = BTreeSet::new();
-    let mut is_first_and_troubled = |entry: &'a Entry| {
-        let (matter, was_trouble) = match entry.event {
-            Event::Loss { from, .. } => ("loss", from >= LEAST_LOSS),
-            Event::Queue { from_ms, .. } => ("queue", from_ms >= LEAST_QUEUE_MS),
-            _ => return false,
-        };
-        seen.insert((parts.names.of(entry), matter)) && was_trouble
-    };
-    parts.leading_up().for_each(|it| _ = is_first_and_troubled(it));
-    let later = parts.during.iter().chain(parts.after).chain(&present.lasting);
-    let rest_of_run = later.take_while(|it| has_rolled && !is_start(it));
-    rest_of_run.filter(|it| is_first_and_troubled(it)).collect()
+/// The words for the parts of the time that have no readings, if there are any.
+pub(super) fn unwatched(readings: &[Entry], question: &Recall) -> Option<String> {
+    let ends = question.until.unwrap_or(question.now).min(question.now);
+    let spans = crate::history::readings::unwatched(readings, [question.since.unwrap_or(ends), ends]);
+    let (from, to) = (utc(spans.first()?[0]), utc(spans.last()?[1]));
+    let time = if spans.len() == 1 { "the time" } else { "parts of the time" };
+    Some(format!(
+        "has no readings for {time} from {from} to {to}: it was down or ran 0.3.0, or they are no longer kept"
+    ))
 }

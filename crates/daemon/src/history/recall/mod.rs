@@ -9,8 +9,9 @@ use jiff::{SignedDuration, Timestamp};
 use neap_api::control::errand::{Recall, Recalled, Traffic};
 use neap_api::control::history::{Entry, Event, Path};
 
-use self::gaps::{gaps, outlasted};
+use self::gaps::{gaps, unwatched};
 use self::names::Names;
+use super::readings::worst;
 use super::servers::Keepers;
 
 /// Clocks that seem to differ by less than this agree. The difference is then mostly the question's time on its way.
@@ -35,10 +36,6 @@ pub(crate) struct Present {
     pub keepers: Keepers,
     /// The counts of entries that were left out, which have not been written yet.
     pub left_out: Vec<Entry>,
-    /// The tunnels whose packets have begun to take longer, and since when, if the cause is not known yet.
-    pub undecided: Vec<(String, Timestamp)>,
-    /// Each tunnel's loss and queue as they were last noted, in the form of steps that go nowhere.
-    pub lasting: Vec<Entry>,
 }
 
 /// The entries before, in and after the time that is asked about, each the earliest first.
@@ -173,19 +170,31 @@ impl<'a> Parts<'a> {
     }
 }
 
-/// `entries` are those that [`may_bear_on`] the traffic, the earliest first. Some from before `whole_from` may be missing.
+/// How far this node's clock is behind the asker's.
+fn behind(question: &Recall, present: &Present) -> SignedDuration {
+    let behind = Some(question.now.duration_since(present.time)).filter(|it| it.abs() >= SAME_CLOCK);
+    SignedDuration::from_secs(behind.map_or(0, |it| it.as_secs_f64().round() as i64))
+}
+
+/// The time whose readings bear on the question, by this node's clock. None say who served a prefix.
+pub(super) fn span_of_readings(question: &Recall, present: &Present) -> Option<[Timestamp; 2]> {
+    let own = |time: Timestamp| time.checked_sub(behind(question, present)).unwrap_or(time);
+    let span = [question.since.map_or(Timestamp::MIN, own), question.until.map_or(present.time, own)];
+    (!matches!(question.traffic, Traffic::ToPrefix(_))).then_some(span.map(|it| it.min(present.time)))
+}
+
+/// `entries` are the events that [`may_bear_on`] the traffic and the readings of the time, the earliest first. Some events
+/// from before `whole_from` may be missing.
 pub(super) fn recall(
     mut entries: Vec<Entry>,
     mut whole_from: Timestamp,
     question: &Recall,
     present: &Present,
 ) -> Recalled {
-    let behind = question.now.duration_since(present.time);
-    if behind.abs() >= SAME_CLOCK {
-        let behind = SignedDuration::from_secs(behind.as_secs_f64().round() as i64);
-        let times = entries.iter_mut().map(|it| &mut it.time).chain([&mut whole_from]);
-        times.for_each(|time| *time = time.checked_add(behind).unwrap_or(*time));
-    }
+    let behind = behind(question, present);
+    let times = entries.iter_mut().map(|it| &mut it.time).chain([&mut whole_from]);
+    times.for_each(|time| *time = time.checked_add(behind).unwrap_or(*time));
+    let (readings, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|it| it.event.is_reading());
     let since = question.since.unwrap_or(Timestamp::MIN);
     let (before, rest) = entries.split_at(entries.partition_point(|it| it.time < since));
     let (during, after) =
@@ -217,19 +226,15 @@ pub(super) fn recall(
     };
     let is_ingress = matches!(question.traffic, Traffic::Entering(_));
     let mut gaps = gaps(&parts, question, present, whole_from, is_way_sure.then_some(&tunnels));
-    let is_asked_about = |(tunnel, since): &&(String, Timestamp)| {
-        let is_on_the_way =
-            matches!(question.traffic, Traffic::Crossing(_)) || tunnels.contains(&Some(tunnel));
-        let ago = |time, now: Timestamp| now.duration_since(time);
-        is_on_the_way && question.until.is_none_or(|end| ago(end, question.now) <= ago(*since, present.time))
-    };
-    gaps.extend(present.undecided.iter().filter(is_asked_about).map(|(tunnel, _)| {
-        format!("cannot tell yet whether its tunnel {tunnel} has a queue or a longer path; ask again")
-    }));
-    let untold = outlasted(&parts, present, whole_from).into_iter().filter(|it| is_crossed(it));
-    gaps.extend(BTreeSet::from_iter(untold.filter_map(|it| parts.names.of(it))).into_iter().map(|tunnel| {
-        format!("had a loss or a queue on its tunnel {tunnel}, from before its history begins")
-    }));
+    let readings = span_of_readings(question, present).map(|_| {
+        gaps.extend(unwatched(&readings, question));
+        worst(readings.iter().filter(|it| it.tunnel.is_none() || is_crossed(it)))
+    });
+    if !question.readings && readings.iter().flatten().any(|it| it.event.is_trouble()) {
+        gaps.push(
+            "has readings of a trouble, which 0.3.0 cannot show; ask on a node of a later release".into(),
+        );
+    }
     Recalled {
         entries: during[earlier..].iter().copied().cloned().collect(),
         earlier,
@@ -238,7 +243,8 @@ pub(super) fn recall(
         former: standing.iter().find_map(|it| Some(route(it)?[0].as_ref()?.likeliest().clone())),
         servers: parts.servers(),
         earlier_servers: parts.earlier_servers(&present.keepers),
-        gaps: Some(gaps),
+        gaps,
+        readings: Some(readings.unwrap_or_default()),
         standing,
     }
 }
@@ -246,6 +252,7 @@ pub(super) fn recall(
 #[cfg(test)]
 mod tests {
     use neap_api::control::history::{Class, Named};
+    use neap_api::control::reading::{HostReading, TunnelReading};
     use neap_core::Cause;
 
     use super::*;
@@ -281,7 +288,8 @@ mod tests {
     /// The next hops, and the times of the standing entries and of the others.
     fn told(entries: Vec<Entry>, since: i64, until: i64, clock_ahead: i64) -> (String, Vec<i64>, Vec<i64>) {
         let (since, until) = (Some(at(since)), Some(at(until)));
-        let question = Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10 };
+        let question =
+            Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10, readings: true };
         let present = Present { time: at(1000 + clock_ahead), next_hop: by("c"), ..Present::default() };
         let Recalled { next_hops, standing, entries, .. } = recall(entries, at(0), &question, &present);
         let [standing, entries] =
@@ -311,16 +319,22 @@ mod tests {
         assert_eq!(told(entries, 140, 145, 0), ("c".into(), vec![], vec![]));
     }
 
-    fn start(second: i64, version: &str) -> Entry {
-        Entry { node: None, ..entry(second, None, Event::Started { version: version.into() }) }
+    fn start(second: i64) -> Entry {
+        Entry { node: None, ..entry(second, None, Event::Started { version: String::new() }) }
+    }
+
+    fn host_reading(second: i64, lasted_s: f64, reading: HostReading) -> Entry {
+        Entry { node: None, ..entry(second, None, Event::HostReading { lasted_s, reading }) }
     }
 
     /// What the node says about the seconds from 110 to 120, if its history is whole from the given second on.
     fn asked(more: &[Entry], whole_from: i64) -> Recalled {
-        let mut entries = [&[start(0, "0.3.0")], &history()[..], more].concat();
+        let watched = host_reading(1, 999.0, HostReading::default());
+        let mut entries = [&[start(0), watched], &history()[..], more].concat();
         entries.sort_by_key(|it| it.time);
         let (since, until) = (Some(at(110)), Some(at(120)));
-        let question = Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10 };
+        let question =
+            Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10, readings: true };
         let present = Present { time: at(1000), next_hop: by("c"), ..Present::default() };
         recall(entries, at(whole_from), &question, &present)
     }
@@ -339,14 +353,8 @@ mod tests {
             // An earlier run may have had the same clock.
             (vec![step(700, 600.0, 570.0)], 0, "clock"),
             (vec![step(700, -6.0, 5.0), step(800, -6.0, 5.0)], 0, "clock"),
-            // The start is by the clock before the step, and hides the troubles at 50 and 60.
-            (vec![step(40, -30.0, 5.0), started(65), entry(70, None, Event::Up)], 0, "clock"),
             (vec![step(40, -30.0, 5.0), started(71)], 0, ""),
-            (vec![step(10, -30.0, 5.0), started(35), entry(36, Some("b"), Event::Up)], 0, ""),
-            (vec![lost(10, Some(1.0))], 0, "lost entries of that run"),
-            (vec![lost(10, Some(1.0)), started(20)], 0, ""),
-            (vec![start(20, "0.2.0"), own(300, Event::Stopped), started(301)], 0, "older release"),
-            (vec![start(20, "0.2.0"), started(30)], 0, ""),
+            (vec![lost(10, Some(1.0))], 0, ""),
             (vec![step(100, -11.0, 50.0)], 0, "clock"),
             (vec![], 110, ""),
             (vec![], 111, "no history from before"),
@@ -363,7 +371,7 @@ mod tests {
             (vec![left_out(190, Class::IdleRoutes)], 0, "which way"),
             (vec![entry(130, Some("b"), Event::Up)], 0, "not up"),
         ] {
-            let gaps = asked(&more, whole_from).gaps.unwrap();
+            let gaps = asked(&more, whole_from).gaps;
             assert!(
                 gaps.len() == usize::from(!words.is_empty()) && gaps.concat().contains(words),
                 "{more:?} {gaps:?}"
@@ -371,38 +379,37 @@ mod tests {
         }
     }
 
-    /// The gaps for the seconds from 110 to 120, if the entries before the given second have rolled out of the files.
-    fn gaps_after_rolling(more: &[Entry], whole_from: i64, queue_ms: f64) -> String {
-        let mut entries = [&history(), more].concat();
-        entries.retain(|it| it.time >= at(whole_from));
-        let (since, until) = (Some(at(110)), Some(at(120)));
-        let question = Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10 };
-        let lasting = vec![entry(1000, Some("b"), Event::Queue { from_ms: queue_ms, to_ms: queue_ms })];
-        let present = Present { time: at(1000), next_hop: by("c"), lasting, ..Present::default() };
-        recall(entries, at(whole_from), &question, &present).gaps.unwrap().concat()
-    }
-
     #[test]
-    fn a_past_run_whose_start_has_rolled_out_may_have_been_an_older_releases() {
-        assert_eq!(gaps_after_rolling(&[], 40, 0.0), "");
-        assert!(
-            gaps_after_rolling(&[start(300, "0.3.0")], 40, 0.0).contains("may have run an older release")
+    fn a_slow_host_or_a_lossy_tunnel_whose_entry_has_rolled_out_is_told_by_its_readings() {
+        let lossy = |tunnel| {
+            let reading = TunnelReading { loss: 0.005, ..TunnelReading::default() };
+            entry(112, Some(tunnel), Event::TunnelReading { lasted_s: 5.0, reading })
+        };
+        let slow = host_reading(111, 5.0, HostReading { host_delay_ms: 20.0, ..HostReading::default() });
+        let readings = asked(&[slow.clone(), lossy("b"), lossy("c")], 100).readings.unwrap();
+        assert_eq!(
+            Vec::from_iter(readings.into_iter().filter(|it| it.event.is_trouble())),
+            [slow, lossy("b")]
         );
     }
 
     #[test]
-    fn a_trouble_whose_entry_has_rolled_out_is_a_gap_for_as_long_as_it_lasted() {
-        // The loss on `b` lasts from 50 to 150.
-        assert!(gaps_after_rolling(&[], 55, 0.0).contains("tunnel b"));
-        assert!(gaps_after_rolling(&[], 40, 30.0).contains("tunnel b"), "its queue still lasts");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a slow host's entry has rolled out")]
-    fn a_slow_host_whose_entry_has_rolled_out_is_a_gap() {
-        let host = |second, ms| Entry { node: None, ..entry(second, None, Event::HostDelay { ms }) };
-        let gaps = gaps_after_rolling(&[host(30, 20.0), host(300, 0.0)], 40, 0.0);
-        assert!(!gaps.is_empty(), "known issue: a slow host's entry has rolled out");
+    fn a_time_without_readings_is_a_gap_and_so_is_a_trouble_that_the_asker_cannot_show() {
+        let gaps = |readings: &[Entry], shows_readings| {
+            let (since, until, traffic) = (Some(at(110)), Some(at(120)), Traffic::Leaving);
+            let question =
+                Recall { since, until, now: at(1000), traffic, limit: 9, readings: shows_readings };
+            let present = Present { time: at(1000), ..Present::default() };
+            recall(readings.into(), at(0), &question, &present).gaps.concat()
+        };
+        let calm = |second, lasted_s| host_reading(second, lasted_s, HostReading::default());
+        assert_eq!(gaps(&[calm(105, 10.0), calm(115, 10.0)], false), "");
+        assert!(gaps(&[], true).contains("from 1970-01-01 00:01:50 UTC to 1970-01-01 00:02:00 UTC"));
+        assert!(
+            gaps(&[calm(105, 7.0), calm(115, 10.0)], true).contains("00:01:52 UTC to 1970-01-01 00:01:55")
+        );
+        let dropping = [host_reading(100, 30.0, HostReading { dropped: 1, ..HostReading::default() })];
+        assert_eq!([true, false].map(|it| gaps(&dropping, it).contains("cannot show")), [false, true]);
     }
 
     #[test]
