@@ -43,6 +43,12 @@ pub struct State {
     pub nodes_follow_guards: bool,
     /// What the host has itself and another node announces too, which has a guard behind the host's own route.
     pub backed: BTreeSet<IpNet>,
+    /// The ways by which the seal lets packets for the overlay's prefixes leave the host, for the time after a boot.
+    pub own_ways: OwnWays,
+    /// The node's networks inside other nodes' prefixes, each with the length of the host's route to it, for that time too.
+    pub covered: BTreeMap<IpNet, u8>,
+    /// The destinations for which the host's rules have looked in a `table` of the operator's.
+    pub in_use: BTreeSet<IpNet>,
     /// The node in use for each network that several announce.
     pub chosen: BTreeMap<IpNet, u16>,
     /// The prefixes inside this node's own networks that the machines there reach by way of this host.
@@ -98,6 +104,24 @@ pub struct KnownNode {
     /// When its route went, if it has none. One that may only be restarting is not yet `unreachable` then.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lost_at: Option<u64>,
+}
+
+/// Interfaces are known by their names here, as their indices change at a boot.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OwnWays {
+    pub routes: BTreeSet<OwnRoute>,
+    /// The interfaces that have a default route.
+    pub uplinks: BTreeSet<String>,
+    /// The interfaces by which anything may leave: peers' tunnels, and those in a VRF.
+    pub exempt: BTreeSet<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OwnRoute {
+    pub network: IpNet,
+    pub interface: String,
+    pub gateway: Option<IpAddr>,
 }
 
 /// How the host reaches a network, other than by its default route.
@@ -338,6 +362,12 @@ mod tests {
             drained_peers: ["wg1".to_owned()].into(),
             guards: vec!["10.1.0.0/24".parse().unwrap()],
             reached: [("lon".into(), ([10, 4, 0, 1].into(), [10, 5, 0, 1].into()))].into(),
+            own_ways: serde_json::from_str(
+                r#"{"routes": [{"network": "10.2.0.0/24", "interface": "lan", "gateway": "10.6.0.1"}], "uplinks": ["eth0"]}"#,
+            )
+            .unwrap(),
+            covered: [("10.2.0.0/24".parse().unwrap(), 8)].into(),
+            in_use: ["10.0.0.0/8".parse().unwrap()].into(),
             backed: ["10.2.0.0/24".parse().unwrap()].into(),
             outline: "name = 'fra'\nid = 1\n".into(),
             nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),

@@ -88,6 +88,7 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
         "0 if a rule for the configured table is missing.",
         status.unused_table.is_none(),
     );
+    page.single("sealed", "0 if the seal cannot be written to nftables.", status.unsealed.is_none());
     let Conflicts { refused, overlaps, shared, .. } = status.conflicts;
     let kinds = [("refused", refused), ("overlap", overlaps), ("shared", shared)];
     let kinds = kinds.map(|(kind, count)| (label("kind", kind), count as f64));

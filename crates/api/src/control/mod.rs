@@ -154,6 +154,8 @@ pub struct Status {
     pub suspended: Vec<IpNet>,
     /// The configured `table`, if a rule that looks in it is missing.
     pub unused_table: Option<u32>,
+    /// Why the host has no seal, if the daemon cannot write it to nftables.
+    pub unsealed: Option<String>,
     #[serde(default)]
     pub conflicts: Conflicts,
     /// Whether this node relays other nodes' packets.
@@ -193,6 +195,9 @@ pub struct Counters {
     /// How often a prefix came to be refused or to overlap, as in [`Conflicts`].
     #[serde(default)]
     pub prefix_conflicts: u64,
+    /// Packets for the overlay that were about to leave the host by another way, since the seal was last made anew.
+    #[serde(default)]
+    pub seal_drops: u64,
     #[serde(flatten)]
     pub flows: FlowCounters,
     #[serde(flatten)]

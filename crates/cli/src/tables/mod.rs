@@ -64,6 +64,11 @@ pub fn status(status: &Status) -> String {
         status.unused_table.map(|table| {
             format!("A rule that looks in table {table} is missing; see `ip rule` and `ip -6 rule`.")
         }),
+        status.unsealed.as_ref().map(|why| {
+            format!(
+                "The host is not sealed, and only routes guard the overlay's traffic. nftables failed: {why}"
+            )
+        }),
         (!status.suspended.is_empty()).then(|| {
             format!(
                 "Withdrawn, as the host has lost its way there: {}",

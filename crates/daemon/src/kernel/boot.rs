@@ -15,16 +15,19 @@ use super::inheritance;
 use super::interfaces::Interfaces;
 use super::labels::{Labels, Source};
 use super::netlink::Netlink;
+use super::nftables::Writer;
 use super::on_link::OnLink;
 use super::published::Published;
 use super::routes::Routes;
 use super::rules::Rules;
+use super::seal::{Overlay, Seal};
 use crate::state::Store;
 
 /// No interface has this index.
 const NO_DEVICE: u32 = 0;
 
-/// Refuses the overlay's traffic, unless a daemon has run since the boot.
+/// Refuses the overlay's traffic. If a daemon has run since the boot, its routes stay as they are, and only the
+/// nftables table is written again. While one is running, nothing is changed.
 pub fn guard(file: &Path) -> anyhow::Result<()> {
     put_back(file, |_| true)
 }
@@ -32,7 +35,7 @@ pub fn guard(file: &Path) -> anyhow::Result<()> {
 /// Fits the guards from the boot to the addresses that the host has got since, for a daemon that cannot start.
 /// Otherwise an exit's guard would refuse the host's answers to SSH, and those of its published ports.
 pub fn refit_guards(file: &Path) -> anyhow::Result<()> {
-    put_back(file, |found| found.guards().next().is_some())
+    put_back(file, |found| found.guards().next().is_some() && !found.lead_into_device())
 }
 
 /// A configuration with an error fails the command, but only after the last one that was in force has set the guards.
@@ -66,13 +69,16 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     let mut routes = Routes::new(NO_DEVICE, config.table);
     routes.set_addresses(&config.addresses, &BTreeSet::new());
     routes.audit(now, &mut netlink, true)?;
-    if interfaces.by_name().contains_key(&config.device) || routes.lead_into_device() || !is_needed(&routes) {
+    let device = interfaces.by_name().remove(&config.device);
+    if device.map_or(routes.lead_into_device(), |it| it.running) || !is_needed(&routes) {
         return Ok(());
     }
     // The host has neither its own addresses yet, nor the networks that it shares with other nodes.
     let mut backing = Backing::default();
     backing.inherit(now, config.addresses.iter().map(|it| it.addr().into()));
-    let endpoints = Store::of(config).with(|state| {
+    let store = Store::of(config);
+    let has_run = device.is_some();
+    let endpoints = store.with(|state| {
         backing.inherit(now, state.backed.iter().copied());
         routes.recall(now, state, &config.record().prefixes);
         routes.set_reached(inheritance::reached(state, &interfaces));
@@ -81,12 +87,35 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     let attached = interfaces.networks(NO_DEVICE, &[]);
     routes.set_filter(&Filter { attached, ..config.filter.clone() }, &endpoints);
     routes.sweep(now);
-    let exit = Exit::new(&routes, config, &interfaces, NO_DEVICE, &endpoints);
+    let state = store.with(|state| state.clone());
+    let (mut seal, mut nftables) = (Seal::recall(state.own_ways), Writer::default());
+    let in_use = &Rules::default().in_use(config) | &state.in_use;
+    let announced = config.announce.iter().chain(&state.listed).copied();
+    let overlay = || Overlay::of(config, &routes, &in_use, backing.prefixes().copied(), announced);
+    let device = device.map_or(NO_DEVICE, |it| it.index);
+    seal.review(now, &mut netlink, config, (&interfaces, device), overlay)?;
+    let exit = Exit::new(&routes, config, &interfaces, device, &endpoints);
+    let mut published = Published::new(config.table, true);
+    let mut rules = Rules::default();
+    rules.plan(now, &mut netlink, config, BTreeSet::new(), &exit)?;
+    published.follow(&exit, &routes, &rules, &interfaces, &config.device);
+    nftables.write(now, [&seal.table, &published.table]);
+    match nftables.faults() {
+        [Some(why), _] => eprintln!("{}", super::unsealed(why)),
+        // The seal keeps these networks off the default route, so the guards around them can leave them out.
+        _ => {
+            routes.set_served(&state.covered.keys().copied().collect());
+            routes.keep_clear_of(state.covered.into_iter());
+        }
+    }
+    if has_run {
+        return Ok(());
+    }
     let mut fence = Fence::default();
     (fence.own, fence.backing) = (routes.own_pieces(), backing.guards(&routes));
     fence.want(now, config, std::iter::empty(), &exit);
     fence.install(&mut netlink, NO_DEVICE, &routes)?;
-    let (mut rules, mut labels) = (Rules::default(), Labels::default());
+    let mut labels = Labels::default();
     let changes = rules.plan(
         now,
         &mut netlink,
@@ -95,7 +124,6 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
         &exit,
     )?;
     rules.apply(&mut netlink, changes)?;
-    Published::new(config.table, true).follow(&exit, &routes, &rules, &interfaces, &config.device);
     labels.source = Source::needed(&[], &rules, &routes, &interfaces);
     labels.mend(&mut netlink, NO_DEVICE, &interfaces)?;
     while routes.backlog() > 0 {

@@ -45,6 +45,9 @@ pub struct Faults {
     pub suspended: Vec<IpNet>,
     /// The configured table, if a rule for it is missing.
     pub unused_table: Option<u32>,
+    /// Why nftables does not have the seal.
+    pub unsealed: Option<String>,
+    pub seal_drops: u64,
 }
 
 /// Wakes the kernel thread, and shows whether it has woken.

@@ -61,6 +61,7 @@ impl KernelThread {
 
         self.is_taking_over = false;
         self.mend_rules(now)?;
+        self.review_seal(now)?;
         self.routes.remove_strays(&mut self.requests)?;
         self.raise_fence(now)
     }

@@ -22,7 +22,7 @@ use super::route_message::place;
 use crate::forward::Device;
 
 /// The interface group of our TUN device, by which a later run knows it under any name.
-const DEVICE_GROUP: u32 = 6327;
+pub const DEVICE_GROUP: u32 = 6327;
 /// Packets that the host may queue for the forwarding thread.
 const DEVICE_QUEUE: u32 = 2048;
 /// A device or an address that takes longer than this to come into use has been changed by someone else.

@@ -14,14 +14,16 @@ mod lookup;
 mod mirror;
 mod neighbours;
 mod netlink;
-#[allow(dead_code, unused_imports, reason = "the seal and the steering of exits are about to use it")]
+#[allow(dead_code, reason = "the steering of exits is about to use it")]
 mod nftables;
 mod on_link;
+mod prefix;
 mod published;
 mod reload;
 mod route_message;
 mod routes;
 mod rules;
+mod seal;
 mod settings;
 mod subnets;
 mod surroundings;
@@ -58,6 +60,7 @@ use self::on_link::OnLink;
 use self::published::Published;
 use self::routes::Routes;
 use self::rules::Rules;
+use self::seal::{Overlay, Seal};
 use self::subnets::Subnets;
 use crate::forward::Plane;
 use crate::inbox::{Command, Inbox};
@@ -75,6 +78,13 @@ const LOOK_EVERY: Span = Span::millis(750);
 /// The signals that the kernel thread handles. Block them before starting any thread.
 pub fn signals() -> SigSet {
     Signal::SIGHUP.into()
+}
+
+fn unsealed(why: &str) -> String {
+    format!(
+        "the host is not sealed, so only routes keep overlay traffic off its default route: cannot write nftables table {}: {why}",
+        nftables::NAME
+    )
 }
 
 fn listen() -> std::io::Result<Netlink> {
@@ -112,6 +122,8 @@ pub struct KernelThread {
     labels: Labels,
     on_link: OnLink,
     published: Published,
+    seal: Seal,
+    nftables: nftables::Writer,
     neighbours: Neighbours,
     /// See [`Self::take_over_routes`].
     is_taking_over: bool,
@@ -191,6 +203,8 @@ impl KernelThread {
             labels: Labels::default(),
             on_link,
             published,
+            seal: Seal::default(),
+            nftables: Default::default(),
             neighbours: Neighbours::default(),
             is_taking_over: false,
             file: file.to_owned(),
@@ -209,7 +223,8 @@ impl KernelThread {
             routes,
         };
         kernel_thread.fence.audit(&mut kernel_thread.requests)?;
-        kernel_thread.backing.inherit(now, kernel_thread.fence.present_backing());
+        let saved = kernel_thread.shared.store.with(|state| state.backed.clone());
+        kernel_thread.backing.inherit(now, kernel_thread.fence.present_backing().chain(saved));
         *kernel_thread.shared.inherited.lock() = kernel_thread.routes.inherited();
         kernel_thread.take_over_routes(now)?;
         if let Some(table) = kernel_thread.shared.faults.lock().unused_table {
@@ -229,16 +244,22 @@ impl KernelThread {
             let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due(&self.interfaces));
             let sleep = sleep.min(self.surroundings.due()).min(self.bypass.due);
             let sleep = sleep.min(self.rules.due()).min(self.on_link.due()).min(self.next_audit);
+            let sleep = sleep.min(self.seal.due()).min(self.nftables.due());
             let sleep = sleep.min(self.device_check.unwrap_or(Time::NEVER)) - sys::now();
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
-            let mut fds = [self.signals.as_fd(), notices, self.shared.wake.as_fd()]
+            let firewall = self.nftables.descriptor().unwrap_or(self.signals.as_fd());
+            let mut fds = [self.signals.as_fd(), notices, self.shared.wake.as_fd(), firewall]
                 .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
             match poll(&mut fds, PollTimeout::try_from(sleep.0.div_ceil(1000))?) {
                 Err(Errno::EINTR) => continue,
                 result => result?,
             };
-            let [signalled, noticed, woken] = fds.map(|fd| fd.any().unwrap_or(true));
+            let [signalled, noticed, woken, reloaded] = fds.map(|fd| fd.any().unwrap_or(true));
             let now = sys::now();
+            if reloaded {
+                self.nftables.listen();
+                self.write_nftables(now);
+            }
             if signalled {
                 self.take_signals(plane, now)?;
             }
@@ -259,6 +280,7 @@ impl KernelThread {
                     self.deprecate_shared_addresses();
                     self.order_addresses()?;
                     self.surroundings.invalidate();
+                    self.seal.invalidate();
                     self.choose_sources(now, &self.config.clone());
                 }
                 if let Some(addresses) = { self.shared.bypassed.lock().take() } {
@@ -304,6 +326,7 @@ impl KernelThread {
                 self.raise_fence(now)?;
                 self.mend_published();
                 self.remember_guards();
+                self.count_stopped();
                 self.route_neighbours(plane, false)?;
                 // Enabling IPv6 on an interface may bring no notice.
                 if !self.unaddressable.is_empty() {
@@ -317,6 +340,7 @@ impl KernelThread {
                 self.raise_fence(now)?;
                 self.rules.invalidate();
                 self.labels.invalidate();
+                self.seal.doubt_routes();
                 if !self.split_networks.is_empty() {
                     self.device_check.get_or_insert(now);
                 }
@@ -324,6 +348,13 @@ impl KernelThread {
             }
             self.review_surroundings(now)?;
             let has_backlog = self.routes.backlog() > 0;
+            if has_backlog {
+                self.seal.invalidate();
+            }
+            if now >= self.seal.due() || !settling.is_empty() {
+                self.review_seal(now)?;
+            }
+            self.write_nftables(now);
             if settling.is_empty() {
                 self.install_routes(now)?
             } else {
@@ -336,6 +367,40 @@ impl KernelThread {
                 self.raise_fence(now)?;
             }
             settling.iter().for_each(|client| _ = client.send(()));
+        }
+    }
+
+    fn review_seal(&mut self, now: Time) -> std::io::Result<()> {
+        let Self { config, routes, rules, backing, subnets, .. } = self;
+        let shared = backing.shared.iter().chain(backing.prefixes()).copied();
+        let announced = subnets.networks().chain(subnets.suspended());
+        let overlay = || Overlay::of(config, routes, &rules.in_use(config), shared, announced);
+        self.seal.review(now, &mut self.requests, config, (&self.interfaces, self.device), overlay)?;
+        self.write_nftables(now);
+        Ok(())
+    }
+
+    fn write_nftables(&mut self, now: Time) {
+        let before = self.nftables.faults().map(|it| it.is_some());
+        self.nftables.write(now, [&self.seal.table, &self.published.table]);
+        let [seal, published] = self.nftables.faults();
+        match (before[0], seal) {
+            (false, Some(why)) => tracing::warn!("{}", unsealed(why)),
+            (true, None) => tracing::info!("the host is sealed again"),
+            _ => {}
+        }
+        if let (false, Some(why), false) = (before[1], published, self.published.table.chains.is_empty()) {
+            let table = nftables::NAME;
+            tracing::warn!(
+                "ports published by DNAT may not answer: cannot write nftables table {table}: {why}"
+            );
+        }
+        self.shared.faults.lock().unsealed = seal.map(Into::into);
+    }
+
+    fn count_stopped(&mut self) {
+        if let Some(total) = self.nftables.packets(seal::STOPPED) {
+            self.shared.faults.lock().seal_drops = total;
         }
     }
 
@@ -422,7 +487,10 @@ impl KernelThread {
 
     fn raise_fence(&mut self, now: Time) -> std::io::Result<()> {
         (self.fence.diverted, self.fence.own) = (self.diverted(), self.routes.own_pieces());
-        self.fence.backing = self.backing.guards(&self.routes);
+        let backing = self.backing.guards(&self.routes);
+        if std::mem::replace(&mut self.fence.backing, backing) != self.fence.backing {
+            self.seal.invalidate();
+        }
         self.fence.want(now, &self.config, self.subnets.networks(), &self.exit);
         self.fence.install(&mut self.requests, self.device, &self.routes)?;
         if !self.is_taking_over {
@@ -438,6 +506,7 @@ impl KernelThread {
             return Ok(());
         }
         self.rules.apply(&mut self.requests, changes)?;
+        self.seal.invalidate();
         let unused = self.config.table != MAIN_TABLE && !self.rules.consult_table();
         self.shared.faults.lock().unused_table = unused.then_some(self.config.table);
         self.mend_published();
@@ -467,6 +536,7 @@ impl KernelThread {
             Some(notices) if noticed => notices.notices(|notice| {
                 self.subnets.notice(&notice);
                 self.on_link.notice(&notice);
+                self.seal.notice(&notice);
                 self.surroundings.notice(&notice, &self.routes);
                 if matches!(notice, Message::NewRule(_) | Message::DelRule(_)) {
                     self.rules.invalidate();
@@ -498,6 +568,7 @@ impl KernelThread {
         let complete = complete && now < self.next_look;
         if !complete {
             self.subnets.invalidate();
+            self.seal.doubt_routes();
             self.rules.invalidate();
             let settled = self.interfaces.reload(&mut self.requests)? && self.notices.is_some();
             if self.notices.is_some() {
@@ -531,6 +602,7 @@ impl KernelThread {
 
     /// Gives interfaces what they lack, and tells the control thread what changed.
     fn review_host(&mut self) {
+        self.seal.invalidate();
         let interfaces = self.interfaces.by_name();
         let mut unaddressable = BTreeSet::new();
         let names = self.config.peers.iter().filter_map(|peer| peer.interface());
@@ -597,6 +669,15 @@ impl KernelThread {
             let returning = self.routes.returning.clone();
             self.shared.store.with(|state| state.backed = self.backing.prefixes().copied().collect());
             self.shared.store.with(|state| (state.guards, state.returning) = (guards, returning));
+            self.shared.store.with(|state| {
+                state.own_ways.clone_from(&self.seal.ways);
+                state.covered.clone_from(&self.surroundings.covered);
+                state.in_use = if self.config.table == MAIN_TABLE {
+                    BTreeSet::new()
+                } else {
+                    self.rules.in_use(&self.config)
+                };
+            });
             self.shared.save();
         }
     }

@@ -18,27 +18,20 @@
 //! too, unless they are going to the overlay, and the interface is told to [count marks](super::settings::count_marks).
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::net::IpAddr;
-use std::{fs, io};
 
 use neap_config::MAIN_TABLE;
 use neap_sys::udp::MARK;
-use netfilter_core::{
-    DefaultNla, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload,
-};
+use netfilter_core::DefaultNla;
 use netlink_packet_netfilter::nftables::{
-    Bitwise, ChainAttribute, ChainMessage, Cmp, DataAttribute, Expressions, Hook, HookNumber, Immediate,
-    InetHookNumber, Meta, MetaKey, NfTablesMessage, Operator, Register, RuleAttribute, RuleMessage,
-    TableAttribute, TableMessage, Verdict, VerdictAttribute,
+    Bitwise, Cmp, DataAttribute, Expressions, Immediate, Meta, MetaKey, Operator, Register, Verdict,
+    VerdictAttribute,
 };
-use netlink_packet_netfilter::none::ControlMessage;
-use netlink_packet_netfilter::{
-    NetfilterHeader, NetfilterMessage, NetfilterMessageInner, NetfilterProtoFamily,
-};
-use netlink_sys::Socket;
 
 use super::exit::Exit;
 use super::interfaces::Interfaces;
+use super::nftables::{Chain, Hook, Rule, Table};
 use super::routes::Routes;
 use super::rules::Rules;
 use super::settings;
@@ -48,13 +41,9 @@ pub const ANSWER_MARK: u32 = MARK + 1;
 /// The label of a connection that came out of the overlay.
 const INSIDE: u128 = 1 << 78;
 const OUTSIDE: u128 = 1 << 79;
-/// An operator may well have called a table `neap`.
-const TABLE: &str = "neap_daemon";
 const CHAIN: &str = "published";
 /// The other chains share its one rule for each address, as the whole table must fit one datagram.
 const MARKING: &str = "marking";
-/// The kernel numbers the contents of a new table from 1, and the three chains come first.
-const FIRST_RULE: u64 = 4;
 /// After DNAT, and after the chains in which an operator sets marks, so that those win.
 const PRIORITY: i32 = libc::NF_IP_PRI_NAT_DST + 10;
 /// The attributes of a `ct` expression, and the values that they take here. The library has no type for them.
@@ -82,11 +71,9 @@ struct Address {
 #[derive(Default)]
 pub struct Published {
     mark: u32,
-    /// The addresses that the table was last written for, and whether it marks the callers' packets too.
-    written: (Vec<Address>, bool),
+    pub table: Table,
     /// The interfaces that count marks. `None` if the last run may have left some.
     counting: Option<BTreeSet<String>>,
-    failing: bool,
 }
 
 impl Published {
@@ -123,7 +110,7 @@ impl Published {
         let is_tracking = || {
             fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count").is_ok_and(|it| it.trim() != "0")
         };
-        let is_idle = self.written.0.is_empty() && (addresses.is_empty() || !is_tracking());
+        let is_idle = self.table.chains.is_empty() && (addresses.is_empty() || !is_tracking());
         let strict = outside.filter(|name| !is_idle && settings::filters_strictly(name));
         let strict: BTreeSet<_> = strict.map(str::to_owned).collect();
         if self.counting.replace(strict.clone()).as_ref() != Some(&strict) {
@@ -133,75 +120,25 @@ impl Published {
         if is_idle {
             return;
         }
-        let outcome = self.write(addresses, device, !strict.is_empty());
-        if let (false, Err(error)) = (std::mem::replace(&mut self.failing, outcome.is_err()), outcome) {
-            tracing::warn!(
-                "ports published by DNAT may not answer: cannot write nftables table {TABLE}: {error}"
-            );
-        }
-    }
-
-    fn write(&mut self, addresses: &[Address], device: &str, is_strict: bool) -> io::Result<()> {
-        let table = || TableMessage { attributes: vec![TableAttribute::Name(TABLE.into())] };
-        let first_rule = vec![
-            RuleAttribute::Table(TABLE.into()),
-            RuleAttribute::Chain(CHAIN.into()),
-            RuleAttribute::Handle(FIRST_RULE),
-        ];
-        let question = NfTablesMessage::GetRule(RuleMessage { attributes: first_rule });
-        if (addresses, is_strict) == (&self.written.0, self.written.1)
-            && exchange(vec![encode(question, NLM_F_ACK)]).is_ok()
-        {
-            return Ok(());
-        }
-        let mut changes = vec![NfTablesMessage::NewTable(table()), NfTablesMessage::DeleteTable(table())];
-        if !addresses.is_empty() {
-            let labels = [(Operator::Equal, INSIDE), (Operator::NotEqual, OUTSIDE)];
-            let labels = labels.map(|(operator, label)| label_rule(operator, device, label));
-            let calls = caller_rules(device).into_iter().filter(|_| is_strict);
-            changes.extend([
-                NfTablesMessage::NewTable(table()),
-                chain(CHAIN, Some(("filter", InetHookNumber::PreRouting))),
-                // The destination may be another address of the host's. A chain of this type routes a marked packet again.
-                chain("local", Some(("route", InetHookNumber::LocalOut))),
-                chain(MARKING, None),
-            ]);
-            let forwarded = labels.into_iter().chain([to_marking(REPLY, Vec::new())]).chain(calls);
-            changes.extend(forwarded.map(|it| rule(CHAIN, it)));
-            changes.push(rule("local", to_marking(REPLY, Vec::new())));
-            changes.extend(addresses.iter().map(|&it| rule(MARKING, marking_rule(it, self.mark))));
-        }
-        let last = changes.len() - 1;
-        // The kernel makes a batch's changes all at once. It answers each failure, and is asked to confirm the last.
-        let changes = changes.into_iter().enumerate().map(|(position, change)| {
-            let creates = !matches!(change, NfTablesMessage::DeleteTable(_));
-            let flags = if creates { NLM_F_CREATE | NLM_F_APPEND } else { 0 };
-            encode(change, flags | if position == last { NLM_F_ACK } else { 0 })
-        });
-        let [begin, end] = [ControlMessage::BatchBegin, ControlMessage::BatchEnd].map(|it| encode(it, 0));
-        exchange([begin].into_iter().chain(changes).chain([end]).collect())?;
-        self.written = (addresses.to_vec(), is_strict);
-        Ok(())
+        self.table = table(addresses, device, self.mark, !strict.is_empty());
     }
 }
 
-/// `base` is the type and the hook of a chain that the kernel calls.
-fn chain(name: &str, base: Option<(&str, InetHookNumber)>) -> NfTablesMessage {
-    let mut attributes = vec![ChainAttribute::Table(TABLE.into()), ChainAttribute::Name(name.into())];
-    if let Some((kind, hook)) = base {
-        let hook = vec![Hook::Number(HookNumber::Inet(hook)), Hook::Priority(PRIORITY as u32)];
-        attributes.extend([ChainAttribute::Type(kind.into()), ChainAttribute::Hook(hook)]);
+fn table(addresses: &[Address], device: &str, mark: u32, is_strict: bool) -> Table {
+    if addresses.is_empty() {
+        return Table::default();
     }
-    NfTablesMessage::NewChain(ChainMessage { attributes })
-}
-
-fn rule(chain: &str, expressions: Vec<Expressions>) -> NfTablesMessage {
-    let attributes = vec![
-        RuleAttribute::Table(TABLE.into()),
-        RuleAttribute::Chain(chain.into()),
-        RuleAttribute::Expressions(expressions.into_iter().map(Into::into).collect()),
+    let labels = [(Operator::Equal, INSIDE), (Operator::NotEqual, OUTSIDE)];
+    let labels = labels.map(|(operator, label)| label_rule(operator, device, label));
+    let calls = caller_rules(device).into_iter().filter(|_| is_strict);
+    let forwarded = labels.into_iter().chain([to_marking(REPLY, Vec::new())]).chain(calls);
+    let chains = vec![
+        Chain::base(CHAIN, Hook::Prerouting, PRIORITY, forwarded.map(Rule)),
+        // The destination may be another address of the host's.
+        Chain::base("local", Hook::Route, PRIORITY, [Rule(to_marking(REPLY, Vec::new()))]),
+        Chain::new(MARKING, addresses.iter().map(|&it| Rule(marking_rule(it, mark)))),
     ];
-    NfTablesMessage::NewRule(RuleMessage { attributes })
+    Table { chains, ..Table::default() }
 }
 
 /// Rules know the device by its name, since a saved copy of one with its index would not load at a boot.
@@ -329,27 +266,4 @@ fn marking_rule(address: Address, mark: u32) -> Vec<Expressions> {
         Expressions::Meta(vec![Meta::Key(MetaKey::Mark), Meta::SourceRegister(Register::Reg1)]),
     ]);
     expressions
-}
-
-fn encode(inner: impl Into<NetfilterMessageInner>, flags: u16) -> Vec<u8> {
-    let header = NetfilterHeader::new(NetfilterProtoFamily::Inet, 0, libc::NFNL_SUBSYS_NFTABLES as u16);
-    let mut message = NetlinkMessage::from(NetfilterMessage::new(header, inner));
-    message.header.flags = NLM_F_REQUEST | flags;
-    message.finalize();
-    let mut bytes = vec![0; message.buffer_len()];
-    message.serialize(&mut bytes);
-    bytes
-}
-
-/// Returns the first outcome. The kernel has answered by the time that it has taken the requests.
-fn exchange(requests: Vec<Vec<u8>>) -> io::Result<()> {
-    let (socket, mut buffer) = (Socket::new(libc::NETLINK_NETFILTER)?, vec![0; 1 << 16]);
-    socket.send(&requests.concat(), 0)?;
-    loop {
-        let size = socket.recv(&mut buffer, libc::MSG_DONTWAIT)?;
-        let answer = NetlinkMessage::<NetfilterMessage>::deserialize(&buffer[..size]).map(|it| it.payload);
-        if let Ok(NetlinkPayload::Error(outcome)) = answer {
-            return outcome.code.map_or(Ok(()), |_| Err(outcome.to_io()));
-        }
-    }
 }

@@ -27,6 +27,7 @@ impl KernelThread {
         self.mend_rules(now)?;
         self.review_subnets(now)?;
         self.sweep_routes(plane, now);
+        self.review_seal(now)?;
         Ok(outcome)
     }
 

@@ -23,6 +23,7 @@ use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::RouteType;
 
 use super::mirror::{LOCAL_TABLE, Mirror, Route};
+pub use super::prefix::outwards;
 use super::routes::Routes;
 use super::{KernelThread, bypass, lookup};
 use crate::forward::Plane;
@@ -87,6 +88,8 @@ pub struct Surroundings {
     mirror: Mirror,
     /// The prefixes that this node's networks have sent packets for, with the hops that those have lately come from.
     senders: BTreeMap<IpNet, BTreeSet<Hop>>,
+    /// The node's networks inside other nodes' prefixes, each with the length of the host's own route to it.
+    pub covered: BTreeMap<IpNet, u8>,
     last_read: Time,
     spent: Span,
     is_behind: bool,
@@ -110,11 +113,6 @@ impl Surroundings {
             self.is_behind |= self.mirror.notice(notice, |route| self.scope.has(route, routes));
         }
     }
-}
-
-/// The prefix and all around it, the longest first.
-pub fn outwards(prefix: IpNet) -> impl Iterator<Item = IpNet> + Clone {
-    std::iter::successors(Some(prefix), IpNet::supernet)
 }
 
 impl KernelThread {
@@ -170,7 +168,8 @@ impl KernelThread {
         }
         let way = |prefix| outwards(prefix).find_map(|around| ways.get_key_value(&around));
         let length = |network| way(network).map_or(0, |(prefix, _)| prefix.prefix_len());
-        self.routes.keep_clear_of(covered.into_iter().map(|network| (network, length(network))));
+        it.covered = covered.into_iter().map(|network| (network, length(network))).collect();
+        self.routes.keep_clear_of(it.covered.iter().map(|(&network, &length)| (network, length)));
 
         let mut own = BTreeMap::new();
         for &prefix in &shared {

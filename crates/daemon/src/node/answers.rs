@@ -100,6 +100,7 @@ impl Node {
             prefixes: self.directory.prefixes(table.me()).to_vec(),
             suspended: faults.suspended,
             unused_table: faults.unused_table,
+            unsealed: faults.unsealed,
             conflicts: self.conflicts(),
             transit: table.transit(),
             never_transit: !self.config.transit,
@@ -117,6 +118,7 @@ impl Node {
                 data,
                 flows: self.flow_counters(),
                 prefix_conflicts: self.conflicts.total,
+                seal_drops: faults.seal_drops,
                 protocol: neap_core::Counters {
                     control_packets_sent: control.packets,
                     control_bytes_sent: control.bytes,

@@ -43,7 +43,7 @@ fn subnets_in_a_kernel_table_are_announced_until_they_go() {
     let flood = "seq 2000 | sed 's|.*|route add fd01:&::/32 dev lan table 1000|' | ip -batch -";
     world.run(2, &format!("{LAN} && {flood}"));
     world.until("as many as fit are announced", || world.status(2).unwrap().prefixes.len() == 1024);
-    world.until("the rest are complained of", || world.read(2, "log").contains("only the first 1022"));
+    world.until("the rest are complained of", || world.read(2, "log").contains("only 1022 routes"));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 
+use crate::seal::Wire;
 use crate::{NEAP, World, together};
 
 const BRANCH: &str = "announce = ['10.70.0.0/24']";
@@ -401,13 +402,13 @@ fn a_restart_of_a_hub_keeps_what_stops_a_dead_branchs_packets_from_circling() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the node's own address has no guard")]
 fn the_nodes_own_ipv6_address_is_refused_while_the_device_is_down() {
     let _together = together();
     let world = star(["", "", ""]);
+    let wire = Wire::tap(&world, 1);
     world.pause(1);
     world.run(1, "ip link set neap0 down");
-    assert_eq!(world.way(1, "fd00:9::1"), "refused", "known issue: the node's own address has no guard");
+    assert_eq!(wire.carries(&world, 1, &["fd00:9::1", "2a00::1"]), [false, true]);
 }
 
 #[test]
@@ -953,42 +954,40 @@ fn a_start_without_state_does_not_wait_for_a_prefix_that_was_lost_already() {
 /// Leaves node 1 as `neap guard` finds it at a boot, and runs that.
 fn boot(world: &mut World) {
     world.stop(1);
-    world.run(1, "ip link delete neap0");
-    world.run(
-        1,
-        "for v in -4 -6; do ip $v route flush proto 78 table all; ip $v rule flush protocol 78; done",
-    );
-    world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
+    world.forget_as_at_a_boot(1);
+    world.guard(1);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the guard from the boot is not in pieces")]
 fn the_guards_from_a_boot_leave_a_gateway_its_network_inside_another_nodes() {
     let _together = together();
     let mut world = star(["announce = ['10.8.0.0/24']", "announce_via_default = ['10.8.0.0/16']", ""]);
+    let wire = Wire::tap(&world, 1);
     world.run(1, "ip route add 10.0.0.0/8 via 192.0.2.7");
     let ways = |world: &World| ["10.8.0.7", "10.8.1.7"].map(|it| world.way(1, it));
     world.until("it is in pieces", || ways(&world) == ["default", "overlay"]);
-    world.until_saved(1, "10.8.0.0/16");
-    boot(&mut world);
-    assert_eq!(ways(&world)[1], "refused");
-    assert_eq!(ways(&world)[0], "default", "known issue: the guard from the boot is not in pieces");
+    world.until_saved(1, "\"10.8.0.0/24\": 8");
+    world.stop(1);
+    world.run(1, "ip route delete 10.0.0.0/8");
+    world.forget_as_at_a_boot(1);
+    world.guard(1);
+    let carried = || wire.carries(&world, 1, &["10.8.0.7", "10.8.1.7"]);
+    assert_eq!(carried(), [false, false], "before the route to the network has come");
+    world.run(1, "ip route add 10.0.0.0/8 via 192.0.2.7");
+    assert_eq!(carried(), [true, false]);
+    assert_eq!(ways(&world), ["default", "refused"]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the guards from the boot have no address labels")]
 fn a_rule_for_an_ipv6_source_that_comes_after_the_boots_guards_does_not_pass_them() {
     let _together = together();
     let mut world = star(["", "", ""]);
+    let wire = Wire::tap(&world, 1);
     world.until_saved(1, "fd00:9::2");
     boot(&mut world);
-    let ping = |world: &World| world.attempt(1, "ping -c1 -W0.1 fd00:9::2").unwrap_err();
-    ping(&world);
-    assert_eq!(world.leaked(1), 0);
     world.run(
         1,
         "ip route add default via 2001:db8::2 table 100 && ip -6 rule add from 2001:db8::1 lookup 100",
     );
-    ping(&world);
-    assert_eq!(world.leaked(1), 0, "known issue: the guards from the boot have no address labels");
+    assert_eq!(wire.carries(&world, 1, &["fd00:9::2", "2a00::1"]), [false, true]);
 }

@@ -26,6 +26,7 @@ mod purging;
 mod removing;
 mod restarts;
 mod room;
+mod seal;
 mod seeing;
 mod serving;
 mod sources;

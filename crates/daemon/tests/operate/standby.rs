@@ -3,6 +3,7 @@
 use nix::sys::signal::Signal;
 
 use crate::leaks::{LAN_HOSTS, gateways};
+use crate::seal::{Wire, guest, send_from};
 use crate::{World, together};
 
 const LAN: &str = "announce = ['10.60.1.0/24', 'fd60:0:1::/64']";
@@ -110,12 +111,9 @@ fn what_a_host_does_not_have_yet_at_a_boot_is_refused() {
         state.is_ok_and(|it| it["backed"].as_array().is_some_and(|it| it.len() == 2))
     });
     world.crash(2);
-    world.run(2, "ip link delete neap0; ip link delete lan");
-    world.run(
-        2,
-        "for v in -4 -6; do ip $v route flush proto 78 table all; ip $v rule flush protocol 78; done",
-    );
-    world.neap(2, &format!("guard --config {:?}", world.path(2, "toml")));
+    world.run(2, "ip link delete lan");
+    world.forget_as_at_a_boot(2);
+    world.guard(2);
     assert_eq!(
         [LAN_HOSTS, ["10.9.0.2", "fd00:9::2"]].map(|it| it.map(|it| world.way(2, it))),
         [["refused"; 2]; 2]
@@ -272,16 +270,15 @@ fn the_address_of_a_peer_on_a_shared_lan_is_refused_from_the_moment_that_it_is_l
 }
 
 #[test]
-#[should_panic(expected = "known issue: the guard has a hole for the peer")]
 fn what_a_host_forwards_to_a_peer_on_a_shared_lan_is_refused_from_the_moment_that_it_is_lost() {
     let _together = together();
     let world = host_with_peers_on_a_shared_lan();
-    world.run(1, "ip link add inner up type veth peer name guest && ip address add 10.61.0.1/24 dev inner");
+    let (wire, guest) = (Wire::tap(&world, 1), guest(&world, 1));
     world.pause(1);
     world.run(1, "ip link set lan down");
-    let way = |to| world.way(1, &format!("{to} from 10.61.0.9 iif inner ipproto tcp dport 22"));
-    assert_eq!([way("20.0.0.1"), way("10.60.1.9")], ["default", "refused"]);
-    assert_eq!(way("10.60.1.7"), "refused", "known issue: the guard has a hole for the peer");
+    let to = ["20.0.0.1", "2a00::1", "10.60.1.9", "10.60.1.7", "fd60:0:1::7"];
+    let carried = wire.carries_from(&world, &to, |to| send_from(&guest, to));
+    assert_eq!(carried, [true, true, false, false, false]);
 }
 
 #[test]

@@ -36,6 +36,8 @@ pub enum Field {
     Iif,
     IifName,
     OifName,
+    /// `u32`.
+    OifGroup,
     /// The driver's name, such as `bridge`.
     OifKind,
     /// `u16`, one of `ARPHRD_`.
@@ -145,6 +147,7 @@ impl Field {
             Self::Iif => meta(MetaKey::Iif),
             Self::IifName => meta(MetaKey::Iifname),
             Self::OifName => meta(MetaKey::Oifname),
+            Self::OifGroup => meta(MetaKey::Oifgroup),
             Self::OifKind => meta(MetaKey::Oifkind),
             Self::OifType => meta(MetaKey::Oiftype),
             Self::L4Proto => meta(MetaKey::L4Proto),
@@ -187,7 +190,7 @@ impl Field {
 /// A packet goes on to the next rule at the first condition that it fails.
 #[derive(Clone, Debug, Default, PartialEq)]
 #[must_use]
-pub struct Rule(pub(super) Vec<Expressions>);
+pub struct Rule(pub(in crate::kernel) Vec<Expressions>);
 
 impl Rule {
     pub fn new() -> Self {

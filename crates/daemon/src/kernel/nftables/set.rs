@@ -114,6 +114,10 @@ impl Set {
         Self { name: name.into(), key, kind: Kind::Ranges, elements: elements.collect() }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.elements.is_empty()
+    }
+
     /// Whether the two differ in their members at most.
     pub(super) fn is_like(&self, other: &Self) -> bool {
         (&self.name, &self.key, self.kind) == (&other.name, &other.key, other.kind)

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ipnet::IpNet;
 
+use super::firewall::Firewall;
 use super::*;
 
 /// Runs the calling test again in a new namespace. Returns true only in that second run.

@@ -27,8 +27,7 @@ use neap_packet::{AWAIT, Change, Filter, RateLimit, Refusal, is_default, longest
 
 use self::message::Kind;
 use super::netlink::{MAX_REQUESTS, Netlink, family};
-use super::surroundings::outwards;
-use crate::state::MAX_GUARDS;
+use super::prefix::{halves, outwards};
 
 /// A repair takes less than this. Until then senders lose packets, rather than get errors.
 const LINGER: Span = Span::secs(10);
@@ -49,6 +48,14 @@ enum Want {
     Guarded(Time),
     /// Refused for as long as its node has no way to it.
     Suspended,
+}
+
+/// How a prefix is sealed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Sealed,
+    /// It is refused because an encrypted peer is in it.
+    AroundPeer,
 }
 
 /// A route, and whether to add or remove it.
@@ -334,7 +341,6 @@ impl Routes {
         }
         self.returning.retain(|prefix| self.wanted.contains_key(prefix));
         self.release(now);
-        self.keep_to_the_cap(now);
         let aged = |(&prefix, &want): (&IpNet, &Want)| match (want, self.refusal(prefix)) {
             (_, Some(Refusal::Unroutable | Refusal::NotAccepted | Refusal::Protected)) => {
                 Some((prefix, None))
@@ -353,21 +359,23 @@ impl Routes {
         }
     }
 
-    /// Lifts the guards that have stood longest, if there are too many. An exit's stays.
-    fn keep_to_the_cap(&mut self, now: Time) {
-        let guarded = self.wanted.iter().filter_map(|(&prefix, &want)| match want {
-            Want::Guarded(since) if !is_default(prefix) => Some((since, prefix)),
-            _ => None,
-        });
-        let mut guarded: Vec<_> = guarded.collect();
-        let excess = guarded.len().saturating_sub(MAX_GUARDS);
-        if excess > 0 {
-            tracing::warn!(
-                "over {MAX_GUARDS} prefixes are unreachable, so the oldest {excess} now follow the host's other routes"
-            );
-            guarded.sort_unstable();
-            guarded[..excess].iter().for_each(|&(_, prefix)| self.set(now, prefix, Change::Gone));
-        }
+    /// The prefixes that belong under the seal. Left out are the default routes, and what the host's own default route
+    /// is meant to take: a prefix in which it reaches a peer, and one that is left to a network in `via_default`.
+    pub fn standings(&self, via_default: &BTreeSet<IpNet>) -> impl Iterator<Item = (IpNet, Standing)> {
+        self.guards().filter(|&it| !is_default(it)).filter_map(|prefix| {
+            let is_behind_default = via_default.iter().any(|it| it.contains(&prefix));
+            match self.refusal(prefix) {
+                Some(Refusal::Attached) if self.filters.1.check(prefix) == Err(Refusal::Endpoint) => None,
+                Some(Refusal::Endpoint) => Some((prefix, Standing::AroundPeer)),
+                _ if is_behind_default && !self.wants_whole(prefix).0 => None,
+                _ => Some((prefix, Standing::Sealed)),
+            }
+        })
+    }
+
+    /// The networks on the host's other interfaces.
+    pub fn attached(&self) -> &[IpNet] {
+        &self.filters.0.attached
     }
 
     /// The overlay's prefixes, in order.
@@ -603,8 +611,4 @@ fn networks_of(addresses: &[IpNet]) -> impl Iterator<Item = IpNet> {
 fn block_around(prefix: IpNet) -> Option<IpNet> {
     let length = prefix.max_prefix_len() - BLOCK_BITS;
     (prefix.prefix_len() > length).then(|| IpNet::new_assert(prefix.addr(), length).trunc())
-}
-
-fn halves(prefix: IpNet) -> impl Iterator<Item = IpNet> {
-    prefix.subnets(prefix.prefix_len() + 1).into_iter().flatten()
 }

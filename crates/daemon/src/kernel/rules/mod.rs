@@ -107,6 +107,16 @@ impl Rules {
         self.stale |= std::mem::replace(&mut self.outside, outside) != self.outside;
     }
 
+    /// The destinations for which the host looks in the configured table, or has done so.
+    pub fn in_use(&self, config: &Config) -> BTreeSet<IpNet> {
+        let everything = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
+        if config.table == MAIN_TABLE {
+            return everything.into();
+        }
+        let families = self.families.iter().zip(everything);
+        families.flat_map(|(family, all)| family.stand_ins.iter().map(move |to| to.unwrap_or(all))).collect()
+    }
+
     pub fn fenced(&self) -> &BTreeSet<u32> {
         &self.fenced
     }
