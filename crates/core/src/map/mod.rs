@@ -234,7 +234,7 @@ impl Map {
         }
         let list = |node| self.origins.get(&node)?.list.as_deref();
         self.reach.review(now, routes, list);
-        self.depth.review((now, self.origins.len()), routes, list);
+        self.depth.review(now, routes, self.origins.keys().copied(), list);
         for (&link, neighbour) in &mut self.neighbours {
             while routes.has_leisure(link)
                 && let Some(id) = neighbour.owed.pop()

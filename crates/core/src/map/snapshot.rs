@@ -65,7 +65,7 @@ impl MapSnapshot {
 }
 
 /// Lists and announcements both leave out small changes.
-pub(super) fn slack(hops: usize, announced: Metric) -> u32 {
+fn slack(hops: usize, announced: Metric) -> u32 {
     80 * hops as u32 + announced.0 / 16
 }
 

@@ -1,4 +1,4 @@
-//! The penalty on a neighbour's route that the map shows to have more hops than a packet survives.
+//! The penalty on a neighbour's route that the map shows to have more hops than this node may use.
 
 use std::collections::BTreeSet;
 
@@ -16,10 +16,6 @@ impl Routes {
                 self.touch(slot);
             }
         }
-    }
-
-    pub fn announced_by(&self, link: LinkId, dest: NodeId) -> Metric {
-        self.slot(dest).map_or(Metric::INFINITE, |slot| self.row(slot)[link.index()].metric)
     }
 
     /// The metric of the route by way of the link.

@@ -197,9 +197,21 @@ fn a_repair_takes_no_path_that_no_packet_survives() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a path of too many hops")]
 fn a_node_whose_only_neighbour_is_64_hops_away_takes_a_path_that_packets_survive() {
     let mut net = long_chain();
     net.run(10_000);
-    assert!(hops(&net, 67, 2) <= 64, "known issue: a path of too many hops");
+    assert!(hops(&net, 67, 2) <= 64);
+}
+
+#[test]
+fn every_pair_has_a_path_that_packets_survive_though_a_site_lies_behind_two_gateways() {
+    // Nodes 66 and 67 are the gateways. Each ends the chain and has a long tunnel to its start.
+    let chain = (0..65).map(|node| (node, node + 1, 1));
+    let gateways = [66, 67].into_iter().flat_map(|it| [(65, it, 1), (0, it, 100), (it, 68, 1)]);
+    let mut net = Net::settled(&chain.chain(gateways).chain([(68, 69, 1)]).collect::<Vec<_>>());
+    net.run(10_000);
+    for (from, to) in (0..70).flat_map(|from| (0..70).map(move |to| (from, to))) {
+        assert!(hops(&net, from, to) <= 64, "from {from} to {to}");
+    }
+    assert_eq!([hops(&net, 69, 4), hops(&net, 65, 1)], [64; 2], "a path that fits is kept");
 }
