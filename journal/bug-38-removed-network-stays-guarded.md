@@ -18,3 +18,5 @@
 **Test.** `a_network_that_is_taken_out_loses_its_guard_though_another_is_suspended`. `a_digest_tells_single_addresses_apart_however_many_it_has` is expected to fail.
 
 **Cost.** 33 bytes in each part of such a record.
+
+**Later.** [A guard goes only on its owner's word](guards-owners-word.md) closes this.

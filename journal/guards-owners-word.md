@@ -1,4 +1,4 @@
-# A guard goes only on its owner's word (bugs 280 to 283, 287, 270, 326 to 331)
+# A guard goes only on its owner's word (bugs 280 to 283, 287, 270, 38, 326 to 331)
 
 **The problem.** Three leaks were found in an hour by a model that had not written the code: a twin id (280), an eviction at 1,024 prefixes (281) and a VRF (282).
 Each lifted a guard on an inference. Reading the code for every such place gave this list. Those from 326 on were found by reading, and then shown by a test.
@@ -46,6 +46,8 @@ right edition, and never ask again. And each change sends the whole record to ev
 - **287.** A name's answer inside a live network was doubted only if the peer had been heard elsewhere. It is now doubted unless the peer was last heard just there. It also no longer counts as a possible address, which kept a new node from ever accepting the network.
 - **270.** Counting routes cannot tell a full table from an exchange point's. Looking up a fixed sample can: 221 addresses for IPv4, and the root name servers for IPv6. It costs the same whatever the table's size, and so can run each second.
   The thresholds rest on general knowledge of what is announced, and were not tried on a real table.
+- **38.** A crowded digest kept the guards of withdrawn addresses, and without the timer a digest stays crowded for longer. The record now names the last 256 withdrawn prefixes that its digest hides. They travel in parts of their own at offset 0, which 0.3.0 takes for a fresh start of the record. Most records have none.
+- **24 stays.** A daemon without state finds guards in the kernel, and not their owners. Lifting one because some record names it as withdrawn looked like a fix. But a prefix that has moved from one gateway to another is in the first one's list, and would lose its guard until the second was heard. Its test now asks that the guard stays until `neap forget`.
 
 ## What it costs
 A retired node's guards now outlast its standby's withdrawal, and what a routing daemon retires stays refused, until `neap forget`. One test had asked for the opposite, and now asks for this.

@@ -115,23 +115,19 @@ impl Config {
 
     /// What this node says about itself while it has a way to all its networks.
     pub fn record(&self) -> Record {
-        self.record_with(self.announce.iter().copied(), &[])
+        self.record_with(self.announce.iter().copied())
     }
 
     /// The same, with `networks` in the place of `announce`.
-    pub fn record_with(&self, networks: impl Iterator<Item = IpNet>, lost: &[IpNet]) -> Record {
+    pub fn record_with(&self, networks: impl Iterator<Item = IpNet>) -> Record {
         let hosts: BTreeSet<_> = self.addresses.iter().map(|address| IpNet::from(address.addr())).collect();
         let networks: BTreeSet<_> = networks.chain(self.announce_via_default.iter().copied()).collect();
         Record {
             name: self.name.clone(),
             prefixes: hosts.iter().chain(networks.difference(&hosts)).copied().collect(),
-            roles: Some(Roles {
-                addresses: hosts.len() as u16,
-                suspended: !lost.is_empty(),
-                lost: (!lost.is_empty()).then(|| lost.iter().copied().collect()),
-                ..Roles::default()
-            }),
+            roles: Some(Roles { addresses: hosts.len() as u16, ..Roles::default() }),
             site: Some(self.site.clone()),
+            withdrawn: Vec::new(),
         }
     }
 }

@@ -44,7 +44,9 @@ pub use law::Law;
 pub use link::{BULK_SHARE, FAILED, Observed, Shown, UNHINDERED, UplinkId, Usage};
 pub use map::{DARK, MapSnapshot, OnwardPaths};
 pub use meter::{Arrival, Count, Ended, Flow, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender, Waited};
-pub use record::{Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, PrefixDigest, Record, Roles};
+pub use record::{
+    Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, MAX_WITHDRAWN, PrefixDigest, Record, Roles,
+};
 #[cfg(feature = "rivals")]
 pub use rivals::CostRule;
 pub use rivals::Reading;

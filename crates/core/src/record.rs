@@ -4,6 +4,8 @@ use ipnet::IpNet;
 
 /// The most prefixes that one node may announce.
 pub const MAX_PREFIXES: usize = 1024;
+/// The most prefixes that a record may name as [withdrawn](Record::withdrawn).
+pub const MAX_WITHDRAWN: usize = 256;
 /// The most prefixes that a node keeps for all other nodes together, including those that their records leave
 /// out for now (see [`Roles::suspended`]).
 pub const MAX_FOREIGN_PREFIXES: usize = 1 << 20;
@@ -19,12 +21,21 @@ pub struct Record {
     pub roles: Option<Roles>,
     /// The node's site, which is empty if it has none. It is optional on the wire too.
     pub site: Option<String>,
+    /// Some prefixes that the node has withdrawn although [`Roles::lost`] seems to have them, in order. Version 0.3.0 sends
+    /// none, and drops them as a relay.
+    pub withdrawn: Vec<IpNet>,
 }
 
 impl Record {
     /// Whether a prefix that the record leaves out may be one that its node has lost its way to, and so is not withdrawn.
     pub fn may_have_lost(&self, prefix: IpNet) -> bool {
         self.roles.is_some_and(|roles| roles.suspended && roles.lost.is_none_or(|lost| lost.may_have(prefix)))
+            && self.withdrawn.binary_search(&prefix).is_err()
+    }
+
+    /// How many prefixes it counts for against [`MAX_FOREIGN_PREFIXES`].
+    pub(crate) fn size(&self) -> usize {
+        self.prefixes.len() + self.withdrawn.len()
     }
 }
 
@@ -108,10 +119,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a crowded digest")]
-    fn a_digest_tells_single_addresses_apart_however_many_it_has() {
+    fn a_record_tells_withdrawn_addresses_from_lost_ones_however_many_it_has_lost() {
         let host = |number: u8| IpNet::new_assert([10, 2, 0, number].into(), 32);
-        let digest: PrefixDigest = (0..200).map(host).collect();
-        assert!(!(200..=255).any(|number| digest.may_have(host(number))), "known issue: a crowded digest");
+        let roles =
+            Some(Roles { suspended: true, lost: Some((0..200).map(host).collect()), ..Roles::default() });
+        let record = Record { roles, withdrawn: (200..=255).map(host).collect(), ..Record::default() };
+        assert!((0..=255).filter(|&number| record.may_have_lost(host(number))).eq(0..200));
     }
 }

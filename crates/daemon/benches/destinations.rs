@@ -184,6 +184,7 @@ fn record(node: NodeId) -> Message {
         prefixes,
         roles: None,
         site: None,
+        withdrawn: Vec::new(),
     })
 }
 

@@ -62,6 +62,9 @@ pub struct State {
     /// Those of them that it has lost, and the digest of the lost ones that were too many to list.
     pub lost: BTreeSet<IpNet>,
     pub long_lost: [u8; 32],
+    /// All that this node announces or lists as lost, and what has lately left that on the operator's word.
+    pub own: BTreeSet<IpNet>,
+    pub withdrawn: Vec<IpNet>,
     /// See [`neap_core::Roles::token`]. There is none if the state is not kept.
     pub token: Option<u64>,
     /// Which node has which of the connections that enter here for each anycast address.
@@ -379,6 +382,8 @@ mod tests {
             listed: ["10.3.0.0/24".parse().unwrap()].into(),
             lost: ["10.3.0.0/24".parse().unwrap()].into(),
             long_lost: [7; 32],
+            own: ["10.3.0.0/24".parse().unwrap()].into(),
+            withdrawn: vec!["10.4.0.0/24".parse().unwrap()],
             token: Some(u64::MAX),
             paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None, spare: true })].into(),
             peers: [("wg1".into(), KnownPeer { identities: vec!["interface wg1".into()], ..KnownPeer::default() })].into(),

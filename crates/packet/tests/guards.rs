@@ -26,7 +26,7 @@ type Machine = (&'static str, u32, Option<u64>);
 fn record((name, address, token): Machine, networks: &[IpNet], lost: &[IpNet]) -> Record {
     let (suspended, lost) = (!lost.is_empty(), Some(lost.iter().copied().collect()));
     let roles = Some(Roles { addresses: 1, suspended, lost, token, ..Roles::default() });
-    Record { name: name.into(), prefixes: [&[host(address)], networks].concat(), roles, site: None }
+    Record { name: name.into(), prefixes: [&[host(address)], networks].concat(), roles, ..Record::default() }
 }
 
 /// A directory, and the guards that a kernel would have from it.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use super::{Routes, Slot};
 use crate::wire::{Message, RecordPart, Request};
-use crate::{Label, NodeId, Record};
+use crate::{Label, NodeId};
 
 /// The last run's records, each with all its parts joined.
 #[derive(Clone, Default)]
@@ -35,7 +35,7 @@ impl Routes {
                     self.dests[0].label = self.dests[0].label.min(Label::new(bound.seqno(), 0));
                 }
                 Message::Record(part) => match records.get_mut(&part.node) {
-                    Some(start) => start.prefixes.extend(part.prefixes),
+                    Some(start) => start.append(part),
                     None => _ = records.insert(part.node, part),
                 },
                 _ => {}
@@ -49,10 +49,10 @@ impl Routes {
     pub(super) fn use_recalled_record(&mut self, slot: Slot) {
         let dest = &self.dests[slot];
         let recalled = self.recalled.0.remove(&dest.id).filter(|whole| whole.edition == dest.edition);
-        if let Some(RecordPart { edition, name, prefixes, roles, site, .. }) = recalled
-            && self.has_room_for(prefixes.len())
+        if let Some((edition, record)) = recalled.map(|whole| (whole.edition, whole.into_record()))
+            && self.has_room_for(record.size())
         {
-            self.replace_record(slot, Some((edition, Record { name, prefixes, roles, site })));
+            self.replace_record(slot, Some((edition, record)));
         }
     }
 }
@@ -61,7 +61,7 @@ impl Routes {
 mod tests {
     use super::*;
     use crate::wire::Update;
-    use crate::{Edition, EpochTag, Law, LinkId, Metric, Port, Span, Time};
+    use crate::{Edition, EpochTag, Law, LinkId, Metric, Port, Record, Span, Time};
 
     const NOW: Time = Time(1);
 
@@ -91,7 +91,7 @@ mod tests {
     fn a_record_comes_back_only_if_its_edition_is_announced_afresh_and_the_seqno_comes_back() {
         let mut old = hearing(&[], [7, 8]);
         let prefixes = (0..100).map(|nth| format!("10.0.{nth}.0/24").parse().unwrap()).collect();
-        let record = Record { name: "far".into(), prefixes, roles: None, site: None };
+        let record = Record { name: "far".into(), prefixes, ..Record::default() };
         for (slot, edition) in [(1, 7), (2, 8)] {
             old.replace_record(slot, Some((Edition(edition), record.clone())));
         }

@@ -6,9 +6,13 @@
 
 use std::sync::Arc;
 
+use ipnet::IpNet;
+
 use super::{Dest, Routes, Slot, Urgency};
 use crate::wire::{Message, RecordPart};
-use crate::{Edition, Event, LinkId, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, NodeId, Record, Time};
+use crate::{
+    Edition, Event, LinkId, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, MAX_WITHDRAWN, NodeId, Record, Time,
+};
 
 impl Dest {
     fn record(&self) -> Option<&Record> {
@@ -22,18 +26,25 @@ impl Dest {
     pub(super) fn record_parts(&self) -> impl Iterator<Item = Message> {
         self.record.iter().flat_map(move |(edition, record)| {
             let total = record.prefixes.len();
-            (0..total.max(1)).step_by(RecordPart::PREFIXES).map(move |offset| {
+            let part = move |offset: usize, prefixes: &[IpNet], withdrawn: &[IpNet]| {
                 Message::Record(RecordPart {
                     node: self.id,
                     edition: *edition,
                     name: record.name.clone(),
                     offset: offset as u16,
                     total: total as u16,
-                    prefixes: record.prefixes[offset..total.min(offset + RecordPart::PREFIXES)].to_vec(),
+                    prefixes: prefixes.to_vec(),
                     roles: record.roles,
                     site: record.site.clone(),
+                    withdrawn: withdrawn.to_vec(),
                 })
-            })
+            };
+            // The header of their item takes the room of one. A record without prefixes is whole with its first part.
+            let withdrawn = record.withdrawn.chunks(RecordPart::PREFIXES - 1).take_while(move |_| total > 0);
+            let listed = (0..total.max(1)).step_by(RecordPart::PREFIXES).map(move |offset| {
+                part(offset, &record.prefixes[offset..total.min(offset + RecordPart::PREFIXES)], &[])
+            });
+            withdrawn.map(move |it| part(0, &[], it)).chain(listed)
         })
     }
 }
@@ -119,17 +130,19 @@ impl Routes {
     pub fn hear_record(&mut self, now: Time, link: LinkId, part: RecordPart) {
         let partial = &mut self.peers[link.index()].partial;
         let whole = match partial.take() {
-            _ if part.offset == 0 => Some(part),
             Some(mut start)
                 if (start.node, start.edition, start.prefixes.len())
                     == (part.node, part.edition, part.offset.into()) =>
             {
-                start.prefixes.extend(part.prefixes);
+                start.append(part);
                 Some(start)
             }
-            _ => None,
+            _ => Some(part).filter(|part| part.offset == 0),
         };
-        let fits = |whole: &RecordPart| (whole.prefixes.len()..=MAX_PREFIXES).contains(&whole.total.into());
+        let fits = |whole: &RecordPart| {
+            (whole.prefixes.len()..=MAX_PREFIXES).contains(&whole.total.into())
+                && whole.withdrawn.len() <= MAX_WITHDRAWN
+        };
         let Some(whole) = whole.filter(fits) else {
             self.counters.nonsense += 1;
             return;
@@ -146,18 +159,13 @@ impl Routes {
             !dest.has_current_record() && (dest.edition == whole.edition || is_answer)
         };
         let Some(slot) = self.slot(whole.node).filter(asked) else { return };
-        if !self.has_room_for(whole.prefixes.len()) {
+        let (edition, record) = (whole.edition, whole.into_record());
+        if !self.has_room_for(record.size()) {
             self.counters.nonsense += 1;
             return;
         }
-        self.dests[slot].fetching.take_if(|(_, expected)| *expected == whole.edition);
-        self.replace_record(
-            slot,
-            Some((
-                whole.edition,
-                Record { name: whole.name, prefixes: whole.prefixes, roles: whole.roles, site: whole.site },
-            )),
-        );
+        self.dests[slot].fetching.take_if(|(_, expected)| *expected == edition);
+        self.replace_record(slot, Some((edition, record)));
         self.pass_record_on(now, slot);
     }
 
@@ -169,8 +177,8 @@ impl Routes {
         let dest = &mut self.dests[slot];
         let record = new.as_ref().map(|(_, record)| record);
         if dest.record() != record {
-            self.foreign_prefixes -= dest.record().map_or(0, |old| old.prefixes.len());
-            self.foreign_prefixes += record.map_or(0, |new| new.prefixes.len());
+            self.foreign_prefixes -= dest.record().map_or(0, Record::size);
+            self.foreign_prefixes += record.map_or(0, Record::size);
             self.events.push_back(Event::Record(dest.id));
         }
         dest.record = new.map(|(edition, record)| (edition, Arc::new(record)));

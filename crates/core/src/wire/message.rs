@@ -9,7 +9,7 @@ use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::map::MapPart;
 use super::notice::Notice;
 use super::probe::Probe;
-use crate::{Edition, Label, MAX_NAME, Metric, NodeId, PrefixDigest, Rate, Roles, Span};
+use crate::{Edition, Label, MAX_NAME, Metric, NodeId, PrefixDigest, Rate, Record, Roles, Span};
 
 const UPDATES: u8 = 1;
 const END_OF_TABLE: u8 = 2;
@@ -101,6 +101,8 @@ pub struct RecordPart {
     pub prefixes: Vec<IpNet>,
     pub roles: Option<Roles>,
     pub site: Option<String>,
+    /// The parts that have these come first, and have no other prefixes.
+    pub withdrawn: Vec<IpNet>,
 }
 
 const SETTLE_STEP: Span = Span::millis(64);
@@ -163,6 +165,18 @@ impl RecordPart {
     const ROLES: u8 = 1;
     const SITE: u8 = 2;
     const TOKEN: u8 = 3;
+    const WITHDRAWN: u8 = 4;
+
+    /// Adds the record's next part.
+    pub(crate) fn append(&mut self, part: Self) {
+        self.prefixes.extend(part.prefixes);
+        self.withdrawn.extend(part.withdrawn);
+    }
+
+    pub(crate) fn into_record(self) -> Record {
+        let Self { name, prefixes, roles, site, withdrawn, .. } = self;
+        Record { name, prefixes, roles, site, withdrawn }
+    }
 
     fn encode(&self, out: &mut Vec<u8>) {
         out.node(self.node);
@@ -172,13 +186,7 @@ impl RecordPart {
         out.varint(self.offset);
         out.varint(self.total);
         out.varint(self.prefixes.len() as u64);
-        for prefix in &self.prefixes {
-            // Lengths above 128 stand for IPv4.
-            match prefix {
-                IpNet::V4(net) => out.extend([129 + net.prefix_len()].into_iter().chain(net.addr().octets())),
-                IpNet::V6(net) => out.extend([net.prefix_len()].into_iter().chain(net.addr().octets())),
-            }
-        }
+        self.prefixes.iter().for_each(|&prefix| put_prefix(out, prefix));
         if let Some(Roles { addresses, suspended, lost, drained, stopping, token }) = self.roles {
             out.item(Self::ROLES, |out| {
                 out.varint(u32::from(addresses) << 1 | u32::from(suspended));
@@ -194,6 +202,11 @@ impl RecordPart {
                 out.extend_from_slice(site.as_bytes());
             });
         }
+        if !self.withdrawn.is_empty() {
+            out.item(Self::WITHDRAWN, |out| {
+                self.withdrawn.iter().for_each(|&prefix| put_prefix(out, prefix))
+            });
+        }
     }
 
     fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
@@ -204,15 +217,8 @@ impl RecordPart {
         };
         let (node, edition, name) = (body.node()?, Edition(body.u32()?), text(body)?);
         let (offset, total, count) = (body.varint()?, body.varint()?, body.varint::<u8>()?);
-        let mut prefix = || {
-            let (address, len) = match body.u8()? {
-                len @ ..=128 => (IpAddr::from(body.array::<16>()?), len),
-                len => (IpAddr::from(body.array::<4>()?), len - 129),
-            };
-            IpNet::new(address, len).map_err(|_| Malformed::Range)
-        };
-        let prefixes = (0..count).map(|_| prefix()).collect::<Decoded<_>>()?;
-        let (mut roles, mut site) = (None, None);
+        let prefixes = (0..count).map(|_| prefix(body)).collect::<Decoded<_>>()?;
+        let (mut roles, mut site, mut withdrawn) = (None, None, Vec::new());
         // Items of other types come from a later version, and are skipped.
         while let Ok((kind, mut item)) = body.item() {
             if kind == Self::ROLES {
@@ -226,10 +232,30 @@ impl RecordPart {
                 site = Some(text(&mut item)?);
             } else if let (Self::TOKEN, Some(roles)) = (kind, &mut roles) {
                 roles.token = Some(item.u64()?);
+            } else if kind == Self::WITHDRAWN {
+                while !item.is_empty() {
+                    withdrawn.push(prefix(&mut item)?);
+                }
             }
         }
-        Ok(Self { node, edition, name, offset, total, prefixes, roles, site })
+        Ok(Self { node, edition, name, offset, total, prefixes, roles, site, withdrawn })
     }
+}
+
+/// Lengths above 128 stand for IPv4.
+fn put_prefix(out: &mut Vec<u8>, prefix: IpNet) {
+    match prefix {
+        IpNet::V4(net) => out.extend([129 + net.prefix_len()].into_iter().chain(net.addr().octets())),
+        IpNet::V6(net) => out.extend([net.prefix_len()].into_iter().chain(net.addr().octets())),
+    }
+}
+
+fn prefix(body: &mut Reader<'_>) -> Decoded<IpNet> {
+    let (address, len) = match body.u8()? {
+        len @ ..=128 => (IpAddr::from(body.array::<16>()?), len),
+        len => (IpAddr::from(body.array::<4>()?), len - 129),
+    };
+    IpNet::new(address, len).map_err(|_| Malformed::Range)
 }
 
 impl Message {

@@ -36,8 +36,17 @@ pub fn join(net: &mut Net) -> Puppet {
     puppet.say(net, [Message::Update(Update { edition: Some(edition), ..route }), Message::EndOfTable]);
     puppet.run(net, 300);
     let (name, prefixes) = ("puppet".into(), Vec::new());
-    let record =
-        RecordPart { node: PUPPET, edition, name, offset: 0, total: 0, prefixes, roles: None, site: None };
+    let record = RecordPart {
+        node: PUPPET,
+        edition,
+        name,
+        offset: 0,
+        total: 0,
+        prefixes,
+        roles: None,
+        site: None,
+        withdrawn: vec![],
+    };
     puppet.say(net, [Message::Record(record)]);
     puppet.run(net, 2_000);
     puppet

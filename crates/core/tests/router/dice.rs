@@ -201,6 +201,7 @@ impl Dice {
             prefixes,
             roles,
             site: None,
+            withdrawn: vec![],
         }
     }
 

@@ -107,7 +107,7 @@ pub fn id(node: usize) -> NodeId {
 /// A record with `count` prefixes that no other `series` has.
 pub fn record(series: u16, count: u16) -> Record {
     let prefixes = (0..count).map(|index| format!("fd00:{series:x}:{index:x}::/48").parse().unwrap());
-    Record { name: format!("node-{series}"), prefixes: prefixes.collect(), roles: None, site: None }
+    Record { name: format!("node-{series}"), prefixes: prefixes.collect(), ..Record::default() }
 }
 
 fn without_clock(datagram: &[u8]) -> Vec<u8> {

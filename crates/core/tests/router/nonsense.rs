@@ -393,6 +393,7 @@ fn an_edition_that_comes_back_is_fetched_again() {
         prefixes: Vec::new(),
         roles: None,
         site: None,
+        withdrawn: vec![],
     };
     puppet.heard.clear();
     puppet.say(&mut net, [Message::Record(part), Message::Update(route)]);

@@ -159,6 +159,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         prefixes,
         roles: None,
         site: None,
+        withdrawn: vec![],
     };
     let outward = |purpose| Message::Probe(probe(purpose).into());
     let claim = |class, pressing| {
@@ -376,7 +377,10 @@ fn the_longest_messages_fit_a_segment() {
             token: Some(u64::MAX),
         }),
         site: Some("s".repeat(MAX_NAME)),
+        withdrawn: vec![],
     };
+    let withdrawing = RecordPart { prefixes: vec![], withdrawn: part.prefixes[1..].to_vec(), ..part.clone() };
+    assert!(segment_bytes(&[Message::Record(withdrawing)]).len() <= MAX_SEGMENT);
     // These are relayed, so whatever a neighbour can send must fit, or it would block the outbox for ever.
     // A probe grows on its way, and `a_probe_that_outgrows_a_segment_blocks_nothing` covers that.
     let (link, cost) = (LinkId(u16::MAX), Metric::INFINITE);
@@ -477,6 +481,7 @@ fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
         prefixes: vec![],
         roles,
         site: None,
+        withdrawn: vec![],
     };
     let (expected, mut found) = ([Message::Record(part)], Vec::new());
     assert_eq!(segment_bytes(&expected), [5, 13, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 1, 5]);
@@ -487,7 +492,9 @@ fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
     let drained = [5, 14, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 2, 5, 1];
     assert_eq!(segment_bytes(&[Message::Record(part.clone())]), drained);
     part.roles.as_mut().unwrap().token = Some(0x0107);
-    assert_eq!(segment_bytes(&[Message::Record(part)])[drained.len()..], [3, 8, 0, 0, 0, 0, 0, 0, 1, 7]);
+    part.withdrawn.push("10.1.0.0/16".parse().unwrap());
+    let items = [3, 8, 0, 0, 0, 0, 0, 0, 1, 7, 4, 5, 145, 10, 1, 0, 0];
+    assert_eq!(segment_bytes(&[Message::Record(part)])[drained.len()..], items);
 }
 
 #[test]
@@ -502,6 +509,7 @@ fn a_records_site_is_an_item_after_its_prefixes() {
         prefixes: vec![],
         roles: None,
         site,
+        withdrawn: vec![],
     };
     let (expected, mut found) = ([Message::Record(part)], Vec::new());
     let bytes = [5, 16, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 2, 4, 3, b'f', b'r', b'a'];

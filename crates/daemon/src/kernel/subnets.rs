@@ -5,6 +5,7 @@
 
 mod full_table;
 mod listing;
+mod withdrawals;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use self::listing::{Listing, Source};
+use self::withdrawals::Withdrawals;
 use super::interfaces::Interfaces;
 use super::mirror::{GONE_AFTER_DUMPS, LOCAL_TABLE, Mirror, Route};
 use super::netlink::{Netlink, family};
@@ -99,6 +101,7 @@ pub struct Subnets {
     mirror: Mirror,
     ways: Ways,
     listing: Listing,
+    withdrawals: Withdrawals,
     /// See [`neap_core::Roles::token`].
     token: Option<u64>,
     /// It takes the place of that if the state is not kept.
@@ -124,13 +127,20 @@ pub struct Subnets {
 
 impl Subnets {
     pub fn recall(now: Time, state: &State) -> Self {
-        let (ways, listing) = (Ways::recall(state), Listing::recall(now, state));
-        Self { ways, listing, token: state.token, run_token: getrandom::u64().ok(), ..Self::default() }
+        Self {
+            ways: Ways::recall(state),
+            listing: Listing::recall(now, state),
+            withdrawals: Withdrawals::recall(state),
+            token: state.token,
+            run_token: getrandom::u64().ok(),
+            ..Self::default()
+        }
     }
 
     pub fn remember(&self, state: &mut State) {
         self.ways.remember(state);
         self.listing.remember(state);
+        self.withdrawals.remember(state);
     }
 
     /// Withdraws a prefix that `announce_table` has lost, or without one all of them.
@@ -251,6 +261,9 @@ impl Subnets {
         self.changed = !by_full_table.is_empty();
         self.review_announce(&routes, &by_full_table, interfaces);
         self.review_table(now, &routes, config, interfaces);
+        let trimmed = self.listing.trim();
+        let listed = self.listing.announced.keys().chain(self.listing.lost.keys()).copied();
+        self.withdrawals.review(config.record().prefixes.into_iter().chain(listed).collect(), &trimmed);
         self.find_stranded(&routes);
         if self.reads_due == 0 {
             self.stripped.clear();
@@ -340,7 +353,6 @@ impl Subnets {
             .lost
             .extend(dead.into_iter().filter(|it| !listing.announced.contains_key(it)).map(|it| (it, now)));
         listing.lost.retain(|prefix, _| !configured.contains(prefix) && !is_default(*prefix));
-        listing.trim();
         self.served.extend(listing.announced.keys());
 
         if !std::mem::replace(&mut self.overfull, left_out > 0) && left_out > 0 {
@@ -368,7 +380,7 @@ impl Subnets {
     /// What the node announces. `config` is that of the last refresh.
     pub fn record(&self, config: &Config) -> Record {
         let configured = config.announce.iter().filter(|it| !self.ways.suspended.contains(it));
-        let mut record = config.record_with(configured.chain(self.listing.announced.keys()).copied(), &[]);
+        let mut record = config.record_with(configured.chain(self.listing.announced.keys()).copied());
         let (roles, mut lost) = (record.roles.get_or_insert_default(), self.listing.long_lost);
         lost.extend(self.suspended());
         roles.lost = Some(lost).filter(|&it| it != PrefixDigest::default());
@@ -376,6 +388,7 @@ impl Subnets {
         // A node with a new token cannot withdraw what its last run announced. That is right if it has a table, which may
         // not be filled yet, and no memory of it. The configuration alone needs no memory.
         roles.token = self.token.or(config.announce_table.and(self.run_token));
+        record.withdrawn = self.withdrawals.hidden_by(lost);
         record
     }
 }

@@ -900,8 +900,7 @@ fn what_a_router_behind_a_tunnel_sends_back_for_a_dead_branch_goes_no_further() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing says whose prefix it was")]
-fn a_prefix_that_is_withdrawn_while_a_daemon_without_state_is_down_loses_its_guard() {
+fn a_guard_whose_owner_a_daemon_without_state_cannot_know_stays_until_it_is_forgotten() {
     let _together = together();
     let mut world = star(["", "", BRANCH]);
     world.stop(1);
@@ -914,7 +913,8 @@ fn a_prefix_that_is_withdrawn_while_a_daemon_without_state_is_down_loses_its_gua
     world.until("the wait for its node is over", || world.way(1, HOST) != "overlay");
     let guard = world.run(1, "ip route show proto 78 type unreachable exact 10.70.0.0/24");
     assert!(!guard.is_empty(), "the guard is gone");
-    assert_eq!(world.way(1, HOST), "default", "known issue: nothing says whose prefix it was");
+    world.neap(1, "forget 10.70.0.0/24");
+    assert_eq!(world.way(1, HOST), "default");
 }
 
 /// Node 2 serves a prefix around node 3's branch.

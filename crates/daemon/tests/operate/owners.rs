@@ -92,6 +92,29 @@ fn a_route_that_goes_with_its_next_hop_object_stays_guarded_until_its_gateway_fo
 }
 
 #[test]
+fn addresses_that_are_withdrawn_beside_hundreds_of_lost_ones_lose_their_guards() {
+    let _together = together();
+    let mut world = gateways(3, "");
+    world.reload(3, &format!("announce_table = 100\n{}", world.read(3, "toml"))).unwrap();
+    let routes = |count, route: &str| {
+        world.run(3, &format!("seq {count} | sed 's|.*|route {route} table 100|' | ip -batch -"))
+    };
+    routes(300, "add fd51::& dev lan proto bird");
+    routes(100, "add fd52::& dev lan");
+    world
+        .until("they are routed", || ["fd51::300", "fd52::100"].map(|it| world.way(1, it)) == ["overlay"; 2]);
+    world.run(3, "ip -6 route flush table 100 proto bird");
+    world.until_refused(1, &["fd51::300"]);
+    routes(100, "delete fd52::&");
+    world.until("their guards are lifted", || !world.run(1, "ip -6 route").contains("fd52::"));
+    edit(&world, 3, "'fd00:9::3'", "'fd00:9::33'");
+    world.until("it is saved", || world.read(3, "state/state.json").contains("\"withdrawn\": [\n"));
+    world.crash_and_start(3);
+    world.until("so is that of an address that went in a restart", || world.way(1, "fd00:9::3") == "default");
+    assert_eq!(world.way(1, "fd51::300"), "refused");
+}
+
+#[test]
 fn an_address_whose_network_the_main_table_does_not_lead_to_lifts_no_guard() {
     let _together = together();
     let world = gateways(2, LAN);

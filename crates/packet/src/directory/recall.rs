@@ -111,7 +111,7 @@ impl Directory {
         // This is not the node's own word, so it must withdraw nothing.
         let addresses = known.addresses.len() as u16;
         let roles = Some(Roles { addresses, suspended: true, token: owner.token, ..Roles::default() });
-        let record = Record { name: owner.name, prefixes, roles, site: None };
+        let record = Record { name: owner.name, prefixes, roles, ..Record::default() };
         self.set_checked_record(node, Some(&record), check);
         self.recall.unheard.insert(node, known.was_reachable);
     }

@@ -220,6 +220,7 @@ impl Group {
         let record = Record {
             roles: None,
             site: None,
+            withdrawn: Vec::new(),
             name: name[..name.floor_char_boundary(MAX_NAME)].to_owned(),
             prefixes: vec![IpAddr::from(Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id.0)).into()],
         };

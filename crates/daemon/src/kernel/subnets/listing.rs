@@ -78,14 +78,15 @@ impl Listing {
     }
 
     /// Bounds the list of lost prefixes. Containers' addresses come and go by the thousand, and leave it before any network.
-    pub fn trim(&mut self) {
+    /// Returns those that have left it.
+    pub fn trim(&mut self) -> BTreeSet<IpNet> {
         let mut by_worth: Vec<_> =
             self.lost.iter().map(|(&it, &since)| (!is_single(it), since, it)).collect();
         by_worth.sort_unstable();
-        for &(_, _, prefix) in by_worth.iter().rev().skip(MAX_PREFIXES) {
-            self.lost.remove(&prefix);
-            self.long_lost.extend([prefix]);
-        }
+        let trimmed: BTreeSet<_> = by_worth.iter().rev().skip(MAX_PREFIXES).map(|it| it.2).collect();
+        self.lost.retain(|prefix, _| !trimmed.contains(prefix));
+        self.long_lost.extend(trimmed.iter().copied());
+        trimmed
     }
 
     /// Withdraws a lost prefix at the operator's request, or without one all of them.
