@@ -41,7 +41,7 @@ pub use event::{Cause, Condition, DownReason, Event};
 pub use ingress::SavedPath;
 pub use label::Label;
 pub use law::Law;
-pub use link::{BULK_SHARE, FAILED, Observed, Shown, UNHINDERED, UplinkId, Usage};
+pub use link::{BULK_SHARE, FAILED, Observed, REHEARSED_FOR, Rehearsed, Shown, UNHINDERED, UplinkId, Usage};
 pub use map::{DARK, MapSnapshot, OnwardPaths};
 pub use meter::{Arrival, Count, Ended, Flow, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender, Waited};
 pub use record::{

@@ -26,8 +26,8 @@ pub enum Errand {
     Recall(Recall),
     /// Finds a link's capacity, or that it is at least so much. Answered with a [`Measured`].
     Measure { link: u16, up_to_mbit: f64 },
-    /// Asks about room for so much more on a link of a node that takes no errands. Answered at once, with `null`.
-    Query { owner: u16, link: u16, mbit: f64 },
+    /// Loads a link with so much in all for some seconds. Answered with a [`Rehearsed`], but refused by 0.3.0.
+    Rehearse { link: u16, mbit: f64 },
     /// Answered with the numbers of the links that a peer's name, or its neighbour's, stands for.
     Links { peer: String },
     /// Whose traffic this link carries, or with none given, whose the node relays. Answered with [`Senders`].
@@ -102,6 +102,14 @@ pub struct Measured {
     pub capacity_mbit: f64,
     /// If not, the capacity is only a lower bound.
     pub measured: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rehearsed {
+    /// For how long the link carried the load.
+    pub carried_s: f64,
+    /// What it delivered, if it then fell behind.
+    pub limit_mbit: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

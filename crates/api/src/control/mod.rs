@@ -432,6 +432,7 @@ pub enum Answer {
     Map(Arc<Findings>),
     Recalled(errand::Recalled),
     Measured(errand::Measured),
+    Rehearsed(errand::Rehearsed),
     Links(Vec<neap_core::LinkId>),
     Senders(errand::Senders),
     Heirs(Vec<errand::Heir>),

@@ -42,7 +42,7 @@ pub enum NodeState {
     Up,
     /// It has a route, and was not asked.
     Reachable,
-    /// It has a route, but it or a node on the way runs an older release, or is being asked too often.
+    /// It has a route, but it or a node on the way is being asked too often.
     NotAnswering,
     Unreachable,
 }

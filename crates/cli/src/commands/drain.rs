@@ -58,7 +58,7 @@ pub fn drain(mut args: Args) -> anyhow::Result<()> {
         .then(|| Turn::take(socket, target.names.first().map(String::as_str), tell))
         .transpose()?;
     let verdict = (!force).then(|| survey::drain(socket, &target.names, check)).transpose()?;
-    let Verdict { moved_mbit, unknown_mbit, obstacles, watch, shared } = verdict.unwrap_or_default();
+    let Verdict { moved_mbit, unknown_mbit, obstacles, doubts, watch, shared } = verdict.unwrap_or_default();
     if unknown_mbit > 0.0 {
         warn(format!(
             "{unknown_mbit:.1} Mbit/s of this node's own traffic is not counted, as its far ends did not say whether it would move"
@@ -69,7 +69,7 @@ pub fn drain(mut args: Args) -> anyhow::Result<()> {
         bail!("the traffic would not fit elsewhere:\n{}{outcome}", obstacles.join("\n"));
     }
     if check {
-        return print(&format!("the traffic would fit elsewhere: {moved_mbit:.1} Mbit/s would move"));
+        return print(&passed(moved_mbit, doubts));
     }
 
     let (drained, tickets) = target.change(|peer, _| Request::Drain { peer })?;
@@ -102,6 +102,24 @@ pub fn drain(mut args: Args) -> anyhow::Result<()> {
         bail!("drained, but that will not outlast a restart: {why}\nTo accept that, add --force.");
     }
     print(&outcome)
+}
+
+/// The words for a check that has found no obstacle.
+fn passed(moved_mbit: f64, doubts: Option<Vec<String>>) -> String {
+    let moved = format!("{moved_mbit:.1} Mbit/s would move");
+    match doubts {
+        None => format!("the traffic would fit elsewhere: {moved}"),
+        Some(doubts) if doubts.is_empty() => format!(
+            "the traffic would fit elsewhere: {moved}\n\
+             Its new tunnels carried as much for {:.0} s. Whether a shaper would hold it back later is not known.",
+            neap_core::REHEARSED_FOR.as_secs()
+        ),
+        Some(doubts) => format!(
+            "it is not known whether the traffic fits, as a shaper may hold it back: {moved}\n{}\n\
+             A drain would watch the traffic, and undo itself if that is lost.",
+            doubts.join("\n")
+        ),
+    }
 }
 
 fn sockets(open: usize) -> String {

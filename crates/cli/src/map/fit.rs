@@ -10,7 +10,7 @@ use super::export::LEAST_BULK_MBIT;
 use super::{FleetMap, NodeState, Tunnel};
 
 /// Traffic that has nowhere else to go is granted this share of a tunnel's capacity.
-const FILL: f64 = 0.96;
+pub(super) const FILL: f64 = 0.96;
 /// Bulk that fills a tunnel takes whatever it is given, so it needs only this share of its present rate.
 const BULK_NEEDS: f64 = 0.5;
 /// A tunnel can be on a demand's present path if it carries this share of it. The two were not read at one moment.

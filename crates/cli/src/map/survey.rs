@@ -10,6 +10,7 @@ use neap_api::text::Plain;
 
 use super::fit::{Demand, Drain, Fit, Shortage};
 use super::later::Later;
+use super::rehearsals::Rehearsals;
 use super::shared::{Handover, Shared, handover};
 use super::watch::Watch;
 use super::{FleetMap, NodeState, Tunnel};
@@ -23,8 +24,6 @@ const MOST_ROUNDS: usize = 8;
 const MARGIN: f64 = 1.2;
 /// A line may have slowed since it was last measured. So many of those that would gain the most are measured again.
 const MOST_REMEASURED: usize = 32;
-/// How long a node that takes no errands is given to measure.
-const QUERY_TAKES: Duration = Duration::from_millis(1500);
 /// So many of the heaviest senders stand for all, at this node and at another, whose answer must be short.
 const OWN_SENDERS: usize = 2000;
 pub(super) const FAR_SENDERS: usize = 400;
@@ -46,6 +45,9 @@ pub struct Verdict {
     pub unknown_mbit: f64,
     /// Why the traffic would not fit, in words.
     pub obstacles: Vec<String>,
+    /// The tunnels whose capacity may be a shaper's bucket, in words. It is `None` unless this was a check and some tunnel
+    /// would get more traffic.
+    pub doubts: Option<Vec<String>>,
     /// What to look out for once it is drained, if any traffic is to move or may have moved already.
     pub watch: Option<Watch>,
     /// The prefixes that the node gives up, whose traffic must not come back.
@@ -65,16 +67,22 @@ pub fn measure<'a>(
     socket: &Path,
     wanted: &[(&'a Tunnel, f64)],
 ) -> Vec<(&'a Tunnel, Result<Measured, Error>)> {
+    one_at_each_sender(wanted, |from, link, up_to_mbit| {
+        errand::ask(socket, Some(from), Errand::Measure { link, up_to_mbit })
+    })
+}
+
+/// Calls `test` with each tunnel's sender, link and rate. Different senders' tunnels are tested at the same time.
+pub(super) fn one_at_each_sender<'a, T: Send>(
+    wanted: &[(&'a Tunnel, f64)],
+    test: impl Fn(u16, u16, f64) -> Result<T, Error> + Sync,
+) -> Vec<(&'a Tunnel, Result<T, Error>)> {
     let mut by_sender = BTreeMap::<_, Vec<_>>::new();
     wanted.iter().for_each(|it| by_sender.entry(it.0.from_id).or_default().push(*it));
-    let one = |&(tunnel, up_to_mbit): &(&'a Tunnel, f64)| {
-        let link = tunnel.link.ok_or_else(|| Error::Refused("the daemon is of an older release".into()));
-        (
-            tunnel,
-            link.and_then(|link| {
-                errand::ask(socket, Some(tunnel.from_id), Errand::Measure { link, up_to_mbit })
-            }),
-        )
+    let one = |&(tunnel, mbit): &(&'a Tunnel, f64)| {
+        let link =
+            tunnel.link.ok_or_else(|| Error::Refused("its sender has not said which link it is".into()));
+        (tunnel, link.and_then(|link| test(tunnel.from_id, link, mbit)))
     };
     let senders: Vec<_> = by_sender.into_values().collect();
     errand::for_each(&senders, |tunnels| Vec::from_iter(tunnels.iter().map(one)))
@@ -130,11 +138,11 @@ fn crossing(socket: &Path, map: &FleetMap, me: u16, tunnels: &BTreeSet<usize>) -
 }
 
 /// Finds out whether the traffic of this node, or of the tunnels of any `peers`, fits elsewhere. What is drained already is only
-/// to be watched, unless the question is asked `anyway`.
-pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, Error> {
+/// to be watched, unless this is a mere check. A check also has the new loads rehearsed.
+pub fn drain(socket: &Path, peers: &[String], is_check: bool) -> Result<Verdict, Error> {
     let status @ Status { id: me, drained, .. } = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
     let shared = if peers.is_empty() { Shared::ask(socket, &status)? } else { Shared::default() };
-    if peers.is_empty() && drained && !anyway {
+    if peers.is_empty() && drained && !is_check {
         let watch = Watch::new(census(socket, false)?, Drain::Node(me), &[], true);
         return Ok(Verdict { watch: Some(watch), shared, ..Verdict::default() });
     }
@@ -146,13 +154,18 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
     // The capacity that has just been found, where that is exact.
     let mut found = BTreeMap::<Key, f64>::new();
     let (mut last_load, mut handed_over, mut may_remeasure) = (0.0, None, MOST_REMEASURED);
-    let mut later = None;
+    let (mut later, mut rehearsals) = (None, Rehearsals::default());
     for round in 1.. {
         let mut map = census(socket, true)?;
         for it in map.tunnels.iter_mut().filter(|it| it.uplink.is_none()) {
             if let Some(&mbit) = found.get(&key(it)).filter(|&&mbit| Some(mbit) < it.capacity_mbit) {
                 (it.capacity_mbit, it.measured) = (Some(mbit), true);
             }
+        }
+        let limits = Vec::from_iter(map.tunnels.iter().map(|it| rehearsals.limit_mbit(&map, it)));
+        for (it, mbit) in map.tunnels.iter_mut().zip(limits).filter(|it| it.1.is_some()) {
+            (it.capacity_mbit, it.measured) = (mbit, true);
+            asked.insert(key(it), f64::INFINITY);
         }
         let Handover { demands: handed, unknown_mbit, stranded } =
             handed_over.get_or_insert_with(|| handover(socket, &map, &shared));
@@ -167,7 +180,7 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
                 for peer in peers {
                     tunnels.extend(tunnels_called(socket, &map, me, peer)?);
                 }
-                let moves = anyway || tunnels.iter().any(|&it| !map.tunnels[it].drained);
+                let moves = is_check || tunnels.iter().any(|&it| !map.tunnels[it].drained);
                 has_begun = tunnels.iter().any(|&it| map.tunnels[it].drained);
                 let demands = if moves { crossing(socket, &map, me, &tunnels) } else { Vec::new() };
                 (Drain::Tunnels(tunnels), demands)
@@ -200,12 +213,19 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
                 std::thread::sleep(RATES_LAG);
                 continue;
             }
+            let is_rehearsed =
+                is_check && shortages.is_empty() && fit.stranded.is_empty() && !fit.takers.is_empty();
+            if is_rehearsed && round < MOST_ROUNDS && rehearsals.run(socket, &map, &fit.takers) {
+                continue;
+            }
+            let doubts = is_rehearsed.then(|| rehearsals.doubts(&map, &fit.takers));
             let mut obstacles = obstacles(&map, &Fit { shortages, ..fit });
             obstacles.extend((!obstacles.is_empty() && !later.is_empty()).then(|| LATER.into()));
             return Ok(Verdict {
                 moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
                 unknown_mbit: *unknown_mbit,
                 obstacles,
+                doubts,
                 watch: (has_begun || !demands.is_empty()).then(|| {
                     Watch::new(map, drain, &demands, has_begun).awaiting_clients(later.changes_exit)
                 }),
@@ -217,17 +237,6 @@ pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, E
         let results = measure(socket, &[wanted, old].concat());
         let exact = results.iter().filter_map(|(it, result)| Some((key(it), result.as_ref().ok()?)));
         found.extend(exact.filter(|it| it.1.measured).map(|(key, it)| (key, it.capacity_mbit)));
-        let refused: Vec<_> = results.iter().filter(|it| it.1.is_err() && asked[&key(it.0)] > 0.0).collect();
-        for (it, link) in refused.iter().filter_map(|(it, _)| Some((it, it.link?))) {
-            errand::ask::<()>(
-                socket,
-                None,
-                Errand::Query { owner: it.from_id, link, mbit: asked[&key(it)] },
-            )?;
-        }
-        if !refused.is_empty() {
-            std::thread::sleep(QUERY_TAKES);
-        }
     }
     unreachable!("all is settled in the last round")
 }

@@ -24,7 +24,7 @@ mod slew;
 
 pub(crate) use allowance::Allowances;
 pub(crate) use capacity::Uplinks;
-pub use capacity::{BULK_SHARE, Shown, UNHINDERED, UplinkId, Usage};
+pub use capacity::{BULK_SHARE, REHEARSED_FOR, Rehearsed, Shown, UNHINDERED, UplinkId, Usage};
 pub(crate) use channel::Messages;
 pub(crate) use clock::Clock;
 pub(crate) use cost::{LAST_RESORT, LONGEST_SHUN, SHUNNED};

@@ -3,7 +3,7 @@
 use super::Router;
 use crate::link::{Link, uplink_usage};
 use crate::wire::Message;
-use crate::{LinkId, Meter, Rate, Shown, Span, Time, UplinkId, Usage};
+use crate::{LinkId, Meter, Rate, Rehearsed, Shown, Span, Time, UplinkId, Usage};
 
 impl Router {
     /// The link's capacity and load. It is `None` unless the link is up.
@@ -30,6 +30,19 @@ impl Router {
             link.capacity.begin_survey(now, enough);
             self.stir();
         }
+    }
+
+    /// Begins to bring the link's load up to a rate with filler, to see whether it carries that for some seconds.
+    pub fn begin_rehearsal(&mut self, now: Time, link: LinkId, load: Rate) {
+        if let Some(link) = self.link_mut(link) {
+            link.capacity.begin_rehearsal(now, load);
+            self.stir();
+        }
+    }
+
+    /// The result of [`Self::begin_rehearsal`], once there is one. That takes at most 5 s.
+    pub fn finish_rehearsal(&mut self, now: Time, link: LinkId) -> Option<Rehearsed> {
+        self.link_mut(link)?.capacity.finish_rehearsal(now)
     }
 
     /// The result of [`Self::begin_survey`], once there is one. That takes at most 5 s.

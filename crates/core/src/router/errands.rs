@@ -6,9 +6,7 @@ use rand::RngExt;
 
 use super::Router;
 use crate::census::{ErrandId, MAX_REPLY, MAX_REQUEST};
-use crate::map::RECENT_MAP;
-use crate::wire::{MAX_HOPS, Message, Probe, Purpose};
-use crate::{LinkId, Metric, NoTraffic, NodeId, Rate, Span, Time};
+use crate::{NodeId, Span, Time};
 
 impl Router {
     /// Sends a request to `node`. Call [`Self::poll_errand`] after every `advance`, until it is ready.
@@ -44,26 +42,6 @@ impl Router {
         assert!(reply.len() <= MAX_REPLY);
         self.census.errands.reply(now, id, reply);
         self.send_errands();
-    }
-
-    /// Asks whether another node's link has room for `rate` more, with the same probe that an ingress would
-    /// send. That makes even a node that takes no errands measure the link. The links on the way to it may be
-    /// measured too. A later census shows the outcome.
-    pub fn query_link(&mut self, now: Time, owner: NodeId, link: LinkId, rate: Rate) {
-        let Some(dest) = self.adjacencies(owner).iter().find(|it| it.link == link).map(|it| it.to) else {
-            return;
-        };
-        let ticket = self.rng.random();
-        let (traffic, node) = self.traffic(now, &NoTraffic);
-        let graph = traffic.ingress.cx.map.graph(&node, RECENT_MAP);
-        // The path to the owner must avoid the link's far end, because a probe turns back at its destination.
-        let path = graph.shortest(owner, Metric::INFINITE, |step| (step.to != dest).then_some(step.cost));
-        let Some(path) = path.filter(|path| path.len() < MAX_HOPS) else { return };
-        let ahead = path.iter().map(|step| step.tunnel.link).chain([link]).rev().collect();
-        let (purpose, back, hops) = (Purpose::Query(rate), Vec::new(), Vec::new());
-        let probe = Probe { ingress: node.me(), dest, ticket, purpose, homeward: false, ahead, back, hops };
-        node.scratch.inbox.push_back((None, Message::Probe(probe.into())));
-        self.stir();
     }
 
     fn round_trip(&self, node: NodeId) -> Option<Span> {

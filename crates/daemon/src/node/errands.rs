@@ -13,7 +13,7 @@ use neap_api::units::MBIT;
 use neap_core::{ErrandId, LinkId, MAX_REPLY, MAX_REQUEST, NodeId, Span, Time};
 
 use super::Node;
-use super::measuring::Measurements;
+use super::measuring::{Measurements, Test};
 use crate::history::{Archive, Present};
 
 /// The questions about the history that may wait for its reader.
@@ -130,18 +130,16 @@ impl Node {
                 let (mpsc::TrySendError::Full(job) | mpsc::TrySendError::Disconnected(job)) = error;
                 (job.2, Answer::refused("its history has too many readers; try again"))
             }
-            Errand::Measure { up_to_mbit: mbit, .. } | Errand::Query { mbit, .. } if !is_rate(mbit) => {
+            Errand::Measure { up_to_mbit: mbit, .. } | Errand::Rehearse { mbit, .. } if !is_rate(mbit) => {
                 (asker, Answer::refused("a rate must be over 0 and at most 1,000,000 Mbit/s"))
             }
-            Errand::Measure { link, up_to_mbit } => {
-                match self.errands.measurements.add(LinkId(link), up_to_mbit * MBIT, asker) {
+            Errand::Measure { link, up_to_mbit: mbit } | Errand::Rehearse { link, mbit } => {
+                let test =
+                    if matches!(errand, Errand::Rehearse { .. }) { Test::Rehearsal } else { Test::Survey };
+                match self.errands.measurements.add(LinkId(link), test, mbit * MBIT, asker) {
                     Ok(()) => return,
                     Err(asker) => (asker, Answer::refused("it has too many tunnels to measure; try again")),
                 }
-            }
-            Errand::Query { owner, link, mbit } => {
-                self.router.query_link(now, NodeId(owner), LinkId(link), mbit * MBIT);
-                (asker, Answer::Relayed(serde_json::Value::Null))
             }
             Errand::Links { peer } => {
                 (asker, self.links_called(peer.trim()).map_or_else(Answer::refused, Answer::Links))

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use neap_api::control::Answer;
-use neap_api::control::errand::Measured;
+use neap_api::control::errand::{Measured, Rehearsed};
 use neap_api::units::MBIT;
 use neap_core::{LinkId, Rate, Router, Shown, Time};
 
@@ -12,39 +12,59 @@ use super::errands::Asker;
 /// So many fit the time that an asker waits.
 const MOST_WAITING: usize = 4;
 
+#[derive(Clone, Copy)]
+pub enum Test {
+    /// Finds the capacity, or that it is at least the rate.
+    Survey,
+    /// Loads the link at the rate for some seconds.
+    Rehearsal,
+}
+
 #[derive(Default)]
 pub struct Measurements {
-    /// Each link with the rate that is enough. The first is under way.
-    waiting: VecDeque<(LinkId, Rate, Asker)>,
+    /// The first is under way.
+    waiting: VecDeque<(LinkId, Test, Rate, Asker)>,
     has_begun: bool,
 }
 
 impl Measurements {
-    pub fn add(&mut self, link: LinkId, enough: Rate, asker: Asker) -> Result<(), Asker> {
+    pub fn add(&mut self, link: LinkId, test: Test, rate: Rate, asker: Asker) -> Result<(), Asker> {
         if self.waiting.len() >= MOST_WAITING {
             return Err(asker);
         }
-        self.waiting.push_back((link, enough, asker));
+        self.waiting.push_back((link, test, rate, asker));
         Ok(())
     }
 
     /// Call it at every turn, until it gives nothing.
     pub fn poll(&mut self, now: Time, router: &mut Router) -> Option<(Asker, Answer)> {
-        let &(link, enough, _) = self.waiting.front()?;
-        let answer = if router.usage(now, link).is_none() {
-            Answer::refused("the tunnel is down")
-        } else {
-            if !std::mem::replace(&mut self.has_begun, true) {
-                router.begin_survey(now, link, enough);
-            }
-            match router.finish_survey(now, link)? {
-                Shown { rate: 0.0, .. } => Answer::refused("no test traffic could be sent, or none arrived"),
-                Shown { rate, exact } => {
-                    Answer::Measured(Measured { capacity_mbit: rate / MBIT, measured: exact })
+        let &(link, test, rate, _) = self.waiting.front()?;
+        let is_new = !std::mem::replace(&mut self.has_begun, true);
+        let answer = match test {
+            _ if router.usage(now, link).is_none() => Answer::refused("the tunnel is down"),
+            Test::Survey => {
+                if is_new {
+                    router.begin_survey(now, link, rate);
                 }
+                match router.finish_survey(now, link)? {
+                    Shown { rate: 0.0, .. } => {
+                        Answer::refused("no test traffic could be sent, or none arrived")
+                    }
+                    Shown { rate, exact } => {
+                        Answer::Measured(Measured { capacity_mbit: rate / MBIT, measured: exact })
+                    }
+                }
+            }
+            Test::Rehearsal => {
+                if is_new {
+                    router.begin_rehearsal(now, link, rate);
+                }
+                let shown = router.finish_rehearsal(now, link)?;
+                let limit_mbit = shown.limit.map(|rate| rate / MBIT);
+                Answer::Rehearsed(Rehearsed { carried_s: shown.carried_for.as_secs(), limit_mbit })
             }
         };
         self.has_begun = false;
-        Some((self.waiting.pop_front()?.2, answer))
+        Some((self.waiting.pop_front()?.3, answer))
     }
 }

@@ -26,7 +26,6 @@ fn a_line_that_has_slowed_since_it_was_measured_is_measured_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a check passes a shaper with a large bucket")]
 fn a_shaper_with_a_large_bucket_fails_the_check() {
     let _alone = alone();
     let shaper = "tc qdisc add dev to5 root tbf rate 4mbit burst 1mb latency 100ms";
@@ -35,7 +34,21 @@ fn a_shaper_with_a_large_bucket_fails_the_check() {
     let check = world.try_neap(2, "drain --check");
     let refusal = world.try_neap(2, "drain").unwrap_err();
     assert!(refusal.contains("node3 > node5 is short by") && !world.status(2).unwrap().drained, "{refusal}");
-    assert!(check.is_err(), "known issue: a check passes a shaper with a large bucket");
+    assert!(check.as_ref().is_err_and(|it| it.contains("node3 > node5 is short by")), "{check:?}");
+}
+
+#[test]
+fn a_check_says_that_it_does_not_know_if_the_load_is_too_much_to_rehearse() {
+    let _alone = alone();
+    let (world, _line) = ring_with_longer_way_round(|_| {});
+    let _flows = traffic(&world, 1, 4);
+    let _more = world.iperf3(1, 4, "10.9.0.4", 5202, "-u -b 5M -P 10 -l 1100 -t 90");
+    world.until("they flow", || world.counters(2).relayed > 15_000);
+    let answer = world.neap(2, "drain --check");
+    assert!(
+        answer.starts_with("it is not known") && answer.contains("node3 > node5 passes a brief"),
+        "{answer}"
+    );
 }
 
 #[test]

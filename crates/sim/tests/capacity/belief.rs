@@ -1,6 +1,6 @@
 //! What routes act on once a minute must be right the first time: the limit, the blame for loss, and the excuse.
 
-use neap_core::{Condition, LinkId};
+use neap_core::{Condition, LinkId, REHEARSED_FOR, Rehearsed};
 use neap_scenario::{MILLISECOND, Params, SECOND};
 
 use crate::rig::{MBIT, Pair, Shaper, steady, tunnel};
@@ -39,6 +39,36 @@ fn no_bucket_passes_for_room() {
         assert!(meets_policer_within(&mut pair, 10));
         let wrong = |pair: &Pair| !pair.usage(0).measured || (pair.mbit(0) - 10.0).abs() > 0.6;
         assert!(pair.seconds_until(100, wrong) >= 100.0, "{:?} with {bucket_ms} ms", pair.usage(0));
+    }
+}
+
+/// The result of loading a link with 11 Mbit/s, of which 2 are its own traffic, and how long that took.
+fn rehearse(pair: &mut Pair) -> (Rehearsed, f64) {
+    pair.tunnels[0].load = steady(2.0);
+    pair.run(5 * SECOND);
+    let began = pair.time();
+    pair.routers[0].begin_rehearsal(began, LinkId(0), 11.0 / MBIT);
+    loop {
+        pair.run(SECOND / 20);
+        let time = pair.time();
+        if let Some(shown) = pair.routers[0].finish_rehearsal(time, LinkId(0)) {
+            return (shown, (time - began).as_secs());
+        }
+    }
+}
+
+#[test]
+fn a_rehearsal_finds_the_rate_behind_a_bucket_and_passes_a_line_that_has_room() {
+    for seed in 0..5 {
+        for (mbit, bucket_ms) in [(4.0, 20), (4.0, 2000), (9.0, 200)] {
+            let params = Params { policed: true, buffer: bucket_ms * MILLISECOND, ..tunnel(mbit) };
+            let (shown, took) = rehearse(&mut Pair::with_tunnels(seed, &[params]));
+            let found = shown.limit.unwrap_or(0.0) * MBIT;
+            assert!((found / mbit - 1.0).abs() < 0.1, "{shown:?} of {mbit}, seed {seed}");
+            assert!(took - shown.carried_for.as_secs() < 1.2, "{shown:?} after {took} s, seed {seed}");
+        }
+        let (shown, _) = rehearse(&mut Pair::with_tunnels(seed, &[tunnel(12.0)]));
+        assert!(shown.limit.is_none() && shown.carried_for >= REHEARSED_FOR, "{shown:?}, seed {seed}");
     }
 }
 

@@ -41,6 +41,7 @@ mod far_host;
 mod load;
 mod pace;
 mod ramp;
+mod rehearsal;
 mod schedule;
 mod sending;
 mod survey;
@@ -52,6 +53,7 @@ mod usage;
 pub(crate) use detector::BUSY;
 pub(crate) use estimate::LIGHT;
 pub use pace::UNHINDERED;
+pub use rehearsal::{REHEARSED_FOR, Rehearsed};
 pub(crate) use train::Arrivals;
 pub(crate) use uplink::Uplinks;
 pub use usage::{Shown, UplinkId, Usage};
@@ -62,6 +64,7 @@ use self::estimate::{ALIKE, GAIN, Limit, Line};
 use self::far_host::FarHost;
 use self::load::{Load, LoadMeter};
 use self::pace::LAG;
+use self::rehearsal::Rehearsal;
 use self::schedule::Schedule;
 use self::sending::Feeler;
 use self::survey::Survey;
@@ -108,6 +111,7 @@ pub(crate) struct Capacity {
     far_host: FarHost,
     schedule: Schedule,
     survey: Option<Survey>,
+    rehearsal: Option<Rehearsal>,
     detector: Detector,
     meter: LoadMeter,
     rtt: Span,
@@ -368,6 +372,7 @@ impl Capacity {
 
     fn is_hurried(&self, now: Time) -> bool {
         self.is_surging(now)
+            || self.rehearsed_load(now).is_some()
             || self.leads() && (self.bottleneck.is_adjusting() || now < self.watched_until)
             || self.far_host.is_tested_by(now, self.meter.load.offered())
     }
@@ -436,6 +441,7 @@ impl Capacity {
     /// is dropping data unread.
     pub fn observe(&mut self, now: Time, mut it: Sample, overrun: bool, rtt: Span) -> Diagnosis {
         (self.rtt, self.heard, self.overrun) = (rtt, now, overrun);
+        self.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.observe(now, it));
         if !self.bottleneck.is_ramping() {
             // A train overfills any shallow buffer, and that is no congestion. So its cars are taken out of
             // the sample.

@@ -194,10 +194,14 @@ impl Capacity {
     /// Pays for the next tick's filler. If the node cannot afford it, or the host runs `late`, the ramp ends.
     pub(super) fn buy_filler(&mut self, now: Time, allowances: &mut Allowances, late: bool) {
         let missing = if self.leads() { self.bottleneck.filled_to() - self.load().offered() } else { 0.0 };
-        self.filler = missing.clamp(0.0, MOST_FILLER);
+        let rehearsed = self.rehearsed_load(now).map(|load| load - self.load().offered());
+        self.filler = rehearsed.unwrap_or(missing).clamp(0.0, MOST_FILLER);
         let bytes = (self.filler * TICK.as_secs()) as usize;
-        if bytes > 0 && (late || !allowances.sound.has(now, bytes)) {
+        // A rehearsal leaves half of the allowance to the measurements that routing waits for.
+        let spared = rehearsed.map_or(0, |_| allowances.sound.most() as usize / 2);
+        if bytes > 0 && (late || !allowances.sound.has(now, bytes + spared)) {
             self.bottleneck.interrupt(now);
+            self.rehearsal.iter_mut().for_each(|rehearsal| rehearsal.stop());
             self.filler = 0.0;
         } else if bytes > 0 {
             allowances.sound.spend(now, bytes);
@@ -213,8 +217,9 @@ impl Capacity {
     }
 
     fn filler_due(&self) -> Time {
-        let is_paid = self.filler > 0.0 && self.filler_at < self.filler_until && self.bottleneck.is_ramping();
-        if is_paid { self.filler_at + CLUMP } else { Time::NEVER }
+        let is_paid = self.filler > 0.0 && self.filler_at < self.filler_until;
+        let is_wanted = self.bottleneck.is_ramping() || self.rehearsed_load(self.filler_at).is_some();
+        if is_paid && is_wanted { self.filler_at + CLUMP } else { Time::NEVER }
     }
 
     fn is_leaving(&self) -> bool {
