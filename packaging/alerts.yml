@@ -37,6 +37,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No rule on {{ $labels.instance }} looks in Neap's table"
+      - alert: NeapUnsealed
+        expr: neap_sealed == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its seal to nftables"
       - alert: NeapPartitioned
         expr: neap_reachable_nodes > 0 and neap_reachable_nodes < scalar(max(neap_reachable_nodes))
         for: 5m
