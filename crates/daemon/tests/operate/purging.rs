@@ -51,7 +51,9 @@ fn a_purge_leaves_nothing_or_says_that_it_lacks_iproute2() {
 #[test]
 fn the_package_depends_on_the_programs_that_its_purge_needs() {
     let control = include_str!("../../../../packaging/build-deb");
-    assert!(control.lines().any(|line| line.starts_with("Depends:") && line.contains(", iproute2, nftables,")));
+    assert!(
+        control.lines().any(|line| line.starts_with("Depends:") && line.contains(", iproute2, nftables,"))
+    );
 }
 
 #[test]
