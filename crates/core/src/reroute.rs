@@ -3,12 +3,15 @@
 //! Just after a change of topology, a far better next hop is taken at once, as in a repair, and any overload
 //! that results is shed afterwards. Otherwise the route waits for the news to settle, and for the new path to
 //! grant room for its traffic.
+//!
+//! Holds that began together end together. So a route without traffic waits a further while for a small gain, which
+//! spreads such moves evenly in time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ingress::Ingress;
 use crate::link::FAILED;
-use crate::map::{FRESH_MAP, is_longer};
+use crate::map::{FRESH_MAP, RECENT_MAP, is_longer};
 use crate::node::Node;
 use crate::routes::{Urgency, margin, spans_last_resort};
 use crate::{LinkId, NodeId, Span, Time};
@@ -21,6 +24,20 @@ const CLAIM_AGAIN: Span = Span::secs(6);
 /// this long for other nodes to take and announce it. Otherwise it would start its hold on the second best
 /// path.
 const WAIT_FOR_SHORTER: Span = Span::secs(4);
+/// When a route has got worse, the neighbours often share the trouble, and look better only until they have said
+/// so. That takes a round of hellos. The route waits this long, rather than trying each of them in turn.
+const SETBACK_SPREADS_IN: Span = Span::millis(300);
+/// Idle routes that could all move for a small gain do so this far apart on average.
+const IDLE_MOVE_GAP: Span = Span::millis(30);
+/// The longest that an idle route waits for its turn, however large the network is.
+const LONGEST_TURN: Span = Span::secs(60);
+
+/// How long an idle route waits for its turn. It differs from one destination and node to the next.
+fn turn(me: NodeId, dest: NodeId, dests: usize) -> Span {
+    // Multiples of the golden ratio spread any run of ids evenly.
+    let share = dest.0.wrapping_add(me.0.wrapping_mul(0x6a09)).wrapping_mul(0x9e37);
+    (IDLE_MOVE_GAP * dests as u64).min(LONGEST_TURN) * share.into() / 0x1_0000
+}
 
 /// A next hop that is better than the one in use, but has yet to be taken.
 #[derive(Clone, Copy)]
@@ -28,6 +45,8 @@ struct Prospect {
     link: LinkId,
     /// Since when this next hop has been the best.
     since: Time,
+    /// When the hold ends or ended, if this next hop has had to wait for it.
+    held_until: Time,
     /// When room was last claimed on the path through it.
     claimed: Option<Time>,
     /// When to look at this next hop again.
@@ -52,7 +71,7 @@ impl Rerouter {
         let Some(dest) = node.routes.restless.pop().or_else(due) else { return false };
         let known = self.prospects.remove(&dest).inspect(|it| _ = self.timers.remove(&(it.due, dest)));
         if let Some((best, _)) = node.routes.better(dest) {
-            let new = Prospect { link: best.link, since: now, claimed: None, due: now };
+            let new = Prospect { link: best.link, since: now, held_until: Time(0), claimed: None, due: now };
             let mut prospect = known.filter(|it| it.link == best.link).unwrap_or(new);
             if let Some(due) = prospect.pursue(node, ingress, dest) {
                 self.timers.insert((due, dest));
@@ -77,18 +96,34 @@ impl Prospect {
         // to the best of several similar tunnels and overflow it.
         // A path that has failed is also left at once for one that is less bad, which may carry all the traffic.
         let has_failed = node.routes.metric(dest) > FAILED;
-        let prompt = settling && gain.0 > best.metric.plain().0 / 8 || has_failed && fleeing;
+        let is_large = gain.0 > best.metric.plain().0 / 8;
+        let prompt = settling && is_large || has_failed && fleeing;
         let mut dwell = if prompt { Span::ZERO } else { law.dwell };
         if !best.feasible && !fleeing {
             // The neighbour may route through us, and look better only until it has heard our latest metric.
             dwell = dwell.max(node.routes.echo_time(best.link));
         }
         let careful = law.detours && !prompt && !(fleeing && settling);
-        let mut ready = (self.since + dwell).max(now + node.routes.held_for(now, dest));
+        let held_for = node.routes.held_for(now, dest);
+        if held_for > Span::ZERO {
+            self.held_until = now + held_for;
+        }
+        let mut ready = (self.since + dwell).max(now + held_for);
+        if settling && !fleeing {
+            ready = ready.max(node.routes.worsened(dest) + SETBACK_SPREADS_IN);
+        }
+        let idle = node.vector_rate(dest) == 0.0 && !ingress.has_detours(dest);
+        let is_minor = careful && idle && !settling && !is_large;
+        if is_minor {
+            let due = self.since.max(self.held_until) + turn(node.me(), dest, node.routes.size());
+            // Traffic may come meanwhile, and need not wait.
+            ready = ready.max(due.min(now + CLAIM_AGAIN));
+        }
+        let staleness = if is_minor { RECENT_MAP } else { FRESH_MAP };
         if careful
             && !settling
             && now >= ready
-            && is_longer(best.metric, 4.0 / 3.0, ingress.cx.map.graph(node, FRESH_MAP).distance(dest))
+            && is_longer(best.metric, 4.0 / 3.0, ingress.cx.map.graph(node, staleness).distance(dest))
         {
             ready = (self.since + WAIT_FOR_SHORTER).min(now + ASK_AGAIN);
         }
@@ -104,7 +139,7 @@ impl Prospect {
             );
             return Some(now + ASK_AGAIN);
         }
-        if !careful || node.vector_rate(dest) == 0.0 && !ingress.has_detours(dest) {
+        if !careful || idle {
             return (!node.routes.switch(now, dest, best.link)).then_some(now + ASK_AGAIN);
         }
         if self.claimed.is_none_or(|claimed| now - claimed >= CLAIM_AGAIN) {

@@ -3,8 +3,14 @@
 //!
 //! When a whole machine is overloaded, neighbours that give up on each other must exchange their tables
 //! again, which overloads it further. So a node measures how late its own timers run and asks for grace in
-//! its hellos, and both ends of each link allow for it. A node is busiest just after its start, before it
-//! could have measured anything, so it starts with some grace.
+//! its hellos, and both ends of each link allow for it. Grace slows the repair of a real failure
+//! by as much, so a node that relays has it only on evidence.
+//!
+//! A node is busiest just after its start, before it could have measured anything. So it has some grace until
+//! its restart gate opens, which costs nothing while it relays nothing.
+//!
+//! A change of topology is work for every node, in proportion to the size of the network. A host that already
+//! runs late will then run far later, so it asks for grace before its first long stall.
 //!
 //! A hub, a node with very many links, cannot wait for its first stall either. All its neighbours would give
 //! up on it together, and it would owe each of them a table. So it always asks for some grace.
@@ -25,6 +31,10 @@ const HALF_LIFE: Span = Span::secs(4);
 const FIRST_STALL: Span = Span::millis(300);
 /// A timer that runs late by up to this much earns no grace, because the ordinary patience covers it.
 const HARMLESS: Span = Span::millis(20);
+/// Lateness up to this much foretells nothing. One long turn of the router itself can cause it.
+const ORDINARY: Span = Span::millis(10);
+/// While the routes settle, any more lateness counts once as grace for each so many destinations.
+const DESTINATIONS_FOR_ONCE: u64 = 16;
 /// A hub asks for this much grace for each link beyond [`FEW_LINKS`].
 const PER_LINK: Span = Span::millis(2);
 const FEW_LINKS: usize = 64;
@@ -34,9 +44,12 @@ const MOST_FOR_LINKS: Span = Span::millis(400);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Grace {
-    started: Time,
+    /// When the node started, if it has not begun to relay since.
+    started: Option<Time>,
     stalled: Time,
     level: Span,
+    /// The grace for the work that a change of topology is about to bring.
+    expected: Span,
 }
 
 fn faded(level: Span, age: Span, half_life: Span) -> Span {
@@ -45,7 +58,17 @@ fn faded(level: Span, age: Span, half_life: Span) -> Span {
 
 impl Grace {
     pub fn new(now: Time) -> Self {
-        Self { started: now, stalled: now, level: Span::ZERO }
+        Self { started: Some(now), stalled: now, level: Span::ZERO, expected: Span::ZERO }
+    }
+
+    /// Call it when the node begins to relay.
+    pub fn end_start(&mut self) {
+        self.started = None;
+    }
+
+    /// Takes the host's recent `lateness`, and the number of destinations that news may be about to come for.
+    pub fn expect_work(&mut self, lateness: Span, destinations: usize) {
+        self.expected = ((lateness - ORDINARY) * destinations as u64 / DESTINATIONS_FOR_ONCE).min(AT_START);
     }
 
     pub fn ran_late(&mut self, now: Time, late: Span) {
@@ -59,11 +82,8 @@ impl Grace {
     }
 
     pub fn at(&self, now: Time) -> Span {
-        faded(AT_START, now - self.started, HALF_LIFE_AT_START).max(faded(
-            self.level,
-            now - self.stalled,
-            HALF_LIFE,
-        ))
+        let starting = self.started.map_or(Span::ZERO, |at| faded(AT_START, now - at, HALF_LIFE_AT_START));
+        faded(self.level, now - self.stalled, HALF_LIFE).max(starting).max(self.expected)
     }
 
     /// The grace that a node with so many links asks of its neighbours.
@@ -75,6 +95,21 @@ impl Grace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_relays_has_grace_for_news_only_if_its_host_is_late_and_the_network_is_large() {
+        let grace_ms = |lateness_ms, destinations| {
+            let mut grace = Grace::new(Time(0));
+            assert_eq!(grace.at(Time(0)), AT_START);
+            grace.end_start();
+            grace.expect_work(Span::millis(lateness_ms), destinations);
+            grace.at(Time(0)).0 / 1000
+        };
+        assert_eq!(
+            [(8, 1000), (26, 16), (26, 1000), (900, 1000)].map(|it| grace_ms(it.0, it.1)),
+            [0, 16, 1000, 1500]
+        );
+    }
 
     #[test]
     fn one_stall_earns_little_and_a_spell_of_them_earns_the_most() {

@@ -16,6 +16,8 @@ pub(super) const RESTING_PATIENCE: Span = Span::secs(4);
 /// How long a link stays awake after it was last disturbed. That outlasts the corrections of a new cost, and
 /// the gaps in a thin flow.
 const AWAKE_FOR: Span = Span::secs(8);
+/// How long a link stays awake after news of a failure elsewhere.
+const CHECKED_FOR: Span = Span::secs(1);
 /// How long the end that leads waits between answering one exchange of hellos and opening the next.
 const LEADERS_TURN: Span = Span::millis(900);
 /// How long the other end waits. The two waits differ, so that two exchanges that run at once soon become one.
@@ -67,6 +69,11 @@ impl Rest {
     /// Keeps the link awake for some seconds.
     pub fn disturb(&mut self, now: Time) {
         self.awake_until = now + AWAKE_FOR;
+    }
+
+    /// Keeps the link awake just long enough to find out whether it still works.
+    pub fn check(&mut self, now: Time) {
+        self.awake_until = self.awake_until.max(now + CHECKED_FOR);
     }
 
     /// Call this at every tick. Returns true if a rest has just ended, which the neighbour must be told at

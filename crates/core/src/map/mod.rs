@@ -24,7 +24,8 @@ use crate::routes::{Routes, SlotSet};
 use crate::wire::{Adjacency, MAX_HOPS, MapPart, Message};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
-/// The least time between two versions of our own list. Subscriptions follow a changed next hop this often too.
+/// The least time between two versions of our own list. One that has lost a tunnel waits at most for the next round
+/// of hellos, because other nodes take it as a sign of life.
 const LIST_GAP: Span = Span::secs(1);
 /// Every node hears of every new list. So a list that only corrects costs waits about this long for each node
 /// in the network. All corrections together then have a bounded rate, however large the network is.
@@ -65,10 +66,12 @@ pub(crate) struct Map {
     unsure: BTreeSet<NodeId>,
     adjacencies: usize,
     next_issue: Time,
+    /// When a list may next be issued between two rounds of hellos.
+    next_press: Time,
     /// When our own list last changed.
     issued: Time,
-    /// When subscriptions are next moved to next hops that have changed.
-    next_look: Time,
+    /// The ids of the origins whose lists have lost a neighbour, and have yet to be passed on.
+    pressing: SlotSet,
     /// The lists laid out for searching, and when that was done. It is built only when it is asked for.
     graph: Option<(Arc<Graph>, Time)>,
     /// A list has changed since the graph was built.
@@ -81,7 +84,7 @@ pub(crate) struct Map {
     pub hole_found: Time,
     /// When any list last gained a usable tunnel.
     mended: Time,
-    /// The time of the last round of hellos. It stands in for the present when `hole_found` and `mended` are set.
+    /// The time of the last round of hellos. It stands in for the present when a list arrives.
     tended: Time,
 }
 
@@ -126,6 +129,14 @@ fn surcharge(routes: &Routes) -> Metric {
     if routes.never_transit { FAILED } else { Metric::ZERO }
 }
 
+/// The messages that carry a list.
+fn parts(node: NodeId, list: &[Adjacency]) -> impl Iterator<Item = Message> {
+    (0..list.len().max(1)).step_by(MAX_HOPS).map(move |start| {
+        let adjacencies = list[start..list.len().min(start + MAX_HOPS)].to_vec();
+        Message::Map(MapPart { node, first: start == 0, last: start + MAX_HOPS >= list.len(), adjacencies })
+    })
+}
+
 impl Map {
     pub fn list(&self, node: NodeId) -> Option<&[Adjacency]> {
         self.origins.get(&node)?.list.as_deref()
@@ -167,8 +178,12 @@ impl Map {
     }
 
     fn set_list(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>) {
-        let origin = self.origins.entry(node).or_default();
-        if origin.list != list {
+        if self.list(node) != list.as_deref() {
+            let known = |node| self.origins.get(&node)?.list.as_deref();
+            if self.reach.note_list(self.tended, (node, list.as_deref()), known) {
+                self.pressing.insert(node.0.into());
+            }
+            let origin = self.origins.entry(node).or_default();
             let holes = |list: &Option<Arc<[Adjacency]>>| {
                 list.iter().flat_map(|it| it.iter()).filter(|it| it.fits.is_some()).count()
             };
@@ -182,7 +197,6 @@ impl Map {
             if !list.iter().flat_map(|it| it.iter()).filter(usable).all(known) {
                 (origin.mended, self.mended) = (self.tended, self.tended);
             }
-            self.reach.note_list(origin.list.as_deref(), list.as_deref());
             let [old, new] = [&origin.list, &list].map(|it| it.as_deref().unwrap_or_default());
             self.depth.outdated |= !is_alike(old, new, correction);
             self.adjacencies += list.as_ref().map_or(0, |it| it.len());
@@ -208,27 +222,10 @@ impl Map {
     /// leave, so that its messages share their packets.
     pub fn tend(&mut self, now: Time, routes: &mut Routes) {
         self.tended = now;
-        let own =
-            routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit).take(MOST_EACH);
-        let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
-        let listed = self.list(routes.me()).unwrap_or_default();
-        let may_correct = now - self.issued >= correction_gap(routes.me(), self.origins.len());
-        if now >= self.next_issue && !is_alike(listed, &own, if may_correct { noise } else { correction }) {
-            // A list that starts or ends being empty may be followed at once by the next. A node that has
-            // just come back is needed by whatever traffic overflowed without it.
-            self.next_issue = if listed.is_empty() || own.is_empty() { now } else { now + LIST_GAP };
-            self.issued = now;
-            self.set_list(routes.me(), Some(own.into()));
-        }
-        // A first subscription is sent at once. Moving one waits, because a next hop that has just changed
-        // often changes again.
-        let looking = now >= self.next_look;
-        if looking {
-            self.next_look = now + LIST_GAP;
-        }
+        self.issue(now, routes);
         self.unsure.extend(std::iter::from_fn(|| routes.rerouted.pop()).map(|id| NodeId(id as u16)));
         for node in std::mem::take(&mut self.unsure) {
-            if !(looking || self.list(node).is_none()) || !self.subscribe(routes, node) {
+            if !self.subscribe(routes, node) {
                 self.unsure.insert(node);
             }
         }
@@ -241,17 +238,54 @@ impl Map {
             {
                 let node = NodeId(id as u16);
                 let Some(list) = self.origins.get(&node).and_then(|it| it.list.as_ref()) else { continue };
-                for start in (0..list.len().max(1)).step_by(MAX_HOPS) {
-                    let adjacencies = list[start..list.len().min(start + MAX_HOPS)].to_vec();
-                    let part = MapPart {
-                        node,
-                        first: start == 0,
-                        last: start + MAX_HOPS >= list.len(),
-                        adjacencies,
-                    };
-                    routes.post_with_hello(link, Message::Map(part));
+                parts(node, list).for_each(|part| routes.post_with_hello(link, part));
+            }
+        }
+    }
+
+    /// Does what cannot wait for a round of hellos after a failure, so that the routes to a dead node are in doubt
+    /// before they are repaired. Call it before routes are chosen. It is cheap if nothing has failed.
+    pub fn press(&mut self, now: Time, routes: &mut Routes) {
+        let losses = std::mem::take(&mut routes.losses);
+        if losses.link && now >= self.next_press {
+            self.next_press = now + LIST_GAP;
+            self.issue(now, routes);
+        }
+        // Without a silent node, the review waits for the hellos. A tunnel that was down for a moment is back by then.
+        if losses.next_hop && self.reach.knows_of_silence() {
+            self.reach.review(now, routes, |node| self.origins.get(&node)?.list.as_deref());
+        }
+        while let Some(id) = self.pressing.pop() {
+            let node = NodeId(id as u16);
+            let Some(list) = self.origins.get(&node).and_then(|it| it.list.as_ref()) else { continue };
+            for (&link, neighbour) in &mut self.neighbours {
+                if routes.has_leisure(link) && neighbour.owed.remove(id) {
+                    parts(node, list).for_each(|part| routes.post_with_hello(link, part));
+                    routes.hasten(now, link);
                 }
             }
+        }
+    }
+
+    /// Makes a new version of our own list, if one is due.
+    fn issue(&mut self, now: Time, routes: &Routes) {
+        let own =
+            routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit).take(MOST_EACH);
+        let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
+        let listed = self.list(routes.me()).unwrap_or_default();
+        let may_correct = now - self.issued >= correction_gap(routes.me(), self.origins.len());
+        let has_lost = own.len() < listed.len();
+        let is_due = has_lost || now >= self.next_issue;
+        if is_due && !is_alike(listed, &own, if may_correct { noise } else { correction }) {
+            // A list that has lost a tunnel, or was empty, may be followed at once by the next. A tunnel that
+            // has just come back is needed by whatever traffic overflowed without it.
+            if listed.is_empty() || own.is_empty() {
+                self.next_issue = now;
+            } else if !has_lost {
+                self.next_issue = now + LIST_GAP;
+            }
+            self.issued = now;
+            self.set_list(routes.me(), Some(own.into()));
         }
     }
 

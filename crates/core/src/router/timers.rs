@@ -28,6 +28,7 @@ impl Router {
         if ticking {
             self.tick(now, meter);
         }
+        self.traffic.ingress.cx.map.press(now, &mut self.routes);
         let stirred = self.routes.has_choices_due()
             || !self.routes.restless.is_empty()
             || !self.scratch.inbox.is_empty();
@@ -37,15 +38,20 @@ impl Router {
             traffic.advance(&mut node);
             self.stir();
         }
-        if now < self.routes.settling_until && self.links.iter().flatten().any(Link::is_resting) {
-            // A tick wakes the resting links. A repair may be about to use one that the same failure has cut.
-            self.next_tick = now;
+        if std::mem::take(&mut self.routes.alarmed) {
+            // A repair may be about to use a resting link that the same failure has cut. A tick wakes them.
+            if self.links.iter().flatten().any(Link::is_resting) {
+                self.next_tick = now;
+            }
+            let epochs = self.links.iter_mut().flatten().filter_map(|link| link.epoch.as_mut());
+            epochs.for_each(|epoch| epoch.rest.check(now));
         }
         if now >= self.census.deadline() {
             self.tend_census(now, meter);
         }
         if self.is_gate_waiting() && self.gate_may_open(now) {
             self.routes.set_transit(now, true);
+            self.grace.end_start();
             self.stir();
         }
     }
@@ -112,6 +118,8 @@ impl Router {
                 self.routes.events.push_back(Event::HostDelay(self.host_delay.charge()));
             }
         }
+        let news_for = if now < self.routes.settling_until { self.routes.size() } else { 0 };
+        self.grace.expect_work(self.host_delay.host(now).lateness, news_for);
         let mut watchful = self.is_gate_waiting() || self.leaving.is_some();
         for id in self.link_ids() {
             watchful |= self.tick_link(now, id, hello, meter);
@@ -145,7 +153,7 @@ impl Router {
             epoch.count(now, sent, meter.received(id));
             link.capacity.count(now, sent, || meter.queued(id));
         }
-        link.tend_rest(now, hello, now < self.routes.settling_until);
+        link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO);
         let Some(epoch) = &mut link.epoch else { return false };
         let rtt = epoch.delay.rtt();
         let grace = self.grace.at(now);
@@ -161,7 +169,7 @@ impl Router {
         let watchful = epoch.liveness.is_watchful(now);
         self.refresh_cost(now, id);
         if self.routes.is_suspect(id) {
-            meter.senders(id).iter().for_each(|sender| self.routes.endanger(now, sender.dest, id));
+            meter.senders(id).iter().for_each(|sender| self.routes.endanger(sender.dest, id));
         }
         watchful
     }

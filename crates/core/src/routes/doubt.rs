@@ -15,11 +15,11 @@
 //!   its word counts again only when that settling window has ended.
 //! - Doubt ends when the map shows a way again, and in any case after [`DOUBTED_FOR`].
 
-use super::{Routes, Slot};
+use super::{Routes, Slot, Urgency};
 use crate::{Label, NodeId, Span, Time};
 
 /// Long enough for the last stale route to go, even in a large network that is short of processor time.
-const DOUBTED_FOR: Span = Span::secs(20);
+pub(crate) const DOUBTED_FOR: Span = Span::secs(20);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Doubt {
@@ -66,6 +66,18 @@ impl Routes {
     pub(super) fn renew_doubt(&mut self, slot: Slot) {
         if let Some(&doubt) = self.doubts.get(&slot) {
             self.doubts.insert(slot, Doubt { seqno: self.newest_seqno(slot), ..doubt });
+        }
+    }
+
+    /// Retracts a destination that is in doubt. Only a neighbour whose label is above ours can be using our route.
+    /// The others doubt it too or soon will, so they are told with the next hello.
+    pub(super) fn retract_doubted(&mut self, now: Time, slot: Slot) {
+        let (row, label) = (&self.heard[slot * self.peers.len()..], self.dests[slot].label);
+        for (peer, heard) in self.peers.iter_mut().zip(row).filter(|it| self.table.transit && it.0.is_up()) {
+            // A neighbour that announces no route has the highest label. It may be one that is never transit.
+            let may_use = heard.label > label;
+            peer.outbox.mark(now, slot, if may_use { Urgency::Repair } else { Urgency::News });
+            peer.outbox.has_last_word |= may_use;
         }
     }
 

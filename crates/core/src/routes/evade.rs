@@ -51,8 +51,8 @@ impl Routes {
     /// For how much longer flows that follow the vector to `dest` may leave a full tunnel in spite of their
     /// hold.
     pub fn spill_window(&self, now: Time, dest: NodeId) -> Span {
-        self.window(now, dest)
-            .max(self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].evaded_until - now))
+        let evaded = self.slot(dest).and_then(|slot| self.evaded.get(&slot));
+        self.window(now, dest).max(evaded.map_or(Span::ZERO, |&until| until - now))
     }
 
     /// Starts or ends the suspicion of a link. Call [`Self::set_cost`] first: if the cost is infinite when
@@ -72,24 +72,23 @@ impl Routes {
 
     /// Takes the news that a suspect link carries traffic for `dest`. If it is the next hop, the route tries
     /// to leave it.
-    pub fn endanger(&mut self, now: Time, dest: NodeId, link: LinkId) {
-        self.slot(dest).into_iter().for_each(|slot| self.start_evading(now, slot, link, Time::NEVER));
+    pub fn endanger(&mut self, dest: NodeId, link: LinkId) {
+        self.slot(dest).into_iter().for_each(|slot| self.start_evading(slot, link, Time::NEVER));
     }
 
     /// Takes a neighbour's own request for a repair. If that neighbour is our next hop, it has no path that
     /// it trusts, so our route tries to leave it too.
     pub(super) fn hear_plea(&mut self, now: Time, slot: Slot, link: LinkId) {
         if !spans_last_resort(self.row(slot)[link.index()].metric) {
-            self.start_evading(now, slot, link, now + CONFIRMED_WITHIN);
+            self.start_evading(slot, link, now + CONFIRMED_WITHIN);
         }
     }
 
-    fn start_evading(&mut self, now: Time, slot: Slot, link: LinkId, until: Time) {
+    fn start_evading(&mut self, slot: Slot, link: LinkId, until: Time) {
         if self.table.next_hop(self.dests[slot].id) == Some(link) {
             self.evading.entry((slot, link)).or_insert(until);
-            // This wakes the resting links. The way round may be one of them, and the same failure may have
-            // cut it.
-            self.settling_until = self.settling_until.max(now + CONFIRMED_WITHIN);
+            // The way round may be a resting link, and the same failure may have cut it.
+            self.alarmed = true;
             self.touch(slot);
         }
     }
@@ -107,6 +106,7 @@ impl Routes {
     }
 
     pub(super) fn age_pleas(&mut self, now: Time) {
+        self.evaded.retain(|_, until| now < *until);
         let over: Vec<_> = self.evading.iter().filter(|it| *it.1 <= now).map(|it| *it.0).collect();
         over.into_iter().for_each(|(slot, link)| self.stop_evading(slot, link, None));
     }
@@ -123,7 +123,7 @@ impl Routes {
         if let Some(way) = ways.iter().filter(|way| way.feasible).min() {
             let left = self.switch(now, dest, way.link);
             if left {
-                self.dests[slot].evaded_until = now + SETTLING;
+                self.evaded.insert(slot, now + SETTLING);
             }
             return left;
         }

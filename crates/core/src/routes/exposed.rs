@@ -106,7 +106,7 @@ impl RoutingLayer {
             Input::Suspect(link, on) => {
                 routes.set_suspect(link, on);
                 if on {
-                    routes.endanger(now, dest, link);
+                    routes.endanger(dest, link);
                 }
             }
             Input::Doubt => routes.doubt(now, dest),

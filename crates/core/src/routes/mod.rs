@@ -26,6 +26,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub(crate) use self::message_queue::MessageQueue;
+pub(crate) use doubt::DOUBTED_FOR;
 pub(crate) use outbox::{SlotSet, Urgency};
 pub(crate) use select::{margin, spans_last_resort};
 
@@ -89,11 +90,10 @@ struct Dest {
     /// The next hop that the route last left outside a settling window. No flow may go back to it while the
     /// hold lasts.
     left: Option<LinkId>,
-    /// The route has gone round a suspect or failing link without asking for room. Until this time, its flows
-    /// may leave a full tunnel in spite of their hold.
-    evaded_until: Time,
     /// When the next hop last changed, for whatever cause.
     changed: Time,
+    /// When the metric last rose by more than noise.
+    worsened: Time,
     /// How many times the sweep has visited the destination since its route was lost.
     sweeps_lost: u8,
     /// When the sweep first found that the route's retraction had been sent to every neighbour.
@@ -129,8 +129,8 @@ impl Dest {
             inviters: 0,
             hold_until: Time(0),
             left: None,
-            evaded_until: Time(0),
             changed: Time(0),
+            worsened: Time(0),
             sweeps_lost: 0,
             retracted_by: Time::NEVER,
             edition: Edition::UNKNOWN,
@@ -183,6 +183,15 @@ impl Peer {
     }
 }
 
+/// What has been lost since the map last looked.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Losses {
+    /// A link has gone down or been suspended.
+    pub link: bool,
+    /// Some route can no longer use its next hop.
+    pub next_hop: bool,
+}
+
 #[derive(Clone)]
 pub(crate) struct Routes {
     pub law: Law,
@@ -197,9 +206,11 @@ pub(crate) struct Routes {
     /// The node ids (not slots) of destinations whose next hop has changed. The map moves its subscriptions
     /// to match.
     pub rerouted: SlotSet,
-    /// The end of the latest settling window that this node has heard of, for any route. No link rests until
-    /// then.
+    /// The end of the latest settling window that this node has heard of, for any route.
     pub settling_until: Time,
+    /// Something has failed, here or elsewhere, since the router last checked its resting links.
+    pub alarmed: bool,
+    pub losses: Losses,
     /// Each destination's slot, indexed by node id. Zero means that the node is not known.
     slots: Vec<u16>,
     dests: Vec<Dest>,
@@ -214,6 +225,9 @@ pub(crate) struct Routes {
     /// Each route that is leaving or has left a suspect link, with that link. The value is the latest time at
     /// which the route stops avoiding the link.
     evading: BTreeMap<(Slot, LinkId), Time>,
+    /// The routes that have gone round a suspect or failing link without asking for room. Until the time given,
+    /// their flows may leave a full tunnel in spite of their hold.
+    evaded: BTreeMap<Slot, Time>,
     /// Destinations to which the map no longer shows a way.
     doubts: BTreeMap<Slot, doubt::Doubt>,
     /// The neighbours' routes that have too many hops, by destination.
@@ -247,6 +261,8 @@ impl Routes {
             restless: Vec::new(),
             rerouted: SlotSet::default(),
             settling_until: Time(0),
+            alarmed: false,
+            losses: Losses::default(),
             slots: Vec::new(),
             dests: vec![own],
             free_slots: Vec::new(),
@@ -255,6 +271,7 @@ impl Routes {
             touched: Vec::new(),
             starved: BTreeSet::new(),
             evading: BTreeMap::new(),
+            evaded: BTreeMap::new(),
             doubts: BTreeMap::new(),
             too_far: BTreeSet::new(),
             pending: BTreeMap::new(),
@@ -371,6 +388,7 @@ impl Routes {
         self.table.unheard.retain(|&other| other != link);
         self.table.set_pace(link, None);
         self.table_version += 1;
+        (self.losses.link, self.alarmed) = (true, true);
         let suspect = self.is_suspect(link);
         self.peers[link.index()] = Peer { settle_until: since + SETTLING, suspect, ..Peer::down() };
         self.set_suspect(link, false);
@@ -408,6 +426,8 @@ impl Routes {
     pub fn set_cost(&mut self, link: LinkId, distance: Metric, cost: Metric) {
         let peer = &mut self.peers[link.index()];
         if peer.cost != cost {
+            self.losses.link |= !cost.is_finite();
+            self.alarmed |= spans_last_resort(cost - peer.cost);
             let improved = cost < peer.cost;
             if improved {
                 peer.mended_until = peer.settle_until;
@@ -441,6 +461,7 @@ impl Routes {
         };
         let heard = self.heard_mut(slot, link);
         let improved = update.metric < heard.metric;
+        let is_setback = update.metric > heard.metric && update.settle > Span::ZERO;
         let is_back = improved && !heard.metric.is_finite();
         *heard = Heard {
             label: update.label,
@@ -456,6 +477,7 @@ impl Routes {
         let settle_until =
             if update.settle > Span::ZERO { written + update.settle.min(SETTLING) } else { Time(0) };
         let mended_until = if update.after_failure { Time(0) } else { settle_until };
+        self.alarmed |= is_setback;
         if is_back {
             self.revive(now, slot, mended_until.max(self.peers[link.index()].mended_until));
         }
@@ -486,6 +508,7 @@ impl Routes {
         if !dest.metric.is_finite() || self.table.next_hop(dest.id) == Some(link) {
             dest.settle_until = dest.settle_until.max(peer.settle_until).max(settle_until);
             dest.mended_until = dest.mended_until.max(until);
+            self.losses.next_hop |= dest.metric.is_finite() && !metric.is_finite();
         } else if metric < dest.metric {
             if improved && until >= dest.invited_until + SETTLING / 2 {
                 dest.inviters = 0;
@@ -568,6 +591,11 @@ impl Routes {
     pub fn report_change(&mut self, change: Event) {
         self.counters.route_changes += 1;
         self.events.push_back(change);
+    }
+
+    /// About how many destinations are known.
+    pub fn size(&self) -> usize {
+        self.dests.len() - self.free_slots.len()
     }
 
     pub fn metric(&self, dest: NodeId) -> Metric {

@@ -282,6 +282,11 @@ impl Routes {
         self.enqueue(link, message, |outbox| &mut outbox.leisurely);
     }
 
+    /// Has the messages that wait for a hello sent as soon as a repair would be.
+    pub fn hasten(&mut self, now: Time, link: LinkId) {
+        self.peers[link.index()].outbox.expedite(now, Urgency::Repair);
+    }
+
     /// Whether the link is up and has room for more messages that wait for a hello.
     pub fn has_leisure(&self, link: LinkId) -> bool {
         self.peers.get(link.index()).is_some_and(|peer| peer.is_up() && peer.outbox.leisurely.len() < BUSY)

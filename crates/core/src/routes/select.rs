@@ -80,6 +80,11 @@ impl Routes {
         self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].settle_until - now)
     }
 
+    /// When the route's metric last rose by more than noise.
+    pub fn worsened(&self, dest: NodeId) -> Time {
+        self.slot(dest).map_or(Time(0), |slot| self.dests[slot].worsened)
+    }
+
     /// What is left of the route's hold, even if a settling window lets the route change meanwhile.
     pub fn hold_left(&self, now: Time, dest: NodeId) -> Span {
         self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
@@ -151,7 +156,7 @@ impl Routes {
         if !settling {
             self.restart_hold(now, dest);
             if self.is_dark(dest) {
-                self.dests[slot].evaded_until = now + SETTLING;
+                self.evaded.insert(slot, now + SETTLING);
             }
         }
         self.install(now, slot, Some(link), if settling { Cause::Settle } else { Cause::Better });
@@ -188,6 +193,9 @@ impl Routes {
             (self.metric_by(slot, link), heard.label.behind(peer.outbox.distance.into()))
         });
         let dest = &mut self.dests[slot];
+        if metric > dest.metric + least_gain(dest.metric) {
+            dest.worsened = now;
+        }
         dest.metric = metric;
         self.publish(now, slot, natural);
 
@@ -244,20 +252,18 @@ impl Routes {
         if change <= dead_band(dest.metric.min(dest.announced)) && !lost_or_found {
             return;
         }
-        let shorter = dest.metric.min(dest.announced);
+        let (shorter, rise) = (dest.metric.min(dest.announced), dest.metric - dest.announced);
         (dest.announced, dest.label) = (dest.metric, dest.label.min(natural));
         (dest.sweeps_lost, dest.retracted_by) = (0, Time::NEVER);
-        if spans_last_resort(Metric(change)) {
+        if !dest.metric.is_finite() && self.doubts.contains_key(&slot) {
+            self.retract_doubted(now, slot);
+        } else if spans_last_resort(Metric(change)) {
             self.tell_all(now, slot, Urgency::Repair);
-            if !self.dests[slot].metric.is_finite() && self.doubts.contains_key(&slot) {
-                self.peers
-                    .iter_mut()
-                    .for_each(|peer| peer.outbox.has_last_word |= peer.outbox.is_marked(slot));
-            }
         } else if self.table.transit {
             let row = &self.heard[slot * self.peers.len()..];
             for (peer, heard) in self.peers.iter_mut().zip(row).filter(|(peer, _)| peer.is_up()) {
-                if could_contend(shorter + peer.outbox.way_back(), heard.metric) {
+                // The neighbour's own route may be rising by as much, and our old metric would then attract it.
+                if could_contend(shorter + peer.outbox.way_back(), heard.metric + rise) {
                     peer.outbox.mark(now, slot, Urgency::News);
                 } else {
                     peer.outbox.mark_aside(now, slot);

@@ -2,6 +2,7 @@
 
 use neap_core::{Cause, Event, NodeId};
 
+use crate::moves::{SITE, SITES, sites};
 use crate::net::{Net, id};
 
 const RUNGS: std::ops::Range<usize> = 2..112;
@@ -62,4 +63,33 @@ fn a_node_that_returns_is_reached_at_once_and_a_late_map_takes_no_route_away() {
             }
         }
     }
+}
+
+/// The site's tunnels are given up one after another, as on hosts with different graces. The last takes seconds.
+#[test]
+fn each_route_to_a_dead_site_changes_about_once_though_one_of_its_tunnels_is_given_up_late() {
+    let mut net = sites();
+    (0..SITE).for_each(|node| net.nodes[node].stopped = true);
+    for (near, dead) in [(SITE, 0), (2 * SITE, 0), (3 * SITE + 1, 1), (4 * SITE + 1, 1)] {
+        let link = net.end(near, dead).1;
+        net.nodes[near].router.set_carrier(net.now, link, false);
+    }
+    net.run(10_000);
+    let pairs = (SITE..SITES * SITE).flat_map(|node| (0..SITE).map(move |dead| (node, dead)));
+    let routes: Vec<_> = pairs.map(|(node, dead)| changes(&net, node, id(dead))).collect();
+    assert!(routes.iter().all(|causes| causes.last() == Some(&Cause::Lost)));
+    let all = routes.concat().len();
+    assert!(all <= routes.len() * 3 / 2, "{all} changes of {} routes", routes.len());
+}
+
+#[test]
+fn a_live_node_that_two_neighbours_drop_at_once_is_reached_again_within_a_round_trip() {
+    let mut net = sites();
+    for near in [SITE, 2 * SITE] {
+        let end = net.end(near, 0);
+        // The node itself hears nothing of this, so no list of its own ends the doubt in time.
+        net.set_cut(end, true);
+        net.nodes[near].router.set_carrier(net.now, end.1, false);
+    }
+    net.run_until(200, |net| (1..SITES * SITE).all(|node| net.path(node, 0).is_some()));
 }

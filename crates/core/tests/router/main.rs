@@ -10,6 +10,7 @@ mod duplicates;
 mod errands;
 mod gate;
 mod links;
+mod moves;
 mod net;
 mod nonsense;
 mod puppet;

@@ -59,6 +59,15 @@ fn news_of_a_failure_has_every_resting_link_checked_at_once() {
 }
 
 #[test]
+fn a_link_that_has_been_checked_after_a_failure_elsewhere_soon_rests_again() {
+    let mut net = resting(&[(0, 1, 2), (1, 2, 2), (2, 3, 2)]);
+    let (node, link) = net.end(2, 3);
+    net.nodes[node].router.set_carrier(net.now, link, false);
+    net.run(2_000);
+    assert_eq!(packets_a_second(&mut net)[0], 1);
+}
+
+#[test]
 fn a_resting_link_follows_a_change_of_delay_either_way() {
     let mut net = resting(&[(0, 1, 10)]);
     for delay_ms in [14, 6] {

@@ -14,6 +14,7 @@ mod pacing;
 mod parallel;
 mod rates;
 mod relief;
+mod repeated;
 mod room;
 mod sabotage;
 mod search;
