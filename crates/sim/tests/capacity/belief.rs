@@ -102,7 +102,7 @@ fn a_survey_keeps_the_limit_that_traffic_has_met() {
 #[test]
 #[should_panic(expected = "known issue: a claim's train overrates a shaper")]
 fn a_claim_keeps_the_limit_that_traffic_has_met_on_a_shaper() {
-    for seed in 0..5 {
+    for seed in 0..100 {
         let mut pair = Pair::with_tunnels(seed, &[tunnel(1000.0)]);
         pair.tunnels[0].shaper = Some(Shaper { mbit: 20.0, bucket_bytes: 5000, ..Shaper::default() });
         pair.tunnels[0].load = steady(25.0);

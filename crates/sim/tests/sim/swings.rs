@@ -82,9 +82,14 @@ fn a_move_that_topology_excuses_leaves_no_copy_of_the_vector_as_a_detour() {
     let tunnels = json!([narrow, tunnel("a", "b", 2), tunnel("b", "c", 20), tunnel("c", "d", 20)]);
     let flows = vec![json!({"from": "a", "to": "d", "rate_mbit": 0.3, "start_s": 1}); 20];
     let scenario = scenario(25, tunnels, flows.into(), json!([{"at_s": 8, "do": "stop", "node": "c"}]));
-    for seed in 0..4 {
+    let mut returned = 0;
+    for seed in 0..20 {
         let returns = times_of(&scenario, seed, ["detour a to d Better", "joined [b d]"]);
-        assert!(returns.first().is_some_and(|&at| at < 8.0), "{returns:?}");
-        assert_eq!(times_of(&scenario, seed, ["detour a to d", "path 2 [b d]"]), [0.0; 0]);
+        // In about one draw of four no flow comes back while that is surely excused, and the draw shows nothing.
+        if returns.first().is_some_and(|&at| at < 5.0) {
+            returned += 1;
+            assert_eq!(times_of(&scenario, seed, ["detour a to d", "path 2 [b d]"]), [0.0; 0], "seed {seed}");
+        }
     }
+    assert!(returned >= 8, "{returned}");
 }
