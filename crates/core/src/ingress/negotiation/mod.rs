@@ -172,6 +172,12 @@ impl Negotiation {
             self.probed = node.now;
         }
         let reports = &cx.probes.reports;
+        let is_querying = matches!(self.stage, Stage::Surveying | Stage::Querying { .. });
+        let waited = ANSWERED_WITHIN - (self.timeout - node.now);
+        if is_querying && waited > SURVEY_KEEPS && reports.get(tunnel).is_some_and(Hop::is_overflowing) {
+            // A query may have been lost in the same way. The claims will find out what it would have.
+            self.awaited.clear();
+        }
         match self.stage {
             // This tunnel is losing traffic, so its offer cannot wait until those that asked first have answered.
             Stage::Offering
