@@ -52,7 +52,7 @@ pub struct HostReading {
     /// The highest lasting wait, which routing counts against the host.
     #[serde(skip_serializing_if = "is_default")]
     pub host_delay_ms: f64,
-    /// The packets that the host lost through its own fault, as when it could not keep up.
+    /// The packets of any traffic that the host dropped, as when it could not keep up, or refused their source.
     #[serde(skip_serializing_if = "is_default")]
     pub dropped: u64,
     #[serde(skip_serializing_if = "is_default")]

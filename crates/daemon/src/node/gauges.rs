@@ -120,10 +120,15 @@ impl Node {
 
     fn read_host(&mut self, carries_traffic: bool) -> HostReading {
         let (totals, gauges) = (self.plane.totals.read(), &mut self.recorder.gauges);
+        // Stray packets and traceroutes find no route or run out of TTL all the time, and a lost route has its own entry.
         let other_drops = self.plane.socket_drops()
             + totals.overload_drops
             + totals.stale_drops
             + totals.send_drops
+            + totals.guard_drops
+            + totals.no_transit_drops
+            + totals.not_ours_drops
+            + totals.source_drops
             + totals.device_errors;
         let mut dropped = other_drops.saturating_sub(std::mem::replace(&mut gauges.other_drops, other_drops));
         // The device drops nothing unless it is in use, so an idle node reads no file.

@@ -367,6 +367,17 @@ fn a_spike_and_a_loss_that_make_no_step_show_in_the_readings() {
 }
 
 #[test]
+fn the_far_end_refuses_the_games_source() {
+    let _together = together();
+    let world = World::running(4, &CHAIN[..3]);
+    let game = Game::start(&world, SERVER);
+    world.run(1, "ip address add 192.0.2.77/32 dev lo");
+    let _refused = world.spawn(1, &format!("exec ping -q -i 0.02 -I 192.0.2.77 {SERVER}"));
+    let is_told = |it: &Event| matches!(it, Event::HostReading { reading, .. } if reading.dropped >= 20);
+    game.blames((4, None), None, "packets dropped: ", is_told);
+}
+
+#[test]
 fn bulk_fills_a_tunnel() {
     let _together = together();
     let world = World::running(4, &CHAIN[..3]);
