@@ -10,7 +10,7 @@
 //! | stop | `stop` | waits for SIGTERM, and bounds the time that stopping takes |
 //! | log | `log` | writes to standard error |
 //! | changes | `node` | writes the change log, if there is one |
-//! | history | `history` | completes and writes the history |
+//! | history | `neap_history` | completes and writes the history |
 //! | recall | `node` | reads the history for errands |
 //!
 //! The first two never wait for the others, for the disk or for the kernel's routing lock.
@@ -20,7 +20,6 @@
 //! prefixes for `kernel`. A data packet never leaves `forward`.
 
 mod forward;
-mod history;
 mod inbox;
 mod keeper;
 mod kernel;

@@ -14,7 +14,7 @@ use neap_core::{ErrandId, LinkId, MAX_REPLY, MAX_REQUEST, NodeId, Span, Time};
 
 use super::Node;
 use super::measuring::{Measurements, Test};
-use crate::history::{Archive, Present};
+use neap_history::{Archive, Present};
 
 /// The questions about the history that may wait for its reader.
 const MOST_RECALLS: usize = 16;

@@ -26,7 +26,6 @@ mod recorder;
 mod restarts;
 mod returns;
 mod sources;
-mod steps;
 mod why;
 
 use std::collections::BTreeSet;
@@ -56,10 +55,10 @@ use self::recorder::{Context, Recorder};
 use self::restarts::Restarts;
 use self::why::PendingWhy;
 use crate::forward::{Plane, Snapshot};
-use crate::history::Archive;
 use crate::inbox::{Command, Inbox, Inputs};
 use crate::keeper::{Inheritance, Notes};
 use crate::kernel::{Host, Kernel};
+use neap_history::Archive;
 
 /// Forwarding may be this far behind without holding the core up: little beside the 200 ms that mean death.
 const TOLERATED_LAG: Span = Span::millis(10);
@@ -151,7 +150,8 @@ impl Node {
             tcp_mtu: config.tcp_mtu,
             awaited: Arc::default(),
         };
-        let history = Arc::new(Archive::new(config.state_dir.as_deref(), config.id));
+        let history_dir = config.state_dir.as_ref().map(|dir| dir.join(neap_config::history_dir(config.id)));
+        let history = Arc::new(Archive::new(history_dir.as_deref()));
         let names = kernel.clone();
         let writer = history.clone().writer(move |node| names.store.with(|state| state.name(node)))?;
         let mut node = Self {

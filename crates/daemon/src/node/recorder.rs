@@ -18,9 +18,9 @@ use neap_sys as sys;
 use super::gauges::Gauges;
 use super::overloads::Overloads;
 use super::peers::Peers;
-use super::steps::{DelayLevel, Level, QueueLevel, Step, Threshold, Wait};
 use crate::forward::Plane;
-use crate::history::{Draft, DraftPath, Servers, Subject, Writer};
+use neap_history::steps::{DelayLevel, Level, QueueLevel, Step, Threshold, Wait};
+use neap_history::{Draft, DraftPath, Servers, Subject, Writer};
 
 const LOOK_EVERY: Span = Span::secs(1);
 /// The map takes about this long to follow a change of topology.

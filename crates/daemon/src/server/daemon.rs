@@ -7,9 +7,9 @@ use std::time::Duration;
 use neap_api::control::{Answer, Drained, Forgotten, Reloaded, Request, flows, history};
 use nix::unistd::Uid;
 
-use crate::history::Archive;
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, Kernel};
+use neap_history::Archive;
 
 /// How often a thread that waits for other nodes looks whether its client is still there.
 const LOOK_EVERY: Duration = Duration::from_millis(25);

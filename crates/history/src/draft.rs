@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use neap_api::control::history::{Class, Entry, Event, Named, Path};
 use neap_core::{Cause, MapSnapshot, Metric, NodeId, OnwardPaths, Span, Time};
 
-pub(crate) struct Draft {
+pub struct Draft {
     pub time: Timestamp,
     pub class: Class,
     pub tunnel: Option<String>,
@@ -17,13 +17,13 @@ pub(crate) struct Draft {
     pub later: Option<Arc<MapSnapshot>>,
 }
 
-pub(crate) enum Subject {
+pub enum Subject {
     Complete(Event),
     Route { cause: Option<Cause>, from: Option<DraftPath>, to: Option<DraftPath> },
     Detour { cause: Cause, left: Vec<DraftPath>, joined: Vec<DraftPath> },
 }
 
-pub(crate) struct DraftPath {
+pub struct DraftPath {
     pub tunnel: Option<String>,
     pub nodes: Vec<NodeId>,
     pub metric_ms: Option<f64>,
@@ -37,7 +37,7 @@ pub(crate) struct DraftPath {
 /// A failure changes routes on every node at once, just when the fleet is short of processor time. So on a large map
 /// only the first few routes with traffic get their whole paths. The rest have their next hops, which are exact.
 #[derive(Default)]
-pub(super) struct SearchBudget {
+pub(crate) struct SearchBudget {
     /// When all that has been spent will have been earned again.
     paid: Time,
 }
@@ -60,7 +60,7 @@ impl SearchBudget {
 }
 
 /// Completes one batch, during which no map is freed.
-pub(super) struct EntryBuilder<'a> {
+pub(crate) struct EntryBuilder<'a> {
     name: &'a dyn Fn(NodeId) -> String,
     now: Time,
     budget: &'a mut SearchBudget,

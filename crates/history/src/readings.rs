@@ -13,14 +13,14 @@ const BRIEF: SignedDuration = SignedDuration::from_secs(10);
 /// The length of a period without, so that a node at rest seldom writes. A summary of periods lasts as long.
 const LONG: SignedDuration = SignedDuration::from_mins(10);
 /// A summary may overrun by its last period. One that a pause has drawn out further is not found, and leaves a gap.
-pub(super) const LONGEST: SignedDuration = SignedDuration::from_mins(21);
+pub(crate) const LONGEST: SignedDuration = SignedDuration::from_mins(21);
 /// Readings that are this close follow each other. The latest are also up to a second old.
 const SLACK: SignedDuration = SignedDuration::from_millis(1500);
 /// Bounds the memory that waits for a stuck disk.
 const MOST_CLOSED: usize = 8;
 
 #[derive(Clone)]
-pub(super) struct Period {
+pub(crate) struct Period {
     host: Entry,
     /// By the peer's name and its neighbour's id.
     tunnels: BTreeMap<(Option<String>, Option<u16>), Entry>,
@@ -92,7 +92,7 @@ impl Period {
 
 /// The periods that have yet to reach the files.
 #[derive(Default)]
-pub(super) struct Latest {
+pub(crate) struct Latest {
     open: Option<Period>,
     closed: VecDeque<Period>,
 }
@@ -131,7 +131,7 @@ impl Latest {
 
 /// Merges periods into long ones, which reach further back in the same room.
 #[derive(Default)]
-pub(super) struct Summary(pub Option<Period>);
+pub(crate) struct Summary(pub Option<Period>);
 
 impl Summary {
     /// Gives the summary that has ended, if one has.
@@ -146,12 +146,12 @@ impl Summary {
     }
 }
 
-pub(super) fn overlaps(entry: &Entry, [begins, ends]: [Timestamp; 2]) -> bool {
+pub(crate) fn overlaps(entry: &Entry, [begins, ends]: [Timestamp; 2]) -> bool {
     entry.event.is_reading() && entry.time <= ends && entry.end() >= begins
 }
 
 /// The parts of a time that none of these readings covers.
-pub(super) fn unwatched(readings: &[Entry], [mut begins, ends]: [Timestamp; 2]) -> Vec<[Timestamp; 2]> {
+pub(crate) fn unwatched(readings: &[Entry], [mut begins, ends]: [Timestamp; 2]) -> Vec<[Timestamp; 2]> {
     let hosts = readings.iter().filter(|it| matches!(it.event, Event::HostReading { .. }));
     let mut watched = Vec::from_iter(hosts.map(|it| [it.time, it.end()]));
     watched.sort();
@@ -169,13 +169,13 @@ pub(super) fn unwatched(readings: &[Entry], [mut begins, ends]: [Timestamp; 2]) 
 }
 
 /// Whether a summary covers more than the edge of a time that has no periods.
-pub(super) fn fills(summary: &Entry, [begins, ends]: [Timestamp; 2]) -> bool {
+pub(crate) fn fills(summary: &Entry, [begins, ends]: [Timestamp; 2]) -> bool {
     let shared = summary.end().min(ends).duration_since(summary.time.max(begins));
     summary.event.is_reading() && shared >= SLACK.min(ends.duration_since(begins))
 }
 
 /// For the host and each tunnel, the periods in which it had its worst delay, its worst loss, and so on.
-pub(super) fn worst<'a>(readings: impl Iterator<Item = &'a Entry>) -> Vec<Entry> {
+pub(crate) fn worst<'a>(readings: impl Iterator<Item = &'a Entry>) -> Vec<Entry> {
     let mut worst = BTreeMap::new();
     for entry in readings {
         let figures = match entry.event {

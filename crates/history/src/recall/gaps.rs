@@ -148,7 +148,7 @@ pub(super) fn gaps(
 /// The words for the parts of the time that have no readings, if there are any.
 pub(super) fn unwatched(readings: &[Entry], question: &Recall) -> Option<String> {
     let ends = question.until.unwrap_or(question.now).min(question.now);
-    let spans = crate::history::readings::unwatched(readings, [question.since.unwrap_or(ends), ends]);
+    let spans = crate::readings::unwatched(readings, [question.since.unwrap_or(ends), ends]);
     let (from, to) = (utc(spans.first()?[0]), utc(spans.last()?[1]));
     let time = if spans.len() == 1 { "the time" } else { "parts of the time" };
     Some(format!(

@@ -6,7 +6,7 @@ use neap_core::Time;
 
 use super::recall::SAME_CLOCK;
 
-pub(super) struct Clock {
+pub(crate) struct Clock {
     started: Time,
     /// The two clocks at the last look.
     seen: (Time, Timestamp),

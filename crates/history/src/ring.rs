@@ -17,7 +17,7 @@ const FILE_BYTES: u64 = 4 << 20;
 /// What stays in memory while there is no disk.
 const UNSAVED_BYTES: usize = 512 << 10;
 
-pub(super) struct Ring {
+pub(crate) struct Ring {
     class: Class,
     /// The older and the newer.
     files: Option<[PathBuf; 2]>,
@@ -34,7 +34,7 @@ pub(super) struct Ring {
 }
 
 /// Adds an entry to one of the rings.
-pub(super) fn push(rings: &mut [Ring], index: usize, entry: &Entry) {
+pub(crate) fn push(rings: &mut [Ring], index: usize, entry: &Entry) {
     write_line(&mut rings[index].unsaved, entry);
     rings[index].run.get_or_insert_with(|| (entry.clone(), 0)).1 += 1;
     if rings[index].unsaved.len() > UNSAVED_BYTES && rings.iter().all(|it| it.failure.is_none()) {
@@ -44,7 +44,7 @@ pub(super) fn push(rings: &mut [Ring], index: usize, entry: &Entry) {
 }
 
 /// The first of a run of failures is logged.
-pub(super) fn save(rings: &mut [Ring]) {
+pub(crate) fn save(rings: &mut [Ring]) {
     let mut written = Vec::new();
     let had_failed = rings.iter().any(|it| it.failure.is_some());
     for ring in rings.iter_mut().filter(|it| !it.unsaved.is_empty()) {

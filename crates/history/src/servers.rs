@@ -16,7 +16,7 @@ const MOST_SPELLS: usize = 8;
 const SPARE: usize = 4096;
 
 #[derive(Default)]
-pub(crate) struct Servers {
+pub struct Servers {
     prefixes: BTreeMap<IpNet, Served>,
     after_pruning: usize,
     /// When each node was last seen to keep its connections to an anycast address.
@@ -27,7 +27,7 @@ pub(crate) struct Servers {
 
 /// Until when the nodes that have served an address may have had connections to it.
 #[derive(Default)]
-pub(crate) struct Keepers {
+pub struct Keepers {
     known: BTreeMap<u16, Timestamp>,
     others: Timestamp,
 }

@@ -25,7 +25,7 @@ const KEEPERS_LAG: SignedDuration = SignedDuration::from_secs(2);
 
 /// The node's clock and its ways to the destination, when the question came.
 #[derive(Default)]
-pub(crate) struct Present {
+pub struct Present {
     pub time: Timestamp,
     pub next_hop: Option<Path>,
     pub detours: Vec<Path>,

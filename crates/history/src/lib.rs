@@ -11,6 +11,7 @@ mod readings;
 mod recall;
 mod ring;
 mod servers;
+pub mod steps;
 
 use std::io;
 use std::path::Path;
@@ -27,22 +28,21 @@ use neap_sys as sys;
 use parking_lot::Mutex;
 
 use self::clock::Clock;
-pub(crate) use self::draft::{Draft, DraftPath, Subject};
+pub use self::draft::{Draft, DraftPath, Subject};
 use self::draft::{EntryBuilder, SearchBudget};
 use self::readings::{Latest, Period, Summary};
-pub(crate) use self::recall::Present;
+pub use self::recall::Present;
 use self::ring::Ring;
-pub(crate) use self::servers::Servers;
-use crate::stop::FILE_PATIENCE;
+pub use self::servers::Servers;
 
 /// Bounds the memory that waits for a stuck disk.
 const MOST_BATCHES: usize = 8;
-/// How long a reader waits for the disk.
+/// How long a reader, or a daemon that is stopping, waits for the disk.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How often a disk that failed is tried again while nothing happens.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
 
-pub(crate) struct Archive {
+pub struct Archive {
     kept: Mutex<Kept>,
     /// The control thread takes this lock, so it is never held while a file is used.
     latest: Mutex<Latest>,
@@ -93,15 +93,15 @@ impl Kept {
 }
 
 /// The control thread's end. Dropping it waits for what was sent, but not for long.
-pub(crate) struct Writer {
+pub struct Writer {
     batches: Option<SyncSender<Vec<Draft>>>,
     ended: Receiver<()>,
 }
 
 impl Archive {
-    pub fn new(state_dir: Option<&Path>, id: NodeId) -> Self {
-        let dir = state_dir.map(|dir| dir.join(neap_config::history_dir(id)));
-        let rings = Class::ALL.map(|class| Ring::new(dir.as_deref(), class));
+    /// Without a directory, the history stays in memory.
+    pub fn new(dir: Option<&Path>) -> Self {
+        let rings = Class::ALL.map(|class| Ring::new(dir, class));
         let kept =
             Kept { rings, clock: Clock::new(sys::now(), Timestamp::now()), summary: Summary::default() };
         Self { kept: kept.into(), latest: Mutex::default() }
@@ -243,7 +243,7 @@ impl Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         self.batches = None;
-        let _ = self.ended.recv_timeout(FILE_PATIENCE);
+        let _ = self.ended.recv_timeout(PATIENCE);
     }
 }
 
@@ -275,7 +275,7 @@ mod tests {
         seconds: std::ops::Range<i64>,
         read: impl Fn(i64) -> Option<TunnelReading>,
     ) -> Archive {
-        let archive = Archive::new(Some(dir), NodeId(1));
+        let archive = Archive::new(Some(dir));
         for second in seconds {
             let entry = |tunnel, event| Entry { time: at(second), tunnel, node: None, event };
             let tunnel = |reading| entry(Some("a".into()), Event::TunnelReading { lasted_s: 1.0, reading });
@@ -325,10 +325,10 @@ mod tests {
         run(dir.path(), 0..1000, troubled).finish();
         let archive = run(dir.path(), 1100..2000, troubled);
         assert_eq!(asked(&archive, 900, 1200), (TunnelReading { packets: 1000, ..CALM }, vec![[1000, 1100]]));
-        std::fs::remove_file(dir.path().join("history-1/readings.jsonl")).unwrap();
+        std::fs::remove_file(dir.path().join("readings.jsonl")).unwrap();
         let (worst, unwatched) = asked(&archive, 100, 1900);
         assert_eq!((worst.excess_ms, worst.loss, unwatched), (300.0, 0.005, vec![[1000, 1100]]));
-        std::fs::remove_file(dir.path().join("history-1/summaries.jsonl")).unwrap();
+        std::fs::remove_file(dir.path().join("summaries.jsonl")).unwrap();
         assert_eq!(asked(&archive, 100, 200).1, [[100, 200]]);
     }
 
@@ -338,7 +338,7 @@ mod tests {
         let archive = run(dir.path(), 0..86_400, |second| troubled(second).filter(|_| second == 305));
         let (worst, unwatched) = asked(&archive, 0, 86_400);
         assert!(worst.is_full() && unwatched.is_empty() && !asked(&archive, 320, 86_400).0.is_trouble());
-        let files = std::fs::read_dir(dir.path().join("history-1")).unwrap();
+        let files = std::fs::read_dir(dir.path()).unwrap();
         assert!(files.map(|it| it.unwrap().metadata().unwrap().len()).sum::<u64>() < 25_000);
     }
 }
