@@ -39,16 +39,19 @@ impl Counter {
 #[derive(Default)]
 pub struct Waits {
     sums: [AtomicU64; 3],
-    /// The longest mean wait of one read, in microseconds, since that was last taken.
+    /// The longest wait of any packet, in microseconds, since that was last taken.
     longest: AtomicU64,
 }
 
 impl Waits {
     pub fn add(&self, Waited { packets, micros, overruns }: Waited) {
-        if micros > self.longest.load(Relaxed).saturating_mul(packets) {
-            self.longest.fetch_max(micros / packets.max(1), Relaxed);
-        }
         self.sums.iter().zip([packets, micros, overruns]).for_each(|(sum, more)| bump(sum, more as usize));
+    }
+
+    pub fn note_longest(&self, wait: Span) {
+        if wait.0 > self.longest.load(Relaxed) {
+            self.longest.fetch_max(wait.0, Relaxed);
+        }
     }
 
     pub fn take_longest(&self) -> Span {

@@ -419,6 +419,9 @@ impl<'a> Worker<'a> {
         });
         drop(turn);
         plane.waits.add(waited);
+        if let Some(first) = self.receiver.messages().next() {
+            plane.waits.note_longest(before - clocks.arrival(first.stamp));
+        }
         open.batch.read_until.push((source, if emptied { before } else { latest }));
         // Each thread leaves the others their share of the queues.
         if contents.is_full || open.batch.read_until.len() * pool.threads() >= QUEUES {
