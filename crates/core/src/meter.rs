@@ -111,7 +111,7 @@ pub trait Meter {
         true
     }
 
-    /// The running flows, in any order. Some light ones may be missing, and they stay on the vector.
+    /// The running flows, in any order. Many light ones may be counted together, and are then moved as one.
     fn flows(&self) -> Vec<Flow> {
         Vec::new()
     }

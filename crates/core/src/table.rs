@@ -27,6 +27,10 @@ pub struct Detours {
 }
 
 impl Detours {
+    pub fn has_moved(&self, flow: FlowId) -> bool {
+        self.moved.binary_search_by_key(&flow, |&(flow, _)| flow).is_ok()
+    }
+
     /// The path that a flow takes now, and that path's waypoints. `last` is the path that the flow's last
     /// packet took, or `None` for a new flow.
     pub fn path_of(&self, flow: FlowId, last: Option<PathId>) -> (PathId, &[LinkId]) {

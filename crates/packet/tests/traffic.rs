@@ -3,7 +3,7 @@
 #[allow(dead_code)]
 mod common;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use common::{udp4, udp6};
@@ -218,7 +218,7 @@ fn a_flood_of_new_flows_evicts_no_heavy_flow_and_hides_no_new_one() {
         for ms in 0..12_000 {
             assert_eq!(ingress.send(1, 1250), PathId(newborn));
             if ms >= 2000 {
-                assert_eq!(ingress.send(2, 12_500), VECTOR, "it found the table full");
+                assert_eq!(ingress.send(2, 12_500), PathId(newborn));
             }
             flood.by_ref().take(50).for_each(|flow| _ = ingress.send(flow, 100));
             ingress.wait(MS);
@@ -235,14 +235,53 @@ fn a_flood_of_new_flows_evicts_no_heavy_flow_and_hides_no_new_one() {
 
 #[test]
 fn a_flow_that_overflowed_never_passes_for_new_and_new_ones_do_again_later() {
-    let mut ingress = Ingress::new(4, detours(1));
+    let mut ingress = Ingress::new(4, detours(0));
     (10..15).for_each(|flow| ingress.stream(flow, 100, MS, 1));
+    ingress.stream(1, 100, MS, 1);
+    ingress.detours = detours(1);
     for _ in 0..30 {
         assert_eq!(ingress.send(1, 100), VECTOR);
         ingress.wait(Span::secs(1));
     }
     assert_eq!(ingress.flow(1).map(|flow| flow.path), Some(VECTOR));
     assert_eq!(ingress.send(2, 100), PathId(1));
+}
+
+#[test]
+fn a_flood_that_the_table_cannot_hold_is_metered_whole_and_can_be_moved_in_part() {
+    let (mut ingress, mut flood) = (Ingress::new(4096, None), 1 << 16..);
+    // Each flow has one packet, and 1 MB of them come in a second. Returns the share that takes a detour.
+    let mut run = |ingress: &mut Ingress, seconds: u32| {
+        let mut detoured = 0;
+        for _ in 0..1000 * seconds {
+            detoured += flood.by_ref().take(10).filter(|&flow| ingress.send(flow, 100) != VECTOR).count();
+            ingress.wait(MS);
+        }
+        detoured as f64 / f64::from(10_000 * seconds)
+    };
+    run(&mut ingress, 3);
+    let flows = ingress.traffic.flows(ingress.now);
+    let total: Rate = flows.iter().map(|flow| flow.rate).sum();
+    assert!((0.95e6..1.05e6).contains(&total), "{total}");
+
+    let mut left = 0.4 * total;
+    let chosen = flows.iter().filter(|flow| flow.rate > 1e3).take_while(|flow| {
+        left -= flow.rate;
+        left > 0.0
+    });
+    let mut moved: Vec<_> = chosen.map(|flow| (flow.id, PathId(1))).collect();
+    moved.sort_unstable();
+    ingress.detours = Some(Detours { moved, ..detours(0).unwrap() });
+    for _ in 0..8 {
+        let share = run(&mut ingress, 3);
+        assert!((0.34..0.44).contains(&share), "{share}");
+    }
+    let named = ingress.traffic.remembered_flows(ingress.now, |_, _| true);
+    assert!(named.iter().all(|(flow, _)| flow.rate < 1e3), "a bucket is not named after one of its flows");
+
+    ingress.detours = detours(2);
+    ingress.wait(Span::secs(11));
+    assert_eq!((ingress.send(1, 100), ingress.traffic.sizes().0), (PathId(2), 0));
 }
 
 #[test]
@@ -288,13 +327,17 @@ proptest! {
     fn paths_are_those_of_a_model_that_never_forgets(small: bool, steps in vec(step(), 0..400)) {
         let mut ingress = Ingress::new(if small { 16 } else { 64 }, None);
         let mut model = BTreeMap::<u32, (Time, PathId)>::new();
+        let mut taken = BTreeSet::<(u32, PathId)>::new();
+        // When the route last had no detours.
+        let mut withdrawn = None;
         for step in steps {
+            withdrawn = if ingress.detours.is_none() { Some(ingress.now) } else { withdrawn };
             match step {
                 Step::Wait(ms) => ingress.wait(MS * ms),
                 Step::Publish(change) => {
                     ingress.wait(Span::ZERO);
                     ingress.detours = change.map(|(newborn, moved)| {
-                        // A flow that a full table lacks can be neither seen nor moved.
+                        // A flow that a full table lacks can be neither seen nor moved by itself.
                         let seen = moved.iter().filter(|(flow, _)| ingress.flow(*flow).is_some());
                         let moved = seen.map(|&(flow, path)| (id(flow), PathId(path))).collect();
                         Detours { moved, ..detours(newborn).unwrap() }
@@ -306,14 +349,18 @@ proptest! {
                     let mut allowed = Vec::new();
                     if silence < FORGET_AFTER + Traffic::SWEEP_EVERY {
                         allowed.push(by_table(Some(model[&flow].1)));
+                        // Another flow may have taken its bucket to the vector meanwhile.
+                        allowed.extend((small && withdrawn >= Some(model[&flow].0)).then_some(VECTOR));
                     }
                     if silence >= FORGET_AFTER {
                         allowed.push(by_table(None));
-                        allowed.extend(small.then_some(VECTOR));
+                        let shares_bucket = |other: u32| small && id(other).0 % 64 == id(flow).0 % 64;
+                        allowed.extend(taken.iter().filter(|it| shares_bucket(it.0)).map(|it| by_table(Some(it.1))));
                     }
                     let path = ingress.send(flow, 20_000);
                     prop_assert!(allowed.contains(&path), "{path:?} is not in {allowed:?}");
                     model.insert(flow, (ingress.now, path));
+                    taken.insert((flow, path));
                 }
             }
         }

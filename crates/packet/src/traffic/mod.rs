@@ -25,13 +25,29 @@ pub use self::connections::{Connections, SavedAnycast};
 pub(crate) use self::fragments::{Fragment, Fragments};
 use self::quotas::Quotas;
 pub use self::table::FORGET_AFTER;
-use self::table::{Entry, RateTable, Writer, drain};
+use self::table::{Entry, Key, RateTable, Writer, drain};
 use crate::directory::Anycast;
 use crate::{FiveTuple, IpPacket, icmp};
 
 type FlowKey = (NodeId, FlowId);
 /// The link, the ingress and the destination.
 type SenderKey = (LinkId, NodeId, NodeId);
+
+/// The flows to one destination that have no entry are hashed into this many buckets. The core takes each for a
+/// flow, so it moves them a sixty-fourth at a time. The buckets have the lowest ids.
+const BUCKETS: u32 = 64;
+
+impl Key for FlowKey {
+    fn bucket(self) -> Option<Self> {
+        Some((self.0, FlowId(self.1.0 % BUCKETS)))
+    }
+}
+
+impl Key for SenderKey {
+    fn bucket(self) -> Option<Self> {
+        None
+    }
+}
 
 pub struct Traffic {
     pub connections: Connections,
@@ -52,8 +68,9 @@ pub struct TrafficTotals {
     pub detoured: u64,
     /// Taken off their detour, since it could not be followed.
     pub fallbacks: u64,
-    /// Not recorded, since a table was full.
+    /// Counted in a bucket, since the table of flows was crowded.
     pub flow_overflows: u64,
+    /// Not recorded, since the table of senders was full.
     pub sender_overflows: u64,
 }
 
@@ -101,6 +118,7 @@ impl Traffic {
     pub fn sweep(&self, now: Time) {
         let mut dests = BTreeSet::new();
         self.connections.sweep(now);
+        self.flows.watch_flood(now, Self::SWEEP_EVERY);
         self.flows.sweep(now, |_| {});
         self.senders.sweep(now, |(_, _, dest)| _ = dests.insert(dest));
         *self.busy.lock() = dests;
@@ -127,7 +145,10 @@ impl Traffic {
     /// For [`Meter::ended`](neap_core::Meter::ended).
     pub fn ended(&self, now: Time) -> Vec<Ended> {
         let mut sums = BTreeMap::new();
-        self.flows.stopped(now, |(dest, _), path, at, rate| {
+        self.flows.stopped(now, |key @ (dest, _), path, at, rate| {
+            if key.is_bucket() {
+                return;
+            }
             let sum = sums.entry((dest, path)).or_insert(Ended { dest, path, flows: 0, rate: 0.0, at });
             (sum.flows, sum.rate, sum.at) = (sum.flows + 1, sum.rate + rate, sum.at.max(at));
         });
@@ -143,7 +164,7 @@ impl Traffic {
         let mut flows = Vec::new();
         self.flows.remembered(
             now,
-            |key, tuple| wanted(key.0, tuple),
+            |key, tuple| !key.is_bucket() && wanted(key.0, tuple),
             |key, entry, rate| {
                 let rate = rate.unwrap_or(0.0);
                 flows.push((flow(key, entry, rate), entry.label));
@@ -218,6 +239,8 @@ pub struct Placement<'a> {
     pub flow: FlowId,
     pub path: PathId,
     pub links: &'a [LinkId],
+    /// The path is the flow's own, and not its bucket's.
+    is_apart: bool,
     quota: Option<NonZeroU64>,
     /// The rate that the flow is expected to have, if this is its first packet.
     expected: Option<u64>,
@@ -269,13 +292,20 @@ impl Recorder {
     ) -> Placement<'a> {
         let flow = self.traffic.fragments.flow_of(packet);
         let Some(detours) = detours else {
-            return Placement { dest, flow, path: PathId::VECTOR, links: &[], quota: None, expected: None };
+            return Placement { dest, flow, path: PathId::VECTOR, links: &[], is_apart: false, quota: None, expected: None };
         };
-        let last = self.flows.last_path(now, (dest, flow));
+        let (mut id, mut last) = (flow, self.flows.last_path((dest, flow)));
+        if last.is_none() && !detours.has_moved(flow) {
+            let bucket = FlowId(flow.0 % BUCKETS);
+            let shared = self.flows.last_path((dest, bucket));
+            if shared.is_some() || self.traffic.flows.is_crowded(now) {
+                (id, last) = (bucket, shared);
+            }
+        }
         let (path, links) =
-            detours.path_of(flow, last.or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)));
+            detours.path_of(id, last.or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)));
         let quota = detours.quotas.iter().find(|it| it.0 == path).and_then(|it| it.1);
-        Placement { dest, flow, path, links, quota, expected: last.is_none().then_some(detours.expected) }
+        Placement { dest, flow, path, links, is_apart: id == flow, quota, expected: last.is_none().then_some(detours.expected) }
     }
 
     /// `bytes` is the packet's size on the tunnel, here and below.
@@ -283,13 +313,13 @@ impl Recorder {
         if let Some(quota) = placed.quota {
             self.traffic.quotas.count(now, (placed.dest, placed.path), quota, bytes, placed.expected);
         }
-        self.flows.count(now, (placed.dest, placed.flow), placed.path, bytes, || {
+        self.flows.count(now, (placed.dest, placed.flow), (placed.path, placed.is_apart), bytes, || {
             (packet.five_tuple(), packet.is_elastic())
         });
     }
 
     pub fn count_sender(&mut self, now: Time, link: LinkId, ingress: NodeId, dest: NodeId, bytes: usize) {
-        self.senders.count(now, (link, ingress, dest), PathId::VECTOR, bytes, || ((), false));
+        self.senders.count(now, (link, ingress, dest), (PathId::VECTOR, false), bytes, || ((), false));
     }
 
     /// Counts a packet that had a detour, and `followed` it or not.

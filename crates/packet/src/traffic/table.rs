@@ -1,10 +1,11 @@
 //! A bounded table of rates and paths, which forwarding threads share without locks.
 //!
-//! Up to its limit it takes every key. Beyond that a key gets in only by chance, in proportion to its bytes, so a heavy
-//! one soon does (Estan and Varghese's "sample and hold"), and each sweep evicts the lightest to make room again.
+//! Up to its limit it takes every key. Beyond that it is *crowded*, and a key gets in only by chance, in proportion to
+//! its bytes, so a heavy one soon does (Estan and Varghese's "sample and hold"). Each sweep evicts the lightest to
+//! make room again. The other keys are counted in their [buckets](Key::bucket), which are entries like any other.
 //!
 //! Invariant: a key that has had a packet in the last [`FORGET_AFTER`] never passes for new. Either it has an entry, or
-//! it is on the vector and the table knows that it is incomplete. So an entry on a detour is never evicted.
+//! its bucket has one with the key's path.
 
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
@@ -23,6 +24,19 @@ const SAMPLE_BYTES: u64 = 1 << 16;
 /// The room beyond the limit, as a part of it. For a limit of 65,536 it holds a sweep's samples of 10 Gbit/s.
 const RESERVE: usize = 8;
 
+/// A sweep that finds fewer packets than this in the buckets never takes them for a flood.
+const LEAST_FLOOD: u64 = 64;
+
+pub trait Key: Copy + Hash + Eq {
+    /// The key that stands for this one and many others while the table is crowded. A bucket is its own bucket.
+    /// There must be few buckets, as the table takes them all, beyond its limit.
+    fn bucket(self) -> Option<Self>;
+
+    fn is_bucket(self) -> bool {
+        self.bucket() == Some(self)
+    }
+}
+
 /// Successive packets with one key, which are recorded at once so that threads do not fight over an entry.
 #[derive(Clone, Copy)]
 struct Run<K, L> {
@@ -33,6 +47,8 @@ struct Run<K, L> {
     largest: u16,
     path: PathId,
     elastic: bool,
+    /// The path is not known to be that of the key's bucket, so the key needs an entry.
+    is_apart: bool,
 }
 
 /// `L` says what the key stands for.
@@ -64,22 +80,24 @@ pub struct RateTable<K, L = ()> {
     entries: papaya::HashMap<K, Entry<L>, RandomState>,
     len: AtomicUsize,
     limit: usize,
-    /// Until then, a key without an entry may have had packets lately.
-    incomplete_until: AtomicU64,
-    /// Packets that were not recorded.
+    /// Until then the table counts as crowded, however few entries it has.
+    flooded_until: AtomicU64,
+    /// Packets that were not recorded under their own key, and how many those were at the last sweep.
     overflows: AtomicU64,
+    swept_overflows: AtomicU64,
     sampler: RandomState,
     reader: Mutex<Reader>,
 }
 
-impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
+impl<K: Key, L: Copy> RateTable<K, L> {
     pub fn new(limit: usize) -> Self {
         Self {
             entries: papaya::HashMap::default(),
             len: 0.into(),
             limit,
-            incomplete_until: 0.into(),
+            flooded_until: 0.into(),
             overflows: 0.into(),
+            swept_overflows: 0.into(),
             sampler: RandomState::default(),
             reader: Mutex::new(Reader),
         }
@@ -89,14 +107,11 @@ impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
         self.entries.pin().contains_key(&key)
     }
 
-    fn last_path(&self, now: Time, key: K) -> Option<PathId> {
-        self.entries.pin().get(&key).map(Entry::path).or_else(|| {
-            let is_new = self.len() < self.limit && now.0 >= self.incomplete_until.load(Relaxed);
-            (!is_new).then_some(PathId::VECTOR)
-        })
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.len() >= self.limit || now.0 < self.flooded_until.load(Relaxed)
     }
 
-    /// Says whether there was room. `draw` differs from one call to the next.
+    /// Says whether the key has an entry of its own. `draw` differs from one call to the next.
     fn record(&self, run: Run<K, L>, draw: u64) -> bool {
         let entries = self.entries.pin();
         let entry = match entries.get(&run.key) {
@@ -113,14 +128,16 @@ impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
                 };
                 match entries.try_insert(run.key, entry) {
                     Ok(_) => {
-                        self.len.fetch_add(1, Relaxed);
+                        self.len.fetch_add(usize::from(!run.key.is_bucket()), Relaxed);
                         return true;
                     }
                     Err(taken) => taken.current,
                 }
             }
             None => {
-                self.mark_incomplete(run.at);
+                // Many flows together do not slow down as one elastic flow would.
+                let as_bucket = |key| Run { key, elastic: false, is_apart: true, ..run };
+                run.key.bucket().map(|bucket| self.record(as_bucket(bucket), draw));
                 return false;
             }
         };
@@ -137,16 +154,15 @@ impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
 
     fn admits(&self, run: &Run<K, L>, draw: u64) -> bool {
         let sampled = || self.sampler.hash_one((run.key, run.at, draw)) % SAMPLE_BYTES < run.count.bytes;
-        let len = self.len();
-        // A flow is on a detour only if it was new while there was room, or the core saw it here and moved it.
-        len < self.limit || run.path != PathId::VECTOR || len < self.limit + self.limit / RESERVE && sampled()
+        run.is_apart || !self.is_crowded(run.at) || self.len() < self.limit + self.limit / RESERVE && sampled()
     }
 
-    fn mark_incomplete(&self, now: Time) {
-        let until = (now + FORGET_AFTER).0;
-        // In a flood every thread comes here with every packet, and most can leave without writing.
-        if until > self.incomplete_until.load(Relaxed) {
-            self.incomplete_until.fetch_max(until, Relaxed);
+    /// Keeps the table crowded for as long as the buckets get packets enough to fill half of it with new keys.
+    /// Otherwise a flood would take each entry that falls free, and most of it would be in no bucket.
+    pub fn watch_flood(&self, now: Time, since_last: Span) {
+        let packets = self.overflows() - self.swept_overflows.swap(self.overflows(), Relaxed);
+        if packets >= LEAST_FLOOD.max(self.limit as u64 * since_last.0 / FORGET_AFTER.0 / 2) {
+            self.flooded_until.store((now + FORGET_AFTER).0, Relaxed);
         }
     }
 
@@ -192,11 +208,15 @@ impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
         let (entries, crowded) = (self.entries.pin(), self.len() > self.limit);
         let remove = |key: &K, is_due: &dyn Fn(&Entry<L>) -> bool| {
             if let Ok(Some(_)) = entries.remove_if(key, |_, entry| is_due(entry)) {
-                self.len.fetch_sub(1, Relaxed);
+                self.len.fetch_sub(usize::from(!key.is_bucket()), Relaxed);
             }
         };
         let is_silent = |entry: &Entry<L>| now - entry.meter.last_packet() >= FORGET_AFTER;
-        let is_on_vector = |entry: &Entry<L>| entry.path() == PathId::VECTOR;
+        // The bucket must keep the key on its path, for as long as the key's own entry would have.
+        let may_go = |key: &K, entry: &Entry<L>| {
+            let covers = |it: &Entry<L>| it.path() == entry.path() && it.meter.last_packet() >= entry.meter.last_packet();
+            key.bucket().is_none_or(|bucket| bucket != *key && entries.get(&bucket).is_some_and(covers))
+        };
         let (mut reader, mut evictable) = (self.reader.lock(), Vec::new());
         for (key, entry) in entries.iter() {
             if is_silent(entry) {
@@ -205,17 +225,16 @@ impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
             }
             visit(*key);
             let rate = entry.meter.rate(now, &mut reader).unwrap_or(0.0);
-            if crowded && is_on_vector(entry) {
+            if crowded && may_go(key, entry) {
                 evictable.push((rate, *key));
             }
         }
-        // The heaviest stay even if all the rest of the table is on detours.
+        // The heaviest stay even if all the rest of the table must stay.
         let spare = evictable.len().saturating_sub(self.limit / RESERVE / 2);
         let excess = self.len().saturating_sub(self.limit).min(spare);
         if excess > 0 {
-            self.mark_incomplete(now);
             evictable.select_nth_unstable_by(excess - 1, |a, b| a.0.total_cmp(&b.0));
-            evictable[..excess].iter().for_each(|(_, key)| remove(key, &is_on_vector));
+            evictable[..excess].iter().for_each(|(_, key)| remove(key, &|entry| may_go(key, entry)));
         }
     }
 
@@ -235,22 +254,27 @@ pub struct Writer<K, L = ()> {
     overflows: u64,
 }
 
-impl<K: Copy + Hash + Eq, L: Copy> Writer<K, L> {
+impl<K: Key, L: Copy> Writer<K, L> {
     pub fn new(table: Arc<RateTable<K, L>>) -> Self {
         Self { table, run: None, overflows: 0 }
     }
 
-    /// The path of the key's last packet, or nothing if it is new and can be remembered.
-    pub fn last_path(&self, now: Time, key: K) -> Option<PathId> {
-        self.run.filter(|run| run.key == key).map(|run| run.path).or_else(|| self.table.last_path(now, key))
+    /// The path of the key's last packet, if the key has an entry or is about to get one.
+    pub fn last_path(&self, key: K) -> Option<PathId> {
+        let stands_for = |run: &Run<K, L>| match run.is_apart {
+            true => run.key == key,
+            false => run.key.bucket() == Some(key) && self.table.is_crowded(run.at),
+        };
+        self.run.filter(stands_for).map(|run| run.path).or_else(|| self.table.entries.pin().get(&key).map(Entry::path))
     }
 
-    /// `describe` gives the label, and whether the packet is elastic.
+    /// `is_apart` says that the path was not chosen by the key's bucket. `describe` gives the label, and whether the
+    /// packet is elastic.
     pub fn count(
         &mut self,
         at: Time,
         key: K,
-        path: PathId,
+        (path, is_apart): (PathId, bool),
         bytes: usize,
         describe: impl FnOnce() -> (L, bool),
     ) {
@@ -259,7 +283,7 @@ impl<K: Copy + Hash + Eq, L: Copy> Writer<K, L> {
         }
         let begin = || {
             let (label, elastic) = describe();
-            Run { key, label, at, count: Count::default(), largest: 0, path, elastic }
+            Run { key, label, at, count: Count::default(), largest: 0, path, elastic, is_apart }
         };
         let run = self.run.get_or_insert_with(begin);
         run.largest = run.largest.max(bytes.try_into().unwrap_or(u16::MAX));
