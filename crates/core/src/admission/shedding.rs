@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use super::account::Account;
 use super::auction;
+use crate::link::BULK_SHARE;
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Release};
 use crate::{NodeId, Rate, Sender, Span, Time};
@@ -88,10 +89,12 @@ impl Shedding {
         senders.sort_by(|(a, _), (b, _)| is_last(a).cmp(&is_last(b)).then(b.rate.total_cmp(&a.rate)));
         // If round after round has released nothing, the heaviest senders cannot leave, and all are asked.
         let is_stuck = hop.full && self.backoff >= LONGEST_BACKOFF;
-        let mut wanted = if is_stuck { Rate::INFINITY } else { CHOICE * excess + hop.bulk };
+        let mut wanted = if is_stuck { Rate::INFINITY } else { CHOICE * excess };
+        // A sender's rate does not tell whether it is bulk, so all that are heavy enough to be are asked.
+        let may_be_bulk = |rate| hop.bulk > 0.0 && rate >= BULK_SHARE * (hop.firm + hop.bulk);
         let mut awaited = BTreeMap::new();
         for (Sender { ingress, dest, rate }, hop) in senders.into_iter().take(MOST_ASKED) {
-            if wanted > 0.0 && awaited.insert((ingress, dest), rate).is_none() {
+            if (wanted > 0.0 || may_be_bulk(rate)) && awaited.insert((ingress, dest), rate).is_none() {
                 wanted -= rate;
                 node.notify(ingress, Body::Solicit { dest, hop });
             }
