@@ -56,6 +56,13 @@ impl Admission {
             probe.hops.push(Hop { window: node.window(link), ..Hop::dead(node.me(), link) });
             return node.send_home(probe);
         };
+        let wanted = match probe.purpose {
+            Purpose::Query(rate) | Purpose::Reserve(Claim { rate, .. }) => rate,
+            _ => 0.0,
+        };
+        if let (Some(Some(link)), Some(size)) = (node.links.get_mut(link.index()), probe.packet_size) {
+            link.capacity.expect(node.now, wanted, size.get().into());
+        }
         let mut hop = self.describe(node, link);
         if by_vector {
             hop.window = hop.window.max(node.routes.spill_window(node.now, probe.dest));

@@ -1,12 +1,13 @@
 //! The probes that this node has sent, and what recent probes and notices have said of each tunnel.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU16;
 
 use crate::link::LAST_RESORT;
 use crate::map::{Step, Tunnel};
 use crate::node::Node;
 use crate::wire::{Hop, Message, Probe, Purpose};
-use crate::{LinkId, NodeId, PathId, Span, Time};
+use crate::{Flow, LinkId, NodeId, PathId, Span, Time};
 
 /// How long a report on a tunnel is believed. After that the tunnel is taken to have room again, until a
 /// probe finds otherwise.
@@ -37,6 +38,12 @@ pub(super) fn links(path: &[Step]) -> Vec<LinkId> {
 /// Whether the two paths cross the same tunnels, whatever their costs.
 pub(super) fn is_same(a: &[Step], b: &[Step]) -> bool {
     a.iter().map(|step| (step.tunnel, step.to)).eq(b.iter().map(|step| (step.tunnel, step.to)))
+}
+
+/// The mean size of these flows' packets, taking each flow's to be as large as its largest.
+fn packet_size(flows: &[Flow]) -> Option<NonZeroU16> {
+    let packets: f64 = flows.iter().map(|flow| flow.rate / f64::from(flow.largest.max(1))).sum();
+    NonZeroU16::new((flows.iter().map(|flow| flow.rate).sum::<f64>() / packets).round() as u16)
 }
 
 /// The latest report on each tunnel that has been heard of lately.
@@ -114,7 +121,9 @@ impl Probes {
         node.routes.counters.claims_sent += u64::from(matches!(purpose, Purpose::Reserve(_)));
         links.reverse();
         let (ingress, back, hops) = (node.me(), Vec::new(), Vec::new());
-        let probe = Probe { ingress, dest, ticket, purpose, homeward: false, ahead: links, back, hops };
+        let wants_room = matches!(purpose, Purpose::Query(_) | Purpose::Reserve(_));
+        let packet_size = wants_room.then(|| packet_size(&node.flows(dest))).flatten();
+        let probe = Probe { ingress, dest, ticket, purpose, packet_size, homeward: false, ahead: links, back, hops };
         node.scratch.inbox.push_back((None, Message::Probe(probe.into())));
     }
 

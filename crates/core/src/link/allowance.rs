@@ -7,7 +7,7 @@
 use crate::{Rate, Span, Time};
 
 /// A packet counts as at least this many bytes, which bounds packets as well as bytes.
-const LEAST_PACKET: usize = 200;
+pub(super) const LEAST_PACKET: usize = 200;
 
 /// A token bucket.
 #[derive(Clone, Copy, Debug)]

@@ -9,10 +9,10 @@ use std::ops::{Add, Sub};
 use crate::wire::{Echo, OUTER_HEADERS};
 use crate::{Count, Rate, Span, Time};
 
-/// The number of meaningless bytes in a packet of a train or of filler.
-pub(super) const FILLER_ZEROS: usize = 1150;
-/// The size on the tunnel of a packet of a train or of filler, with all its headers.
-pub(super) const FILLER_BYTES: usize = FILLER_ZEROS + OUTER_HEADERS + 9;
+/// The headers of a packet of a train or of filler. The rest of it is zeros.
+pub(super) const FILLER_HEADERS: usize = OUTER_HEADERS + 9;
+/// The largest size of such a packet on the tunnel.
+pub(super) const FILLER_BYTES: usize = FILLER_HEADERS + 1150;
 /// Fewer packets than this say little of a rate, and cannot be what fills a link.
 pub(super) const ENOUGH_PACKETS: f64 = 16.0;
 /// The shortest sample. A hello that follows the last one more closely than this ends no sample.
@@ -79,7 +79,7 @@ pub(crate) struct Sent {
     /// The padding among the `control` packets, which looks like data and tests the link for loss.
     pub padding: u32,
     /// The `control` packets that are filler or cars of a train. Both test the link's capacity.
-    pub filler: u64,
+    pub filler: Count,
     /// The bytes of data that the other links of the same uplink have sent.
     pub siblings: u64,
 }
@@ -178,7 +178,7 @@ impl Sampler {
         let from = *self.mark.get_or_insert(to);
         let sent = |count: fn(Sent) -> u64| count(to.sent).wrapping_sub(count(from.sent)) as f64;
         let echoed = |count: fn(Echo) -> u32| f64::from(count(to.echo).wrapping_sub(count(from.echo)));
-        let (length, filler) = (to.left - from.left, sent(|it| it.filler));
+        let (length, filler) = (to.left - from.left, sent(|it| it.filler.packets));
         let (data, data_bytes) = (sent(|it| it.data.packets), sent(|it| it.data.bytes));
         let packets = data + sent(|it| it.control);
         if length < if packets < ENOUGH_PACKETS { USUAL_LENGTH } else { SHORTEST } {
@@ -199,7 +199,8 @@ impl Sampler {
         let data_lost = by_bytes.min(lost - padding_lost);
         let filler_lost = (lost - padding_lost - data_lost).min(filler);
 
-        let bytes = data_bytes + filler * FILLER_BYTES as f64;
+        let filler_bytes = sent(|it| it.filler.bytes);
+        let bytes = data_bytes + filler_bytes;
         // A shared queue treats all links of an uplink alike, so this link's share of loss stands for them all.
         let scale = 1.0 + sent(|it| it.siblings) / bytes.max(1.0);
         Some(Sample {
@@ -215,7 +216,7 @@ impl Sampler {
                 .filter(|_| data_lost > 0.0)
                 .map(|bytes| (bytes / (lost - padding_lost - filler_lost).min(data)) as usize),
             sent: scale * bytes,
-            arrived: scale * (data_arrived + (filler - filler_lost) * FILLER_BYTES as f64),
+            arrived: scale * (data_arrived + (1.0 - filler_lost / filler.max(1.0)) * filler_bytes),
             own_arrived: data_arrived,
             queue_before: from.queue,
             queue: to.queue,
@@ -278,7 +279,8 @@ mod tests {
             sent.data.packets = sent.data.packets.wrapping_add(data[0].len() as u64);
             sent.data.bytes = sent.data.bytes.wrapping_add(bytes[0]);
             sent.control += u64::from(control[0]);
-            sent.filler += u64::from(filler[0]);
+            sent.filler.packets += u64::from(filler[0]);
+            sent.filler.bytes += u64::from(filler[0]) * FILLER_BYTES as u64;
             sent.padding = sent.padding.wrapping_add(padding[0]);
             echo.arrived = echo.arrived.wrapping_add(250_000);
             echo.packets = echo.packets.wrapping_add(data[1].len() as u32 + control[1]);

@@ -1,5 +1,7 @@
 //! The probe: a message that travels along a path and back, collects a report on each tunnel, and can reserve room.
 
+use std::num::NonZeroU16;
+
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{link, list, put_list, put_rate, put_sized_link, rate, sized_link};
 use crate::{LinkId, Metric, NodeId, Rate, Span};
@@ -16,6 +18,8 @@ pub struct Probe {
     /// The ingress's number for this probe.
     pub ticket: u16,
     pub purpose: Purpose,
+    /// The mean size of the packets for which a query or a claim wants room, sized as in [`Count`](crate::Count).
+    pub packet_size: Option<NonZeroU16>,
     pub homeward: bool,
     /// The links still to take, the next one last. After them the probe follows the vector.
     pub ahead: Vec<LinkId>,
@@ -258,6 +262,7 @@ impl Probe {
         put_list(out, &self.ahead, |link, out| out.varint(link.0));
         put_list(out, &self.back, |link, out| out.varint(link.0));
         put_list(out, &self.hops, Hop::encode);
+        self.packet_size.into_iter().for_each(|size| out.varint(size.get()));
     }
 
     /// Returns `None` for a purpose that this version does not know.
@@ -282,6 +287,7 @@ impl Probe {
         if back.len() >= hops.len() {
             return Err(Malformed::Range);
         }
-        Ok(Some(Self { ingress, dest, ticket, purpose, homeward: kind & 1 == 1, ahead, back, hops }))
+        let packet_size = if body.is_empty() { None } else { NonZeroU16::new(body.varint()?) };
+        Ok(Some(Self { ingress, dest, ticket, purpose, packet_size, homeward: kind & 1 == 1, ahead, back, hops }))
     }
 }

@@ -13,7 +13,8 @@ use super::pace::{self, LAG};
 use super::ramp::Ramp;
 use super::trial::{Finding, Trial};
 use super::usage::Shown;
-use crate::link::sample::Sample;
+use crate::link::allowance::LEAST_PACKET;
+use crate::link::sample::{FILLER_BYTES, Sample};
 use crate::{Rate, Span, Time};
 
 /// A queue that other people share is sent at most this many times the rate of ours that gets through it. So
@@ -64,6 +65,10 @@ pub(super) struct Bottleneck {
     left_at: Time,
     /// `left` is only a limit that one train has refuted, and lasts until a later one.
     awaits_train: bool,
+    /// The mean size of the packets that it is to carry, if that is known.
+    pub packets_of: Option<f64>,
+    /// The most packets a second that have been shown to pass.
+    pub most_packets: f64,
     bucket: Bucket,
     /// The rate that got through at the last sign of congestion, or the highest that has got through since.
     passed: Rate,
@@ -92,7 +97,19 @@ impl Bottleneck {
     /// The rate that grants may fill. A mere suspicion of other traffic never keeps out a light load, which
     /// can make no queue worse.
     pub fn room(&self) -> Rate {
-        self.left.map_or(Rate::INFINITY, |left| left.max(self.line.rate / LIGHT)).min(self.capacity())
+        let left = self.left.map_or(Rate::INFINITY, |left| left.max(self.line.rate / LIGHT));
+        left.min(self.packet_room().unwrap_or(self.capacity()))
+    }
+
+    /// The size of cars and filler.
+    pub fn packet_size(&self) -> f64 {
+        self.packets_of.unwrap_or(f64::INFINITY).clamp(LEAST_PACKET as f64, FILLER_BYTES as f64)
+    }
+
+    /// The rate that has been shown to pass in packets as small as the traffic's, if the capacity rests on larger ones.
+    pub fn packet_room(&self) -> Option<Rate> {
+        let room = self.most_packets * self.packets_of?.max(LEAST_PACKET as f64);
+        (room > 0.0 && ALIKE * ALIKE * room < self.capacity()).then_some(room)
     }
 
     pub fn rate(&self) -> Rate {
@@ -367,6 +384,7 @@ impl Bottleneck {
         }
         let Some(rate) = detector.carrying().filter(|_| now >= self.congested_until) else { return };
         self.line.passed(rate);
+        self.most_packets = self.most_packets.max(rate * (it.data + it.filler).packets / it.sent.max(1.0));
         let mut firm_passed = false;
         if let Phase::Ramp(ramp) = self.phase {
             if !ramp.is_over(rate, overdrawn, self.rtt) {

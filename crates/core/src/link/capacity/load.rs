@@ -43,6 +43,8 @@ pub(super) struct LoadMeter {
     pub latest: Load,
     /// The packets a second that were sent in the last period.
     pub packets: f64,
+    /// The mean size of the packets that have been sent lately, or zero before the first.
+    pub size: f64,
     last: Option<(Time, Count, Queued)>,
     /// The latest dip of the firm load: when it began, the mean load then, and the bytes by which the load
     /// has since fallen short of that mean.
@@ -63,6 +65,12 @@ impl LoadMeter {
         let offered = rate(sent.bytes, sent_before.bytes) + rate(queued.dropped.bytes, before.dropped.bytes);
         let bulk = rate(queued.bulk_bytes, before.bulk_bytes).min(offered);
         self.packets = rate(sent.packets, sent_before.packets);
+        if self.packets > 0.0 {
+            let size = rate(sent.bytes, sent_before.bytes) / self.packets;
+            // Each period counts by its bytes, so a surge sets the size at once.
+            let earlier = self.load.offered() * SMOOTHED_OVER.as_secs() / seconds;
+            self.size += (size - self.size) * offered / (offered + earlier);
+        }
         let firm = self.without_backlog(now, seconds, offered - bulk);
         let earlier = std::mem::replace(&mut self.latest, Load { firm, bulk, bulk_flows: 0.0 });
 

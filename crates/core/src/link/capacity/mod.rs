@@ -87,6 +87,8 @@ const QUEUED_FOR: Span = Span::secs(30);
 const TROUBLED_FOR: Span = Span::secs(3);
 /// A link grants nothing for this long after a queue that its own load does not explain.
 const CLOSED_FOR: Span = Span::secs(4);
+/// Traffic that has asked for room is expected for this long.
+const EXPECTED_FOR: Span = Span::secs(3);
 /// A link counts as *jammed* for this long after a standing queue on it has lost packets.
 const JAMMED_FOR: Span = Span::secs(1);
 
@@ -114,6 +116,8 @@ pub(crate) struct Capacity {
     rehearsal: Option<Rehearsal>,
     detector: Detector,
     meter: LoadMeter,
+    /// The rate and packet size of the heaviest traffic that has lately asked for room, and until when it is expected.
+    expected: (Rate, f64, Time),
     rtt: Span,
     /// The jitter of the round trip, as the epoch measures it.
     pub trip_jitter: Span,
@@ -144,8 +148,8 @@ pub(crate) struct Capacity {
     /// share an uplink.
     own_line: Line,
     feeler: Feeler,
-    /// The number of cars and packets of filler sent in this epoch.
-    filler_sent: u64,
+    /// The cars and packets of filler sent in this epoch.
+    filler_sent: Count,
     /// The rate of filler that has been paid for in this tick.
     filler: Rate,
     /// The time up to which that filler has been sent.
@@ -231,7 +235,7 @@ impl Capacity {
             left: if now < self.closed_until {
                 Some(0.0)
             } else {
-                self.bottleneck.left.map(|_| self.bottleneck.room())
+                self.bottleneck.left.or(self.bottleneck.packet_room()).map(|_| self.bottleneck.room())
             },
             line_rate: self.bottleneck.rate(),
             measured: self.bottleneck.is_measured(),
@@ -257,6 +261,23 @@ impl Capacity {
     /// Asks whether the link could carry a total of `rate`.
     pub fn measure(&mut self, now: Time, rate: Rate) {
         self.schedule.ask(now, rate + self.load().offered() - self.meter.load.offered());
+    }
+
+    /// Notes that traffic of this `rate` wants room, in packets of this `size`. The room is reckoned for its mix with
+    /// the present load.
+    pub fn expect(&mut self, now: Time, rate: Rate, size: f64) {
+        if rate >= self.expected.0 || now >= self.expected.2 {
+            self.expected = (rate, size, now + EXPECTED_FOR);
+        }
+        self.size_packets(now);
+    }
+
+    fn size_packets(&mut self, now: Time) {
+        let own = (self.busy_load() > 0.0 && self.meter.size > 0.0).then(|| (self.load().offered(), self.meter.size));
+        let (rate, size, until) = self.expected;
+        let mix = own.into_iter().chain((now < until).then_some((rate, size)));
+        let (bytes, packets) = mix.fold((0.0, 0.0), |sum, (rate, size)| (sum.0 + rate, sum.1 + rate / size));
+        self.bottleneck.packets_of = (packets > 0.0).then(|| bytes / packets).or(self.bottleneck.packets_of);
     }
 
     /// The capacity, if sustained traffic or a hint has set it.
@@ -394,6 +415,7 @@ impl Capacity {
         if calm && std::mem::take(&mut self.shared_jam) {
             self.bottleneck.unjam();
         }
+        self.size_packets(now);
         self.bottleneck.tick(now, self.load());
         self.finish_train(now);
         self.tick_survey(now);

@@ -8,12 +8,14 @@ use super::{ANSWERED_WITHIN, Capacity};
 use crate::link::allowance::{Allowance, Allowances};
 use crate::link::budget::LIGHT_DATA;
 use crate::link::liveness::TICK;
-use crate::link::sample::{FILLER_BYTES, FILLER_ZEROS};
+use crate::link::sample::FILLER_HEADERS;
 use crate::wire::{Packet, Reach};
 use crate::{Rate, Span, Time};
 
 /// The highest rate of filler, 100 Mbit/s. The control thread can send that much beside its other work.
 const MOST_FILLER: Rate = 12.5e6;
+/// The most packets of filler a second. The control thread can send that many too, and larger ones beyond that.
+const MOST_FILLER_PACKETS: f64 = 40e3;
 /// No ramp starts on a tunnel that has lately lost more than this. Filler would hide whether it has failed.
 const MOST_LOSS: f64 = 0.25;
 /// Filler leaves in clumps this far apart.
@@ -83,7 +85,7 @@ impl Capacity {
             (self.jitter().max(self.trip_jitter), self.membership.is_some()),
             allowance.most(),
         )?;
-        allowance.has(now, order.cars * FILLER_BYTES).then_some((order, allowance))
+        allowance.has(now, order.cars * order.size).then_some((order, allowance))
     }
 
     pub(super) fn can_afford_train(&self, now: Time, allowances: &mut Allowances) -> bool {
@@ -93,15 +95,16 @@ impl Capacity {
     /// Starts a train, if the node can afford it. Returns the time at which the feelers are to leave.
     pub(super) fn start_train(&mut self, now: Time, allowances: &mut Allowances, late: bool) -> Option<Time> {
         let (order, allowance) = self.order(now, allowances, late)?;
-        allowance.spend(now, order.cars * FILLER_BYTES);
+        let bytes = order.cars * order.size;
+        allowance.spend(now, bytes);
         self.trains_sent = self.trains_sent.wrapping_add(1);
         let lasts = self.train.insert(Train::new(now, self.trains_sent, order)).lasts;
         if self.needs_feelers() && self.bottleneck.line.exact {
             self.schedule.last_with_feelers = Some(now);
         }
         let load = self.busy_load();
-        self.schedule.departed(now, &self.bottleneck, load, order.cars);
-        self.survey.iter_mut().for_each(|it| it.schedule.departed(now, &it.bottleneck, load, order.cars));
+        self.schedule.departed(now, &self.bottleneck, load, bytes);
+        self.survey.iter_mut().for_each(|it| it.schedule.departed(now, &it.bottleneck, load, bytes));
         self.owed_train = None;
         if self.is_holding_back() {
             self.bottleneck.expect_queue(now);
@@ -152,6 +155,7 @@ impl Capacity {
         if self.keeps_limit() && line.rate > self.bottleneck.line.rate {
             line = self.bottleneck.line;
         }
+        self.bottleneck.most_packets = self.bottleneck.most_packets.max(reach.least / train.size as f64);
         self.own_line.reported(reach);
         self.survey.iter_mut().for_each(|survey| survey.hear_train(reach));
         let Feeler { at, before, rise } = self.feeler;
@@ -235,9 +239,13 @@ impl Capacity {
     pub fn add_car_or_filler(&mut self, now: Time, data_bytes: u64, packet: &mut Packet<'_>) {
         packet.train = self.train.as_mut().and_then(|train| train.next_car(now, data_bytes));
         if packet.train.is_none() && self.filler_due() <= now {
-            self.filler_at += Span::from_secs(FILLER_BYTES as f64 / self.filler).min(ANSWERED_WITHIN);
-            packet.filler = Some(FILLER_ZEROS + 1);
+            let size = self.bottleneck.packet_size().max(self.filler / MOST_FILLER_PACKETS);
+            self.filler_at += Span::from_secs(size / self.filler).min(ANSWERED_WITHIN);
+            packet.filler = Some(size as usize - FILLER_HEADERS);
         }
-        self.filler_sent += u64::from(packet.is_car_or_filler());
+        if let Some(zeros) = packet.train.map(|car| car.zeros).or(packet.filler) {
+            self.filler_sent.packets += 1;
+            self.filler_sent.bytes += (zeros + FILLER_HEADERS) as u64;
+        }
     }
 }

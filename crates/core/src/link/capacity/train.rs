@@ -5,12 +5,14 @@
 //! that fast. A bottleneck spaces the cars evenly, while a stall leaves one long gap. So the rate without the
 //! longest gap is about the most that the line can be. A hello follows the train, and the queue that it meets
 //! shows how much other traffic came in behind the cars.
+//!
+//! A tunnel may be limited in packets and not in bytes, so the cars are as small as the traffic that it is to carry.
 
 use std::ops::Range;
 
 use super::estimate::ALIKE;
 use super::schedule::Order;
-use crate::link::sample::{FILLER_BYTES, FILLER_ZEROS, Tally};
+use crate::link::sample::{FILLER_BYTES, FILLER_HEADERS, Tally};
 use crate::wire::{Car, Reach};
 use crate::{Rate, Span, Time};
 
@@ -34,6 +36,8 @@ pub(super) struct Train {
     number: u8,
     cars: usize,
     cars_left: usize,
+    /// The size of a car on the tunnel.
+    pub size: usize,
     /// How long the train is expected to take to pass the bottleneck.
     pub lasts: Span,
     /// When the first car left, and the bytes of data that the link had sent by then.
@@ -47,14 +51,14 @@ pub(super) struct Train {
 }
 
 impl Train {
-    pub fn new(now: Time, number: u8, Order { cars, rate }: Order) -> Self {
-        let lasts = Span::from_secs((cars * FILLER_BYTES) as f64 / rate).min(PASSED);
+    pub fn new(now: Time, number: u8, Order { cars, size, rate }: Order) -> Self {
+        let lasts = Span::from_secs((cars * size) as f64 / rate).min(PASSED);
         let (first, counted) = ((now, 0), Tally::default());
-        Self { number, cars, cars_left: cars, lasts, first, last: first, counted, report: None }
+        Self { number, cars, cars_left: cars, size, lasts, first, last: first, counted, report: None }
     }
 
     fn bytes(&self) -> f64 {
-        (self.cars * FILLER_BYTES) as f64
+        (self.cars * self.size) as f64
     }
 
     pub fn is_large(&self) -> bool {
@@ -75,7 +79,7 @@ impl Train {
         }
         self.cars_left = self.cars_left.checked_sub(1)?;
         self.last = (now, data_bytes);
-        Some(Car { train: self.number, zeros: FILLER_ZEROS })
+        Some(Car { train: self.number, zeros: self.size - FILLER_HEADERS })
     }
 
     /// Lower and upper bounds on the rate that other people's traffic leaves us, on a line of this `rate` to
@@ -101,10 +105,13 @@ impl Train {
     /// The bounds on the line's rate that the far end's report proves, given the link's mean `load`.
     pub fn reach(&self, load: Rate) -> Reach {
         let Reach { least, most } = self.report.unwrap_or(Reach { least: 0.0, most: Rate::INFINITY });
+        let data = self.last.1.wrapping_sub(self.first.1) as f64;
+        // The far end counts every car as one of full size.
+        let scale = (self.bytes() + data) / ((self.cars * FILLER_BYTES) as f64 + data);
+        let (least, most, sent) = (scale * least, scale * most, self.bytes() + data);
         // A train that arrived about as fast as this host sent it has not found the line's rate. The data
         // sent among the cars is counted exactly. The mean load would not do, because TCP comes in bursts and
         // may have sent nothing meanwhile.
-        let sent = self.bytes() + self.last.1.wrapping_sub(self.first.1) as f64;
         let outran = sent > ALIKE * ALIKE * most * (self.last.0 - self.first.0).as_secs();
         let shortest = if self.is_large() { BATCH * 2 } else { LONG };
         let long = least > 0.0 && self.bytes() > least * shortest.as_secs();
@@ -166,7 +173,7 @@ mod tests {
     /// arrive at these times.
     fn reach(sent: u64, arrives: impl Fn(u64) -> u64) -> [f64; 2] {
         let (mut train, mut arrivals) =
-            (Train::new(Time(0), 0, Order { cars: 10, rate: 1e6 }), Arrivals::default());
+            (Train::new(Time(0), 0, Order { cars: 10, size: FILLER_BYTES, rate: 1e6 }), Arrivals::default());
         for index in 0..10 {
             arrivals.car(train.next_car(Time(index * sent), 0).unwrap(), Time(arrives(index)), 0);
         }
@@ -198,7 +205,7 @@ mod tests {
     #[test]
     fn a_slow_sender_gives_no_upper_bound_in_a_lull_of_its_traffic_or_when_it_stalls() {
         let most = |data_per_car: u64, least: f64| {
-            let mut train = Train::new(Time(0), 0, Order { cars: 100, rate: 1e6 });
+            let mut train = Train::new(Time(0), 0, Order { cars: 100, size: FILLER_BYTES, rate: 1e6 });
             (0..100).for_each(|index| _ = train.next_car(Time(index * 100), index * data_per_car));
             let cars = 1e4 * FILLER_BYTES as f64;
             train.report = Some(Reach { least: least * cars, most: cars });
@@ -210,7 +217,7 @@ mod tests {
 
     #[test]
     fn the_queue_behind_a_train_shows_what_others_leave_unless_cars_were_lost() {
-        let mut train = Train::new(Time(0), 0, Order { cars: 100, rate: 1.0 });
+        let mut train = Train::new(Time(0), 0, Order { cars: 100, size: FILLER_BYTES, rate: 1.0 });
         // The train lasts for 100 ms, and a hello follows it after 50.
         let rate = 1e3 * FILLER_BYTES as f64;
         let left =
