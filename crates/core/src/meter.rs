@@ -74,6 +74,10 @@ pub struct Sender {
 pub struct Waited {
     pub packets: u64,
     pub micros: u64,
+    /// The sum of half the square of each stall's length in microseconds. In a stall there is something to read, and
+    /// no thread runs to read it. Divided by the time that has passed, this is the mean wait of a packet that comes at
+    /// random, as a thin flow's do. Most of TCP's come just after a stall, and wait for nothing.
+    pub stalls: u64,
     /// How often the node was found so far behind that it was dropping data unread.
     pub overruns: u64,
 }

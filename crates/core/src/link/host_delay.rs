@@ -5,9 +5,14 @@
 //! are all short of time would then keep each other overloaded. Therefore a host is *charged* for its delay
 //! only if it is far slower than its neighbours, which hear the same news and do the same work.
 //!
+//! Stalls that bulk traffic causes are no cost either. They set [a limit](super::bulk_limit) on that traffic.
+//!
 //! Control packets wait as data does, so the measurement goes on after the traffic has left a slow host.
 
-use crate::{OVERRUN_TOLD_FOR, Span, Time, Waited};
+use super::budget::LIGHT_DATA;
+use super::bulk_limit::BulkLimit;
+use super::capacity::UNHINDERED;
+use crate::{OVERRUN_TOLD_FOR, Rate, Span, Time, Waited};
 
 /// The delay is the median of this many means, each over about a second. So one stall, however long, does not
 /// move it.
@@ -27,7 +32,13 @@ const ORDINARY: Span = Span::millis(1);
 pub(crate) struct HostDelay {
     /// When the present period began, and the meter's counts then.
     mark: Option<(Time, Waited)>,
-    means: [Span; SECONDS],
+    /// Each period's mean wait over the packets that came, and that of a packet that would have come at random.
+    means: [[Span; 2]; SECONDS],
+    bulk_limit: Option<BulkLimit>,
+    /// How many medians in a row have shown stalls that the neighbours do not have.
+    stalling: u8,
+    /// The stalls have gone on although bulk was held back.
+    is_not_bulk: bool,
     /// How many medians in a row have called for a higher charge.
     rising: u8,
     host: Host,
@@ -55,8 +66,14 @@ pub(crate) struct Host {
 
 impl HostDelay {
     /// Takes the meter's latest counts, and returns whether the charge has changed. `neighbours` gives the
-    /// delays that the neighbours report.
-    pub fn sample(&mut self, now: Time, waited: Waited, neighbours: impl Iterator<Item = Span>) -> bool {
+    /// delays that the neighbours report, and `take_bulk` the bytes of bulk since it was last called.
+    pub fn sample(
+        &mut self,
+        now: Time,
+        waited: Waited,
+        neighbours: impl Iterator<Item = Span>,
+        take_bulk: impl FnOnce() -> f64,
+    ) -> bool {
         if std::mem::replace(&mut self.overruns, waited.overruns) != waited.overruns {
             self.overrun_until = now + OVERRUN_TOLD_FOR;
         }
@@ -68,14 +85,20 @@ impl HostDelay {
         self.mark = Some((now, waited));
         self.host.lateness = self.host.lateness * 3 / 4;
         self.means.rotate_left(1);
-        self.means[SECONDS - 1] = Span(waited.micros.wrapping_sub(before.micros)) / packets;
-        let delay = *self.means.clone().select_nth_unstable(SECONDS / 2).1;
-        self.host.delay = if delay > ORDINARY { delay } else { Span::ZERO };
+        let stall = Span(waited.stalls.wrapping_sub(before.stalls)) / (now - since).0;
+        self.means[SECONDS - 1] = [Span(waited.micros.wrapping_sub(before.micros)) / packets, stall];
+        let [mean, stalls] =
+            [0, 1].map(|kind| *self.means.map(|it| it[kind]).select_nth_unstable(SECONDS / 2).1);
+        self.host.delay = Some(mean.max(stalls)).filter(|&delay| delay > ORDINARY).unwrap_or_default();
 
         let mut neighbours: Vec<_> = neighbours.collect();
         neighbours.sort_unstable_by(|a, b| b.cmp(a));
         let upper_quartile = neighbours.get(neighbours.len() / 4).copied().unwrap_or_default();
         let (slow, old) = (SLOW + upper_quartile * TIMES_NEIGHBOURS, self.host.charge);
+        self.stalling = if stalls > slow { self.stalling.saturating_add(1) } else { 0 };
+        self.is_not_bulk &= stalls > slow / 2;
+        self.limit_bulk(now, take_bulk() / (now - since).as_secs(), stall > slow / 2);
+        let delay = if self.is_not_bulk { mean.max(stalls) } else { mean };
         // The charge follows only a doubling or a halving, since each change is news to the whole network.
         // It waits before it rises: when all hosts become busy, the neighbours take seconds to say so.
         self.rising = if delay > slow.max(old * 2) { self.rising + 1 } else { 0 };
@@ -84,6 +107,31 @@ impl HostDelay {
             self.host.charge = if delay > slow / 2 { delay } else { Span::ZERO };
         }
         self.host.charge != old
+    }
+
+    /// Takes the rate of `bulk` in a period, and whether the host has `stalled` in it.
+    fn limit_bulk(&mut self, now: Time, bulk: Rate, stalled: bool) {
+        let is_to_blame = stalled && bulk > LIGHT_DATA;
+        if is_to_blame && self.looks_for_bulk() && self.stalling >= CONFIRMATIONS - 1 {
+            self.bulk_limit.get_or_insert(BulkLimit::new(now, bulk));
+        }
+        let Some(limit) = &mut self.bulk_limit else { return };
+        if is_to_blame {
+            limit.cut(now, bulk);
+            (self.rising, self.is_not_bulk) = (0, limit.is_vain());
+        } else {
+            limit.relax(bulk);
+        }
+        self.bulk_limit.take_if(|limit| limit.is_vain() || limit.has_lapsed(now));
+    }
+
+    fn looks_for_bulk(&self) -> bool {
+        self.stalling > 0 && !self.is_not_bulk && self.host.charge == Span::ZERO
+    }
+
+    /// The most bulk that all links together may carry. It is [`UNHINDERED`] while bulk is only to be counted.
+    pub fn bulk_limit(&self) -> Option<Rate> {
+        self.bulk_limit.map(|limit| limit.rate).or(self.looks_for_bulk().then_some(UNHINDERED))
     }
 
     pub fn ran_late(&mut self, late: Span) {
@@ -115,14 +163,49 @@ mod tests {
     /// ms.
     fn charges(means: &[u64], neighbours: &[u64]) -> Vec<u64> {
         let (mut host, mut waited, mut now) = (HostDelay::default(), Waited::default(), Time(0));
-        host.sample(now, waited, std::iter::empty());
+        host.sample(now, waited, std::iter::empty(), || 0.0);
         let second = |mean| {
             now += Span::secs(1);
-            waited = Waited { packets: waited.packets + 10, micros: waited.micros + 10 * mean, overruns: 0 };
-            host.sample(now, waited, neighbours.iter().copied().map(Span::millis));
+            waited = Waited { packets: waited.packets + 10, micros: waited.micros + 10 * mean, ..waited };
+            host.sample(now, waited, neighbours.iter().copied().map(Span::millis), || 0.0);
             host.charge().0 / 1000
         };
         means.iter().map(second).collect()
+    }
+
+    /// A minute of TCP that would take 100 MB/s. `stall_ms` gives the stall in each 100 ms at a rate of bulk. TCP's own
+    /// packets never wait. Returns each second's rate of bulk in MB/s, stall, and charge in ms.
+    fn beside_bulk(neighbour_ms: u64, stall_ms: impl Fn(f64) -> f64) -> Vec<(f64, f64, u64)> {
+        let (mut host, mut waited) = (HostDelay::default(), Waited::default());
+        let second = |second| {
+            let (limit, neighbours) = (host.bulk_limit(), [Span::millis(neighbour_ms)].into_iter());
+            let bulk = limit.unwrap_or(UNHINDERED).min(1e8);
+            let stall = stall_ms(bulk / 1e6);
+            waited.packets += 1000;
+            waited.stalls += (10.0 * (stall * 1e3).powi(2) / 2.0) as u64;
+            host.sample(Time(0) + Span::secs(second), waited, neighbours, || limit.map_or(0.0, |_| bulk));
+            (bulk / 1e6, stall, host.charge().0 / 1000)
+        };
+        (0..60).map(second).collect()
+    }
+
+    #[test]
+    fn bulk_that_uses_up_a_quota_is_held_to_it_and_raises_no_cost() {
+        let seconds = beside_bulk(0, |bulk| (100.0 - 4000.0 / bulk).max(0.0));
+        assert!(seconds.iter().all(|&(_, _, charge)| charge == 0));
+        let mean = |part: fn(&(f64, f64, u64)) -> f64| seconds[15..].iter().map(part).sum::<f64>() / 45.0;
+        assert!(mean(|it| it.0.min(40.0)) > 35.0 && mean(|it| it.1) < 8.0, "{seconds:?}");
+    }
+
+    #[test]
+    fn stalls_that_bulk_does_not_cause_are_charged_and_leave_it_alone() {
+        let seconds = beside_bulk(0, |_| 75.0);
+        assert!(seconds[20..].iter().all(|&it| it == (100.0, 75.0, 28)), "{seconds:?}");
+    }
+
+    #[test]
+    fn stalls_like_the_neighbours_limit_nothing() {
+        assert!(beside_bulk(20, |_| 75.0).iter().all(|&it| it == (100.0, 75.0, 0)));
     }
 
     #[test]

@@ -6,6 +6,7 @@
 
 mod allowance;
 mod budget;
+mod bulk_limit;
 mod busy_delay;
 mod capacity;
 mod channel;

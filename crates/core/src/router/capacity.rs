@@ -3,7 +3,7 @@
 use super::Router;
 use crate::link::{Link, uplink_usage};
 use crate::wire::Message;
-use crate::{LinkId, Meter, Rate, Rehearsed, Shown, Span, Time, UplinkId, Usage};
+use crate::{LinkId, Meter, Rate, Rehearsed, Shown, Span, Time, UNHINDERED, UplinkId, Usage};
 
 impl Router {
     /// The link's capacity and load. It is `None` unless the link is up.
@@ -56,9 +56,22 @@ impl Router {
         let host = self.host_delay.host(now);
         let late = host.overrun || host.delay > Span::ZERO;
         self.uplinks.tick(now, &mut self.allowances, late, &mut self.links);
+        let bulk_limit = self.host_delay.bulk_limit();
+        let bulk: Rate =
+            bulk_limit.map_or(0.0, |_| self.links.iter().flatten().map(|link| link.capacity.bulk()).sum());
         let mut active = false;
         for id in self.link_ids() {
             let Some(link) = &mut self.links[id.index()] else { continue };
+            // A link may have what the others leave, and at least its present share.
+            let own = link.capacity.bulk();
+            let share = |limit: Rate| {
+                if limit < UNHINDERED {
+                    (limit - (bulk - own)).max(limit * own / bulk.max(1.0))
+                } else {
+                    limit
+                }
+            };
+            link.capacity.bulk_limit = bulk_limit.map(share);
             let pace = link.capacity.pace(now, || meter.queued(id));
             active |= link.capacity.is_active(now);
             self.routes.table_version += u64::from(self.routes.table.set_pace(id, pace));

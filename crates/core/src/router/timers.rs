@@ -2,6 +2,8 @@
 
 use rand::RngExt;
 
+use smallvec::SmallVec;
+
 use super::Router;
 use crate::link::{Grace, HELLO_INTERVAL, Link, MOST_PATIENCE, TICK};
 use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
@@ -114,7 +116,9 @@ impl Router {
                 self.links.iter_mut().flatten().for_each(Link::expect_data);
             }
             let epochs = self.links.iter().flatten().filter_map(|link| link.epoch.as_ref());
-            if self.host_delay.sample(now, meter.waited(), epochs.map(|epoch| epoch.neighbour_delay)) {
+            let neighbours: SmallVec<[_; 32]> = epochs.map(|epoch| epoch.neighbour_delay).collect();
+            let take_bulk = || self.links.iter_mut().flatten().map(|link| link.capacity.take_bulk()).sum();
+            if self.host_delay.sample(now, meter.waited(), neighbours.into_iter(), take_bulk) {
                 self.routes.events.push_back(Event::HostDelay(self.host_delay.charge()));
             }
         }

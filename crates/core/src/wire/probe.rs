@@ -288,6 +288,16 @@ impl Probe {
             return Err(Malformed::Range);
         }
         let packet_size = if body.is_empty() { None } else { NonZeroU16::new(body.varint()?) };
-        Ok(Some(Self { ingress, dest, ticket, purpose, packet_size, homeward: kind & 1 == 1, ahead, back, hops }))
+        Ok(Some(Self {
+            ingress,
+            dest,
+            ticket,
+            purpose,
+            packet_size,
+            homeward: kind & 1 == 1,
+            ahead,
+            back,
+            hops,
+        }))
     }
 }

@@ -277,8 +277,17 @@ fn a_steady_stream_of_probes_does_not_starve_a_census() {
     for ticket in 0..140 {
         let hops = vec![Hop { cost: Metric(1), ..Hop::dead(id(3), LinkId(0)) }];
         let (purpose, ahead, back) = (Purpose::Survey, Vec::new(), Vec::new());
-        let probe =
-            Probe { ingress: PUPPET, dest: id(0), ticket, purpose, packet_size: None, homeward: false, ahead, back, hops };
+        let probe = Probe {
+            ingress: PUPPET,
+            dest: id(0),
+            ticket,
+            purpose,
+            packet_size: None,
+            homeward: false,
+            ahead,
+            back,
+            hops,
+        };
         puppet.say(&mut net, [Message::Probe(probe.into())]);
         puppet.run(&mut net, 10);
         if ticket == 100 {

@@ -184,7 +184,17 @@ fn notice(from: NodeId, to: NodeId, body: Body) -> Message {
 /// A probe that has crossed one tunnel, the puppet's.
 fn probe(ingress: NodeId, ticket: u16, purpose: Purpose, ahead: Vec<LinkId>) -> Probe {
     let hops = vec![Hop { cost: Metric(1), ..Hop::dead(id(0), LinkId(0)) }];
-    Probe { ingress, dest: id(3), ticket, purpose, packet_size: None, homeward: false, ahead, back: Vec::new(), hops }
+    Probe {
+        ingress,
+        dest: id(3),
+        ticket,
+        purpose,
+        packet_size: None,
+        homeward: false,
+        ahead,
+        back: Vec::new(),
+        hops,
+    }
 }
 
 /// It is so small that no tunnel has to be measured for it.

@@ -77,7 +77,17 @@ const FULL_HOP: Hop = Hop {
 
 fn probe(purpose: Purpose) -> Probe {
     let (ahead, back, hops) = (vec![LinkId(1), LinkId(2)], Vec::new(), vec![HOP]);
-    Probe { ingress: NodeId(9), dest: NODE, ticket: 7, purpose, packet_size: None, homeward: false, ahead, back, hops }
+    Probe {
+        ingress: NodeId(9),
+        dest: NODE,
+        ticket: 7,
+        purpose,
+        packet_size: None,
+        homeward: false,
+        ahead,
+        back,
+        hops,
+    }
 }
 
 fn notice(body: Body) -> Message {

@@ -38,14 +38,36 @@ impl Counter {
 /// The sums of [`Waited`]. A reading may fall between them, and is then off by one batch.
 #[derive(Default)]
 pub struct Waits {
-    sums: [AtomicU64; 3],
+    sums: [AtomicU64; 4],
     /// The longest wait of any packet, in microseconds, since that was last taken.
     longest: AtomicU64,
+    /// When the last stall began and ended.
+    stalled_from: AtomicU64,
+    stalled_until: AtomicU64,
 }
 
+/// A shorter wait for a thread is no stall.
+const STALL: Span = Span::millis(2);
+
 impl Waits {
-    pub fn add(&self, Waited { packets, micros, overruns }: Waited) {
-        self.sums.iter().zip([packets, micros, overruns]).for_each(|(sum, more)| bump(sum, more as usize));
+    pub fn add(&self, Waited { packets, micros, stalls, overruns }: Waited) {
+        let added = self.sums.iter().zip([packets, micros, stalls, overruns]).filter(|&(_, more)| more > 0);
+        added.for_each(|(sum, more)| bump(sum, more as usize));
+    }
+
+    /// What to add to [`Waited::stalls`] for a receive queue that had something to read from `since` until `now`.
+    /// All queues meet the same stall, and it counts once.
+    pub fn stall(&self, since: Time, now: Time) -> u64 {
+        if now - since < STALL {
+            return 0;
+        }
+        let counted = Time(self.stalled_until.fetch_max(now.0, Relaxed));
+        // Another queue may have told of the same stall, or of only its end.
+        let (began, is_same) = (Time(self.stalled_from.load(Relaxed)), since + STALL < counted);
+        let known = if is_same { counted - began } else { Span::ZERO };
+        self.stalled_from.store(if is_same { began.min(since) } else { since }.0, Relaxed);
+        let half_square = |span: Span| span.0.saturating_pow(2) / 2;
+        half_square(now - since).saturating_sub(half_square(known))
     }
 
     pub fn note_longest(&self, wait: Span) {
@@ -59,8 +81,8 @@ impl Waits {
     }
 
     fn get(&self) -> Waited {
-        let [packets, micros, overruns] = self.sums.each_ref().map(|sum| sum.load(Relaxed));
-        Waited { packets, micros, overruns }
+        let [packets, micros, stalls, overruns] = self.sums.each_ref().map(|sum| sum.load(Relaxed));
+        Waited { packets, micros, stalls, overruns }
     }
 }
 
@@ -219,5 +241,20 @@ impl Totals {
             device_drops: self.device_drops.load(Relaxed),
             lost_in_tunnels: self.lost_in_tunnels.load(Relaxed),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_counts_once_and_whole_however_many_queues_meet_it() {
+        let waits = Waits::default();
+        // Three queues are read after a stall of 80 ms, one at once after that, and one after a stall of 60 ms.
+        let reads = [(150, 180), (100, 180), (120, 180), (180, 181), (200, 260)];
+        let sum: u64 =
+            reads.map(|(since, now)| waits.stall(Time(since * 1000), Time(now * 1000))).iter().sum();
+        assert_eq!(sum, (80_000 * 80_000 + 60_000 * 60_000) / 2);
     }
 }

@@ -66,6 +66,8 @@ struct ReadState {
     empty_at: Time,
     /// The start of the turn that first read it since then, unless that is still to come. What waited any longer was behind other packets.
     resumed_at: Option<Time>,
+    /// When it was last read.
+    read_at: Time,
     /// The socket is refusing data.
     shedding: Option<Spell>,
     /// Until this time it counts as having lately done so.
@@ -391,7 +393,10 @@ impl<'a> Worker<'a> {
             PLAIN => 0,
             _ => state.counter_span.measure(self.receiver.messages().flat_map(Received::datagrams)),
         };
-        let mut waited = Waited { overruns: state.shedding.is_some().into(), ..Waited::default() };
+        let oldest = self.receiver.messages().next().map_or(clocks.now, |first| clocks.arrival(first.stamp));
+        let stalls =
+            plane.waits.stall(std::mem::replace(&mut state.read_at, clocks.now).max(oldest), clocks.now);
+        let mut waited = Waited { stalls, overruns: state.shedding.is_some().into(), ..Waited::default() };
         let is_bulk = bytes >= FULL_BYTES;
         let contents = Contents { flows: Flows::one(source.0 as u64), weight, is_full: is_bulk || !emptied };
         // Small packets must not wait while bulk is opened and sealed.

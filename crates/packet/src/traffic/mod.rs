@@ -292,7 +292,15 @@ impl Recorder {
     ) -> Placement<'a> {
         let flow = self.traffic.fragments.flow_of(packet);
         let Some(detours) = detours else {
-            return Placement { dest, flow, path: PathId::VECTOR, links: &[], is_apart: false, quota: None, expected: None };
+            return Placement {
+                dest,
+                flow,
+                path: PathId::VECTOR,
+                links: &[],
+                is_apart: false,
+                quota: None,
+                expected: None,
+            };
         };
         let (mut id, mut last) = (flow, self.flows.last_path((dest, flow)));
         if last.is_none() && !detours.has_moved(flow) {
@@ -305,7 +313,15 @@ impl Recorder {
         let (path, links) =
             detours.path_of(id, last.or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)));
         let quota = detours.quotas.iter().find(|it| it.0 == path).and_then(|it| it.1);
-        Placement { dest, flow, path, links, is_apart: id == flow, quota, expected: last.is_none().then_some(detours.expected) }
+        Placement {
+            dest,
+            flow,
+            path,
+            links,
+            is_apart: id == flow,
+            quota,
+            expected: last.is_none().then_some(detours.expected),
+        }
     }
 
     /// `bytes` is the packet's size on the tunnel, here and below.

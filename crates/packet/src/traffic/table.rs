@@ -154,7 +154,9 @@ impl<K: Key, L: Copy> RateTable<K, L> {
 
     fn admits(&self, run: &Run<K, L>, draw: u64) -> bool {
         let sampled = || self.sampler.hash_one((run.key, run.at, draw)) % SAMPLE_BYTES < run.count.bytes;
-        run.is_apart || !self.is_crowded(run.at) || self.len() < self.limit + self.limit / RESERVE && sampled()
+        run.is_apart
+            || !self.is_crowded(run.at)
+            || self.len() < self.limit + self.limit / RESERVE && sampled()
     }
 
     /// Keeps the table crowded for as long as the buckets get packets enough to fill half of it with new keys.
@@ -214,7 +216,9 @@ impl<K: Key, L: Copy> RateTable<K, L> {
         let is_silent = |entry: &Entry<L>| now - entry.meter.last_packet() >= FORGET_AFTER;
         // The bucket must keep the key on its path, for as long as the key's own entry would have.
         let may_go = |key: &K, entry: &Entry<L>| {
-            let covers = |it: &Entry<L>| it.path() == entry.path() && it.meter.last_packet() >= entry.meter.last_packet();
+            let covers = |it: &Entry<L>| {
+                it.path() == entry.path() && it.meter.last_packet() >= entry.meter.last_packet()
+            };
             key.bucket().is_none_or(|bucket| bucket != *key && entries.get(&bucket).is_some_and(covers))
         };
         let (mut reader, mut evictable) = (self.reader.lock(), Vec::new());
@@ -265,7 +269,10 @@ impl<K: Key, L: Copy> Writer<K, L> {
             true => run.key == key,
             false => run.key.bucket() == Some(key) && self.table.is_crowded(run.at),
         };
-        self.run.filter(stands_for).map(|run| run.path).or_else(|| self.table.entries.pin().get(&key).map(Entry::path))
+        self.run
+            .filter(stands_for)
+            .map(|run| run.path)
+            .or_else(|| self.table.entries.pin().get(&key).map(Entry::path))
     }
 
     /// `is_apart` says that the path was not chosen by the key's bucket. `describe` gives the label, and whether the

@@ -29,7 +29,12 @@ fn bulk_leaves_a_tunnel_that_is_full_of_traffic_which_cannot() {
 
 #[test]
 fn bulk_leaves_a_tunnel_that_another_node_s_heavier_traffic_nearly_fills() {
-    let tunnels = json!([sized("u", "r", 1, 1000), sized("s", "r", 20, 1000), sized("r", "z", 10, 100), sized("s", "z", 35, 100)]);
+    let tunnels = json!([
+        sized("u", "r", 1, 1000),
+        sized("s", "r", 20, 1000),
+        sized("r", "z", 10, 100),
+        sized("s", "z", 35, 100)
+    ]);
     let bulk = json!({"from": "s", "to": "z", "rate_mbit": 90, "kind": "bulk", "start_s": 15});
     let report = run(&scenario(90, tunnels, json!([flow("u", "z", 80.0), bulk]), json!([])));
     assert!(report.last_minute.bulk_mbit > 85.0, "{report}");
@@ -39,7 +44,13 @@ fn bulk_leaves_a_tunnel_that_another_node_s_heavier_traffic_nearly_fills() {
 fn small_packets_are_granted_no_more_than_a_tunnel_passes_of_them() {
     // In large packets the way through b would seem to have room for all. It passes under a third of the excess.
     let narrow = json!({"a": "b", "b": "z", "delay_ms": 6, "rate_mbit": 1000, "max_pps": 4000});
-    let tunnels = json!([sized("a", "z", 10, 20), sized("a", "b", 6, 1000), narrow, sized("a", "c", 8, 1000), sized("c", "z", 8, 1000)]);
+    let tunnels = json!([
+        sized("a", "z", 10, 20),
+        sized("a", "b", 6, 1000),
+        narrow,
+        sized("a", "c", 8, 1000),
+        sized("c", "z", 8, 1000)
+    ]);
     let small = json!({"from": "a", "to": "z", "rate_mbit": 0.5, "packet_bytes": 150, "start_s": 20});
     let report = run(&scenario(95, tunnels, json!(vec![small; 60]), json!([])));
     assert!(report.last_minute.loss < 1e-3, "{report}");

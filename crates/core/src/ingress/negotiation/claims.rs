@@ -281,7 +281,17 @@ mod tests {
             let (purpose, hops) =
                 (Purpose::Reserve(Claim { rate, ..claim_for(&[spill(ticket)], 1) }), path(ticket));
             let (ahead, back) = (Vec::new(), Vec::new());
-            let probe = Probe { ingress: ME, dest: DEST, ticket, purpose, packet_size: None, homeward: true, ahead, back, hops };
+            let probe = Probe {
+                ingress: ME,
+                dest: DEST,
+                ticket,
+                purpose,
+                packet_size: None,
+                homeward: true,
+                ahead,
+                back,
+                hops,
+            };
             claims.hear(Time(ms * 1000), &probe);
         }
         claims
@@ -316,7 +326,17 @@ mod tests {
         let (hops, ahead, back) = (vec![Hop { cost: Metric(90_000), ..path(1)[0] }], Vec::new(), Vec::new());
         claims.hear(
             Time(0),
-            &Probe { ingress: ME, dest: DEST, ticket: 1, purpose, packet_size: None, homeward: true, ahead, back, hops },
+            &Probe {
+                ingress: ME,
+                dest: DEST,
+                ticket: 1,
+                purpose,
+                packet_size: None,
+                homeward: true,
+                ahead,
+                back,
+                hops,
+            },
         );
         assert!(claims.secured.is_empty() && claims.void.keys().eq(&[1]));
     }

@@ -45,6 +45,8 @@ pub(super) struct LoadMeter {
     pub packets: f64,
     /// The mean size of the packets that have been sent lately, or zero before the first.
     pub size: f64,
+    /// The bytes of bulk that have been offered since this was last taken.
+    pub bulk_bytes: f64,
     last: Option<(Time, Count, Queued)>,
     /// The latest dip of the firm load: when it began, the mean load then, and the bytes by which the load
     /// has since fallen short of that mean.
@@ -64,6 +66,7 @@ impl LoadMeter {
         let rate = |count: u64, before: u64| count.wrapping_sub(before) as f64 / seconds;
         let offered = rate(sent.bytes, sent_before.bytes) + rate(queued.dropped.bytes, before.dropped.bytes);
         let bulk = rate(queued.bulk_bytes, before.bulk_bytes).min(offered);
+        self.bulk_bytes += bulk * seconds;
         self.packets = rate(sent.packets, sent_before.packets);
         if self.packets > 0.0 {
             let size = rate(sent.bytes, sent_before.bytes) / self.packets;

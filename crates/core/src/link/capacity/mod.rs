@@ -111,6 +111,8 @@ pub(crate) struct Capacity {
     pub failed: bool,
     bottleneck: Bottleneck,
     far_host: FarHost,
+    /// The link's part of the bulk that this node's own host has time for.
+    pub bulk_limit: Option<Rate>,
     schedule: Schedule,
     survey: Option<Survey>,
     rehearsal: Option<Rehearsal>,
@@ -216,7 +218,13 @@ impl Capacity {
 
     pub fn usage(&self, now: Time) -> Usage {
         let usage = self.bottleneck_usage(now);
-        match self.host_limit(now).filter(|&host| !usage.measured || host < usage.capacity) {
+        // The limit on bulk never makes the link full of other traffic.
+        let own_host = self
+            .bulk_limit
+            .filter(|&it| it < UNHINDERED)
+            .map(|bulk| bulk + ALIKE * ALIKE * self.meter.load.firm);
+        let hosts = self.host_limit(now).into_iter().chain(own_host).reduce(Rate::min);
+        match hosts.filter(|&host| !usage.measured || host < usage.capacity) {
             Some(capacity) => {
                 let line_rate = usage.line_rate.max(capacity);
                 Usage { capacity, line_rate, measured: true, beside_hint: None, measuring: false, ..usage }
@@ -273,7 +281,8 @@ impl Capacity {
     }
 
     fn size_packets(&mut self, now: Time) {
-        let own = (self.busy_load() > 0.0 && self.meter.size > 0.0).then(|| (self.load().offered(), self.meter.size));
+        let own = (self.busy_load() > 0.0 && self.meter.size > 0.0)
+            .then(|| (self.load().offered(), self.meter.size));
         let (rate, size, until) = self.expected;
         let mix = own.into_iter().chain((now < until).then_some((rate, size)));
         let (bytes, packets) = mix.fold((0.0, 0.0), |sum, (rate, size)| (sum.0 + rate, sum.1 + rate / size));
@@ -299,6 +308,15 @@ impl Capacity {
 
     pub fn host_limit(&self, now: Time) -> Option<Rate> {
         self.far_host.capacity(now)
+    }
+
+    pub fn bulk(&self) -> Rate {
+        self.meter.load.bulk
+    }
+
+    /// The bytes of bulk that have been offered since the last call.
+    pub fn take_bulk(&mut self) -> f64 {
+        std::mem::take(&mut self.meter.bulk_bytes)
     }
 
     pub fn jitter(&self) -> Span {
@@ -447,6 +465,13 @@ impl Capacity {
         let pace = (now < self.queued_until.max(self.surge_until) && self.is_up() && !self.passive)
             .then(|| bottleneck.pace(now, load).map(share).or(self.flood(now)).unwrap_or(UNHINDERED))
             .map(|pace| pace.min(host_pace.unwrap_or(UNHINDERED)));
+        let for_bulk = self
+            .bulk_limit
+            .filter(|_| self.is_up() && !self.passive && self.meter.load.offered() > LIGHT_DATA);
+        let Load { firm, bulk, .. } = self.meter.load;
+        let for_bulk =
+            for_bulk.map(|most| if bulk > 0.0 { (firm + most).min(UNHINDERED) } else { UNHINDERED });
+        let pace = pace.into_iter().chain(for_bulk).reduce(Rate::min);
         if self.pace.is_none() && pace.is_some() {
             self.meter.start_queue(queued());
         }

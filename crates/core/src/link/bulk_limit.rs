@@ -1,0 +1,54 @@
+//! Holds this node's bulk flows to what its host has processor time for.
+//!
+//! TCP takes all of a CPU quota, and every other flow then waits out the rest of each period. Our own load causes
+//! those stalls, so they must not raise a cost: the traffic would leave, the stalls would end, and it would come
+//! back. The host is treated as a full tunnel instead. Its bulk is paced until the stalls end, and admission may
+//! move it to where it gets more. Other traffic is not held back.
+//!
+//! If the stalls go on with little bulk left, something else causes them. The limit then ends.
+
+use crate::{Rate, Span, Time};
+
+/// Each second of stalls leaves bulk this share of its rate.
+const CUT: f64 = 0.7;
+/// Cuts are in vain once they leave less than this share of the most that bulk has had.
+const LEAST: f64 = 0.15;
+/// While bulk presses on the limit and nothing stalls, each second raises it by this much more than the last.
+const RISE: f64 = 0.02;
+/// A limit is forgotten this long after the last stall.
+const KEPT_FOR: Span = Span::secs(600);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct BulkLimit {
+    pub rate: Rate,
+    peak: Rate,
+    rise: f64,
+    cut_at: Time,
+}
+
+impl BulkLimit {
+    pub fn new(now: Time, bulk: Rate) -> Self {
+        Self { rate: bulk, peak: bulk, rise: 0.0, cut_at: now }
+    }
+
+    /// Takes a second in which the host stalled, and carried this much `bulk`.
+    pub fn cut(&mut self, now: Time, bulk: Rate) {
+        // Bulk that had paused for part of the second says little of what the host can take.
+        let rate = CUT * bulk.clamp(CUT * self.rate, self.rate);
+        *self = Self { rate, peak: self.peak.max(bulk), rise: 0.0, cut_at: now };
+    }
+
+    /// Takes a second without stalls.
+    pub fn relax(&mut self, bulk: Rate) {
+        self.rise = if bulk > CUT * self.rate { self.rise + RISE } else { 0.0 };
+        self.rate *= 1.0 + self.rise;
+    }
+
+    pub fn is_vain(&self) -> bool {
+        self.rate < LEAST * self.peak
+    }
+
+    pub fn has_lapsed(&self, now: Time) -> bool {
+        now - self.cut_at > KEPT_FOR
+    }
+}
