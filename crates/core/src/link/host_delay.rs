@@ -97,7 +97,8 @@ impl HostDelay {
         let (slow, old) = (SLOW + upper_quartile * TIMES_NEIGHBOURS, self.host.charge);
         self.stalling = if stalls > slow { self.stalling.saturating_add(1) } else { 0 };
         self.is_not_bulk &= stalls > slow / 2;
-        self.limit_bulk(now, take_bulk() / (now - since).as_secs(), stall > slow / 2);
+        // The mean wait grows with the square of a stall's length, so this share of `slow` is a stall half as long.
+        self.limit_bulk(now, take_bulk() / (now - since).as_secs(), stall > slow / 4);
         let delay = if self.is_not_bulk { mean.max(stalls) } else { mean };
         // The charge follows only a doubling or a halving, since each change is news to the whole network.
         // It waits before it rises: when all hosts become busy, the neighbours take seconds to say so.

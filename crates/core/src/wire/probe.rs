@@ -9,6 +9,8 @@ use crate::{LinkId, Metric, NodeId, Rate, Span};
 /// Stands for the far end of a hop that has not been reported on yet. Zero is never a node.
 const NOBODY: NodeId = NodeId(0);
 const QUEUE_STEP: Span = Span(10);
+/// The unit of a packet size. Sizes of 255 units or more are taken as unknown.
+const SIZE_STEP: u16 = 8;
 const WINDOW_STEP: Span = Span::millis(32);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -262,7 +264,7 @@ impl Probe {
         put_list(out, &self.ahead, |link, out| out.varint(link.0));
         put_list(out, &self.back, |link, out| out.varint(link.0));
         put_list(out, &self.hops, Hop::encode);
-        self.packet_size.into_iter().for_each(|size| out.varint(size.get()));
+        out.extend(self.packet_size.and_then(|size| u8::try_from(size.get().div_ceil(SIZE_STEP)).ok()));
     }
 
     /// Returns `None` for a purpose that this version does not know.
@@ -287,7 +289,8 @@ impl Probe {
         if back.len() >= hops.len() {
             return Err(Malformed::Range);
         }
-        let packet_size = if body.is_empty() { None } else { NonZeroU16::new(body.varint()?) };
+        let steps = body.u8().ok().filter(|&steps| steps < u8::MAX).unwrap_or(0);
+        let packet_size = NonZeroU16::new(SIZE_STEP * u16::from(steps));
         Ok(Some(Self {
             ingress,
             dest,

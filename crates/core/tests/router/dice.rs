@@ -123,7 +123,7 @@ impl Dice {
             dest: self.node(),
             ticket: self.u16(),
             purpose: purpose.unwrap_or_else(|| Purpose::Reserve(self.claim())),
-            packet_size: self.u16().try_into().ok(),
+            packet_size: (8 * self.below(255) as u16).try_into().ok(),
             homeward: self.flag(),
             ahead: (0..ahead).map(|_| self.link()).collect(),
             back: (0..home).map(|_| self.link()).collect(),

@@ -11,10 +11,10 @@ use super::estimate::{ALIKE, GAIN, LIGHT, Limit, Line};
 use super::load::Load;
 use super::pace::{self, LAG};
 use super::ramp::Ramp;
+use super::sizes::Sizes;
 use super::trial::{Finding, Trial};
 use super::usage::Shown;
-use crate::link::allowance::LEAST_PACKET;
-use crate::link::sample::{FILLER_BYTES, Sample};
+use crate::link::sample::Sample;
 use crate::{Rate, Span, Time};
 
 /// A queue that other people share is sent at most this many times the rate of ours that gets through it. So
@@ -65,10 +65,7 @@ pub(super) struct Bottleneck {
     left_at: Time,
     /// `left` is only a limit that one train has refuted, and lasts until a later one.
     awaits_train: bool,
-    /// The mean size of the packets that it is to carry, if that is known.
-    pub packets_of: Option<f64>,
-    /// The most packets a second that have been shown to pass.
-    pub most_packets: f64,
+    pub sizes: Sizes,
     bucket: Bucket,
     /// The rate that got through at the last sign of congestion, or the highest that has got through since.
     passed: Rate,
@@ -101,15 +98,9 @@ impl Bottleneck {
         left.min(self.packet_room().unwrap_or(self.capacity()))
     }
 
-    /// The size of cars and filler.
-    pub fn packet_size(&self) -> f64 {
-        self.packets_of.unwrap_or(f64::INFINITY).clamp(LEAST_PACKET as f64, FILLER_BYTES as f64)
-    }
-
-    /// The rate that has been shown to pass in packets as small as the traffic's, if the capacity rests on larger ones.
+    /// The rate that is sure to pass in packets as small as the traffic's, if that is far under the capacity.
     pub fn packet_room(&self) -> Option<Rate> {
-        let room = self.most_packets * self.packets_of?.max(LEAST_PACKET as f64);
-        (room > 0.0 && ALIKE * ALIKE * room < self.capacity()).then_some(room)
+        self.sizes.room(self.line).filter(|&room| room < self.capacity())
     }
 
     pub fn rate(&self) -> Rate {
@@ -169,8 +160,13 @@ impl Bottleneck {
     }
 
     pub fn set_hint(&mut self, now: Time, capacity: Option<Rate>) {
-        *self =
-            Self { line: self.line, limit: capacity.map(Limit::exclusive), moved_at: now, ..Self::default() };
+        *self = Self {
+            line: self.line,
+            sizes: self.sizes,
+            limit: capacity.map(Limit::exclusive),
+            moved_at: now,
+            ..Self::default()
+        };
     }
 
     /// Call this when a jam on several of the node's links has ended. A limit far under the line's rate was
@@ -384,7 +380,6 @@ impl Bottleneck {
         }
         let Some(rate) = detector.carrying().filter(|_| now >= self.congested_until) else { return };
         self.line.passed(rate);
-        self.most_packets = self.most_packets.max(rate * (it.data + it.filler).packets / it.sent.max(1.0));
         let mut firm_passed = false;
         if let Phase::Ramp(ramp) = self.phase {
             if !ramp.is_over(rate, overdrawn, self.rtt) {

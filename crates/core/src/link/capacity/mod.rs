@@ -44,6 +44,7 @@ mod ramp;
 mod rehearsal;
 mod schedule;
 mod sending;
+mod sizes;
 mod survey;
 mod train;
 mod trial;
@@ -286,7 +287,9 @@ impl Capacity {
         let (rate, size, until) = self.expected;
         let mix = own.into_iter().chain((now < until).then_some((rate, size)));
         let (bytes, packets) = mix.fold((0.0, 0.0), |sum, (rate, size)| (sum.0 + rate, sum.1 + rate / size));
-        self.bottleneck.packets_of = (packets > 0.0).then(|| bytes / packets).or(self.bottleneck.packets_of);
+        self.bottleneck.sizes.wanted = bytes;
+        self.bottleneck.sizes.traffic =
+            (packets > 0.0).then(|| bytes / packets).or(self.bottleneck.sizes.traffic);
     }
 
     /// The capacity, if sustained traffic or a hint has set it.

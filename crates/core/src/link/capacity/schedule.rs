@@ -7,6 +7,8 @@
 
 use super::bottleneck::{Bottleneck, RAREST_TEST};
 use super::estimate::{ALIKE, GAIN, ROUGHLY};
+use super::train::LARGE;
+use crate::link::allowance::LEAST_PACKET;
 use crate::link::sample::FILLER_BYTES;
 use crate::{Rate, Span, Time};
 
@@ -29,9 +31,9 @@ const TIMES_JITTER: u64 = 24;
 const LONGEST: Span = Span::millis(32);
 /// The number of cars in the shortest train that is planned.
 const FEWEST_CARS: f64 = 8.0;
-/// The usual bound on the bytes of cars that a link is sent in quick succession. Through heavy jitter, it doubles
-/// with each train that falls short.
-const MANY_BYTES: f64 = 200.0 * FILLER_BYTES as f64;
+/// The usual bound on the cars that a link is sent in quick succession. Through heavy jitter, it doubles with
+/// each train that falls short.
+const MANY_CARS: f64 = 200.0;
 /// No train has more cars than this.
 const MOST_CARS: f64 = 1000.0;
 /// A train looks for this many times the room that new traffic asks for. Other people's traffic may hide in a
@@ -49,7 +51,7 @@ pub(super) struct Schedule {
     pub last_with_feelers: Option<Time>,
     /// How long the next train must usually wait after the last.
     interval: Span,
-    /// The bytes of cars sent since the last second without a train.
+    /// The number of cars sent since the last second without a train.
     spent: usize,
     /// The link's room when the last train left or reported.
     believed: Rate,
@@ -132,7 +134,7 @@ impl Schedule {
             && need * ALIKE * ALIKE > bottleneck.capacity()
             && self.last_with_feelers.is_none_or(|at| asked > 0.0 && now - at > RAREST_TEST);
         let wanted = if bottleneck.is_measured() {
-            near_limit || asked > room || bottleneck.packet_room().is_some_and(|room| offered > room)
+            near_limit || asked > room
         } else {
             need > bottleneck.capacity() || asked > room
         };
@@ -143,7 +145,7 @@ impl Schedule {
         // Links that share an uplink without knowing it keep congesting each other. So the train that would
         // reveal the uplink cannot wait for the congestion to end.
         let unexplained = bottleneck.paces(now) && !bottleneck.is_line_bound() && !bottleneck.is_adjusting();
-        !bottleneck.is_congested(now) && waited && wanted
+        !bottleneck.is_congested(now) && (waited && wanted || bottleneck.packet_room().is_some())
             || unchecked && (unexplained || !bottleneck.is_congested(now))
     }
 
@@ -167,7 +169,10 @@ impl Schedule {
                 self.need(now, offered).min(self.most.unwrap_or(Rate::INFINITY)).max(bottleneck.line.rate)
             }
         };
-        let (growth, size) = (f64::from(self.misses).exp2(), bottleneck.packet_size());
+        if bottleneck.packet_room().is_some() {
+            return Some(Order { cars: LARGE, size: bottleneck.sizes.of_traffic() as usize, rate });
+        }
+        let (growth, size) = (f64::from(self.misses).exp2(), FILLER_BYTES as f64);
         let lasts = (jitter * TIMES_JITTER).clamp(USUAL, LONGEST.max(jitter * 2)).as_secs();
         // A full link gets a short train whatever its jitter. Its own queue looks like jitter, and all its
         // traffic would wait behind a long train.
@@ -177,17 +182,18 @@ impl Schedule {
             && self.last_with_feelers.is_some();
         let lasts = if is_full { if shared { USUAL } else { ON_A_FULL_LINE }.as_secs() } else { lasts };
         let jittery = jitter * TIMES_JITTER > LONGEST;
-        let most = (MANY_BYTES * if jittery { growth } else { 1.0 }).max(offered * LONGEST.as_secs());
-        let wanted = (rate * lasts).min(most).min(most_bytes).max(FEWEST_CARS * size);
-        let bytes = wanted.min(most - self.spent(now) as f64);
-        // The cars are larger than the traffic's packets only where there would be too many of them.
-        let size = (bytes / MOST_CARS).clamp(size, FILLER_BYTES as f64);
-        let cars = (bytes / size).min(MOST_CARS).round() as usize;
-        (2.0 * bytes > wanted).then_some(Order { cars, size: size as usize, rate })
+        let most = (MANY_CARS * if jittery { growth } else { 1.0 }).max(offered * LONGEST.as_secs() / size);
+        let wanted = (rate * lasts / size).min(most).min(MOST_CARS).min(most_bytes / size).max(FEWEST_CARS);
+        // Those bytes may be cut into smaller cars, as far as the bound on cars allows.
+        let (bytes, longest) = (wanted * size, most.min(MOST_CARS).min(most_bytes / LEAST_PACKET as f64));
+        let size = bottleneck.sizes.of_cars(bytes / longest, !bottleneck.is_line_bound());
+        let wanted = (bytes / size).min(longest);
+        let cars = wanted.min(most - self.spent(now) as f64);
+        (2.0 * cars > wanted).then_some(Order { cars: cars as usize, size: size as usize, rate })
     }
 
-    pub fn departed(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate, bytes: usize) {
-        self.spent = self.spent(now) + bytes;
+    pub fn departed(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate, cars: usize) {
+        self.spent = self.spent(now) + cars;
         self.interval = if self.has_news(bottleneck) {
             FIRST_INTERVAL
         } else {

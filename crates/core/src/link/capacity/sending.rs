@@ -5,7 +5,7 @@ use super::estimate::{ALIKE, GAIN, Line};
 use super::schedule::Order;
 use super::train::Train;
 use super::{ANSWERED_WITHIN, Capacity};
-use crate::link::allowance::{Allowance, Allowances};
+use crate::link::allowance::{Allowance, Allowances, LEAST_PACKET};
 use crate::link::budget::LIGHT_DATA;
 use crate::link::liveness::TICK;
 use crate::link::sample::FILLER_HEADERS;
@@ -85,7 +85,7 @@ impl Capacity {
             (self.jitter().max(self.trip_jitter), self.membership.is_some()),
             allowance.most(),
         )?;
-        allowance.has(now, order.cars * order.size).then_some((order, allowance))
+        allowance.has(now, order.cars * order.size.max(LEAST_PACKET)).then_some((order, allowance))
     }
 
     pub(super) fn can_afford_train(&self, now: Time, allowances: &mut Allowances) -> bool {
@@ -95,16 +95,15 @@ impl Capacity {
     /// Starts a train, if the node can afford it. Returns the time at which the feelers are to leave.
     pub(super) fn start_train(&mut self, now: Time, allowances: &mut Allowances, late: bool) -> Option<Time> {
         let (order, allowance) = self.order(now, allowances, late)?;
-        let bytes = order.cars * order.size;
-        allowance.spend(now, bytes);
+        allowance.spend(now, order.cars * order.size.max(LEAST_PACKET));
         self.trains_sent = self.trains_sent.wrapping_add(1);
         let lasts = self.train.insert(Train::new(now, self.trains_sent, order)).lasts;
         if self.needs_feelers() && self.bottleneck.line.exact {
             self.schedule.last_with_feelers = Some(now);
         }
         let load = self.busy_load();
-        self.schedule.departed(now, &self.bottleneck, load, bytes);
-        self.survey.iter_mut().for_each(|it| it.schedule.departed(now, &it.bottleneck, load, bytes));
+        self.schedule.departed(now, &self.bottleneck, load, order.cars);
+        self.survey.iter_mut().for_each(|it| it.schedule.departed(now, &it.bottleneck, load, order.cars));
         self.owed_train = None;
         if self.is_holding_back() {
             self.bottleneck.expect_queue(now);
@@ -155,7 +154,7 @@ impl Capacity {
         if self.keeps_limit() && line.rate > self.bottleneck.line.rate {
             line = self.bottleneck.line;
         }
-        self.bottleneck.most_packets = self.bottleneck.most_packets.max(reach.least / train.size as f64);
+        self.bottleneck.sizes.hear_train(train.size as f64, reach.most, self.bottleneck.line);
         self.own_line.reported(reach);
         self.survey.iter_mut().for_each(|survey| survey.hear_train(reach));
         let Feeler { at, before, rise } = self.feeler;
@@ -239,7 +238,7 @@ impl Capacity {
     pub fn add_car_or_filler(&mut self, now: Time, data_bytes: u64, packet: &mut Packet<'_>) {
         packet.train = self.train.as_mut().and_then(|train| train.next_car(now, data_bytes));
         if packet.train.is_none() && self.filler_due() <= now {
-            let size = self.bottleneck.packet_size().max(self.filler / MOST_FILLER_PACKETS);
+            let size = self.bottleneck.sizes.of_filler().max(self.filler / MOST_FILLER_PACKETS);
             self.filler_at += Span::from_secs(size / self.filler).min(ANSWERED_WITHIN);
             packet.filler = Some(size as usize - FILLER_HEADERS);
         }

@@ -23,7 +23,7 @@ const BATCH: Span = Span(500);
 const LONG: Span = Span::millis(3);
 /// A train of this many cars is too large for chance to space them evenly. It gives an upper bound if it
 /// lasts for two batches.
-const LARGE: usize = 100;
+pub(super) const LARGE: usize = 100;
 /// The far end takes a train to have passed once no car has come for this long, unless a hello has said so
 /// sooner.
 const PASSED: Span = Span::millis(100);
@@ -62,7 +62,7 @@ impl Train {
     }
 
     pub fn is_large(&self) -> bool {
-        self.cars >= LARGE
+        self.cars * self.size >= LARGE * FILLER_BYTES
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -113,7 +113,7 @@ impl Train {
         // sent among the cars is counted exactly. The mean load would not do, because TCP comes in bursts and
         // may have sent nothing meanwhile.
         let outran = sent > ALIKE * ALIKE * most * (self.last.0 - self.first.0).as_secs();
-        let shortest = if self.is_large() { BATCH * 2 } else { LONG };
+        let shortest = if self.cars >= LARGE { BATCH * 2 } else { LONG };
         let long = least > 0.0 && self.bytes() > least * shortest.as_secs();
         let least = least.min(load + self.bytes() / BATCH.as_secs());
         Reach { least, most: if outran && long { most } else { Rate::INFINITY } }
