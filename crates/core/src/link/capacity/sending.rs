@@ -199,7 +199,8 @@ impl Capacity {
         let missing = if self.leads() { self.bottleneck.filled_to() - self.load().offered() } else { 0.0 };
         let rehearsed = self.rehearsed_load(now).map(|load| load - self.load().offered());
         self.filler = rehearsed.unwrap_or(missing).clamp(0.0, MOST_FILLER);
-        let bytes = (self.filler * TICK.as_secs()) as usize;
+        let weight = (LEAST_PACKET as f64 / self.bottleneck.sizes.of_filler()).max(1.0);
+        let bytes = (weight * self.filler * TICK.as_secs()) as usize;
         // A rehearsal leaves half of the allowance to the measurements that routing waits for.
         let spared = rehearsed.map_or(0, |_| allowances.sound.most() as usize / 2);
         if bytes > 0 && (late || !allowances.sound.has(now, bytes + spared)) {
