@@ -23,6 +23,7 @@ mod measuring;
 mod moving;
 mod owners;
 mod purging;
+mod random_leaks;
 mod removing;
 mod restarts;
 mod room;

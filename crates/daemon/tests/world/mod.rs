@@ -150,6 +150,10 @@ impl World {
         daemon.0.wait().unwrap().success()
     }
 
+    pub fn has_exited(&mut self, node: usize) -> bool {
+        self.daemons[node].as_mut().is_none_or(|daemon| daemon.0.try_wait().unwrap().is_some())
+    }
+
     pub fn crash(&mut self, node: usize) {
         self.signal(node, Signal::SIGKILL);
         self.reap(node);
