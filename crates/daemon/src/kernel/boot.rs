@@ -9,18 +9,16 @@ use neap_packet::Filter;
 use neap_sys as sys;
 
 use super::backing::{self, Backing};
-use super::exit::Exit;
 use super::fence::Fence;
 use super::inheritance;
 use super::interfaces::Interfaces;
-use super::labels::{Labels, Source};
 use super::netlink::Netlink;
 use super::nftables::Writer;
 use super::on_link::OnLink;
-use super::published::Published;
 use super::routes::Routes;
 use super::rules::Rules;
 use super::seal::{Overlay, Seal};
+use super::steering::{Facts, Steering};
 use crate::state::Store;
 
 /// No interface has this index.
@@ -94,12 +92,12 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     let overlay = || Overlay::of(config, &routes, &in_use, backing.prefixes().copied(), announced);
     let device = device.map_or(NO_DEVICE, |it| it.index);
     seal.review(now, &mut netlink, config, (&interfaces, device), overlay)?;
-    let exit = Exit::new(&routes, config, &interfaces, device, &endpoints);
-    let mut published = Published::new(config.table, true);
-    let mut rules = Rules::default();
-    rules.plan(now, &mut netlink, config, BTreeSet::new(), &exit)?;
-    published.follow(&exit, &routes, &rules, &interfaces, &config.device);
-    nftables.write(now, [&seal.table, &published.table]);
+    let (mut steering, facts) =
+        (Steering::new(true), Facts { config, interfaces: &interfaces, routes: &routes, device });
+    steering.follow(facts, &endpoints);
+    steering.survey(now, &mut netlink, facts, BTreeSet::new())?;
+    nftables.write(now, [&seal.table, steering.table()]);
+    steering.adjust_filters(&mut netlink, nftables.faults()[1].is_none());
     match nftables.faults() {
         [Some(why), _] => eprintln!("{}", super::unsealed(why)),
         // The seal keeps these networks off the default route, so the guards around them can leave them out.
@@ -113,19 +111,10 @@ fn set_guards(config: &Config, is_needed: impl Fn(&Routes) -> bool) -> anyhow::R
     }
     let mut fence = Fence::default();
     (fence.own, fence.backing) = (routes.own_pieces(), backing.guards(&routes));
-    fence.want(now, config, std::iter::empty(), &exit);
+    fence.want(now, config, std::iter::empty(), steering.exit());
     fence.install(&mut netlink, NO_DEVICE, &routes)?;
-    let mut labels = Labels::default();
-    let changes = rules.plan(
-        now,
-        &mut netlink,
-        config,
-        &fence.tables() & &[backing::TABLE, backing::PEERS].into(),
-        &exit,
-    )?;
-    rules.apply(&mut netlink, changes)?;
-    labels.source = Source::needed(&[], &rules, &routes, &interfaces);
-    labels.mend(&mut netlink, NO_DEVICE, &interfaces)?;
+    let facts = Facts { config, interfaces: &interfaces, routes: &routes, device };
+    steering.mend(now, &mut netlink, facts, &fence.tables() & &[backing::TABLE, backing::PEERS].into())?;
     while routes.backlog() > 0 {
         routes.install(now, &mut netlink)?;
     }

@@ -1,8 +1,8 @@
 //! What a host needs in order to use an exit node, which is one that announces a default route.
 //!
 //! In the main table such a route would either lose to the host's own, or take the tunnels' datagrams too. So it goes to
-//! [`TABLE`], where [`super::rules`] look just before they would take the host's default route. They pass it by for the
-//! tunnels' datagrams, and for answers to whoever called the host outside the overlay.
+//! [`TABLE`], where [`super::rules`] look just before they would take the host's default route. [`super::steering`] says
+//! which packets pass it by.
 //!
 //! With a `table` of the operator's, the rules are the operator's too. The route then goes there like any other.
 
@@ -22,7 +22,7 @@ use super::surroundings::outwards;
 
 /// The number of the UDP port for encrypted peers.
 pub const TABLE: u32 = 6328;
-/// Each takes a rule, and the kernel tries those in turn. Answers from any further address take the exit.
+/// Each takes a rule, and the kernel tries those in turn. Only marks lead answers from any further address past the exit.
 const MAX_ADDRESSES: usize = 256;
 /// Each takes a rule for each of those. Any further one wins only over default routes.
 const MAX_SIEVES: usize = 32;
@@ -35,13 +35,13 @@ pub fn table_for(prefix: IpNet, table: u32) -> u32 {
 #[derive(Clone, Default, PartialEq)]
 pub struct Exit {
     /// The default routes that are the overlay's, whether or not their nodes are reachable, and the guarded prefixes that a peer may be in.
-    defaults: Vec<IpNet>,
+    pub defaults: Vec<IpNet>,
     /// The host's addresses outside the overlay.
-    addresses: Vec<IpAddr>,
-    /// Those of them that the node announces, and that are on no LAN.
-    announced: Vec<IpAddr>,
+    pub addresses: Vec<IpAddr>,
+    /// Those of them that the node announces, and that are on no LAN. Their own calls belong to the overlay.
+    pub announced: Vec<IpAddr>,
     /// The guarded prefixes that a peer is in, the longest first, but for those inside the node's own networks.
-    sieves: Vec<IpNet>,
+    pub sieves: Vec<IpNet>,
     /// The tables and networks of the `throw` routes, which leave those networks to the host's other routes.
     pub holes: Vec<(u32, IpNet)>,
 }
@@ -76,7 +76,8 @@ impl Exit {
         holes.retain(|hole| defaults.iter().any(|default| default.contains(hole)));
         // An address of the overlay's is no less so for being on another interface too.
         let is_inside = |address: &IpAddr| config.addresses.iter().any(|own| own.addr() == *address);
-        let outside = interfaces.addresses_outside(device).filter(|it| !is_inside(it));
+        let mut seen = BTreeSet::new();
+        let outside = interfaces.addresses_outside(device).filter(|it| !is_inside(it) && seen.insert(*it));
         let addresses: Vec<_> = outside.take(MAX_ADDRESSES).collect();
         let is_announced = |&it: &IpAddr| is_served(it.into()) && !interfaces.is_on_lan(it);
         let announced = addresses.iter().copied().filter(is_announced).collect();
@@ -93,11 +94,14 @@ impl Exit {
         self.defaults.iter().any(|&default| family(default) == wanted)
     }
 
-    /// The host's addresses of each IP version that has an exit.
-    pub fn published(&self) -> Vec<IpAddr> {
-        let defaults = self.defaults.iter().filter(|&&it| is_default(it));
-        let has_exit = |address: &IpAddr| defaults.clone().any(|&it| family(it) == family((*address).into()));
-        self.addresses.iter().copied().filter(has_exit).collect()
+    /// The default routes alone.
+    pub fn routes(&self) -> impl Iterator<Item = IpNet> {
+        self.defaults.iter().copied().filter(|&it| is_default(it))
+    }
+
+    /// Whether the address's IP version has a default route.
+    pub fn covers(&self, address: IpAddr) -> bool {
+        self.routes().any(|it| family(it) == family(address.into()))
     }
 
     pub fn sieves(&self, wanted: AddressFamily) -> impl Iterator<Item = IpNet> {

@@ -49,7 +49,7 @@ impl KernelThread {
         self.routes.sweep(now);
         self.review_subnets(now)?;
         self.routes.set_filter(&self.host.filter, &endpoints);
-        self.exit = self.needed_exit(&endpoints);
+        self.follow_exit(&endpoints);
         self.mend_rules(now)?;
         self.review_surroundings(now)?;
         // An exit's holes come before its route, and a diversion can only come after the routes.

@@ -16,7 +16,6 @@ use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMe
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
-use super::labels;
 use super::netlink::Netlink;
 use super::route_message::place;
 use crate::forward::Device;
@@ -169,7 +168,7 @@ impl Interfaces {
     /// The routable addresses on every interface but one.
     pub fn addresses_outside(&self, except: u32) -> impl Iterator<Item = IpAddr> {
         let others = self.all.keys().filter(move |&&index| index != except);
-        others.flat_map(|&index| self.addresses(index)).map(|it| it.addr()).filter(|&it| it != labels::DECOY)
+        others.flat_map(|&index| self.addresses(index)).map(|it| it.addr())
     }
 
     /// The networks on the interfaces that are down.
@@ -226,16 +225,6 @@ impl Interfaces {
 
     pub fn is_deprecated(&self, index: u32, address: IpAddr) -> bool {
         self.all.get(&index).is_some_and(|entry| entry.deprecated.contains(&address))
-    }
-
-    /// Whether the host has a routable IPv6 address that is ready for use and not deprecated.
-    pub fn has_preferred_ipv6(&self) -> bool {
-        self.all.values().any(|entry| {
-            let usable = entry.addresses.iter().filter(|it| *it.1).map(|it| it.0.0);
-            let mut own = usable
-                .filter(|&it| it.is_ipv6() && it != labels::DECOY && neap_packet::is_routable(it.into()));
-            own.any(|it| !entry.deprecated.contains(&it))
-        })
     }
 
     fn set_address(&mut self, message: &AddressMessage, present: bool) {

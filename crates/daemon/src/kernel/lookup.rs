@@ -9,6 +9,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage};
 
 use super::mirror::single_hop;
 use super::netlink::{Netlink, family};
+use super::steering::SINK;
 
 /// The interface and the gateway by which the host sends its own traffic for the address, unless it refuses that.
 pub fn next_hop(netlink: &mut Netlink, address: IpAddr) -> Option<(u32, Option<IpAddr>)> {
@@ -27,5 +28,8 @@ pub fn diversion(address: IpAddr, device: u32) -> io::Result<Option<String>> {
         return Ok(Some("refuses it".into()));
     };
     let name = (index != device).then(|| nix::net::if_::if_indextoname(index)).transpose()?;
-    Ok(name.map(|name| format!("sends it by {}, outside the overlay", name.to_string_lossy())))
+    Ok(name.map(|name| match &*name.to_string_lossy() {
+        SINK => "refuses it".into(),
+        name => format!("sends it by {name}, outside the overlay"),
+    }))
 }

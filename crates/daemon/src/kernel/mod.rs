@@ -9,22 +9,21 @@ mod fence;
 mod handle;
 mod inheritance;
 mod interfaces;
-mod labels;
 mod lookup;
 mod mirror;
 mod neighbours;
 mod netlink;
-#[allow(dead_code, reason = "the steering of exits is about to use it")]
+#[allow(dead_code, reason = "some fields are read only by its tests")]
 mod nftables;
 mod on_link;
 mod prefix;
-mod published;
 mod reload;
 mod route_message;
 mod routes;
 mod rules;
 mod seal;
 mod settings;
+mod steering;
 mod subnets;
 mod surroundings;
 mod ways;
@@ -47,20 +46,17 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 
 pub use self::boot::{guard, refit_guards};
-use self::exit::Exit;
 use self::fence::Fence;
 pub use self::handle::{Host, Kernel, Shared};
 use self::interfaces::Interfaces;
 pub use self::interfaces::{Interface, rename_former_device};
-use self::labels::{Labels, Source};
 pub use self::lookup::diversion;
 use self::neighbours::Neighbours;
 pub use self::netlink::Netlink;
 use self::on_link::OnLink;
-use self::published::Published;
 use self::routes::Routes;
-use self::rules::Rules;
 use self::seal::{Overlay, Seal};
+use self::steering::{Facts, Steering};
 use self::subnets::Subnets;
 use crate::forward::Plane;
 use crate::inbox::{Command, Inbox};
@@ -116,12 +112,9 @@ pub struct KernelThread {
     surroundings: surroundings::Surroundings,
     backing: backing::Backing,
     bypass: bypass::Bypass,
-    exit: Exit,
     fence: Fence,
-    rules: Rules,
-    labels: Labels,
+    steering: Steering,
     on_link: OnLink,
-    published: Published,
     seal: Seal,
     nftables: nftables::Writer,
     neighbours: Neighbours,
@@ -163,7 +156,7 @@ impl KernelThread {
         let mut routes = Routes::new(device, config.table);
         routes.set_addresses(&config.addresses, &shared_addresses);
         routes.audit(now, &mut requests, true)?;
-        let published = Published::new(config.table, routes.guards().next().is_some());
+        let steering = Steering::new(routes.guards().next().is_some());
         if interfaces.has_former_device(device) {
             routes.renew(&mut requests)?;
             empty_former();
@@ -197,12 +190,9 @@ impl KernelThread {
             new_addresses: BTreeMap::new(),
             backing: Default::default(),
             bypass: Default::default(),
-            exit: Exit::default(),
             fence: Fence::default(),
-            rules: Rules::default(),
-            labels: Labels::default(),
+            steering,
             on_link,
-            published,
             seal: Seal::default(),
             nftables: Default::default(),
             neighbours: Neighbours::default(),
@@ -243,7 +233,7 @@ impl KernelThread {
                 if self.notices.is_none() && self.routes.backlog() == 0 { Time(0) } else { self.next_look };
             let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due(&self.interfaces));
             let sleep = sleep.min(self.surroundings.due()).min(self.bypass.due);
-            let sleep = sleep.min(self.rules.due()).min(self.on_link.due()).min(self.next_audit);
+            let sleep = sleep.min(self.steering.due()).min(self.on_link.due()).min(self.next_audit);
             let sleep = sleep.min(self.seal.due()).min(self.nftables.due());
             let sleep = sleep.min(self.device_check.unwrap_or(Time::NEVER)) - sys::now();
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
@@ -284,7 +274,7 @@ impl KernelThread {
                     self.choose_sources(now, &self.config.clone());
                 }
                 if let Some(addresses) = { self.shared.bypassed.lock().take() } {
-                    self.rules.set_bypassed(&addresses);
+                    self.steering.rules.set_bypassed(&addresses);
                     self.bypass.set(addresses);
                 }
                 if self.routes.backlog() > routes::MANY && self.notices.take().is_some() {
@@ -299,12 +289,8 @@ impl KernelThread {
             self.prepare_exit(plane, now)?;
             if now >= self.bypass.due {
                 self.bypass.mend(&mut self.requests)?;
-                let record = &self.host.record;
-                let is_announced = |it: &IpAddr| record.prefixes.iter().any(|own| own.contains(it));
-                let outside = self.interfaces.addresses_outside(self.device).filter(|it| !is_announced(it));
-                self.rules.set_outside(outside);
             }
-            if now >= self.rules.due() {
+            if now >= self.steering.due() {
                 self.mend_rules(now)?;
             }
             if now >= self.subnets.due(&self.interfaces) {
@@ -324,7 +310,6 @@ impl KernelThread {
                 self.sweep_routes(plane, now);
                 self.choose_sources(now, &self.config.clone());
                 self.raise_fence(now)?;
-                self.mend_published();
                 self.remember_guards();
                 self.count_stopped();
                 self.route_neighbours(plane, false)?;
@@ -338,8 +323,7 @@ impl KernelThread {
                 self.routes.audit(now, &mut self.requests, false)?;
                 self.fence.audit(&mut self.requests)?;
                 self.raise_fence(now)?;
-                self.rules.invalidate();
-                self.labels.invalidate();
+                self.steering.invalidate();
                 self.seal.doubt_routes();
                 if !self.split_networks.is_empty() {
                     self.device_check.get_or_insert(now);
@@ -371,10 +355,10 @@ impl KernelThread {
     }
 
     fn review_seal(&mut self, now: Time) -> std::io::Result<()> {
-        let Self { config, routes, rules, backing, subnets, .. } = self;
+        let Self { config, routes, steering, backing, subnets, .. } = self;
         let shared = backing.shared.iter().chain(backing.prefixes()).copied();
         let announced = subnets.networks().chain(subnets.suspended());
-        let overlay = || Overlay::of(config, routes, &rules.in_use(config), shared, announced);
+        let overlay = || Overlay::of(config, routes, &steering.rules.in_use(config), shared, announced);
         self.seal.review(now, &mut self.requests, config, (&self.interfaces, self.device), overlay)?;
         self.write_nftables(now);
         Ok(())
@@ -382,19 +366,20 @@ impl KernelThread {
 
     fn write_nftables(&mut self, now: Time) {
         let before = self.nftables.faults().map(|it| it.is_some());
-        self.nftables.write(now, [&self.seal.table, &self.published.table]);
-        let [seal, published] = self.nftables.faults();
+        self.nftables.write(now, [&self.seal.table, self.steering.table()]);
+        let [seal, marks] = self.nftables.faults();
         match (before[0], seal) {
             (false, Some(why)) => tracing::warn!("{}", unsealed(why)),
             (true, None) => tracing::info!("the host is sealed again"),
             _ => {}
         }
-        if let (false, Some(why), false) = (before[1], published, self.published.table.chains.is_empty()) {
+        if let (false, Some(why), false) = (before[1], marks, self.steering.table().chains.is_empty()) {
             let table = nftables::NAME;
             tracing::warn!(
-                "ports published by DNAT may not answer: cannot write nftables table {table}: {why}"
+                "beside the exit, some callers from outside get no answer, as at ports published by DNAT: cannot write nftables table {table}: {why}"
             );
         }
+        self.steering.adjust_filters(&mut self.requests, marks.is_none());
         self.shared.faults.lock().unsealed = seal.map(Into::into);
     }
 
@@ -415,24 +400,24 @@ impl KernelThread {
             .iter()
             .copied()
             .filter(is_routed)
-            .filter(|_| self.config.table == MAIN_TABLE || self.rules.consult_table())
+            .filter(|_| self.config.table == MAIN_TABLE || self.steering.rules.consult_table())
             .collect()
     }
 
-    fn needed_exit(&self, endpoints: &BTreeSet<IpAddr>) -> Exit {
-        Exit::new(&self.routes, &self.config, &self.interfaces, self.device, endpoints)
+    /// Says whether the exit's holes and the rules must change.
+    fn follow_exit(&mut self, endpoints: &BTreeSet<IpAddr>) -> bool {
+        let Self { config, interfaces, routes, device, .. } = self;
+        self.steering.follow(Facts { config, interfaces, routes, device: *device }, endpoints)
     }
 
     /// This comes before a default route is installed, so that the route never takes what it must not.
     fn prepare_exit(&mut self, plane: &Plane, now: Time) -> std::io::Result<()> {
         let endpoints = self.follow_filter(plane, now);
-        let exit = self.needed_exit(&endpoints);
-        if exit != self.exit {
-            self.exit = exit;
+        if self.follow_exit(&endpoints) {
             self.raise_fence(now)?;
             self.mend_rules(now)?;
         }
-        if self.labels.source == self.needed_source() { Ok(()) } else { self.mend_labels() }
+        Ok(())
     }
 
     fn install_routes(&mut self, now: Time) -> std::io::Result<()> {
@@ -474,7 +459,7 @@ impl KernelThread {
         self.fence.add(now, self.subnets.networks());
         self.subnets.refresh(now, &mut self.requests, &self.config, &self.interfaces, self.device)?;
         self.raise_fence(now)?;
-        if self.rules.set_lost(&self.config, &self.subnets.suspended()) {
+        if self.steering.rules.set_lost(&self.config, &self.subnets.suspended()) {
             self.mend_rules(now)?;
         }
         self.routes.set_served(&self.subnets.served);
@@ -491,40 +476,25 @@ impl KernelThread {
         if std::mem::replace(&mut self.fence.backing, backing) != self.fence.backing {
             self.seal.invalidate();
         }
-        self.fence.want(now, &self.config, self.subnets.networks(), &self.exit);
+        self.fence.want(now, &self.config, self.subnets.networks(), self.steering.exit());
         self.fence.install(&mut self.requests, self.device, &self.routes)?;
         if !self.is_taking_over {
             self.fence.prune(&mut self.requests, self.device)?;
         }
-        if self.fence.tables() == *self.rules.fenced() { Ok(()) } else { self.mend_rules(now) }
+        if self.fence.tables() == self.steering.rules.intent.fenced { Ok(()) } else { self.mend_rules(now) }
     }
 
     fn mend_rules(&mut self, now: Time) -> std::io::Result<()> {
-        let changes =
-            self.rules.plan(now, &mut self.requests, &self.config, self.fence.tables(), &self.exit)?;
+        let Self { config, interfaces, routes, device, .. } = self;
+        let facts = Facts { config, interfaces, routes, device: *device };
         if self.is_taking_over {
-            return Ok(());
+            return self.steering.survey(now, &mut self.requests, facts, self.fence.tables());
         }
-        self.rules.apply(&mut self.requests, changes)?;
+        self.steering.mend(now, &mut self.requests, facts, self.fence.tables())?;
         self.seal.invalidate();
-        let unused = self.config.table != MAIN_TABLE && !self.rules.consult_table();
+        let unused = self.config.table != MAIN_TABLE && !self.steering.rules.consult_table();
         self.shared.faults.lock().unused_table = unused.then_some(self.config.table);
-        self.mend_published();
-        self.mend_labels()
-    }
-
-    fn mend_published(&mut self) {
-        let Self { exit, routes, rules, interfaces, .. } = self;
-        self.published.follow(exit, routes, rules, interfaces, &self.config.device);
-    }
-
-    fn needed_source(&self) -> Source {
-        Source::needed(&self.config.addresses, &self.rules, &self.routes, &self.interfaces)
-    }
-
-    fn mend_labels(&mut self) -> std::io::Result<()> {
-        self.labels.source = self.needed_source();
-        self.labels.mend(&mut self.requests, self.device, &self.interfaces)
+        Ok(())
     }
 
     /// For every route that is added, the kernel walks the list of all listeners on the machine, in every
@@ -538,9 +508,7 @@ impl KernelThread {
                 self.on_link.notice(&notice);
                 self.seal.notice(&notice);
                 self.surroundings.notice(&notice, &self.routes);
-                if matches!(notice, Message::NewRule(_) | Message::DelRule(_)) {
-                    self.rules.invalidate();
-                }
+                self.steering.notice(&notice);
                 disturbed |= device::is_disturbed_by(&notice, self.device);
                 if self.routes.is_removed_by(&notice) || self.fence.is_removed_by(&notice) {
                     self.next_audit = self.next_audit.min(now + MEND_AFTER);
@@ -569,7 +537,7 @@ impl KernelThread {
         if !complete {
             self.subnets.invalidate();
             self.seal.doubt_routes();
-            self.rules.invalidate();
+            self.steering.invalidate();
             let settled = self.interfaces.reload(&mut self.requests)? && self.notices.is_some();
             if self.notices.is_some() {
                 self.on_link.invalidate();
@@ -581,7 +549,6 @@ impl KernelThread {
             self.next_look = if settled { Time::NEVER } else { sys::now() + LOOK_EVERY };
         }
         if host_changed || !complete {
-            self.mend_labels()?;
             self.review_host();
         }
         Ok(())
@@ -675,7 +642,7 @@ impl KernelThread {
                 state.in_use = if self.config.table == MAIN_TABLE {
                     BTreeSet::new()
                 } else {
-                    self.rules.in_use(&self.config)
+                    self.steering.rules.in_use(&self.config)
                 };
             });
             self.shared.save();

@@ -2,6 +2,12 @@
 
 use std::{fs, io};
 
+use netlink_packet_core::{DefaultNla, NLA_F_NESTED};
+use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::link::{LinkAttribute, LinkMessage};
+
+use super::netlink::Netlink;
+
 /// The device has no carrier while no daemon holds it. This makes the kernel, and other routing daemons, pass its
 /// routes by then, so that the guards behind them apply.
 const TIED_TO_CARRIER: &str = "ignore_routes_with_linkdown";
@@ -34,35 +40,47 @@ pub fn apply(device: &str) {
     }
 }
 
-const IPV4: &str = "/proc/sys/net/ipv4/conf";
-/// It has the reverse-path filter's lookup use the packet's mark.
-const COUNT_MARKS: &str = "src_valid_mark";
-/// Any value but 0 turns that on, and this one tells a later run that it is ours to turn off.
-const OURS: &str = "78";
-
-fn read(interface: &str, name: &str) -> Option<i32> {
-    fs::read_to_string(format!("{IPV4}/{interface}/{name}")).ok()?.trim().parse().ok()
-}
-
-pub fn filters_strictly(interface: &str) -> bool {
-    read("all", "rp_filter").max(read(interface, "rp_filter")) == Some(1)
-}
-
-/// A failure has the same cause as one of [`apply`], which has warned of it.
-pub fn count_marks(interface: &str) {
-    if read(interface, COUNT_MARKS) == Some(0) {
-        let _ = fs::write(format!("{IPV4}/{interface}/{COUNT_MARKS}"), OURS);
+/// For a device that the host has made with IPv6 turned off. If that cannot be changed, adding an address fails.
+pub fn enable_ipv6(device: &str) {
+    let file = format!("/proc/sys/net/ipv6/conf/{device}/disable_ipv6");
+    if fs::read_to_string(&file).is_ok_and(|it| it.trim() != "0") {
+        let _ = fs::write(file, "0");
     }
 }
 
-/// Undoes [`count_marks`] on the interfaces that are `chosen`.
-pub fn stop_counting_marks(chosen: impl Fn(&str) -> bool) {
-    for interface in fs::read_dir(IPV4).into_iter().flatten().flatten() {
-        let file = interface.path().join(COUNT_MARKS);
-        if chosen(&interface.file_name().to_string_lossy())
-            && fs::read_to_string(&file).is_ok_and(|it| it.trim() == OURS)
-        {
-            let _ = fs::write(file, "0");
-        }
-    }
+/// `interface` may be `all`.
+pub fn read_ipv4(interface: &str, name: &str) -> Option<u32> {
+    fs::read_to_string(format!("/proc/sys/net/ipv4/conf/{interface}/{name}")).ok()?.trim().parse().ok()
+}
+
+pub fn write_ipv4(interface: &str, name: &str, value: u32) -> io::Result<()> {
+    fs::write(format!("/proc/sys/net/ipv4/conf/{interface}/{name}"), value.to_string())
+}
+
+/// Some of an interface's IPv4 settings, with their numbers in `linux/ip.h`.
+#[derive(Clone, Copy)]
+pub enum Ipv4 {
+    SrcValidMark = 24,
+    RouteLocalnet = 26,
+}
+
+/// This goes by netlink, and so works in a container whose `/proc/sys` is read-only.
+pub fn turn_on(netlink: &mut Netlink, index: u32, setting: Ipv4) -> io::Result<()> {
+    // `IFLA_INET_CONF`, which is in `AF_INET`.
+    let path = [libc::AF_INET as u16 | NLA_F_NESTED, 1 | NLA_F_NESTED, setting as u16];
+    let mut link = LinkMessage::default();
+    link.header.index = index;
+    link.attributes.push(nested(libc::IFLA_AF_SPEC, &path, &1_u32.to_ne_bytes()));
+    netlink.change_one(Message::SetLink(link))
+}
+
+/// A link's attribute that holds the value under this path of attributes. The library's types for these are left out
+/// of the build, as they would be decoded from every notice.
+pub fn nested(kind: u16, path: &[u16], value: &[u8]) -> LinkAttribute {
+    let wrap = |mut inner: Vec<u8>, kind: &u16| {
+        inner.splice(..0, [(inner.len() as u16 + 4).to_ne_bytes(), kind.to_ne_bytes()].concat());
+        inner.resize(inner.len().next_multiple_of(4), 0);
+        inner
+    };
+    LinkAttribute::Other(DefaultNla::new(kind | NLA_F_NESTED, path.iter().rev().fold(value.into(), wrap)))
 }

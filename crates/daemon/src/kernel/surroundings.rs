@@ -136,10 +136,12 @@ impl KernelThread {
     /// Call it before routes are installed.
     pub(super) fn review_surroundings(&mut self, now: Time) -> io::Result<()> {
         let peers = self.config.peers.iter().filter_map(|peer| self.host.interfaces.get(peer.interface()?));
-        let peers: BTreeSet<_> =
-            peers.take_while(|_| !self.rules.passage_tables.is_empty()).map(|found| found.index).collect();
+        let peers: BTreeSet<_> = peers
+            .take_while(|_| !self.steering.rules.passage_tables.is_empty())
+            .map(|found| found.index)
+            .collect();
         let passage_tables =
-            if peers.is_empty() { BTreeSet::new() } else { self.rules.passage_tables.clone() };
+            if peers.is_empty() { BTreeSet::new() } else { self.steering.rules.passage_tables.clone() };
         let it = &mut self.surroundings;
         it.is_behind |= (&passage_tables, &peers) != (&it.scope.passage_tables, &it.scope.peers)
             || !passage_tables.is_empty() && self.routes.backlog() > 0;
@@ -234,8 +236,9 @@ impl KernelThread {
             self.fence.returns = returns;
             self.raise_fence(now)?;
         }
-        if (&to_routers, &wide) != (&self.rules.to_routers, &self.rules.wide) {
-            (self.rules.to_routers, self.rules.wide) = (to_routers, wide);
+        let intent = &mut self.steering.rules.intent;
+        if (&to_routers, &wide) != (&intent.to_routers, &intent.wide) {
+            (intent.to_routers, intent.wide) = (to_routers, wide);
             self.mend_rules(now)?;
         }
         Ok(())

@@ -1,13 +1,15 @@
 //! What must and must not take an exit, as "Exit nodes" in the manual lists it.
 
-use std::net::{SocketAddr, UdpSocket};
-use std::time::Duration;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::time::{Duration, Instant};
 
-use nix::sys::signal::Signal;
+use nix::sys::socket::{LinkAddr, recvfrom};
 use socket2::{Domain, Socket, Type};
 
 use crate::exits::{SERVERS, network};
-use crate::{Process, World, together};
+use crate::{World, together};
 
 /// The client's addresses outside the overlay, and inside it.
 const OUTSIDE: [&str; 2] = ["30.0.1.9", "2b00:1::9"];
@@ -15,22 +17,54 @@ const INSIDE: [&str; 2] = ["10.9.0.1", "fd00:9::1"];
 const ANY: [&str; 2] = ["0.0.0.0", "::"];
 
 impl World {
-    /// Where node 1 sends a new connection, from a socket that may be bound first.
+    /// Has node 1 call from a socket that may be bound first, and says which interface the packet is seen on.
     fn connects(&self, kind: Type, bound: Option<(&str, u16)>, to: &str) -> &'static str {
-        let to = SocketAddr::new(to.parse().unwrap(), 9);
-        let socket = self.within(1, || Socket::new(Domain::for_address(to), kind, None).unwrap());
-        socket.set_nonblocking(true).unwrap();
-        if let Some((address, port)) = bound {
-            socket.set_reuse_address(true).unwrap();
-            socket.bind(&SocketAddr::new(address.parse().unwrap(), port).into()).unwrap();
-        }
-        if socket.connect(&to.into()).is_err_and(|it| it.raw_os_error() == Some(libc::EHOSTUNREACH)) {
-            return "refused";
-        }
-        let source = socket.local_addr().unwrap().as_socket().unwrap();
-        let protocol = if kind == Type::STREAM { "tcp" } else { "udp" };
-        let (from, port) = (source.ip(), source.port());
-        self.way(1, &format!("{} from {from} ipproto {protocol} sport {port} dport 9", to.ip()))
+        static PORT: AtomicU16 = AtomicU16::new(10000);
+        let to = SocketAddr::new(to.parse().unwrap(), PORT.fetch_add(1, Ordering::Relaxed));
+        self.sends(kind, 0, to, |socket| {
+            if let Some((address, port)) = bound {
+                socket.set_reuse_address(true).unwrap();
+                socket.bind(&SocketAddr::new(address.parse().unwrap(), port).into()).unwrap();
+            }
+        })
+    }
+
+    /// The same for any protocol, and a socket that `prepare` is given first.
+    fn sends(
+        &self,
+        kind: Type,
+        protocol: i32,
+        to: SocketAddr,
+        prepare: impl FnOnce(&Socket),
+    ) -> &'static str {
+        self.within(1, || {
+            let all = i32::from((libc::ETH_P_ALL as u16).to_be());
+            let wire = Socket::new(Domain::PACKET, Type::DGRAM, Some(all.into())).unwrap();
+            wire.set_read_timeout(Some(Duration::from_millis(20))).unwrap();
+            let socket =
+                Socket::new(Domain::for_address(to), kind.nonblocking(), Some(protocol.into())).unwrap();
+            prepare(&socket);
+            let _ = socket.connect(&to.into()).and_then(|()| socket.send(&[0; 8]));
+            let (mut packet, began) = ([0; 64], Instant::now());
+            // A packet that is sent at all is seen at once, unless it waits for its neighbour to be found.
+            while began.elapsed() < Duration::from_millis(300) {
+                let Ok((_, Some(link))) = recvfrom::<LinkAddr>(wire.as_raw_fd(), &mut packet) else {
+                    continue;
+                };
+                let (is_it, rest) = match to.ip() {
+                    IpAddr::V4(address) => (packet[16..20] == address.octets(), &packet[20..]),
+                    IpAddr::V6(address) => (packet[24..40] == address.octets(), &packet[40..]),
+                };
+                if is_it && rest[2..4] == to.port().to_be_bytes() {
+                    return match nix::net::if_::if_indextoname(link.ifindex() as u32).unwrap().to_bytes() {
+                        b"neap0" => "overlay",
+                        b"neap-sink" => "refused",
+                        _ => "default",
+                    };
+                }
+            }
+            "refused"
+        })
     }
 
     /// `inside` is what becomes of the traffic that is the exit's.
@@ -44,10 +78,10 @@ impl World {
                 }
             }
             assert_eq!(self.connects(Type::STREAM, Some((OUTSIDE[version], 22)), server), "default");
-            assert_eq!(
-                self.way(1, &format!("{server} mark 78 ipproto udp sport 6328 dport 6328")),
-                "default"
-            );
+            for (mark, way) in [(78, "default"), (0x100 | 78, "default"), (5, inside), (78 << 8, inside)] {
+                let to = SocketAddr::new(server.parse().unwrap(), 6328);
+                assert_eq!(self.sends(Type::DGRAM, 0, to, |it| it.set_mark(mark).unwrap()), way, "{mark:#x}");
+            }
             // This is what a reverse-path filter asks.
             for protocol in [&[""][..], &["", "ipproto tcp", "ipproto udp", "ipproto 58"]][version] {
                 assert_eq!(self.way(1, &format!("{server} from {} {protocol}", OUTSIDE[version])), "default");
@@ -72,33 +106,158 @@ fn each_kind_of_traffic_goes_as_listed_with_the_exit_up_or_lost_and_with_the_dae
     world.crash(1);
     world.way_once_dead(1, "fd00:9::3");
     world.check_table("refused");
+    world.run(1, "nft flush ruleset");
+    world.check_table("refused");
 }
 
 #[test]
-fn a_rule_for_a_providers_address_does_not_pass_a_guard_by_and_the_labels_go_with_it() {
+fn a_program_is_told_at_once_that_the_exit_is_lost() {
     let _together = together();
-    let mut world = World::pair("", "announce = ['2001:db8:7::/64', 'fd77:7::/64']");
-    world.add_uplink(1);
-    let labels = world.run(1, "ip addrlabel");
-    let chosen =
-        |world: &World| world.run(1, "ip route get 2a00::1; ip route get fd99::1; ip route get 2a01::1");
+    let world = network("", "30.0.3.9");
+    // The host tracks connections, so IPv4 has a route to the sink too.
+    world.firewall(1, "output", "ct state new accept");
+    world.browses_by_the_exit();
+    world.run(3, "ip route delete default && ip -6 route delete default");
+    world.until_refused(1, &SERVERS);
+    world.neap(1, "reload");
+    for server in SERVERS {
+        let to = SocketAddr::new(server.parse().unwrap(), 9);
+        let error = world.within(1, || std::net::TcpStream::connect_timeout(&to, Duration::from_secs(10)));
+        assert_ne!(error.unwrap_err().kind(), std::io::ErrorKind::TimedOut);
+        let socket = world.within(1, || Socket::new(Domain::for_address(to), Type::DGRAM, None).unwrap());
+        socket.send_to(b"x", &to.into()).unwrap_err();
+        let why = world.try_neap(1, &format!("why --local {server}")).unwrap_or_else(|it| it);
+        assert!(!why.contains("neap-sink"), "{why}");
+    }
+}
+
+#[test]
+fn the_sink_comes_back_when_it_is_disturbed_and_goes_with_the_exit() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    world.browses_by_the_exit();
+    world.run(3, "ip -6 route delete default");
+    world.until_refused(1, &SERVERS[1..]);
+    for command in [
+        "link delete neap-sink",
+        "link set neap-sink down",
+        "-6 address flush dev neap-sink",
+        "-6 route flush dev neap-sink table 6328",
+    ] {
+        world.run(1, &format!("ip {command}"));
+        world.until(command, || world.attempt(1, "ip route get 2a00::1 | grep 'src fe80::78'").is_ok());
+        assert_eq!(world.connects(Type::STREAM, Some(("::", 0)), SERVERS[1]), "refused");
+    }
+    world.reload(1, &world.read(1, "toml").replace("accept =", "# ")).unwrap();
+    assert!(!world.run(1, "ip link").contains("neap-sink"));
+    assert_eq!(world.connects(Type::STREAM, None, SERVERS[1]), "default");
+}
+
+#[test]
+fn a_client_that_can_have_no_sink_leaks_nothing_and_keeps_its_ssh() {
+    let _together = together();
+    let mut world = network("", "30.0.3.9");
+    let _server = world.serve(1, 22, "exec socat TCP6-LISTEN:22,fork SYSTEM:'echo welcome'");
+    world.browses_by_the_exit();
+    world.crash(1);
+    world.run(1, "ip link delete neap-sink && ip link add neap-sink type veth");
+    world.start(1);
+    world.browses_by_the_exit();
+    assert!(world.read(1, "log").contains("another interface has that name"));
+    world.crash(1);
+    world.way_once_dead(1, "fd00:9::3");
+    assert_eq!(world.connects(Type::STREAM, Some(("::", 0)), SERVERS[1]), "refused");
+    assert_eq!(world.run(2, "socat -u TCP:[2b00:1::9]:22,bind=[2a00::1],connect-timeout=20 -"), "welcome\n");
+}
+
+/// Release 0.3.0 left all this on a client with no IPv6 address in the overlay.
+#[test]
+fn an_upgrade_removes_the_last_releases_rules_labels_and_chains_and_nothing_leaks_meanwhile() {
+    let _together = together();
+    let mut world = network("", "30.0.3.9");
+    world.browses_by_the_exit();
+    let state = |world: &World| {
+        world.run(1, "ip rule; ip -6 rule; ip addrlabel; ip -brief address show dev lo; nft list ruleset | grep chain | sort")
+    };
+    let clean = state(&world);
+    world.crash(1);
     world.run(
         1,
-        "ip address add fd77:8::1/64 dev uplink nodad && ip route add default via 2001:db8::2 table 101",
+        "set -e; ip link delete neap-sink; ip address add 2001:10::78/128 dev lo noprefixroute
+        for v in -4 -6; do ip $v rule flush protocol 78; done
+        rule() { ip $1 rule add priority 32765 protocol 78 $2; }
+        rule -4 'lookup main suppress_prefixlength 1'; rule -6 'lookup main suppress_prefixlength 3'
+        rule -4 'from 30.0.1.9 lookup main'; rule -6 'from 2b00:1::9 ipproto tcp sport 1-65534 lookup main'
+        for it in dport sport; do rule -6 \"fwmark 0/0xffffffff $it 1-65534 lookup 6328\"; done
+        rule -6 'from 2b00:1::9 iif lo fwmark 0/0xffffffff lookup main'
+        for v in -4 -6; do rule $v 'not fwmark 78 lookup 6328'; done
+        for it in lo to2 neap0; do for label in '::/0 label 6327' 'fd00::/8 label 6328'; do
+            ip addrlabel add dev $it prefix $label; done; done
+        for it in fd00::/8 2001:10::78/128; do ip addrlabel add prefix $it label 1; done
+        nft 'flush ruleset; table inet neap_daemon { chain marking { meta mark set 78; }; }'",
     );
-    world.run(1, "ip route add 2a01::1 dev to2");
+    let _calls = SERVERS.map(|it| {
+        world.spawn(1, &format!("exec bash -c 'while :; do ping -c1 -W0.01 {it}; : >/dev/udp/{it}/9; done'"))
+    });
+    world.start(1);
+    world.until("only this release's remain", || state(&world) == clean);
+    world.browses_by_the_exit();
+}
+
+/// Gives node 1 a rule for each of its provider's addresses, and sees that only the overlay's prefixes pass those by.
+fn check_source_rules(mut world: World) {
+    world.add_uplink(1);
+    let chosen = |world: &World| {
+        world.run(1, "for it in 2a00::1 fd99::1 2002::1 2a01::1 fd01::1 2001:db8:7::7 fd77:7::7; do ip route get $it; done")
+    };
+    world.run(
+        1,
+        "set -e; ip address add fd77:8::1/64 dev uplink nodad; ip route add default via 2001:db8::2 table 101
+        ip neighbour replace 2001:db8::2 dev uplink lladdr 02:00:00:00:00:01
+        ip route add 2a01::1 dev to2; ip route add fd01::1 dev to2",
+    );
     let before = chosen(&world);
     world.run(1, "ip -6 rule add from 2001:db8::1 lookup 101 && ip -6 rule add from fd77:8::1 lookup 101");
-    world.until("the rule is seen", || world.run(1, "ip addrlabel").contains("neap0"));
+    // The daemon answers once it has mended its rules.
+    world.neap(1, "reload");
     assert_eq!(chosen(&world), before);
+    assert!(world.run(1, "ip route get 2a00::1 from 2001:db8::1").contains("table 101"));
     world.crash(1);
+    world.run(1, "nft flush ruleset");
     for address in ["2001:db8:7::7", "fd77:7::7"] {
         assert_eq!(world.way_once_dead(1, address), "refused");
         assert_eq!(world.connects(Type::DGRAM, None, address), "refused");
     }
+    world.run(1, "ip address change 2001:db8::1/64 dev uplink nodad preferred_lft 0; ip address delete fd77:8::1/64 dev uplink");
+    assert!(!world.run(1, "ip route get 2a00::1").contains("::78"), "the source is none of the host's own");
+    assert_eq!(world.connects(Type::DGRAM, None, "2a00::1"), "default");
     world.run(1, "ip -6 rule flush table 101");
     world.start(1);
-    world.until("the labels are gone", || world.run(1, "ip addrlabel") == labels);
+    world.until("the rules are gone", || !world.run(1, "ip -6 rule").contains("iif lo"));
+}
+
+const FAR_NETWORKS: &str = "announce = ['2001:db8:7::/64', 'fd77:7::/64']";
+
+#[test]
+fn a_rule_for_a_providers_address_passes_no_guard_by_even_after_a_flush() {
+    let _together = together();
+    check_source_rules(World::pair("", FAR_NETWORKS));
+}
+
+#[test]
+fn nor_does_it_without_an_ipv6_address_in_the_overlay() {
+    let _together = together();
+    let world = World::pair("", FAR_NETWORKS);
+    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
+    check_source_rules(world);
+}
+
+#[test]
+fn nor_does_it_with_a_table_of_the_operators() {
+    let _together = together();
+    let world = World::pair("table = 78", FAR_NETWORKS);
+    world.run(1, "ip -6 rule add lookup 78");
+    check_source_rules(world);
 }
 
 #[test]
@@ -160,19 +319,32 @@ fn a_client_without_an_ipv6_address_lets_no_mark_port_or_protocol_out_from_its_u
     let world = network("", "30.0.3.9");
     world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
     world.until_refused(1, &SERVERS[1..]);
-    let passes = |traffic: &str| {
-        let socket = |kind, protocol: Option<i32>| {
-            world.within(1, || Socket::new(Domain::IPV6, kind, protocol.map(Into::into)).unwrap())
-        };
-        let (socket, port) = match traffic {
-            "gre" => (socket(Type::RAW, Some(libc::IPPROTO_GRE)), 0),
-            "port" => (socket(Type::DGRAM, None), u16::MAX),
-            _ => (socket(Type::DGRAM, None), 9),
-        };
-        socket.set_mark(if traffic == "mark" { 5 } else { 0 }).unwrap();
-        socket.connect(&SocketAddr::new(SERVERS[1].parse().unwrap(), port).into()).is_ok()
-    };
-    assert_eq!(["gre", "port", "mark"].map(passes), [false; 3]);
+    let to = |port| SocketAddr::new(SERVERS[1].parse().unwrap(), port);
+    world.pause(1);
+    for flush in ["true", "nft flush ruleset"] {
+        world.run(1, flush);
+        assert_eq!(world.sends(Type::RAW, libc::IPPROTO_GRE, to(0), |_| {}), "refused");
+        assert_eq!(world.sends(Type::DGRAM, 0, to(9), |it| it.set_mark(5).unwrap()), "refused");
+        for kind in [Type::DGRAM, Type::STREAM] {
+            assert_eq!(world.sends(kind, 0, to(u16::MAX), |_| {}), "refused");
+            assert_eq!(world.connects(kind, None, SERVERS[1]), "refused");
+            assert_eq!(world.connects(kind, Some(("::", 0)), SERVERS[1]), "refused");
+        }
+        assert_eq!(world.connects(Type::STREAM, Some((OUTSIDE[1], 22)), SERVERS[1]), "default");
+    }
+}
+
+#[test]
+fn a_client_without_an_ipv6_address_keeps_its_own_source_when_that_is_deprecated_while_no_daemon_runs() {
+    let _together = together();
+    let mut world = network("protect = ['2a07::/16']", "30.0.3.9");
+    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
+    world.until_refused(1, &SERVERS[1..]);
+    world.run(2, "ip address add 2a07::1 dev lo");
+    world.crash(1);
+    world.run(1, "ip address change 2b00:1::9/64 dev to2 nodad preferred_lft 0");
+    world.run(1, "ping -c1 -w10 2a07::1");
+    assert_eq!(world.connects(Type::STREAM, Some(("::", 0)), SERVERS[1]), "refused");
 }
 
 #[test]
@@ -194,500 +366,42 @@ fn a_reverse_lookup_passes_an_exit_in_the_operators_table() {
     }
 }
 
-/// A client that publishes a port of a container. The exit node's host stands for a caller on the Internet.
-fn publishing(lines: &str) -> (World, [Process; 2]) {
-    let world = network(lines, "30.0.3.9");
-    // The container's namespace lasts as long as its server.
-    let pid = world.path(1, "container");
-    let server = "socat TCP6-LISTEN:80,fork SYSTEM:\"echo welcome\"";
-    let container = world.spawn(1, &format!("exec unshare --net sh -c 'echo $$ >{pid:?}; exec {server}'"));
-    world.until("the container runs", || world.read(1, "container").ends_with('\n'));
-    world.run(
-        1,
-        &format!(
-            "set -e; pid=$(cat {pid:?}); ip link add lan up type veth peer name eth0 netns $pid
-            ip address add 10.60.1.1/24 dev lan; ip address add fd60::1/64 dev lan nodad
-            nsenter -t $pid -n sh -ec 'ip link set eth0 up
-                ip address add 10.60.1.9/24 dev eth0; ip address add fd60::9/64 dev eth0 nodad
-                ip route add default via 10.60.1.1; ip route add default via fd60::1'"
-        ),
-    );
-    let own = world.serve(1, 22, "exec socat TCP6-LISTEN:22,fork SYSTEM:'echo welcome'");
-    (world, [container, own])
-}
-
-const PUBLISH: &str =
-    "nft 'flush ruleset; table inet docker { chain c { type nat hook prerouting priority -100;
-    iifname to2 tcp dport 80 dnat ip to 10.60.1.9; iifname to2 tcp dport 80 dnat ip6 to fd60::9; }; }'";
-
-fn answers(world: &World, address: &str) -> bool {
-    world.attempt(3, &format!("socat -u TCP:{address},connect-timeout=2 -")).is_ok_and(|it| it == "welcome\n")
-}
-
-#[test]
-fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
-    let _together = together();
-    let (world, _servers) = publishing("");
-    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
-    world.browses_by_the_exit();
-    for flush in [PUBLISH, PUBLISH, "nft flush table inet neap_daemon"] {
-        world.run(1, flush);
-        for address in ["30.0.1.9:80", "[2b00:1::9]:80"] {
-            world.until(address, || answers(&world, address));
-        }
-    }
-    world.reload(1, &world.read(1, "toml").replace("accept =", "# ")).unwrap();
-    assert!(!world.run(1, "nft list tables").contains("neap"));
-}
-
-#[test]
-fn a_port_that_is_published_from_the_overlays_address_answers_and_a_saved_firewall_loads_without_the_device()
-{
-    let _together = together();
-    let (world, _servers) = publishing("");
-    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
-    world.run(1, &PUBLISH.replace("10.60.1.9", "10.9.0.1:22").replace("fd60::9", "[fd00:9::1]:22"));
-    world.browses_by_the_exit();
-    for address in ["30.0.1.9:80", "[2b00:1::9]:80"] {
-        world.until(address, || {
-            world.neap(1, "reload");
-            answers(&world, address)
-        });
-    }
-    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=1 net.ipv4.conf.to2.rp_filter=1");
-    world.neap(1, "reload");
-    world.until("it answers behind a strict filter", || answers(&world, "30.0.1.9:80"));
-    let saved = world.run(1, "nft list ruleset");
-    assert!(saved.contains("fib daddr"), "{saved}");
-    std::fs::write(world.path(2, "nft"), saved).unwrap();
-    world.run(2, &format!("nft -f {:?}", world.path(2, "nft")));
-}
-
-#[test]
-fn a_published_port_answers_by_the_exit_a_caller_that_came_by_it_and_the_operators_table_stays() {
-    let _together = together();
-    let (world, _servers) = publishing("announce = ['10.60.1.0/24', 'fd60::/64']");
-    world.run(1, &PUBLISH.replace("iifname to2 ", "").replace("docker", "neap"));
-    world.browses_by_the_exit();
-    world.until("the answers are marked", || world.run(1, "nft list ruleset").contains("daddr fd60::1 "));
-    world.run(
-        3,
-        "nft 'table inet d { chain c { type nat hook prerouting priority -100;
-        tcp dport 80 dnat ip to 10.60.1.1; tcp dport 80 dnat ip6 to fd60::1; }; }'",
-    );
-    world.firewall(1, "postrouting", "oifname to2 tcp sport 80 counter");
-    for address in ["30.0.3.9:80,bind=20.0.0.2", "[2b00:3::9]:80,bind=[2a00::1]"] {
-        world.until(address, || {
-            let answer = world.attempt(2, &format!("socat -u TCP:{address},connect-timeout=1 -"));
-            assert_eq!(world.counted(1), [0], "answers took the uplink");
-            answer.is_ok_and(|it| it == "welcome\n")
-        });
-    }
-}
-
-#[test]
-fn a_published_port_answers_after_a_boot_at_which_the_daemon_cannot_start() {
-    let _together = together();
-    let (mut world, _servers) = publishing("");
-    world.browses_by_the_exit();
-    world.signal(1, Signal::SIGTERM);
-    world.reap(1);
-    world.run(1, &format!("ip link delete neap0; {PUBLISH}"));
-    world.run(
-        1,
-        "for v in -4 -6; do ip $v route flush proto 78 table all; ip $v rule flush protocol 78; done",
-    );
-    world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
-    world.run(1, "nft delete table inet neap_daemon; true");
-    world.configure(1, "typo = 1");
-    for address in ["30.0.1.9:80", "[2b00:1::9]:80"] {
-        // The service is started again every second.
-        world.until(address, || {
-            world.try_neap(1, &format!("run --config {:?}", world.path(1, "toml"))).unwrap_err();
-            answers(&world, address)
-        });
-    }
-    assert_eq!(SERVERS.map(|it| world.way(1, it)), ["refused"; 2]);
-}
-
-/// Has the container echo datagrams. Returns the command that publishes that port, too.
-fn echoing(world: &World) -> (Process, String) {
-    let container = world.read(1, "container");
-    let echo = format!("exec nsenter -t {} -n socat UDP6-RECVFROM:80,fork EXEC:cat", container.trim());
-    (world.spawn(1, &echo), PUBLISH.replace("iifname to2 tcp", "udp"))
-}
-
-/// A UDP flow from the Internet to that port.
-fn flow(world: &World, from: &str, to: &str) -> UdpSocket {
-    let socket = world.within(2, || UdpSocket::bind((from, 0)).unwrap());
-    socket.connect((to, 80)).unwrap();
-    socket.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
-    socket
-}
-
-fn is_echoed(flow: &UdpSocket, byte: u8) -> bool {
-    let (_, mut heard) = (flow.send(&[byte]), [0]);
-    flow.recv(&mut heard).is_ok() && heard == [byte]
-}
-
-#[test]
-fn a_connection_that_came_by_the_exit_before_the_answers_were_marked_is_still_answered_by_it() {
-    let _together = together();
-    let (world, _servers) = publishing("announce = ['10.60.1.0/24', 'fd60::/64']");
-    world.browses_by_the_exit();
-    world.run(
-        3,
-        "nft 'table inet d { chain c { type nat hook prerouting priority -100;
-        udp dport 80 dnat ip to 10.60.1.1; udp dport 80 dnat ip6 to fd60::1; }; }'",
-    );
-    let (_echo, publish) = echoing(&world);
-    let flows = [flow(&world, "20.0.0.2", "30.0.3.9"), flow(&world, "2a00::1", "2b00:3::9")];
-    let call = |byte| flows.iter().for_each(|it| world.until("it is answered", || is_echoed(it, byte)));
-    // This flushes the daemon's table. If that is back before the calls, the test passes and shows less.
-    world.run(1, &publish);
-    call(1);
-    world.neap(1, "reload");
-    world.until("the answers are marked", || world.run(1, "nft list ruleset").contains("daddr fd60::1 "));
-    world.firewall(1, "postrouting", "oifname to2 udp sport 80 counter");
-    call(2);
-    assert_eq!(world.counted(1), [0], "answers took the uplink");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the flow has no room for a label")]
-fn a_caller_from_outside_of_an_announced_address_is_answered_if_it_began_before_the_marks() {
-    let _together = together();
-    let (world, _servers) = publishing("announce = ['30.0.1.0/24']");
-    let (_echo, publish) = echoing(&world);
-    world.browses_by_the_exit();
-    // A strict filter would drop the first datagram, and leave no trace of it.
-    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
-    world.pause(1);
-    world.run(1, &publish);
-    let early = flow(&world, "20.0.0.2", "30.0.1.9");
-    assert!(!is_echoed(&early, 1));
-    world.signal(1, Signal::SIGCONT);
-    world.until("a new caller is answered", || is_echoed(&flow(&world, "20.0.0.2", "30.0.1.9"), 2));
-    assert!((0..3).any(|_| is_echoed(&early, 3)), "known issue: the flow has no room for a label");
-}
-
-#[test]
-fn a_published_port_answers_on_a_host_with_many_addresses_that_it_announces() {
-    let _together = together();
-    let (world, _servers) = publishing("announce = ['30.0.1.0/24', '2b00:1::/64']");
-    world.run(
-        1,
-        "for it in $(seq 10 250); do echo address add 2b00:1::$it/64 dev to2 nodad; done | ip -batch -",
-    );
-    world.run(1, PUBLISH);
-    world.browses_by_the_exit();
-    for address in ["30.0.1.9:80,bind=20.0.0.2", "[2b00:1::250]:80,bind=[2a00::1]"] {
-        let call = format!("socat -u TCP:{address},connect-timeout=1 -");
-        world.until(address, || world.attempt(2, &call).is_ok_and(|it| it == "welcome\n"));
-    }
-}
-
-/// The same with a table of the operator's. The port is published to the overlay too, at the LAN's address.
-fn publishing_with_a_table() -> (World, [Process; 2]) {
-    let (world, servers) = publishing("table = 78\nannounce = ['10.60.1.0/24', 'fd60::/64']");
-    world.run(1, "for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
-    world.run(1, &PUBLISH.replace("iifname to2 ", ""));
-    world.browses_by_the_exit();
-    world.until("it answers a caller outside", || answers_a_stranger(&world));
-    (world, servers)
-}
-
-/// The exit's route has a hole for its own address.
-fn answers_a_stranger(world: &World) -> bool {
-    world
-        .attempt(2, "socat -u TCP:30.0.1.9:80,bind=20.0.0.2,connect-timeout=1 -")
-        .is_ok_and(|it| it == "welcome\n")
-}
-
-#[test]
-fn a_published_port_answers_a_caller_in_the_overlay_by_the_overlay_with_a_table_of_the_operators() {
-    let _together = together();
-    let (world, _servers) = publishing_with_a_table();
-    world.firewall(
-        1,
-        "postrouting",
-        "oifname to2 ip daddr 10.9.0.3 counter; oifname to2 ip6 daddr fd00:9::3 counter",
-    );
-    for has_rule in [true, false] {
-        for address in ["10.60.1.1:80", "[fd60::1]:80", "30.0.1.9:80", "[2b00:1::9]:80"] {
-            world.until(address, || {
-                let is_answered = answers(&world, address);
-                assert_eq!(world.counted(1), [0, 0], "answers took the uplink");
-                is_answered
-            });
-        }
-        assert!(answers_a_stranger(&world));
-        if has_rule {
-            world.run(1, "for v in -4 -6; do ip $v rule delete lookup 78; done");
-            world.until("that is seen", || world.neap(1, "status").contains("rule"));
-        }
-    }
-}
-
-/// Gives a client these rules. Returns where a published port's answers then go, to a caller that table 77 has a route to,
-/// to one in the overlay, and to one on the Internet.
-fn ways_of_answers(world: &World, rules: &[&str]) -> Vec<String> {
-    let listing = || world.run(1, "ip rule; ip -6 rule");
-    world.run(1, "for v in -4 -6; do ip $v rule flush table 77; while ip $v rule delete lookup 78 protocol boot; do :; done; done");
-    world.until("the old rules are gone", || !listing().contains("goto"));
-    for rule in rules {
-        world.run(1, &format!("ip rule add {rule} protocol boot && ip -6 rule add {rule} protocol boot"));
-    }
-    // The daemon answers once it has mended its rules.
-    world.neap(1, "reload");
-    let callers = ["20.7.0.1", "10.9.0.3", SERVERS[0], "2a07::1", "fd00:9::3", SERVERS[1]];
-    let way = |caller| world.run(1, &format!("ip route get {caller} mark 79 | grep -o 'dev [^ ]*'"));
-    callers.map(|caller| way(caller)[4..].trim().to_owned()).into()
-}
-
-fn client_with_another_table() -> World {
-    let world = network("table = 78", "30.0.3.9");
-    world.raise_lan(1);
-    world.run(1, "ip route add 20.7.0.0/16 dev lan table 77 && ip route add 2a07::/16 dev lan table 77");
-    world.run(1, "for v in -4 -6; do ip $v rule add lookup 78 protocol boot; done");
-    world.browses_by_the_exit();
-    world
-}
-
-#[test]
-fn a_published_ports_answers_follow_the_hosts_other_rules_behind_the_operators_table() {
-    let _together = together();
-    let world = client_with_another_table();
-    for rules in [
-        ["priority 100 lookup 78", "priority 200 lookup 77"],
-        ["priority 100 lookup 78", "priority 101 lookup 77"],
-        ["priority 100 lookup 78", "priority 100 lookup 77"],
-        ["priority 100 lookup 78", "priority 102 iif lo lookup 77"],
-        ["priority 100 not fwmark 78 lookup 78", "priority 200 lookup 77"],
-    ] {
-        assert_eq!(ways_of_answers(&world, &rules), ["lan", "neap0", "to2"].repeat(2), "{rules:?}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: no priority is free")]
-fn a_published_ports_answers_follow_a_rule_with_a_condition_right_behind_the_operators_table() {
-    let _together = together();
-    let rules = ["priority 100 lookup 78", "priority 101 iif lo lookup 77"];
-    let ways = ways_of_answers(&client_with_another_table(), &rules);
-    assert_eq!(ways, ["neap0"; 6], "the answers no longer all take the overlay");
-    assert_eq!(ways[0], "lan", "known issue: no priority is free");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the exit's guard refuses a published port's answers")]
-fn a_published_port_answers_while_the_exit_in_the_operators_table_is_lost() {
-    let _together = together();
-    let (world, _servers) = publishing_with_a_table();
-    world.run(3, "ip route delete default");
-    world.until_refused(1, &SERVERS[..1]);
-    let nearby = world.run(2, "socat -u TCP:30.0.1.9:80,bind=30.0.1.2,connect-timeout=5 -");
-    assert_eq!(nearby, "welcome\n", "it does not answer a caller on the host's own network either");
-    let way = world.attempt(1, "ip route get 20.0.0.2 mark 79");
-    assert!(way.as_ref().is_err_and(|it| it.contains("No route to host")), "no guard is in the way: {way:?}");
-    assert!(answers_a_stranger(&world), "known issue: the exit's guard refuses a published port's answers");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the answer's first lookup meets the exit's guard")]
-fn a_port_that_is_published_from_the_overlays_address_answers_while_the_exit_is_lost() {
-    let _together = together();
-    let (world, _servers) = publishing("");
-    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
-    world.run(1, &PUBLISH.replace("10.60.1.9", "10.9.0.1:22"));
-    world.browses_by_the_exit();
-    world.until("it answers a caller outside", || answers_a_stranger(&world));
-    world.run(3, "ip route delete default");
-    world.until_refused(1, &SERVERS[..1]);
-    assert_eq!(
-        world.way(1, "20.0.0.2 from 30.0.1.9"),
-        "default",
-        "the host's own ports do not answer either"
-    );
-    assert!(answers_a_stranger(&world), "known issue: the answer's first lookup meets the exit's guard");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the operator's rule takes the host's answers to the exit")]
-fn the_hosts_own_port_answers_from_outside_beside_an_exit_in_the_operators_table() {
-    let _together = together();
-    let world = client_with_another_table();
-    let way = world.connects(Type::STREAM, Some((OUTSIDE[0], 22)), SERVERS[0]);
-    assert_eq!(way, "default", "known issue: the operator's rule takes the host's answers to the exit");
-}
-
-#[test]
-fn a_published_port_answers_behind_a_strict_reverse_path_filter() {
-    let _alone = crate::alone();
-    let (world, _servers) = publishing("");
-    world.browses_by_the_exit();
-    world.run(1, PUBLISH);
-    world.until("it answers over IPv6", || answers(&world, "[2b00:1::9]:80"));
-    world.until("the host's own port answers", || answers(&world, "30.0.1.9:22"));
-    world.wait_briefly("the filter looks at marks", || {
-        world.run(1, "sysctl -n net.ipv4.conf.to2.src_valid_mark") != "0\n"
-    });
-    assert!(answers(&world, "30.0.1.9:80"), "the filter drops callers of a published port");
-
-    // What is translated to an address on the Internet still takes the exit.
-    world.run(1, "nft add rule inet docker c iifname lan ip daddr 10.60.1.1 icmp type echo-request dnat ip to 20.0.0.1");
-    world
-        .attempt(1, &format!("nsenter -t {} -n ping -c1 -W0.3 10.60.1.1", world.read(1, "container").trim()))
-        .unwrap_err();
-    assert_eq!(world.counted(2), [0, 0, 0]);
-
-    world.run(1, "ip rule add fwmark 1 lookup 100");
-    world.until("the operator's marks mean what they did", || {
-        world.run(1, "sysctl -n net.ipv4.conf.to2.src_valid_mark") == "0\n"
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue: the filter cannot be told to look at marks")]
-fn a_published_port_answers_behind_a_strict_filter_beside_a_rule_for_a_mark() {
-    let _together = together();
-    let (world, _servers) = publishing("");
-    world.run(
-        1,
-        &format!("ip rule add fwmark 1 lookup 100; sysctl -qw net.ipv4.conf.all.rp_filter=2; {PUBLISH}"),
-    );
-    world.browses_by_the_exit();
-    world.until("it answers behind a loose filter", || answers(&world, "30.0.1.9:80"));
-    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=1 net.ipv4.conf.to2.rp_filter=1");
-    world.neap(1, "reload");
-    assert!(answers(&world, "30.0.1.9:80"), "known issue: the filter cannot be told to look at marks");
-}
-
-#[test]
-fn a_client_without_an_ipv6_address_refuses_a_socket_that_binds_first() {
-    let _together = together();
-    let world = network("", "30.0.3.9");
-    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
-    world.until_refused(1, &SERVERS[1..]);
-    assert_eq!(world.connects(Type::STREAM, None, SERVERS[1]), "refused");
-    assert_eq!(world.connects(Type::STREAM, Some(("::", 0)), SERVERS[1]), "refused");
-    let socket = world.within(1, || Socket::new(Domain::IPV6, Type::STREAM, None).unwrap());
-    let _ = socket.set_nonblocking(true);
-    let error = socket.connect(&SocketAddr::new(SERVERS[1].parse().unwrap(), u16::MAX).into()).unwrap_err();
-    assert_eq!(error.raw_os_error(), Some(libc::EHOSTUNREACH));
-    assert_eq!(world.connects(Type::STREAM, Some((OUTSIDE[1], 22)), SERVERS[1]), "default");
-}
-
-#[test]
-fn without_an_ipv6_address_in_the_overlay_a_source_rule_passes_no_guard_and_sources_stay_as_they_were() {
-    let _together = together();
-    let mut world = World::pair("", "announce = ['2001:db8:7::/64', 'fd77:7::/64']");
-    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
-    world.add_uplink(1);
-    let settings = |world: &World| world.run(1, "ip addrlabel; ip -6 -brief address show dev lo");
-    let before = settings(&world);
-    let chosen = |world: &World| {
-        world.run(1, "for it in 2a00::1 fd99::1 2002::1 2a01::1 fd01::1 2001:db8:7::7 fd77:7::7; do ip route get $it; done")
-    };
-    world.run(1, "ip route add 2a01::1 dev to2 && ip route add fd01::1 dev to2");
-    let sources = chosen(&world);
-    world.run(
-        1,
-        "ip route add default via 2001:db8::2 table 101 && ip -6 rule add from 2001:db8::1 lookup 101",
-    );
-    world.until("the rule is seen", || settings(&world).contains("/128 ::1/128"));
-    assert_eq!(chosen(&world), sources);
-    assert_eq!(world.run(1, "ip -6 route show dev lo proto kernel"), "");
-    world.crash(1);
-    for address in ["2001:db8:7::7", "fd77:7::7"] {
-        world.until("it is refused", || world.connects(Type::DGRAM, None, address) == "refused");
-    }
-    world.run(1, "ip -6 rule flush table 101");
-    world.start(1);
-    world.until("nothing is left", || settings(&world) == before);
-}
-
-fn host_with_a_decoy() -> World {
-    let world = World::pair("", "announce = ['2001:db8:7::/64']");
-    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
-    world.add_uplink(1);
-    world.run(
-        1,
-        "ip route add default via 2001:db8::2 table 101 && ip -6 rule add from 2001:db8::1 lookup 101",
-    );
-    world.run(1, "ip route add unreachable 2001:db8:8::/64");
-    world.until("the decoy is there", || world.run(1, "ip address show dev lo").contains("2001:10::78"));
-    world
-}
-
-#[test]
-fn the_decoy_does_not_replace_a_deprecated_address_and_still_keeps_it_from_passing_a_guard() {
-    let _together = together();
-    let world = host_with_a_decoy();
-    for lifetime in ["0", "forever", "0"] {
-        world.run(1, &format!("ip address change 2001:db8::1/64 dev uplink nodad preferred_lft {lifetime}"));
-        world.until("the host's own address is the source, but past no guard", || {
-            world.run(1, "ip route get 2a00::1").contains("src 2001:db8::1")
-                && world.connects(Type::DGRAM, None, "2001:db8:8::7") == "refused"
-        });
-        assert_eq!(world.run(1, "ip -6 route show dev lo proto kernel"), "");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: only a running daemon deprecates the decoy")]
-fn the_decoy_does_not_replace_an_address_that_is_deprecated_while_no_daemon_runs() {
-    let _together = together();
-    let mut world = host_with_a_decoy();
-    world.crash(1);
-    let has_own_source = || world.run(1, "ip route get 2a00::1").contains("src 2001:db8::1");
-    assert!(has_own_source());
-    world.run(1, "ip address change 2001:db8::1/64 dev uplink nodad preferred_lft 0");
-    assert!(has_own_source(), "known issue: only a running daemon deprecates the decoy");
-}
-
 const ON_LO: [&str; 2] = ["10.53.0.53", "fd53::53"];
 
-fn client_with_addresses_on_lo() -> World {
-    let world = network(&format!("announce = {ON_LO:?}"), "30.0.3.9");
-    world.browses_by_the_exit();
-    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
-    world.run(1, "ip address add 10.53.0.53 dev lo && ip address add fd53::53 dev lo");
-    world
-}
-
 #[test]
-#[should_panic(expected = "known issue: a call from a low port is taken for an answer")]
 fn an_announced_address_on_lo_calls_by_the_exit_from_any_port() {
     let _together = together();
-    let world = client_with_addresses_on_lo();
-    let way = |port| world.connects(Type::STREAM, Some((ON_LO[0], port)), SERVERS[0]);
-    world.until("it has its rules", || world.run(1, "ip rule").contains(ON_LO[0]) && way(0) == "overlay");
-    assert_eq!(way(5000), "overlay", "known issue: a call from a low port is taken for an answer");
-}
-
-#[test]
-fn an_announced_address_on_lo_makes_its_calls_by_the_exit_and_answers_calls_from_outside() {
-    let _together = together();
-    let world = client_with_addresses_on_lo();
-    for (from, server) in ON_LO.into_iter().zip(SERVERS) {
-        for kind in [Type::STREAM, Type::DGRAM] {
-            world.until("it takes the exit", || {
-                world.run(1, "ip rule; ip -6 rule").contains(from)
-                    && world.connects(kind, Some((from, 0)), server) == "overlay"
-            });
+    let mut world = network(&format!("announce = {ON_LO:?}"), "30.0.3.9");
+    world.run(1, "ip address add 10.53.0.53 dev lo && ip address add fd53::53 dev lo");
+    world.browses_by_the_exit();
+    let check = |world: &World, way| {
+        for (from, server) in ON_LO.into_iter().zip(SERVERS) {
+            for kind in [Type::STREAM, Type::DGRAM] {
+                for port in [0, 22, 5000, u16::MAX] {
+                    assert_eq!(
+                        world.connects(kind, Some((from, port)), server),
+                        way,
+                        "{kind:?} {from} {port}"
+                    );
+                }
+            }
+            let bind = |it: &Socket| it.bind(&SocketAddr::new(from.parse().unwrap(), 0).into()).unwrap();
+            assert_eq!(
+                world.sends(Type::RAW, libc::IPPROTO_GRE, SocketAddr::new(server.parse().unwrap(), 0), bind),
+                way
+            );
         }
+    };
+    world.neap(1, "reload");
+    check(&world, "overlay");
+    for (from, server) in ON_LO.into_iter().zip(SERVERS) {
         world.until("it is answered", || {
             world.attempt(1, &format!("ping -c1 -W1 -I {from} {server}")).is_ok()
         });
-        assert_eq!(
-            world.way(1, &format!("{server} from {from} ipproto tcp sport 22 dport 40000")),
-            "default"
-        );
-        let marked = |mark| {
-            world.way(1, &format!("{server} from {from} mark {mark} ipproto tcp sport 40000 dport 80"))
-        };
-        assert_eq!([5, 78].map(marked), ["overlay", "default"]);
     }
+    world.crash(1);
+    world.way_once_dead(1, "fd00:9::3");
+    world.run(1, "nft flush ruleset");
+    check(&world, "refused");
     assert_eq!(world.counted(2), [0, 0, 0]);
 }

@@ -203,7 +203,7 @@ fn the_main_table_stays_first_while_the_rules_are_rewritten() {
         let place = |text: &str| rules.iter().position(|it| it.contains(text)).unwrap();
         assert!(place("main suppress") < place("lookup 6327"), "{rules:#?}");
         assert!(place("from all lookup main suppress") < place("lookup 6328"), "{rules:#?}");
-        assert!(place("from 30.0.1.9") < place("lookup 6328"), "{rules:#?}");
+        assert!(place("from 30.0.1.9") < place("not from all"), "{rules:#?}");
     }
 }
 

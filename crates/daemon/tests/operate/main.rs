@@ -1,6 +1,7 @@
 //! What an operator does to running daemons: asks, reloads, drains, and fits them in with other programs.
 
 mod anycast;
+mod callers;
 mod causes;
 mod changing;
 mod choosing;

@@ -105,17 +105,12 @@ fn udp_from_an_announced_address_stays_in_the_overlay_while_a_peer_is_called_out
     world.raise_lan(1);
     world.crash_and_start(1);
     let way = |from| world.way(1, &format!("fd70::3 from {from} ipproto udp sport 5353 dport 5353"));
-    world.until("the calls have their rules", || way("2b00::1") == "default");
+    world.until("the calls have their rules", || world.way(1, "fd70::3 ipproto udp mark 78") == "default");
     world.until("the office is in use", || way("fd00:9::1") == "overlay");
-    assert_eq!(way("fd60:0:1::1"), "overlay");
+    assert_eq!([way("fd60:0:1::1"), way("2b00::1")], ["overlay"; 2]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the filter's lookup finds the overlay")]
 fn an_ipv6_reverse_path_filter_passes_a_moved_peers_answers_to_an_announced_address() {
-    let _together = together();
-    let world = moved_name("announce = ['2b00::/64']", "::ffff:30.0.9.9", "fd70::3");
-    world.until("the calls pass the overlay by", || world.way(1, "fd70::3 ipproto udp mark 78") == "default");
-    let way = world.way(1, "fd70::3 from 2b00::1 ipproto udp");
-    assert_eq!(way, "default", "known issue: the filter's lookup finds the overlay");
+    is_found_at("announce = ['2b00::/64']", "fd70::3");
 }

@@ -24,27 +24,26 @@ fn postrm(world: &World, programs: &[&str], arguments: &str) -> String {
 #[test]
 fn a_purge_leaves_nothing_or_says_that_it_lacks_iproute2() {
     let _together = together();
-    let labels = World::new(1, &[]).run(1, "ip addrlabel");
-    // A host without an IPv6 address in the overlay has other labels, and a decoy.
-    for (removed, address) in [("", "fd00:9::1"), (", 'fd00:9::1'", "2001:10::78")] {
-        let mut world = network("", "30.0.3.9");
-        world.run(1, "nft 'table ip t { chain c { type filter hook output priority 0; ct state new; }; }'");
-        world.reload(1, &world.read(1, "toml").replace(removed, "")).unwrap();
-        let traces =
-            ["neap0", "proto 78", "label 632", address, "table inet neap_daemon", "src_valid_mark = 78"];
-        let left = |world: &World| {
-            let listing =
-                "for v in -4 -6; do ip $v route show table all; ip $v rule; done; ip address; ip addrlabel
-                nft list tables; sysctl net.ipv4.conf";
-            let host = world.run(1, listing);
-            traces.into_iter().filter(|it| host.contains(it)).collect::<Vec<_>>()
-        };
-        world.until("the daemon has made everything", || left(&world) == traces);
+    let mut world = network("", "30.0.3.9");
+    world.run(1, "nft 'table ip t { chain c { type filter hook output priority 0; ct state new; }; }'");
+    let left = |world: &World, traces: &[&'static str]| {
+        let listing = "for v in -4 -6; do ip $v route show table all; ip $v rule; done; ip address
+            nft list tables; sysctl net.ipv4.conf";
+        let host = world.run(1, listing);
+        traces.iter().copied().filter(|it| host.contains(it)).collect::<Vec<_>>()
+    };
+    let settings = world.run(1, "sysctl net.ipv4.conf.to2.rp_filter");
+    // Beside a rule for a mark, the daemon changes another setting.
+    for (rule, setting) in [("lookup 5", "src_valid_mark = 78"), ("fwmark 1 lookup 5", "rp_filter = 7")] {
+        let traces = ["neap0", "neap-sink", "proto 78", "table inet neap_daemon", setting];
+        world.run(1, &format!("ip rule add {rule}"));
+        world.until("the daemon has made everything", || left(&world, &traces) == traces);
         world.crash(1);
         assert!(postrm(&world, &["sed", "grep"], "purge").contains("iproute2 is gone"));
         assert_eq!(postrm(&world, &["sed", "grep", "ip", "nft"], "purge"), "");
-        assert_eq!(left(&world), [""; 0]);
-        assert_eq!(world.run(1, "ip addrlabel"), labels);
+        assert_eq!(left(&world, &traces), [""; 0]);
+        assert_eq!(world.run(1, "sysctl net.ipv4.conf.to2.rp_filter"), settings);
+        world.start(1);
     }
 }
 
@@ -66,4 +65,26 @@ fn going_back_to_a_release_without_the_seal_takes_it_away_and_leaves_the_guard_r
     assert_eq!((postrm(&world, &programs, "upgrade 0.4.1").as_str(), is_sealed()), ("", true));
     assert_eq!((postrm(&world, &programs, "upgrade 0.3.0").as_str(), is_sealed()), ("", false));
     assert_eq!(world.way_once_dead(1, "10.9.0.2"), "refused");
+}
+
+/// That release takes a masked mark for a whole one, and so cannot delete its rule.
+#[test]
+fn going_back_leaves_only_rules_that_the_last_release_can_delete_and_they_still_guard() {
+    let _together = together();
+    for lines in ["", "table = 78"] {
+        let mut world = network(lines, "30.0.3.9");
+        world.run(1, "for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
+        world.browses_by_the_exit();
+        world.neap(1, "reload");
+        world.crash(1);
+        world.way_once_dead(1, "fd00:9::3");
+        assert_eq!(postrm(&world, &["sed", "grep", "ip", "nft", "dpkg"], "upgrade 0.3.0"), "");
+        let left = world.run(1, "ip rule; ip -6 rule; ip link");
+        for unknown in ["/0xf", "unreachable", "21000", "neap-sink"] {
+            assert!(!left.contains(unknown), "{left}");
+        }
+        assert_eq!(left.matches("not from all fwmark 0x4e lookup").count(), 2, "{left}");
+        world.run(1, "! ping -c1 -W0.2 20.0.0.1 && ! ping -c1 -W0.2 2a00::1");
+        assert_eq!(world.counted(2), [0, 0, 0]);
+    }
 }

@@ -57,7 +57,8 @@ fn a_restart_keeps_what_an_exits_client_has_for_its_own_addresses_and_networks()
             .unwrap();
         world.until("the holes or rules are there", || {
             let all = world.run(1, "ip rule; ip route show table 78; true");
-            all.contains("throw 10.70.0.0/24") || all.contains("sport 32768")
+            all.contains("throw 10.70.0.0/24")
+                || world.run(1, "nft list ruleset").contains("ct label") && table.is_empty()
         });
         world.assert_a_restart_deletes_nothing(1);
     }

@@ -230,7 +230,11 @@ impl World {
     /// What the host does with a packet of its own for the address.
     pub fn way(&self, node: usize, address: &str) -> &'static str {
         let route = self.attempt(node, &format!("ip route get {address}"));
-        route.map_or("refused", |route| if route.contains("neap0") { "overlay" } else { "default" })
+        match route {
+            Ok(route) if route.contains("neap0") => "overlay",
+            Ok(route) if !route.contains("neap-sink") => "default",
+            _ => "refused",
+        }
     }
 
     /// The same, once the kernel has seen that the daemon is dead. Other tests' devices can delay that by seconds.

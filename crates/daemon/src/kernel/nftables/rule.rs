@@ -69,6 +69,16 @@ pub enum Field {
     /// `u32`.
     FibDaddrOif,
     FibDaddrOifName,
+    /// `u32`: the interface that the packet came by if a route leads there to its source, and otherwise 0.
+    ReversePath,
+    /// The same, for a lookup with the packet's mark.
+    MarkedReversePath,
+    /// `u8`: whether IPsec has opened the packet.
+    Ipsec,
+    /// `u8`.
+    TcpFlags,
+    /// 128 bits. It turns connection tracking on.
+    CtLabels,
     /// The mark of the socket that will receive the packet, a `u32`.
     SocketMark,
 }
@@ -87,7 +97,7 @@ macro_rules! numbers_are_values {
         }
     )*};
 }
-numbers_are_values!(u8, u16, u32);
+numbers_are_values!(u8, u16, u32, u128);
 
 impl<const N: usize> Value for [u8; N] {
     fn encoded(self) -> Vec<u8> {
@@ -140,7 +150,7 @@ impl Field {
             other("ct", &[(1, number), (2, key as u32)], direction.map(|it| DefaultNla::new(3, vec![it])))
         };
         let fib = |flags, result| other("fib", &[(1, number), (2, result), (3, flags)], []);
-        let (saddr, daddr, iif) = (1, 2, 8);
+        let (saddr, daddr, mark, iif) = (1, 2, 4, 8);
         let (oif, oif_name, address_type) = (1, 2, 3);
         match self {
             Self::Mark => meta(MetaKey::Mark),
@@ -171,6 +181,11 @@ impl Field {
             Self::FibDaddrIifType => fib(daddr | iif, address_type),
             Self::FibDaddrOif => fib(daddr, oif),
             Self::FibDaddrOifName => fib(daddr, oif_name),
+            Self::ReversePath => fib(saddr | iif, oif),
+            Self::MarkedReversePath => fib(saddr | mark | iif, oif),
+            Self::Ipsec => meta(MetaKey::Secpath),
+            Self::TcpFlags => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (13, 1)),
+            Self::CtLabels => tracked(libc::NFT_CT_LABELS, None),
             Self::SocketMark => other("socket", &[(1, 1), (2, number)], []),
         }
     }
@@ -219,6 +234,26 @@ impl Rule {
     /// `field & mask != value`.
     pub fn bits_not(self, field: Field, mask: u32, value: u32) -> Self {
         self.then(field.load(0)).masked(mask, 0).compare(Operator::NotEqual, value)
+    }
+
+    /// The packet's connection has this label.
+    pub fn labelled(self, label: u8) -> Self {
+        self.then(Field::CtLabels.load(0)).masked(1_u128 << label, 0).compare(Operator::NotEqual, 0_u128)
+    }
+
+    /// Gives the packet's connection this label. It does nothing if the connection has no room for labels.
+    pub fn label(self, label: u8) -> Self {
+        let bits = Immediate::Data(DataAttribute::Value((1_u128 << label).encoded()));
+        self.then(Expressions::Immediate(vec![Immediate::DestinationRegister(Register::Reg1), bits]))
+            .then(other("ct", &[(2, libc::NFT_CT_LABELS as u32), (4, libc::NFT_REG_1 as u32)], []))
+    }
+
+    /// Refuses the first packet of a TCP connection with a reset, and lets all others go on to the next rule.
+    pub fn reset_new_tcp(self) -> Self {
+        let (syn, ack) = (0x02_u8, 0x10);
+        let flags = self.is(Field::L4Proto, libc::IPPROTO_TCP as u8).then(Field::TcpFlags.load(0));
+        let first = flags.masked(syn | ack, 0).compare(Operator::Equal, syn);
+        first.then(other("reject", &[(1, libc::NFT_REJECT_TCP_RST as u32)], []))
     }
 
     /// The fields together are a member of the set.
@@ -303,11 +338,11 @@ impl Rule {
         self.then(Expressions::Cmp(vec![Cmp::SourceRegister(Register::Reg1), Cmp::Op(operator), value]))
     }
 
-    fn masked(self, mask: u32, flipped: u32) -> Self {
+    fn masked<T: Value>(self, mask: T, flipped: T) -> Self {
         self.then(Expressions::Bitwise(vec![
             Bitwise::SourceRegister(Register::Reg1),
             Bitwise::DestinationRegister(Register::Reg1),
-            Bitwise::Length(4),
+            Bitwise::Length(size_of::<T>() as u32),
             Bitwise::Mask(DataAttribute::Value(mask.encoded())),
             Bitwise::Xor(DataAttribute::Value(flipped.encoded())),
         ]))

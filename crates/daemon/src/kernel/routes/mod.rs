@@ -284,10 +284,6 @@ impl Routes {
         self.kinds(prefix).any(Kind::is_guard)
     }
 
-    pub fn has_ipv6(&self) -> bool {
-        self.wanted.last_key_value().is_some_and(|(prefix, _)| prefix.addr().is_ipv6())
-    }
-
     pub fn has(&self, prefix: IpNet) -> bool {
         self.wanted.contains_key(&prefix)
     }

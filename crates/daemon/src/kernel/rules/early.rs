@@ -2,19 +2,19 @@
 //!
 //! What another daemon's routes send through this host on a peer's interface must go on by those routes, since the
 //! overlay would drop it for a source that this node does not speak for. The tunnels' own datagrams jump over the
-//! operator's rule while it leads to an exit, as they must reach callers that no hole is for. And a network that this node
-//! has lost tries the main table first, so that no guard hides it if it returns while no daemon runs.
+//! operator's rule while it leads to an exit, as they must reach callers that no hole is for. Answers to callers outside
+//! the overlay jump to a copy of the host's rules that lacks the exit. And a network that this node has lost tries the
+//! main table first, so that no guard hides it if it returns while no daemon runs.
 //!
 //! None of them may look in `table` itself, as the operator's `ip rule delete lookup` takes the first rule that does.
-//! They jump to a rule behind the operator's instead, most of them to [`LATE`].
+//! They jump to a rule behind the operator's instead.
 
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
+use neap_packet::longest_default;
 use netlink_packet_route::AddressFamily;
 
-use super::message::{Found, LATE, Marks, PRIORITY, Rule};
-use super::to_exit::calls;
-use crate::kernel::exit::Exit;
+use super::message::{COPIES, Found, LATE, Marks, PRIORITY, Rule};
 
 /// The place before the operator's first plain rule for `table`.
 pub struct Early<'a> {
@@ -24,26 +24,16 @@ pub struct Early<'a> {
     behind: &'a [Found],
 }
 
-fn is_plain(it: &Found) -> bool {
-    !it.ours && !it.selective
-}
-
-fn late(rule: Rule) -> Rule {
-    Rule { priority: Some(LATE), ..rule }
+/// A rule for all but the tunnels' datagrams counts as plain.
+pub fn is_plain(it: &Found) -> bool {
+    let spares_tunnels = it.rule.is_inverted && it.rule.marks.value == Marks::TUNNELS.value;
+    let rest = Rule { is_inverted: false, marks: Marks::default(), ..it.rule.clone() };
+    !it.ours && !if spares_tunnels { &rest } else { &it.rule }.is_selective()
 }
 
 impl<'a> Early<'a> {
     pub fn find(config: &'a Config, found: &'a [Found]) -> Option<Self> {
-        Self::before(config, found, is_plain)
-    }
-
-    /// A rule for all but the tunnels' datagrams takes a published port's answers as a plain one does.
-    pub fn find_for_answers(config: &'a Config, found: &'a [Found]) -> Option<Self> {
-        Self::before(config, found, |it| is_plain(it) || !it.ours && it.rule.marks == Marks::Others)
-    }
-
-    fn before(config: &'a Config, found: &'a [Found], counts: fn(&Found) -> bool) -> Option<Self> {
-        let is_it = |it: &Found| counts(it) && it.rule.table == config.table && it.priority <= PRIORITY;
+        let is_it = |it: &Found| is_plain(it) && it.rule.table == config.table && it.priority <= PRIORITY;
         let first = found.iter().position(is_it).filter(|_| config.table != MAIN_TABLE)?;
         Some(Self { config, priority: found[first].priority.checked_sub(1)?, behind: &found[first..] })
     }
@@ -52,50 +42,27 @@ impl<'a> Early<'a> {
         Rule { priority: rule.priority.or(Some(self.priority)), ..rule }
     }
 
-    /// The host's rules behind this place that are not for `table`.
-    fn others(&self) -> impl Iterator<Item = &Found> {
-        self.behind.iter().filter(|it| !it.ours && it.rule.table != self.config.table)
+    /// The rules that take what meets these conditions past `table`, to whatever rule comes next.
+    pub fn jumps(&self, conditions: impl Iterator<Item = Rule>) -> impl Iterator<Item = Rule> {
+        let others = self.behind.iter().filter(|it| !it.ours && it.rule.table != self.config.table);
+        let next = others.map(|it| it.priority).find(|&it| it > self.priority + 1);
+        conditions.filter_map(move |rule| Some(Rule { jump: Some(next?), ..rule }))
     }
 
-    /// The priority of the first of them that a jump can reach.
-    fn next(&self) -> Option<u32> {
-        self.others().map(|it| it.priority).find(|&it| it > self.priority + 1)
-    }
-
-    /// The rules that take the tunnels' datagrams past `table`, to whatever rule comes next.
-    pub fn jumps(&self, exit: &Exit, family: AddressFamily) -> Vec<Rule> {
-        let Some(next) = self.next() else { return Vec::new() };
-        let tunnels = [Rule { marks: Marks::Tunnels, ..Rule::default() }];
-        let all = tunnels.into_iter().chain(calls(self.config, exit, family));
-        all.map(|rule| Rule { jump: Some(next), ..rule }).collect()
-    }
-
-    /// The rules that have a published port's answers look in `table` without its exit, and then follow the host's other
-    /// rules. That takes a free priority before those, or else a copy of them. With neither, the answers take the exit.
-    pub fn answers(&self, family: AddressFamily) -> Vec<Rule> {
-        let Some(next) = self.next() else { return Vec::new() };
-        let is_free = |&priority: &u32| {
-            priority < PRIORITY
-                && self.others().all(|it| it.priority > priority)
-                && self.behind.iter().all(|it| it.ours || it.priority != priority)
+    /// The rules that treat what meets these conditions as the host's own rules would, if `table` had no default route.
+    /// A jump can only go forwards, so they end in a copy of those rules.
+    pub fn without_exit(&self, family: AddressFamily, conditions: impl Iterator<Item = Rule>) -> Vec<Rule> {
+        let shifted = |priority: u32| COPIES.saturating_add(priority);
+        let copy = |it: &Found| {
+            let default =
+                (it.rule.table == self.config.table).then(|| longest_default(family == AddressFamily::Inet));
+            let longer_than = it.rule.longer_than.max(default);
+            Rule { jump: it.rule.jump.map(shifted), longer_than, ..it.rule.clone() }.at(shifted(it.priority))
         };
-        let is_bare = |it: &Found| {
-            let Rule { table, to, longer_than, .. } = it.rule;
-            is_plain(it) && table != 0 && to.is_none() && longer_than.is_none()
-        };
-        let (landing, tables) = match Some(next - 1).filter(is_free) {
-            Some(free) => (free, Vec::new()),
-            None if self.others().take_while(|it| it.priority <= PRIORITY).all(is_bare) => {
-                (LATE, self.tables())
-            }
-            None => return Vec::new(),
-        };
-        let lookups = [Rule::specific(self.config.table, family)]
-            .into_iter()
-            .chain(tables.into_iter().map(Rule::lookup));
-        let lookups = lookups.map(|rule| Rule { priority: Some(landing), ..rule });
-        let jump = self.place(Rule { jump: Some(landing), ..Rule::default() });
-        lookups.chain([jump]).map(|rule| Rule { marks: Marks::Answers, ..rule }).collect()
+        let jumps = conditions.map(|rule| Rule { jump: Some(shifted(self.priority + 1)), ..rule });
+        // A tunnel's datagram that no rule has a route for must not run on into the copies.
+        let end = Rule::refuse().only(Marks::TUNNELS).at(COPIES - 1);
+        jumps.chain([end]).chain(self.behind.iter().filter(|it| !it.ours).map(copy)).collect()
     }
 
     /// The host's other tables, in the order in which it looks there.
@@ -137,6 +104,6 @@ impl<'a> Early<'a> {
         let tunnels = self.config.peers.iter().filter_map(|peer| peer.interface());
         let from = |name: &str, rule: &Rule| Rule { from_device: Some(name.to_owned()), ..rule.clone() };
         let passages = tunnels.flat_map(|name| rules.iter().map(move |rule| from(name, rule)));
-        passages.chain(lookups.into_iter().map(late)).collect()
+        passages.chain(lookups.into_iter().map(|rule| rule.at(LATE))).collect()
     }
 }

@@ -1,14 +1,20 @@
 //! Our policy rules. Nearly all stand last before the main table's own, and so only decide what would otherwise take the
 //! default route.
 //!
-//! Some lead what comes out of the overlay to the [`fence`], and some lead to an [`exit`]. The others stand in for an operator's rule that looks
+//! Some lead what comes out of the overlay to the [fence](super::fence), and some lead to an [exit](to_exit). The others stand in for an operator's rule that looks
 //! in `table`, in case it is deleted. That rule itself is never put back, as deleting it is how a host goes back to
 //! another daemon's routes.
 //!
-//! The rest stand [just before that rule](early).
+//! The rest stand [just before that rule](early), or [before an operator's rule for an IPv6 source](sources).
+//!
+//! [`plan`] decides which rules there should be. This file reads the kernel's, and replaces them.
 
 mod early;
 mod message;
+mod plan;
+mod sources;
+#[cfg(test)]
+mod tests;
 mod to_exit;
 
 use std::collections::BTreeSet;
@@ -19,15 +25,16 @@ use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
 use neap_core::{Span, Time};
 use neap_packet::is_default;
-use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use self::early::Early;
-use self::message::{Found, Marks, PRIORITY, Rule, dump, write};
-use super::exit::Exit;
+pub use self::message::Marks;
+use self::message::{Found, PRIORITY, Rule, dump, write};
+pub use self::plan::Intent;
+pub use self::sources::cover;
 use super::mirror::LOCAL_TABLE;
-use super::netlink::{self, Netlink};
+use super::netlink::Netlink;
 use super::route_message::FAMILIES;
-use super::{backing, bypass, fence};
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
 /// A script that deletes rules until none is left must come to an end.
@@ -42,12 +49,10 @@ struct Family {
     consulted: Option<bool>,
     /// How many rules of ours there should be.
     installed: usize,
-    /// A rule, ours or not, looks at the source.
+    /// A rule that is not ours looks at the source.
     by_source: bool,
-    /// A rule that is not ours looks at the mark.
-    by_mark: bool,
-    /// Some calls take the [`bypass`].
-    has_bypass: bool,
+    /// What the rules that are not ours ask of a mark.
+    marks: BTreeSet<Marks>,
 }
 
 /// All our rules of one IP version, and those that are to take their place.
@@ -60,18 +65,9 @@ pub struct Replacement {
 #[derive(Default)]
 pub struct Rules {
     families: [Family; 2],
-    /// The interfaces whose packets first look in a table of [`super::surroundings`], each with that table.
-    pub to_routers: Vec<(String, u32)>,
+    pub intent: Intent,
     /// The tables that packets from a peer's interface try before `table`.
     pub passage_tables: BTreeSet<u32>,
-    /// The routes there that lie around prefixes of the overlay and lead to no peer, the longest first.
-    pub wide: Vec<IpNet>,
-    /// The networks that this node has lost its way to.
-    lost: Vec<IpNet>,
-    /// The host's IPv6 addresses outside the overlay, while some calls take the [`bypass`].
-    outside: Vec<IpAddr>,
-    /// The fence's tables.
-    fenced: BTreeSet<u32>,
     stale: bool,
     next_mend: Time,
     failing: bool,
@@ -91,20 +87,12 @@ impl Rules {
         let is_network = |it: &&IpNet| !is_default(**it) && it.prefix_len() < it.max_prefix_len();
         let networks = suspended.iter().filter(is_network).filter(|_| config.table != MAIN_TABLE);
         let lost: Vec<_> = networks.take(MAX_STAND_INS).copied().collect();
-        std::mem::replace(&mut self.lost, lost) != self.lost
+        std::mem::replace(&mut self.intent.lost, lost) != self.intent.lost
     }
 
     pub fn set_bypassed(&mut self, addresses: &BTreeSet<IpAddr>) {
-        for (family, state) in FAMILIES.into_iter().zip(&mut self.families) {
-            state.has_bypass = addresses.iter().any(|&it| netlink::family(it.into()) == family);
-        }
+        self.intent.bypassed.clone_from(addresses);
         self.invalidate();
-    }
-
-    /// Takes the host's addresses that it does not announce, and so cannot send from in the overlay.
-    pub fn set_outside(&mut self, addresses: impl Iterator<Item = IpAddr>) {
-        let outside: Vec<_> = addresses.filter(IpAddr::is_ipv6).take(MAX_STAND_INS).collect();
-        self.stale |= std::mem::replace(&mut self.outside, outside) != self.outside;
     }
 
     /// The destinations for which the host looks in the configured table, or has done so.
@@ -117,19 +105,14 @@ impl Rules {
         families.flat_map(|(family, all)| family.stand_ins.iter().map(move |to| to.unwrap_or(all))).collect()
     }
 
-    pub fn fenced(&self) -> &BTreeSet<u32> {
-        &self.fenced
-    }
-
-    /// Such a rule needs [`super::labels`].
-    pub fn has_ipv6_source_rule(&self) -> bool {
+    pub fn has_foreign_ipv6_source_rule(&self) -> bool {
         let [_, ipv6] = &self.families;
         ipv6.by_source
     }
 
-    pub fn has_foreign_ipv4_mark_rule(&self) -> bool {
-        let [ipv4, _] = &self.families;
-        ipv4.by_mark
+    /// What other programs' rules ask of a mark, for IPv4 and for IPv6.
+    pub fn foreign_marks(&self) -> [BTreeSet<Marks>; 2] {
+        self.families.each_ref().map(|it| it.marks.clone())
     }
 
     /// Whether a rule looks in the configured table, and none of a family has been lost.
@@ -137,53 +120,31 @@ impl Rules {
         self.families.iter().filter_map(|family| family.consulted).min() == Some(true)
     }
 
-    /// Reads the rules, and finds out what must change. Those for these tables of the fence are among them.
+    /// Reads the rules, and finds out what must change. `guards` are the overlay's prefixes.
     pub fn plan(
         &mut self,
         now: Time,
         netlink: &mut Netlink,
         config: &Config,
-        fenced: BTreeSet<u32>,
-        exit: &Exit,
+        guards: impl Iterator<Item = IpNet>,
     ) -> io::Result<Vec<Replacement>> {
-        (self.stale, self.fenced) = (false, fenced);
+        self.stale = false;
+        let found = [dump(netlink, FAMILIES[0])?, dump(netlink, FAMILIES[1])?];
+        for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
+            state.follow(family, config.table, found);
+        }
+        self.intent.cover = if self.has_foreign_ipv6_source_rule() { cover(guards) } else { Vec::new() };
+        let early = found.iter().filter_map(|found| Early::find(config, found));
+        self.passage_tables = early.flat_map(|it| it.tables()).collect();
         let mut changes = Vec::new();
-        self.passage_tables.clear();
-        for (family, state) in FAMILIES.into_iter().zip(&mut self.families) {
-            let found = dump(netlink, family)?;
-            if config.table != MAIN_TABLE {
-                state.follow(family, config.table, &found);
-            }
-            let answering = Early::find_for_answers(config, &found).filter(|_| exit.serves(family));
-            let mut wanted = answering.map_or_else(Vec::new, |early| early.answers(family));
-            let of_family = |it: &IpNet| netlink::family(*it) == family;
-            let mut bypass =
-                if state.has_bypass { to_bypass(config, family, &self.outside) } else { Vec::new() };
-            if let Some(early) = Early::find(config, &found) {
-                wanted.extend(bypass.drain(..).map(|rule| early.place(rule)));
-                let jumps = if exit.serves(family) { early.jumps(exit, family) } else { Vec::new() };
-                let lost = self.lost.iter().copied().filter(of_family).map(|to| Rule::within(MAIN_TABLE, to));
-                let passages = early.passages(family, self.wide.iter().copied().filter(of_family));
-                wanted.extend(jumps.into_iter().chain(lost).chain(passages).map(|rule| early.place(rule)));
-                self.passage_tables.extend(early.tables());
-            }
-            wanted.sort_by_key(|rule| rule.priority);
-            wanted.extend(bypass);
-            let from = |(name, table)| Rule { from_device: Some(name), ..Rule::lookup(table) };
-            wanted.extend(self.to_routers.iter().cloned().map(from));
-            wanted.extend(self.fenced.get(&fence::DIVERSIONS).copied().map(Rule::lookup));
-            wanted.extend(state.wanted(family, config, &self.fenced, exit));
-            let theirs = || found.iter().filter(|it| !it.ours);
-            state.by_source = theirs().map(|it| &it.rule).chain(&wanted).any(|rule| rule.from.is_some());
-            state.by_mark = theirs().any(|it| it.by_mark);
-            let ours: Vec<_> = found.iter().filter(|it| it.ours).map(|it| &it.rule).collect();
+        for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
+            let wanted = self.intent.rules(family, config, &state.stand_ins, found);
+            let ours: Vec<_> = found.iter().filter(|it| it.ours).map(|it| it.rule.clone()).collect();
             if ours.len() < std::mem::replace(&mut state.installed, wanted.len()) {
                 self.next_mend = now + MEND_EVERY;
             }
-            let early = found.iter().filter(|it| it.ours && it.priority != PRIORITY);
-            let last = found.iter().filter(|it| it.priority == PRIORITY).skip_while(|it| !it.ours);
-            if !early.chain(last).map(|it| it.ours.then_some(&it.rule)).eq(wanted.iter().map(Some)) {
-                changes.push(Replacement { family, ours: ours.into_iter().cloned().collect(), wanted });
+            if !are_in_place(&wanted, found) {
+                changes.push(Replacement { family, ours, wanted });
             }
         }
         Ok(changes)
@@ -208,13 +169,31 @@ impl Rules {
     }
 }
 
+/// Whether our rules are these, and no other program's stands behind those at [`PRIORITY`].
+fn are_in_place(wanted: &[Rule], found: &[Found]) -> bool {
+    let elsewhere = found.iter().filter(|it| it.ours && it.priority != PRIORITY);
+    let last = found.iter().filter(|it| it.priority == PRIORITY).skip_while(|it| !it.ours);
+    let found: Vec<_> = elsewhere.chain(last).collect();
+    found.len() == wanted.len() && found.iter().zip(wanted).all(|(found, wanted)| found.is(wanted))
+}
+
 impl Family {
     fn follow(&mut self, family: AddressFamily, table: u32, found: &[Found]) {
+        let theirs = || found.iter().filter(|it| !it.ours).map(|it| &it.rule);
+        self.by_source = theirs().any(|it| it.from.is_some());
+        self.marks = theirs().map(|it| it.marks).filter(|it| it.mask != 0).collect();
+        if table == MAIN_TABLE {
+            return;
+        }
         let looking = || found.iter().filter(|it| it.rule.table == table);
         let plain = looking()
-            .filter(
-                |it| if it.ours { it.priority == PRIORITY } else { it.priority <= PRIORITY && !it.selective },
-            )
+            .filter(|it| {
+                if it.ours {
+                    it.priority == PRIORITY
+                } else {
+                    it.priority <= PRIORITY && !it.rule.is_selective()
+                }
+            })
             .map(|it| it.rule.to);
         self.stand_ins.extend(plain.take(MAX_STAND_INS - self.stand_ins.len()));
         let consulted = looking().any(|it| !it.ours);
@@ -232,74 +211,6 @@ impl Family {
             self.consulted = Some(consulted);
         }
     }
-
-    fn wanted(
-        &self,
-        family: AddressFamily,
-        config: &Config,
-        fenced: &BTreeSet<u32>,
-        exit: &Exit,
-    ) -> Vec<Rule> {
-        let specific = |table| Rule::specific(table, family);
-        let has_exit = exit.serves(family) && config.table == MAIN_TABLE;
-        let mut rules = if has_exit { to_exit::to_sieves(exit, family) } else { Vec::new() };
-        let backing = fenced.get(&backing::TABLE).copied().map(Rule::lookup);
-        let is_for_all = has_exit || !self.stand_ins.is_empty() || backing.is_some();
-        rules.extend(is_for_all.then(|| specific(MAIN_TABLE)));
-        rules.extend(backing);
-        if fenced.contains(&backing::PEERS) {
-            rules.extend(to_peers(config, family));
-        }
-        if fenced.contains(&fence::TABLE) {
-            let listed = config.announce_table.filter(|&table| table != MAIN_TABLE);
-            let tables = (!is_for_all).then_some(MAIN_TABLE).into_iter().chain(listed).map(specific);
-            let inbound = tables.chain([Rule::lookup(fence::TABLE)]);
-            rules.extend(inbound.map(|rule| Rule { from_device: Some(config.device.clone()), ..rule }));
-        }
-        if exit.serves(family) && self.stand_ins.contains(&None) {
-            rules.extend(to_exit::answers(config, family));
-            rules.extend(to_exit::calls(config, exit, family).map(|rule| Rule { table: MAIN_TABLE, ..rule }));
-        }
-        rules.extend(self.stand_ins.iter().map(|&to| match to {
-            None if exit.serves(family) => Rule { marks: Marks::Others, ..Rule::lookup(config.table) },
-            _ if exit.serves(family) => Rule { to, ..Rule::lookup(config.table) },
-            _ => Rule { to, ..specific(config.table) },
-        }));
-        if has_exit {
-            rules.extend(to_exit::to_exit(exit, family));
-        }
-        rules
-    }
-}
-
-/// A reverse-path filter's lookup for the peer's answer has no mark. For IPv4 it has the ports. The kernel reads those only if a
-/// rule that is not for `lo` asks for a protocol, and it takes no range that has 65535. For IPv6 it is known only by its source.
-fn to_bypass(config: &Config, family: AddressFamily, outside: &[IpAddr]) -> Vec<Rule> {
-    let (port, udp) =
-        (config.encryption.port, Rule { protocol: Some(IpProtocol::Udp), ..Rule::lookup(bypass::TABLE) });
-    let answer = Rule { from_device: Some("lo".into()), ..udp.clone() };
-    let mut rules = vec![Rule { marks: Marks::Tunnels, ..udp }];
-    if family == AddressFamily::Inet6 {
-        rules.extend(outside.iter().map(|&from| Rule { from: Some(from), ..answer.clone() }));
-    } else if port < u16::MAX {
-        rules.push(Rule { source_ports: Some((port, port)), ..answer });
-    }
-    rules
-}
-
-/// These are for the host's own traffic, but for its tunnels' and for a reverse-path filter's lookups for those. Such a
-/// lookup has no mark. It has no protocol or no ports either, or for IPv4 the tunnels' port.
-fn to_peers(config: &Config, family: AddressFamily) -> Vec<Rule> {
-    let own = Rule { from_device: Some("lo".into()), marks: Marks::None, ..Rule::lookup(backing::PEERS) };
-    if family == AddressFamily::Inet6 {
-        return vec![Rule { destination_ports: to_exit::ANY_PORT, ..own }];
-    }
-    let of = |protocol| Rule { protocol: Some(protocol), ..own.clone() };
-    let port = config.encryption.port;
-    let others = [(1, port.saturating_sub(1)), (port.saturating_add(1), u16::MAX - 1)];
-    let others = others.into_iter().filter(|(first, last)| first <= last);
-    let udp = others.map(|ports| Rule { source_ports: Some(ports), ..of(IpProtocol::Udp) });
-    [IpProtocol::Tcp, IpProtocol::Icmp].map(of).into_iter().chain(udp).collect()
 }
 
 /// The tables in which the host may look for what comes out of the overlay.
@@ -311,7 +222,8 @@ pub fn tables(netlink: &mut Netlink, config: &Config) -> io::Result<BTreeSet<u32
             let is_lookup =
                 !it.ours && longer_than.is_none() && to.is_none() && table != 0 && table != LOCAL_TABLE;
             // A rule for one source is how a host sends from one of its own addresses.
-            is_lookup && !it.single_source && from_device.as_ref().is_none_or(|it| *it == config.device)
+            let is_for_one = it.rule.from.is_some_and(|it| it.prefix_len() == it.max_prefix_len());
+            is_lookup && !is_for_one && from_device.as_ref().is_none_or(|it| *it == config.device)
         };
         tables.extend(dump(netlink, family)?.into_iter().filter(applies).map(|it| it.rule.table));
     }

@@ -1,80 +1,136 @@
-//! The rules that lead to the [`exit`]'s table, and those that pass it by.
+//! The rules that lead to an [`exit`], and those that pass it by.
+//!
+//! Marks decide first. The rules for sources need no nftables, and so keep the host reachable without it.
+
+use std::net::IpAddr;
 
 use neap_config::{Config, MAIN_TABLE};
 use neap_packet::is_default;
 use netlink_packet_route::{AddressFamily, IpProtocol};
 
+use super::early::Early;
 use super::message::{Marks, PRIORITY, Rule};
-use crate::kernel::exit::{self, Exit};
+use super::plan::Intent;
+use crate::kernel::{exit, netlink};
 
 /// The kernel takes no range that has 0 or 65535. A lookup without ports is outside this one.
 pub const ANY_PORT: Option<(u16, u16)> = Some((1, u16::MAX - 1));
-/// Linux gives a socket one of these if its program names none.
-const CLIENT_PORTS: Option<(u16, u16)> = Some((32768, 60999));
-const ECHO_REQUEST: Option<(u16, u16)> = Some((8 << 8, 8 << 8));
 
-/// These have a guard in the exit's table win over the main table's wider routes, as one in the main table would.
-pub fn to_sieves(exit: &Exit, family: AddressFamily) -> Vec<Rule> {
-    let mut rules = Vec::new();
-    // Where all wider routes are default routes, the other rules do.
-    for to in exit.sieves(family).filter(|it| !it.supernet().is_some_and(is_default)) {
-        let rule = Rule { to: Some(to), ..Rule::default() };
-        rules.push(Rule::within(MAIN_TABLE, to));
-        rules.push(Rule { table: MAIN_TABLE, marks: Marks::Tunnels, ..rule.clone() });
-        // A lookup in the main table would only add a condition to a later rule, so these go to that table's own.
-        let answer = |from| Rule { from: Some(from), jump: Some(PRIORITY + 1), ..rule.clone() };
-        rules.extend(exit.addresses(family).map(answer));
-        rules.push(Rule { table: exit::TABLE, ..rule });
-    }
-    rules
+/// The rules of one IP version.
+pub struct ToExit<'a> {
+    intent: &'a Intent,
+    config: &'a Config,
+    family: AddressFamily,
 }
 
-/// These decide on what the main table has only a default route for.
-pub fn to_exit(exit: &Exit, family: AddressFamily) -> Vec<Rule> {
-    let mut rules = Vec::new();
-    let outbound = Rule { marks: Marks::None, ..Rule::lookup(exit::TABLE) };
-    // An announced address may be called from outside too, but the calls that it makes are the overlay's.
-    for from in exit.announced(family).map(Some) {
-        rules.push(Rule { from, marks: Marks::Tunnels, jump: Some(PRIORITY + 1), ..Rule::default() });
-        let call = Rule { from, ..Rule::lookup(exit::TABLE) };
-        rules.push(Rule { source_ports: CLIENT_PORTS, ..call.clone() });
-        let ping = Rule { protocol: Some(IpProtocol::Icmp), destination_ports: ECHO_REQUEST, ..call };
-        rules.extend((family == AddressFamily::Inet).then_some(ping));
+fn from(address: IpAddr) -> Rule {
+    Rule { from: Some(address.into()), ..Rule::default() }
+}
+
+fn by_main_table(condition: Rule) -> Rule {
+    Rule { table: MAIN_TABLE, ..condition }
+}
+
+impl<'a> ToExit<'a> {
+    pub fn new(intent: &'a Intent, config: &'a Config, family: AddressFamily) -> Self {
+        Self { intent, config, family }
     }
-    let answers = || exit.addresses(family).map(|it| Rule { from: Some(it), ..Rule::lookup(MAIN_TABLE) });
-    if family == AddressFamily::Inet {
-        rules.extend(answers());
-    } else {
-        // When IPv6 meets a guard it picks a source and tries again, and the labels cannot make that one of ours for
-        // every destination. So only accepted TCP passes the exit by, and what has no ports, as a reverse-path filter's lookup.
-        rules.extend(answers().map(|rule| Rule {
+
+    /// These have a guard in the exit's table win over the main table's wider routes, as one in the main table would.
+    pub fn to_sieves(&self) -> Vec<Rule> {
+        let mut rules = Vec::new();
+        // Where all wider routes are default routes, the other rules do.
+        for to in self.intent.exit.sieves(self.family).filter(|it| !it.supernet().is_some_and(is_default)) {
+            let rule = Rule { to: Some(to), ..Rule::default() };
+            rules.push(Rule::within(MAIN_TABLE, to));
+            rules.push(by_main_table(rule.clone()).only(Marks::DIRECT));
+            // A lookup in the main table would only add a condition to a later rule, so these go to that table's own.
+            let answer = |address| Rule { to: Some(to), jump: Some(PRIORITY + 1), ..from(address) };
+            rules.extend(self.addresses().map(answer));
+            rules.push(Rule { table: exit::TABLE, ..rule });
+        }
+        rules
+    }
+
+    /// These decide on what the main table has only a default route for.
+    pub fn to_own_table(&self) -> Vec<Rule> {
+        let exit = Rule::lookup(exit::TABLE);
+        let mut rules: Vec<_> = self.refusal().chain([exit.clone().only(Marks::INSIDE)]).collect();
+        let announced = self.intent.exit.announced(self.family);
+        rules.extend(self.services().chain(self.tunnels(announced)).map(by_main_table));
+        let outside = || self.addresses().filter(|it| !self.intent.exit.announced.contains(it));
+        let outside = || outside().map(from).map(by_main_table);
+        if self.family == AddressFamily::Inet {
+            rules.extend(outside());
+        } else {
+            // Only TCP with a port passes the exit by, and what has no ports, as a reverse-path filter's lookup.
+            let tcp = |rule| Rule { protocol: Some(IpProtocol::Tcp), source_ports: ANY_PORT, ..rule };
+            rules.extend(outside().map(tcp));
+            let unmarked = exit.clone().only(Marks::NONE);
+            rules.push(Rule { destination_ports: ANY_PORT, ..unmarked.clone() });
+            rules.push(Rule { source_ports: ANY_PORT, ..unmarked });
+            rules.extend(outside().map(|rule| rule.local().only(Marks::NONE)));
+        }
+        rules.push(exit.unless(Marks::DIRECT));
+        rules
+    }
+
+    /// The operator's rule decides on all but the tunnels' datagrams and the answers to callers outside the overlay.
+    pub fn before_operators_rule(&self, early: &Early) -> Vec<Rule> {
+        let marked = |marks| std::iter::once(Rule::default().only(marks));
+        let tunnels = marked(Marks::TUNNELS).chain(self.tunnels(self.intent.exit.addresses(self.family)));
+        let mut rules: Vec<_> = self.refusal().chain(early.jumps(tunnels)).collect();
+        if self.intent.exit.routes().any(|it| netlink::family(it) == self.family) {
+            let services = self.services().map(|it| it.only(Marks::NONE));
+            rules.extend(early.without_exit(self.family, marked(Marks::OUTSIDE).chain(services)));
+        }
+        rules
+    }
+
+    /// These stand in for the operator's rule for all destinations.
+    pub fn to_operators_table(&self) -> Vec<Rule> {
+        let (table, addresses) = (self.config.table, self.intent.exit.addresses(self.family));
+        let mut rules: Vec<_> = self.refusal().chain(self.tunnels(addresses).map(by_main_table)).collect();
+        rules.push(Rule::specific(table, self.family).unless(Marks::TUNNELS));
+        rules.extend(self.services().map(|it| by_main_table(it).only(Marks::NONE)));
+        rules.push(Rule::lookup(table).unless(Marks::DIRECT));
+        rules
+    }
+
+    /// A socket that got its source from the sink's route gets an error, also once the exit is back.
+    fn refusal(&self) -> impl Iterator<Item = Rule> {
+        self.sink_source().map(|it| Rule { from: Some(it.into()), ..Rule::refuse() }).into_iter()
+    }
+
+    fn sink_source(&self) -> Option<IpAddr> {
+        self.intent.sink_sources.iter().copied().find(|&it| netlink::family(it.into()) == self.family)
+    }
+
+    /// The addresses that a rule may pass by. After a guard IPv6 looks again from one of them, unless the sink is before it.
+    fn addresses(&self) -> impl Iterator<Item = IpAddr> {
+        let is_safe = self.family == AddressFamily::Inet || self.sink_source().is_some();
+        self.intent.exit.addresses(self.family).filter(move |_| is_safe)
+    }
+
+    /// The conditions that a listening TCP socket's answers meet. No call can be made from its port.
+    fn services(&self) -> impl Iterator<Item = Rule> {
+        let services =
+            self.intent.services.iter().filter(|it| netlink::family(it.ip().into()) == self.family);
+        services.map(|it| Rule {
             protocol: Some(IpProtocol::Tcp),
-            source_ports: ANY_PORT,
-            ..rule
-        }));
-        rules.push(Rule { destination_ports: ANY_PORT, ..outbound.clone() });
-        rules.push(Rule { source_ports: ANY_PORT, ..outbound });
-        rules.extend(answers().map(|rule| Rule {
-            from_device: Some("lo".into()),
-            marks: Marks::None,
-            ..rule
-        }));
+            source_ports: Some((it.port(), it.port())),
+            ..from(it.ip())
+        })
     }
-    rules.push(Rule { marks: Marks::Others, ..Rule::lookup(exit::TABLE) });
-    rules
-}
 
-/// The conditions that a reverse-path filter's lookup meets for a datagram of a built-in tunnel. That has no mark.
-pub fn calls(config: &Config, exit: &Exit, family: AddressFamily) -> impl Iterator<Item = Rule> {
-    let port = config.encryption.port;
-    // Only the kernel's own filter, which is for IPv4, asks with ports.
-    let applies = config.encryption.key.is_some() && port < u16::MAX && family == AddressFamily::Inet;
-    let rule = Rule { protocol: Some(IpProtocol::Udp), source_ports: Some((port, port)), ..Rule::default() };
-    exit.addresses(family).filter(move |_| applies).map(move |it| Rule { from: Some(it), ..rule.clone() })
-}
-
-/// A published port's answers take the overlay's routes in the operator's table, but not its exit.
-pub fn answers(config: &Config, family: AddressFamily) -> [Rule; 2] {
-    [Rule::specific(config.table, family), Rule::lookup(MAIN_TABLE)]
-        .map(|rule| Rule { marks: Marks::Answers, ..rule })
+    /// The conditions that a reverse-path filter's lookup meets for a datagram of a built-in tunnel. That has no mark.
+    fn tunnels(&self, addresses: impl Iterator<Item = IpAddr>) -> impl Iterator<Item = Rule> {
+        let port = self.config.encryption.port;
+        // Only the kernel's own filter, which is for IPv4, asks with ports.
+        let applies =
+            self.config.encryption.key.is_some() && port < u16::MAX && self.family == AddressFamily::Inet;
+        let udp =
+            move |it| Rule { protocol: Some(IpProtocol::Udp), source_ports: Some((port, port)), ..from(it) };
+        addresses.filter(move |_| applies).map(udp)
+    }
 }
