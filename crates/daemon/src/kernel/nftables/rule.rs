@@ -205,7 +205,7 @@ impl Field {
 /// A packet goes on to the next rule at the first condition that it fails.
 #[derive(Clone, Debug, Default, PartialEq)]
 #[must_use]
-pub struct Rule(pub(in crate::kernel) Vec<Expressions>);
+pub struct Rule(pub(super) Vec<Expressions>);
 
 impl Rule {
     pub fn new() -> Self {

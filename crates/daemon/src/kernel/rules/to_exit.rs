@@ -56,16 +56,15 @@ impl<'a> ToExit<'a> {
     pub fn to_own_table(&self) -> Vec<Rule> {
         let exit = Rule::lookup(exit::TABLE);
         let mut rules: Vec<_> = self.refusal().chain([exit.clone().only(Marks::INSIDE)]).collect();
-        let announced = self.intent.exit.announced(self.family);
-        rules.extend(self.services().chain(self.tunnels(announced)).map(by_main_table));
         let outside = || self.addresses().filter(|it| !self.intent.exit.announced.contains(it));
         let outside = || outside().map(from).map(by_main_table);
-        if self.family == AddressFamily::Inet {
-            rules.extend(outside());
-        } else {
-            // Only TCP with a port passes the exit by, and what has no ports, as a reverse-path filter's lookup.
-            let tcp = |rule| Rule { protocol: Some(IpProtocol::Tcp), source_ports: ANY_PORT, ..rule };
-            rules.extend(outside().map(tcp));
+        // For IPv6 only TCP with a port passes the exit by, and what has no ports, as a reverse-path filter's lookup.
+        let is_ipv6 = self.family == AddressFamily::Inet6;
+        let tcp = |rule| Rule { protocol: Some(IpProtocol::Tcp), source_ports: ANY_PORT, ..rule };
+        rules.extend(outside().map(|rule| if is_ipv6 { tcp(rule) } else { rule }));
+        let announced = self.intent.exit.announced(self.family);
+        rules.extend(self.services().chain(self.tunnels(announced)).map(by_main_table));
+        if is_ipv6 {
             let unmarked = exit.clone().only(Marks::NONE);
             rules.push(Rule { destination_ports: ANY_PORT, ..unmarked.clone() });
             rules.push(Rule { source_ports: ANY_PORT, ..unmarked });
