@@ -35,3 +35,5 @@ The burden of proof has turned round: a lookalike is a bundle only if a marked p
 So a loop can still hide in the first or last 0.3 s of a spell without marks, or behind a rule that strips only the tracers' sizes while no tracer gets through. That is less than the 0.4 s between two tracers.
 
 The test that was expected to fail passes unchanged. The two that have a busy, honest tunnel now give it the marks that a witness would record, and each asserts `NOT SHOWN` without them.
+
+On three real daemons for 30 s, one run each: with 5,113 lookalikes and a cut of 5 s, loop freedom held. With 4,720 and two hosts stripping marks for 5 s, it was not shown, for 16 tracers. Three earlier loads proved nothing, as they made no bundle of a tracer's size.

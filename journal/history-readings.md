@@ -22,7 +22,7 @@ The host's readings follow each other without a break, so one rule finds every t
 A reading is an ordinary entry. A line for each period would be about half the size, but would need its own filter, its own renaming and its own clock shift.
 
 The figures come from the core unsmoothed: every round trip, and every sample's lost data whatever its diagnosis. The smoothed values that the steps read are made to ignore just what is asked about.
-The round trip leaves out both hosts, so the host's longest wait for a read is kept too.
+The round trip leaves out both hosts, so the host's longest wait for a read is kept too. That was first the mean of one read, which showed a stall of 80 ms as 46. A host's drops at first left out the packets that it refused, so an egress that refused a source got an all-clear.
 
 The steps stay. They date a change to the second, tell a queue from a longer path, are documented as JSON events, and are all that an asker of 0.3.0 can show. Such an asker gets a gap where the readings have a trouble.
 
@@ -34,6 +34,7 @@ A trouble began at 10 ms at first. On a shared machine the run without a spike t
 |---|---|---|
 | round trip from 200 to 500 ms for 1.5 s | all-clear | 420.45 ms on the tunnel, 300.23 more than the least; ping saw 502 for the whole path |
 | five stalls of 0.1 s under 30,000 packets a second | no counter | 5,108 lost, and 5,108 counted |
+| a relay of 0.3.0 on the way | | named as a gap, and an asker of 0.3.0 is told that it cannot show a trouble |
 | a day at rest, in virtual time | | under 25 kB |
 
 ## Where a host loses packets
@@ -47,3 +48,4 @@ Merged frames still count as one.
 Each change of route had its nodes looked up on the map, with one search for each neighbour and map. When a site died among 1,000 daemons that took up to 13% of the machine.
 Searching only when someone asks would need the old maps kept, and loses the paths at a restart. No searches at all loses them on small networks too, where they cost nothing.
 So searches have a budget, counted in tunnels. On a map of 14,000 a minute of storm makes 23 searches and none for idle routes; the first two come at once. The look at metrics also takes idle routes 32 at a time.
+The figure of 23 is from a unit test, and the time for each tunnel is an estimate. The share of the machine was not measured again here.
