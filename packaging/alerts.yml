@@ -74,7 +74,7 @@ groups:
         annotations:
           summary: "{{ $labels.peer }} on {{ $labels.instance }} is full"
       - alert: NeapOverloaded
-        expr: rate(neap_dropped_packets_total{reason="overload"}[5m]) > 0
+        expr: rate(neap_dropped_packets_total{reason=~"overload|device"}[5m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
