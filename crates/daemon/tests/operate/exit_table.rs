@@ -245,6 +245,24 @@ fn a_rule_for_a_providers_address_passes_no_guard_by_even_after_a_flush() {
 }
 
 #[test]
+fn nor_does_it_pass_the_guard_of_an_own_addresss_network() {
+    let _together = together();
+    let mut world = World::pair("", "");
+    world.reload(1, &world.read(1, "toml").replace("'fd00:9::1'", "'fd00:9::1', 'fd66::1/48'")).unwrap();
+    world.add_uplink(1);
+    world.run(
+        1,
+        "set -e; ip address add fd66:1::1/64 dev uplink nodad; ip route add default via 2001:db8::2 table 101
+        ip neighbour replace 2001:db8::2 dev uplink lladdr 02:00:00:00:00:01
+        ip -6 rule add from fd66:1::1 lookup 101",
+    );
+    world.neap(1, "reload");
+    world.crash(1);
+    world.run(1, "nft flush ruleset; ip link delete neap0");
+    assert_eq!(world.connects(Type::DGRAM, None, "fd66::77"), "refused");
+}
+
+#[test]
 fn nor_does_it_without_an_ipv6_address_in_the_overlay() {
     let _together = together();
     let world = World::pair("", FAR_NETWORKS);

@@ -46,6 +46,13 @@ pub struct Facts<'a> {
     pub device: u32,
 }
 
+impl Facts<'_> {
+    /// The prefixes that may have a guard.
+    fn guards(&self) -> impl Iterator<Item = IpNet> {
+        self.routes.guards().chain(self.config.addresses.iter().copied())
+    }
+}
+
 /// An interface whose reverse-path filter is, or is to be, not as the operator set it.
 struct Adjustment {
     index: u32,
@@ -63,7 +70,8 @@ pub struct Steering {
     adjustments: Option<Vec<Adjustment>>,
     table: Table,
     next_look: Option<Time>,
-    has_removed_labels: bool,
+    /// How often [`Self::mend`] has run.
+    mends: u8,
     has_failed: bool,
 }
 
@@ -108,7 +116,7 @@ impl Steering {
         let exit = Exit::new(routes, config, interfaces, device, endpoints);
         let has_new_cover = self.rules.has_foreign_ipv6_source_rule()
             && routes.backlog() > 0
-            && rules::cover(routes.guards()) != self.rules.intent.cover;
+            && rules::cover(facts.guards()) != self.rules.intent.cover;
         std::mem::replace(&mut self.rules.intent.exit, exit) != *self.exit() || has_new_cover
     }
 
@@ -122,7 +130,7 @@ impl Steering {
     ) -> io::Result<()> {
         self.follow_tracking();
         self.rules.intent.fenced = fenced;
-        self.rules.plan(now, netlink, facts.config, facts.routes.guards())?;
+        self.rules.plan(now, netlink, facts.config, facts.guards())?;
         self.plan_marks(facts);
         Ok(())
     }
@@ -146,13 +154,17 @@ impl Steering {
         intent.sink_sources = if places.is_empty() { Vec::new() } else { self.sink.sources() };
         let has_ipv6_sink = intent.sink_sources.iter().any(IpAddr::is_ipv6);
         intent.services = services::read(&without_own_rule(&intent.exit, config.table, has_ipv6_sink));
-        let changes = self.rules.plan(now, netlink, config, facts.routes.guards())?;
+        let changes = self.rules.plan(now, netlink, config, facts.guards())?;
         self.rules.apply(netlink, changes)?;
         if places.is_empty() {
             self.sink.remove(netlink)?;
         }
-        if !std::mem::replace(&mut self.has_removed_labels, true) {
-            labels::remove(netlink, facts.device)?;
+        // Thousands of labels take a while to delete, so the first table is written before that.
+        self.mends = self.mends.saturating_add(1);
+        match self.mends {
+            1 => self.rules.invalidate(),
+            2 => labels::remove(netlink, facts.device)?,
+            _ => {}
         }
         self.plan_marks(facts);
         Ok(())
