@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | control | `node` | runs the core, sends control packets and publishes snapshots to forward by |
 //! | forward | `forward` | reads the tunnels and the TUN device, and moves data; under load it has helpers |
-//! | kernel | `kernel` | follows interfaces, reloads the configuration and installs routes |
+//! | kernel | `kernel` | reloads the configuration, and runs `neap_host`, which follows the host and writes its routes |
 //! | state | `state` | saves the state file |
 //! | socket | `server` | serves the control socket, the metrics and systemd |
 //! | stop | `stop` | waits for SIGTERM, and bounds the time that stopping takes |
@@ -31,5 +31,5 @@ mod state;
 mod stop;
 
 pub use keeper::keep;
-pub use kernel::{Netlink, guard, refit_guards};
+pub use kernel::{guard, refit_guards};
 pub use run::run;

@@ -14,6 +14,7 @@ use anyhow::Context;
 use ipnet::IpNet;
 use neap_config::Config;
 use neap_core::NodeId;
+use neap_host::Memory;
 use neap_packet::{Guards, Holding, Owner, SavedAnycast};
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
@@ -41,30 +42,10 @@ pub struct State {
     pub nodes: BTreeMap<String, KnownNode>,
     /// A prefix whose guard is lifted is taken out of `nodes` too. Files of 0d14617 and before do not keep to that.
     pub nodes_follow_guards: bool,
-    /// What the host has itself and another node announces too, which has a guard behind the host's own route.
-    pub backed: BTreeSet<IpNet>,
-    /// The ways by which the seal lets packets for the overlay's prefixes leave the host, for the time after a boot.
-    pub own_ways: OwnWays,
-    /// The node's networks inside other nodes' prefixes, each with the length of the host's route to it, for that time too.
-    pub covered: BTreeMap<IpNet, u8>,
-    /// The destinations for which the host's rules have looked in a `table` of the operator's.
-    pub in_use: BTreeSet<IpNet>,
+    #[serde(flatten)]
+    pub host: Memory,
     /// The node in use for each network that several announce.
     pub chosen: BTreeMap<IpNet, u16>,
-    /// The prefixes inside this node's own networks that the machines there reach by way of this host.
-    pub returning: BTreeSet<IpNet>,
-    /// The best way that the host has had to each network in `announce`.
-    pub ways: BTreeMap<IpNet, Way>,
-    /// Those of them that have been the host's own addresses.
-    pub held: BTreeSet<IpNet>,
-    /// What `announce_table` lists, or has lost without the operator's word.
-    pub listed: BTreeSet<IpNet>,
-    /// Those of them that it has lost, and the digest of the lost ones that were too many to list.
-    pub lost: BTreeSet<IpNet>,
-    pub long_lost: [u8; 32],
-    /// All that this node announces or lists as lost, and what has lately left that on the operator's word.
-    pub own: BTreeSet<IpNet>,
-    pub withdrawn: Vec<IpNet>,
     /// See [`neap_core::Roles::token`]. There is none if the state is not kept.
     pub token: Option<u64>,
     /// Which node has which of the connections that enter here for each anycast address.
@@ -107,33 +88,6 @@ pub struct KnownNode {
     /// When its route went, if it has none. One that may only be restarting is not yet `unreachable` then.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lost_at: Option<u64>,
-}
-
-/// Interfaces are known by their names here, as their indices change at a boot.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct OwnWays {
-    pub routes: BTreeSet<OwnRoute>,
-    /// The interfaces that have a default route.
-    pub uplinks: BTreeSet<String>,
-    /// The interfaces by which anything may leave: peers' tunnels, and those in a VRF.
-    pub exempt: BTreeSet<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct OwnRoute {
-    pub network: IpNet,
-    pub interface: String,
-    pub gateway: Option<IpAddr>,
-}
-
-/// How the host reaches a network, other than by its default route.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Way {
-    /// By the gateway of the widest route around it, or only to single addresses in it.
-    Upstream,
-    Direct,
 }
 
 impl KnownNode {
@@ -365,25 +319,17 @@ mod tests {
             drained_peers: ["wg1".to_owned()].into(),
             guards: vec!["10.1.0.0/24".parse().unwrap()],
             reached: [("lon".into(), ([10, 4, 0, 1].into(), [10, 5, 0, 1].into()))].into(),
-            own_ways: serde_json::from_str(
-                r#"{"routes": [{"network": "10.2.0.0/24", "interface": "lan", "gateway": "10.6.0.1"}], "uplinks": ["eth0"]}"#,
-            )
+            host: serde_json::from_value(serde_json::json!({
+                "own_ways": {"routes": [{"network": "10.2.0.0/24", "interface": "lan", "gateway": "10.6.0.1"}], "uplinks": ["eth0"]},
+                "covered": {"10.2.0.0/24": 8}, "in_use": ["10.0.0.0/8"], "backed": ["10.2.0.0/24"], "returning": ["10.1.0.0/24"],
+                "ways": {"10.2.0.0/24": "direct"}, "held": ["10.2.0.0/24"], "listed": ["10.3.0.0/24"], "lost": ["10.3.0.0/24"],
+                "long_lost": vec![7; 32], "own": ["10.3.0.0/24"], "withdrawn": ["10.4.0.0/24"],
+            }))
             .unwrap(),
-            covered: [("10.2.0.0/24".parse().unwrap(), 8)].into(),
-            in_use: ["10.0.0.0/8".parse().unwrap()].into(),
-            backed: ["10.2.0.0/24".parse().unwrap()].into(),
             outline: "name = 'fra'\nid = 1\n".into(),
             nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
             nodes_follow_guards: true,
             chosen: [("0.0.0.0/0".parse().unwrap(), 7)].into(),
-            returning: ["10.1.0.0/24".parse().unwrap()].into(),
-            ways: [("10.2.0.0/24".parse().unwrap(), Way::Direct)].into(),
-            held: ["10.2.0.0/24".parse().unwrap()].into(),
-            listed: ["10.3.0.0/24".parse().unwrap()].into(),
-            lost: ["10.3.0.0/24".parse().unwrap()].into(),
-            long_lost: [7; 32],
-            own: ["10.3.0.0/24".parse().unwrap()].into(),
-            withdrawn: vec!["10.4.0.0/24".parse().unwrap()],
             token: Some(u64::MAX),
             paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None, spare: true })].into(),
             peers: [("wg1".into(), KnownPeer { identities: vec!["interface wg1".into()], ..KnownPeer::default() })].into(),

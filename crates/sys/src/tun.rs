@@ -7,6 +7,9 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use nix::errno::Errno;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
+/// The most packets that one frame may stand for. The kernel is told, and splits anything longer itself.
+pub const MAX_SEGMENTS: usize = 64;
+
 /// Makes a non-blocking device in the calling thread's namespace and leaves it down, or takes up a persistent one.
 pub fn open(name: &str, offload: bool) -> io::Result<SyncDevice> {
     let tun = DeviceBuilder::new().name(name).offload(offload).inherit_enable_state().build_sync()?;

@@ -20,9 +20,6 @@ pub struct Device {
 }
 
 impl Device {
-    /// The most packets that one frame may stand for. The kernel is told, and splits anything longer itself.
-    pub const MAX_SEGMENTS: usize = 64;
-
     /// Makes the device and leaves it down, or takes up the one that an earlier run left, which may still be open as `kept`.
     /// One of another name stays there.
     pub fn create(name: &str, kept: &mut Option<Self>) -> io::Result<Self> {

@@ -5,50 +5,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, SyncSender};
 
 use ipnet::IpNet;
-use neap_config::Config;
-use neap_core::Record;
-use neap_packet::{Change, Filter};
+use neap_host::{Faults, Host, Intent, Shared};
+use neap_packet::Change;
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::Mutex;
 
-use super::interfaces::Interface;
 use crate::state::Store;
 
 /// What a reload changed, or why nothing did.
 pub type Outcome = Result<Vec<String>, String>;
-
-/// The node's addresses that others serve too, and all its prefixes that others have a claim to.
-pub type Shared = (BTreeSet<IpAddr>, BTreeSet<IpNet>);
-
-/// The host as the kernel last described it.
-#[derive(Clone, PartialEq)]
-pub struct Host {
-    /// The configuration in force.
-    pub config: Arc<Config>,
-    /// What to announce: the configured prefixes, and those found in `announce_table`.
-    pub record: Record,
-    pub interfaces: BTreeMap<String, Interface>,
-    /// The configured filter, with the host's own networks added.
-    pub filter: Filter,
-}
-
-/// What is amiss with the host's routing, for `neap status`.
-#[derive(Clone, Default)]
-pub struct Faults {
-    /// The node's networks that the host has lost its way to.
-    pub suspended: Vec<IpNet>,
-    /// The configured table, if a rule for it is missing.
-    pub unused_table: Option<u32>,
-    /// Why nftables does not have the seal.
-    pub unsealed: Option<String>,
-    pub seal_drops: u64,
-}
 
 /// Wakes the kernel thread, and shows whether it has woken.
 pub(super) struct Wake {
@@ -82,13 +52,8 @@ pub struct Kernel {
     /// The prefixes of the last run, and whether each led into the device. The control thread takes them as it starts.
     pub inherited: Mutex<BTreeMap<IpNet, bool>>,
     pub(super) wake: Wake,
-    pub(super) routes: Mutex<BTreeMap<IpNet, Change>>,
-    /// It is there if it has changed.
-    pub(super) shared: Mutex<Option<Shared>>,
-    /// So are the addresses of [`super::bypass`].
-    pub(super) bypassed: Mutex<Option<BTreeSet<IpAddr>>>,
-    /// See [`Self::forget_lost`].
-    pub(super) forgotten: Mutex<Vec<Option<IpNet>>>,
+    /// What has been asked for since the thread last woke.
+    pub(super) intent: Mutex<Intent>,
     pub faults: Mutex<Faults>,
     pub store: Store,
     pub(super) host: Mutex<Option<Host>>,
@@ -103,19 +68,16 @@ pub struct Kernel {
 }
 
 impl Kernel {
-    pub(super) fn new(store: Store, device: u32, restarted: bool) -> nix::Result<Self> {
+    pub(super) fn new(store: Store, device: u32, inherited: BTreeMap<IpNet, bool>) -> nix::Result<Self> {
         Ok(Self {
             device,
-            restarted,
+            restarted: inherited.values().any(|&was_routed| was_routed),
             wake: Wake {
                 event: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
                 is_called: false.into(),
             },
-            inherited: Mutex::default(),
-            routes: Mutex::default(),
-            shared: Mutex::default(),
-            bypassed: Mutex::default(),
-            forgotten: Mutex::default(),
+            inherited: inherited.into(),
+            intent: Mutex::default(),
             faults: Mutex::default(),
             store,
             host: Mutex::default(),
@@ -137,24 +99,24 @@ impl Kernel {
     }
 
     pub fn change_routes(&self, changes: Vec<(IpNet, Change)>) {
-        self.routes.lock().extend(changes);
+        self.intent.lock().routes.extend(changes);
         let _ = self.wake.write(1);
     }
 
     pub fn set_shared(&self, shared: Shared) {
-        *self.shared.lock() = Some(shared);
+        self.intent.lock().shared = Some(shared);
         let _ = self.wake.write(1);
     }
 
     /// Has calls to these addresses pass the overlay's routes by.
     pub fn set_bypassed(&self, addresses: BTreeSet<IpAddr>) {
-        *self.bypassed.lock() = Some(addresses);
+        self.intent.lock().bypassed = Some(addresses);
         let _ = self.wake.write(1);
     }
 
     /// Withdraws a prefix that `announce_table` has lost, or without one all of them.
     pub fn forget_lost(&self, prefix: Option<IpNet>) {
-        self.forgotten.lock().push(prefix);
+        self.intent.lock().forgotten.push(prefix);
         let _ = self.wake.write(1);
     }
 

@@ -190,7 +190,8 @@ impl Node {
     /// Lifts the guards of a node, or of one prefix, on this host. What this node's own table has lost, it withdraws.
     pub(super) fn forget(&mut self, now: Time, what: &str) -> Answer {
         let prefix = neap_config::prefix(what).ok().map(|it| it.trunc());
-        let (lost, long_lost) = self.kernel.store.with(|state| (state.lost.clone(), state.long_lost));
+        let (lost, long_lost) =
+            self.kernel.store.with(|state| (state.host.lost.clone(), state.host.long_lost));
         let is_me = what == self.config.name || what == self.config.id.to_string();
         let result = match (&self.nodes_called(what)[..], prefix) {
             ([(node, name)], _) => self.forget_node(now, *node, name.as_deref()),

@@ -877,15 +877,55 @@ fn a_gateway_with_only_wider_routes_goes_on_routing_between_its_routers_when_ano
 }
 
 #[test]
-#[should_panic(expected = "known issue: two routers on one interface look alike")]
 fn a_gateway_goes_on_routing_between_two_routers_on_one_interface_when_another_gateway_dies() {
     let _together = together();
-    let mut world = gateway_with_two_routers();
-    world.run(1, "ip route add 10.71.0.0/16 via 192.168.4.8");
+    let mut world = World::new(5, &[(1, 3)]);
+    (3..=5).for_each(|node| world.plug(1, node));
+    world.add_uplink(1);
+    world.run(
+        1,
+        "set -e; ip link add lan up type bridge; sysctl -qw net.ipv4.conf.all.send_redirects=0 net.ipv4.conf.lan.send_redirects=0
+        ip address add 192.168.4.1/24 dev lan; ip address add fd04::1/64 dev lan nodad",
+    );
+    for router in [4, 5] {
+        world.run(
+            1,
+            &format!(
+                "set -e; ip link set to{router} master lan
+                ip route add 10.7{router}.0.0/16 via 192.168.4.{router}; ip route add fd7{router}::/16 via fd04::{router}"
+            ),
+        );
+        world.run(
+            router,
+            &format!(
+                "set -e; sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1; ip address add 10.7{router}.2.7 dev lo
+                ip address add fd7{router}:2::7 dev lo; ip address add 192.168.4.{router}/24 dev to1; ip address add fd04::{router}/64 dev to1 nodad
+                ip route add default via 192.168.4.1; ip route add default via fd04::1"
+            ),
+        );
+    }
+    world.configure(1, "announce = ['10.64.0.0/12', 'fd70::/12']");
+    world.configure(3, "announce = ['10.74.2.0/24', 'fd74:2::/64']");
+    [1, 3].into_iter().for_each(|node| world.start(node));
+    world.converge();
+    world.until("it is routed", || ["10.74.2.7", "fd74:2::7"].map(|it| world.way(1, it)) == ["overlay"; 2]);
     world.crash(3);
-    world.until("its own traffic goes to the router", || world.way(1, "10.70.2.7") == "default");
-    let way = world.way(1, "10.70.2.7 from 10.71.0.7 iif to4");
-    assert_eq!(way, "default", "known issue: two routers on one interface look alike");
+    for (from, there, nowhere) in
+        [("10.75.2.7", "10.74.2.7", "10.74.2.9"), ("fd75:2::7", "fd74:2::7", "fd74:2::9")]
+    {
+        world.until("it is left to the router", || world.way(1, there) == "default");
+        // Only the first user namespace may change a packet's hop limit, and the daemon says so in any other.
+        if !world.run(1, "cat /proc/self/uid_map").contains("4294967295") {
+            return world.until("it says so", || world.read(1, "log").contains("beside a router"));
+        }
+        world.run(1, "{ echo flush ruleset; nft list ruleset; } | nft -f -");
+        world.until("the other router reaches it", || world.answers(5, &format!("-I {from} {there}")));
+        // The first router sends this one back to the gateway, where it must stop.
+        let version = if from.contains(':') { "ip6" } else { "ip" };
+        world.firewall(4, "prerouting", &format!("{version} daddr {nowhere} counter"));
+        assert!(!world.answers(5, &format!("-I {from} {nowhere}")));
+        assert_eq!(world.counted(4), [1]);
+    }
 }
 
 #[test]

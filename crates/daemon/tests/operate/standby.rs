@@ -1,5 +1,7 @@
 //! What a gateway or an anycast node does with its own traffic when it loses what another node has too.
 
+use std::net::UdpSocket;
+
 use nix::sys::signal::Signal;
 
 use crate::leaks::{LAN_HOSTS, gateways};
@@ -250,23 +252,22 @@ fn a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost() {
 fn the_address_of_a_peer_on_a_shared_lan_is_refused_from_the_moment_that_it_is_lost() {
     let _together = together();
     let world = host_with_peers_on_a_shared_lan();
-    let peers = ["10.60.1.7", "fd60:0:1::7"];
+    let (wire, peers) = (Wire::tap(&world, 1), ["10.60.1.7", "fd60:0:1::7"]);
     assert_eq!(peers.map(|it| world.way(1, &format!("{it} ipproto tcp dport 22"))), ["default"; 2]);
     world.pause(1);
     world.run(1, "ip link set lan down");
-    for peer in peers {
-        for traffic in ["tcp dport 22", "udp sport 40000 dport 53", "udp sport 123 dport 123"] {
-            assert_eq!(world.way(1, &format!("{peer} ipproto {traffic}")), "refused", "{peer} {traffic}");
-        }
-        world.attempt(1, &format!("ping -c1 -W0.1 {peer}")).unwrap_err();
-        // The tunnel, from its spare port, and the lookups of nftables' reverse-path filter.
-        for traffic in ["ipproto udp sport 40000 dport 6328 mark 78", "ipproto udp", ""] {
-            assert_eq!(world.way(1, &format!("{peer} {traffic}")), "default", "{peer} {traffic}");
-        }
+    assert_eq!(wire.carries(&world, 1, &[peers[0], peers[1], "20.0.0.1"]), [false, false, true]);
+    // The tunnel's own datagrams pass.
+    let as_the_tunnel = |to: &str| {
+        let socket = world.within(1, || UdpSocket::bind("[::]:0").unwrap());
+        socket2::SockRef::from(&socket).set_mark(78).unwrap();
+        socket.send_to(b"handshake", (to, 9)).unwrap();
+    };
+    assert_eq!(wire.carries_from(&world, &peers, as_the_tunnel), [true; 2]);
+    // So do the lookups of a reverse-path filter for its answers.
+    for traffic in ["ipproto udp sport 6328 dport 6328", "ipproto udp", ""] {
+        assert_eq!(peers.map(|peer| world.way(1, &format!("{peer} {traffic}"))), ["default"; 2], "{traffic}");
     }
-    // That of the kernel's own filter.
-    assert_eq!(world.way(1, "10.60.1.7 ipproto udp sport 6328 dport 6328"), "default");
-    assert_eq!(world.leaked(1), 0);
 }
 
 #[test]
@@ -282,13 +283,23 @@ fn what_a_host_forwards_to_a_peer_on_a_shared_lan_is_refused_from_the_moment_tha
 }
 
 #[test]
-#[should_panic(expected = "known issue: a bound socket meets the guard")]
-fn a_socket_that_is_bound_to_the_uplink_takes_its_default_route_to_a_shared_lan() {
+fn a_socket_that_is_bound_to_the_uplink_sends_nothing_there_for_a_shared_lan() {
     let _together = together();
     let world = gateways(3, LAN);
+    let wire = Wire::tap(&world, 2);
     world.until("the guard stands", || world.run(2, "ip route").contains("2000000002"));
-    let route = world.run(2, "ip route get 10.60.1.9 oif uplink");
-    assert!(route.contains("via 192.0.2.2"), "known issue: a bound socket meets the guard: {route}");
+    // After a failed lookup IPv4 takes the address to be on that link, and some gateways answer for any address.
+    world.run(2, "ip neighbour add 10.60.1.9 dev uplink lladdr $(ip neighbour show 192.0.2.2 dev uplink | cut -d' ' -f3)");
+    world.neap(2, "reload");
+    let bound = |to: &str| {
+        let socket = world.within(2, || UdpSocket::bind("[::]:0").unwrap());
+        socket2::SockRef::from(&socket).bind_device(Some(b"uplink")).unwrap();
+        let _ = socket.send_to(b"secret", (to, 9));
+    };
+    assert_eq!(
+        wire.carries_from(&world, &[LAN_HOSTS[0], LAN_HOSTS[1], "20.0.0.1"], bound),
+        [false, false, true]
+    );
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::path::Path;
 
 use anyhow::Result;
-use neap::Netlink;
+use neap_host::Netlink;
 use neap_sandbox::sysctl;
 use neap_scenario::NodeIx;
 use netlink_packet_route::route::{RouteMessage, RouteProtocol, RouteType};

@@ -7,7 +7,7 @@ use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, ensure};
 use ipnet::IpNet;
-use neap::Netlink;
+use neap_host::Netlink;
 use neap_sandbox::{Namespace, sysctl};
 use neap_scenario::{DirIx, Hop, NodeIx, Scenario};
 use neap_sys::tun;

@@ -1,0 +1,106 @@
+//! What goes down to the host, and what comes back up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddrV6};
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use neap_config::Config;
+use neap_core::Record;
+use neap_packet::{Change, Filter};
+
+use crate::interfaces::Interface;
+use crate::memory::Memory;
+
+/// The node's addresses that others serve too, and all its prefixes that others have a claim to.
+pub type Shared = (BTreeSet<IpAddr>, BTreeSet<IpNet>);
+
+/// What the daemon has come to want of its host since the last intent. The default changes nothing.
+#[derive(Default)]
+pub struct Intent {
+    pub routes: BTreeMap<IpNet, Change>,
+    pub shared: Option<Shared>,
+    /// The addresses at which peers must be called by the host's own routes, though the overlay has a route there.
+    pub bypassed: Option<BTreeSet<IpAddr>>,
+    /// The prefixes that `announce_table` has lost and that the operator gives up. `None` stands for all of them.
+    pub forgotten: Vec<Option<IpNet>>,
+    /// Other nodes' prefixes that seem not to be in this node's networks. With an address, that machine in one of those
+    /// networks has sent a packet for the prefix here. Without, the prefix is a lost node's own address.
+    pub returning: BTreeSet<(IpNet, Option<IpAddr>)>,
+    pub peers: Option<Peers>,
+    /// Everything must be in the kernel when the call returns. Otherwise a large change is spread over several calls.
+    pub settle: bool,
+}
+
+/// Where the tunnels lead.
+#[derive(Clone, Default)]
+pub struct Peers {
+    /// The addresses of encrypted peers.
+    pub endpoints: BTreeSet<IpAddr>,
+    /// Each address beyond a router at which a tunnel has worked, with the host's own address at that time.
+    pub reached: Vec<(IpAddr, IpAddr)>,
+    /// The neighbours on `interface` peers.
+    pub far_ends: Vec<SocketAddrV6>,
+}
+
+/// What an earlier run saved.
+#[derive(Default)]
+pub struct Inheritance {
+    pub memory: Memory,
+    /// The overlay's prefixes.
+    pub guards: Vec<IpNet>,
+    /// What other nodes announced. It may be some seconds newer than `guards`, and includes what this node shares with them.
+    pub claimed: Vec<IpNet>,
+    /// The node's addresses that another node had too.
+    pub shared_addresses: BTreeSet<IpAddr>,
+    pub peers: Peers,
+    /// See [`neap_core::Roles::token`].
+    pub token: Option<u64>,
+}
+
+/// Why the host is to be guarded without a daemon.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Occasion {
+    /// It has just booted, or its firewall has been flushed.
+    Boot,
+    /// A daemon cannot start. If there are guards from the boot, they are fitted to the addresses that the host has got
+    /// since. Otherwise an exit's guard would refuse the host's answers to SSH, and those of its published ports.
+    FailedStart,
+}
+
+/// What has come of an intent, and what else the host has shown since the last one. A `None` has not changed.
+#[derive(Default)]
+pub struct Facts {
+    /// The kernel refuses whatever this announces and has no way to, so it is safe to announce.
+    pub host: Option<Host>,
+    /// Prefixes whose routes have been looked at, and whether each now leads into the TUN device.
+    pub routed: Vec<(IpNet, bool)>,
+    pub faults: Faults,
+    /// What to save for [`Inheritance::memory`] and [`Inheritance::guards`].
+    pub memory: Option<Memory>,
+    pub guards: Option<Vec<IpNet>>,
+}
+
+/// The host as the kernel last described it.
+#[derive(Clone, PartialEq)]
+pub struct Host {
+    /// The configuration in force.
+    pub config: Arc<Config>,
+    /// What to announce: the configured prefixes, and those found in `announce_table`.
+    pub record: Record,
+    pub interfaces: BTreeMap<String, Interface>,
+    /// The configured filter, with the host's own networks added.
+    pub filter: Filter,
+}
+
+/// What is amiss with the host's routing, for `neap status`.
+#[derive(Clone, Default)]
+pub struct Faults {
+    /// The node's networks that the host has lost its way to.
+    pub suspended: Vec<IpNet>,
+    /// The configured table, if a rule for it is missing.
+    pub unused_table: Option<u32>,
+    /// Why nftables does not have the seal.
+    pub unsealed: Option<String>,
+    pub seal_drops: u64,
+}

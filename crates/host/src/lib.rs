@@ -1,0 +1,48 @@
+//! All that the daemon does to its host, and all that it knows of it.
+//!
+//! There is one way in. An [`Intent`] goes down to the [`Reconciler`], which brings the kernel into line with it, and
+//! [`Facts`] come back up. A boot, a take-over from the last daemon and ordinary running differ only in what the
+//! reconciler starts from. Nothing here starts a thread, sleeps for long or touches the state file.
+//!
+//! | layer | modules |
+//! |---|---|
+//! | the order of writes | `reconciler` |
+//! | what the kernel is given | `routes`, `fence`, `backing`, `seal`, `hairpin`, `steering`, `rules`, `exit`, `bypass`, `device`, `neighbours` |
+//! | what the host has of its own | `interfaces`, `mirror`, `on_link`, `subnets`, `ways`, `surroundings`, `overlaps` |
+//! | talking to the kernel | `netlink`, `route_message`, `nftables`, `settings`, `lookup` |
+
+mod backing;
+mod bypass;
+mod device;
+mod exit;
+mod fence;
+mod hairpin;
+mod intent;
+mod interfaces;
+mod lookup;
+mod memory;
+mod mirror;
+mod neighbours;
+mod netlink;
+mod nftables;
+mod on_link;
+mod overlaps;
+mod prefix;
+mod reconciler;
+mod route_message;
+mod routes;
+mod rules;
+mod seal;
+mod settings;
+mod steering;
+mod subnets;
+mod surroundings;
+mod tables;
+mod ways;
+
+pub use intent::{Facts, Faults, Host, Inheritance, Intent, Occasion, Peers, Shared};
+pub use interfaces::{Interface, rename_former_device};
+pub use lookup::diversion;
+pub use memory::Memory;
+pub use netlink::Netlink;
+pub use reconciler::Reconciler;

@@ -1,0 +1,19 @@
+//! The daemon's nftables table, `inet neap_daemon`.
+//!
+//! Its users describe it as a value, a [`Table`]. [`Writer`] makes the kernel's table equal to that value in one
+//! transaction, and does so again whenever another program has changed, flushed or replaced it.
+//!
+//! Operators save their firewall with `nft list ruleset`, so all that is written here must print as text that loads again.
+
+mod firewall;
+mod rule;
+mod set;
+mod table;
+#[cfg(test)]
+mod tests;
+mod writer;
+
+pub use self::rule::{Field, Rule, Version};
+pub use self::set::Set;
+pub use self::table::{Chain, Hook, Table};
+pub use self::writer::Writer;

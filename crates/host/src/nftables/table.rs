@@ -1,0 +1,188 @@
+//! The table as a value, and the requests that turn one such value into another.
+
+use netfilter_core::DefaultNla;
+use netlink_packet_netfilter::nftables::{
+    self as nft, ChainAttribute, ChainMessage, HookNumber, InetHookNumber, NfTablesMessage as Request,
+    RuleAttribute, RuleMessage, SetAttribute, SetElementList, SetElementMessage, SetMessage, TableAttribute,
+    TableFlags, TableMessage,
+};
+
+use super::rule::{Rule, text};
+use super::set::{Element, Set};
+
+/// An operator may well have called a table `neap`.
+pub const NAME: &str = "neap_daemon";
+/// `NFT_OBJECT_COUNTER`.
+pub(super) const COUNTER: u32 = 1;
+/// A list of elements has a length of 16 bits, and the largest element takes 120 bytes.
+const ELEMENTS_PER_REQUEST: usize = 256;
+
+/// Where the kernel calls a chain.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Hook {
+    Prerouting,
+    Forward,
+    /// For what the host itself sends. A packet whose mark has changed is routed again.
+    Route,
+    Postrouting,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Chain {
+    name: String,
+    /// With the priority. A packet that no rule decides on is accepted.
+    hook: Option<(Hook, i32)>,
+    rules: Vec<Rule>,
+}
+
+impl Chain {
+    /// A chain for other chains to jump to.
+    pub fn new(name: &str, rules: impl IntoIterator<Item = Rule>) -> Self {
+        Self { name: name.into(), hook: None, rules: rules.into_iter().collect() }
+    }
+
+    pub fn base(name: &str, hook: Hook, priority: i32, rules: impl IntoIterator<Item = Rule>) -> Self {
+        Self { hook: Some((hook, priority)), ..Self::new(name, rules) }
+    }
+
+    fn creation(&self) -> Request {
+        let mut attributes =
+            vec![ChainAttribute::Table(NAME.into()), ChainAttribute::Name(self.name.clone())];
+        if let Some((hook, priority)) = self.hook {
+            let number = HookNumber::Inet(match hook {
+                Hook::Prerouting => InetHookNumber::PreRouting,
+                Hook::Forward => InetHookNumber::Forward,
+                Hook::Route => InetHookNumber::LocalOut,
+                Hook::Postrouting => InetHookNumber::PostRouting,
+            });
+            attributes.extend([
+                ChainAttribute::Type(if hook == Hook::Route { "route" } else { "filter" }.into()),
+                ChainAttribute::Hook(vec![nft::Hook::Number(number), nft::Hook::Priority(priority as u32)]),
+                ChainAttribute::Policy(libc::NF_ACCEPT as u32),
+            ]);
+        }
+        Request::NewChain(ChainMessage { attributes })
+    }
+
+    fn additions(&self) -> impl Iterator<Item = Request> {
+        self.rules.iter().map(|rule| {
+            let attributes = vec![
+                RuleAttribute::Table(NAME.into()),
+                RuleAttribute::Chain(self.name.clone()),
+                RuleAttribute::Expressions(rule.0.iter().cloned().map(Into::into).collect()),
+            ];
+            Request::NewRule(RuleMessage { attributes })
+        })
+    }
+}
+
+/// A table without chains is left out of the kernel.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Table {
+    pub chains: Vec<Chain>,
+    /// A change too large for one transaction changes these in their order.
+    pub sets: Vec<Set>,
+    pub counters: Vec<String>,
+}
+
+/// The names of what the kernel's table has in it.
+#[derive(Default)]
+pub(super) struct Names {
+    pub chains: Vec<String>,
+    pub sets: Vec<String>,
+}
+
+impl Table {
+    /// The two must not have a name in common.
+    #[must_use]
+    pub fn merged(mut self, other: Self) -> Self {
+        self.chains.extend(other.chains);
+        self.sets.extend(other.sets);
+        self.counters.extend(other.counters);
+        self
+    }
+
+    pub(super) fn names(&self) -> Names {
+        Names {
+            chains: self.chains.iter().map(|it| it.name.clone()).collect(),
+            sets: self.sets.iter().map(|it| it.name.clone()).collect(),
+        }
+    }
+
+    /// The requests that delete the kernel's table, whether it exists or not.
+    pub(super) fn deletion() -> Vec<Request> {
+        let table = || TableMessage { attributes: vec![TableAttribute::Name(NAME.into())] };
+        vec![Request::NewTable(table()), Request::DeleteTable(table())]
+    }
+
+    /// The requests that turn a table with these names into this one. `known` are its sets whose members are known.
+    ///
+    /// Chains that stay are refilled and not replaced, so every packet meets either the old rules or the new.
+    pub(super) fn replacement(&self, present: &Names, known: &[Set]) -> Vec<Request> {
+        let attributes = vec![TableAttribute::Name(NAME.into()), TableAttribute::Flags(TableFlags::empty())];
+        let all_rules = RuleMessage { attributes: vec![RuleAttribute::Table(NAME.into())] };
+        let mut requests =
+            vec![Request::NewTable(TableMessage { attributes }), Request::DeleteRule(all_rules)];
+        let is_kept = |name: &str| {
+            self.sets.iter().any(|it| it.name == name && known.iter().any(|old| old.is_like(it)))
+        };
+        for name in present.sets.iter().filter(|name| !is_kept(name)) {
+            let attributes = vec![SetAttribute::Table(NAME.into()), SetAttribute::Name(name.clone())];
+            requests.push(Request::DeleteSet(SetMessage { attributes }));
+        }
+        for name in present.chains.iter().filter(|&name| self.chains.iter().all(|it| it.name != *name)) {
+            let attributes = vec![ChainAttribute::Table(NAME.into()), ChainAttribute::Name(name.clone())];
+            requests.push(Request::DeleteChain(ChainMessage { attributes }));
+        }
+        let no_count = || DefaultNla::new(4 | netfilter_core::NLA_F_NESTED, Vec::new());
+        requests.extend(
+            self.counters.iter().map(|name| Request::NewObject([counter(name), vec![no_count()]].concat())),
+        );
+        for set in self.sets.iter().filter(|it| !is_kept(&it.name)) {
+            let attributes = [vec![SetAttribute::Table(NAME.into())], set.definition()].concat();
+            requests.push(Request::NewSet(SetMessage { attributes }));
+        }
+        requests.extend(self.chains.iter().map(Chain::creation));
+        requests.extend(self.chains.iter().flat_map(Chain::additions));
+        requests.extend(self.member_changes(known));
+        requests
+    }
+
+    /// The requests that turn `old` into this table.
+    pub(super) fn changes_from(&self, old: &Self) -> Vec<Request> {
+        let has_same_sets = self.sets.len() == old.sets.len()
+            && self.sets.iter().zip(&old.sets).all(|(new, old)| new.is_like(old));
+        if has_same_sets && (&self.chains, &self.counters) == (&old.chains, &old.counters) {
+            self.member_changes(&old.sets)
+        } else {
+            self.replacement(&old.names(), &old.sets)
+        }
+    }
+
+    fn member_changes(&self, known: &[Set]) -> Vec<Request> {
+        let (mut requests, none) = (Vec::new(), Default::default());
+        for set in &self.sets {
+            let old = known.iter().find(|old| old.is_like(set)).map_or(&none, |old| &old.elements);
+            requests
+                .extend(lists(set, old.difference(&set.elements)).into_iter().map(Request::DeleteSetElement));
+            requests.extend(lists(set, set.elements.difference(old)).into_iter().map(Request::NewSetElement));
+        }
+        requests
+    }
+}
+
+/// The attributes that name a counter: its table, its name and its type.
+pub(super) fn counter(name: &str) -> Vec<DefaultNla> {
+    vec![text(1, NAME), text(2, name), DefaultNla::new(3, COUNTER.to_be_bytes().into())]
+}
+
+fn lists<'a>(set: &Set, elements: impl Iterator<Item = &'a Element>) -> Vec<SetElementMessage> {
+    let list = |elements: &[&Element]| SetElementMessage {
+        attributes: vec![
+            SetElementList::Table(NAME.into()),
+            SetElementList::Set(set.name.clone()),
+            SetElementList::Elements(elements.iter().flat_map(|it| set.encode(it)).collect()),
+        ],
+    };
+    Vec::from_iter(elements).chunks(ELEMENTS_PER_REQUEST).map(list).collect()
+}

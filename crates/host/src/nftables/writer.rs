@@ -1,0 +1,107 @@
+//! Keeps the kernel's table as it is wanted, or says why it cannot.
+
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
+
+use neap_core::{Span, Time};
+use neap_sys as sys;
+
+use super::firewall::Firewall;
+use super::table::{NAME, Table};
+
+/// Two programs that undo each other's changes must not take a core for it.
+const REST_PER_REPAIR: u64 = 10;
+const RETRY_AFTER: Span = Span::secs(30);
+
+/// A part of the table, and what to tell the operator if it cannot be written.
+pub type Part<'a> = (&'a Table, &'static str);
+
+/// If the kernel lacks something that one part of the table needs, the others are still written.
+#[derive(Default)]
+pub struct Writer {
+    firewall: Option<Firewall>,
+    /// Each part as it was last wanted, and why it is not in the kernel.
+    parts: Vec<(Table, Option<String>)>,
+    next_repair: Time,
+    next_retry: Time,
+}
+
+impl Writer {
+    /// It is readable when any table has changed.
+    pub fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.firewall.as_ref().map(Firewall::as_fd)
+    }
+
+    pub fn listen(&mut self) {
+        self.firewall.iter_mut().for_each(Firewall::listen);
+    }
+
+    /// When the table must be written again although it is wanted as before.
+    pub fn due(&self) -> Time {
+        match self.firewall.as_ref().map(Firewall::is_current) {
+            Some(true) if self.parts.iter().all(|it| it.1.is_none()) => Time::NEVER,
+            Some(false) => self.next_repair,
+            _ => self.next_retry,
+        }
+    }
+
+    /// Why the part at this position is not in the kernel.
+    pub fn fault(&self, part: usize) -> Option<&str> {
+        self.parts.get(part)?.1.as_deref()
+    }
+
+    pub fn packets(&mut self, counter: &str) -> Option<u64> {
+        self.firewall.as_mut()?.packets(counter).ok()
+    }
+
+    /// Writes the parts if they have changed, or if a repair is due. The most important comes first.
+    pub fn write(&mut self, now: Time, parts: &[Part]) {
+        let is_same = parts.iter().map(|it| it.0).eq(self.parts.iter().map(|it| &it.0));
+        if now < self.due() && (is_same || self.firewall.is_none()) {
+            return;
+        }
+        let (began, is_retry) = (sys::thread_time(), now >= self.next_retry);
+        // A part that has failed is left out until the next retry, so that the others need only one transaction.
+        let known = Vec::from_iter((0..parts.len()).map(|position| self.fault(position).map(str::to_owned)));
+        let mut faults = if is_retry { vec![None; parts.len()] } else { known.clone() };
+        let mut outcome = self.attempt(parts, &faults);
+        if outcome.is_err() && faults != known {
+            (outcome, faults) = (self.attempt(parts, &known), known);
+        }
+        if outcome.is_err() {
+            faults.fill(Some(String::new()));
+            for position in 0..parts.len() {
+                faults[position] = None;
+                faults[position] = self.attempt(parts, &faults).err().map(|error| error.to_string());
+            }
+        }
+        for (position, (&(table, warning), fault)) in parts.iter().zip(&faults).enumerate() {
+            match (self.fault(position), fault) {
+                (None, Some(why)) if position == 0 || !table.chains.is_empty() => {
+                    tracing::warn!("{warning}: cannot write nftables table {NAME}: {why}")
+                }
+                (Some(_), None) if !table.chains.is_empty() => {
+                    tracing::info!("nftables table {NAME} is written again")
+                }
+                _ => {}
+            }
+        }
+        let is_hopeless = faults.iter().all(Option::is_some);
+        self.parts = parts.iter().map(|it| it.0.clone()).zip(faults).collect();
+        self.next_repair =
+            now + if is_hopeless { RETRY_AFTER } else { (sys::thread_time() - began) * REST_PER_REPAIR };
+        if is_retry {
+            self.next_retry = now + RETRY_AFTER;
+        }
+    }
+
+    /// Writes the parts that have no fault.
+    fn attempt(&mut self, parts: &[Part], faults: &[Option<String>]) -> io::Result<()> {
+        let sound = parts.iter().zip(faults).filter(|it| it.1.is_none());
+        let table = sound.fold(Table::default(), |all, (part, _)| all.merged(part.0.clone()));
+        match &mut self.firewall {
+            Some(firewall) => firewall.write(&table),
+            None => self.firewall.insert(Firewall::open()?).write(&table),
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! What the reconciler starts from: the kernel's present state, and what the last run saved.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use neap_config::Config;
+use neap_core::Time;
+use neap_packet::Filter;
+use neap_sys as sys;
+
+use super::{AUDIT_EVERY, Reconciler, Stale, open_notices};
+use crate::backing::Backing;
+use crate::device::{Device, KNOWN_AFTER};
+use crate::fence::Fence;
+use crate::intent::{Facts, Faults, Host, Inheritance, Occasion};
+use crate::interfaces::{self, Interfaces};
+use crate::memory::Memory;
+use crate::netlink::Netlink;
+use crate::routes::Routes;
+use crate::settings;
+use crate::steering::Steering;
+use crate::subnets::Subnets;
+
+impl Reconciler {
+    /// Sets the TUN device with this index up, and takes over the last run's routes and rules. If that run had another
+    /// device, `empty_former` is called between the move of the routes and its deletion.
+    ///
+    /// Also returns the last run's prefixes, each with whether it led into the device, and the first facts.
+    pub fn take_over(
+        config: Arc<Config>,
+        device: u32,
+        inheritance: Inheritance,
+        empty_former: impl FnOnce(),
+    ) -> anyhow::Result<(Self, BTreeMap<IpNet, bool>, Facts)> {
+        let (mut requests, mut interfaces) = (Netlink::open(0)?, Interfaces::default());
+        settings::apply(&config.device);
+        let mut notices = open_notices()?;
+        let is_whole = interfaces.reload(&mut requests)?;
+        let former = interfaces.addresses(device);
+        interfaces::readdress(&mut requests, device, &former, &config)?;
+        let now = sys::now();
+        let mut it = Self::adopt(now, config, requests, interfaces, Device::new(Some(device)), &inheritance)?;
+        if it.interfaces.has_former_device(device) {
+            it.routes.renew(&mut it.requests)?;
+            empty_former();
+            it.interfaces.delete_former_device(&mut it.requests, device)?;
+        }
+        // Reading the interfaces again would mean more waits for the routing lock.
+        let is_complete = notices.notices(|notice| _ = it.interfaces.apply(notice))? && is_whole;
+        if !is_complete && !it.interfaces.reload(&mut it.requests)? {
+            it.next_look = now;
+        }
+        it.notices = Some(notices);
+        it.routes.recall(now, &inheritance, &it.config.record().prefixes);
+        it.routes.drop_networks_of(&former);
+        let inherited = it.routes.inherited();
+        let facts = it.turn(now, true)?;
+        Ok((it, inherited, facts))
+    }
+
+    /// Refuses the overlay's traffic until a daemon runs, and returns what is amiss. If one has run since the boot, its
+    /// routes stay as they are, and only the nftables table is written. While one is running, nothing is changed.
+    pub fn guard(config: Arc<Config>, inheritance: Inheritance, occasion: Occasion) -> io::Result<Faults> {
+        let (now, mut requests, mut interfaces) = (sys::now(), Netlink::open(0)?, Interfaces::default());
+        interfaces.reload(&mut requests)?;
+        let device = interfaces.by_name().remove(&config.device);
+        let mut it = Self::adopt(now, config, requests, interfaces, Device::new(None), &inheritance)?;
+        let has_guards = it.routes.guards().next().is_some();
+        if device.map_or(it.routes.lead_into_device(), |it| it.running)
+            || occasion == Occasion::FailedStart && (device.is_some() || !has_guards)
+        {
+            return Ok(Faults::default());
+        }
+        it.routes.recall(now, &inheritance, &it.config.record().prefixes);
+        // The host does not have its own addresses yet either.
+        it.backing.inherit(now, it.config.addresses.iter().map(|it| it.addr().into()));
+        let covered = inheritance.memory.covered.clone();
+        it.expected = Memory { covered: BTreeMap::new(), ..inheritance.memory };
+        it.read(now)?;
+        it.decide(now)?;
+        it.write_nftables(now, true)?;
+        // Only the seal keeps these networks off the default route, so only then can the guards around them leave them out.
+        if it.faults.unsealed.is_none() {
+            it.expected.covered = covered;
+        }
+        Ok(if device.is_some() { it.faults } else { it.turn(now, true)?.faults })
+    }
+
+    /// Reads back the routes that an earlier run left in the kernel.
+    fn adopt(
+        now: Time,
+        config: Arc<Config>,
+        mut requests: Netlink,
+        interfaces: Interfaces,
+        mut device: Device,
+        inheritance: &Inheritance,
+    ) -> io::Result<Self> {
+        device.shared.clone_from(&inheritance.shared_addresses);
+        let mut routes = Routes::new(device.index, config.table);
+        routes.set_addresses(&config.addresses, &device.shared);
+        routes.audit(now, &mut requests, true)?;
+        device.add_new(now, routes.passed_over.clone());
+        let (mut fence, mut backing) = (Fence::default(), Backing::default());
+        fence.audit(&mut requests)?;
+        backing.inherit(now, fence.present_backing().chain(inheritance.memory.backed.iter().copied()));
+        Ok(Self {
+            notices: None,
+            next_look: Time::NEVER,
+            next_sweep: now,
+            next_audit: sys::first_time(now, AUDIT_EVERY)?,
+            stale: Stale::ALL,
+            peers: inheritance.peers.clone(),
+            last_endpoints: (inheritance.peers.endpoints.clone(), now + KNOWN_AFTER),
+            on_link: Default::default(),
+            subnets: Subnets::recall(now, &inheritance.memory, inheritance.token),
+            surroundings: Default::default(),
+            neighbours: Default::default(),
+            bypass: Default::default(),
+            steering: Steering::new(routes.guards().next().is_some() || !device.exists()),
+            seal: Default::default(),
+            hairpins: Default::default(),
+            nftables: Default::default(),
+            expected: Default::default(),
+            host: Host {
+                config: config.clone(),
+                record: config.record(),
+                interfaces: BTreeMap::new(),
+                filter: Filter::default(),
+            },
+            memory: inheritance.memory.clone(),
+            faults: Faults::default(),
+            facts: Facts::default(),
+            config,
+            requests,
+            interfaces,
+            device,
+            routes,
+            backing,
+            fence,
+        })
+    }
+}

@@ -1,0 +1,84 @@
+//! How each kind of route is written to the kernel, and known again when it is read back.
+
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_packet::is_default;
+use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, RouteType};
+
+use crate::route_message::{metric, place, route_to};
+use crate::tables;
+
+/// Above what hosts give their own routes, so an equal prefix of theirs wins.
+const DEVICE_METRIC: u32 = 2048;
+const BORROWED_METRIC: u32 = 2304;
+const GUARD_METRIC: u32 = 2_000_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// A guard in the exit's table, which the tunnels' datagrams pass by. It is for a prefix that a peer may be in.
+    Sieve,
+    /// The number says by how many bits the route is longer than the prefix that it is a piece of. It is part of the
+    /// metric, so the next run knows that prefix from the kernel alone.
+    Guard(u8),
+    /// A route into the device for a lost prefix that one around it serves. The next run need not wait for its node.
+    Borrowed(u8),
+    Device(u8),
+}
+
+impl Kind {
+    pub fn is_device(self) -> bool {
+        matches!(self, Self::Device(_) | Self::Borrowed(_))
+    }
+
+    pub fn is_guard(self) -> bool {
+        matches!(self, Self::Guard(_))
+    }
+}
+
+/// The prefix that a route is there for.
+pub fn whole((prefix, kind): (IpNet, Kind)) -> IpNet {
+    let (Kind::Guard(depth) | Kind::Borrowed(depth) | Kind::Device(depth)) = kind else { return prefix };
+    IpNet::new_assert(prefix.addr(), prefix.prefix_len() - depth).trunc()
+}
+
+/// The request to add the route or to delete it. One into the device gets this device and this source.
+pub fn request(
+    table: u32,
+    (prefix, kind): (IpNet, Kind),
+    add: bool,
+    device: u32,
+    source: Option<IpAddr>,
+) -> Message {
+    let mut route = match kind {
+        Kind::Sieve => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC),
+        Kind::Guard(depth) => {
+            route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC - u32::from(depth))
+        }
+        Kind::Borrowed(depth) => {
+            route_to(table, prefix, RouteType::Unicast, BORROWED_METRIC + u32::from(depth))
+        }
+        Kind::Device(depth) => route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC + u32::from(depth)),
+    };
+    if kind.is_device() {
+        route.header.scope = RouteScope::Link;
+        let source = source.map(|it| RouteAttribute::PrefSource(it.into()));
+        // A deletion names neither, so that it also takes the route of an earlier run.
+        route.attributes.extend([RouteAttribute::Oif(device)].into_iter().chain(source).filter(|_| add));
+    }
+    if add { Message::NewRoute(route) } else { Message::DelRoute(route) }
+}
+
+pub fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {
+    let (table, prefix) = place(route)?;
+    let metric = metric(route)?;
+    let depth = |bits: Option<u32>| u8::try_from(bits?).ok().filter(|&bits| bits <= prefix.prefix_len());
+    let kind = match depth(GUARD_METRIC.checked_sub(metric)) {
+        Some(0) if table == tables::EXIT && !is_default(prefix) => Kind::Sieve,
+        Some(depth) => Kind::Guard(depth),
+        None if metric >= BORROWED_METRIC => Kind::Borrowed(depth(Some(metric - BORROWED_METRIC))?),
+        None => Kind::Device(depth(metric.checked_sub(DEVICE_METRIC))?),
+    };
+    Some((table, (prefix, kind)))
+}

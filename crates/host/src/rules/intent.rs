@@ -1,0 +1,29 @@
+//! What the node needs of its rules.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+
+use ipnet::IpNet;
+
+use crate::exit::Exit;
+
+#[derive(Default)]
+pub struct Intent {
+    pub exit: Exit,
+    /// The sources that the kernel picks for what goes to the sink. An IP version that has no sink has none.
+    pub sink_sources: Vec<IpAddr>,
+    /// The listening TCP sockets whose answers must pass the exit by even without a mark.
+    pub services: Vec<SocketAddr>,
+    /// The interfaces whose packets first look in a table of [`crate::surroundings`], each with that table.
+    pub to_routers: Vec<(String, u32)>,
+    /// The host's routes that lie around prefixes of the overlay and lead to no peer, the longest first.
+    pub wide: Vec<IpNet>,
+    /// The fence's tables.
+    pub fenced: BTreeSet<u32>,
+    /// The peers' addresses whose calls take the [bypass](crate::bypass).
+    pub bypassed: BTreeSet<IpAddr>,
+    /// The networks that this node has lost its way to.
+    pub lost: Vec<IpNet>,
+    /// See [`super::sources::cover`].
+    pub cover: Vec<IpNet>,
+}

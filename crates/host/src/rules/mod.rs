@@ -1,0 +1,232 @@
+//! Our policy rules. Nearly all stand last before the main table's own, and so only decide what would otherwise take the
+//! default route.
+//!
+//! Some lead what comes out of the overlay to the [fence](super::fence), and some lead to an [exit](to_exit). The others stand in for an operator's rule that looks
+//! in `table`, in case it is deleted. That rule itself is never put back, as deleting it is how a host goes back to
+//! another daemon's routes.
+//!
+//! The rest stand [just before that rule](early), or [before an operator's rule for an IPv6 source](sources).
+//!
+//! [`plan`] decides which rules there should be. This file reads the kernel's, and replaces them.
+
+mod early;
+mod intent;
+mod message;
+mod plan;
+mod sources;
+#[cfg(test)]
+mod tests;
+mod to_exit;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_config::{Config, MAIN_TABLE};
+use neap_core::{Span, Time};
+use neap_packet::is_default;
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+
+use self::early::Early;
+pub use self::intent::Intent;
+pub use self::message::Marks;
+use self::message::{Found, PRIORITY, Rule, dump, write};
+pub use self::sources::cover;
+use super::mirror::LOCAL_TABLE;
+use super::netlink::Netlink;
+use super::route_message::FAMILIES;
+
+pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
+/// A script that deletes rules until none is left must come to an end.
+const MEND_EVERY: Span = Span::millis(200);
+const MAX_STAND_INS: usize = 256;
+
+#[derive(Default)]
+struct Family {
+    /// The destinations of the operator's rules for `table`, present and past. `None` is all.
+    stand_ins: BTreeSet<Option<IpNet>>,
+    /// Whether an operator's rule looks in `table`, once one has.
+    consulted: Option<bool>,
+    /// How many rules of ours there should be.
+    installed: usize,
+    /// A rule that is not ours looks at the source.
+    by_source: bool,
+    /// What the rules that are not ours ask of a mark.
+    marks: BTreeSet<Marks>,
+}
+
+/// All our rules of one IP version, and those that are to take their place.
+pub struct Replacement {
+    family: AddressFamily,
+    ours: Vec<Rule>,
+    wanted: Vec<Rule>,
+}
+
+#[derive(Default)]
+pub struct Rules {
+    families: [Family; 2],
+    pub intent: Intent,
+    /// The tables that packets from a peer's interface try before `table`.
+    pub passage_tables: BTreeSet<u32>,
+    stale: bool,
+    next_mend: Time,
+    failing: bool,
+}
+
+impl Rules {
+    pub fn invalidate(&mut self) {
+        self.stale = true;
+    }
+
+    pub fn due(&self) -> Time {
+        if self.stale { self.next_mend } else { Time::NEVER }
+    }
+
+    /// Says whether that is a change.
+    pub fn set_lost(&mut self, config: &Config, suspended: &[IpNet]) -> bool {
+        let is_network = |it: &&IpNet| !is_default(**it) && it.prefix_len() < it.max_prefix_len();
+        let networks = suspended.iter().filter(is_network).filter(|_| config.table != MAIN_TABLE);
+        let lost: Vec<_> = networks.take(MAX_STAND_INS).copied().collect();
+        std::mem::replace(&mut self.intent.lost, lost) != self.intent.lost
+    }
+
+    pub fn set_bypassed(&mut self, addresses: &BTreeSet<IpAddr>) {
+        self.intent.bypassed.clone_from(addresses);
+        self.invalidate();
+    }
+
+    /// The destinations for which the host looks in the configured table, or has done so.
+    pub fn in_use(&self, config: &Config) -> BTreeSet<IpNet> {
+        let everything = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
+        if config.table == MAIN_TABLE {
+            return everything.into();
+        }
+        let families = self.families.iter().zip(everything);
+        families.flat_map(|(family, all)| family.stand_ins.iter().map(move |to| to.unwrap_or(all))).collect()
+    }
+
+    pub fn has_foreign_ipv6_source_rule(&self) -> bool {
+        let [_, ipv6] = &self.families;
+        ipv6.by_source
+    }
+
+    /// What other programs' rules ask of a mark, for IPv4 and for IPv6.
+    pub fn foreign_marks(&self) -> [BTreeSet<Marks>; 2] {
+        self.families.each_ref().map(|it| it.marks.clone())
+    }
+
+    /// Whether a rule looks in the configured table, and none of a family has been lost.
+    pub fn consult_table(&self) -> bool {
+        self.families.iter().filter_map(|family| family.consulted).min() == Some(true)
+    }
+
+    /// Reads the rules, and finds out what must change. `guards` are the overlay's prefixes.
+    pub fn plan(
+        &mut self,
+        now: Time,
+        netlink: &mut Netlink,
+        config: &Config,
+        guards: impl Iterator<Item = IpNet>,
+    ) -> io::Result<Vec<Replacement>> {
+        self.stale = false;
+        let found = [dump(netlink, FAMILIES[0])?, dump(netlink, FAMILIES[1])?];
+        for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
+            state.follow(family, config.table, found);
+        }
+        self.intent.cover = if self.has_foreign_ipv6_source_rule() { cover(guards) } else { Vec::new() };
+        let early = found.iter().filter_map(|found| Early::find(config, found));
+        self.passage_tables = early.flat_map(|it| it.tables()).collect();
+        let mut changes = Vec::new();
+        for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
+            let wanted = self.intent.rules(family, config, &state.stand_ins, found);
+            let ours: Vec<_> = found.iter().filter(|it| it.ours).map(|it| it.rule.clone()).collect();
+            if ours.len() < std::mem::replace(&mut state.installed, wanted.len()) {
+                self.next_mend = now + MEND_EVERY;
+            }
+            if !are_in_place(&wanted, found) {
+                changes.push(Replacement { family, ours, wanted });
+            }
+        }
+        Ok(changes)
+    }
+
+    pub fn apply(&mut self, netlink: &mut Netlink, changes: Vec<Replacement>) -> io::Result<()> {
+        for Replacement { family, ours, wanted } in changes {
+            // The new ones go behind the old, which then go from the last to the first. So at each moment a packet is
+            // treated as by all the old or all the new. A deletion takes the first rule that has all that it names, so
+            // no rule may stand behind one that only adds a condition to it.
+            let failure =
+                netlink.change_all(wanted.iter().map(|rule| Message::NewRule(write(family, rule))))?;
+            netlink.change_all(ours.iter().rev().map(|rule| Message::DelRule(write(family, rule))))?;
+            let failure = failure.filter(|error| {
+                family == AddressFamily::Inet || error.raw_os_error() != Some(libc::EAFNOSUPPORT)
+            });
+            if let Some(error) = failure.filter(|_| !std::mem::replace(&mut self.failing, true)) {
+                tracing::error!("overlay traffic may take the default route: cannot add a rule: {error}");
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether our rules are these, and no other program's stands behind those at [`PRIORITY`].
+fn are_in_place(wanted: &[Rule], found: &[Found]) -> bool {
+    let elsewhere = found.iter().filter(|it| it.ours && it.priority != PRIORITY);
+    let last = found.iter().filter(|it| it.priority == PRIORITY).skip_while(|it| !it.ours);
+    let found: Vec<_> = elsewhere.chain(last).collect();
+    found.len() == wanted.len() && found.iter().zip(wanted).all(|(found, wanted)| found.is(wanted))
+}
+
+impl Family {
+    fn follow(&mut self, family: AddressFamily, table: u32, found: &[Found]) {
+        let theirs = || found.iter().filter(|it| !it.ours).map(|it| &it.rule);
+        self.by_source = theirs().any(|it| it.from.is_some());
+        self.marks = theirs().map(|it| it.marks).filter(|it| it.mask != 0).collect();
+        if table == MAIN_TABLE {
+            return;
+        }
+        let looking = || found.iter().filter(|it| it.rule.table == table);
+        let plain = looking()
+            .filter(|it| {
+                if it.ours {
+                    it.priority == PRIORITY
+                } else {
+                    it.priority <= PRIORITY && !it.rule.is_selective()
+                }
+            })
+            .map(|it| it.rule.to);
+        self.stand_ins.extend(plain.take(MAX_STAND_INS - self.stand_ins.len()));
+        let consulted = looking().any(|it| !it.ours);
+        if !consulted && self.consulted == Some(true) {
+            let version = if family == AddressFamily::Inet { 4 } else { 6 };
+            let outcome = match self.stand_ins.is_empty() {
+                true => "overlay traffic now follows the host's other routes",
+                false => "overlay traffic now follows the host's other routes, but for its default route",
+            };
+            tracing::warn!(
+                "the rule that looked in table {table} is gone, and {outcome}; `ip -{version} rule add lookup {table}` puts it back"
+            );
+        }
+        if consulted || self.consulted.is_some() || !self.stand_ins.is_empty() {
+            self.consulted = Some(consulted);
+        }
+    }
+}
+
+/// The tables in which the host may look for what comes out of the overlay.
+pub fn tables(netlink: &mut Netlink, config: &Config) -> io::Result<BTreeSet<u32>> {
+    let mut tables = BTreeSet::from([MAIN_TABLE]);
+    for family in FAMILIES {
+        let applies = |it: &Found| {
+            let Rule { table, ref from_device, to, longer_than, .. } = it.rule;
+            let is_lookup =
+                !it.ours && longer_than.is_none() && to.is_none() && table != 0 && table != LOCAL_TABLE;
+            // A rule for one source is how a host sends from one of its own addresses.
+            let is_for_one = it.rule.from.is_some_and(|it| it.prefix_len() == it.max_prefix_len());
+            is_lookup && !is_for_one && from_device.as_ref().is_none_or(|it| *it == config.device)
+        };
+        tables.extend(dump(netlink, family)?.into_iter().filter(applies).map(|it| it.rule.table));
+    }
+    Ok(tables)
+}

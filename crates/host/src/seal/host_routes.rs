@@ -1,0 +1,125 @@
+//! Follows those of the host's own routes that the seal must know, in every table that the host looks in.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use ipnet::IpNet;
+use neap_core::Time;
+use neap_packet::{PRIVATE, is_default};
+use neap_sys as sys;
+use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::rule::{RuleAttribute, RuleMessage};
+
+use crate::mirror::{LOCAL_TABLE, Mirror, Route};
+use crate::netlink::Netlink;
+use crate::prefix::{outwards, within};
+use crate::route_message::{FAMILIES, PROTOCOL};
+
+/// A table may hold all the Internet's routes, so a read is followed by a rest of this many times its processor time.
+const REST_PER_READ: u64 = 30;
+
+#[derive(Default)]
+pub struct HostRoutes {
+    mirror: Mirror,
+    scope: Scope,
+    /// The mirror may lack routes, or have some that are gone.
+    is_stale: bool,
+    next_read: Time,
+}
+
+/// Private address space is always followed, and other space only where the overlay has a prefix.
+#[derive(Default)]
+struct Scope {
+    tables: BTreeSet<u32>,
+    regions: BTreeSet<IpNet>,
+}
+
+/// The prefix, widened so far that new prefixes seldom need a new read.
+fn region(prefix: IpNet) -> IpNet {
+    let length = if prefix.addr().is_ipv4() { 8 } else { 24 };
+    IpNet::new_assert(prefix.addr(), prefix.prefix_len().min(length)).trunc()
+}
+
+fn is_private(prefix: IpNet) -> bool {
+    PRIVATE.iter().any(|it| it.contains(&prefix))
+}
+
+impl Scope {
+    fn has(&self, route: &Route) -> bool {
+        let overlaps = |it: &IpNet| it.contains(&route.prefix) || route.prefix.contains(it);
+        self.tables.contains(&route.table)
+            && (is_default(route.prefix)
+                || PRIVATE.iter().any(overlaps)
+                || within(&self.regions, route.prefix).next().is_some()
+                || outwards(region(route.prefix)).any(|it| self.regions.contains(&it)))
+    }
+}
+
+impl HostRoutes {
+    /// Those without a carrier are among them, so that they can be used the moment that it returns.
+    pub fn routes(&self) -> impl Iterator<Item = &Route> {
+        self.mirror.routes().map(|(route, _)| route)
+    }
+
+    pub fn invalidate(&mut self) {
+        self.is_stale = true;
+    }
+
+    /// Returns whether the routes have changed.
+    pub fn notice(&mut self, notice: &Message) -> bool {
+        self.is_stale |= match notice {
+            Message::NewRule(rule) => table_of(rule).is_some_and(|table| !self.scope.tables.contains(&table)),
+            Message::DelAddress(_) => true,
+            _ => self.mirror.is_put_in_doubt_by(notice),
+        };
+        self.mirror.notice(notice, |route| self.scope.has(route))
+    }
+
+    pub fn due(&self) -> Time {
+        if self.is_stale { self.next_read } else { Time::NEVER }
+    }
+
+    /// Reads the routes if that is due, and at once if those around any of these prefixes are unknown.
+    /// `tables` are those that only the daemon's own rules may lead to.
+    pub fn refresh(
+        &mut self,
+        now: Time,
+        netlink: &mut Netlink,
+        prefixes: impl Iterator<Item = IpNet>,
+        mut tables: BTreeSet<u32>,
+    ) -> io::Result<()> {
+        let known = self.scope.regions.len();
+        self.scope.regions.extend(prefixes.filter(|&it| !is_private(it)).map(region));
+        if now < self.due() && self.scope.regions.len() == known && tables.is_subset(&self.scope.tables) {
+            return Ok(());
+        }
+        let before = sys::thread_time();
+        for family in FAMILIES {
+            let mut request = RuleMessage::default();
+            request.header.family = family;
+            netlink.dump(Message::GetRule(request), |message| {
+                if let Message::NewRule(rule) = message {
+                    tables.extend(table_of(&rule));
+                }
+            })?;
+        }
+        self.scope.tables = tables;
+        // A table that never stands still is left to the notices, and to the next audit.
+        self.mirror.read(netlink, &self.scope.tables, |route| self.scope.has(route))?;
+        (self.is_stale, self.next_read) = (false, now + (sys::thread_time() - before) * REST_PER_READ);
+        Ok(())
+    }
+}
+
+/// The table that another program's rule looks in for the ways out of the host.
+fn table_of(rule: &RuleMessage) -> Option<u32> {
+    let mut table = u32::from(rule.header.table);
+    for attribute in &rule.attributes {
+        match *attribute {
+            RuleAttribute::Table(number) => table = number,
+            RuleAttribute::Protocol(protocol) if u8::from(protocol) == PROTOCOL => return None,
+            _ => {}
+        }
+    }
+    Some(table).filter(|table| ![0, LOCAL_TABLE].contains(table))
+}

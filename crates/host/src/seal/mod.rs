@@ -1,0 +1,159 @@
+//! The seal: at the last hook before the wire, a packet for the overlay leaves only by the TUN device, by the interface
+//! and next hop that are its network's own, or as one of the daemon's datagrams.
+//!
+//! The guard routes say the same to the kernel's routing, and give senders an error. But a rule, a source address or a
+//! lost route can lead a packet past them, and nothing leads past the seal. Either one holds without the other.
+
+mod host_routes;
+mod policy;
+mod table;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::SystemTime;
+
+use ipnet::IpNet;
+use neap_config::{Config, MAIN_TABLE};
+use neap_core::{Span, Time};
+use neap_packet::is_default;
+use neap_sys as sys;
+use netlink_packet_route::RouteNetlinkMessage as Message;
+
+use self::host_routes::HostRoutes;
+use self::policy::HostRoute;
+pub use self::policy::Overlay;
+pub use self::table::STOPPED;
+use super::interfaces::Interfaces;
+use super::mirror::Route;
+use super::netlink::Netlink;
+use super::nftables::Table;
+use super::prefix::outwards;
+use super::routes::{Routes, Standing};
+use crate::memory::OwnWays;
+
+const DAY_S: u64 = 24 * 3600;
+/// A seal that no daemon has renewed for this many days stops dropping packets, and leaves that to the guard routes.
+/// Otherwise a copy in a saved firewall would outlast the package for ever.
+const LAPSES_AFTER_DAYS: u64 = 30;
+/// A review looks at every prefix, so it is followed by a rest of this many times its processor time.
+const REST_PER_REVIEW: u64 = 20;
+/// While routes are changing, the least time from one review to the next.
+const BUSY_REST: Span = Span::millis(100);
+
+#[derive(Default)]
+pub struct Seal {
+    host_routes: HostRoutes,
+    pub ways: OwnWays,
+    pub table: Table,
+    is_current: bool,
+    lapse: u64,
+    next_review: Time,
+    next_busy_review: Time,
+}
+
+fn lapse() -> u64 {
+    let today = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() / DAY_S);
+    (today + 1 + LAPSES_AFTER_DAYS) * DAY_S
+}
+
+impl Overlay {
+    /// `in_use` are the destinations for which the host uses the daemon's table. `shared` is what the host has, or had a
+    /// moment ago, and another node announces too.
+    pub fn of(
+        config: &Config,
+        routes: &Routes,
+        in_use: &BTreeSet<IpNet>,
+        shared: impl Iterator<Item = IpNet>,
+        announced: impl Iterator<Item = IpNet>,
+    ) -> Self {
+        let is_network = |prefix: &IpNet| !is_default(*prefix);
+        let mut overlay = Self {
+            announced: announced.filter(is_network).collect(),
+            via_default: config.announce_via_default.iter().copied().filter(is_network).collect(),
+            attached: routes.attached().iter().copied().collect(),
+            tunnels: config.peers.iter().filter_map(|peer| Some(peer.interface()?.to_owned())).collect(),
+            ..Self::default()
+        };
+        let (mut sealed, mut around_peers) = (Vec::new(), Vec::new());
+        for (prefix, standing) in routes.standings(&overlay.via_default) {
+            let class = if standing == Standing::AroundPeer { &mut around_peers } else { &mut sealed };
+            if in_use.iter().any(|it| it.contains(&prefix)) {
+                class.push(prefix);
+            } else {
+                class.extend(in_use.iter().filter(|it| prefix.contains(*it)));
+            }
+        }
+        let is_behind_default = |prefix| outwards(prefix).any(|it| overlay.via_default.contains(&it));
+        sealed.extend(shared.filter(|&it| !is_behind_default(it)));
+        sealed.extend(config.addresses.iter().map(IpNet::trunc).filter(is_network));
+        (overlay.sealed, overlay.around_peers) =
+            (sealed.into_iter().collect(), around_peers.into_iter().collect());
+        overlay
+    }
+}
+
+impl Seal {
+    pub fn host_routes(&self) -> impl Iterator<Item = &Route> {
+        self.host_routes.routes()
+    }
+
+    /// Says that the overlay or the host's interfaces may have changed.
+    pub fn invalidate(&mut self) {
+        self.is_current = false;
+    }
+
+    /// Says that routes may have changed without notice.
+    pub fn doubt_routes(&mut self) {
+        self.host_routes.invalidate();
+    }
+
+    pub fn notice(&mut self, notice: &Message) {
+        if self.host_routes.notice(notice) {
+            self.next_busy_review = Time(0);
+            self.invalidate();
+        }
+    }
+
+    pub fn due(&self) -> Time {
+        let review =
+            if self.is_current && self.lapse == lapse() { Time::NEVER } else { self.next_busy_review };
+        review.min(self.host_routes.due()).max(self.next_review)
+    }
+
+    /// Works out [`Self::table`] again. `device` is the TUN device's index. `expected` are ways that the host may not have yet.
+    pub fn review(
+        &mut self,
+        now: Time,
+        netlink: &mut Netlink,
+        config: &Config,
+        (interfaces, device): (&Interfaces, u32),
+        expected: &OwnWays,
+        overlay: impl FnOnce() -> Overlay,
+    ) -> io::Result<()> {
+        let (mut began, overlay) = (sys::thread_time(), overlay());
+        let mut spent = sys::thread_time() - began;
+        let tables = [MAIN_TABLE, config.table].into_iter().chain(config.announce_table).collect();
+        self.host_routes.refresh(now, netlink, overlay.prefixes(), tables)?;
+        began = sys::thread_time();
+        let routes = self.host_routes.routes().filter_map(|route| {
+            let interface = interfaces.name(route.interface.filter(|&index| index != device)?)?;
+            let is_rival = route.table == MAIN_TABLE && config.table == MAIN_TABLE;
+            Some(HostRoute { prefix: route.prefix, interface, gateway: route.gateway, is_rival })
+        });
+        let in_vrfs = interfaces.indices().filter(|&index| interfaces.is_in_vrf(index));
+        self.ways =
+            overlay.own_ways(&routes.collect::<Vec<_>>(), in_vrfs.filter_map(|index| interfaces.name(index)));
+        self.ways.routes.extend(expected.routes.iter().cloned());
+        self.ways.uplinks.extend(expected.uplinks.iter().cloned());
+        self.ways.exempt.retain(|it| !expected.uplinks.contains(it));
+        self.ways.exempt.extend(expected.exempt.iter().cloned());
+        self.lapse = lapse();
+        self.table = table::table(&config.device, &overlay, &self.ways, self.lapse);
+        spent = spent + (sys::thread_time() - began);
+        self.is_current = true;
+        (self.next_review, self.next_busy_review) = (now + spent * REST_PER_REVIEW, now + BUSY_REST);
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! The nftables chains that give packets the [`Marks`] by which the rules steer them.
+//!
+//! A connection is labelled by the way that its caller came, and its answers are marked to go back that way. Nothing
+//! here is needed for safety: a packet without a mark takes the exit, or is refused.
+
+use std::collections::BTreeSet;
+
+use ipnet::IpNet;
+
+use super::sink;
+use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
+use crate::rules::Marks;
+
+/// The conntrack labels of a connection whose caller came out of the overlay, and of one whose caller did not.
+const INSIDE: u8 = 78;
+const OUTSIDE: u8 = 79;
+/// A connection that began while no rule used labels has no room for one. If its answers may go astray, it gets this bit
+/// of its conntrack mark in place of [`OUTSIDE`]. No other does, since firewalls often copy or compare that mark whole.
+const UNLABELLED: u32 = 1 << 30;
+const STATUS_DNAT: u32 = 1 << 5;
+const REPLY: u8 = 1;
+const UDP: u8 = libc::IPPROTO_UDP as u8;
+const LOCAL: u32 = libc::RTN_LOCAL as u32;
+/// Before the reverse-path filters in iptables' `raw` table.
+const FIRST: i32 = libc::NF_IP_PRI_RAW - 10;
+const BEFORE_DNAT: i32 = libc::NF_IP_PRI_NAT_DST - 10;
+/// This is after the chains in which an operator sets marks, too.
+const AFTER_DNAT: i32 = libc::NF_IP_PRI_NAT_DST + 10;
+
+/// What the chains depend on.
+#[derive(Default)]
+pub struct Marking<'a> {
+    pub device: &'a str,
+    /// The device's addresses, which no caller from outside is answered from.
+    pub addresses: &'a [IpNet],
+    pub has_sink: bool,
+    /// Whether connections are tracked. Any use of that turns it on for the whole host.
+    pub is_tracking: bool,
+    /// The port of the built-in tunnels, if a reverse-path filter needs a mark to let their datagrams in.
+    pub tunnel_port: Option<u16>,
+    /// What other programs' rules ask of a mark.
+    pub foreign: BTreeSet<Marks>,
+    /// The interfaces whose strict [filter](super::filters) is applied here in place of the kernel's.
+    pub loosened: Vec<&'a str>,
+}
+
+fn mark(rule: Rule, marks: Marks) -> Rule {
+    rule.set_bits(Field::Mark, marks.mask, marks.value).accept()
+}
+
+fn inside_set(version: Version) -> &'static str {
+    version.pick("addresses4", "addresses6")
+}
+
+/// The rules that send the packets of a connection from outside to the chain.
+fn if_outside(condition: &Rule, chain: &str) -> [Rule; 2] {
+    [condition.clone().labelled(OUTSIDE), condition.clone().bits_not(Field::CtMark, UNLABELLED, 0)]
+        .map(|it| it.goto(chain))
+}
+
+impl Marking<'_> {
+    pub fn table(&self) -> Table {
+        let mut table = Table::default();
+        table.chains.extend(self.tunnel_port.map(|port| self.tunnels(port)));
+        if self.is_tracking {
+            let hosts = || self.addresses.iter().map(|it| IpNet::from(it.addr()));
+            table.sets.extend(Version::BOTH.map(|it| Set::prefixes(inside_set(it), it, hosts())));
+            table.chains.extend(self.labels().into_iter().chain(self.arriving()));
+        }
+        if self.is_tracking || self.has_sink {
+            table.chains.extend(self.sent());
+            let refusal = Rule::new().is(Field::OifName, sink::NAME).reject();
+            table.chains.push(Chain::base("no_exit", Hook::Forward, AFTER_DNAT, [refusal]));
+        }
+        if !self.loosened.is_empty() {
+            table.sets.push(Set::interfaces("strict", self.loosened.iter().copied()));
+            table.chains.push(strict_filter());
+        }
+        table
+    }
+
+    /// With the tunnels' mark, a reverse-path filter asks the question that the daemon's socket will ask.
+    fn tunnels(&self, port: u16) -> Chain {
+        let datagram = Rule::new().is(Field::L4Proto, UDP).is(Field::Dport, port.to_be_bytes());
+        let rule = datagram.differs(Field::IifName, self.device).bits(Field::Mark, Marks::MASK, 0);
+        Chain::base(
+            "tunnels",
+            Hook::Prerouting,
+            FIRST,
+            [mark(rule.is(Field::FibDaddrType, LOCAL), Marks::TUNNELS)],
+        )
+    }
+
+    /// Any packet of the caller's labels the connection, so one that began while the table was missing is mended too.
+    /// Where a connection has both labels [`INSIDE`] wins, so no forged packet can draw its answers out of the overlay.
+    fn labels(&self) -> [Chain; 2] {
+        let mut rules = vec![
+            Rule::new().is(Field::CtDirection, REPLY).accept(),
+            Rule::new().is(Field::IifName, self.device).label(INSIDE).accept(),
+            Rule::new().labelled(OUTSIDE).accept(),
+            Rule::new().is(Field::IifName, "lo").accept(),
+        ];
+        let is_inside = |it| Rule::new().version(it).within(&[Field::Daddr(it)], inside_set(it)).accept();
+        rules.extend(Version::BOTH.map(is_inside));
+        rules.push(Rule::new().is(Field::FibDaddrType, LOCAL).goto("outsider"));
+        let outsider = [
+            Rule::new().label(OUTSIDE),
+            Rule::new().labelled(OUTSIDE).accept(),
+            Rule::new().bits_not(Field::CtStatus, STATUS_DNAT, 0).set_bits(
+                Field::CtMark,
+                UNLABELLED,
+                UNLABELLED,
+            ),
+            Rule::new().is(Field::ReversePath, 0_u32).set_bits(Field::CtMark, UNLABELLED, UNLABELLED),
+        ];
+        [Chain::new("outsider", outsider), Chain::base("callers", Hook::Prerouting, BEFORE_DNAT, rules)]
+    }
+
+    /// Marks the answers of a port that DNAT publishes. A caller's own packet is marked only if a reverse-path filter
+    /// would drop it otherwise, and never if DNAT sends it on into the overlay.
+    fn arriving(&self) -> [Chain; 2] {
+        let mut rules: Vec<_> = self.marked_by_others().map(Rule::accept).collect();
+        rules.push(Rule::new().labelled(INSIDE).accept());
+        rules.extend(if_outside(&Rule::new(), "published"));
+        let elsewhere = Rule::new()
+            .differs(Field::FibDaddrOif, 0_u32)
+            .differs(Field::FibDaddrOifName, self.device)
+            .differs(Field::FibDaddrOifName, sink::NAME);
+        let published = [
+            mark(Rule::new().is(Field::CtDirection, REPLY), Marks::OUTSIDE),
+            Rule::new().differs(Field::ReversePath, 0_u32).accept(),
+            mark(Rule::new().is(Field::FibDaddrType, LOCAL), Marks::OUTSIDE),
+            mark(elsewhere, Marks::OUTSIDE),
+        ];
+        [Chain::new("published", published), Chain::base("arriving", Hook::Prerouting, AFTER_DNAT, rules)]
+    }
+
+    /// Marks the host's own answers if their route does not lead back the way that the caller came, and refuses the rest
+    /// of what is bound for the sink.
+    fn sent(&self) -> Vec<Chain> {
+        let to_sink = Rule::new().is(Field::OifName, sink::NAME);
+        // An ICMP error would fail `connect` only a second later. A reset is only for a new connection: the others may go on.
+        let mut rules = vec![to_sink.clone().reset_new_tcp(), to_sink.clone().reject()];
+        let mut chains = Vec::new();
+        if self.is_tracking {
+            let mut answers: Vec<_> = self.marked_by_others().map(Rule::back).collect();
+            let astray = Rule::new().differs(Field::OifName, self.device).differs(Field::OifName, sink::NAME);
+            answers.push(mark(astray.labelled(INSIDE), Marks::INSIDE));
+            answers.push(Rule::new().labelled(INSIDE).back());
+            answers.extend(if_outside(&Rule::new().is(Field::OifName, self.device), "direct"));
+            answers.extend(if_outside(&to_sink, "direct"));
+            chains.push(Chain::new("direct", [mark(Rule::new(), Marks::OUTSIDE)]));
+            chains.push(Chain::new("answers", answers));
+            rules.insert(0, Rule::new().is(Field::CtDirection, REPLY).jump("answers"));
+        }
+        chains.push(Chain::base("sent", Hook::Route, AFTER_DNAT, rules));
+        chains
+    }
+
+    /// The conditions of a packet that keeps its mark: one with our bits in use, or one that would lose its own rule by them.
+    fn marked_by_others(&self) -> impl Iterator<Item = Rule> {
+        let at_stake =
+            self.foreign.iter().filter(|it| it.mask & Marks::MASK != 0 && it.value & Marks::MASK == 0);
+        let theirs =
+            at_stake.filter(|it| it.value != 0).map(|it| Rule::new().bits(Field::Mark, it.mask, it.value));
+        [Rule::new().bits_not(Field::Mark, Marks::MASK, 0)].into_iter().chain(theirs)
+    }
+}
+
+/// The kernel's strict filter, but for counting our marks and no others. Like that one, it passes what IPsec has opened.
+fn strict_filter() -> Chain {
+    let Marks { mask, value } = Marks::DIRECT;
+    let checked = Rule::new().version(Version::V4).within(&[Field::IifName], "strict").is(Field::Ipsec, 0_u8);
+    let rules = [
+        checked.clone().bits(Field::Mark, mask, value).is(Field::MarkedReversePath, 0_u32).drop(),
+        checked.bits_not(Field::Mark, mask, value).is(Field::ReversePath, 0_u32).drop(),
+    ];
+    Chain::base("reverse_path", Hook::Prerouting, AFTER_DNAT + 1, rules)
+}

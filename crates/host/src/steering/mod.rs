@@ -1,0 +1,283 @@
+//! Decides which of the host's packets take an [exit](super::exit), and keeps the policy rules in the kernel.
+//!
+//! A packet takes the exit unless it is a tunnel's datagram, comes from an address outside the overlay, or answers a
+//! caller that came from outside. Three things see to that, and none relies on another for safety:
+//!
+//! - the [rules](super::rules), which are enough for the tunnels and for SSH, also after a flush of nftables;
+//! - the [`marks`], for the answers that only connection tracking can tell from calls;
+//! - the [`sink`], which gives those answers a route while the exit is lost.
+
+mod filters;
+mod labels;
+mod marks;
+mod services;
+mod sink;
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddr};
+use std::{fs, io};
+
+use ipnet::IpNet;
+use neap_config::{Config, MAIN_TABLE};
+use neap_core::{Span, Time};
+use netlink_packet_route::RouteNetlinkMessage as Message;
+
+use self::filters::Filter;
+use self::marks::Marking;
+pub use self::sink::NAME as SINK;
+use self::sink::{Places, Sink};
+use super::exit::Exit;
+use super::interfaces::Interfaces;
+use super::netlink::Netlink;
+use super::nftables::Table;
+use super::routes::Routes;
+use super::rules::{self, Rules};
+use crate::tables;
+
+/// No notice tells of a new listening socket, of connection tracking or of a filter's settings.
+const LOOK_EVERY: Span = Span::secs(5);
+
+/// What steering needs to know of the node and its host.
+#[derive(Clone, Copy)]
+pub struct Facts<'a> {
+    pub config: &'a Config,
+    pub interfaces: &'a Interfaces,
+    pub routes: &'a Routes,
+    /// The index of the TUN device.
+    pub device: u32,
+}
+
+impl Facts<'_> {
+    /// The prefixes that may have a guard.
+    fn guards(&self) -> impl Iterator<Item = IpNet> {
+        self.routes.guards().chain(self.config.addresses.iter().copied())
+    }
+}
+
+/// An interface whose reverse-path filter is, or is to be, not as the operator set it.
+struct Adjustment {
+    index: u32,
+    name: String,
+    present: Filter,
+    wanted: Filter,
+}
+
+#[derive(Default)]
+pub struct Steering {
+    pub rules: Rules,
+    sink: Sink,
+    is_tracking: bool,
+    /// `None` if an earlier run may have adjusted any interface.
+    adjustments: Option<Vec<Adjustment>>,
+    table: Table,
+    next_look: Option<Time>,
+    /// How often [`Self::mend`] has run.
+    mends: u8,
+    has_failed: bool,
+}
+
+impl Steering {
+    /// Only a run that has left guards in the kernel can have left settings there too.
+    pub fn new(has_guards: bool) -> Self {
+        Self { adjustments: (!has_guards).then(Vec::new), ..Self::default() }
+    }
+
+    pub fn exit(&self) -> &Exit {
+        &self.rules.intent.exit
+    }
+
+    /// Steering's part of the nftables table, as of the last [`Self::mend`].
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
+    /// When to call [`Self::mend`].
+    pub fn due(&self) -> Time {
+        self.rules.due().min(self.next_look.unwrap_or(Time::NEVER))
+    }
+
+    /// Call it when notices may have been missed.
+    pub fn invalidate(&mut self) {
+        self.rules.invalidate();
+        self.sink.invalidate();
+    }
+
+    pub fn notice(&mut self, notice: &Message) {
+        if self.sink.is_disturbed_by(notice) {
+            self.invalidate();
+        } else if matches!(notice, Message::NewRule(_) | Message::DelRule(_)) {
+            self.rules.invalidate();
+        }
+    }
+
+    /// Follows the overlay's prefixes. If it returns true, install the exit's holes and call [`Self::mend`] before any
+    /// routes are installed. `endpoints` are the addresses of encrypted peers.
+    pub fn follow(&mut self, facts: Facts, endpoints: &BTreeSet<IpAddr>) -> bool {
+        let Facts { config, interfaces, routes, device } = facts;
+        let exit = Exit::new(routes, config, interfaces, device, endpoints);
+        let has_new_cover = self.rules.has_foreign_ipv6_source_rule()
+            && routes.backlog() > 0
+            && rules::cover(facts.guards()) != self.rules.intent.cover;
+        std::mem::replace(&mut self.rules.intent.exit, exit) != *self.exit() || has_new_cover
+    }
+
+    /// Reads the host's rules and makes [`Self::table`], but changes nothing in the kernel. `fenced` are the fence's tables.
+    pub fn survey(
+        &mut self,
+        now: Time,
+        netlink: &mut Netlink,
+        facts: Facts,
+        fenced: BTreeSet<u32>,
+    ) -> io::Result<()> {
+        self.follow_tracking();
+        self.rules.intent.fenced = fenced;
+        self.rules.plan(now, netlink, facts.config, facts.guards())?;
+        self.plan_marks(facts);
+        Ok(())
+    }
+
+    /// Makes the sink and the rules right. Then write [`Self::table`], and call [`Self::adjust_filters`].
+    pub fn mend(
+        &mut self,
+        now: Time,
+        netlink: &mut Netlink,
+        facts: Facts,
+        fenced: BTreeSet<u32>,
+    ) -> io::Result<()> {
+        let config = facts.config;
+        let has_exit = self.exit().routes().next().is_some();
+        self.next_look = has_exit.then_some(now + LOOK_EVERY);
+        self.follow_tracking();
+        let places = sink_routes(self.exit(), config.table, self.is_tracking);
+        self.sink.raise(netlink, &places)?;
+        let intent = &mut self.rules.intent;
+        intent.fenced = fenced;
+        intent.sink_sources = if places.is_empty() { Vec::new() } else { self.sink.sources() };
+        let has_ipv6_sink = intent.sink_sources.iter().any(IpAddr::is_ipv6);
+        intent.services = services::read(&without_own_rule(&intent.exit, config.table, has_ipv6_sink));
+        let changes = self.rules.plan(now, netlink, config, facts.guards())?;
+        self.rules.apply(netlink, changes)?;
+        if places.is_empty() {
+            self.sink.remove(netlink)?;
+        }
+        // Thousands of labels take a while to delete, so the first table is written before that.
+        self.mends = self.mends.saturating_add(1);
+        match self.mends {
+            1 => self.rules.invalidate(),
+            2 => labels::remove(netlink, facts.device)?,
+            _ => {}
+        }
+        self.plan_marks(facts);
+        Ok(())
+    }
+
+    /// A filter is loosened only while nftables does its work.
+    pub fn adjust_filters(&mut self, netlink: &mut Netlink, has_table: bool) {
+        for it in self.adjustments.iter_mut().flatten() {
+            let wanted = if has_table { it.wanted } else { it.present.original() };
+            // One that fails is tried again once the settings have been read again.
+            if let Err(error) =
+                std::mem::replace(&mut it.present, wanted).change(netlink, (it.index, &it.name), wanted)
+                && !std::mem::replace(&mut self.has_failed, true)
+            {
+                tracing::warn!(
+                    "callers from outside may get no answer: cannot set rp_filter or src_valid_mark on {}: {error}; set its rp_filter to 2",
+                    it.name
+                );
+            }
+        }
+    }
+
+    /// A host that does not track connections has no DNAT either. Only an announced address is worth turning it on for.
+    fn follow_tracking(&mut self) {
+        let exit = self.exit();
+        let is_needed = exit.announced.iter().any(|&it| exit.covers(it));
+        let has_exit = exit.routes().next().is_some();
+        self.is_tracking = has_exit && (self.is_tracking || is_needed || has_tracked_connections());
+    }
+
+    fn plan_marks(&mut self, facts: Facts) {
+        self.plan_filters(facts);
+        self.table = self.marking(facts.config).table();
+    }
+
+    fn plan_filters(&mut self, facts: Facts) {
+        let Facts { interfaces, device, .. } = facts;
+        let exit = &self.rules.intent.exit;
+        let is_called = |it: &IpAddr| it.is_ipv4() && self.is_tracking && exit.covers(*it);
+        // An announced address may be called by any interface, and the others by their own.
+        let is_any_called = exit.announced.iter().any(is_called);
+        let has_callers = |index| {
+            let is_outside = |it: &IpNet| is_called(&it.addr()) && exit.addresses.contains(&it.addr());
+            match index == device {
+                true => self.rules.intent.services.iter().any(SocketAddr::is_ipv4),
+                false => is_any_called || interfaces.addresses(index).iter().any(is_outside),
+            }
+        };
+        let before = self.adjustments.take();
+        let was_adjusted = |index| before.as_ref().is_none_or(|all| all.iter().any(|it| it.index == index));
+        let (all, [ipv4_marks, _]) =
+            (std::cell::LazyCell::new(|| Filter::read("all")), self.rules.foreign_marks());
+        let adjustment = |index| {
+            let name = interfaces.name(index).filter(|&name| name != SINK && name != "lo")?;
+            let present = (has_callers(index) || was_adjusted(index)).then(|| Filter::read(name))?;
+            let own = present.original();
+            let wanted = match has_callers(index) {
+                false => own,
+                // A service's rule would fail the callers that came by the exit. The daemon has checked their sources.
+                true if index == device => present.loosened(*all),
+                true => present.for_callers(*all, !ipv4_marks.is_empty()),
+            };
+            (present != own || wanted != own).then(|| Adjustment {
+                index,
+                name: name.into(),
+                present,
+                wanted,
+            })
+        };
+        self.adjustments = Some(interfaces.indices().filter_map(adjustment).collect());
+    }
+
+    fn marking<'a>(&'a self, config: &'a Config) -> Marking<'a> {
+        let intent = &self.rules.intent;
+        let loosened = self
+            .adjustments
+            .iter()
+            .flatten()
+            .filter(|it| it.wanted.is_loosened() && it.name != config.device);
+        let loosened: Vec<_> = loosened.map(|it| it.name.as_str()).collect();
+        let has_ipv6_sink = intent.sink_sources.iter().any(IpAddr::is_ipv6);
+        // A filter in nftables or ip6tables asks without ports, so no rule can tell a tunnel's datagram there.
+        let needs_mark = !without_own_rule(&intent.exit, config.table, has_ipv6_sink).is_empty()
+            || !intent.bypassed.is_empty()
+            || !loosened.is_empty();
+        Marking {
+            device: &config.device,
+            addresses: &config.addresses,
+            has_sink: !sink_routes(&intent.exit, config.table, self.is_tracking).is_empty(),
+            is_tracking: self.is_tracking,
+            tunnel_port: (needs_mark && config.encryption.key.is_some()).then_some(config.encryption.port),
+            foreign: self.rules.foreign_marks().into_iter().flatten().collect(),
+            loosened,
+        }
+    }
+}
+
+fn has_tracked_connections() -> bool {
+    fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count").is_ok_and(|it| it.trim() != "0")
+}
+
+/// IPv6 needs the sink before every guard that a rule for a source passes by. IPv4 needs it only for answers: those that
+/// get a mark, and those that look in the operator's `table`, where a guard would end their lookup.
+fn sink_routes(exit: &Exit, table: u32, is_tracking: bool) -> Places {
+    let routes = exit.routes().filter(|it| it.addr().is_ipv6() || is_tracking || table != MAIN_TABLE);
+    let sieves = exit.sieves.iter().filter(|it| it.addr().is_ipv6()).map(|&it| (tables::EXIT, it));
+    routes.map(|it| (tables::table_for(it, table), it)).chain(sieves).collect()
+}
+
+/// The host's addresses outside the overlay that have an exit, and no rule that leads their traffic past it.
+fn without_own_rule(exit: &Exit, table: u32, has_ipv6_sink: bool) -> Vec<IpAddr> {
+    let has_rule =
+        |it: &IpAddr| table == MAIN_TABLE && !exit.announced.contains(it) && (it.is_ipv4() || has_ipv6_sink);
+    exit.addresses.iter().copied().filter(|it| exit.covers(*it) && !has_rule(it)).collect()
+}

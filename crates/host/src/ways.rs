@@ -1,0 +1,143 @@
+//! Whether the host still has a way to each network in `announce`.
+//!
+//! Any live route to a network is a way, with two exceptions that need a memory. A wider route to the default
+//! gateway does not make up for a route that led elsewhere, and no wider route makes up for the host's own address.
+//! What is remembered never depends on the default route, which may come and go while the network stays where it is.
+//! A network that never had a way is announced all the same, as the host may translate its addresses.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ipnet::IpNet;
+use neap_packet::is_default;
+
+use super::mirror::{LOCAL_TABLE, Route};
+use crate::memory::{Memory, Way};
+
+/// What the kernel has now for one network.
+#[derive(Default)]
+pub struct Found {
+    /// The routes to it or to a part of it, and whether each is alive.
+    pub routes: Vec<(Route, bool)>,
+    /// An interface that is down has an address there.
+    pub on_dead_interface: bool,
+    /// It is an exit's default route, and the host has routes to the whole Internet in place of one.
+    pub has_full_table: bool,
+}
+
+#[derive(Default)]
+pub struct Ways {
+    best: BTreeMap<IpNet, Way>,
+    /// The networks that have been the host's own addresses.
+    held: BTreeSet<IpNet>,
+    pub suspended: BTreeSet<IpNet>,
+    wayless: BTreeSet<IpNet>,
+}
+
+impl Ways {
+    pub fn recall(memory: &Memory) -> Self {
+        Self { best: memory.ways.clone(), held: memory.held.clone(), ..Self::default() }
+    }
+
+    pub fn remember(&self, memory: &mut Memory) {
+        memory.ways.clone_from(&self.best);
+        memory.held.clone_from(&self.held);
+    }
+
+    /// Decides which networks are suspended, given the host's default routes. Returns the parts of the others that
+    /// the host has a way to.
+    pub fn review(&mut self, networks: &BTreeMap<IpNet, Found>, defaults: &[Route]) -> Vec<IpNet> {
+        self.best.retain(|network, _| networks.contains_key(network));
+        self.held.retain(|network| networks.contains_key(network));
+        let (mut served, mut suspended, mut wayless) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+        for (&network, found) in networks {
+            self.learn(network, found);
+            let Some(&best) = self.best.get(&network) else {
+                wayless.extend(Some(network).filter(|&it| !is_default(it)));
+                continue;
+            };
+            let is_upstream =
+                |route: &Route| !route.is_connected() && defaults.iter().any(|it| it.hop() == route.hop());
+            let counts = |route: &&Route| {
+                is_default(network)
+                    || !is_wider(route, network)
+                    || !self.held.contains(&network) && (best == Way::Upstream || !is_upstream(route))
+            };
+            let live = found.routes.iter().filter(|it| it.1).map(|it| &it.0);
+            if !found.has_full_table && !live.clone().any(|route| counts(&route)) {
+                suspended.insert(network);
+            } else if !is_default(network) {
+                served.extend(live.map(|it| if network.contains(&it.prefix) { it.prefix } else { network }));
+            }
+        }
+        self.tell(networks, &suspended, &wayless);
+        (self.suspended, self.wayless) = (suspended, wayless);
+        served
+    }
+
+    fn learn(&mut self, network: IpNet, found: &Found) {
+        let routes = || found.routes.iter().map(|it| &it.0);
+        let wider = routes().filter(|route| is_wider(route, network));
+        let widest = wider.clone().map(|route| route.prefix.prefix_len()).min();
+        let widest = wider.filter(|it| Some(it.prefix.prefix_len()) == widest && !it.is_connected());
+        let hops: BTreeSet<_> = widest.map(Route::hop).collect();
+        // A route to one address, such as a container's, says nothing of where the rest of the network lies.
+        let is_passing =
+            |it: &Route| it.prefix != network && it.prefix.prefix_len() == it.prefix.max_prefix_len();
+        let rank =
+            |route: &Route| match hops.contains(&route.hop()) && !route.is_connected() || is_passing(route) {
+                true => Way::Upstream,
+                false => Way::Direct,
+            };
+        let is_direct = found.on_dead_interface || found.has_full_table;
+        let ways = routes().map(rank).chain(is_direct.then_some(Way::Direct));
+        if let Some(best) = ways.chain(self.best.get(&network).copied()).max() {
+            self.best.insert(network, best);
+        }
+        if routes().any(|route| route.table == LOCAL_TABLE) {
+            self.held.insert(network);
+        }
+    }
+
+    fn tell(
+        &self,
+        networks: &BTreeMap<IpNet, Found>,
+        suspended: &BTreeSet<IpNet>,
+        wayless: &BTreeSet<IpNet>,
+    ) {
+        let remedy = "if that is where it lies, add a route to it, or move it to `announce_via_default`";
+        let (exits, lost): (Vec<_>, Vec<_>) =
+            suspended.difference(&self.suspended).partition(|&&it| is_default(it));
+        if let Some(exits) = some(exits.into_iter()) {
+            tracing::warn!(
+                "announce: withdrawing {exits}, as the host has lost its default route and has no full table; if it needs none, move that to `announce_via_default`"
+            );
+        }
+        if let Some(lost) = some(lost.into_iter()) {
+            tracing::warn!(
+                "announce: withdrawing {lost}, as the host has lost its way there. The default route does not count; {remedy}"
+            );
+        }
+        if let Some(found) = some(self.suspended.difference(suspended).filter(|it| networks.contains_key(it)))
+        {
+            tracing::info!("announce: the host has a way to {found} again");
+        }
+        if let Some(new) = some(wayless.difference(&self.wayless)) {
+            tracing::warn!(
+                "announce: the host has no route to {new}, and traffic from the overlay never takes the default route; {remedy}"
+            );
+        }
+    }
+}
+
+fn is_wider(route: &Route, network: IpNet) -> bool {
+    route.table != LOCAL_TABLE && route.prefix.prefix_len() < network.prefix_len()
+}
+
+/// The first of some networks and the number of the rest, for the log.
+fn some<'a>(mut networks: impl Iterator<Item = &'a IpNet>) -> Option<String> {
+    let first = networks.next()?;
+    Some(match networks.count() {
+        0 => first.to_string(),
+        rest => format!("{first} and {rest} more"),
+    })
+}
