@@ -18,12 +18,13 @@ pub struct Law {
 }
 
 impl Law {
-    /// Neap's own rules. The hold is a little over the promised minute, to allow for clocks that run fast.
+    /// Neap's own rules. The hold is a little over the promised minute. Clocks may run fast, and a flow that
+    /// returns in two steps, by a relay's change and then its ingress's, may take the first a second early.
     pub const NEAP: Self = Self {
         #[cfg(feature = "rivals")]
         cost: None,
         detours: true,
-        hold: Span::millis(60_250),
+        hold: Span::millis(61_250),
         dwell: Span::millis(600),
     };
 }

@@ -143,8 +143,8 @@ impl Admission {
         }
         // Flows that have just followed the vector off this link must not come back to it by a detour, which
         // would be a flap. An ingress that sends nothing by this node's route has no such flows.
-        let barred =
-            node.routes.has_left(now, probe.dest, link) && follows_vector(node, probe.ingress, probe.dest);
+        let barred = node.routes.has_left(now, probe.dest, link, claim.gain == 0.0)
+            && follows_vector(node, probe.ingress, probe.dest);
         claim.rate = if barred { 0.0 } else { granted(&hop, claim) };
         for &(queue, usage) in &queues {
             if !self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage)).can_agree() {

@@ -168,7 +168,7 @@ impl Epoch {
             let index = self.departures.iter().position(|(left, _)| left.0 as u32 == echo.stamp)?;
             Some((self.departures.drain(..=index).next_back()?, echo))
         });
-        // The outage that suspended the link says nothing of its usual delay or loss.
+        // The outage that suspended the link says nothing of its usual delay or its capacity. It is loss like any other.
         let outage = self.liveness.suspended_at();
         self.liveness.hear_whether_heard(now, hello.deaf, echoed.map(|((left, _), _)| left));
         let ((left, sent), echo) = echoed?;
@@ -192,9 +192,13 @@ impl Epoch {
         capacity.trip_jitter = self.delay.jitter();
         self.queue = queue.unwrap_or(self.queue);
         let sample = self.sampler.advance(Mark { left, sent, echo, queue: self.queue });
-        let judged = sample
-            .filter(|sample| Some(sample.began) >= outage)
-            .map(|sample| (sample, capacity.observe(now, sample, hello.overrun, self.delay.rtt())));
+        let judged = sample.map(|sample| match () {
+            () if Some(sample.began) >= outage => {
+                (sample, capacity.observe(now, sample, hello.overrun, self.delay.rtt()))
+            }
+            () if hello.overrun || capacity.may_be_full(now) => (sample, Diagnosis::Unknown),
+            () => (sample, Diagnosis::Path),
+        });
         if let Some(queue) = queue {
             let (least, delay, jitter) =
                 (self.delay.base() / 2, self.delay.one_way(queue), self.delay.jitter());

@@ -10,6 +10,9 @@
 //! where that can do no harm. What is unusual is learned. Data that never pauses is missed after two ticks,
 //! and a link or host that has stalled before is given that much longer.
 //!
+//! A burst of loss looks just like a cut too. On a tunnel that has bursts, no silence counts as a failure until
+//! it is so many times their mean length that none of them should ever last as long.
+//!
 //! Until its packets arrive, a spike of delay looks just like a cut. So a silence that outlasts the patience
 //! first *suspends* the link at both ends, and routes leave it as if it were gone. The end that hears nothing
 //! is *deaf*, and says so in its hellos. The epoch ends only if the silence goes on. Otherwise the link
@@ -54,16 +57,23 @@ const DENSE: u64 = 24;
 /// A link that has outlived a spike of delay is not suspended by another like it, provided that it is no
 /// longer than this.
 const LONGEST_SPIKE: Span = Span::millis(500);
-/// Bursts of loss and stalls vary widely in length, so the next may be several times the longest so far. A
-/// silence suspends a link only if it is this many times that, or [`LONGEST_SPIKE`].
+/// Stalls vary widely in length, so the next may be several times the longest so far. A silence suspends a link
+/// only if it is this many times that, or [`LONGEST_SPIKE`].
 const TIMES_LULL: u64 = 4;
+/// A silence suspends a link only if it is this many times the mean length of its bursts of loss. If those are
+/// exponential, one in half a million lasts 13 times the mean. The rest is for the error of the mean.
+const TIMES_BURST: u64 = 20;
+/// A link that has had bursts is suspect only after this many times their mean length.
+const SUSPECT_TIMES_BURST: u64 = 6;
+/// No longer silence than this passes for a burst.
+const LONGEST_BURST: Span = Span::millis(2600);
 /// Data that arrives at this many packets a tick seldom leaves a tick empty by chance.
 const STEADY: u64 = 4;
 const PINGS_PER_TICK: u8 = 2;
 /// The natural logarithm of the accepted chance that a live neighbour is given up.
 const LOG_DOUBT: f64 = -20.0;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Liveness {
     /// When the present silence began: at the last packet, or at the end of a stall of our own that excuses
     /// it.
@@ -74,6 +84,9 @@ pub(crate) struct Liveness {
     patience: Span,
     /// The grace that the neighbour has asked for.
     pub grace: Span,
+    /// The longest mean that the link's bursts of loss may plausibly have, and whether it has had any yet.
+    pub burst: Span,
+    pub has_bursts: bool,
     pinging_since: Option<Time>,
     /// The number of data packets sent since the neighbour was last heard.
     unanswered: u64,
@@ -109,27 +122,7 @@ fn tries(failure: f64) -> u64 {
 
 impl Liveness {
     pub fn new(now: Time) -> Self {
-        Self {
-            heard: now,
-            last_packet: now,
-            patience: MOST_PATIENCE,
-            grace: MOST_GRACE,
-            pinging_since: None,
-            unanswered: 0,
-            overdue: Span::ZERO,
-            longest_lull: (Span::ZERO, now),
-            suspect: false,
-            missed_until: Time(0),
-            deaf_since: None,
-            suspended_at: None,
-            deaf_at: Time(0),
-            promising_until: Time(0),
-            sent_since_tick: false,
-            sent_last_tick: 0,
-            received_last: 0,
-            beats_owed: 0,
-            pings_owed: 0,
-        }
+        Self { heard: now, last_packet: now, patience: MOST_PATIENCE, grace: MOST_GRACE, ..Self::default() }
     }
 
     pub fn last_heard(&self) -> Time {
@@ -252,7 +245,7 @@ impl Liveness {
     /// The patience to ask of the neighbour, given the share of our packets that it misses.
     pub fn promise(&self, now: Time, loss: f64) -> Span {
         if now < self.promising_until {
-            (TICK * tries(loss)).clamp(LEAST_PATIENCE, MOST_PATIENCE)
+            (TICK * tries(loss)).max(self.burst * TIMES_BURST).clamp(LEAST_PATIENCE, MOST_PATIENCE - TICK)
         } else {
             MOST_PATIENCE
         }
@@ -293,7 +286,8 @@ impl Liveness {
         // happened to see one.
         let least_lull = if beats && self.received_last < STEADY { TICK } else { Span::ZERO };
         let unremarkable = self.usual_lull(now).max(least_lull) * 3 / 2;
-        self.suspect = self.overdue >= LEAST_SUSPECT + unremarkable;
+        let bursts = if self.has_bursts { self.burst * SUSPECT_TIMES_BURST } else { Span::ZERO };
+        self.suspect = self.overdue >= LEAST_SUSPECT + unremarkable.max(bursts);
         let pings = if self.pinging_since.is_some() { PINGS_PER_TICK } else { self.suspect.into() };
         self.pings_owed = self.pings_owed.max(pings);
         let Some(pinging_for) = pinging_for else { return true };
@@ -303,7 +297,8 @@ impl Liveness {
         let answers_overdue =
             pinging_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PINGS_PER_TICK.into());
         let outlived = unremarkable.max(self.usual_lull(now) * TIMES_LULL).min(LONGEST_SPIKE);
-        if (silence >= self.patience || answers_overdue) && self.overdue >= outlived {
+        let outlived = outlived.max((self.burst * TIMES_BURST).min(LONGEST_BURST));
+        if (silence >= self.patience || answers_overdue && !beats) && self.overdue >= outlived {
             self.deaf_since.get_or_insert(now);
             self.suspended_at.get_or_insert(now);
             (self.pings_owed, self.deaf_at) = (0, now);

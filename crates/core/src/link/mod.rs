@@ -53,6 +53,8 @@ use crate::{
 
 /// A greeting is answered at once, but no sooner than this after our last hello.
 const GREETING_GAP: Span = Span::millis(10);
+/// A tunnel with a shorter round trip than this stays inside its site, and shares no underlay with those that leave it.
+const WITHIN_SITE: Span = Span::millis(2);
 
 #[derive(Clone)]
 pub(crate) struct Link {
@@ -118,6 +120,15 @@ pub(crate) fn uplink_usage(links: &[Option<Link>], now: Time, uplink: UplinkId) 
         bulk_flows: sum.bulk_flows + usage.bulk_flows,
         ..sum
     })
+}
+
+/// Tells the tunnels that leave the site whether several of them seem to lose packets in bursts. One alone says
+/// nothing of the others.
+pub(crate) fn share_bursts(links: &mut [Option<Link>]) {
+    let is_far = |link: &Link| link.epoch.as_ref().is_some_and(|epoch| epoch.delay.base() > WITHIN_SITE);
+    let mut bursty = links.iter().flatten().filter(|link| is_far(link) && link.health.bursts.are_likely());
+    let are_common = bursty.nth(1).is_some();
+    links.iter_mut().flatten().for_each(|link| link.health.bursts.are_common = are_common && is_far(link));
 }
 
 impl AsMut<Capacity> for Link {
@@ -197,7 +208,7 @@ impl Link {
                 self.observed.lost += sample.data.lost as u64;
                 let began = self.health.observe(arrival.at, sample, diagnosis);
                 if began.is_some() {
-                    self.health.hear_own_loss(self.capacity.own_loss());
+                    self.health.bar.hear_own_loss(self.capacity.own_loss());
                 }
                 // Loss that began with a rise of the load may be that load's doing. It then counts as no
                 // change of topology.
@@ -427,6 +438,8 @@ impl Link {
         let Some(epoch) = &mut self.epoch else { return false };
         let leeway = epoch.rest.leeway(epoch.liveness.last_heard(), epoch.delay.rtt());
         let grace = own_grace.max(epoch.liveness.grace) + leeway;
+        (epoch.liveness.burst, epoch.liveness.has_bursts) =
+            (self.health.bursts.feared(), self.health.bursts.are_seen());
         let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), grace);
         if epoch.liveness.beats_owed > 0 && !epoch.liveness.is_suspended() && !self.capacity.needs_quiet() {
             epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());
@@ -471,10 +484,11 @@ impl Link {
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
         self.capacity.slow = epoch.sender.budget.seems_slow(now);
         self.capacity.has_hole = self.health.fits().is_some();
-        self.capacity.failed_under_load = self.health.blames_load() && !self.health.is_lossy();
+        self.capacity.failed_under_load = self.health.bar.blames_load() && !self.health.is_lossy();
         self.capacity.failed = self.health.has_failed();
         self.health.is_paced = self.capacity.paced_at().is_some();
-        self.capacity.bursty = self.health.is_bursty(now);
+        self.health.is_full = self.capacity.is_holding_back();
+        self.capacity.burst = self.health.bursts.feared();
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
             (false, true) => {
@@ -516,7 +530,7 @@ impl Link {
             () if self.shun.remaining(now) > Span::ZERO || self.health.is_on_probation(now) => SHUNNED,
             () => Metric::ZERO,
         };
-        epoch.cost.total() + self.host.charge.into() + self.health.penalty() + avoidance
+        epoch.cost.total() + self.host.charge.into() + self.health.penalty(epoch.cost.half_trip()) + avoidance
     }
 
     pub fn cost(&mut self, now: Time) -> Metric {

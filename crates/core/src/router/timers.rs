@@ -112,6 +112,7 @@ impl Router {
                 self.routes.me(),
                 self.links.iter_mut().flatten().map(|link| &mut link.skew),
             );
+            crate::link::share_bursts(&mut self.links);
             if self.links.iter().flatten().any(Link::is_sending) {
                 self.links.iter_mut().flatten().for_each(Link::expect_data);
             }

@@ -99,6 +99,7 @@ impl Routes {
         if self.evading.remove(&(slot, link)).is_some() {
             if let Some(until) = window {
                 self.dests[slot].settle_until = self.dests[slot].settle_until.max(until);
+                self.dests[slot].left = None;
                 self.end_hold(self.dests[slot].id);
             }
             self.touch(slot);

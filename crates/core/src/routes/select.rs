@@ -107,8 +107,10 @@ impl Routes {
 
     /// Whether the route left this link less than a hold ago, so that none of its flows may be sent back
     /// there. A settling window lifts that ban, and so does a path in use that has failed.
-    pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId) -> bool {
-        self.slot(dest).is_some_and(|slot| self.dests[slot].left == Some(link))
+    /// A route that went round a suspect link asked for no room, so flows that `spill` may return to that one.
+    pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId, spill: bool) -> bool {
+        let is_excused = |slot| spill && self.evaded.contains_key(&slot);
+        self.slot(dest).is_some_and(|slot| self.dests[slot].left == Some(link) && !is_excused(slot))
             && now - self.changed(dest) < self.law.hold
             && self.metric(dest) < FAILED
             && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
@@ -160,7 +162,7 @@ impl Routes {
             }
         }
         self.install(now, slot, Some(link), if settling { Cause::Settle } else { Cause::Better });
-        self.dests[slot].left = old.filter(|&old| !settling && !self.avoids(slot, old));
+        self.dests[slot].left = old.filter(|_| !settling);
         self.select(now, slot);
         true
     }

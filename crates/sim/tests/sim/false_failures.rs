@@ -39,18 +39,18 @@ fn policed(bucket_ms: u32, flows: usize) -> Scenario {
 }
 
 #[test]
-fn loss_in_bursts_seldom_passes_for_a_failure() {
-    for mbit in [0.5, 5.0] {
-        let draws = draws_that_flap(&two_bursty_ways(mbit, 0.03, 20));
-        assert!(draws <= 4, "{draws} draws at {mbit} Mbit/s");
+fn loss_in_bursts_never_passes_for_a_failure() {
+    for (loss, burst_ms) in [(0.03, 20), (0.08, 40)] {
+        let draws = [0.5, 5.0].map(|mbit| draws_that_flap(&two_bursty_ways(mbit, loss, burst_ms)));
+        assert_eq!(draws, [0; 2], "{loss} in bursts of {burst_ms} ms");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: long bursts of loss pass for failures")]
-fn long_bursts_of_loss_never_pass_for_a_failure() {
-    let draws = [0.5, 5.0].map(|mbit| draws_that_flap(&two_bursty_ways(mbit, 0.08, 40)));
-    assert_eq!(draws, [0; 2], "known issue: long bursts of loss pass for failures");
+#[should_panic(expected = "known issue: a first long burst passes for a failure")]
+fn nor_does_a_long_burst_that_nothing_foretold() {
+    let draws = draws_that_flap(&two_bursty_ways(5.0, 0.005, 200));
+    assert_eq!(draws, 0, "known issue: a first long burst passes for a failure");
 }
 
 #[test]
@@ -122,15 +122,8 @@ fn seconds_paced_by_bursts() -> usize {
 }
 
 #[test]
-fn loss_in_bursts_seldom_sets_a_limit() {
-    let seconds = seconds_paced_by_bursts();
-    assert!(seconds < 120, "{seconds} s of 2,400");
-}
-
-#[test]
-#[should_panic(expected = "known issue: bursts of loss can set a false limit")]
 fn loss_in_bursts_never_sets_a_limit() {
-    assert_eq!(seconds_paced_by_bursts(), 0, "known issue: bursts of loss can set a false limit");
+    assert_eq!(seconds_paced_by_bursts(), 0);
 }
 
 /// The line's rate is drawn anew every 0.2 s, between 5 and 10 Mbit/s, and its buffer rides out each low spell.

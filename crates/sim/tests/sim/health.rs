@@ -358,3 +358,39 @@ fn the_hold_yields_to_a_black_hole_that_is_found_long_after_it_began() {
     let run = Run::new(1, 130, None, late, events);
     assert!(matches!(run.takes(50.0, "s")[..], [at] if at < 53.0), "{:?}", run.takes(50.0, "s"));
 }
+
+#[test]
+fn of_two_tunnels_that_lose_alike_the_far_slower_one_is_not_kept() {
+    for (seed, loss) in (0..24).zip([0.02, 0.02, 0.04].repeat(8)) {
+        let tunnels =
+            json!([tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 30), tunnel("s", "z", 5)]);
+        let lose = |from| json!({"at_s": 3, "do": "set", "a": from, "b": "z", "loss": loss});
+        let run = Run::new(seed, 180, Some(tunnels), json!([sized(0.1, 200)]), json!([lose("f"), lose("s")]));
+        let excess = run.report.last_minute.excess_ms;
+        assert!(excess.p50 < 1.0, "seed {seed}, loss {loss}: {excess:?}");
+    }
+}
+
+/// The tunnel is out for 0.4 s in every 3.4, from soon after the start or from when it has long been clean.
+#[test]
+fn a_tunnel_that_keeps_going_dark_for_a_moment_loses_its_traffic_for_good() {
+    for (seed, from_s) in (0..6).zip([5.0, 300.0].repeat(3)) {
+        let outage = |at_s: f64| [set(at_s, "loss", json!(1)), set(at_s + 0.4, "loss", json!(0))];
+        let events = (0..44).flat_map(|number| outage(from_s + 3.4 * f64::from(number))).collect();
+        let run = Run::new(seed, from_s as u32 + 150, None, json!([sized(0.1, 200)]), events);
+        let (left, back) = (run.takes(from_s, "s"), run.takes(from_s + 30.0, "f"));
+        assert!(left.last().is_some_and(|&at| at < from_s + 30.0) && back.is_empty(), "{left:?} {back:?}");
+    }
+}
+
+#[test]
+fn traffic_leaves_a_clean_tunnel_as_soon_after_a_cut_when_the_nodes_other_tunnels_have_bursts() {
+    let bursty =
+        |to| json!({"a": "a", "b": to, "delay_ms": 20, "rate_mbit": 100, "loss": 0.02, "loss_burst_ms": 80});
+    let ways = [tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 6), tunnel("s", "z", 6)];
+    let tunnels = Value::from([&ways[..], &[bursty("x"), bursty("y")]].concat());
+    let flows = json!(["z", "x", "y"].map(|to| [flow("a", to, 5.0), flow(to, "a", 5.0)]).concat());
+    let cut = json!([{"at_s": 30, "do": "cut", "a": "a", "b": "f"}]);
+    let left = Run::new(1, 40, Some(tunnels), flows, cut).takes(30.0, "s");
+    assert!(matches!(left[..], [at] if at < 30.1), "{left:?}");
+}

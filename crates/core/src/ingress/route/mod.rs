@@ -203,6 +203,10 @@ impl Route {
             (path.steps, path.hops) = if whole { (seen, hops.to_vec()) } else { Default::default() };
             path.confirmed = sent;
             self.yield_to_loss(node);
+            // While the route has a better next hop, news is spreading that may outdate the probe.
+            if node.routes.better(self.dest).is_none() {
+                self.release_pins(node);
+            }
         } else if whole && is_same(&path.steps, &seen) {
             seen.iter()
                 .zip(hops)
@@ -284,7 +288,6 @@ impl Route {
         let is_retired = |path: &Path| now - path.used >= self.kept_unused(node, path) + RETIRED_FOR;
         let retired: Vec<_> = self.detours().filter(|(_, path)| is_retired(path)).map(|(id, _)| id).collect();
         self.retain(node, |id, _| !retired.contains(&id));
-        self.release_pins(node);
         self.choose_newborn(node);
     }
 

@@ -17,9 +17,9 @@ const MEMORY: Span = Span::secs(2);
 /// A measurement goes back about this far, so that it is of the present load. Loss must also last this long
 /// to be a sign.
 const RECENT: Span = Span::millis(330);
-/// On a tunnel that loses in bursts, loss without a queue must last this long. A few bursts in a row would end
-/// during the trial, and so pass for a policer.
-const OUTLASTS_BURSTS: Span = Span::secs(1);
+/// On a tunnel that loses in bursts, loss without a queue must take this many times as much as one of them. A few
+/// bursts in a row would end during the trial, and so pass for a policer.
+const OUTLASTS_BURSTS: f64 = 16.0;
 /// A queue must grow for this long to be a sign.
 const BRIEF: Span = Span::millis(45);
 /// A growing queue is proof of an overload once it is longer than this, which jitter and passing queues
@@ -69,7 +69,8 @@ pub(super) struct Detector {
     pub ramping: bool,
     /// Our load may be what makes a short queue grow, so smooth growth is a sign.
     pub trusts_growth: bool,
-    pub bursty: bool,
+    /// The mean length of the tunnel's bursts of loss.
+    pub burst: Span,
     /// Even the loss of over half of a usual load may be that load's doing.
     pub doubts_failure: bool,
     /// The usual change of the queue between two hellos, in microseconds.
@@ -287,11 +288,8 @@ impl Detector {
     fn policed(&self) -> Option<Sample> {
         let passed = |it: &Sample| it.arrived / it.length.as_secs();
         let latest = self.history.back().filter(|it| it.all.lost > 0.0)?;
-        let least = match () {
-            () if self.ramping => BRIEF,
-            () if self.bursty && !self.has_met_queue() => OUTLASTS_BURSTS,
-            () => RECENT,
-        };
+        let outlasting = Span((OUTLASTS_BURSTS * self.burst.0 as f64 / latest.all.share()) as u64);
+        let least = if self.ramping { BRIEF } else { RECENT.max(outlasting) };
         let run = self.run(least, |index, it| {
             let mut before =
                 self.history.range(..index).rev().take_while(|it2| it.began - it2.ended() < BRIEF * 2);

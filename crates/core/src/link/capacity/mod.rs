@@ -103,8 +103,8 @@ pub(crate) struct Capacity {
     pub slow: bool,
     /// The tunnel drops large packets, so loss without a queue says nothing of its rate.
     pub has_hole: bool,
-    /// The tunnel loses packets in bursts, so a short spell of loss says nothing of its rate.
-    pub bursty: bool,
+    /// The mean length of the tunnel's bursts of loss. A few of them say nothing of its rate.
+    pub burst: Span,
     /// The tunnel has lost packets under a load that it had been carrying, and stopped when that left. A policer
     /// with a deep bucket does so. The next such loss gets a trial however heavy it is, and is no news.
     pub failed_under_load: bool,
@@ -520,7 +520,7 @@ impl Capacity {
         }
         (self.detector.ramping, self.detector.since) =
             (self.bottleneck.is_ramping(), self.bottleneck.acted_at);
-        (self.detector.trip_jitter, self.detector.bursty) = (self.trip_jitter, self.bursty);
+        (self.detector.trip_jitter, self.detector.burst) = (self.trip_jitter, self.burst);
         self.detector.doubts_failure = self.failed_under_load;
         self.detector.trusts_growth = !self.is_load_light() && !self.bottleneck.leaves_alone(now);
         let filled = self.beside_filler.is_some_and(|at| it.began < at + LAG);

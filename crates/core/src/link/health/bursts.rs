@@ -1,39 +1,93 @@
-//! Remembers a link's bursts of loss, so that a few of them in a row pass for neither a failure nor a policer.
+//! Measures how long a tunnel's bursts of loss last.
 //!
-//! A busy link sends thousands of packets between two bursts, so by its packets alone it was surely sound
-//! until each one. Only its history in time shows that it has been losing in this way all along.
+//! A burst takes everything, hellos included, so it lies within one sample. If packets were lost independently, a
+//! lost packet's companions in its sample would fare no worse than those of the samples on either side. The time
+//! for which they do fare worse is twice the mean length of a burst. A step in the loss adds nothing to that, since
+//! one of the two sides shares it.
+//!
+//! The first bursts say little about the longest, so until a tunnel has a record its bursts are feared to be several
+//! times as long. A tunnel may also be minutes from its first burst. But the tunnels of one node share much of their
+//! way, so if several of them have bursts, one with no record is feared to have the longest.
 
-use std::collections::VecDeque;
+use crate::Span;
+use crate::link::liveness::TICK;
+use crate::link::sample::{Sample, Tally};
 
-use super::onset::{BURST, SURE, weight};
-use crate::link::sample::Sample;
-use crate::{Span, Time};
+/// The time constant with which all evidence of loss fades, in seconds.
+pub(super) const MEMORY: f64 = 300.0;
+/// No longer mean is allowed for, in seconds. A tunnel whose bursts are longer keeps failing, and is shunned.
+const LONGEST: f64 = 0.2;
+/// A tunnel with no record is feared to have bursts this many times as long as those that it has had.
+const CAUTION: f64 = 6.0;
+/// The fear is halved by this many samples with loss.
+const HALVED_BY: f64 = 3.0;
+/// To be watched for this many seconds counts as one such sample.
+const WATCH: f64 = 30.0;
+/// Loss whose bursts have a longer mean than this is clearly not independent.
+const NOTABLE: Span = Span::millis(4);
+/// The share of the time that every tunnel is taken to lose without bursts, so that a lone burst is forgotten.
+const BACKGROUND: f64 = 0.0005;
 
-/// How long a burst is remembered.
-const KEPT_FOR: Span = Span::secs(60);
-/// A burst that came this shortly before a loss is taken to be its beginning.
-const APART: Span = Span::secs(1);
-
-/// When each sample with a burst began, and the share that it lost.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Bursts(VecDeque<(Time, f64)>);
+pub(crate) struct Bursts {
+    /// The last two samples, the later one last. Each is judged once the next has come.
+    latest: [Option<Sample>; 2],
+    /// The seconds that all packets stand for.
+    watched: f64,
+    /// The seconds that the lost packets stand for.
+    dark: f64,
+    /// The sum, over those seconds, of the seconds that were lost with each beyond what chance explains.
+    together: f64,
+    /// The number of samples that could have shown a longer burst than they did.
+    record: f64,
+    /// Packets have been lost that were too sparse to show a burst, and few have passed since.
+    lost_when_idle: bool,
+    /// Several of the node's tunnels seem to have bursts.
+    pub are_common: bool,
+}
 
 impl Bursts {
-    /// Takes a sample. It has a burst if it lost more than chance adds to the share that is `allowed`.
-    pub fn sample(&mut self, Sample { began, all, .. }: &Sample, allowed: f64) {
-        if all.lost >= 2.0 && all.share() > allowed && weight(*all, allowed) >= SURE / 4.0 {
-            self.0.push_back((*began, all.share()));
-        }
-        while self.0.pop_front_if(|(at, _)| *began - *at > KEPT_FOR).is_some() {}
+    /// Takes a sample, or `None` in place of one whose loss may be our own load's doing.
+    pub fn sample(&mut self, next: Option<Sample>) {
+        let [before, it] = self.latest;
+        self.latest = [it, next];
+        let (Some(before), Some(it), Some(next)) = (before, it, next) else { return };
+        // A fault that picks packets by their shape would pass for a burst whenever the mix of shapes changes.
+        let Tally { packets, lost } = it.all - it.padding - it.data.scaled(it.data.is_all_lost().into());
+        // Sparse packets say nothing of the time between them.
+        let gap = (it.length.as_secs() / packets.max(1.0)).min(TICK.as_secs());
+        let (watched, kept) = (packets.max(0.0) * gap, (-it.length.as_secs() / MEMORY).exp());
+        let by_chance = packets.max(0.0) * before.all.share().max(next.all.share());
+        let companions = (lost - 1.0 - by_chance - 2.0 * by_chance.sqrt()).max(0.0);
+        let is_telling = lost > 0.0 && watched > it.length.as_secs() / 2.0;
+        self.watched = self.watched * kept + watched;
+        self.dark = self.dark * kept + lost * gap;
+        self.together = self.together * kept + lost * companions * gap * gap;
+        self.record = self.record * kept + f64::from(is_telling) + watched / WATCH;
+        self.lost_when_idle |= lost > 0.0 && !is_telling;
+        self.lost_when_idle &= self.dark > 4.0 * BACKGROUND * self.watched;
     }
 
-    /// Whether there were several bursts well before this time, which each lost over half of `share`.
-    pub fn came_before(&self, time: Time, share: f64) -> bool {
-        self.0.iter().filter(|&&(at, lost)| at + APART < time && 2.0 * lost > share).count() >= BURST
+    /// The mean length of the bursts that the tunnel has had. It is about zero if packets are lost independently.
+    pub fn seen(&self) -> Span {
+        let dark = (self.dark + BACKGROUND * self.watched).max(f64::MIN_POSITIVE);
+        Span((1e6 * (self.together / (2.0 * dark)).min(LONGEST)) as u64)
     }
 
-    /// Forgets the samples of a loss that `began` at this time, and has turned out to last or to be an overload.
-    pub fn forget_since(&mut self, began: Time) {
-        self.0.retain(|&(at, _)| at + APART < began);
+    pub fn are_seen(&self) -> bool {
+        self.seen() > NOTABLE
+    }
+
+    /// Whether the tunnel has bursts, or loses packets in a way that is yet to be known.
+    pub fn are_likely(&self) -> bool {
+        self.are_seen() || self.lost_when_idle && self.record < 2.0 * HALVED_BY
+    }
+
+    /// The longest mean that the tunnel's bursts may plausibly have.
+    pub fn feared(&self) -> Span {
+        let seen = self.seen().as_secs();
+        let prior = if self.are_common { LONGEST } else { (CAUTION * seen).min(LONGEST) };
+        let fear = if prior > seen { (prior - seen) * (-self.record / HALVED_BY).exp2() } else { 0.0 };
+        Span((1e6 * (seen + fear)) as u64)
     }
 }

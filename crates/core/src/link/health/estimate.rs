@@ -1,100 +1,134 @@
-//! Estimates how much a lossy link loses, from its padding.
+//! Estimates the share that a series of packets loses, and decides what to announce of it.
 //!
-//! The estimate is a mean over the latest packets. When the packets that follow are surely better or worse,
-//! it starts again from them. It is *in doubt*, and worth more padding, while that may be happening. It is
-//! also in doubt while it cannot tell whether the link loses over half: where every path is bad, the promise
-//! of Repair needs traffic on one that loses less.
+//! The estimate is the mean since the loss last changed in a step. The square root of a mean of `n` independent
+//! trials has a standard error of `1 / 2√n` whatever the loss, so all comparisons are made between roots.
+//!
+//! - What is announced is the loss that is *sure*: the mean less two errors. So two tunnels differ in cost only
+//!   by what chance cannot explain.
+//! - From a quarter up it is the mean itself. Where every path is bad, the promise of Repair needs traffic on one
+//!   that loses under half.
+//! - After a step down it is the most that the loss may still be, until enough packets have passed. So the cost
+//!   falls in steps, and the routes that gain most from the link come back first.
 
-use super::onset::{BURST, SURE, weight};
+use super::bursts::MEMORY;
+use super::evidence::{Evidence, SURE};
 use super::{TOLERATED, VERY_LOSSY};
+use crate::Span;
 use crate::link::sample::Tally;
 
-/// The mean covers as many of the latest packets as include this many losses. Its error is then about a fifth.
-const LOSSES_KEPT: f64 = 32.0;
-/// Near a loss of one half, the mean covers this many packets instead, for an error of about 0.02.
-const PACKETS_KEPT: f64 = 500.0;
-/// It takes this much evidence to throw away such a mean. A link that stays in use is judged anew with every
-/// packet, so [`SURE`] would be met by chance within hours, and the rough estimate that follows moves routes.
-const SURE_NEAR_HALF: f64 = 1.5 * SURE;
+/// The mean covers no more trials than include this many losses. At a loss of one half its error is then 0.02.
+const LOSSES_KEPT: f64 = 250.0;
 /// The figure that starts an estimate counts as at most this many losses. It was picked for being high, so
 /// later packets should soon outweigh it.
 const FIRST_LOSSES: f64 = 8.0;
-/// The announced loss stands while the mean is within this much of it, and within a factor of two.
-const DEAD_BAND: f64 = 0.15;
-/// The dead band is narrower near a loss of one half, which decides whether the link has failed.
-const DEAD_BAND_NEAR_HALF: f64 = 0.03;
+/// A lossy link is sound again no sooner than this many packets after its last step.
+const PROOF: f64 = 300.0;
+/// Once this many of those have passed, their size has, and padding may be small. More of it then fits the budget.
+const SIZE_PROVEN: f64 = 20.0;
+/// The least change of the announced loss's root. Every change is news to the whole network.
+const LEAST_CHANGE: f64 = 0.015;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct Estimate {
-    mean: Tally,
-    /// The latest packets, for as long as they have lost at most half as much as the announced loss.
-    better: Tally,
-    /// The latest packets, for as long as they have lost far more than the announced loss.
-    worse: Tally,
-    /// The number of samples in `worse`. Padding leaves in quick succession, so one burst can take dozens.
-    worse_samples: usize,
-    /// The announced loss, which follows the mean outside a dead band.
-    loss: f64,
+    mean: Evidence,
+    /// The latest packets, for as long as they have lost at most half of the announced loss.
+    pub better: Evidence,
+    /// The loss that they are compared with: the mean or the announced loss before them, whichever was higher.
+    before: f64,
+    /// The loss has stepped down, and fewer than [`PROOF`] packets have been sent since.
+    pub is_falling: bool,
+    /// The announced loss.
+    pub loss: f64,
 }
 
 impl Estimate {
-    pub fn new(seen: Tally) -> Self {
-        let mean = seen.scaled(FIRST_LOSSES / seen.lost.max(FIRST_LOSSES));
-        Self {
-            mean,
-            better: Tally::default(),
-            worse: Tally::default(),
-            worse_samples: 0,
-            loss: mean.share().max(TOLERATED),
+    /// An estimate that starts from a rough figure.
+    pub fn of(loss: f64) -> Self {
+        let mean = Evidence::new(Tally { packets: FIRST_LOSSES / loss, lost: FIRST_LOSSES }, Span(u64::MAX));
+        Self { mean, loss, before: loss, ..Self::default() }
+    }
+
+    /// Starts again from packets that have surely lost more than those before them. After a failure there is no time
+    /// to be sure how much, so their own share is announced.
+    pub fn step_up(&mut self, seen: Evidence, is_failure: bool, burst: Span) {
+        *self = Self::of(seen.share());
+        if !is_failure && seen.share() < VERY_LOSSY {
+            (self.mean, self.loss) = (seen, 0.0);
+            self.revise(burst);
         }
     }
 
-    pub fn add(&mut self, tally: Tally) {
-        let (better, worse, loss) = (self.better + tally, self.worse + tally, self.loss);
-        // The end of slight loss need not be found quickly. But a link that was a last resort may be the only way left.
-        self.better =
-            if loss >= VERY_LOSSY && better.share() <= loss / 2.0 { better } else { Tally::default() };
-        let well_over = (loss * 2.0).max(VERY_LOSSY).min(loss.midpoint(1.0));
-        (self.worse, self.worse_samples) = if worse.share() > well_over {
-            (worse, self.worse_samples + usize::from(tally.packets > 0.0))
-        } else {
-            Default::default()
+    /// Takes the packets of a sample of this `length`.
+    pub fn add(&mut self, it: Evidence, length: Span, burst: Span) {
+        let sum = self.mean.scaled((-length.as_secs() / MEMORY).exp()).pool(it, burst);
+        let better = self.better.pool(it, burst);
+        self.mean = sum.scaled(LOSSES_KEPT / sum.trials(burst).lost.max(LOSSES_KEPT));
+        let is_better =
+            self.loss > 0.0 && better.share() < self.before.midpoint(TOLERATED.min(self.before / 2.0));
+        self.better = better;
+        if !is_better {
+            (self.better, self.before) = (Evidence::default(), self.loss.max(self.mean.share()));
+        }
+        if self.improvement(burst) >= SURE {
+            (self.mean, self.is_falling, self.before) = (std::mem::take(&mut self.better), true, 0.0);
+        }
+        self.is_falling &= self.mean.tally.packets < PROOF && self.loss > TOLERATED;
+    }
+
+    /// Takes back packets whose loss has turned out to be of our own making.
+    pub fn retract(&mut self, it: Evidence) {
+        let rest = self.mean - it;
+        self.mean =
+            if (0.0..rest.tally.packets).contains(&rest.tally.lost) { rest } else { Evidence::default() };
+    }
+
+    /// The root of the mean, and its standard error.
+    fn root(&self, burst: Span) -> (f64, f64) {
+        (self.mean.share().sqrt(), 0.5 / self.mean.trials(burst).packets.max(1.0).sqrt())
+    }
+
+    /// Changes the announced loss, if the mean has left it by more than chance explains.
+    pub fn revise(&mut self, burst: Span) {
+        let ((root, error), Tally { packets, lost }) = (self.root(burst), self.mean.tally);
+        let (announced, is_lossy) = (self.loss.sqrt(), self.loss > TOLERATED);
+        let (sure, band) = ((root - 2.0 * error).max(0.0).powi(2), error.max(LEAST_CHANGE));
+        let at_most = (lost + PROOF * TOLERATED) / packets;
+        // A link becomes lossy only with a margin, so that one near the line does not keep crossing it.
+        let is_surely_lossy = root - 2.0 * error - band / 2.0 > TOLERATED.sqrt();
+        let is_heavy = is_lossy && self.mean.share() >= VERY_LOSSY;
+        let has_risen = sure.sqrt() > announced + band.max(root / 8.0);
+        let has_fallen = is_lossy && sure <= TOLERATED || announced > root + 2.0 * error + LEAST_CHANGE;
+        self.loss = match () {
+            () if is_heavy && (root - announced).abs() > band => self.mean.share(),
+            () if is_heavy => self.loss,
+            () if has_risen => sure.min(if is_surely_lossy { 1.0 } else { TOLERATED }),
+            () if packets < PROOF && at_most < self.loss / 2.0 => at_most,
+            () if packets >= PROOF && has_fallen => sure,
+            () => self.loss,
         };
-        let sure =
-            if self.is_near_half() && self.mean.packets > PACKETS_KEPT / 2.0 { SURE_NEAR_HALF } else { SURE };
-        if self.surprise(self.better) >= sure {
-            let share = (self.better + Tally { packets: 1.0, lost: 1.0 }).share().max(VERY_LOSSY / 2.0);
-            return *self = Self::new(Tally { packets: FIRST_LOSSES / share, lost: FIRST_LOSSES });
-        } else if self.surprise(self.worse) >= sure && self.worse_samples > BURST {
-            return *self = Self::new(self.worse);
-        }
-        let sum = self.mean + tally;
-        let kept =
-            if self.is_near_half() { PACKETS_KEPT / sum.packets } else { LOSSES_KEPT / sum.lost.max(1.0) };
-        self.mean = sum.scaled(kept.min(1.0));
-        let share = self.mean.share().max(TOLERATED);
-        let band = if self.is_near_half() { DEAD_BAND_NEAR_HALF } else { DEAD_BAND };
-        if !(loss / 2.0..loss * 2.0).contains(&share) || (share - loss).abs() > band {
-            self.loss = share;
-        }
     }
 
-    fn surprise(&self, tally: Tally) -> f64 {
-        weight(tally, self.loss.min(0.9))
+    /// The weight of the evidence that the loss has fallen.
+    fn improvement(&self, burst: Span) -> f64 {
+        self.better.weight(self.before.clamp(f64::MIN_POSITIVE, 0.9), burst / 4)
     }
 
-    pub fn is_near_half(&self) -> bool {
-        (self.mean.share() - 0.5).abs() < 0.2
+    /// The announced loss, less what chance may have added to it.
+    pub fn floor(&self, burst: Span) -> f64 {
+        let margin = if self.mean.share() >= VERY_LOSSY { 2.0 * self.root(burst).1 } else { 0.0 };
+        (self.loss.sqrt() - margin).max(0.0).powi(2)
     }
 
-    pub fn is_in_doubt(&self) -> bool {
-        let rough = self.loss >= VERY_LOSSY
-            && weight(self.mean, 0.5) < SURE
-            && self.mean.packets < 0.9 * PACKETS_KEPT;
-        rough || self.surprise(self.better).max(self.surprise(self.worse)) >= SURE / 5.0
+    /// Whether so many packets have passed since a step down that their size is not what was lost.
+    pub fn has_proven_size(&self) -> bool {
+        self.is_falling && self.mean.tally.packets >= SIZE_PROVEN && self.mean.share() < super::FAILURE
     }
 
-    pub fn loss(&self) -> f64 {
-        self.loss
+    /// Whether more packets may soon change the announced loss, or show on which side of one half it lies.
+    pub fn is_in_doubt(&self, burst: Span) -> bool {
+        let is_rough = self.loss >= VERY_LOSSY
+            && self.mean.weight(0.5, burst) < SURE
+            && self.mean.tally.lost < 0.9 * LOSSES_KEPT;
+        self.loss > TOLERATED && (is_rough || self.is_falling || self.improvement(burst) >= SURE / 3.0)
     }
 }

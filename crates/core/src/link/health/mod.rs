@@ -1,41 +1,51 @@
 //! Judges a link's own loss, which would be there whatever we sent. What is learned here outlives the link's epochs.
 //!
-//! The model is that a tunnel drops each packet with a chance that depends on the packet's *shape*: its size,
-//! and whether it is data. That chance changes now and then in a step. Between two hellos, the far end's
-//! counts give a [`Sample`] of three series: all packets, users' data, and [`Padding`](crate::wire::Padding),
-//! which we shape like data.
+//! # The model
+//! A tunnel loses a share of its packets, which changes now and then in a step, and may depend on the packet's
+//! *shape*: its size, and whether it is data. Losses come in *bursts*, whose mean length is measured ([`Bursts`]) and
+//! may be zero. Packets within a burst's length share their fate, so they count as one trial ([`Evidence`]). Every
+//! judgement here is made on trials, and a silence is a failure only once it has outlasted a burst by far.
 //!
-//! - A link is *sound* until one series shows lasting loss of over 1% ([`Onset`]). Any lost data makes us
-//!   send a packet of padding of the same size, and lost padding makes us send more. So even a fault that
-//!   only one thin flow meets is found.
-//! - It is then *lossy* until it has made up for its losses with packets like the lost ones ([`Recovery`]).
+//! Between two hellos, the far end's counts give a [`Sample`] of three series: all packets, users' data, and
+//! [`Padding`](crate::wire::Padding), which we shape like the data that is lost.
+//!
+//! - All packets have an [`Estimate`] of their loss, and so have data and padding together. The link's loss is the
+//!   first, unless the second is surely higher. Above 1% the link is *lossy*.
+//! - Each series is watched for a step up ([`Onset`]), which starts its estimate again. A step to 5% or more is a
+//!   *failure*, and only that lets routes leave in spite of their holds.
+//! - Any lost data makes us send a packet of padding, and lost padding makes us send more. So even a fault that
+//!   only one thin flow meets is found. Padding and beats also measure a link that its traffic has left.
+//! - A link whose fault only traffic meets is kept lossy for a term ([`Bar`]).
 //! - A link that drops all packets above some size has a *hole*. The daemon finds that with packets of its
 //!   own. The link then has a penalty for the hole, and is otherwise judged by the packets that fit.
 //!
 //! Invariants:
 //! 1. A sample that our own load explains makes no link lossy, and cancels the suspicion that led up to it.
 //!    Neither our load nor a host that sheds ever explains a lasting loss of over half.
-//! 2. Neither time, nor hellos, nor a new epoch make a lossy link sound.
+//! 2. Neither time, nor hellos, nor a new epoch clear a link of a loss of data.
 //! 3. Padding is sent only after data or padding was lost, on a lossy link, once in an epoch, or after a
 //!    failure near by, and never faster than [`BUDGET`].
 
+mod bar;
 mod bursts;
 mod darkness;
 mod estimate;
+mod evidence;
 mod onset;
 mod penalty;
-mod recovery;
 mod shape;
 
 pub use self::penalty::FAILED;
 pub(crate) use self::penalty::{NEARLY_FAILED, of_hole as hole_penalty};
 
+use self::bar::Bar;
 use self::bursts::Bursts;
 use self::darkness::Darkness;
+use self::estimate::Estimate;
+use self::evidence::Evidence;
 use self::onset::{Finding, Onset};
-use self::recovery::Recovery;
 use self::shape::Shape;
-use super::liveness::HELLO_INTERVAL;
+use super::liveness::{HELLO_INTERVAL, TICK};
 use super::sample::{Diagnosis, Sample, Tally, USUAL_LENGTH};
 use crate::{Metric, Span, Time};
 
@@ -64,24 +74,20 @@ const MOST_BEATS: u8 = 5;
 /// The time between packets of padding on a link that loses data but passes the padding. It is short enough
 /// that a thin flow is still repaired within 10 s.
 const BETWEEN_TESTS: Span = Span::secs(3);
-/// Loss that comes back this soon after a link was cleared is taken to have come back with the traffic, which
-/// may have waited a minute for its hold.
-const RELAPSE: Span = Span::secs(90);
-/// How long padding that passes is disbelieved, once it has cleared a link that then lost data again. The
-/// term doubles with each relapse.
-const FIRST_TERM: Span = Span::secs(30);
+/// The gap between packets of padding on a lossy link while none of them pass.
+const LONGEST_GAP: Span = Span::secs(2);
+/// Loss that began less than this long ago may yet turn out to be a burst, or our own load's doing.
+const UNEXPLAINED_FOR: Span = Span::secs(4);
 /// The loss that operators see is that of the last one to two periods of this length.
 const RECENT: Span = Span::secs(8);
 /// A link is tested for the failures of other tunnels at most this often.
 const BETWEEN_SUSPICIONS: Span = Span::secs(4);
-/// The loss that the last run had found weighs as much as a series with this many losses.
-const RESUMED_LOSSES: f64 = 8.0;
-/// The term stops doubling at 8 minutes.
-const MOST_DOUBLINGS: u32 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Health {
     pub is_paced: bool,
+    /// The pace is holding traffic back. That traffic measures the link, and more tests would only overfill it.
+    pub is_full: bool,
     /// All packets of the last whole period of [`RECENT`] and of the present one. They are only shown to
     /// operators.
     recent: [Tally; 2],
@@ -89,9 +95,13 @@ pub(crate) struct Health {
     all: Onset,
     data: Onset,
     padding: Onset,
-    bursts: Bursts,
-    blames_load: bool,
-    recovery: Option<Recovery>,
+    pub bursts: Bursts,
+    of_all: Estimate,
+    /// The loss of data, and of the padding that stands in for it.
+    of_data: Estimate,
+    /// The padding has lost far more than the data, which is a mix of sizes. So only padding is evidence of that loss.
+    only_padding: bool,
+    pub bar: Bar,
     shape: Shape,
     /// Data has been lost since padding last left.
     untested: bool,
@@ -101,13 +111,9 @@ pub(crate) struct Health {
     padding_sent: Time,
     /// The time that [`BUDGET`] needs to pay for that packet.
     padding_cost: Span,
-    /// The sum of the latest samples, while it is too short to judge by.
-    gathered: Option<Sample>,
-    /// The diagnosis among those samples that says least for the loss being the path's own.
-    gathered_diagnosis: Option<Diagnosis>,
-    /// Set if the link was last cleared of loss that its padding never showed. It has the time of that, and
-    /// how many times in a row it had happened before.
-    misled: Option<(Time, u32)>,
+    /// The sum of the latest samples, while it is too short to judge by, and the diagnosis among them that says
+    /// least for the loss being the path's own.
+    gathered: Option<(Sample, Diagnosis)>,
     /// The largest packet that the link carries, if it has a hole.
     fits: Option<u16>,
     /// The padding that tests each new epoch has yet to be sent.
@@ -123,6 +129,11 @@ pub(crate) struct Health {
     dark_data: Darkness,
 }
 
+/// The most that a series may lose without that being a step up from the announced `loss`.
+fn allowed(loss: f64) -> f64 {
+    TOLERATED.max(2.0 * loss).min(loss.midpoint(1.0))
+}
+
 impl Health {
     /// Takes a sample and its diagnosis. If that shows that the link has just failed, and it was surely
     /// better before, returns the earliest time at which the failure can have begun.
@@ -134,13 +145,10 @@ impl Health {
             return None;
         }
         // Short samples are joined, so that a number of samples also stands for a length of time.
-        let (sum, diagnosis) = (
-            sample.add_to(&mut self.gathered),
-            self.gathered_diagnosis.map_or(diagnosis, |it| it.max(diagnosis)),
-        );
-        (self.gathered, self.gathered_diagnosis) =
-            if sum.length < USUAL_LENGTH { (Some(sum), Some(diagnosis)) } else { (None, None) };
-        self.gathered.is_none().then(|| self.sample(now, &sum, diagnosis))?
+        let join = |(sum, worst): (Sample, Diagnosis)| (sum.join(sample), worst.max(diagnosis));
+        self.gathered = Some(self.gathered.map_or((sample, diagnosis), join));
+        let (sum, diagnosis) = self.gathered.take_if(|(sum, _)| sum.length >= USUAL_LENGTH)?;
+        self.sample(now, &sum, diagnosis)
     }
 
     fn sample(&mut self, now: Time, sample: &Sample, diagnosis: Diagnosis) -> Option<Time> {
@@ -158,13 +166,15 @@ impl Health {
         {
             // A link that already loses over half cannot look worse for congestion. So its padding still
             // counts, or congestion would hide that the link has recovered.
-            if let Some(recovery) = self.recovery.as_mut().filter(|it| it.loss() > 0.5) {
-                recovery.sample(now, &Sample { all: sample.padding, data: Tally::default(), ..*sample });
+            if self.loss() > 0.5 {
+                self.estimate(now, &Sample { all: sample.padding, data: Tally::default(), ..*sample }, false);
             }
-            self.forget_suspicion();
             // The recent loss before the overload was recognised was of our making too.
+            let [all, data] = self.forget_suspicion();
+            self.of_all.retract(all);
+            self.of_data.retract(data);
             self.recent = Default::default();
-            self.bursts.forget_since(sample.began);
+            self.bursts.sample(None);
             return None;
         }
         if now - self.recent_since >= RECENT {
@@ -178,41 +188,85 @@ impl Health {
             self.shape.data_was_lost(sample, pursuing);
             self.untested = true;
         }
-        self.blames_load = self.recovery.as_ref().map_or(self.blames_load, Recovery::blames_load);
-        if let Some(recovery) = self.recovery.take_if(|recovery| recovery.sample(now, sample)) {
-            let before = self.misled.map_or(0, |(_, times)| times + 1);
-            self.misled = recovery.padding_always_passed().then_some((now, before));
-            self.forget_suspicion();
+        let is_pending = diagnosis == Diagnosis::Pending && !sample.data.is_all_lost();
+        // A trial changes the pace, and so the loss of a full tunnel, from one sample to the next.
+        let is_tried = self.is_paced && is_pending && sample.all.lost > 0.0;
+        self.bursts.sample((!is_tried).then_some(*sample));
+        let findings = self.look_for_onsets(sample);
+        if !is_tried {
+            self.estimate(now, sample, is_pending);
         }
-        self.bursts.sample(sample, self.allowed());
-        // Where few hellos get through, a sample counts as several, or heavy loss would pass for a burst.
-        let parts = (sample.length.0 / (HELLO_INTERVAL.0 * 2)).clamp(1, 8);
-        let part = |tally: Tally| tally.scaled(1.0 / parts as f64);
-        let finding = (0..parts).find_map(|index| {
-            let (began, all, data) =
-                (sample.began + sample.length * index / parts, part(sample.all), part(sample.data));
-            self.look_for_onset(&Sample { began, all, data, padding: part(sample.padding), ..*sample })
-        })?;
-        if diagnosis == Diagnosis::Pending && !sample.data.is_all_lost() {
-            return None;
+        if is_pending { None } else { self.step_up(now, sample, findings) }
+    }
+
+    /// Feeds the sample to the three series. Returns for each the finding of a step up, if there is one.
+    fn look_for_onsets(&mut self, sample: &Sample) -> [Option<Finding>; 3] {
+        let burst = self.bursts.feared();
+        // Padding is sent to find heavy loss of one shape. A slight loss of it is not worth sending more.
+        let [all, data] = [&self.of_all, &self.of_data].map(|it| allowed(it.loss));
+        let series = [
+            (all, &mut self.all, sample.all),
+            (data, &mut self.data, sample.data),
+            (all.max(data).max(FAILURE), &mut self.padding, sample.padding),
+        ];
+        // Where few hellos get through, a sample counts as several, or heavy loss would pass for a single outage.
+        let parts = (sample.length.0 / (HELLO_INTERVAL * 2).max(burst * 6).0).clamp(1, 8);
+        series.map(|(allowed, onset, tally)| {
+            let part = Evidence::new(tally, sample.length).scaled(1.0 / parts as f64);
+            (0..parts).find_map(|index| {
+                onset.sample(sample.began + sample.length * index / parts, part, allowed, burst)
+            })
+        })
+    }
+
+    /// Adds the sample to the estimates. `is_pending` says that a trial is about to explain its loss.
+    fn estimate(&mut self, now: Time, sample: &Sample, is_pending: bool) {
+        let (burst, was_lossy) = (self.bursts.feared(), self.is_lossy());
+        let data = if self.only_padding { sample.padding } else { sample.padding + sample.data };
+        let mut suspicions =
+            [&self.all, &self.data, &self.padding].into_iter().filter_map(Onset::suspect_since);
+        let is_explained = !is_pending && suspicions.all(|since| now - since >= UNEXPLAINED_FOR);
+        for (estimate, tally) in [(&mut self.of_all, sample.all), (&mut self.of_data, data)] {
+            estimate.add(Evidence::new(tally, sample.length), sample.length, burst);
+            if is_explained || estimate.is_falling {
+                estimate.revise(burst);
+            }
         }
+        self.only_padding &= self.of_data.loss > TOLERATED;
+        self.bar.sample(now, sample);
+        if was_lossy && !self.is_lossy() {
+            self.bar.cleared(now);
+        }
+    }
+
+    /// Takes up the findings of the three series. If they show a failure, returns when that can have begun.
+    fn step_up(&mut self, now: Time, sample: &Sample, findings: [Option<Finding>; 3]) -> Option<Time> {
+        let worst = |a: &Finding, b: &Finding| a.seen.share().total_cmp(&b.seen.share());
+        let finding = findings.into_iter().flatten().max_by(worst)?;
+        let (burst, before, share) = (self.bursts.feared(), self.loss(), finding.seen.share());
         // Control packets that passed say nothing of how data would have fared.
         let known_until = if self.data.is_suspect() { self.data.sound_at() } else { now };
-        if self.data.is_suspect() && finding.seen.share() > 0.5 {
+        if self.data.is_suspect() && share > 0.5 {
             self.dark_shape = Some(self.shape.size());
         }
         // Padding may be the first to show the loss, but has too short a past to show that it is new.
-        let changed_at = finding.changed_at.or(self.data.went_dark_at());
-        self.forget_suspicion();
-        if !self.is_lossy() {
-            self.misled.take_if(|(cleared, _)| now - *cleared > RELAPSE);
+        let changed_at = finding.changed_at.or(self.data.went_dark_at(burst)).filter(|_| share >= FAILURE);
+        let [_, by_data, by_padding] = findings.map(|it| it.is_some());
+        self.only_padding |= by_padding && !by_data;
+        // The same packets are in several series, so each that is suspect shares the finding until it shows otherwise.
+        let suspects = [self.all.is_suspect(), self.data.is_suspect() || by_padding];
+        for (estimate, is_suspect) in [&mut self.of_all, &mut self.of_data].into_iter().zip(suspects) {
+            if is_suspect && share > allowed(estimate.loss) {
+                estimate.step_up(finding.seen, changed_at.is_some(), burst);
+            }
         }
-        let term = self.misled.map_or(Span::ZERO, |(_, times)| FIRST_TERM * (1 << times.min(MOST_DOUBLINGS)));
-        self.recovery = Some(Recovery::new(finding.seen, now + term));
-        let share = finding.seen.share();
-        let began = changed_at.filter(|&at| share >= FAILURE && !self.bursts.came_before(at, share))?;
-        self.bursts.forget_since(began);
-        self.recovery.iter_mut().for_each(|recovery| recovery.suspect_load(now, sample));
+        self.forget_suspicion();
+        if share <= allowed(before) {
+            return None;
+        }
+        self.bar.loss_rose(now, self.loss(), before > 0.0);
+        let began = changed_at?;
+        self.bar.suspect_load(now, sample);
         Some(began.min(known_until))
     }
 
@@ -242,8 +296,8 @@ impl Health {
 
     /// Takes up the [`Self::loss`] that the last run had found. Like any other, it must be made up for.
     pub fn resume(&mut self, loss: f64) {
-        let seen = Tally { packets: RESUMED_LOSSES / loss, lost: RESUMED_LOSSES };
-        self.recovery = (TOLERATED..=1.0).contains(&loss).then(|| Recovery::new(seen, Time(0)));
+        self.of_data =
+            if (TOLERATED..=1.0).contains(&loss) { Estimate::of(loss) } else { Estimate::default() };
     }
 
     /// Makes the padding that tests this epoch due, unless that has been done. If the link is `sending` data,
@@ -280,7 +334,8 @@ impl Health {
         if found && Some(self.shape.size()) > fits.map(usize::from) {
             // The hole explains the loss. Whether smaller packets pass is tested next.
             self.forget_suspicion();
-            (self.recovery, self.untested, self.padding_sent) = (None, true, Time(0));
+            (self.of_all, self.of_data, self.bar) = Default::default();
+            (self.untested, self.padding_sent) = (true, Time(0));
         }
     }
 
@@ -288,56 +343,29 @@ impl Health {
         self.fits
     }
 
-    /// The most loss that the link's cost already allows for.
-    fn allowed(&self) -> f64 {
-        TOLERATED.max(2.0 * self.loss())
-    }
-
-    /// Takes the share that a trial has shown to be lost whatever we send. If that is most of the link's loss,
-    /// our load is not suspected of it.
-    pub fn hear_own_loss(&mut self, share: f64) {
-        self.recovery.iter_mut().filter(|it| 2.0 * share > it.loss()).for_each(Recovery::acquit_load);
-    }
-
-    /// Whether the link's last failure ended as soon as its traffic had left.
-    pub fn blames_load(&self) -> bool {
-        self.blames_load
-    }
-
-    /// Whether the link has lately lost packets in several bursts.
-    pub fn is_bursty(&self, now: Time) -> bool {
-        self.bursts.came_before(now, 0.0)
-    }
-
-    /// Feeds the sample to the three series. Returns the worst finding of more loss than the link's cost
-    /// already allows for.
-    fn look_for_onset(&mut self, sample: &Sample) -> Option<Finding> {
-        let allowed = self.allowed();
-        // On a lossy link, padding is left to the recovery, whose estimate it can move both ways.
-        let padding = if self.is_lossy() { Tally::default() } else { sample.padding };
-        // Padding is sent to find heavy loss of one shape. A slight loss of it is not worth sending more.
-        let by_padding = self.padding.sample(sample.began, padding, FAILURE);
-        [(&mut self.all, sample.all), (&mut self.data, sample.data)]
-            .into_iter()
-            .filter_map(|(onset, tally)| onset.sample(sample.began, tally, allowed))
-            .chain(by_padding)
-            .max_by(|a, b| a.seen.share().total_cmp(&b.seen.share()))
-    }
-
-    fn forget_suspicion(&mut self) {
-        [&mut self.all, &mut self.data, &mut self.padding].into_iter().for_each(Onset::forget_suspicion);
+    /// Ends all suspicion. Returns the packets that it rested on, of all kinds and of data.
+    fn forget_suspicion(&mut self) -> [Evidence; 2] {
         (self.untested, self.alarmed) = (false, false);
+        self.padding.forget_suspicion();
+        [&mut self.all, &mut self.data].map(Onset::forget_suspicion)
     }
 
     /// When the next packet of padding should leave.
     pub fn padding_due(&self) -> Time {
-        let gap = match &self.recovery {
-            Some(recovery) => recovery.padding_gap(),
-            None if self.padding.is_suspect() => Span::ZERO,
+        let gap = match () {
+            () if self.padding.is_suspect() => Span::ZERO,
+            () if self.is_lossy() && self.is_full => LONGEST_GAP,
+            () if self.of_data.is_in_doubt(self.bursts.feared()) => Span::ZERO,
+            // Padding speeds up as it passes, so a tunnel that stays broken is sent next to nothing. Beats cost
+            // less, and as long as they are lost too they are measure enough.
+            () if self.of_data.loss > TOLERATED.max(2.0 * self.of_all.loss) => {
+                LONGEST_GAP / (1 + self.of_data.better.tally.packets as u64).saturating_pow(2)
+            }
+            () if self.is_lossy() => LONGEST_GAP,
             // The test is repeated during probation, because the sample that had its padding may have been discarded.
-            None if self.is_on_probation(self.padding_sent) => HELLO_INTERVAL,
-            None if self.untested => BETWEEN_TESTS,
-            None => return Time::NEVER,
+            () if self.is_on_probation(self.padding_sent) => HELLO_INTERVAL,
+            () if self.untested => BETWEEN_TESTS,
+            () => return Time::NEVER,
         };
         self.padding_sent + gap.max(self.padding_cost)
     }
@@ -345,7 +373,7 @@ impl Health {
     /// The size that padding should have, where zero means the smallest. It may be too large, because of
     /// racing counts or a faulty neighbour, so the caller must bound it.
     pub fn shape(&self) -> usize {
-        if self.recovery.as_ref().is_some_and(Recovery::has_proven_size) {
+        if self.of_data.has_proven_size() {
             return 0;
         }
         self.shape.size().min(self.fits.map_or(usize::MAX, usize::from))
@@ -357,7 +385,7 @@ impl Health {
     }
 
     pub fn is_lossy(&self) -> bool {
-        self.recovery.is_some()
+        self.loss() > 0.0
     }
 
     /// Whether the link loses so much that traffic should not be brought to it.
@@ -372,17 +400,23 @@ impl Health {
 
     /// How many small packets to send in each tick that has no data, to measure how much the link loses.
     pub fn beats_wanted(&self) -> u8 {
-        if !self.is_lossy() && self.all.is_likely(TOLERATED) {
-            MOST_BEATS
-        } else {
-            (self.is_lossy() || self.all.is_suspect()).into()
-        }
+        let (burst, is_lossy) = (self.bursts.feared(), self.is_lossy());
+        let is_open = self.of_all.is_in_doubt(burst) || !is_lossy && self.all.is_likely(TOLERATED, burst);
+        // More packets in a tick say no more of a link whose bursts are longer than that.
+        let hurries = is_open && !(is_lossy && self.is_full) && self.bursts.seen() < TICK / 2;
+        if hurries { MOST_BEATS } else { (is_lossy || self.all.is_suspect()).into() }
     }
 
     /// The share that is lost of the packets that fare worst. It is zero while the link is sound, and ignores
     /// small changes.
     pub fn loss(&self) -> f64 {
-        self.recovery.as_ref().map_or(0.0, Recovery::loss)
+        Some(self.priced_loss()).filter(|&loss| loss > TOLERATED).unwrap_or(0.0)
+    }
+
+    /// The same, however slight it is.
+    fn priced_loss(&self) -> f64 {
+        let is_data_worse = self.of_data.floor(self.bursts.feared()) > self.of_all.loss;
+        if is_data_worse { &self.of_data } else { &self.of_all }.loss.max(self.bar.loss())
     }
 
     /// The loss to show to operators: [`Self::loss`], or the share of all packets that was lately lost if
@@ -397,8 +431,9 @@ impl Health {
         self.loss().max(self.all.suspected_share())
     }
 
-    pub fn penalty(&self) -> Metric {
-        penalty::of_loss(self.loss()) + penalty::of_hole(self.fits)
+    /// What loss and holes add to the cost of a link with this `distance`.
+    pub fn penalty(&self, distance: Span) -> Metric {
+        penalty::of_loss(self.priced_loss(), distance) + penalty::of_hole(self.fits)
     }
 }
 

@@ -5,19 +5,26 @@
 //! flows dark. Each rank outweighs a few of the one before. A tunnel that loses just under half may be
 //! measured at 50 to 55%, so that range ranks with the widest hole.
 
-use super::VERY_LOSSY;
-use crate::Metric;
+use super::{TOLERATED, VERY_LOSSY};
 use crate::link::LAST_RESORT;
+use crate::{Metric, Span};
 
-/// The microseconds that a loss of 100% would add to the cost, besides any last resorts. So each 1% costs 40 ms.
-const PENALTY: f64 = 4e6;
+/// Up to the tolerated loss, a link seems longer by up to this share of its distance. That chooses among similar paths,
+/// and can never keep traffic on one that is twice as slow.
+const STRETCH: f64 = 0.2;
+/// Beyond it, these microseconds are added for each unit of the loss's square root: 17 ms at 2%, and 49 ms at 5%. The
+/// error of that root does not depend on the loss, so chance moves the price of two equal tunnels equally little.
+const PER_ROOT: f64 = 4e5;
+/// Beyond this loss, which no game or call survives, each 1% costs 40 ms more.
+const UNUSABLE: f64 = 0.08;
+const PER_LOSS: f64 = 4e6;
 /// A metric above this shows that the path has a hole or loses over half. A move that gains this much is in
 /// effect a repair.
 pub const FAILED: Metric = Metric(4 * LAST_RESORT.0);
 /// A tunnel that costs this much may lose over half. Only thousands of packets could tell 48% from 52%.
 pub(crate) const NEARLY_FAILED: Metric = Metric(3 * LAST_RESORT.0);
 
-pub(super) fn of_loss(loss: f64) -> Metric {
+pub(super) fn of_loss(loss: f64, distance: Span) -> Metric {
     let last_resorts = match loss {
         0.55.. => 8 + (loss * 16.0) as u32,
         0.5.. => 5,
@@ -25,7 +32,10 @@ pub(super) fn of_loss(loss: f64) -> Metric {
         VERY_LOSSY.. => 1,
         _ => 0,
     };
-    Metric((loss * PENALTY) as u32 + last_resorts * LAST_RESORT.0)
+    let price = distance.0 as f64 * STRETCH * (loss / TOLERATED).min(1.0)
+        + PER_ROOT * (loss.sqrt() - TOLERATED.sqrt()).max(0.0)
+        + PER_LOSS * (loss - UNUSABLE).max(0.0);
+    Metric(price as u32 + last_resorts * LAST_RESORT.0)
 }
 
 /// The penalty of a link that carries only packets of up to `fits` bytes. The narrower the hole, the higher it is.

@@ -86,10 +86,10 @@ fn a_black_hole_fails_the_link_for_as_long_as_it_lasts_at_the_cost_of_little_pad
     let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
     assert_eq!(tunnel.until(true, 1, hole), Some(0.4));
     assert_eq!(tunnel.until(false, 1000, hole), None);
-    assert!(tunnel.health.penalty() > LAST_RESORT + LAST_RESORT);
+    assert!(tunnel.health.penalty(Span::ZERO) > LAST_RESORT + LAST_RESORT);
     assert!(tunnel.padding_bytes < 260 * 1000);
     assert!(tunnel.until(false, 12, |_| 0.0).is_some());
-    assert_eq!(tunnel.health.penalty(), Metric::ZERO);
+    assert_eq!(tunnel.health.penalty(Span::ZERO), Metric::ZERO);
 }
 
 #[test]
@@ -120,7 +120,7 @@ fn the_penalty_falls_in_steps_as_padding_passes() {
     tunnel.until(true, 1, hole);
     for _ in 0..50 {
         tunnel.step(|_| 0.0);
-        penalties.push(tunnel.health.penalty());
+        penalties.push(tunnel.health.penalty(Span::ZERO));
     }
     penalties.dedup();
     assert!((4..=6).contains(&penalties.len()) && penalties.is_sorted_by(|a, b| a > b), "{penalties:?}");
@@ -261,9 +261,9 @@ fn a_black_hole_that_becomes_mere_loss_soon_ceases_to_be_a_failure() {
     let mut tunnel = Tunnel::new(&[(1200, 1000.0)]);
     tunnel.until(true, 1, hole);
     assert_eq!(tunnel.until(false, 60, hole), None);
-    assert!(tunnel.health.penalty() > FAILED);
+    assert!(tunnel.health.penalty(Span::ZERO) > FAILED);
     assert_eq!(tunnel.until(false, 5, |shape| 0.2 * hole(shape)), None);
-    assert!(tunnel.health.penalty() < FAILED);
+    assert!(tunnel.health.penalty(Span::ZERO) < FAILED);
 }
 
 #[test]
@@ -272,7 +272,7 @@ fn loss_a_little_under_and_a_little_over_one_half_are_told_apart_in_seconds() {
         for seed in 0..20 {
             let mut tunnel = Tunnel { rng: ChaCha8Rng::seed_from_u64(seed), ..Tunnel::new(&[(500, 50.0)]) };
             (0..35).for_each(|_| tunnel.step(|shape| loss * hole(shape)));
-            assert_eq!(tunnel.health.penalty() > FAILED, dark, "{loss}, seed {seed}");
+            assert_eq!(tunnel.health.penalty(Span::ZERO) > FAILED, dark, "{loss}, seed {seed}");
         }
     }
 }
@@ -282,15 +282,18 @@ fn slight_loss_that_turns_into_a_black_hole_is_noticed_without_data() {
     let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
     tunnel.until(true, 6, |_| 0.05).unwrap();
     tunnel.until(false, 4, hole);
-    assert!(tunnel.health.penalty() > FAILED);
+    assert!(tunnel.health.penalty(Span::ZERO) > FAILED);
 }
 
 #[test]
 fn a_hole_costs_more_than_heavy_loss_and_less_than_sure_darkness_and_the_narrower_the_more() {
     let holes = [1280, 1000, 576, 400].map(|fits| hole_penalty(Some(fits)));
-    assert!(penalty::of_loss(0.49) < holes[0] && holes.is_sorted_by(|a, b| a < b));
-    assert!(penalty::of_loss(0.5) > FAILED);
-    assert!(holes[3] < penalty::of_loss(0.55) && holes[3] + holes[3] < penalty::of_loss(1.0));
+    assert!(penalty::of_loss(0.49, Span::ZERO) < holes[0] && holes.is_sorted_by(|a, b| a < b));
+    assert!(penalty::of_loss(0.5, Span::ZERO) > FAILED);
+    assert!(
+        holes[3] < penalty::of_loss(0.55, Span::ZERO)
+            && holes[3] + holes[3] < penalty::of_loss(1.0, Span::ZERO)
+    );
 }
 
 #[test]

@@ -1,0 +1,94 @@
+//! Keeps traffic off a link whose tests prove nothing, because only traffic meets its fault.
+//!
+//! There are two such faults. A firewall may drop users' data and pass padding. And a policer loses nothing once
+//! the traffic has left. Either way the link is *barred* for a term: it keeps the loss that was found, however well
+//! its packets fare. A loss that shows without the traffic lifts the bar, since the tests then do meet the fault.
+
+use super::VERY_LOSSY;
+use crate::link::capacity::BUSY;
+use crate::link::sample::Sample;
+use crate::{Span, Time};
+
+/// Loss that comes back this soon after a link was cleared is taken to have come back with the traffic, which
+/// may have waited a minute for its hold.
+const RELAPSE: Span = Span::secs(90);
+/// The term once padding has cleared a link that then lost data again. It doubles with each relapse.
+const FIRST_TERM: Span = Span::secs(30);
+/// The term stops doubling at 8 minutes.
+const MOST_DOUBLINGS: u32 = 4;
+/// The term of a link whose loss ended as soon as its traffic had left. It is a hold, so that no flow swings back.
+const AWAY_FOR: Span = Span::secs(60);
+/// The traffic has left once it has fallen to this share.
+const LEFT: f64 = 0.25;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Bar {
+    /// The loss that was last found.
+    found: f64,
+    /// The end of the term for misleading padding.
+    until: Time,
+    /// No padding has been lost since that finding.
+    padding_passed: bool,
+    /// Set if the link was last cleared of loss that its padding never showed. It has the time of that, and
+    /// how many times in a row it had happened before.
+    misled: Option<(Time, u32)>,
+    /// The packets a second under which the link failed, and until when that load is suspected of being the cause.
+    load: Option<(f64, Time)>,
+    /// That load was gone in the last sample.
+    has_left: bool,
+    /// The link is barred as of the last sample.
+    holds: bool,
+}
+
+/// The packets of data that were sent in a second.
+fn data_rate(sample: &Sample) -> f64 {
+    sample.data.packets / sample.length.as_secs()
+}
+
+impl Bar {
+    /// Notes that the link has been found to lose this share, which is more than before.
+    pub fn loss_rose(&mut self, now: Time, found: f64, was_lossy: bool) {
+        let misled = self.misled.filter(|&(cleared, _)| was_lossy || now - cleared <= RELAPSE);
+        let term = misled.map_or(Span::ZERO, |(_, times)| FIRST_TERM * (1 << times.min(MOST_DOUBLINGS)));
+        *self = Self { found, until: now + term, padding_passed: true, misled, ..Self::default() };
+    }
+
+    pub fn cleared(&mut self, now: Time) {
+        let before = self.misled.map_or(0, |(_, times)| times + 1);
+        self.misled = std::mem::take(&mut self.padding_passed).then_some((now, before));
+        (self.until, self.load) = (now, self.load.map(|(load, _)| (load, now)));
+    }
+
+    /// Notes the sample in which the link was found to have failed. A policer always passes some data.
+    pub fn suspect_load(&mut self, now: Time, sample: &Sample) {
+        let may_be_policed = data_rate(sample) > BUSY && !sample.data.is_all_lost();
+        self.load = may_be_policed.then(|| (data_rate(sample), now + AWAY_FOR));
+    }
+
+    /// Takes the share that a trial has shown to be lost whatever we send. If that is most of the link's loss,
+    /// our load is not suspected of it.
+    pub fn hear_own_loss(&mut self, share: f64) {
+        self.load.take_if(|_| 2.0 * share > self.found);
+    }
+
+    pub fn sample(&mut self, now: Time, sample: &Sample) {
+        self.padding_passed &= sample.padding.lost == 0.0;
+        let has_left = self.load.is_some_and(|(load, until)| now < until && data_rate(sample) < LEFT * load);
+        // The sample in which the traffic leaves may still have its loss. Any later loss is the path's own.
+        if std::mem::replace(&mut self.has_left, has_left) && has_left && sample.all.lost > 0.0 {
+            self.load = None;
+        }
+        self.holds = now < self.until && self.padding_passed || has_left && self.load.is_some();
+    }
+
+    /// Whether the link's last failure ended as soon as its traffic had left.
+    pub fn blames_load(&self) -> bool {
+        self.load.is_some()
+    }
+
+    /// The least loss that the link is held to. It is capped, since such a link may yet be sound, and so is
+    /// preferred to one that is surely dark.
+    pub fn loss(&self) -> f64 {
+        if self.holds { self.found.min(VERY_LOSSY) } else { 0.0 }
+    }
+}
