@@ -423,3 +423,25 @@ fn an_announced_address_on_lo_calls_by_the_exit_from_any_port() {
     check(&world, "refused");
     assert_eq!(world.counted(2), [0, 0, 0]);
 }
+
+#[test]
+fn so_does_a_program_that_calls_from_the_port_that_it_listens_on() {
+    let _together = together();
+    for table in ["", "table = 78"] {
+        let world = network(&format!("announce = {ON_LO:?}\n{table}"), "30.0.3.9");
+        world.run(1, "ip address add 10.53.0.53 dev lo && ip address add fd53::53 dev lo");
+        world.run(1, "for v in -4 -6; do ip $v rule add lookup 78; done");
+        world.browses_by_the_exit();
+        let _listener = world.serve(1, 4001, "exec socat TCP6-LISTEN:4001,reuseport -");
+        let _server = world.serve(2, 80, "exec socat TCP6-LISTEN:80,fork SYSTEM:'echo welcome'");
+        world.firewall(2, "input", "iifname to1 tcp dport 80 counter");
+        world.neap(1, "reload");
+        for call in ["20.0.0.1:80,bind=10.53.0.53", "[2a00::1]:80,bind=[fd53::53]"] {
+            assert_eq!(
+                world.run(1, &format!("socat -u TCP:{call}:4001,reuseport,connect-timeout=20 -")),
+                "welcome\n"
+            );
+        }
+        assert_eq!(world.counted(2), [0], "the calls took the uplink");
+    }
+}

@@ -239,12 +239,16 @@ impl Rule {
             .then(other("ct", &[(2, libc::NFT_CT_LABELS as u32), (4, libc::NFT_REG_1 as u32)], []))
     }
 
-    /// Refuses the first packet of a TCP connection with a reset, and lets all others go on to the next rule.
-    pub fn reset_new_tcp(self) -> Self {
+    /// The packet is the first of a TCP connection.
+    pub fn opens_tcp(self) -> Self {
         let (syn, ack) = (0x02_u8, 0x10);
         let flags = self.is(Field::L4Proto, libc::IPPROTO_TCP as u8).then(Field::TcpFlags.load(0));
-        let first = flags.masked(syn | ack, 0).compare(Operator::Equal, syn);
-        first.then(other("reject", &[(1, libc::NFT_REJECT_TCP_RST as u32)], []))
+        flags.masked(syn | ack, 0).compare(Operator::Equal, syn)
+    }
+
+    /// Drops a TCP packet, and answers it with a reset.
+    pub fn reset(self) -> Self {
+        self.then(other("reject", &[(1, libc::NFT_REJECT_TCP_RST as u32)], []))
     }
 
     /// The fields together are a member of the set.

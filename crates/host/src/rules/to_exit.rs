@@ -112,7 +112,7 @@ impl<'a> ToExit<'a> {
         self.intent.exit.addresses(self.family).filter(move |_| is_safe)
     }
 
-    /// The conditions that a listening TCP socket's answers meet. No call can be made from its port.
+    /// The conditions that a listening TCP socket's answers meet.
     fn services(&self) -> impl Iterator<Item = Rule> {
         let services =
             self.intent.services.iter().filter(|it| netlink::family(it.ip().into()) == self.family);

@@ -4,6 +4,7 @@
 //! here is needed for safety: a packet without a mark takes the exit, or is refused.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use ipnet::IpNet;
 
@@ -11,7 +12,7 @@ use super::sink;
 use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
 use crate::rules::Marks;
 
-/// The conntrack labels of a connection whose caller came out of the overlay, and of one whose caller did not.
+/// The conntrack labels of a connection that belongs to the overlay, and of one whose caller came from outside it.
 const INSIDE: u8 = 78;
 const OUTSIDE: u8 = 79;
 /// A connection that began while no rule used labels has no room for one. If its answers may go astray, it gets this bit
@@ -33,6 +34,8 @@ pub struct Marking<'a> {
     pub device: &'a str,
     /// The device's addresses, which no caller from outside is answered from.
     pub addresses: &'a [IpNet],
+    /// The addresses whose listening ports have rules that pass the exit by.
+    pub serving: Vec<IpAddr>,
     pub has_sink: bool,
     /// Whether connections are tracked. Any use of that turns it on for the whole host.
     pub is_tracking: bool,
@@ -52,6 +55,10 @@ fn inside_set(version: Version) -> &'static str {
     version.pick("addresses4", "addresses6")
 }
 
+fn serving_set(version: Version) -> &'static str {
+    version.pick("serving4", "serving6")
+}
+
 /// The rules that send the packets of a connection from outside to the chain.
 fn if_outside(condition: &Rule, chain: &str) -> [Rule; 2] {
     [condition.clone().labelled(OUTSIDE), condition.clone().bits_not(Field::CtMark, UNLABELLED, 0)]
@@ -65,6 +72,8 @@ impl Marking<'_> {
         if self.is_tracking {
             let hosts = || self.addresses.iter().map(|it| IpNet::from(it.addr()));
             table.sets.extend(Version::BOTH.map(|it| Set::prefixes(inside_set(it), it, hosts())));
+            let serving = || self.serving.iter().copied().map(IpNet::from);
+            table.sets.extend(Version::BOTH.map(|it| Set::prefixes(serving_set(it), it, serving())));
             table.chains.extend(self.labels().into_iter().chain(self.arriving()));
         }
         if self.is_tracking || self.has_sink {
@@ -140,18 +149,29 @@ impl Marking<'_> {
     fn sent(&self) -> Vec<Chain> {
         let to_sink = Rule::new().is(Field::OifName, sink::NAME);
         // An ICMP error would fail `connect` only a second later. A reset is only for a new connection: the others may go on.
-        let mut rules = vec![to_sink.clone().reset_new_tcp(), to_sink.clone().reject()];
+        let mut rules = vec![to_sink.clone().opens_tcp().reset(), to_sink.clone().reject()];
         let mut chains = Vec::new();
         if self.is_tracking {
             let mut answers: Vec<_> = self.marked_by_others().map(Rule::back).collect();
             let astray = Rule::new().differs(Field::OifName, self.device).differs(Field::OifName, sink::NAME);
-            answers.push(mark(astray.labelled(INSIDE), Marks::INSIDE));
+            answers.push(mark(astray.clone().labelled(INSIDE), Marks::INSIDE));
             answers.push(Rule::new().labelled(INSIDE).back());
             answers.extend(if_outside(&Rule::new().is(Field::OifName, self.device), "direct"));
             answers.extend(if_outside(&to_sink, "direct"));
             chains.push(Chain::new("direct", [mark(Rule::new(), Marks::OUTSIDE)]));
             chains.push(Chain::new("answers", answers));
-            rules.insert(0, Rule::new().is(Field::CtDirection, REPLY).jump("answers"));
+            // A call from a listening port has met that port's rule. Its packets are led back to the exit as such answers are.
+            let calls = Version::BOTH.map(|it| {
+                astray
+                    .clone()
+                    .opens_tcp()
+                    .version(it)
+                    .within(&[Field::Saddr(it)], serving_set(it))
+                    .label(INSIDE)
+            });
+            let replies = Rule::new().is(Field::CtDirection, REPLY);
+            let called = Rule::new().differs(Field::CtDirection, REPLY).labelled(INSIDE);
+            rules.splice(..0, calls.into_iter().chain([replies, called].map(|it| it.jump("answers"))));
         }
         chains.push(Chain::base("sent", Hook::Route, AFTER_DNAT, rules));
         chains

@@ -73,6 +73,7 @@ pub struct Steering {
     next_look: Option<Time>,
     /// How often [`Self::mend`] has run.
     mends: u8,
+    has_missed_services: bool,
     has_failed: bool,
 }
 
@@ -154,7 +155,13 @@ impl Steering {
         intent.fenced = fenced;
         intent.sink_sources = if places.is_empty() { Vec::new() } else { self.sink.sources() };
         let has_ipv6_sink = intent.sink_sources.iter().any(IpAddr::is_ipv6);
-        intent.services = services::read(&without_own_rule(&intent.exit, config.table, has_ipv6_sink));
+        match services::read(&without_own_rule(&intent.exit, config.table, has_ipv6_sink)) {
+            Ok(services) => intent.services = services,
+            Err(_) if std::mem::replace(&mut self.has_missed_services, true) => {}
+            Err(error) => tracing::warn!(
+                "SSH from outside may need nftables: cannot list the listening sockets: {error}; load the kernel module tcp_diag"
+            ),
+        }
         let changes = self.rules.plan(now, netlink, config, facts.guards())?;
         self.rules.apply(netlink, changes)?;
         if places.is_empty() {
@@ -254,6 +261,7 @@ impl Steering {
         Marking {
             device: &config.device,
             addresses: &config.addresses,
+            serving: without_own_rule(&intent.exit, config.table, has_ipv6_sink),
             has_sink: !sink_routes(&intent.exit, config.table, self.is_tracking).is_empty(),
             is_tracking: self.is_tracking,
             tunnel_port: (needs_mark && config.encryption.key.is_some()).then_some(config.encryption.port),

@@ -1,31 +1,32 @@
 //! The host's listening TCP sockets.
 //!
-//! Without connection tracking an answer looks like a call. But no call can be made from a port that a socket listens on,
-//! so a rule for that port keeps SSH working where a rule for the whole address would leak.
+//! Without connection tracking an answer looks like a call. But only a program that shares its own listening port can
+//! call from there, so a rule for that port keeps SSH working where a rule for the whole address would leak.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
+use std::{fs, io};
+
+use netfilter_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
+use netlink_packet_sock_diag::{AF_INET, AF_INET6, IPPROTO_TCP, SockDiagMessage};
+use netlink_sys::Socket;
 
 /// Each takes a rule, and the kernel tries those in turn.
 const MAX_SERVICES: usize = 256;
-const LISTENING: &str = "0A";
 
 /// The services at these addresses.
-pub fn read(addresses: &[IpAddr]) -> Vec<SocketAddr> {
+pub fn read(addresses: &[IpAddr]) -> io::Result<Vec<SocketAddr>> {
     if addresses.is_empty() {
-        return Vec::new();
+        return Ok(Vec::new());
     }
-    let files = ["/proc/net/tcp", "/proc/net/tcp6"].into_iter().filter_map(|it| File::open(it).ok());
-    // The kernel lists the listening sockets first, so the connections of a busy host are not read.
     let listeners =
-        files.flat_map(|it| BufReader::new(it).lines().skip(1).map_while(|it| listener(&it.ok()?)));
+        listeners(AF_INET, SocketId::new_v4())?.into_iter().chain(listeners(AF_INET6, SocketId::new_v6())?);
     let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
     let mut range = range.split_whitespace().filter_map(|it| it.parse().ok());
     let ephemeral = range.next().unwrap_or(1024)..=range.next().unwrap_or(u16::MAX);
     // The kernel would give such a port to a call as soon as its listener had gone. No rule can name the last port.
-    services(addresses, listeners.filter(|it| !ephemeral.contains(&it.port()) && it.port() < u16::MAX))
+    Ok(services(addresses, listeners.filter(|it| !ephemeral.contains(&it.port()) && it.port() < u16::MAX)))
 }
 
 /// The lowest ports come first, so that the limit spares SSH.
@@ -43,20 +44,36 @@ fn services(addresses: &[IpAddr], listeners: impl Iterator<Item = SocketAddr>) -
     services.into_iter().take(MAX_SERVICES).map(|(port, address)| SocketAddr::new(address, port)).collect()
 }
 
-/// Reads a line of `/proc/net/tcp` or `tcp6`, which prints each four bytes of an address as a number of the host's.
-fn listener(line: &str) -> Option<SocketAddr> {
-    let mut fields = line.split_whitespace();
-    let (address, port) = fields.nth(1)?.split_once(':').filter(|_| fields.nth(1) == Some(LISTENING))?;
-    let word =
-        |at: usize| Some(u32::from_str_radix(address.get(at * 8..at * 8 + 8)?, 16).ok()?.to_ne_bytes());
-    let address: IpAddr = match address.len() {
-        8 => Ipv4Addr::from(word(0)?).into(),
-        _ => Ipv6Addr::from(
-            <[u8; 16]>::try_from([word(0)?, word(1)?, word(2)?, word(3)?].as_flattened()).ok()?,
-        )
-        .into(),
-    };
-    Some(SocketAddr::new(address, u16::from_str_radix(port, 16).ok()?))
+/// Reading `/proc/net/tcp` would walk the table of all connections, which takes 10 ms on a large host even if it is empty.
+fn listeners(family: u8, socket_id: SocketId) -> io::Result<Vec<SocketAddr>> {
+    let (extensions, states) = (ExtensionFlags::empty(), StateFlags::LISTEN);
+    let question = InetRequest { family, protocol: IPPROTO_TCP, extensions, states, socket_id };
+    let mut request = NetlinkMessage::from(SockDiagMessage::InetRequest(question));
+    request.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
+    request.finalize();
+    let (socket, mut buffer) = (Socket::new(libc::NETLINK_SOCK_DIAG)?, vec![0; 1 << 16]);
+    request.serialize(&mut buffer[..request.buffer_len()]);
+    socket.send(&buffer[..request.buffer_len()], 0)?;
+    let mut listeners = Vec::new();
+    loop {
+        let size = socket.recv(&mut buffer, 0)?;
+        let mut rest = &buffer[..size];
+        while !rest.is_empty() {
+            let answer = NetlinkMessage::<SockDiagMessage>::deserialize(rest).map_err(io::Error::other)?;
+            rest = rest.get((answer.header.length as usize).next_multiple_of(4)..).unwrap_or_default();
+            match answer.payload {
+                NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(found)) => {
+                    let id = found.header.socket_id;
+                    listeners.push(SocketAddr::new(id.source_address, id.source_port));
+                }
+                NetlinkPayload::Error(error) => return Err(error.to_io()),
+                NetlinkPayload::Done(done) if done.code < 0 => {
+                    return Err(io::Error::from_raw_os_error(-done.code));
+                }
+                _ => return Ok(listeners),
+            }
+        }
+    }
 }
 
 #[cfg(test)]
@@ -64,13 +81,14 @@ mod tests {
     use super::*;
 
     #[test]
-    #[cfg(target_endian = "little")]
-    fn a_listener_is_read_and_a_connection_ends_the_list() {
-        let read = |line| listener(line).map(|it| it.to_string());
-        assert_eq!(read("   0: 0901001E:0016 00000000:0000 0A 00000000:00000000").unwrap(), "30.0.1.9:22");
-        let line = "1: 0100002B000000000000000009000000:01BB 00000000000000000000000000000000:0000 0A 0";
-        assert_eq!(read(line).unwrap(), "[2b00:1::9]:443");
-        assert_eq!(read("   2: 0901001E:0016 01000014:9C40 01 00000000:00000000"), None);
+    fn a_listener_is_found_and_its_connections_are_not() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let found = listeners(AF_INET, SocketId::new_v4()).unwrap();
+        assert_eq!(
+            [listener.local_addr(), caller.local_addr()].map(|it| found.contains(&it.unwrap())),
+            [true, false]
+        );
     }
 
     #[test]
