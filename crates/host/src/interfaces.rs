@@ -51,6 +51,7 @@ struct Entry {
     /// The bridge, bond or VRF that it is a port of.
     controller: Option<u32>,
     mtu: u32,
+    mac: Option<[u8; 6]>,
     up: bool,
     running: bool,
     /// Each address with its network, and whether it has passed duplicate detection.
@@ -108,6 +109,10 @@ impl Interfaces {
 
     pub fn is_running(&self, index: u32) -> bool {
         self.all.get(&index).is_some_and(|entry| entry.running)
+    }
+
+    pub fn mac(&self, index: u32) -> Option<[u8; 6]> {
+        self.all.get(&index)?.mac
     }
 
     pub fn name(&self, index: u32) -> Option<&str> {
@@ -197,6 +202,7 @@ impl Interfaces {
                 for attribute in link.attributes {
                     match attribute {
                         LinkAttribute::IfName(name) => entry.name = name,
+                        LinkAttribute::Address(mac) => entry.mac = mac.try_into().ok(),
                         LinkAttribute::Group(group) => entry.group = group,
                         LinkAttribute::Mtu(mtu) => entry.mtu = mtu,
                         LinkAttribute::Controller(controller) => entry.controller = Some(controller),

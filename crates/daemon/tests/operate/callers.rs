@@ -499,3 +499,77 @@ fn a_published_port_answers_behind_a_strict_filter_beside_a_rule_for_a_mark() {
     world.reload(1, &world.read(1, "toml").replace("accept =", "# ")).unwrap();
     assert!(!world.run(1, "sysctl net.ipv4.conf.to2").contains("= 7"), "the settings are not put back");
 }
+
+#[test]
+fn what_dnat_sends_from_a_lan_to_the_internet_takes_the_exit_even_if_the_firewall_copies_or_counts_marks() {
+    let _together = together();
+    let (world, _servers) = publishing("announce = ['10.60.1.0/24']");
+    let _server = world.serve(2, 80, "exec socat TCP-LISTEN:80,fork SYSTEM:'echo welcome'");
+    world.run(
+        1,
+        "nft 'table ip m { chain d { type nat hook prerouting priority -100; iifname lan tcp dport 80 dnat to 20.0.0.1; };
+        chain r { type filter hook prerouting priority -150; meta mark set ct mark; };
+        chain s { type filter hook postrouting priority 0; ct mark set meta mark; }; }'",
+    );
+    // Without this the provider would drop a leak before it is counted.
+    world.run(2, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
+    world.browses_by_the_exit();
+    until_marked(&world);
+    world.firewall(2, "input", "iifname to1 tcp dport 80 counter");
+    let container = world.read(1, "container");
+    let call =
+        format!("nsenter -t {} -n socat -T10 -u TCP:10.60.1.1:80,connect-timeout=10 -", container.trim());
+    for counts_marks in [0, 1] {
+        world.run(1, &format!("sysctl -qw net.ipv4.conf.all.src_valid_mark={counts_marks}"));
+        assert_eq!(world.run(1, &call), "welcome\n");
+        assert_eq!(world.counted(2), [0], "the call took the uplink");
+    }
+}
+
+#[test]
+fn the_strict_filter_in_nftables_passes_what_the_host_only_bridges() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    // Nodes 2 and 3 are guests on a bridge of the client's.
+    world.run(1, "ip link add br0 up type bridge && ip address add 10.80.0.1/24 dev br0 && ip rule add fwmark 1 lookup 5");
+    // A kernel without br_netfilter has no such setting, and shows no hook these frames.
+    world.run(1, "sysctl -eqw net.bridge.bridge-nf-call-iptables=1");
+    world.firewall(1, "input", "ct state new ip saddr 30.0.1.77 counter");
+    for node in [2, 3] {
+        world.plug_named((1, &format!("tap{node}")), (node, "guest"));
+        world.run(1, &format!("ip link set tap{node} master br0"));
+        world.run(node, &format!("ip address add 20.8.0.{node}/24 dev guest"));
+    }
+    world.browses_by_the_exit();
+    world.until("the filter is loose", || {
+        world.run(1, "sysctl -n net.ipv4.conf.br0.rp_filter").starts_with('7')
+    });
+    world.run(2, "ping -c1 -w20 20.8.0.3");
+    world.run(
+        2,
+        "ip address add 10.80.0.2/24 dev guest && ip address add 30.0.1.77 dev lo && ping -c1 -w20 10.80.0.1",
+    );
+    world.run(2, "echo | socat -u - UDP:10.80.0.1:9,bind=30.0.1.77 && ping -c1 -w20 10.80.0.1");
+    assert_eq!(world.counted(1), [0], "the filter is no longer strict");
+    let saved = world.run(1, "nft list ruleset");
+    std::fs::write(world.path(2, "nft"), saved).unwrap();
+    world.run(2, &format!("nft -c -f {:?}", world.path(2, "nft")));
+}
+
+#[test]
+fn the_strict_filter_in_nftables_passes_a_lan_that_a_rule_of_the_operators_sends_past_the_exit() {
+    let _together = together();
+    let (world, _servers) = publishing("");
+    world.run(
+        1,
+        &format!("{PUBLISH}; ip route add default via 30.0.1.2 table 9 && ip rule add iif lan lookup 9"),
+    );
+    world.run(1, "ip rule add fwmark 1 lookup 5");
+    world.run(2, "ip route add 10.60.1.0/24 via 30.0.1.9");
+    world.browses_by_the_exit();
+    world.until("the filter is loose", || {
+        world.run(1, "sysctl -n net.ipv4.conf.to2.rp_filter").starts_with('7')
+    });
+    world.run(1, &format!("nsenter -t {} -n ping -c1 -w20 20.0.0.2", world.read(1, "container").trim()));
+    world.run(2, "ping -c1 -w20 -I 20.0.0.2 10.60.1.9");
+}

@@ -154,6 +154,17 @@ fn the_sink_comes_back_when_it_is_disturbed_and_goes_with_the_exit() {
 }
 
 #[test]
+fn the_sink_takes_no_multicast_from_an_interface_that_comes_up_after_it() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    world.browses_by_the_exit();
+    world.pause(1);
+    world.run(1, "ip link set neap0 down && ip link set to2 down && ip link set to2 up");
+    world.run(1, "ip address add 2b00:1::9/64 dev to2 nodad");
+    assert_eq!(world.connects(Type::DGRAM, None, "ff05::c"), "default");
+}
+
+#[test]
 fn a_client_that_can_have_no_sink_leaks_nothing_and_keeps_its_ssh() {
     let _together = together();
     let mut world = network("", "30.0.3.9");

@@ -40,6 +40,7 @@ pub enum Field {
     OifGroup,
     /// The driver's name, such as `bridge`.
     OifKind,
+    IifKind,
     /// `u16`, one of `ARPHRD_`.
     OifType,
     /// `u8`.
@@ -56,6 +57,8 @@ pub enum Field {
     IcmpType,
     /// Two bytes. A packet that has no link-layer header yet fails any test of it.
     EtherType,
+    /// Six bytes, likewise.
+    EtherDaddr,
     /// `u32`. These three turn connection tracking on.
     CtMark,
     CtStatus,
@@ -152,6 +155,7 @@ impl Field {
             Self::IifName => meta(MetaKey::Iifname),
             Self::OifName => meta(MetaKey::Oifname),
             Self::OifGroup => meta(MetaKey::Oifgroup),
+            Self::IifKind => meta(MetaKey::Iifkind),
             Self::OifKind => meta(MetaKey::Oifkind),
             Self::OifType => meta(MetaKey::Oiftype),
             Self::L4Proto => meta(MetaKey::L4Proto),
@@ -163,6 +167,7 @@ impl Field {
             Self::NextHop(version) => other("rt", &[(1, number), (2, version.pick(1, 2))], []),
             Self::Dport => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (2, 2)),
             Self::IcmpType => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (0, 1)),
+            Self::EtherDaddr => payload(libc::NFT_PAYLOAD_LL_HEADER, (0, 6)),
             Self::EtherType => payload(libc::NFT_PAYLOAD_LL_HEADER, (12, 2)),
             Self::CtMark => tracked(libc::NFT_CT_MARK),
             Self::CtStatus => tracked(libc::NFT_CT_STATUS),

@@ -18,6 +18,8 @@ const OUTSIDE: u8 = 79;
 /// A connection that began while no rule used labels has no room for one. If its answers may go astray, it gets this bit
 /// of its conntrack mark in place of [`OUTSIDE`]. No other does, since firewalls often copy or compare that mark whole.
 const UNLABELLED: u32 = 1 << 30;
+/// The counter of the packets that fail the strict filter.
+const SPOOFED: &str = "spoofed";
 const STATUS_DNAT: u32 = 1 << 5;
 const REPLY: u8 = 1;
 const UDP: u8 = libc::IPPROTO_UDP as u8;
@@ -43,12 +45,22 @@ pub struct Marking<'a> {
     pub tunnel_port: Option<u16>,
     /// What other programs' rules ask of a mark.
     pub foreign: BTreeSet<Marks>,
-    /// The interfaces whose strict [filter](super::filters) is applied here in place of the kernel's.
-    pub loosened: Vec<&'a str>,
+    /// The interfaces whose strict [filter](super::filters) is applied here in place of the kernel's, with their MAC addresses.
+    pub loosened: Vec<(&'a str, Option<[u8; 6]>)>,
 }
 
 fn mark(rule: Rule, marks: Marks) -> Rule {
     rule.set_bits(Field::Mark, marks.mask, marks.value).accept()
+}
+
+fn unmark(rule: Rule) -> Rule {
+    rule.set_bits(Field::Mark, Marks::MASK, 0)
+}
+
+/// A firewall that saves and restores marks copies ours to the connection's other packets, which must not be steered by them.
+fn forget_copied_marks() -> Vec<Rule> {
+    let copied = |it: Marks| unmark(Rule::new().bits(Field::Mark, it.mask, it.value));
+    [Marks::OUTSIDE, Marks::INSIDE].map(copied).into()
 }
 
 fn inside_set(version: Version) -> &'static str {
@@ -82,8 +94,9 @@ impl Marking<'_> {
             table.chains.push(Chain::base("no_exit", Hook::Forward, AFTER_DNAT, [refusal]));
         }
         if !self.loosened.is_empty() {
-            table.sets.push(Set::interfaces("strict", self.loosened.iter().copied()));
-            table.chains.push(strict_filter());
+            table.sets.push(Set::interfaces("strict", self.loosened.iter().map(|it| it.0)));
+            table.counters.push(SPOOFED.into());
+            table.chains.extend(strict_filter(self.loosened.iter().filter_map(|it| it.1).collect()));
         }
         table
     }
@@ -127,21 +140,34 @@ impl Marking<'_> {
 
     /// Marks the answers of a port that DNAT publishes. A caller's own packet is marked only if a reverse-path filter
     /// would drop it otherwise, and never if DNAT sends it on into the overlay.
-    fn arriving(&self) -> [Chain; 2] {
-        let mut rules: Vec<_> = self.marked_by_others().map(Rule::accept).collect();
+    fn arriving(&self) -> [Chain; 3] {
+        let mut rules = forget_copied_marks();
+        rules.extend(self.marked_by_others().map(Rule::accept));
         rules.push(Rule::new().labelled(INSIDE).accept());
         rules.extend(if_outside(&Rule::new(), "published"));
-        let elsewhere = Rule::new()
-            .differs(Field::FibDaddrOif, 0_u32)
-            .differs(Field::FibDaddrOifName, self.device)
-            .differs(Field::FibDaddrOifName, sink::NAME);
+        let elsewhere = |rule: Rule| {
+            let routed = rule.differs(Field::FibDaddrOif, 0_u32);
+            routed.differs(Field::FibDaddrOifName, self.device).differs(Field::FibDaddrOifName, sink::NAME)
+        };
+        // An answer that came by the exit for a caller on a LAN needs no mark, and a filter that counts marks would drop it.
+        // On some kernels `fib` ignores `suppress_prefixlength` for IPv6, so the mark stays wherever it does no harm.
+        let from_overlay = Rule::new().is(Field::CtDirection, REPLY).is(Field::IifName, self.device);
+        let to_lan = [
+            Rule::new().set_bits(Field::Mark, Marks::MASK, Marks::OUTSIDE.value),
+            unmark(Rule::new().is(Field::MarkedReversePath, 0_u32)),
+        ];
         let published = [
+            elsewhere(from_overlay.differs(Field::ReversePath, 0_u32)).goto("to_lan"),
             mark(Rule::new().is(Field::CtDirection, REPLY), Marks::OUTSIDE),
             Rule::new().differs(Field::ReversePath, 0_u32).accept(),
             mark(Rule::new().is(Field::FibDaddrType, LOCAL), Marks::OUTSIDE),
-            mark(elsewhere, Marks::OUTSIDE),
+            mark(elsewhere(Rule::new()), Marks::OUTSIDE),
         ];
-        [Chain::new("published", published), Chain::base("arriving", Hook::Prerouting, AFTER_DNAT, rules)]
+        [
+            Chain::new("to_lan", to_lan),
+            Chain::new("published", published),
+            Chain::base("arriving", Hook::Prerouting, AFTER_DNAT, rules),
+        ]
     }
 
     /// Marks the host's own answers if their route does not lead back the way that the caller came, and refuses the rest
@@ -152,7 +178,8 @@ impl Marking<'_> {
         let mut rules = vec![to_sink.clone().opens_tcp().reset(), to_sink.clone().reject()];
         let mut chains = Vec::new();
         if self.is_tracking {
-            let mut answers: Vec<_> = self.marked_by_others().map(Rule::back).collect();
+            let mut answers = forget_copied_marks();
+            answers.extend(self.marked_by_others().map(Rule::back));
             let astray = Rule::new().differs(Field::OifName, self.device).differs(Field::OifName, sink::NAME);
             answers.push(mark(astray.clone().labelled(INSIDE), Marks::INSIDE));
             answers.push(Rule::new().labelled(INSIDE).back());
@@ -188,12 +215,35 @@ impl Marking<'_> {
 }
 
 /// The kernel's strict filter, but for counting our marks and no others. Like that one, it passes what IPsec has opened.
-fn strict_filter() -> Chain {
+///
+/// `fib` asks without ports or an outgoing interface, and so misses rules that the kernel's filter would meet. So it
+/// passes the answers in known connections too, and any source that the interface would lead to if there were no exit.
+fn strict_filter(macs: BTreeSet<[u8; 6]>) -> [Chain; 4] {
     let Marks { mask, value } = Marks::DIRECT;
-    let checked = Rule::new().version(Version::V4).within(&[Field::IifName], "strict").is(Field::Ipsec, 0_u8);
-    let rules = [
-        checked.clone().bits(Field::Mark, mask, value).is(Field::MarkedReversePath, 0_u32).drop(),
-        checked.bits_not(Field::Mark, mask, value).is(Field::ReversePath, 0_u32).drop(),
+    let (passes, refusal) =
+        (|rule: Rule| rule.differs(Field::MarkedReversePath, 0_u32), Rule::new().count(SPOOFED).drop());
+    let checks = [
+        Rule::new().is(Field::CtDirection, REPLY).accept(),
+        Rule::new().differs(Field::ReversePath, 0_u32).accept(),
+        passes(Rule::new().bits(Field::Mark, mask, value)).accept(),
+        Rule::new().bits(Field::Mark, Marks::MASK, 0).goto("without_exit"),
+        refusal.clone(),
     ];
-    Chain::base("reverse_path", Hook::Prerouting, AFTER_DNAT + 1, rules)
+    let without_exit = [
+        Rule::new().set_bits(Field::Mark, Marks::MASK, Marks::OUTSIDE.value),
+        unmark(passes(Rule::new())).accept(),
+        refusal,
+    ];
+    // br_netfilter shows this hook the frames that the host only bridges, and the kernel's filter does not judge those.
+    let for_this_host =
+        macs.into_iter().map(|mac| Rule::new().is(Field::EtherDaddr, mac).goto("check_source"));
+    let checked = Rule::new().version(Version::V4).within(&[Field::IifName], "strict").is(Field::Ipsec, 0_u8);
+    let rules =
+        [checked.clone().is(Field::IifKind, "bridge").goto("from_bridge"), checked.goto("check_source")];
+    [
+        Chain::new("without_exit", without_exit),
+        Chain::new("check_source", checks),
+        Chain::new("from_bridge", for_this_host),
+        Chain::base("reverse_path", Hook::Prerouting, AFTER_DNAT + 1, rules),
+    ]
 }

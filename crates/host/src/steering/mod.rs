@@ -58,6 +58,7 @@ impl Facts<'_> {
 struct Adjustment {
     index: u32,
     name: String,
+    mac: Option<[u8; 6]>,
     present: Filter,
     wanted: Filter,
 }
@@ -238,6 +239,7 @@ impl Steering {
             (present != own || wanted != own).then(|| Adjustment {
                 index,
                 name: name.into(),
+                mac: interfaces.mac(index),
                 present,
                 wanted,
             })
@@ -252,7 +254,7 @@ impl Steering {
             .iter()
             .flatten()
             .filter(|it| it.wanted.is_loosened() && it.name != config.device);
-        let loosened: Vec<_> = loosened.map(|it| it.name.as_str()).collect();
+        let loosened: Vec<_> = loosened.map(|it| (it.name.as_str(), it.mac)).collect();
         let has_ipv6_sink = intent.sink_sources.iter().any(IpAddr::is_ipv6);
         // A filter in nftables or ip6tables asks without ports, so no rule can tell a tunnel's datagram there.
         let needs_mark = !without_own_rule(&intent.exit, config.table, has_ipv6_sink).is_empty()

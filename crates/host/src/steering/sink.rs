@@ -84,6 +84,7 @@ impl Sink {
         };
         // A host without IPv6 refuses the address and its routes, and has no use for either.
         let has_ipv6 = netlink.add_unrouted_address(index, SOURCES[1].into(), false).is_ok();
+        netlink.change_all([Message::DelRoute(multicast_route(index))])?;
         for &place in wanted.iter().filter(|it| has_ipv6 || it.1.addr().is_ipv4()) {
             let mut route = route(index, place);
             route.attributes.push(RouteAttribute::PrefSource(source(place.1).into()));
@@ -170,6 +171,15 @@ fn set_up(netlink: &mut Netlink) -> io::Result<u32> {
 
 fn route(index: u32, (table, prefix): (u32, IpNet)) -> RouteMessage {
     let mut route = route_to(table, prefix, RouteType::Unicast, METRIC);
+    route.attributes.push(RouteAttribute::Oif(index));
+    route
+}
+
+/// The kernel gives every interface this route. At a boot ours would come first, and take the host's IPv6 multicast.
+fn multicast_route(index: u32) -> RouteMessage {
+    let multicast = IpNet::new_assert(Ipv6Addr::new(0xff00, 0, 0, 0, 0, 0, 0, 0).into(), 8);
+    let mut route = route_to(libc::RT_TABLE_LOCAL.into(), multicast, RouteType::Multicast, 0);
+    route.header.protocol = libc::RTPROT_UNSPEC.into();
     route.attributes.push(RouteAttribute::Oif(index));
     route
 }
