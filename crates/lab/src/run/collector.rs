@@ -33,7 +33,7 @@ impl<'a> Collector<'a> {
             judge,
             causes: Causes::new(&lab.scenario, lab.probing.packet_bytes.into()),
             carried: Carried::default(),
-            tracker: HitTracker::new(&lab.scenario, &lab.probing),
+            tracker: HitTracker::new(&lab.scenario, &lab.probing, lab.outage_probes.budget),
             stragglers: HashSet::new(),
             snapshots: Snapshots::default(),
         }

@@ -88,6 +88,9 @@ pub struct Args {
     /// The size of the IP packets of steady flows that name none. Above 1280 all MTUs grow with it [default: 200 to 1000, by the slowest tunnel]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(*probing::SIZES.start() as i64..=probing::JUMBO as i64))]
     packet_bytes: Option<u16>,
+    /// How many extra probes may time the outages
+    #[arg(long, value_name = "BUDGET", value_enum, default_value_t = outage_probes::Budget::Bounded)]
+    outage_probes: outage_probes::Budget,
     /// Spread the daemons' first starts over this many seconds
     #[arg(long, value_name = "S", default_value_t = 0.0, value_parser = |text: &str| number_within(text, 0.0, 3600.0))]
     stagger: f64,
@@ -121,6 +124,7 @@ impl Args {
             ("--old-neap", self.builds.terms()),
             ("--encrypted", self.encrypted.to_string()),
             ("--packet-bytes", packet_bytes.to_string()),
+            ("--outage-probes", format!("{:?}", self.outage_probes).to_lowercase()),
             ("--stagger", self.stagger.to_string()),
             ("--exec", format!("commands with the digest {}", digest(format!("{:?}", self.exec)))),
         ];
@@ -239,7 +243,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         if !commands.is_empty() {
             hosts::publish_names(&scenario)?;
         }
-        let outage_probes = outage_probes::OutageProbes::new(&scenario, &probing);
+        let outage_probes = outage_probes::OutageProbes::new(&scenario, &probing, args.outage_probes, all_cores);
         let extra_pps = outage_probes.alert_pps(division.share());
         let seating = seating::Seating::new(&scenario, &division, cores, extra_pps, args.seated)?;
         let lab = Lab {

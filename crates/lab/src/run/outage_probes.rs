@@ -3,7 +3,12 @@
 //! Around each event, every flow is probed as fast as a fixed budget allows. A flow whose path crosses the
 //! fault is probed faster from its moment on, and so is any flow for as long as it is dark. Measuring must not
 //! overload what is measured, so such a flow gets only its share of a budget, and what it can pay for by making
-//! its regular probes smaller.
+//! its regular probes smaller. Nor may it overload the machines, where lost probes would bring more probes and more
+//! loss: see [`Budget`].
+//!
+//! An outage counts from its event to the first probe that arrives after the last one that was lost. So fewer probes
+//! can only make it seem longer, by up to the gap between them, which the report gives.
+//!
 //! Only the first part knows the paths and the losses, so it publishes the [`Hits`]. Times count from time 0.
 
 use std::collections::BTreeMap;
@@ -12,7 +17,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_judge::terms::drops_most;
-use neap_scenario::{Action, FlowIx, MILLISECOND, Nanos, SECOND, Scenario};
+use neap_scenario::{Action, FlowIx, MILLISECOND, Nanos, Network, SECOND, Scenario};
 use serde::{Deserialize, Serialize};
 
 use super::paths::Nodes;
@@ -31,6 +36,21 @@ const BUDGET_PPS: f64 = 25_000.0;
 /// For the machines' sake, those that it hits get at most this many, or half as many as all flows' regular
 /// probes if that is more.
 const FAST_PPS: f64 = 50_000.0;
+/// The extra probes a second that a core can spare if it has one daemon. Among many, nearly every packet wakes a
+/// daemon whose caches are cold, so this is divided by their number.
+const CORE_PPS: f64 = 6_400.0;
+/// Sparing the machines never leaves a flow that was hit or has lost a probe with a longer gap than this. Far from
+/// any event the judge takes three losses in a row for darkness, and would otherwise miss spells of many seconds.
+const LONGEST_BOUNDED_GAP: Nanos = SECOND;
+
+/// How many extra probes a run may send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Budget {
+    /// What the cores can spare, and none for flows whose ends are dead
+    Bounded,
+    /// What the tunnels can carry. On a crowded machine a fault then doubles or trebles the packets
+    Heavy,
+}
 
 /// Flows that a fault has hit, or is about to.
 #[derive(Clone, Serialize, Deserialize)]
@@ -43,6 +63,7 @@ pub struct Hits {
 
 /// What the senders read.
 pub struct OutageProbes {
+    pub budget: Budget,
     events: Vec<Nanos>,
     fast_from: Vec<AtomicU64>,
     fast_until: Vec<AtomicU64>,
@@ -53,12 +74,19 @@ pub struct OutageProbes {
     most_flows: f64,
     budget_pps: f64,
     fast_pps: f64,
+    /// What the cores can spare for the flows that are hit. All others together get half as much.
+    spare_pps: f64,
     alert_until: AtomicU64,
     alert_gap: Nanos,
 }
 
 impl OutageProbes {
-    pub fn new(scenario: &Scenario, probing: &Probing) -> Self {
+    /// `cores` counts those of all parts.
+    pub fn new(scenario: &Scenario, probing: &Probing, budget: Budget, cores: usize) -> Self {
+        let spare_pps = match budget {
+            Budget::Bounded => CORE_PPS * cores as f64 / (scenario.nodes.len() as f64 / cores as f64).max(1.0),
+            Budget::Heavy => f64::INFINITY,
+        };
         let flows = || (0..scenario.flows.len()).map(|flow| probing[flow]);
         let extra_bytes = flows().map(|probes| probes.least_bytes).max().unwrap_or(1);
         // Even all together, the probes within the budget fill only a quarter of the slowest tunnel.
@@ -72,12 +100,14 @@ impl OutageProbes {
             most_flows,
             budget_pps,
             fast_pps: FAST_PPS.max(probing.peak_pps(scenario) / 2.0),
+            budget,
+            spare_pps,
             events: scenario.events.iter().map(|event| event.at).collect(),
             fast_flows: AtomicU64::new(1),
             fast_from: scenario.flows.iter().map(|_| AtomicU64::new(0)).collect(),
             fast_until: scenario.flows.iter().map(|_| AtomicU64::new(0)).collect(),
             alert_until: AtomicU64::new(0),
-            alert_gap: ((most_flows / budget_pps * 1e9) as Nanos).max(FAST_GAP),
+            alert_gap: ((most_flows / budget_pps.min(spare_pps / 2.0) * 1e9) as Nanos).max(FAST_GAP),
         }
     }
 
@@ -103,7 +133,8 @@ impl OutageProbes {
     fn fast_gap(&self, flow: FlowIx, fast_flows: u64) -> Nanos {
         let share = |pps: f64| pps / fast_flows as f64;
         let pps = (self.paid_pps[flow] + share(self.budget_pps)).min(share(self.fast_pps));
-        FAST_GAP.max((1e9 / pps) as Nanos)
+        let spared = LONGEST_BOUNDED_GAP.min((1e9 / share(self.spare_pps)) as Nanos);
+        FAST_GAP.max((1e9 / pps) as Nanos).max(spared)
     }
 
     /// The longest gap that any of these flows will have between its probes.
@@ -130,12 +161,19 @@ pub struct HitTracker<'a> {
     fast: Vec<Range<Nanos>>,
     unpublished: BTreeMap<FlowIx, Range<Nanos>>,
     events_seen: usize,
+    /// The network after those events.
+    network: Network<'a>,
+    /// By flow: since when one of its ends is not running, so that it has no outage to time. With the heavy budget
+    /// such flows are probed like the rest, and this is `None`.
+    ended_since: Option<Vec<Nanos>>,
 }
 
 impl<'a> HitTracker<'a> {
-    pub fn new(scenario: &'a Scenario, probing: &Probing) -> Self {
+    pub fn new(scenario: &'a Scenario, probing: &Probing, budget: Budget) -> Self {
         Self {
             scenario,
+            network: Network::new(scenario),
+            ended_since: (budget == Budget::Bounded).then(|| vec![Nanos::MAX; scenario.flows.len()]),
             largest_packet: probing.largest() + probing::MOST_HEADERS,
             last_paths: vec![Nodes::new(); scenario.flows.len()],
             fast: vec![0..0; scenario.flows.len()],
@@ -155,6 +193,9 @@ impl<'a> HitTracker<'a> {
     }
 
     fn hit(&mut self, flow: FlowIx, now: Nanos, during: Range<Nanos>) {
+        if self.ended_since.as_ref().is_some_and(|since| since[flow] <= during.start) {
+            return;
+        }
         let fast = &mut self.fast[flow];
         let start = if now < fast.end { fast.start.min(during.start) } else { during.start };
         *fast = start..fast.end.max(during.end);
@@ -179,6 +220,7 @@ impl<'a> HitTracker<'a> {
         let mut failing_nodes = vec![false; self.scenario.nodes.len()];
         let mut failing_tunnels = vec![false; self.scenario.tunnels.len()];
         for event in soon {
+            self.network.apply(&event.action);
             match event.action {
                 Action::Cut { dir, .. } => failing_tunnels[dir / 2] = true,
                 Action::Set { tunnel, params } => {
@@ -196,11 +238,23 @@ impl<'a> HitTracker<'a> {
         let scenario = self.scenario;
         let fails = |dir| failing_nodes[scenario.ends(dir).1] || failing_tunnels[dir / 2];
         for flow in 0..self.last_paths.len() {
-            if now < scenario.flows[flow].stop && scenario.dirs_along(&self.last_paths[flow]).any(fails) {
+            let is_back = self.follow_ends(flow, last.at);
+            if now < scenario.flows[flow].stop && (is_back || scenario.dirs_along(&self.last_paths[flow]).any(fails)) {
                 // Any sooner, the probes would crowd a path that still works, and its losses would pass for darkness.
                 self.hit(flow, now, soon[0].at..last.at + LINGER);
             }
         }
+    }
+
+    /// Notes whether both ends of the flow run after the events up to `at`. Returns true if that is new.
+    fn follow_ends(&mut self, flow: FlowIx, at: Nanos) -> bool {
+        let Some(ended_since) = &mut self.ended_since else { return false };
+        let (about, since) = (&self.scenario.flows[flow], &mut ended_since[flow]);
+        if [about.from, about.to].into_iter().all(|node| self.network.is_running(node)) {
+            return std::mem::replace(since, Nanos::MAX) != Nanos::MAX;
+        }
+        *since = at.min(*since);
+        false
     }
 }
 
@@ -221,7 +275,7 @@ mod tests {
         .unwrap();
         let probing = Probing::new(&scenario, Some(200));
         let (probes, mut tracker) =
-            (OutageProbes::new(&scenario, &probing), HitTracker::new(&scenario, &probing));
+            (OutageProbes::new(&scenario, &probing, Budget::Bounded, 2), HitTracker::new(&scenario, &probing, Budget::Bounded));
         let update = |tracker: &mut HitTracker, now| probes.update(now, tracker.news(now).as_slice());
         for flow in 0..2 {
             tracker.delivered(flow, Nodes::from_slice(&[0, flow + 1].map(Into::into)));
@@ -249,8 +303,56 @@ mod tests {
         ))
         .unwrap();
         let probing = Probing::new(&scenario, Some(1200));
-        let gap = OutageProbes::new(&scenario, &probing).fast_gap(0, 3000);
+        let gap = OutageProbes::new(&scenario, &probing, Budget::Heavy, 2).fast_gap(0, 3000);
         let extra_bps = 3000.0 * f64::from(probing[0].extra_cost()) * 8e9 / gap as f64;
         assert!(gap < 120 * MILLISECOND && extra_bps < 30e6 + 5e6, "{gap} ns, {extra_bps} bit/s");
+    }
+
+    /// A thousand nodes. Forty flows go from each to the next, at two probes a second, and node 0 is dead for a while.
+    fn crowd() -> (Scenario, Probing) {
+        let list = |count, each: fn(usize) -> String| (0..count).map(each).collect::<Vec<_>>().join(",");
+        let nodes = list(1000, |n| format!(r#"{{"name": "n{n}"}}"#));
+        let tunnels = list(1000, |n| {
+            format!(r#"{{"a": "n{n}", "b": "n{}", "delay_ms": 1, "rate_mbit": 10000}}"#, (n + 1) % 1000)
+        });
+        let flows = list(40_000, |n| {
+            format!(r#"{{"from": "n{}", "to": "n{}", "rate_mbit": 0.0192}}"#, n % 1000, (n + 1) % 1000)
+        });
+        let scenario = Scenario::from_json(&format!(
+            r#"{{"name": "t", "seed": 1, "duration_s": 100, "nodes": [{nodes}], "tunnels": [{tunnels}], "flows": [{flows}],
+                "events": [{{"at_s": 10, "do": "kill", "node": "n0"}}, {{"at_s": 30, "do": "start", "node": "n0"}}]}}"#
+        ))
+        .unwrap();
+        let probing = Probing::new(&scenario, Some(1200));
+        (scenario, probing)
+    }
+
+    #[test]
+    fn on_crowded_cores_more_loss_brings_no_more_probes_until_the_gaps_reach_a_second() {
+        let (scenario, probing) = crowd();
+        let gaps_ms = |budget| {
+            let probes = OutageProbes::new(&scenario, &probing, budget, 32);
+            [100, 1000, 5000, 20_000, 100_000].map(|flows| probes.fast_gap(0, flows) / MILLISECOND)
+        };
+        assert_eq!(gaps_ms(Budget::Bounded), [40, 152, 762, 1000, 2000]);
+        assert_eq!(gaps_ms(Budget::Heavy), [40, 40, 100, 400, 2000]);
+    }
+
+    #[test]
+    fn a_flow_is_not_probed_while_an_end_is_dead_but_from_the_moment_of_its_return() {
+        let (scenario, probing) = crowd();
+        for (budget, while_dead) in [(Budget::Bounded, None), (Budget::Heavy, Some(FAST_GAP))] {
+            let probes = OutageProbes::new(&scenario, &probing, budget, 1000);
+            let mut tracker = HitTracker::new(&scenario, &probing, budget);
+            let mut gap_at = |seconds, lost: bool| {
+                let now = seconds * SECOND;
+                lost.then(|| tracker.lost(0, now));
+                probes.update(now, tracker.news(now).as_slice());
+                probes.wanted_gap(0, now)
+            };
+            gap_at(10, false);
+            assert_eq!(gap_at(28, true), while_dead);
+            assert_eq!(gap_at(30, false), Some(FAST_GAP));
+        }
     }
 }
