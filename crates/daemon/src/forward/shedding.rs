@@ -17,6 +17,9 @@ use super::Tunnels;
 
 /// Queues take turns, so one of small messages can fall this far behind the others with few bytes in it.
 const LONGEST_LAG: Span = Span::millis(100);
+/// A queue with fewer bytes than this is emptied in a few milliseconds of work. If it lags, the thread has been waiting
+/// for a core. Dropping data would save no time then, and would teach the senders a limit that is not there.
+const LEAST_BACKLOG: u64 = 1 << 20;
 /// Shedding ends at this part of what began it.
 const HYSTERESIS: u64 = 4;
 /// No longer message is ever spared. This is two full datagrams, as a thin flow's may be merged with one of the flood's.
@@ -63,8 +66,7 @@ impl Backlogs {
         let all: u64 = self.0.iter().map(|bytes| u64::from(bytes.load(Relaxed))).sum();
         let divisor = if is_shedding { HYSTERESIS } else { 1 };
         let most = u64::from(backlog.limit) / 2 / divisor;
-        // An empty queue is not read again before a control packet comes, and would refuse all data until then.
-        let lags = backlog.bytes > 0 && lag > LONGEST_LAG / divisor;
+        let lags = u64::from(backlog.bytes) > LEAST_BACKLOG / divisor && lag > LONGEST_LAG / divisor;
         all > most && u64::from(backlog.bytes) > most / QUEUES as u64 || lags
     }
 
@@ -128,9 +130,15 @@ mod tests {
     }
 
     #[test]
-    fn a_queue_that_lags_sheds_however_little_it_holds() {
+    fn a_thread_that_has_waited_for_a_core_sheds_no_trickle() {
+        let trickle = Backlog { bytes: 100_000, limit: 32 << 20, drops: 0 };
+        assert!(!Backlogs::default().is_behind(0, trickle, Span::millis(900), false));
+    }
+
+    #[test]
+    fn a_backlog_that_lags_is_shed_long_before_it_fills_the_queue() {
         let behind = |millis, is_shedding| {
-            let backlog = Backlog { bytes: 1, limit: 1600, drops: 0 };
+            let backlog = Backlog { bytes: 2 << 20, limit: 32 << 20, drops: 0 };
             Backlogs::default().is_behind(0, backlog, Span::millis(millis), is_shedding)
         };
         assert_eq!(

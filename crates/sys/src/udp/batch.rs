@@ -39,13 +39,13 @@ struct Parts {
     control: Control,
 }
 
-/// The C structures of one batch. They point into each other, so they are filled in just before each call.
+/// The C structures of one batch. They point into each other, so they must not move between filling in and a call.
 struct Headers<const N: usize = BATCH> {
     headers: [libc::mmsghdr; N],
     parts: [Parts; N],
 }
 
-// SAFETY: the pointers are written afresh before each call, and read only through the box that they point into.
+// SAFETY: the pointers lead into the same box or its owner's buffers, and are used only through that owner.
 unsafe impl Send for Headers {}
 
 impl<const N: usize> Headers<N> {
@@ -164,12 +164,15 @@ pub struct Receiver {
     slots: Vec<u8>,
     batch: Box<Headers>,
     count: usize,
+    /// So many headers, from the first, must be filled in before the next read. The kernel changes only those that
+    /// it uses, and writing them all would cost a daemon that wakes for one packet a hundred misses of its cache.
+    spent: usize,
     socket: u8,
 }
 
 impl Default for Receiver {
     fn default() -> Self {
-        Self { slots: vec![0; BATCH * SLOT], batch: Headers::new().into(), count: 0, socket: 0 }
+        Self { slots: vec![0; BATCH * SLOT], batch: Headers::new().into(), count: 0, spent: BATCH, socket: 0 }
     }
 }
 
@@ -179,6 +182,9 @@ impl Receiver {
     /// The host's longest frame comes as a full message and a short one. These are read together, so that the
     /// frame is joined again, and no second thread waits for the first to be done with their tunnel.
     pub fn receive(&mut self, socket: &Socket, number: u8, queue: usize, most: usize) -> bool {
+        for (index, slot) in self.slots.chunks_exact_mut(SLOT).enumerate().take(self.spent) {
+            self.batch.link(index, slot.as_mut_ptr(), SLOT, size_of::<Control>());
+        }
         (self.count, self.socket) = (0, number);
         let is_full = |message: Received<'_>| message.bytes.len() + message.stride > MAX_MESSAGE;
         let socket = &socket.queues[queue];
@@ -187,14 +193,12 @@ impl Receiver {
     }
 
     fn append(&mut self, socket: &UdpSocket, most: usize) -> bool {
-        for (index, slot) in self.slots.chunks_exact_mut(SLOT).enumerate().skip(self.count).take(most) {
-            self.batch.link(index, slot.as_mut_ptr(), SLOT, size_of::<Control>());
-        }
         let (fd, headers) = (socket.as_raw_fd(), self.batch.headers[self.count..][..most].as_mut_ptr());
-        // SAFETY: that many headers were just pointed at buffers in `self`, with their true sizes.
+        // SAFETY: the headers from `count` on point at buffers that `self` keeps on the heap, with their true sizes.
         let count = unsafe { libc::recvmmsg(fd, headers, most as _, 0, ptr::null_mut()) };
         let count = count.try_into().unwrap_or(0);
         self.count += count;
+        self.spent = self.count;
         count < most
     }
 
