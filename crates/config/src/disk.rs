@@ -3,13 +3,9 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
-use std::process::{self, Command, Stdio};
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
-static IN_CHILDREN: AtomicBool = AtomicBool::new(false);
+use neap_sys::sync;
 
 /// Returns once the new contents are on the disk. Until then the file has its old ones.
 ///
@@ -35,48 +31,6 @@ fn replace_by(draft: &Path, file: &Path, contents: &[u8]) -> io::Result<()> {
     sync(&File::open(directory(file)?)?)
 }
 
-/// From now on a child process waits for the disk. A process cannot end while one of its threads does, and the next
-/// daemon could not start meanwhile.
-pub fn sync_in_children() {
-    IN_CHILDREN.store(true, Relaxed);
-}
-
-fn sync(file: &File) -> io::Result<()> {
-    match IN_CHILDREN.load(Relaxed) {
-        true => sync_by(Command::new("/proc/self/exe").arg0("neap").arg("sync"), file),
-        false => file.sync_all(),
-    }
-}
-
-/// The child prints its result, as one that could not be loaded or has panicked exits with a number too.
-fn sync_by(child: &mut Command, file: &File) -> io::Result<()> {
-    let output = file.try_clone().and_then(|file| child.stdin(file).stderr(Stdio::null()).output());
-    match output.ok().and_then(|it| str::from_utf8(&it.stdout).ok()?.trim().parse().ok()) {
-        Some(0) => Ok(()),
-        Some(errno) => Err(io::Error::from_raw_os_error(errno)),
-        // A host that has no room for another process must still store a drain.
-        None => file.sync_all(),
-    }
-}
-
-/// That child's whole life. It prints the number of the error, or 0, unless its parent has gone.
-pub fn sync_input() -> ! {
-    let errno = nix::unistd::fsync(io::stdin()).map_or_else(|errno| errno as i32, |()| 0);
-    process::exit(writeln!(io::stdout(), "{errno}").is_err().into())
-}
-
 fn directory(file: &Path) -> io::Result<PathBuf> {
     Ok(path::absolute(file)?.with_file_name(""))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_what_a_child_prints_is_taken_for_the_disks_error() {
-        let file = tempfile::tempfile().unwrap();
-        let errno = |script| sync_by(Command::new("sh").args(["-c", script]), &file).err()?.raw_os_error();
-        assert_eq!(["exit 127", "echo 0", "echo 28"].map(errno), [None, None, Some(libc::ENOSPC)]);
-    }
 }

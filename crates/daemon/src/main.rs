@@ -24,9 +24,6 @@ enum Command {
     /// Hold the daemon's TUN device over a restart; the daemon starts this itself
     #[command(hide = true)]
     Keep,
-    /// Wait until the file on standard input is on the disk; the daemon starts this itself
-    #[command(hide = true)]
-    Sync,
 }
 
 fn execute(command: Command) -> anyhow::Result<()> {
@@ -40,7 +37,6 @@ fn execute(command: Command) -> anyhow::Result<()> {
             print(&String::from_utf8(script)?)
         }
         Command::Keep => neap::keep(),
-        Command::Sync => neap_config::disk::sync_input(),
         Command::Manual { directory } => Ok(clap_mangen::generate_to(Command::command(), directory)?),
     }
 }

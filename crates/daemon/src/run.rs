@@ -24,7 +24,6 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     kernel::signals().thread_block()?;
     let inbox = Arc::new(Inbox::default());
     crate::stop::on_signal(inbox.clone())?;
-    neap_config::disk::sync_in_children();
     let config = Arc::new(Config::load(file)?);
     // A daemon that has lost a thread must not go on looking alive to its neighbours.
     let report = panic::take_hook();

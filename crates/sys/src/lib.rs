@@ -4,6 +4,8 @@
 pub mod descriptors;
 pub mod journal;
 #[allow(unsafe_code)]
+mod sync;
+#[allow(unsafe_code)]
 pub mod tun;
 #[allow(unsafe_code)]
 pub mod udp;
@@ -13,6 +15,8 @@ use std::time::{Duration, SystemTime};
 
 use neap_core::{Span, Time};
 use nix::time::ClockId;
+
+pub use self::sync::sync;
 
 /// The monotonic clock. This one runs on through a suspend, which the core must see as a pause.
 pub fn now() -> Time {
