@@ -352,6 +352,12 @@ impl Directory {
         self.dirty.extend(self.shared.iter().chain(self.vacant.keys()).chain(&self.recall.inherited));
     }
 
+    /// Whether the next refresh may have to choose between nodes. If not, it asks of a metric only whether there is a route.
+    pub fn has_choice_due(&self) -> bool {
+        let has_choice = |prefix| self.entries.get(prefix).is_some_and(|entry| entry.announcers() > 1);
+        !self.restored.is_empty() || self.dirty.iter().any(has_choice)
+    }
+
     pub fn is_dirty(&self) -> bool {
         !self.dirty.is_empty() || self.refiltered
     }

@@ -36,7 +36,7 @@ use std::time::Duration;
 use neap_api::control::PeerState;
 use neap_api::units::MBIT;
 use neap_config::Config;
-use neap_core::{Cause, Event, NodeId, Router, Span, Time};
+use neap_core::{Cause, Event, Metric, NodeId, Router, Span, Time};
 use neap_packet::{Directory, Filter};
 use neap_sys::{self as sys, udp::Socket};
 use neap_tunnel::HandshakeGuard;
@@ -441,7 +441,12 @@ impl Node {
         if now >= self.prefixes_due() {
             (self.prefixes_published, self.prefixes_urgent) = (now, false);
             let report = |prefix, change| changes.push((prefix, change));
-            let (metric, restarts) = (self.router.nearness(now), &self.restarts);
+            // Nearness takes searches of the whole map, and a failure brings a refresh every few milliseconds.
+            let metric: Box<dyn Fn(NodeId) -> Metric> = match self.directory.has_choice_due() {
+                true => Box::new(self.router.nearness(now)),
+                false => Box::new(|node| self.router.metric(node)),
+            };
+            let restarts = &self.restarts;
             if self.directory.refresh(now, move |node| restarts.nearness(node, metric(node)), report) {
                 let (old, new) = (self.plane.snapshot.load_full(), Arc::new(self.directory.table().clone()));
                 let changed: Vec<_> =
