@@ -57,6 +57,7 @@ use blake2::{Blake2s256, Digest};
 use clap::ValueEnum;
 use neap_sandbox::{self as sandbox, Side};
 use neap_scenario::{Nanos, NodeIx, Scenario, to_seconds};
+use nix::sys::personality::{self, Persona};
 
 use crate::trial::{Common, number_within};
 use parts::coordinator::Coordinator;
@@ -229,6 +230,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         args.scale * most_pps / pps
     );
 
+    // Daemons whose code lies at the same addresses share what the processor has learned of its branches, as one that
+    // had a machine to itself would keep that. A host may forbid this, and the run then only costs more.
+    _ = personality::get().and_then(|usual| personality::set(usual | Persona::ADDR_NO_RANDOMIZE));
     if let Side::Outside(code) = sandbox::enter()? {
         return Ok(code.into());
     }
@@ -243,7 +247,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         if !commands.is_empty() {
             hosts::publish_names(&scenario)?;
         }
-        let outage_probes = outage_probes::OutageProbes::new(&scenario, &probing, args.outage_probes, all_cores);
+        let outage_probes =
+            outage_probes::OutageProbes::new(&scenario, &probing, args.outage_probes, all_cores);
         let extra_pps = outage_probes.alert_pps(division.share());
         let seating = seating::Seating::new(&scenario, &division, cores, extra_pps, args.seated)?;
         let lab = Lab {

@@ -84,7 +84,9 @@ impl OutageProbes {
     /// `cores` counts those of all parts.
     pub fn new(scenario: &Scenario, probing: &Probing, budget: Budget, cores: usize) -> Self {
         let spare_pps = match budget {
-            Budget::Bounded => CORE_PPS * cores as f64 / (scenario.nodes.len() as f64 / cores as f64).max(1.0),
+            Budget::Bounded => {
+                CORE_PPS * cores as f64 / (scenario.nodes.len() as f64 / cores as f64).max(1.0)
+            }
             Budget::Heavy => f64::INFINITY,
         };
         let flows = || (0..scenario.flows.len()).map(|flow| probing[flow]);
@@ -239,7 +241,9 @@ impl<'a> HitTracker<'a> {
         let fails = |dir| failing_nodes[scenario.ends(dir).1] || failing_tunnels[dir / 2];
         for flow in 0..self.last_paths.len() {
             let is_back = self.follow_ends(flow, last.at);
-            if now < scenario.flows[flow].stop && (is_back || scenario.dirs_along(&self.last_paths[flow]).any(fails)) {
+            if now < scenario.flows[flow].stop
+                && (is_back || scenario.dirs_along(&self.last_paths[flow]).any(fails))
+            {
                 // Any sooner, the probes would crowd a path that still works, and its losses would pass for darkness.
                 self.hit(flow, now, soon[0].at..last.at + LINGER);
             }
@@ -274,8 +278,10 @@ mod tests {
         )
         .unwrap();
         let probing = Probing::new(&scenario, Some(200));
-        let (probes, mut tracker) =
-            (OutageProbes::new(&scenario, &probing, Budget::Bounded, 2), HitTracker::new(&scenario, &probing, Budget::Bounded));
+        let (probes, mut tracker) = (
+            OutageProbes::new(&scenario, &probing, Budget::Bounded, 2),
+            HitTracker::new(&scenario, &probing, Budget::Bounded),
+        );
         let update = |tracker: &mut HitTracker, now| probes.update(now, tracker.news(now).as_slice());
         for flow in 0..2 {
             tracker.delivered(flow, Nodes::from_slice(&[0, flow + 1].map(Into::into)));
