@@ -15,6 +15,11 @@ use super::sys::priority;
 const SHAPER_PPS: f64 = 25_000.0;
 /// Shapers are planned this full, because a fault shifts traffic among them and large packets cost more.
 const PLANNED_LOAD: f64 = 0.5;
+/// With this many daemons for each core, the shapers always get cores of their own. A daemon would otherwise often be
+/// woken behind a shaper.
+const CROWDED: usize = 8;
+/// Each then takes a core from the daemons, so this many packets are planned for it. It falls behind at about 45,000.
+const CROWDED_SHAPER_PPS: f64 = 33_000.0;
 const SEAT_PPS: f64 = 15_000.0;
 /// With more work than this, the judge needs a core of its own.
 const JUDGING_PPS: f64 = 10_000.0;
@@ -65,7 +70,9 @@ impl Seating {
         let suits = is_part && division.pps > SHAPER_PPS && division.nodes.iter().all(fits);
         let seated = seated.unwrap_or(possible && suits && cores >= FEWEST_CORES);
         // Nothing preempts a shaper that is not seated, so those get only a share of the cores.
-        let wanted = ((division.pps + extra_pps * HOPS) / SHAPER_PPS / PLANNED_LOAD).ceil() as usize;
+        let is_crowded = division.nodes.len() >= CROWDED * cores;
+        let planned_pps = if is_crowded { CROWDED_SHAPER_PPS } else { SHAPER_PPS * PLANNED_LOAD };
+        let wanted = ((division.pps + extra_pps * HOPS) / planned_pps).ceil() as usize;
         let spare = 1 + usize::from(division.judging_pps > JUDGING_PPS);
         let most = if seated { cores - spare } else { wanted.min(cores * 3 / 8) };
         let shapers = most.min(division.nodes.len()).max(1);
@@ -91,7 +98,7 @@ impl Seating {
         let mut seating = Self {
             shapers,
             // A daemon on the core of a busy shaper gets only what is left of it, and falls behind until it is moved.
-            apart: !seated && division.pps > SHAPER_PPS * shapers as f64 && cores > 2 * shapers,
+            apart: !seated && (is_crowded || division.pps > SHAPER_PPS * shapers as f64) && cores > 2 * shapers,
             cores: allowed,
             spare,
             shaper_of: Vec::new(),
