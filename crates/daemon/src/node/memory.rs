@@ -86,6 +86,7 @@ impl Node {
 
     /// Copies the directory's guards for the node into the state, and those of any others that have had to make room.
     pub(super) fn remember_guards(&mut self, node: NodeId) {
+        self.reach_remembered = None;
         for node in self.directory.take_merged().into_iter().chain([node]) {
             let is_heard = self.directory.has_record(node) && !self.directory.is_unheard(node);
             self.kernel.store.with(|state| {
@@ -135,6 +136,10 @@ impl Node {
     /// A node that is restarting counts as reachable, so that the next daemon waits for it too.
     fn remember_reach(&mut self) {
         let today = sys::unix_time().as_secs();
+        let minute = today - today % 60;
+        if self.reach_remembered.replace(minute) == Some(minute) {
+            return;
+        }
         self.kernel.store.with(|state| {
             for (node, known) in known_nodes(state) {
                 let was_reachable = !known.unreachable && !self.recalled.contains_key(&node);
@@ -147,8 +152,11 @@ impl Node {
                 known.last_reached = Some(match known.unreachable {
                     true => known.last_reached.filter(|_| !was_reachable).unwrap_or(today),
                     // The file must tell its own age after a power cut, but should not be written every second.
-                    false => today - today % 60,
+                    false => minute,
                 });
+                if is_lost && !known.unreachable {
+                    self.reach_remembered = None;
+                }
             }
         });
     }

@@ -113,6 +113,8 @@ pub struct Node {
     prefixes_urgent: bool,
     /// A record has brought a prefix that the state file does not have.
     has_new_prefixes: bool,
+    /// The minute in which the state was last told which nodes are reachable, unless that may have changed since.
+    reach_remembered: Option<u64>,
     prefix_save: memory::PrefixSave,
     next_nearest: Time,
     next_source_line: Time,
@@ -180,6 +182,7 @@ impl Node {
             prefixes_published: Time(0),
             prefixes_urgent: false,
             has_new_prefixes: false,
+            reach_remembered: None,
             prefix_save: Default::default(),
             next_nearest: now,
             next_source_line: now,
@@ -391,6 +394,7 @@ impl Node {
                         if self.forgotten.remove(&dest) {
                             self.read_record(now, dest);
                         }
+                        self.reach_remembered = None;
                         self.directory.touch(dest);
                         self.review_stopping(now, dest);
                         self.prefixes_urgent |= !self.directory.prefixes(dest).is_empty();
