@@ -458,15 +458,17 @@ impl Link {
 
     /// Wakes the link if it is resting and needs watching, and makes its hello due if it wants one. `hellos`
     /// says that the node's regular round of hellos is due.
-    pub fn tend_rest(&mut self, now: Time, hellos: bool, settling: bool) {
+    pub fn tend_rest(&mut self, now: Time, hellos: bool, settling: bool, own_grace: Span) {
         let mut wanted = hellos;
         if let Some(epoch) = &mut self.epoch {
             // A slow host measures its own delay by the hellos that it receives, so its links do not rest.
             let slow_host = self.host.charge > Span::ZERO;
-            if settling || slow_host || epoch.liveness.is_watchful(now) || !self.skew.is_settled(now) {
+            if settling || slow_host || !self.skew.is_settled(now) {
                 epoch.rest.disturb(now);
+            } else if epoch.liveness.is_watchful(now) {
+                epoch.rest.check(now);
             }
-            let woke = epoch.rest.tick(now, epoch.delay.rtt());
+            let woke = epoch.rest.tick(now, epoch.delay.rtt(), own_grace.max(epoch.liveness.grace));
             if woke {
                 epoch.liveness.await_answer();
             }

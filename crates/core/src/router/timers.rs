@@ -158,10 +158,10 @@ impl Router {
             epoch.count(now, sent, meter.received(id));
             link.capacity.count(now, sent, || meter.queued(id));
         }
-        link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO);
+        let grace = self.grace.at(now);
+        link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO, grace);
         let Some(epoch) = &mut link.epoch else { return false };
         let rtt = epoch.delay.rtt();
-        let grace = self.grace.at(now);
         link.set_fits(now, meter.fits(id));
         let alive = link.check_liveness(now, grace);
         let Some(epoch) = &mut link.epoch else { return false };

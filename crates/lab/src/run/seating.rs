@@ -98,7 +98,9 @@ impl Seating {
         let mut seating = Self {
             shapers,
             // A daemon on the core of a busy shaper gets only what is left of it, and falls behind until it is moved.
-            apart: !seated && (is_crowded || division.pps > SHAPER_PPS * shapers as f64) && cores > 2 * shapers,
+            apart: !seated
+                && (is_crowded || division.pps > SHAPER_PPS * shapers as f64)
+                && cores > 2 * shapers,
             cores: allowed,
             spare,
             shaper_of: Vec::new(),
