@@ -15,11 +15,11 @@ use super::sys::priority;
 const SHAPER_PPS: f64 = 25_000.0;
 /// Shapers are planned this full, because a fault shifts traffic among them and large packets cost more.
 const PLANNED_LOAD: f64 = 0.5;
-/// With this many daemons for each core, the shapers always get cores of their own. A daemon would otherwise often be
-/// woken behind a shaper.
+/// With this many daemons for each core, the shapers get cores of their own, or a daemon would often be woken behind
+/// one. That is not done if the load calls for more shapers than there may be, since the daemons then need every core.
 const CROWDED: usize = 8;
 /// Each then takes a core from the daemons, so this many packets are planned for it. It falls behind at about 45,000.
-const CROWDED_SHAPER_PPS: f64 = 33_000.0;
+const CROWDED_SHAPER_PPS: f64 = 27_000.0;
 const SEAT_PPS: f64 = 15_000.0;
 /// With more work than this, the judge needs a core of its own.
 const JUDGING_PPS: f64 = 10_000.0;
@@ -99,7 +99,7 @@ impl Seating {
             shapers,
             // A daemon on the core of a busy shaper gets only what is left of it, and falls behind until it is moved.
             apart: !seated
-                && (is_crowded || division.pps > SHAPER_PPS * shapers as f64)
+                && (is_crowded && wanted <= most || division.pps > SHAPER_PPS * shapers as f64)
                 && cores > 2 * shapers,
             cores: allowed,
             spare,
