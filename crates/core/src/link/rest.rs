@@ -154,3 +154,34 @@ impl Rest {
         if self.is_resting() { most } else { (self.woke - heard - PINGED_AFTER).min(most) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Exchanges hellos with a willing neighbour at this time, and says whether the link then rests.
+    fn rests(rest: &mut Rest, ms: u64, grace_ms: u64) -> bool {
+        let now = Time(0) + Span::millis(ms);
+        rest.hear_hello(now, RESTING_PATIENCE, true);
+        rest.tick(now, Span::millis(10), Span::millis(grace_ms));
+        rest.hello_leaves(now, true);
+        rest.is_resting()
+    }
+
+    #[test]
+    fn a_link_with_data_rests_only_while_an_end_is_short_of_time() {
+        let mut rest = Rest::new(Time(0), true);
+        rest.carried(Time(0) + Span::secs(20));
+        let graces = [(20_000, 0), (20_200, 400), (20_400, 900), (20_600, 100), (28_000, 0)];
+        assert_eq!(graces.map(|it| rests(&mut rest, it.0, it.1)), [false, false, true, false, true]);
+    }
+
+    #[test]
+    fn one_unusual_round_trip_wakes_a_link_for_a_second_and_two_in_a_row_for_longer() {
+        for (verdicts, rests_again) in [([true, false, true], true), ([false, true, true], false)] {
+            let mut rest = Rest::new(Time(0), true);
+            verdicts.into_iter().for_each(|is_unusual| rest.timed(Time(0) + Span::secs(20), is_unusual));
+            assert_eq!([20_500, 21_000].map(|ms| rests(&mut rest, ms, 0)), [false, rests_again]);
+        }
+    }
+}
