@@ -192,9 +192,6 @@ impl Epoch {
         capacity.trip_jitter = self.delay.jitter();
         self.queue = queue.unwrap_or(self.queue);
         let sample = self.sampler.advance(Mark { left, sent, echo, queue: self.queue });
-        if sample.is_some_and(|sample| sample.data.lost > 0.0) {
-            self.rest.disturb(now);
-        }
         let judged = sample.map(|sample| match () {
             () if Some(sample.began) >= outage => {
                 (sample, capacity.observe(now, sample, hello.overrun, self.delay.rtt()))
@@ -244,7 +241,7 @@ impl Epoch {
         self.liveness.sent_data(sent.packets.wrapping_sub(sent_before.packets));
         self.liveness.received_data(now, received.packets.wrapping_sub(received_before.packets));
         if (sent.packets, received.packets) != (sent_before.packets, received_before.packets) {
-            self.rest.carried(now);
+            self.rest.disturb(now);
         }
         let [older, newer] = self.load_marks;
         if now - newer.0 >= HELLO_INTERVAL {

@@ -458,7 +458,7 @@ impl Link {
 
     /// Wakes the link if it is resting and needs watching, and makes its hello due if it wants one. `hellos`
     /// says that the node's regular round of hellos is due.
-    pub fn tend_rest(&mut self, now: Time, hellos: bool, settling: bool, own_grace: Span) {
+    pub fn tend_rest(&mut self, now: Time, hellos: bool, settling: bool) {
         let mut wanted = hellos;
         if let Some(epoch) = &mut self.epoch {
             // A slow host measures its own delay by the hellos that it receives, so its links do not rest.
@@ -468,7 +468,7 @@ impl Link {
             } else if epoch.liveness.is_watchful(now) {
                 epoch.rest.check(now);
             }
-            let woke = epoch.rest.tick(now, epoch.delay.rtt(), own_grace.max(epoch.liveness.grace));
+            let woke = epoch.rest.tick(now, epoch.delay.rtt());
             if woke {
                 epoch.liveness.await_answer();
             }

@@ -7,10 +7,6 @@
 //! Invariant: a resting link only confirms what is already known. Anything that could change a route wakes
 //! the link, and is then measured at the full rate of hellos: data, a missing hello, an unusual round trip,
 //! or news of a failure anywhere.
-//!
-//! Hellos are nearly half of a lightly loaded daemon's work. So while either end is short of processor time, a link
-//! rests in spite of its data, unless that is enough for beats or some of it is lost. A cut is then found a second and
-//! a half later, on top of a grace that has slowed its repair already.
 
 use super::liveness::{HELLO_INTERVAL, MOST_PATIENCE, PINGED_AFTER};
 use crate::{Span, Time};
@@ -22,8 +18,6 @@ pub(super) const RESTING_PATIENCE: Span = Span::secs(4);
 const AWAKE_FOR: Span = Span::secs(8);
 /// How long a link stays awake after news of a failure elsewhere.
 const CHECKED_FOR: Span = Span::secs(1);
-/// A node that asks for this much grace is short of processor time. Neither one stall nor a hub's size earns as much.
-const SHORT_OF_TIME: Span = Span::millis(500);
 /// How long the end that leads waits between answering one exchange of hellos and opening the next.
 const LEADERS_TURN: Span = Span::millis(900);
 /// How long the other end waits. The two waits differ, so that two exchanges that run at once soon become one.
@@ -34,9 +28,6 @@ const LONGEST_RTT: Span = Span::millis(400);
 #[derive(Clone, Debug)]
 pub(crate) struct Rest {
     awake_until: Time,
-    /// Data keeps the link awake until this time, unless either end is `short_of_time`.
-    used_until: Time,
-    short_of_time: bool,
     /// The last round trip was unusual.
     surprised: bool,
     /// Our last hello said that we are willing to rest, and nothing has woken the link since.
@@ -64,8 +55,6 @@ impl Rest {
         let turn = if leads { LEADERS_TURN } else { FOLLOWERS_TURN };
         Self {
             awake_until: now + AWAKE_FOR,
-            used_until: now,
-            short_of_time: false,
             surprised: false,
             willing: false,
             neighbour_willing: false,
@@ -90,11 +79,6 @@ impl Rest {
         self.awake_until = self.awake_until.max(now + CHECKED_FOR);
     }
 
-    /// Notes that the link has carried data.
-    pub fn carried(&mut self, now: Time) {
-        self.used_until = now + AWAKE_FOR;
-    }
-
     /// Takes the verdict on a round trip. One that is unusual may have met a late host, so only a second one keeps
     /// the link awake for long.
     pub fn timed(&mut self, now: Time, is_unusual: bool) {
@@ -105,21 +89,16 @@ impl Rest {
         }
     }
 
-    fn may_rest(&self, now: Time) -> bool {
-        now >= self.awake_until && (self.short_of_time || now >= self.used_until)
-    }
-
-    /// Call this at every tick, with the larger of the two ends' grace. Returns true if a rest has just ended, which
-    /// the neighbour must be told at once.
-    pub fn tick(&mut self, now: Time, rtt: Span, grace: Span) -> bool {
-        self.short_of_time = grace >= SHORT_OF_TIME;
+    /// Call this at every tick. Returns true if a rest has just ended, which the neighbour must be told at
+    /// once.
+    pub fn tick(&mut self, now: Time, rtt: Span) -> bool {
         // If a hello is lost, each end waits for the other to send the next. So an overdue hello wakes the
         // link, however many other packets arrive.
         if rtt > LONGEST_RTT || now - self.heard > longer_by(rtt) + HELLO_INTERVAL {
             self.disturb(now);
         }
         let rested = self.is_resting();
-        self.willing &= self.may_rest(now);
+        self.willing &= now >= self.awake_until;
         let woke = rested && !self.is_resting();
         if woke {
             self.woke = now;
@@ -136,7 +115,7 @@ impl Rest {
     /// `answers` is true if it follows the neighbour's hello soon enough to give the neighbour a round trip.
     pub fn hello_leaves(&mut self, now: Time, answers: bool) -> bool {
         self.due = if answers { now + self.turn } else { Time::NEVER };
-        self.willing = self.may_rest(now);
+        self.willing = now >= self.awake_until;
         self.willing
     }
 
@@ -160,20 +139,12 @@ mod tests {
     use super::*;
 
     /// Exchanges hellos with a willing neighbour at this time, and says whether the link then rests.
-    fn rests(rest: &mut Rest, ms: u64, grace_ms: u64) -> bool {
+    fn rests(rest: &mut Rest, ms: u64) -> bool {
         let now = Time(0) + Span::millis(ms);
         rest.hear_hello(now, RESTING_PATIENCE, true);
-        rest.tick(now, Span::millis(10), Span::millis(grace_ms));
+        rest.tick(now, Span::millis(10));
         rest.hello_leaves(now, true);
         rest.is_resting()
-    }
-
-    #[test]
-    fn a_link_with_data_rests_only_while_an_end_is_short_of_time() {
-        let mut rest = Rest::new(Time(0), true);
-        rest.carried(Time(0) + Span::secs(20));
-        let graces = [(20_000, 0), (20_200, 400), (20_400, 900), (20_600, 100), (28_000, 0)];
-        assert_eq!(graces.map(|it| rests(&mut rest, it.0, it.1)), [false, false, true, false, true]);
     }
 
     #[test]
@@ -181,7 +152,7 @@ mod tests {
         for (verdicts, rests_again) in [([true, false, true], true), ([false, true, true], false)] {
             let mut rest = Rest::new(Time(0), true);
             verdicts.into_iter().for_each(|is_unusual| rest.timed(Time(0) + Span::secs(20), is_unusual));
-            assert_eq!([20_500, 21_000].map(|ms| rests(&mut rest, ms, 0)), [false, rests_again]);
+            assert_eq!([20_500, 21_000].map(|ms| rests(&mut rest, ms)), [false, rests_again]);
         }
     }
 }

@@ -159,7 +159,7 @@ impl Router {
             link.capacity.count(now, sent, || meter.queued(id));
         }
         let grace = self.grace.at(now);
-        link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO, grace);
+        link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO);
         let Some(epoch) = &mut link.epoch else { return false };
         let rtt = epoch.delay.rtt();
         link.set_fits(now, meter.fits(id));
