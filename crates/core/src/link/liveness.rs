@@ -265,11 +265,11 @@ impl Liveness {
 
     /// Queues the beats and pings that are due, and judges the silence. Returns false if the neighbour is
     /// gone.
-    pub fn tick(&mut self, now: Time, rtt: Span, loss: f64, own_grace: Span) -> bool {
+    pub fn tick(&mut self, now: Time, rtt: Span, loss: f64, grace: Span) -> bool {
         if !std::mem::take(&mut self.sent_since_tick) && self.beating(now) {
             self.beats_owed = self.beats_owed.max(1);
         }
-        let (grace, beats) = (self.grace.max(own_grace), self.patience < MOST_PATIENCE);
+        let beats = self.patience < MOST_PATIENCE;
         let silence = now - self.heard - grace;
         // An idle link is pinged as soon as traffic comes to it, because that traffic may be fleeing a
         // failure that has cut this link too.

@@ -53,6 +53,8 @@ use crate::{
 
 /// A greeting is answered at once, but no sooner than this after our last hello.
 const GREETING_GAP: Span = Span::millis(10);
+/// A neighbour that others have given up gets only this part of the grace. That is still twice the stall that earned it.
+const MISSED_GRACE_PART: u64 = 4;
 /// A tunnel with a shorter round trip than this stays inside its site, and shares no underlay with those that leave it.
 const WITHIN_SITE: Span = Span::millis(2);
 
@@ -434,10 +436,13 @@ impl Link {
     }
 
     /// Queues the beats and pings that are due. Returns false if the neighbour is gone.
-    pub fn check_liveness(&mut self, now: Time, own_grace: Span) -> bool {
+    /// `is_missed_by_others` says that the map shows two of its other neighbours to have given it up.
+    pub fn check_liveness(&mut self, now: Time, own_grace: Span, is_missed_by_others: bool) -> bool {
         let Some(epoch) = &mut self.epoch else { return false };
         let leeway = epoch.rest.leeway(epoch.liveness.last_heard(), epoch.delay.rtt());
-        let grace = own_grace.max(epoch.liveness.grace) + leeway;
+        // Others have outwaited the neighbour's grace already. A repair would otherwise wait for the latest host.
+        let part = if is_missed_by_others { MISSED_GRACE_PART } else { 1 };
+        let grace = own_grace.max(epoch.liveness.grace) / part + leeway;
         (epoch.liveness.burst, epoch.liveness.has_bursts) =
             (self.health.bursts.feared(), self.health.bursts.are_seen());
         let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), grace);

@@ -142,6 +142,11 @@ impl Map {
         self.origins.get(&node)?.list.as_deref()
     }
 
+    /// Whether two of the node's neighbours have dropped it, and no word of it has come since.
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.reach.is_silent(node)
+    }
+
     /// Whether any tunnel in the network has become usable since that time.
     pub fn has_mended(&self, since: Time) -> bool {
         self.mended >= since

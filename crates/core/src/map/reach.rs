@@ -67,6 +67,10 @@ impl Reach {
         !old.is_subset(&new)
     }
 
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.dropped.get(&node).is_some_and(|it| it.silent)
+    }
+
     pub fn knows_of_silence(&self) -> bool {
         self.dropped.values().any(|it| it.silent)
     }

@@ -162,8 +162,9 @@ impl Router {
         link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO);
         let Some(epoch) = &mut link.epoch else { return false };
         let rtt = epoch.delay.rtt();
+        let is_missed_by_others = self.traffic.ingress.cx.map.is_silent(epoch.port.neighbour);
         link.set_fits(now, meter.fits(id));
-        let alive = link.check_liveness(now, grace);
+        let alive = link.check_liveness(now, grace, is_missed_by_others);
         let Some(epoch) = &mut link.epoch else { return false };
         let slack =
             if epoch.is_filled(now, &link.capacity) { FILLED_SLACK } else { grace.max(epoch.liveness.grace) };
