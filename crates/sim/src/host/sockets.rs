@@ -12,6 +12,8 @@ const STALE_AFTER: Nanos = SECOND;
 /// A daemon that falls this far behind while it runs, or by half its room, refuses data until it is `HYSTERESIS` times
 /// less behind.
 const LONGEST_LAG: Nanos = 100 * MILLISECOND;
+/// It never does with fewer packets than this waiting, since it would soon have read those.
+const LEAST_BACKLOG_PACKETS: f64 = ROOM_PACKETS / 32.0;
 const HYSTERESIS: Nanos = 4;
 /// Data wakes a thread no sooner than this after its last turn, which bounds the work of simulating it.
 pub const LEAST_GAP: Nanos = MILLISECOND / 2;
@@ -63,7 +65,8 @@ impl Sockets {
     pub fn read(&mut self, now: Nanos, resumed: Nanos, most_packets: f64) -> Batch {
         self.overflow(now);
         let most_lag = LONGEST_LAG.min(self.time_for(ROOM_PACKETS / 2.0));
-        if now.saturating_sub(self.unread_from.max(resumed)) > most_lag {
+        let is_backlog = self.packets_in(now.saturating_sub(self.unread_from)) > LEAST_BACKLOG_PACKETS;
+        if is_backlog && now.saturating_sub(self.unread_from.max(resumed)) > most_lag {
             self.drop_before(now - most_lag / HYSTERESIS);
         }
         let (from, overran) = (self.unread_from, std::mem::take(&mut self.overran));

@@ -137,3 +137,53 @@ fn the_search_draws_valid_scenarios_with_every_kind_of_host_and_line() {
         assert!(all.contains(&format!("\"{field}\"")), "{field}");
     }
 }
+
+/// Node `x` dies. Three of its neighbours have machines of their own, and soon give it up. The fourth sends through it,
+/// and stalls so often that it has all the grace that there is.
+#[test]
+fn a_late_host_does_not_outwait_its_whole_grace_for_a_neighbour_that_others_have_given_up() {
+    let tunnel = |a, b, delay_ms| json!({"a": a, "b": b, "delay_ms": delay_ms, "rate_mbit": 1000});
+    let file = json!({
+        "name": "test", "seed": 1, "duration_s": 50,
+        "hosts": [{"name": "box", "cores": 1, "busy": [{"loops": 130, "start_s": 20}]}],
+        "nodes": [{"name": "late", "host": "box"}, {"name": "x"}, {"name": "b"}, {"name": "c"}, {"name": "z"}],
+        "tunnels": [
+            tunnel("late", "x", 5), tunnel("x", "z", 5), tunnel("x", "b", 5), tunnel("x", "c", 5),
+            tunnel("late", "b", 4), tunnel("b", "z", 30), tunnel("b", "c", 2),
+        ],
+        "flows": [{"from": "late", "to": "z", "rate_mbit": 0.1}],
+        "events": [{"at_s": 35, "do": "kill", "node": "x"}],
+    });
+    let report = simulate(&Scenario::from_json(&file.to_string()).unwrap(), Options::default(), |_| {});
+    assert!(report.outage_s.all.count == 1 && report.outage_s.all.max < 3.0, "{report}");
+    assert_eq!(report.false_downs, Some(0), "{report}");
+}
+
+/// Fifty daemons share a core that is nearly full at rest, so the news of a site's death overloads it.
+#[test]
+fn a_fleet_that_is_short_of_time_holds_through_a_sites_death_and_return() {
+    let provider = Provider {
+        seed: 1,
+        duration_s: 45.0,
+        nodes: 50,
+        sites: Some(6),
+        tunnels: None,
+        flows: Some(1000),
+        load: 0.01,
+        faults: 0,
+        churn: 0.0,
+    };
+    let mut file = provider.generate().unwrap();
+    on_one_host(&mut file, 1);
+    file.hosts[0].speed = Some(0.12);
+    file.flows.iter_mut().for_each(|flow| (flow.rate_mbit, flow.packet_bytes) = (0.005, Some(1200)));
+    let site = file.nodes.iter().filter(|node| node.site == file.nodes[0].site);
+    let events = site.flat_map(|node| {
+        [(15, "kill"), (28, "start")].map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "node": node.name}))
+    });
+    file.events = serde_json::from_value(events.collect()).unwrap();
+    let report = crate::run(&file.resolve().unwrap());
+    let overall = report.overall.as_ref().unwrap();
+    assert!(overall.excess_ms.p99 > 50.0, "the host was never short of time: {report}");
+    assert!(report.false_downs == Some(0) && overall.loss == 0.0, "{report}");
+}
