@@ -15,6 +15,9 @@ use super::daemon::{Daemon, Insight, NodeFiles};
 use super::findings::{Logged, Table};
 use super::{Lab, hosts};
 
+/// The most that Neap's `mtu` may be.
+const LARGEST_MTU: u16 = 9000;
+
 pub struct Neap(pub Builds);
 
 /// Only what the lab needs of a daemon's answers, so that it understands other builds too.
@@ -71,7 +74,10 @@ impl Daemon for Neap {
             ("peer".into(), about.links.iter().map(peer).collect::<Vec<_>>().into()),
         ]);
         if lab.probing.extra_mtu() > 0 {
-            config.insert("mtu".into(), u32::from(DEFAULT_MTU + lab.probing.extra_mtu()).into());
+            config.insert(
+                "mtu".into(),
+                u32::from(LARGEST_MTU.min(DEFAULT_MTU + lab.probing.extra_mtu())).into(),
+            );
         }
         // Older builds know neither key.
         config.extend((!about.transit).then(|| ("transit".into(), false.into())));
