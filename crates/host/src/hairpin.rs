@@ -1,10 +1,12 @@
 //! Lets the other machines on a router's LAN reach a lost prefix that has been left to that router.
 //!
 //! The router may send such packets back, so [`crate::surroundings`] stops whatever arrives for the prefix on that
-//! interface. To routing, a neighbour's packet looks just the same. So every packet that goes to the router leaves with a
-//! hop limit of at most [`HOPS`], and one that arrives with more cannot have been there. That one gets a mark, which
-//! leads it past the stop. Without nftables nothing is marked, so nothing can circle. The same holds in a user
-//! namespace, where the kernel lets no rule change a packet.
+//! interface. To routing, a neighbour's packet looks just the same. So a packet whose source lies beside the router gets a
+//! mark, which leads it past the stop, and leaves with a hop limit of [`HOPS`]. Only one that arrives with more is
+//! marked, so none passes twice.
+//!
+//! Without nftables nothing is marked, so nothing can circle. The same holds in a user namespace, where the kernel lets
+//! no rule change a packet.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -41,14 +43,20 @@ pub fn table(left: &[(IpNet, Router)], routes: &[(IpNet, Option<Router>)]) -> Ta
                 Rule::new().is(on, router.0).version(version).within(&[Field::Daddr(version)], &lost);
             is_lost.exceeds(Field::HopLimit(version), HOPS)
         };
-        // What the router itself passes on would only come back.
-        let is_anothers = is_fresh(Field::IifName).outside(&[Field::Saddr(version)], &behind);
+        // What the router itself passes on would only come back, and what has a source elsewhere has come back already.
+        let is_anothers = is_fresh(Field::IifName)
+            .outside(&[Field::Saddr(version)], &behind)
+            .differs(Field::ReversePath, 0u32);
         marking.push(is_anothers.bits(Field::Mark, Marks::MASK, 0).set_bits(
             Field::Mark,
             Marks::MASK,
             Marks::HAIRPIN.value,
         ));
-        limiting.push(is_fresh(Field::OifName).set_hop_limit(version, HOPS));
+        limiting.push(
+            is_fresh(Field::OifName)
+                .bits(Field::Mark, Marks::MASK, Marks::HAIRPIN.value)
+                .set_hop_limit(version, HOPS),
+        );
     }
     let chains = [("to_routers", Hook::Postrouting, limiting), ("hairpin", Hook::Prerouting, marking)];
     let chains = chains.into_iter().filter(|it| !it.2.is_empty());

@@ -40,8 +40,26 @@ pub struct OwnWays {
     pub routes: BTreeSet<OwnRoute>,
     /// The interfaces that have a default route.
     pub uplinks: BTreeSet<String>,
+    /// Those of them on which it has no gateway that nftables can see.
+    pub direct_uplinks: BTreeSet<String>,
+    /// The gateways of the default routes, each with its interface.
+    pub gateways: BTreeSet<(String, IpAddr)>,
+    /// The host's IPv4 addresses on the uplinks.
+    pub addresses: BTreeSet<IpAddr>,
     /// The interfaces by which anything may leave: peers' tunnels, and those in a VRF.
     pub exempt: BTreeSet<String>,
+}
+
+impl OwnWays {
+    pub fn extend(&mut self, more: &Self) {
+        self.routes.extend(more.routes.iter().cloned());
+        self.uplinks.extend(more.uplinks.iter().cloned());
+        self.direct_uplinks.extend(more.direct_uplinks.iter().cloned());
+        self.gateways.extend(more.gateways.iter().cloned());
+        self.addresses.extend(&more.addresses);
+        self.exempt.retain(|it| !more.uplinks.contains(it));
+        self.exempt.extend(more.exempt.iter().cloned());
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -198,6 +198,44 @@ fn a_network_behind_a_router_on_the_uplink_never_takes_the_default_gateway_besid
 }
 
 #[test]
+fn a_stopped_daemons_host_may_change_a_networks_router_and_get_a_new_lease() {
+    let _together = together();
+    let mut world = gateways(2, "announce_via_default = ['10.70.0.0/16']");
+    let wire = Wire::tap(&world, 1);
+    world.run(1, "ip route add 10.70.1.0/24 via 192.0.2.8 && ip route add 10.70.2.0/24 via 192.0.2.1");
+    world.until("it is routed", || world.way(1, "10.70.3.9") == "overlay");
+    world.neap(1, "reload");
+    world.crash(1);
+    sh(&wire.far_end, "ip address add 10.70.2.9/32 dev world; ip address add 10.70.3.9/24 dev world");
+    world.run(1, "ip route replace 10.70.1.0/24 via 192.0.2.7 && ip address add 10.70.3.1/24 dev uplink");
+    // A route by the host's own address is one without a gateway.
+    assert_eq!(wire.carries(&world, 1, &["10.70.1.9", "10.70.2.9", "10.70.3.9"]), [true; 3]);
+}
+
+#[test]
+fn a_lost_lan_is_not_reached_by_a_wider_route_to_the_default_gateway() {
+    let _together = together();
+    let world = gateways(2, LAN);
+    let wire = Wire::tap(&world, 2);
+    world.run(2, "ip route add 10.0.0.0/8 via 192.0.2.2 && ip route add fd60::/16 via 2001:db8::2");
+    world.until("the gateway serves the LAN", || world.is_served_by(1, "node2"));
+    world.neap(2, "reload");
+    let stopped = || world.run(2, "nft list counter inet neap_daemon stopped").contains("packets 2 ");
+    // Only the kernel thread would hear of the loss, and it waits for the file that a reload reads.
+    world.run(2, &format!("rm {0:?} && mkfifo {0:?}", world.path(2, "toml")));
+    world.signal(2, Signal::SIGHUP);
+    let _writer = std::fs::File::create(world.path(2, "toml")).unwrap();
+    world.run(2, "ip link set lan down");
+    world.within(1, || LAN_HOSTS.map(send));
+    let mut seen = BTreeSet::new();
+    world.until("both have come to the gateway", || {
+        seen.extend(wire.take(&world));
+        stopped() || !seen.is_empty()
+    });
+    assert_eq!(seen, BTreeSet::new());
+}
+
+#[test]
 fn what_comes_out_of_the_overlay_for_a_gateways_network_takes_no_default_route_of_any_table() {
     let _together = together();
     let world =

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use ipnet::IpNet;
-use neap_core::Time;
+use neap_core::{Span, Time};
 use neap_packet::{PRIVATE, is_default};
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
@@ -17,6 +17,8 @@ use crate::route_message::{FAMILIES, PROTOCOL};
 
 /// A table may hold all the Internet's routes, so a read is followed by a rest of this many times its processor time.
 const REST_PER_READ: u64 = 30;
+const LOOK_UP_EVERY: Span = Span::millis(200);
+const MAX_LOOKUPS: usize = 2048;
 
 #[derive(Default)]
 pub struct HostRoutes {
@@ -25,6 +27,9 @@ pub struct HostRoutes {
     /// The mirror may lack routes, or have some that are gone.
     is_stale: bool,
     next_read: Time,
+    /// What single lookups have found while the mirror is stale, and when to make them again.
+    looked_up: BTreeSet<Route>,
+    next_lookups: Time,
 }
 
 /// Private address space is always followed, and other space only where the overlay has a prefix.
@@ -58,7 +63,7 @@ impl Scope {
 impl HostRoutes {
     /// Those without a carrier are among them, so that they can be used the moment that it returns.
     pub fn routes(&self) -> impl Iterator<Item = &Route> {
-        self.mirror.routes().map(|(route, _)| route)
+        self.mirror.routes().map(|(route, _)| route).chain(&self.looked_up)
     }
 
     pub fn invalidate(&mut self) {
@@ -76,7 +81,25 @@ impl HostRoutes {
     }
 
     pub fn due(&self) -> Time {
-        if self.is_stale { self.next_read } else { Time::NEVER }
+        if self.is_stale { self.next_read.min(self.next_lookups) } else { Time::NEVER }
+    }
+
+    /// While a stale mirror waits for its read, as amid a flood of BGP routes, this asks for the routes to these networks.
+    pub fn look_up<'a>(
+        &mut self,
+        now: Time,
+        netlink: &mut Netlink,
+        networks: impl Iterator<Item = &'a IpNet>,
+    ) {
+        if !self.is_stale {
+            self.looked_up.clear();
+        } else if now >= self.next_lookups {
+            let addresses =
+                BTreeSet::from_iter(networks.take(MAX_LOOKUPS).filter_map(|it| it.hosts().next()));
+            let found = addresses.into_iter().flat_map(|address| self.mirror.look_up(netlink, address));
+            self.looked_up = found.filter(|route| self.scope.has(route)).collect();
+            self.next_lookups = now + LOOK_UP_EVERY;
+        }
     }
 
     /// Reads the routes if that is due, and at once if those around any of these prefixes are unknown.
@@ -90,7 +113,8 @@ impl HostRoutes {
     ) -> io::Result<()> {
         let known = self.scope.regions.len();
         self.scope.regions.extend(prefixes.filter(|&it| !is_private(it)).map(region));
-        if now < self.due() && self.scope.regions.len() == known && tables.is_subset(&self.scope.tables) {
+        let is_due = self.is_stale && now >= self.next_read;
+        if !is_due && self.scope.regions.len() == known && tables.is_subset(&self.scope.tables) {
             return Ok(());
         }
         let before = sys::thread_time();

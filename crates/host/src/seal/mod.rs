@@ -10,8 +10,9 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::IpAddr;
 use std::time::SystemTime;
 
 use ipnet::IpNet;
@@ -31,7 +32,7 @@ use super::netlink::Netlink;
 use super::nftables::Table;
 use super::prefix::outwards;
 use super::routes::{Routes, Standing};
-use crate::memory::OwnWays;
+use crate::memory::{OwnWays, Way};
 
 const DAY_S: u64 = 24 * 3600;
 /// A seal that no daemon has renewed for this many days stops dropping packets, and leaves that to the guard routes.
@@ -39,8 +40,8 @@ const DAY_S: u64 = 24 * 3600;
 const LAPSES_AFTER_DAYS: u64 = 30;
 /// A review looks at every prefix, so it is followed by a rest of this many times its processor time.
 const REST_PER_REVIEW: u64 = 20;
-/// While routes are changing, the least time from one review to the next.
-const BUSY_REST: Span = Span::millis(100);
+/// While only the overlay's routes are changing, the rest is this long at least, and so many times the processor time.
+const BUSY_REST: (Span, u64) = (Span::millis(250), 50);
 
 #[derive(Default)]
 pub struct Seal {
@@ -67,10 +68,17 @@ impl Overlay {
         in_use: &BTreeSet<IpNet>,
         shared: impl Iterator<Item = IpNet>,
         announced: impl Iterator<Item = IpNet>,
+        ways: &BTreeMap<IpNet, Way>,
     ) -> Self {
         let is_network = |prefix: &IpNet| !is_default(*prefix);
         let mut overlay = Self {
             announced: announced.filter(is_network).collect(),
+            direct: ways
+                .iter()
+                .filter(|it| *it.1 == Way::Direct)
+                .map(|it| *it.0)
+                .filter(is_network)
+                .collect(),
             via_default: config.announce_via_default.iter().copied().filter(is_network).collect(),
             attached: routes.attached().iter().copied().collect(),
             tunnels: config.peers.iter().filter_map(|peer| Some(peer.interface()?.to_owned())).collect(),
@@ -137,6 +145,11 @@ impl Seal {
         let tables = [MAIN_TABLE, config.table].into_iter().chain(config.announce_table).collect();
         self.host_routes.refresh(now, netlink, overlay.prefixes(), tables)?;
         began = sys::thread_time();
+        self.host_routes.look_up(
+            now,
+            netlink,
+            overlay.announced.iter().chain(self.ways.routes.iter().map(|it| &it.network)),
+        );
         let routes = self.host_routes.routes().filter_map(|route| {
             let interface = interfaces.name(route.interface.filter(|&index| index != device)?)?;
             let is_rival = route.table == MAIN_TABLE && config.table == MAIN_TABLE;
@@ -145,15 +158,18 @@ impl Seal {
         let in_vrfs = interfaces.indices().filter(|&index| interfaces.is_in_vrf(index));
         self.ways =
             overlay.own_ways(&routes.collect::<Vec<_>>(), in_vrfs.filter_map(|index| interfaces.name(index)));
-        self.ways.routes.extend(expected.routes.iter().cloned());
-        self.ways.uplinks.extend(expected.uplinks.iter().cloned());
-        self.ways.exempt.retain(|it| !expected.uplinks.contains(it));
-        self.ways.exempt.extend(expected.exempt.iter().cloned());
+        let on_uplinks = interfaces
+            .indices()
+            .filter(|&it| interfaces.name(it).is_some_and(|it| self.ways.uplinks.contains(it)));
+        let addresses = on_uplinks.flat_map(|index| interfaces.addresses(index)).map(|it| it.addr());
+        self.ways.addresses = addresses.filter(IpAddr::is_ipv4).collect();
+        self.ways.extend(expected);
         self.lapse = lapse();
         self.table = table::table(&config.device, &overlay, &self.ways, self.lapse);
         spent = spent + (sys::thread_time() - began);
         self.is_current = true;
-        (self.next_review, self.next_busy_review) = (now + spent * REST_PER_REVIEW, now + BUSY_REST);
+        (self.next_review, self.next_busy_review) =
+            (now + spent * REST_PER_REVIEW, now + BUSY_REST.0.max(spent * BUSY_REST.1));
         Ok(())
     }
 }

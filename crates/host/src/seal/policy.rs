@@ -7,7 +7,7 @@ use ipnet::IpNet;
 use neap_packet::is_default;
 
 use crate::memory::{OwnRoute, OwnWays};
-use crate::prefix::{outwards, within};
+use crate::prefix::{outwards, within, without};
 
 /// What the daemon wants kept off the host's other routes. No default route is among these prefixes.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -23,6 +23,8 @@ pub struct Overlay {
     pub via_default: BTreeSet<IpNet>,
     /// The networks on the host's interfaces.
     pub attached: BTreeSet<IpNet>,
+    /// The announced networks that the host has had another way to than by its default gateway.
+    pub direct: BTreeSet<IpNet>,
     /// The interfaces of `interface` peers.
     pub tunnels: BTreeSet<String>,
 }
@@ -35,6 +37,13 @@ pub struct HostRoute<'a> {
     pub gateway: Option<IpAddr>,
     /// It is in the main table beside the daemon's routes, so a longer prefix of the overlay's wins over it.
     pub is_rival: bool,
+}
+
+impl HostRoute<'_> {
+    /// To nftables, a route by a gateway of the other IP version looks like one without a gateway.
+    fn next_hop(&self) -> Option<IpAddr> {
+        self.gateway.filter(|it| it.is_ipv4() == self.prefix.addr().is_ipv4())
+    }
 }
 
 impl Overlay {
@@ -56,31 +65,57 @@ impl Overlay {
     }
 
     /// A default route is never a network's own way. Nor is a route around another node's prefix that the daemon's own
-    /// route is meant to hide. Every other route of the host's is, for the sealed addresses that it covers.
+    /// route is meant to hide, nor a wider route to the default gateway for a network that lies elsewhere. Every other
+    /// route of the host's is, for the sealed addresses that it covers.
     ///
     /// `in_vrfs` are the interfaces whose addresses have nothing to do with the overlay's.
     pub fn own_ways<'a>(&self, routes: &[HostRoute<'a>], in_vrfs: impl Iterator<Item = &'a str>) -> OwnWays {
         let (defaults, routes): (Vec<_>, Vec<_>) = routes.iter().partition(|it| is_default(it.prefix));
-        let uplinks: BTreeSet<_> = defaults.iter().map(|it| it.interface.to_owned()).collect();
+        let mut ways = OwnWays::default();
+        for route in &defaults {
+            ways.uplinks.insert(route.interface.into());
+            match route.next_hop() {
+                Some(gateway) => ways.gateways.insert((route.interface.into(), gateway)),
+                None => ways.direct_uplinks.insert(route.interface.into()),
+            };
+        }
         // Another routing daemon may use the same tunnels, and must be able to change its routes while this one is down.
-        let exempt: BTreeSet<_> =
-            self.tunnels.difference(&uplinks).cloned().chain(in_vrfs.map(Into::into)).collect();
-        let mut own = BTreeSet::new();
-        for route in routes.into_iter().filter(|it| !exempt.contains(it.interface)) {
-            let networks = if route.is_rival && !self.covers(route.prefix) {
+        ways.exempt =
+            self.tunnels.difference(&ways.uplinks).cloned().chain(in_vrfs.map(Into::into)).collect();
+        let is_upstream = |route: &HostRoute| {
+            route.is_rival
+                && defaults.iter().any(|it| (it.interface, it.gateway) == (route.interface, route.gateway))
+        };
+        let elsewhere = self.elsewhere(
+            routes.iter().filter(|it| it.is_rival && !is_upstream(it)).map(|it| it.prefix).collect(),
+        );
+        for route in routes.into_iter().filter(|it| !ways.exempt.contains(it.interface)) {
+            let mut networks = if route.is_rival && !self.covers(route.prefix) {
                 within(&self.announced, route.prefix).chain(within(&self.attached, route.prefix)).collect()
             } else {
                 vec![route.prefix]
             };
-            // To nftables, a route by a gateway of the other IP version looks like one without a gateway.
-            let gateway = route.gateway.filter(|it| it.is_ipv4() == route.prefix.addr().is_ipv4());
-            let networks = networks.into_iter().filter(|&network| self.overlaps(network));
-            own.extend(networks.map(|network| OwnRoute {
-                network,
-                interface: route.interface.into(),
-                gateway,
-            }));
+            if is_upstream(route) {
+                let holes: BTreeSet<_> =
+                    within(&elsewhere, route.prefix).filter(|&it| it != route.prefix).collect();
+                networks.retain(|&network| outwards(network).all(|it| !holes.contains(&it)));
+                networks = without(&networks.into_iter().collect(), &holes);
+            }
+            let own =
+                |network| OwnRoute { network, interface: route.interface.into(), gateway: route.next_hop() };
+            ways.routes.extend(networks.into_iter().filter(|&network| self.overlaps(network)).map(own));
         }
-        OwnWays { routes: own, uplinks, exempt }
+        ways
+    }
+
+    /// The parts of the host's own networks that do not lie behind the default gateway. `routes` are those that lead
+    /// elsewhere now. A network that has lost the last of them is all of that kind.
+    fn elsewhere(&self, routes: BTreeSet<IpNet>) -> BTreeSet<IpNet> {
+        let overlaps = |set: &BTreeSet<IpNet>, prefix| {
+            outwards(prefix).any(|it| set.contains(&it)) || within(set, prefix).next().is_some()
+        };
+        let present =
+            routes.iter().filter(|&&it| overlaps(&self.announced, it) || overlaps(&self.attached, it));
+        present.chain(self.direct.iter().filter(|&&it| !overlaps(&routes, it))).copied().collect()
     }
 }

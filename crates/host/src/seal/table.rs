@@ -12,12 +12,15 @@
 //! chain own_ways {
 //!     ip daddr . oifname @links4 rt ip nexthop . oifname @links4 accept
 //!     ip daddr . oifname . rt ip nexthop @routers4 accept
-//!     meta oiftype loopback accept
-//!     oifgroup 6327 accept
-//!     oifname @exempt accept
-//!     meta oiftype ether oifname != @uplinks update @neighbours4 { rt ip nexthop . oifname }
+//!     ip daddr . oifname @routed4 rt ip nexthop . oifname != @gateways4 accept
+//!     fib daddr type local rt ip nexthop . oifname != @gateways4 accept
+//!     ... loopback, the device's group, @exempt, neighbour discovery, and frames that are only bridged
+//!     oifname @uplinks ip saddr @addresses4 goto stop
+//!     meta oiftype ether oifname != @direct_uplinks update @neighbours4 { rt ip nexthop . oifname }
 //!         ip daddr . oifname @neighbours4 accept
-//!     ... neighbour discovery, and frames that are only bridged
+//!     goto stop
+//! }
+//! chain stop {
 //!     meta time < LAPSE counter name "stopped" drop
 //! }
 //! ```
@@ -37,8 +40,10 @@ pub const STOPPED: &str = "stopped";
 /// Only the confirmation of tracked connections comes later.
 const PRIORITY: i32 = i32::MAX - 1;
 const OWN_WAYS: &str = "own_ways";
+const STOP: &str = "stop";
 /// How long an address counts as a neighbour after it was a packet's next hop, and how many may at once.
 const NEIGHBOURS: (Duration, u32) = (Duration::from_millis(100), 65_536);
+const LOCAL: u32 = libc::RTN_LOCAL as u32;
 const NEIGHBOUR_DISCOVERY: [u8; 2] = [135, 136];
 
 fn name(set: &str, version: Version) -> String {
@@ -77,63 +82,91 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, lapse: u64) -> Tab
     if destinations.is_empty() {
         return Table::default();
     }
-    let (mut rules, sets) = own_ways(ways);
-    rules.push(Rule::new().before(lapse).count(STOPPED).drop());
+    let (mut rules, mut sets) = (Vec::new(), Vec::new());
+    Version::BOTH.into_iter().for_each(|version| known_ways(ways, version, &mut rules, &mut sets));
+    exemptions(ways, &mut rules, &mut sets);
+    new_lans(ways, &mut rules, &mut sets);
+    rules.push(Rule::new().goto(STOP));
     Table {
-        chains: vec![Chain::base("seal", Hook::Postrouting, PRIORITY, entry), Chain::new(OWN_WAYS, rules)],
+        chains: vec![
+            Chain::base("seal", Hook::Postrouting, PRIORITY, entry),
+            Chain::new(OWN_WAYS, rules),
+            Chain::new(STOP, [Rule::new().before(lapse).count(STOPPED).drop()]),
+        ],
         // A way must be there before the prefix that it is an exception to.
         sets: sets.into_iter().chain(destinations).collect(),
         counters: vec![STOPPED.into()],
     }
 }
 
-/// The rules that accept a packet for a sealed destination, and their sets.
-fn own_ways(ways: &OwnWays) -> (Vec<Rule>, Vec<Set>) {
-    let (mut rules, mut sets) = (Vec::new(), Vec::new());
-    for version in Version::BOTH {
-        let (destination, next_hop) = (Field::Daddr(version), Field::NextHop(version));
-        let (links, routers) = (name("links", version), name("routers", version));
-        // The next hop counts as well as the interface, since a LAN and the default gateway may share one.
-        let direct =
-            ways.routes.iter().filter(|it| it.gateway.is_none()).map(|it| (it.network, &*it.interface));
-        let on_link = Rule::new().version(version).within(&[destination, Field::OifName], &links);
-        let on_link = on_link.within(&[next_hop, Field::OifName], &links);
-        let indirect = ways.routes.iter().filter_map(|it| Some((it.network, &*it.interface, it.gateway?)));
-        let by_router =
-            Rule::new().version(version).within(&[destination, Field::OifName, next_hop], &routers);
-        for (set, rule) in [
-            (Set::networks(&links, version, direct), on_link),
-            (Set::routes(&routers, version, indirect), by_router),
-        ] {
-            if !set.is_empty() {
-                sets.push(set);
-                rules.push(rule.accept());
-            }
+/// The next hop counts as well as the interface, since a network's router and the default gateway may share one.
+fn known_ways(ways: &OwnWays, version: Version, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
+    let (destination, next_hop) =
+        ([Field::Daddr(version), Field::OifName], [Field::NextHop(version), Field::OifName]);
+    let [links, routers, routed, gateways] =
+        ["links", "routers", "routed", "gateways"].map(|it| name(it, version));
+    let direct = ways.routes.iter().filter(|it| it.gateway.is_none()).map(|it| (it.network, &*it.interface));
+    let indirect = ways.routes.iter().filter_map(|it| Some((it.network, &*it.interface, it.gateway?)));
+    let by_default_gateway = indirect.clone().filter(|it| ways.gateways.contains(&(it.1.into(), it.2)));
+    let rule = || Rule::new().version(version);
+    for (set, rule) in [
+        (
+            Set::networks(&links, version, direct),
+            rule().within(&destination, &links).within(&next_hop, &links),
+        ),
+        (
+            Set::routes(&routers, version, by_default_gateway),
+            rule().within(&[destination[0], Field::OifName, next_hop[0]], &routers),
+        ),
+        // Any other router there will do, as an ICMP redirect changes a next hop without notice.
+        (
+            Set::networks(&routed, version, indirect.map(|it| (it.0, it.1))),
+            rule().within(&destination, &routed).outside(&next_hop, &gateways),
+        ),
+    ] {
+        if !set.is_empty() {
+            sets.push(set);
+            rules.push(rule.accept());
         }
     }
-    for (name, interfaces) in [("exempt", &ways.exempt), ("uplinks", &ways.uplinks)] {
+    sets.insert(0, Set::networks(&gateways, version, ways.gateways.iter().map(|it| (it.1.into(), &*it.0))));
+    // A load balancer such as IPVS hands a packet for the host's own address to a server beside it.
+    rules.push(rule().is(Field::FibDaddrType, LOCAL).outside(&next_hop, &gateways).accept());
+}
+
+fn exemptions(ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
+    sets.push(Set::interfaces("exempt", ways.exempt.iter().map(String::as_str)));
+    let icmpv6 = Rule::new().version(Version::V6).is(Field::L4Proto, libc::IPPROTO_ICMPV6 as u8);
+    let bridged = Rule::new().is(Field::Iif, 0u32).is(Field::OifKind, "bridge");
+    let others = [
+        Rule::new().is(Field::OifType, libc::ARPHRD_LOOPBACK),
+        // The TUN device keeps its group under any name.
+        Rule::new().is(Field::OifGroup, DEVICE_GROUP),
+        Rule::new().within(&[Field::OifName], "exempt"),
+        // With `br_netfilter`, this hook also sees the frames that the host only bridges between its guests.
+        bridged.differs(Field::FibSaddrType, LOCAL).differs(Field::EtherType, 0u16),
+    ];
+    let discovery = NEIGHBOUR_DISCOVERY.map(|kind| icmpv6.clone().is(Field::IcmpType, kind));
+    rules.extend(others.into_iter().chain(discovery).map(Rule::accept));
+}
+
+/// A LAN that no daemon has seen yet is reached too: the packet goes straight to its destination, which must answer for
+/// that very address. No rule can compare two fields, so the next hop is put in a set and the destination is looked up there.
+fn new_lans(ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
+    for (name, interfaces) in [("uplinks", &ways.uplinks), ("direct_uplinks", &ways.direct_uplinks)] {
         sets.push(Set::interfaces(name, interfaces.iter().map(String::as_str)));
     }
-    rules.push(Rule::new().is(Field::OifType, libc::ARPHRD_LOOPBACK).accept());
-    // The TUN device keeps its group under any name.
-    rules.push(Rule::new().is(Field::OifGroup, DEVICE_GROUP).accept());
-    rules.push(Rule::new().within(&[Field::OifName], "exempt").accept());
-    // A LAN that no daemon has seen yet is reached too: the packet goes straight to its destination, which must answer
-    // for that very address. No rule can compare two fields, so the next hop is put in a set and the destination is
-    // looked up there. An uplink is left out, as its gateway may answer for any address.
+    // An IPv4 socket that is bound to an uplink takes a refused address to be on that link, and some gateways answer for
+    // any address. A new LAN there comes with a new source.
+    sets.push(Set::prefixes("addresses4", Version::V4, ways.addresses.iter().map(|&it| it.into())));
+    let on_uplink = Rule::new().within(&[Field::OifName], "uplinks").version(Version::V4);
+    rules.push(on_uplink.within(&[Field::Saddr(Version::V4)], "addresses4").goto(STOP));
     for version in Version::BOTH {
         let name = name("neighbours", version);
         sets.push(Set::recent(&name, version, NEIGHBOURS.0, NEIGHBOURS.1));
-        let on_lan = Rule::new().is(Field::OifType, libc::ARPHRD_ETHER).outside(&[Field::OifName], "uplinks");
+        let on_lan =
+            Rule::new().is(Field::OifType, libc::ARPHRD_ETHER).outside(&[Field::OifName], "direct_uplinks");
         let seen = on_lan.version(version).remember(&[Field::NextHop(version), Field::OifName], &name);
         rules.push(seen.within(&[Field::Daddr(version), Field::OifName], &name).accept());
     }
-    let icmpv6 = Rule::new().version(Version::V6).is(Field::L4Proto, libc::IPPROTO_ICMPV6 as u8);
-    rules.extend(NEIGHBOUR_DISCOVERY.map(|kind| icmpv6.clone().is(Field::IcmpType, kind).accept()));
-    // With `br_netfilter`, this hook also sees the frames that the host only bridges between its guests.
-    let bridged = Rule::new().is(Field::Iif, 0u32).is(Field::OifKind, "bridge");
-    let bridged =
-        bridged.differs(Field::FibSaddrType, u32::from(libc::RTN_LOCAL)).differs(Field::EtherType, 0u16);
-    rules.push(bridged.accept());
-    (rules, sets)
 }

@@ -56,6 +56,18 @@ fn a_wider_route_in_the_main_table_leads_only_to_the_hosts_own_networks() {
 }
 
 #[test]
+fn a_wider_route_to_the_default_gateway_never_leads_to_a_network_that_lies_elsewhere() {
+    let announced = nets(&["10.1.0.0/23", "10.2.0.0/24", "10.3.0.0/24"]);
+    let overlay = Overlay { announced, direct: nets(&["10.1.0.0/23", "10.2.0.0/24"]), ..Overlay::default() };
+    // The second network has lost its LAN, and the third has never had one.
+    let routes = ["0.0.0.0/0 eth0 1.1.1.1", "10.0.0.0/8 eth0 1.1.1.1", "10.1.0.0/24 lan"].map(route);
+    assert_eq!(
+        ways(&overlay, &routes),
+        ["10.1.0.0/24 lan", "10.1.1.0/24 eth0 1.1.1.1", "10.3.0.0/24 eth0 1.1.1.1"]
+    );
+}
+
+#[test]
 fn a_gateway_of_the_other_ip_version_counts_as_none() {
     assert_eq!(ways(&sealing(&["10.1.0.0/16"]), &[route("10.1.0.0/24 lan fe80::1")]), ["10.1.0.0/24 lan"]);
 }
