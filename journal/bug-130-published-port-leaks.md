@@ -14,3 +14,5 @@ Labelling the connections from outside, and giving their answers the tunnels' ma
 **Test.** `a_published_port_answers_a_caller_in_the_overlay_by_the_overlay_with_a_table_of_the_operators`. Without the fix it fails earlier than at the leak, at a strict filter. The tester's script shows the leak, and passes now.
 
 **Cost.** Five more rules. Those answers at first skipped the operator's other rules, which is bug 174.
+
+**Mended since** by [steering by marks](steering-by-marks.md). Nothing above is expected to fail any more.

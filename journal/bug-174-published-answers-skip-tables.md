@@ -11,3 +11,5 @@
 **Still open.** With no free priority and a rule with a condition behind, there is no jump, and the answers take the exit, as on 0d14617. The lookup cannot stand before the operator's rule, as `ip rule delete lookup 78` would then remove it in place of theirs. Marking by a connection's origin mended it and leaked: see [bug 130](bug-130-published-port-leaks.md).
 
 **Tests.** `a_published_ports_answers_follow_the_hosts_other_rules_behind_the_operators_table`, which failed before. `a_published_ports_answers_follow_a_rule_with_a_condition_right_behind_the_operators_table` is expected to fail.
+
+**Mended since** by [steering by marks](steering-by-marks.md). Nothing above is expected to fail any more.

@@ -12,3 +12,5 @@
 
 **Cost.** It takes a running daemon. If the host's address is deprecated while none runs, the decoy is the source until the next start or the clean-up lines.
 Giving the decoy the lifetime of the host's address would not do, as a router renews only the latter, and the guards could then be passed. `the_decoy_does_not_replace_an_address_that_is_deprecated_while_no_daemon_runs` is expected to fail.
+
+**Mended since** by [steering by marks](steering-by-marks.md). Nothing above is expected to fail any more.

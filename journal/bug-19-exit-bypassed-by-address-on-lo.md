@@ -15,3 +15,5 @@ Such an address's calls take the exit, and are known by their ports. Any firewal
 **Test.** `an_address_of_the_overlay_takes_the_exit_even_if_it_is_on_another_interface_too`, on real daemons. It fails on 0d14617.
 
 **Cost.** Callers from beyond the default route get no answer from such an address while an exit is accepted.
+
+**Mended since** by [steering by marks](steering-by-marks.md). Nothing above is expected to fail any more.

@@ -15,3 +15,5 @@ The test then showed a second fault. `ip route add ... via ROUTER` bound the new
 **Cost.** A route for each such network. When the host loses its way there, its own traffic follows the main table for up to a second, as for a LAN, and not the exit.
 
 **A second lead** was that the host's own port 22 is shut there while the exit is lost. It is shut whether the exit is lost or not, as on 0d14617: the operator's rule for all traffic takes the answers to the exit, and the manual says that those rules decide. Passing all traffic from an outside address by was set aside for bug 106 and again now, as the operator may mean it to take the exit. `the_hosts_own_port_answers_from_outside_beside_an_exit_in_the_operators_table` is expected to fail.
+
+**Mended since** by [steering by marks](steering-by-marks.md). Nothing above is expected to fail any more.

@@ -11,3 +11,5 @@
 **Test.** `a_port_that_is_published_from_the_overlays_address_answers_and_a_saved_firewall_loads_without_the_device`, which failed before.
 
 **Cost.** A few comparisons for each packet that such a host sends. The first lookup still needs a route, so the answers are refused while no exit is reachable. That lookup comes before any hook that could mark the packet, and looks just like that of the host's own call from the same address, so a route for it would be a leak. `a_port_that_is_published_from_the_overlays_address_answers_while_the_exit_is_lost` is expected to fail.
+
+**Mended since** by [steering by marks](steering-by-marks.md). Nothing above is expected to fail any more.

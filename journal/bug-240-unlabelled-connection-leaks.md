@@ -11,3 +11,5 @@
 **Test.** `a_connection_that_came_by_the_exit_before_the_answers_were_marked_is_still_answered_by_it`, which failed before. The tester's script passes, with a reload and with an upgrade.
 
 **Cost.** The label 79. A caller from the Internet, straight to an announced address, whose connection began while the table was missing, is answered by the exit, as in 0d14617. Nothing in its entry tells it from the other kind, and a leak is worse. `a_caller_from_outside_of_an_announced_address_is_answered_if_it_began_before_the_marks` is expected to fail.
+
+**Mended since** by [steering by marks](steering-by-marks.md). Nothing above is expected to fail any more.

@@ -14,3 +14,5 @@ A tester of the fix, a Claude model, showed that UDP from an announced LAN addre
 **Cost.** A rule for each such address, and the address labels, while such a peer is lost. UDP from a socket that is bound to one of them, for that peer's address, takes the host's own route meanwhile.
 
 A later tester showed that an exit which announces `::/0` announces every address that it has, and so gets no such rule. That stays, since the rule would take its datagrams for the overlay out in the clear.
+
+**Mended since** by [steering by marks](steering-by-marks.md). Nothing above is expected to fail any more.

@@ -16,3 +16,5 @@
 The setting changes what the operator's marks do, and could lock a host out. So it is not made while an IPv4 rule of theirs looks at marks, and on such a host the filter must be loose: the setting holds for all marks on an interface, and without it the filter's lookup is that of the container's own calls. `a_published_port_answers_behind_a_strict_filter_beside_a_rule_for_a_mark` is expected to fail. `a_published_port_answers_behind_a_strict_reverse_path_filter` failed before.
 
 The mark also caused [bug 130](bug-130-published-port-leaks.md).
+
+**Mended since** by [steering by marks](steering-by-marks.md). Nothing above is expected to fail any more.

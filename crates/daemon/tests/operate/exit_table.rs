@@ -456,3 +456,18 @@ fn so_does_a_program_that_calls_from_the_port_that_it_listens_on() {
         assert_eq!(world.counted(2), [0], "the calls took the uplink");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: the socket keeps the sink's source")]
+fn an_ipv6_udp_socket_that_connects_while_the_exit_is_lost_fails_at_once_or_works_later() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    world.browses_by_the_exit();
+    world.run(3, "ip -6 route delete default");
+    world.until_refused(1, &SERVERS[1..]);
+    let socket = world.within(1, || std::net::UdpSocket::bind("[::]:0").unwrap());
+    let is_connected = socket.connect((SERVERS[1], 9)).is_ok();
+    world.run(3, "ip route add default via 2b00:3::2");
+    world.browses_by_the_exit();
+    assert!(!is_connected || socket.send(b"x").is_ok(), "known issue: the socket keeps the sink's source");
+}
