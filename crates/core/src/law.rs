@@ -18,13 +18,12 @@ pub struct Law {
 }
 
 impl Law {
-    /// Neap's own rules. The hold is a little over the promised minute. Clocks may run fast, and a flow that
-    /// returns in two steps, by a relay's change and then its ingress's, may take the first a second early.
+    /// Neap's own rules. The hold is a little over the promised minute, to allow for clocks that run fast.
     pub const NEAP: Self = Self {
         #[cfg(feature = "rivals")]
         cost: None,
         detours: true,
-        hold: Span::millis(61_250),
+        hold: Span::millis(60_250),
         dwell: Span::millis(600),
     };
 }

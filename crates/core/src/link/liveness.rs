@@ -84,9 +84,8 @@ pub(crate) struct Liveness {
     patience: Span,
     /// The grace that the neighbour has asked for.
     pub grace: Span,
-    /// The longest mean that the link's bursts of loss may plausibly have, and whether it has had any yet.
-    pub burst: Span,
-    pub has_bursts: bool,
+    /// The mean lengths of a burst of loss to allow for before suspicion, and before suspension.
+    pub bursts: [Span; 2],
     pinging_since: Option<Time>,
     /// The number of data packets sent since the neighbour was last heard.
     unanswered: u64,
@@ -245,7 +244,7 @@ impl Liveness {
     /// The patience to ask of the neighbour, given the share of our packets that it misses.
     pub fn promise(&self, now: Time, loss: f64) -> Span {
         if now < self.promising_until {
-            (TICK * tries(loss)).max(self.burst * TIMES_BURST).clamp(LEAST_PATIENCE, MOST_PATIENCE - TICK)
+            (TICK * tries(loss)).max(self.bursts[1] * TIMES_BURST).clamp(LEAST_PATIENCE, MOST_PATIENCE - TICK)
         } else {
             MOST_PATIENCE
         }
@@ -286,7 +285,7 @@ impl Liveness {
         // happened to see one.
         let least_lull = if beats && self.received_last < STEADY { TICK } else { Span::ZERO };
         let unremarkable = self.usual_lull(now).max(least_lull) * 3 / 2;
-        let bursts = if self.has_bursts { self.burst * SUSPECT_TIMES_BURST } else { Span::ZERO };
+        let bursts = self.bursts[0] * SUSPECT_TIMES_BURST;
         self.suspect = self.overdue >= LEAST_SUSPECT + unremarkable.max(bursts);
         let pings = if self.pinging_since.is_some() { PINGS_PER_TICK } else { self.suspect.into() };
         self.pings_owed = self.pings_owed.max(pings);
@@ -297,7 +296,7 @@ impl Liveness {
         let answers_overdue =
             pinging_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PINGS_PER_TICK.into());
         let outlived = unremarkable.max(self.usual_lull(now) * TIMES_LULL).min(LONGEST_SPIKE);
-        let outlived = outlived.max((self.burst * TIMES_BURST).min(LONGEST_BURST));
+        let outlived = outlived.max((self.bursts[1] * TIMES_BURST).min(LONGEST_BURST));
         if (silence >= self.patience || answers_overdue && !beats) && self.overdue >= outlived {
             self.deaf_since.get_or_insert(now);
             self.suspended_at.get_or_insert(now);

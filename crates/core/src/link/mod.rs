@@ -55,6 +55,8 @@ use crate::{
 const GREETING_GAP: Span = Span::millis(10);
 /// A neighbour that others have given up gets only this part of the grace. That is still twice the stall that earned it.
 const MISSED_GRACE_PART: u64 = 4;
+/// The samples in which several tunnels meet one outage begin within this time of each other.
+const ONE_OUTAGE: Span = Span::secs(2);
 /// A tunnel with a shorter round trip than this stays inside its site, and shares no underlay with those that leave it.
 const WITHIN_SITE: Span = Span::millis(2);
 
@@ -125,11 +127,13 @@ pub(crate) fn uplink_usage(links: &[Option<Link>], now: Time, uplink: UplinkId) 
 }
 
 /// Tells the tunnels that leave the site whether several of them seem to lose packets in bursts. One alone says
-/// nothing of the others.
+/// nothing of the others, and nor does one outage that they all shared.
 pub(crate) fn share_bursts(links: &mut [Option<Link>]) {
     let is_far = |link: &Link| link.epoch.as_ref().is_some_and(|epoch| epoch.delay.base() > WITHIN_SITE);
-    let mut bursty = links.iter().flatten().filter(|link| is_far(link) && link.health.bursts.are_likely());
-    let are_common = bursty.nth(1).is_some();
+    let times = links.iter().flatten().filter(|it| is_far(it)).filter_map(|it| it.health.bursts.likely_at());
+    let spread =
+        times.clone().flatten().max().zip(times.clone().flatten().min()).map(|(last, first)| last - first);
+    let are_common = times.count() > 1 && spread > Some(ONE_OUTAGE);
     links.iter_mut().flatten().for_each(|link| link.health.bursts.are_common = are_common && is_far(link));
 }
 
@@ -443,8 +447,7 @@ impl Link {
         // Others have outwaited the neighbour's grace already. A repair would otherwise wait for the latest host.
         let part = if is_missed_by_others { MISSED_GRACE_PART } else { 1 };
         let grace = own_grace.max(epoch.liveness.grace) / part + leeway;
-        (epoch.liveness.burst, epoch.liveness.has_bursts) =
-            (self.health.bursts.feared(), self.health.bursts.are_seen());
+        epoch.liveness.bursts = self.health.bursts.allowances();
         let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), grace);
         if epoch.liveness.beats_owed > 0 && !epoch.liveness.is_suspended() && !self.capacity.needs_quiet() {
             epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());
@@ -491,11 +494,16 @@ impl Link {
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
         self.capacity.slow = epoch.sender.budget.seems_slow(now);
         self.capacity.has_hole = self.health.fits().is_some();
-        self.capacity.failed_under_load = self.health.bar.blames_load() && !self.health.is_lossy();
+        let policed = self.health.bar.policed_at().filter(|_| !self.health.is_lossy());
+        if policed.is_some() && !self.capacity.failed_under_load && self.capacity.limit().is_none() {
+            // Only what got through then may come back, until a test shows that more fits.
+            self.capacity.set_hint(now, policed);
+        }
+        self.capacity.failed_under_load = policed.is_some();
         self.capacity.failed = self.health.has_failed();
         self.health.is_paced = self.capacity.paced_at().is_some();
         self.health.is_full = self.capacity.is_holding_back();
-        self.capacity.burst = self.health.bursts.feared();
+        self.capacity.burst = self.health.bursts.excuse();
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
             (false, true) => {

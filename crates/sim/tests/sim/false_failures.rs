@@ -101,10 +101,34 @@ fn a_bucket_that_has_shown_itself_deep_does_not_draw_traffic_back_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a deep bucket draws traffic back once")]
 fn no_flow_returns_to_a_policer_with_a_deep_bucket() {
-    let report = simulate(&policed(5_000, 35), Options::default(), |_| {});
-    assert_eq!(report.stuck_flows, 0, "known issue: a deep bucket draws traffic back once");
+    run(&policed(5_000, 35));
+}
+
+/// The policer appears under three times its rate, which looks like a failure until the traffic has left.
+#[test]
+fn only_what_fits_returns_to_a_policer_that_dropped_most_of_its_load() {
+    let tunnels = json!([tunnel("a", "z", 8), tunnel("a", "b", 8), tunnel("b", "z", 8)]);
+    let policer = json!([{"at_s": 20, "do": "set", "a": "a", "b": "z", "policed": true, "rate_mbit": 2, "buffer_ms": 200}]);
+    let report = run(&scenario(140, tunnels, vec![flow("a", "z", 0.8); 8].into(), policer));
+    assert!(report.last_minute.loss < 0.001, "{report}");
+}
+
+#[test]
+fn a_policer_is_found_on_a_tunnel_that_has_had_short_outages() {
+    let direct = json!({"a": "a", "b": "z", "delay_ms": 8, "rate_mbit": 20, "policed": true});
+    let tunnels = json!([direct, tunnel("a", "b", 10), tunnel("b", "z", 10)]);
+    let late = json!({"from": "a", "to": "z", "rate_mbit": 1, "start_s": 40});
+    let flows = Value::from([vec![flow("a", "z", 1.0); 10], vec![late; 20]].concat());
+    let outage = |at_s: f64| {
+        [(at_s, "cut"), (at_s + 0.1, "mend")]
+            .map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "a": "a", "b": "z"}))
+    };
+    for outages in [&[15.0][..], &[12.0, 15.0, 21.0]] {
+        let events = outages.iter().copied().flat_map(outage).collect();
+        let report = run(&scenario(160, tunnels.clone(), flows.clone(), events));
+        assert!(report.last_minute.loss < 0.001 && report.last_minute.excess_ms.p50 < 1.0, "{report}");
+    }
 }
 
 /// For how many seconds of eight runs a line is paced that loses in bursts, and is a twentieth full.

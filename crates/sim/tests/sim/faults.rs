@@ -59,13 +59,11 @@ fn flows_that_fled_an_overflow_never_stay_on_a_flooded_tunnel_once_it_is_over() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: repair in repair-49-percent")]
 fn a_tunnel_that_loses_almost_half_always_ranks_above_a_hole() {
     never_fails("repair-49-percent-loss-ranked-below-a-hole", "repair");
 }
 
 #[test]
-#[should_panic(expected = "known issue: repair in repair-52-percent")]
 fn a_flow_always_leaves_a_tunnel_that_loses_just_over_half_in_time() {
     never_fails("repair-52-percent-loss-beside-a-hole", "repair");
 }

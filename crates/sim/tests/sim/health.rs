@@ -394,3 +394,28 @@ fn traffic_leaves_a_clean_tunnel_as_soon_after_a_cut_when_the_nodes_other_tunnel
     let left = Run::new(1, 40, Some(tunnels), flows, cut).takes(30.0, "s");
     assert!(matches!(left[..], [at] if at < 30.1), "{left:?}");
 }
+
+#[test]
+fn one_short_outage_of_a_tunnel_or_of_all_a_nodes_tunnels_does_not_put_off_the_repair_of_a_later_cut() {
+    for (seed, hit) in (0..).zip([&["f"][..], &["f", "s"]].repeat(3)) {
+        let on = |at_s: f64, verb, to| json!({"at_s": at_s, "do": verb, "a": "a", "b": to});
+        let mut events: Vec<_> = [(20.0, "cut"), (20.1, "mend")]
+            .iter()
+            .flat_map(|&(at_s, verb)| hit.iter().map(move |&to| on(at_s, verb, to)))
+            .collect();
+        events.push(on(100.0, "cut", "f"));
+        let flows = json!([flow("a", "z", 5.0), flow("z", "a", 5.0), flow("a", "s", 5.0)]);
+        let left = Run::new(seed, 110, None, flows, events.into()).takes(100.0, "s");
+        assert!(matches!(left[..], [at] if at < 100.6), "{left:?} after an outage of {hit:?}");
+    }
+}
+
+#[test]
+fn traffic_does_not_return_to_a_tunnel_that_loses_over_half_in_long_bursts() {
+    for seed in 0..10 {
+        let events =
+            json!([{"at_s": 20, "do": "set", "a": "f", "b": "z", "loss": 0.6, "loss_burst_ms": 300}]);
+        let run = Run::new(seed, 300, None, json!([flow("a", "z", 1.0)]), events);
+        assert_eq!(run.takes(30.0, "f"), [0.0; 0], "seed {seed}");
+    }
+}

@@ -467,7 +467,7 @@ impl Bottleneck {
                 self.meet(now, limit);
                 if policed {
                     self.policed_at.get_or_insert(now);
-                    self.bucket.found_policer(limit.rate, trial.first.offered());
+                    self.bucket.found_policer(limit.rate, trial.first.offered(), detector.carried);
                 }
             }
             Finding::NotOurs(_) if jammed => {

@@ -1,7 +1,7 @@
 //! Tracks the tokens that a policer or a shaper may have saved up. Until they are spent, traffic that passes
 //! faster than a limit does not refute it.
 
-use super::estimate::{ALIKE, GAIN};
+use super::estimate::{ALIKE, GAIN, ROUGHLY};
 use crate::link::sample::Sample;
 use crate::{Rate, Span};
 
@@ -56,11 +56,14 @@ impl Bucket {
     }
 
     /// Notes that the `offered` load has run into a policer of this `rate`, where there was no limit. If it is
-    /// clearly the one whose limit was refuted, then it was its bucket that let so much pass.
-    pub fn found_policer(&mut self, rate: Rate, offered: Rate) {
+    /// clearly the one whose limit was refuted, then it was its bucket that let so much pass. So it may have been if
+    /// far more than the rate has been `carried` for seconds. A slight excess is more often a short spell of loss.
+    pub fn found_policer(&mut self, rate: Rate, offered: Rate, carried: Rate) {
         let (known, depth) = self.policer;
         if known.max(rate) < GAIN * known.min(rate) && offered > ALIKE * rate {
             self.depth = DEEPER * depth;
+        } else if carried > ROUGHLY * rate {
+            self.depth = DEEPER * DEEPEST.as_secs();
         }
         self.policer = (rate, self.depth);
     }

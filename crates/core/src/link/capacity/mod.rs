@@ -520,7 +520,10 @@ impl Capacity {
         }
         (self.detector.ramping, self.detector.since) =
             (self.bottleneck.is_ramping(), self.bottleneck.acted_at);
-        (self.detector.trip_jitter, self.detector.burst) = (self.trip_jitter, self.burst);
+        self.detector.trip_jitter = self.trip_jitter;
+        if !self.bottleneck.is_on_trial() {
+            self.detector.burst = self.burst;
+        }
         self.detector.doubts_failure = self.failed_under_load;
         self.detector.trusts_growth = !self.is_load_light() && !self.bottleneck.leaves_alone(now);
         let filled = self.beside_filler.is_some_and(|at| it.began < at + LAG);

@@ -8,17 +8,21 @@
 //! The first bursts say little about the longest, so until a tunnel has a record its bursts are feared to be several
 //! times as long. A tunnel may also be minutes from its first burst. But the tunnels of one node share much of their
 //! way, so if several of them have bursts, one with no record is feared to have the longest.
+//!
+//! A lone outage is no habit, and often comes just before a line dies. So it does not put off the finding of a failure.
 
-use crate::Span;
 use crate::link::liveness::TICK;
 use crate::link::sample::{Sample, Tally};
+use crate::{Span, Time};
 
 /// The time constant with which all evidence of loss fades, in seconds.
 pub(super) const MEMORY: f64 = 300.0;
-/// No longer mean is allowed for, in seconds. A tunnel whose bursts are longer keeps failing, and is shunned.
-const LONGEST: f64 = 0.2;
+/// No longer mean is allowed for. A tunnel whose bursts are longer keeps failing, and is shunned.
+const LONGEST: Span = Span::millis(200);
+/// Bursts next to never take this share of so many samples in a row. A policer does.
+const STEADY: (f64, u64) = (0.1, 6);
 /// A tunnel with no record is feared to have bursts this many times as long as those that it has had.
-const CAUTION: f64 = 6.0;
+const CAUTION: u64 = 6;
 /// The fear is halved by this many samples with loss.
 const HALVED_BY: f64 = 3.0;
 /// To be watched for this many seconds counts as one such sample.
@@ -40,6 +44,12 @@ pub(crate) struct Bursts {
     together: f64,
     /// The number of samples that could have shown a longer burst than they did.
     record: f64,
+    /// The number of bursts.
+    count: f64,
+    /// When the first and the last sample with any loss began, since the tunnel last had none for a long time.
+    lost_at: Option<[Time; 2]>,
+    /// The number of the latest samples that have each lost a [`STEADY`] share.
+    streak: u64,
     /// Packets have been lost that were too sparse to show a burst, and few have passed since.
     lost_when_idle: bool,
     /// Several of the node's tunnels seem to have bursts.
@@ -51,6 +61,7 @@ impl Bursts {
     pub fn sample(&mut self, next: Option<Sample>) {
         let [before, it] = self.latest;
         self.latest = [it, next];
+        self.streak = if next.is_some_and(|it| it.all.share() > STEADY.0) { self.streak + 1 } else { 0 };
         let (Some(before), Some(it), Some(next)) = (before, it, next) else { return };
         // A fault that picks packets by their shape would pass for a burst whenever the mix of shapes changes.
         let Tally { packets, lost } = it.all - it.padding - it.data.scaled(it.data.is_all_lost().into());
@@ -64,6 +75,11 @@ impl Bursts {
         self.dark = self.dark * kept + lost * gap;
         self.together = self.together * kept + lost * companions * gap * gap;
         self.record = self.record * kept + f64::from(is_telling) + watched / WATCH;
+        self.count = self.count * kept + f64::from(companions * gap > NOTABLE.as_secs());
+        self.lost_at.take_if(|[_, last]| (it.began - *last).as_secs() > MEMORY);
+        if lost > 0.0 {
+            self.lost_at.get_or_insert([it.began; 2])[1] = it.began;
+        }
         self.lost_when_idle |= lost > 0.0 && !is_telling;
         self.lost_when_idle &= self.dark > 4.0 * BACKGROUND * self.watched;
     }
@@ -71,23 +87,32 @@ impl Bursts {
     /// The mean length of the bursts that the tunnel has had. It is about zero if packets are lost independently.
     pub fn seen(&self) -> Span {
         let dark = (self.dark + BACKGROUND * self.watched).max(f64::MIN_POSITIVE);
-        Span((1e6 * (self.together / (2.0 * dark)).min(LONGEST)) as u64)
+        Span((1e6 * (self.together / (2.0 * dark))) as u64).min(LONGEST)
     }
 
-    pub fn are_seen(&self) -> bool {
-        self.seen() > NOTABLE
+    /// When the tunnel first and last lost packets, if it has bursts or loses them in a way that is yet to be known.
+    pub fn likely_at(&self) -> Option<[Time; 2]> {
+        self.lost_at.filter(|_| self.seen() > NOTABLE || self.lost_when_idle && self.record < 2.0 * HALVED_BY)
     }
 
-    /// Whether the tunnel has bursts, or loses packets in a way that is yet to be known.
-    pub fn are_likely(&self) -> bool {
-        self.are_seen() || self.lost_when_idle && self.record < 2.0 * HALVED_BY
+    /// The mean lengths of burst to allow for before a silence makes the link suspect, and before it suspends it.
+    pub fn allowances(&self) -> [Span; 2] {
+        match (self.are_common, self.count) {
+            (true, 0.5..) => [self.feared(); 2],
+            (true, _) | (_, 1.5..) => [self.seen(), self.feared()],
+            _ => [Span::ZERO; 2],
+        }
+    }
+
+    /// The mean length of the bursts that could explain the latest loss, in place of a policer.
+    pub fn excuse(&self) -> Span {
+        if self.streak < STEADY.1 { self.allowances()[1] } else { Span::ZERO }
     }
 
     /// The longest mean that the tunnel's bursts may plausibly have.
     pub fn feared(&self) -> Span {
-        let seen = self.seen().as_secs();
-        let prior = if self.are_common { LONGEST } else { (CAUTION * seen).min(LONGEST) };
-        let fear = if prior > seen { (prior - seen) * (-self.record / HALVED_BY).exp2() } else { 0.0 };
-        Span((1e6 * (seen + fear)) as u64)
+        let seen = self.seen();
+        let prior = if self.are_common { LONGEST } else { (seen * CAUTION).min(LONGEST) };
+        seen + Span(((prior - seen).0 as f64 * (-self.record / HALVED_BY).exp2()) as u64)
     }
 }

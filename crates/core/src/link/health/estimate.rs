@@ -7,12 +7,12 @@
 //!   by what chance cannot explain.
 //! - From a quarter up it is the mean itself. Where every path is bad, the promise of Repair needs traffic on one
 //!   that loses under half.
-//! - After a step down it is the most that the loss may still be, until enough packets have passed. So the cost
+//! - On the way down it is the most that the loss may be, until that is slight and enough packets have passed. So the cost
 //!   falls in steps, and the routes that gain most from the link come back first.
 
 use super::bursts::MEMORY;
 use super::evidence::{Evidence, SURE};
-use super::{TOLERATED, VERY_LOSSY};
+use super::{DARK, FAILURE, TOLERATED, VERY_LOSSY};
 use crate::Span;
 use crate::link::sample::Tally;
 
@@ -41,11 +41,21 @@ pub(super) struct Estimate {
     pub loss: f64,
 }
 
+/// What to announce of a heavy loss. It crosses [`DARK`] from the `announced` side only if that is sure, or the vector
+/// would leave for a hole and come back. Flows that pass the hole take it by a detour meanwhile.
+fn heavy(mean: Evidence, announced: f64, burst: Span) -> f64 {
+    match () {
+        () if mean.weight(DARK, burst) > 0.4 * SURE => mean.share(),
+        () if announced < DARK => mean.share().min(DARK - TOLERATED),
+        () => mean.share().max(DARK),
+    }
+}
+
 impl Estimate {
     /// An estimate that starts from a rough figure.
     pub fn of(loss: f64) -> Self {
         let mean = Evidence::new(Tally { packets: FIRST_LOSSES / loss, lost: FIRST_LOSSES }, Span(u64::MAX));
-        Self { mean, loss, before: loss, ..Self::default() }
+        Self { mean, loss: heavy(mean, 0.0, Span::ZERO), before: loss, ..Self::default() }
     }
 
     /// Starts again from packets that have surely lost more than those before them. After a failure there is no time
@@ -90,20 +100,21 @@ impl Estimate {
     /// Changes the announced loss, if the mean has left it by more than chance explains.
     pub fn revise(&mut self, burst: Span) {
         let ((root, error), Tally { packets, lost }) = (self.root(burst), self.mean.tally);
-        let (announced, is_lossy) = (self.loss.sqrt(), self.loss > TOLERATED);
-        let (sure, band) = ((root - 2.0 * error).max(0.0).powi(2), error.max(LEAST_CHANGE));
-        let at_most = (lost + PROOF * TOLERATED) / packets;
+        let (announced, is_lossy, band) = (self.loss.sqrt(), self.loss > TOLERATED, error.max(LEAST_CHANGE));
+        let sure = (root - 2.0 * error).max(0.0).powi(2);
+        let unproven = if packets < PROOF { (lost + PROOF * TOLERATED) / packets } else { 0.0 };
+        let at_most = (root + 2.0 * error).powi(2).max(unproven);
         // A link becomes lossy only with a margin, so that one near the line does not keep crossing it.
-        let is_surely_lossy = root - 2.0 * error - band / 2.0 > TOLERATED.sqrt();
-        let is_heavy = is_lossy && self.mean.share() >= VERY_LOSSY;
-        let has_risen = sure.sqrt() > announced + band.max(root / 8.0);
-        let has_fallen = is_lossy && sure <= TOLERATED || announced > root + 2.0 * error + LEAST_CHANGE;
+        let most = if sure.sqrt() - band / 2.0 > TOLERATED.sqrt() { 1.0 } else { TOLERATED };
+        let has_fallen = is_lossy && sure <= TOLERATED || announced > at_most.sqrt() + LEAST_CHANGE;
         self.loss = match () {
-            () if is_heavy && (root - announced).abs() > band => self.mean.share(),
-            () if is_heavy => self.loss,
-            () if has_risen => sure.min(if is_surely_lossy { 1.0 } else { TOLERATED }),
-            () if packets < PROOF && at_most < self.loss / 2.0 => at_most,
-            () if packets >= PROOF && has_fallen => sure,
+            () if is_lossy && self.mean.share() >= VERY_LOSSY => {
+                let loss = heavy(self.mean, self.loss, burst);
+                if (loss.sqrt() - announced).abs() > band { loss } else { self.loss }
+            }
+            () if sure.sqrt() > announced + band.max(root / 8.0) => sure.min(most),
+            () if has_fallen && packets >= PROOF && at_most < FAILURE => sure,
+            () if at_most < self.loss * if self.is_falling { 0.5 } else { 0.8 } => at_most,
             () => self.loss,
         };
     }
@@ -121,7 +132,7 @@ impl Estimate {
 
     /// Whether so many packets have passed since a step down that their size is not what was lost.
     pub fn has_proven_size(&self) -> bool {
-        self.is_falling && self.mean.tally.packets >= SIZE_PROVEN && self.mean.share() < super::FAILURE
+        self.is_falling && self.mean.tally.packets >= SIZE_PROVEN && self.mean.share() < FAILURE
     }
 
     /// Whether more packets may soon change the announced loss, or show on which side of one half it lies.

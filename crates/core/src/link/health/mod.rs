@@ -58,6 +58,8 @@ const FAILURE: f64 = 0.05;
 const ALARMING: f64 = 1.0 / 6.0;
 /// A link that loses this share is a last resort.
 const VERY_LOSSY: f64 = 0.25;
+/// A link that loses this share ranks below any hole.
+const DARK: f64 = 0.55;
 /// A link that has carried data before is shunned in a new epoch until a packet of padding has passed, but
 /// for no longer than this.
 const PROBATION: Span = Span::secs(3);

@@ -5,18 +5,18 @@
 //! flows dark. Each rank outweighs a few of the one before. A tunnel that loses just under half may be
 //! measured at 50 to 55%, so that range ranks with the widest hole.
 
-use super::{TOLERATED, VERY_LOSSY};
+use super::{DARK, TOLERATED, VERY_LOSSY};
 use crate::link::LAST_RESORT;
 use crate::{Metric, Span};
 
-/// Up to the tolerated loss, a link seems longer by up to this share of its distance. That chooses among similar paths,
-/// and can never keep traffic on one that is twice as slow.
-const STRETCH: f64 = 0.2;
-/// Beyond it, these microseconds are added for each unit of the loss's square root: 17 ms at 2%, and 49 ms at 5%. The
+/// Up to the tolerated loss, a link seems longer by up to half its distance, and by at most this much. That chooses
+/// among similar paths, and can never keep traffic on one that is twice as slow.
+const MOST_STRETCH: Span = Span::millis(5);
+/// Beyond it, these microseconds are added for each unit of the loss's square root: 8 ms at 2%, and 20 ms at 4%. The
 /// error of that root does not depend on the loss, so chance moves the price of two equal tunnels equally little.
-const PER_ROOT: f64 = 4e5;
-/// Beyond this loss, which no game or call survives, each 1% costs 40 ms more.
-const UNUSABLE: f64 = 0.08;
+const PER_ROOT: f64 = 2e5;
+/// Beyond this loss, which spoils any game or call, each 1% costs 40 ms more.
+const UNUSABLE: f64 = 0.04;
 const PER_LOSS: f64 = 4e6;
 /// A metric above this shows that the path has a hole or loses over half. A move that gains this much is in
 /// effect a repair.
@@ -26,13 +26,13 @@ pub(crate) const NEARLY_FAILED: Metric = Metric(3 * LAST_RESORT.0);
 
 pub(super) fn of_loss(loss: f64, distance: Span) -> Metric {
     let last_resorts = match loss {
-        0.55.. => 8 + (loss * 16.0) as u32,
+        DARK.. => 8 + (loss * 16.0) as u32,
         0.5.. => 5,
         0.45.. => 3,
         VERY_LOSSY.. => 1,
         _ => 0,
     };
-    let price = distance.0 as f64 * STRETCH * (loss / TOLERATED).min(1.0)
+    let price = (distance / 2).min(MOST_STRETCH).0 as f64 * (loss / TOLERATED).min(1.0)
         + PER_ROOT * (loss.sqrt() - TOLERATED.sqrt()).max(0.0)
         + PER_LOSS * (loss - UNUSABLE).max(0.0);
     Metric(price as u32 + last_resorts * LAST_RESORT.0)
