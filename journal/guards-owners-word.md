@@ -26,7 +26,8 @@ These were weighed on paper, and only the last was built.
 | Lift only what a record names as withdrawn | 0.3.0 names nothing, and its relays would drop the list. A receiver may have been away for any time, so the list has no bound. |
 | The name | A copied configuration has it too, and a renaming would leave guards for good. |
 | A random token in `state_dir` | A copied disk has it too, and relays of 0.3.0 drop it. |
-| The token, and the name or an address; the name where a token is lacking | Chosen. It costs 10 bytes in each part of a record. |
+| The token, and the name or any one address | A tester cloned a gateway that had an anycast address. The clone passed for it, and 970 of 1,000 pings for the LAN left in the clear (bug 396). |
+| The token, and the name or all the addresses; the name where a token is lacking | Chosen. It costs 10 bytes in each part of a record. A node that is renamed and renumbered at once keeps its old guards until `neap forget`. |
 
 A first draft let a prefix pass to whoever had last announced it under the id. A twin with a copied `announce` would then lift the guard when its operator corrected that line.
 So it passes only to what looks like the same node with a new disk or a new name.

@@ -34,9 +34,11 @@ impl Owner {
     }
 
     /// Whether they are one node with one memory. A token alone is not enough, since a copy of a disk has it too.
+    /// Nor is one address in common, which may be anycast.
     fn is(&self, other: &Self) -> bool {
+        let is_renamed = !self.addresses.is_empty() && self.addresses == other.addresses;
         match self.token.zip(other.token) {
-            Some((a, b)) => a == b && (self.name == other.name || self.shares_address(other)),
+            Some((a, b)) => a == b && (self.name == other.name || is_renamed),
             None => self.name == other.name,
         }
     }
@@ -124,4 +126,31 @@ impl Guards {
 /// The prefix and all around it, the longest first.
 fn outwards(prefix: IpNet) -> impl Iterator<Item = IpNet> {
     std::iter::successors(Some(prefix), IpNet::supernet)
+}
+
+#[cfg(test)]
+mod tests {
+    use neap_core::Roles;
+
+    use super::*;
+
+    fn record(name: &str, addresses: [&str; 2], networks: &[&str]) -> Record {
+        Record {
+            name: name.into(),
+            prefixes: addresses.iter().chain(networks).map(|it| it.parse().unwrap()).collect(),
+            roles: Some(Roles { addresses: 2, token: Some(7), ..Roles::default() }),
+            ..Record::default()
+        }
+    }
+
+    #[test]
+    fn a_clone_that_shares_an_anycast_address_withdraws_nothing_and_a_renamed_node_does() {
+        let (own, anycast, lan) = ("10.1.0.2/32", "10.53.0.53/32", "10.44.0.0/24");
+        let is_guarded_after = |next: Record| {
+            let guards = Guards::default().hear(&record("gateway", [own, anycast], &[lan])).hear(&next);
+            guards.prefixes().any(|it| it == lan.parse().unwrap())
+        };
+        assert!(is_guarded_after(record("clone", ["10.1.0.3/32", anycast], &[])));
+        assert!(!is_guarded_after(record("renamed", [own, anycast], &[])));
+    }
 }
