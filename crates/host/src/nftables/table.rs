@@ -96,6 +96,10 @@ impl Table {
     /// The two must not have a name in common.
     #[must_use]
     pub fn merged(mut self, other: Self) -> Self {
+        // The kernel would quietly make one set or chain of the two.
+        let (ours, theirs) = (self.names(), other.names());
+        assert!(!ours.sets.iter().any(|it| theirs.sets.contains(it)), "two sets have one name");
+        assert!(!ours.chains.iter().any(|it| theirs.chains.contains(it)), "two chains have one name");
         self.chains.extend(other.chains);
         self.sets.extend(other.sets);
         self.counters.extend(other.counters);

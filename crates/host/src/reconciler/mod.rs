@@ -465,7 +465,7 @@ impl Reconciler {
             let in_use = &self.steering.rules.in_use(config) | &self.expected.in_use;
             let shared = backing.shared.iter().chain(backing.prefixes()).copied();
             let announced = subnets.networks().chain(self.faults.suspended.iter().copied());
-            let overlay = || Overlay::of(config, routes, &in_use, shared, announced, &self.memory.ways);
+            let overlay = || Overlay::of(config, routes, &in_use, shared, announced, &self.memory);
             let host = (&self.interfaces, self.device.index);
             self.seal.review(now, &mut self.requests, config, host, &self.expected.own_ways, overlay)?;
             self.hairpins = self.hairpins();

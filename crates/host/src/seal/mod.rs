@@ -10,7 +10,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::time::SystemTime;
@@ -32,7 +32,7 @@ use super::netlink::Netlink;
 use super::nftables::Table;
 use super::prefix::outwards;
 use super::routes::{Routes, Standing};
-use crate::memory::{OwnWays, Way};
+use crate::memory::{Memory, OwnWays, Way};
 
 const DAY_S: u64 = 24 * 3600;
 /// A seal that no daemon has renewed for this many days stops dropping packets, and leaves that to the guard routes.
@@ -68,17 +68,14 @@ impl Overlay {
         in_use: &BTreeSet<IpNet>,
         shared: impl Iterator<Item = IpNet>,
         announced: impl Iterator<Item = IpNet>,
-        ways: &BTreeMap<IpNet, Way>,
+        memory: &Memory,
     ) -> Self {
         let is_network = |prefix: &IpNet| !is_default(*prefix);
+        let direct = memory.ways.iter().filter(|it| *it.1 == Way::Direct).map(|it| it.0);
         let mut overlay = Self {
             announced: announced.filter(is_network).collect(),
-            direct: ways
-                .iter()
-                .filter(|it| *it.1 == Way::Direct)
-                .map(|it| *it.0)
-                .filter(is_network)
-                .collect(),
+            direct: direct.chain(&memory.listed).copied().filter(is_network).collect(),
+            is_in_main_table: config.table == MAIN_TABLE,
             via_default: config.announce_via_default.iter().copied().filter(is_network).collect(),
             attached: routes.attached().iter().copied().collect(),
             tunnels: config.peers.iter().filter_map(|peer| Some(peer.interface()?.to_owned())).collect(),
@@ -152,8 +149,8 @@ impl Seal {
         );
         let routes = self.host_routes.routes().filter_map(|route| {
             let interface = interfaces.name(route.interface.filter(|&index| index != device)?)?;
-            let is_rival = route.table == MAIN_TABLE && config.table == MAIN_TABLE;
-            Some(HostRoute { prefix: route.prefix, interface, gateway: route.gateway, is_rival })
+            let is_main = route.table == MAIN_TABLE;
+            Some(HostRoute { prefix: route.prefix, interface, gateway: route.gateway, is_main })
         });
         let in_vrfs = interfaces.indices().filter(|&index| interfaces.is_in_vrf(index));
         self.ways =

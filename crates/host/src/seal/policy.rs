@@ -23,8 +23,10 @@ pub struct Overlay {
     pub via_default: BTreeSet<IpNet>,
     /// The networks on the host's interfaces.
     pub attached: BTreeSet<IpNet>,
-    /// The announced networks that the host has had another way to than by its default gateway.
+    /// The announced networks that are in `announce_table`, or that the host has had another way to than by its default gateway.
     pub direct: BTreeSet<IpNet>,
+    /// The daemon's routes are in the main table, where they hide the host's wider ones.
+    pub is_in_main_table: bool,
     /// The interfaces of `interface` peers.
     pub tunnels: BTreeSet<String>,
 }
@@ -35,8 +37,8 @@ pub struct HostRoute<'a> {
     pub prefix: IpNet,
     pub interface: &'a str,
     pub gateway: Option<IpAddr>,
-    /// It is in the main table beside the daemon's routes, so a longer prefix of the overlay's wins over it.
-    pub is_rival: bool,
+    /// It is in the main table.
+    pub is_main: bool,
 }
 
 impl HostRoute<'_> {
@@ -83,14 +85,13 @@ impl Overlay {
         ways.exempt =
             self.tunnels.difference(&ways.uplinks).cloned().chain(in_vrfs.map(Into::into)).collect();
         let is_upstream = |route: &HostRoute| {
-            route.is_rival
+            route.is_main
                 && defaults.iter().any(|it| (it.interface, it.gateway) == (route.interface, route.gateway))
         };
-        let elsewhere = self.elsewhere(
-            routes.iter().filter(|it| it.is_rival && !is_upstream(it)).map(|it| it.prefix).collect(),
-        );
+        let elsewhere =
+            self.elsewhere(routes.iter().filter(|it| it.is_main && !is_upstream(it)).map(|it| it.prefix));
         for route in routes.into_iter().filter(|it| !ways.exempt.contains(it.interface)) {
-            let mut networks = if route.is_rival && !self.covers(route.prefix) {
+            let mut networks = if route.is_main && self.is_in_main_table && !self.covers(route.prefix) {
                 within(&self.announced, route.prefix).chain(within(&self.attached, route.prefix)).collect()
             } else {
                 vec![route.prefix]
@@ -108,14 +109,13 @@ impl Overlay {
         ways
     }
 
-    /// The parts of the host's own networks that do not lie behind the default gateway. `routes` are those that lead
-    /// elsewhere now. A network that has lost the last of them is all of that kind.
-    fn elsewhere(&self, routes: BTreeSet<IpNet>) -> BTreeSet<IpNet> {
-        let overlaps = |set: &BTreeSet<IpNet>, prefix| {
-            outwards(prefix).any(|it| set.contains(&it)) || within(set, prefix).next().is_some()
+    /// What of the host's own networks does not lie behind the default gateway, given the routes that lead elsewhere now.
+    fn elsewhere(&self, routes: impl Iterator<Item = IpNet>) -> BTreeSet<IpNet> {
+        let is_own = |&prefix: &IpNet| {
+            [&self.announced, &self.attached].into_iter().any(|set| {
+                outwards(prefix).any(|it| set.contains(&it)) || within(set, prefix).next().is_some()
+            })
         };
-        let present =
-            routes.iter().filter(|&&it| overlaps(&self.announced, it) || overlaps(&self.attached, it));
-        present.chain(self.direct.iter().filter(|&&it| !overlaps(&routes, it))).copied().collect()
+        routes.filter(is_own).chain(self.direct.iter().copied()).collect()
     }
 }

@@ -15,7 +15,7 @@
 //!     ip daddr . oifname @routed4 rt ip nexthop . oifname != @gateways4 accept
 //!     fib daddr type local rt ip nexthop . oifname != @gateways4 accept
 //!     ... loopback, the device's group, @exempt, neighbour discovery, and frames that are only bridged
-//!     oifname @uplinks ip saddr @addresses4 goto stop
+//!     oifname @uplinks ip saddr @uplink_addresses4 goto stop
 //!     meta oiftype ether oifname != @direct_uplinks update @neighbours4 { rt ip nexthop . oifname }
 //!         ip daddr . oifname @neighbours4 accept
 //!     goto stop
@@ -158,9 +158,9 @@ fn new_lans(ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
     }
     // An IPv4 socket that is bound to an uplink takes a refused address to be on that link, and some gateways answer for
     // any address. A new LAN there comes with a new source.
-    sets.push(Set::prefixes("addresses4", Version::V4, ways.addresses.iter().map(|&it| it.into())));
+    sets.push(Set::prefixes("uplink_addresses4", Version::V4, ways.addresses.iter().map(|&it| it.into())));
     let on_uplink = Rule::new().within(&[Field::OifName], "uplinks").version(Version::V4);
-    rules.push(on_uplink.within(&[Field::Saddr(Version::V4)], "addresses4").goto(STOP));
+    rules.push(on_uplink.within(&[Field::Saddr(Version::V4)], "uplink_addresses4").goto(STOP));
     for version in Version::BOTH {
         let name = name("neighbours", version);
         sets.push(Set::recent(&name, version, NEIGHBOURS.0, NEIGHBOURS.1));

@@ -13,7 +13,7 @@ fn nets(texts: &[&str]) -> BTreeSet<IpNet> {
 fn route(text: &str) -> HostRoute<'_> {
     let words: Vec<_> = text.split(' ').collect();
     let gateway = words.get(2).map(|it| it.parse().unwrap());
-    HostRoute { prefix: words[0].parse().unwrap(), interface: words[1], gateway, is_rival: true }
+    HostRoute { prefix: words[0].parse().unwrap(), interface: words[1], gateway, is_main: true }
 }
 
 fn ways(overlay: &Overlay, routes: &[HostRoute]) -> Vec<String> {
@@ -23,7 +23,7 @@ fn ways(overlay: &Overlay, routes: &[HostRoute]) -> Vec<String> {
 }
 
 fn sealing(prefixes: &[&str]) -> Overlay {
-    Overlay { sealed: nets(prefixes), ..Overlay::default() }
+    Overlay { sealed: nets(prefixes), is_in_main_table: true, ..Overlay::default() }
 }
 
 #[test]
@@ -52,19 +52,24 @@ fn a_wider_route_in_the_main_table_leads_only_to_the_hosts_own_networks() {
         ways(&overlay, std::slice::from_ref(&wide)),
         ["10.1.7.0/24 eth0 1.1.1.7", "10.1.8.0/24 eth0 1.1.1.7"]
     );
-    assert_eq!(ways(&overlay, &[HostRoute { is_rival: false, ..wide }]), ["10.0.0.0/8 eth0 1.1.1.7"]);
+    assert_eq!(ways(&overlay, &[HostRoute { is_main: false, ..wide }]), ["10.0.0.0/8 eth0 1.1.1.7"]);
 }
 
 #[test]
 fn a_wider_route_to_the_default_gateway_never_leads_to_a_network_that_lies_elsewhere() {
-    let announced = nets(&["10.1.0.0/23", "10.2.0.0/24", "10.3.0.0/24"]);
-    let overlay = Overlay { announced, direct: nets(&["10.1.0.0/23", "10.2.0.0/24"]), ..Overlay::default() };
-    // The second network has lost its LAN, and the third has never had one.
-    let routes = ["0.0.0.0/0 eth0 1.1.1.1", "10.0.0.0/8 eth0 1.1.1.1", "10.1.0.0/24 lan"].map(route);
-    assert_eq!(
-        ways(&overlay, &routes),
-        ["10.1.0.0/24 lan", "10.1.1.0/24 eth0 1.1.1.1", "10.3.0.0/24 eth0 1.1.1.1"]
-    );
+    for is_in_main_table in [true, false] {
+        // The first network has lost one of its two LANs, the second its only one, and the third has never had one.
+        let announced = nets(&["10.1.0.0/23", "10.2.0.0/24", "10.3.0.0/24"]);
+        let direct = nets(&["10.1.0.0/23", "10.2.0.0/24"]);
+        let overlay = Overlay { announced, direct, is_in_main_table, ..Overlay::default() };
+        let routes = ["0.0.0.0/0 eth0 1.1.1.1", "10.0.0.0/8 eth0 1.1.1.1", "10.1.0.0/24 lan"].map(route);
+        let ways = overlay.own_ways(&routes, std::iter::empty()).routes;
+        let interfaces = |address: &str| {
+            let address = address.parse::<std::net::IpAddr>().unwrap();
+            String::from_iter(ways.iter().filter(|it| it.network.contains(&address)).map(|it| &*it.interface))
+        };
+        assert_eq!(["10.1.0.9", "10.1.1.9", "10.2.0.9", "10.3.0.9"].map(interfaces), ["lan", "", "", "eth0"]);
+    }
 }
 
 #[test]
