@@ -144,7 +144,7 @@ impl Prospect {
                 now,
                 dest,
                 best.link,
-                if fleeing { Urgency::Repair } else { Urgency::Answer },
+                if fleeing { Urgency::Rescue } else { Urgency::Answer },
             );
             return Some(now + ASK_AGAIN);
         }

@@ -173,6 +173,7 @@ impl Router {
             return true;
         }
         let watchful = epoch.liveness.is_watchful(now);
+        self.routes.set_just_heard(id, watchful && now - epoch.liveness.last_heard() < TICK * 3 / 2);
         self.refresh_cost(now, id);
         if self.routes.is_suspect(id) {
             meter.senders(id).iter().for_each(|sender| self.routes.endanger(sender.dest, id));

@@ -6,8 +6,11 @@
 //!
 //! - Only routes that carry traffic leave the link. Each moves to a feasible neighbour, by an ordinary change
 //!   that needs and starts its hold.
+//! - Several tunnels often fail together, and it takes a round trip to find out that an idle one has. So a route
+//!   prefers a link that is *fresh*: one that has just been heard, or is so short that its failure is soon found.
 //! - A route with no feasible neighbour sends requests for one. A node that gets such a request from its own
-//!   next hop takes it as a *plea*, and leaves that next hop in the same way.
+//!   next hop takes it as a *plea*, and leaves that next hop in the same way. It prefers a neighbour whose label
+//!   proves that its route does not pass through that next hop too.
 //! - These routes announce no new metric until the suspicion ends, so no other node moves.
 //! - If the link is then suspended, the move was a repair after all. The route's hold ends, and its settling
 //!   window opens.
@@ -15,12 +18,14 @@
 //!   as they may after a repair.
 
 use super::select::{Candidate, could_contend, spans_last_resort};
-use super::{Routes, SETTLING, Slot, Urgency};
+use super::{Peer, Routes, SETTLING, Slot, Urgency};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// How long a route avoids a next hop that has made a plea. If there really was a failure, that neighbour
 /// will have announced it by then.
 const CONFIRMED_WITHIN: Span = Span::millis(500);
+/// A link that is shorter than this counts as fresh, however long it has been silent.
+const SHORT_LINK: Span = Span::millis(2);
 
 /// The highest metric that a way round may have, given the `metric` in use: about twice as much. After a
 /// false alarm the traffic stays away for a whole hold, and any slower path would break the promise of
@@ -70,6 +75,11 @@ impl Routes {
         }
     }
 
+    /// Sets whether the link has beats or data, and was heard in the last tick.
+    pub fn set_just_heard(&mut self, link: LinkId, just_heard: bool) {
+        self.peers[link.index()].just_heard = just_heard;
+    }
+
     /// Takes the news that a suspect link carries traffic for `dest`. If it is the next hop, the route tries
     /// to leave it.
     pub fn endanger(&mut self, dest: NodeId, link: LinkId) {
@@ -112,6 +122,24 @@ impl Routes {
         over.into_iter().for_each(|(slot, link)| self.stop_evading(slot, link, None));
     }
 
+    /// Of the feasible `ways` round the next hop on `link`, the one that is likeliest to work.
+    fn likeliest(&self, slot: Slot, link: LinkId, ways: &[Candidate]) -> Option<Candidate> {
+        let label = |link: LinkId| self.row(slot)[link.index()].label;
+        let may_pass_pleader = |way: &Candidate| !self.is_suspect(link) && label(way.link) > label(link);
+        let feasible = ways.iter().copied().filter(|way| way.feasible);
+        let shortest = feasible.clone().min_by_key(|way| (may_pass_pleader(way), *way))?;
+        // After a false alarm the traffic stays where it went. So a far longer way is worth it only if a second
+        // link has failed too.
+        let has_failed = |peer: &&Peer| peer.suspect || peer.is_up() && !peer.cost.is_finite();
+        let is_shared = self.peers.iter().filter(has_failed).count() > 1;
+        let is_fresh = |way: &Candidate| {
+            let peer = &self.peers[way.link.index()];
+            (peer.just_heard || peer.outbox.distance < SHORT_LINK)
+                && (is_shared || could_contend(way.metric, shortest.metric))
+        };
+        feasible.min_by_key(|way| (may_pass_pleader(way), !is_fresh(way), *way))
+    }
+
     /// If the route is to avoid its next hop, moves it to a feasible way round, or else asks neighbours to
     /// become one. Returns whether the route has moved.
     pub(super) fn evade(&mut self, now: Time, slot: Slot) -> bool {
@@ -121,7 +149,7 @@ impl Routes {
         let present = self.row(slot)[link.index()].metric + self.cost(link);
         let is_way = |it: &Candidate| !self.avoids(slot, it.link) && it.metric <= longest_way_round(present);
         let ways: Vec<_> = self.candidates_at(slot).filter(is_way).collect();
-        if let Some(way) = ways.iter().filter(|way| way.feasible).min() {
+        if let Some(way) = self.likeliest(slot, link, &ways) {
             let left = self.switch(now, dest, way.link);
             if left {
                 self.evaded.insert(slot, now + SETTLING);
@@ -131,7 +159,7 @@ impl Routes {
         let best = ways.iter().min().filter(|_| self.held_for(now, dest) == Span::ZERO).map(|way| way.metric);
         for way in ways.iter().filter(|way| best.is_some_and(|best| could_contend(way.metric, best))) {
             if !self.asked.contains_key(&(slot, way.link)) {
-                self.ask_to_use(now, dest, way.link, Urgency::Repair);
+                self.ask_to_use(now, dest, way.link, Urgency::Rescue);
             }
         }
         false

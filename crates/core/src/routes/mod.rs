@@ -149,6 +149,8 @@ struct Peer {
     cost: Metric,
     /// The link has been silent for unusually long. See [`evade`].
     suspect: bool,
+    /// The link is closely watched, and has not missed a beat.
+    just_heard: bool,
     /// The largest packet that the link carries, if it drops larger ones.
     fits: Option<u16>,
     /// The end of the settling window that the latest change of this link itself opened.
@@ -169,6 +171,7 @@ impl Peer {
             in_epoch: false,
             cost: Metric::INFINITE,
             suspect: false,
+            just_heard: false,
             fits: None,
             settle_until: Time(0),
             mended_until: Time(0),

@@ -31,6 +31,8 @@ const ASIDE_WAIT: Span = Span::secs(2);
 /// How soon something must be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Urgency {
+    /// A request for a repair, or its answer. The node that asked has no other way, so nothing will replace it.
+    Rescue,
     /// Traffic is being lost until the message arrives.
     Repair,
     /// Another node is waiting for the message.
@@ -173,6 +175,7 @@ impl Outbox {
     /// of the trouble.
     pub fn expedite(&mut self, now: Time, urgency: Urgency) {
         let wait = match urgency {
+            Urgency::Rescue => Span::millis(1),
             Urgency::Repair => (self.distance / 8).min(Span::millis(15)) + Span::millis(1),
             Urgency::Answer => (self.distance / 8).min(Span::millis(15)) + Span::millis(5),
             // Routes are chosen just after a round of hellos has been made due, so their news can still join

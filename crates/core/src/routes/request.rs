@@ -50,7 +50,7 @@ impl Routes {
         // Requests that can wait are spaced out. The neighbour may route through us, and then each answer
         // would only prompt a stricter request.
         let recent = self.asked.get(&(slot, link)).is_some_and(|&(_, at)| now - at < ASK_AGAIN / 4);
-        if urgency == Urgency::Repair || !recent {
+        if urgency == Urgency::Rescue || !recent {
             self.ask(now, slot, link, (own, 0), urgency);
         }
     }
@@ -71,13 +71,13 @@ impl Routes {
         self.counters.requests_sent += 1;
         let outbox = &mut self.peers[link.index()].outbox;
         let dest = self.dests[slot].id;
-        outbox.requests.insert(dest, Request { dest, bound, repair: urgency == Urgency::Repair, relays });
+        outbox.requests.insert(dest, Request { dest, bound, repair: urgency == Urgency::Rescue, relays });
         outbox.expedite(now, urgency);
     }
 
     pub fn hear_request(&mut self, now: Time, link: LinkId, request: Request) {
         let Request { dest, bound, repair, relays } = request;
-        let urgency = if repair { Urgency::Repair } else { Urgency::Answer };
+        let urgency = if repair { Urgency::Rescue } else { Urgency::Answer };
         // A bound with the last seqno and rank 0 has no label under it, so nobody could ever answer such a
         // request.
         let Some((slot, origin_label)) = self.slot(dest).zip(bound.origin_under()) else {
@@ -127,7 +127,7 @@ impl Routes {
                 Some(Label::new(bound.seqno(), 0)).filter(|label| label.origin_under().is_some());
             let length = (self.peers[link.index()].outbox.distance.0 / LONG_LINK.0).min(MOST_RELAYS.into());
             let since_change = now - self.dests[slot].changed;
-            let has_turned = urgency == Urgency::Repair && (SLOW_TURN..SETTLING).contains(&since_change);
+            let has_turned = urgency == Urgency::Rescue && (SLOW_TURN..SETTLING).contains(&since_change);
             let relays = relays.saturating_add(length as u8 + if has_turned { TURNED } else { 0 });
             // If the bound's seqno is already newer than ours, any rank of that seqno will do. Such a request
             // is not turned into one for a newer seqno still.

@@ -204,7 +204,7 @@ impl Routes {
         match self.candidates_at(slot).min() {
             Some(best) if next_hop.is_none() => {
                 self.starved.insert(slot);
-                self.ask_to_use(now, id, best.link, Urgency::Repair);
+                self.ask_to_use(now, id, best.link, Urgency::Rescue);
             }
             best => {
                 self.starved.remove(&slot);
@@ -213,8 +213,12 @@ impl Routes {
                 }
             }
         }
-        if next_hop.is_some() {
-            self.serve(now, slot, natural);
+        if let Some(link) = next_hop {
+            // A route that is looking for a way round has none to offer. If it lowered its label meanwhile, the
+            // answers to its own requests would no longer be feasible.
+            if !self.evading.contains_key(&(slot, link)) {
+                self.serve(now, slot, natural);
+            }
             self.fetch_record(now, slot);
         }
     }
@@ -229,7 +233,16 @@ impl Routes {
             self.renew_doubt(slot);
         }
         let feasible = self.candidates_at(slot).filter(|candidate| candidate.feasible);
-        let best = feasible.min_by_key(|&it| (self.avoids(slot, it.link), it));
+        // If the next hop has retracted, so will the neighbours behind it. One that is a link's length under our
+        // own label is under the next hop's too, and cannot be among them.
+        let retracted = next_hop.map(|link| &self.peers[link.index()]).filter(|peer| peer.cost.is_finite());
+        let may_be_behind = |it: &Candidate| {
+            let label = self.row(slot)[it.link.index()].label;
+            retracted.is_some_and(|peer| label.behind(peer.outbox.distance.into()) > self.dests[slot].label)
+        };
+        let penalties = |it: &Candidate| it.metric - it.metric.plain();
+        let best =
+            feasible.min_by_key(|it| (self.avoids(slot, it.link), penalties(it), may_be_behind(it), *it));
         let cause = match (next_hop, best) {
             (None, None) => return,
             (Some(_), None) => Cause::Lost,

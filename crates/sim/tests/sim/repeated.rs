@@ -1,8 +1,9 @@
 //! Faults that come together, or one after another, are repaired as quickly as one alone.
 
+use neap_sim::Options;
 use serde_json::{Value, json};
 
-use crate::{flow, run, scenario, tunnel};
+use crate::{flow, run, run_with, scenario, tunnel};
 
 #[test]
 fn a_relay_that_crashes_again_soon_after_its_start_is_left_as_quickly_as_the_first_time() {
@@ -21,4 +22,30 @@ fn a_relay_that_crashes_again_soon_after_its_start_is_left_as_quickly_as_the_fir
     let flows = json!([flow("a", "z", 2.0), flow("z", "a", 2.0)]);
     let report = run(&scenario(30, tunnels, flows, events.collect::<Value>()));
     assert!(report.outage_s.all.count == 4 && report.outage_s.all.max < 0.3, "{report}");
+}
+
+/// The longest outage in twenty draws, if these tunnels are cut together once the idle ones rest.
+fn longest_outage(tunnels: &[(&str, &str, u32)], flows: &[(&str, &str)], cuts: &[(&str, &str)]) -> f64 {
+    let tunnels = tunnels.iter().map(|&(a, b, ms)| tunnel(a, b, ms)).collect();
+    let flows = flows.iter().map(|&(from, to)| flow(from, to, 5.0)).collect();
+    let events = cuts.iter().map(|(a, b)| json!({"at_s": 25, "do": "cut", "a": a, "b": b})).collect();
+    let scenario = scenario(27, tunnels, flows, events);
+    let outage =
+        |seed| run_with(&scenario, Options { seed: Some(seed), ..Options::default() }).outage_s.all.max;
+    (0..20).map(outage).fold(0.0, f64::max)
+}
+
+#[test]
+fn traffic_goes_round_a_cut_by_a_tunnel_that_is_heard_and_not_by_an_idle_one_that_was_cut_with_it() {
+    let tunnels = [("a", "z", 60), ("a", "idle", 60), ("idle", "z", 5), ("a", "busy", 62), ("busy", "z", 6)];
+    let outage = longest_outage(&tunnels, &[("a", "z"), ("a", "busy")], &[("a", "z"), ("a", "idle")]);
+    assert!((0.06..0.2).contains(&outage), "{outage} s");
+}
+
+/// Both `b` and `m` route through `a`, and only `b` has another tunnel out of their site.
+#[test]
+fn a_node_that_is_asked_for_a_way_round_takes_none_that_leads_back_through_the_one_that_asked() {
+    let tunnels = [("a", "z", 60), ("b", "z", 66), ("a", "b", 3), ("a", "m", 1), ("m", "b", 3)];
+    let outage = longest_outage(&tunnels, &[("a", "z")], &[("a", "z")]);
+    assert!((0.06..0.2).contains(&outage), "{outage} s");
 }
