@@ -160,6 +160,7 @@ impl Epoch {
         capacity: &mut Capacity,
     ) -> Option<(Sample, Diagnosis)> {
         self.liveness.hear_promise(hello.patience, hello.grace);
+        self.liveness.is_precaution = !hello.late;
         self.rest.hear_hello(now, hello.patience, is_answer(hello));
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
         self.neighbour_delay = hello.host_delay;

@@ -13,8 +13,10 @@
 //! runs late will then run far later, so it asks for grace before its first long stall.
 //!
 //! A hub, a node with very many links, cannot wait for its first stall either. All its neighbours would give
-//! up on it together, and it would owe each of them a table. So it always asks for some grace.
+//! up on it together, and it would owe each of them a table. So it always asks for some grace. It says
+//! that this is only a *precaution*, which puts off giving up a link, but not taking traffic round it.
 
+use super::liveness::TICK;
 use crate::{Span, Time};
 
 /// The grace of a node that has just started.
@@ -52,6 +54,14 @@ pub(crate) struct Grace {
     expected: Span,
 }
 
+/// The grace that a node asks of its neighbours.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Asked {
+    pub grace: Span,
+    /// The host has given no sign of needing it.
+    pub is_precaution: bool,
+}
+
 fn faded(level: Span, age: Span, half_life: Span) -> Span {
     Span(level.0 >> (age.0 / half_life.0).saturating_sub(KEPT_FOR).min(63))
 }
@@ -87,8 +97,9 @@ impl Grace {
     }
 
     /// The grace that a node with so many links asks of its neighbours.
-    pub fn asked(&self, now: Time, links: usize) -> Span {
-        self.at(now).max((PER_LINK * links.saturating_sub(FEW_LINKS) as u64).min(MOST_FOR_LINKS))
+    pub fn asked(&self, now: Time, links: usize) -> Asked {
+        let for_links = (PER_LINK * links.saturating_sub(FEW_LINKS) as u64).min(MOST_FOR_LINKS);
+        Asked { grace: self.at(now).max(for_links), is_precaution: self.at(now) < TICK }
     }
 }
 

@@ -84,6 +84,12 @@ pub(crate) struct Liveness {
     patience: Span,
     /// The grace that the neighbour has asked for.
     pub grace: Span,
+    /// That grace is only a precaution.
+    pub is_precaution: bool,
+    /// Data has been sent since the neighbour was last heard.
+    has_sent_data: bool,
+    /// Another node has said that it has lost the neighbour, which has not been heard since.
+    is_reported_lost: bool,
     /// The mean lengths of a burst of loss to allow for before suspicion, and before suspension.
     pub bursts: [Span; 2],
     pinging_since: Option<Time>,
@@ -146,6 +152,7 @@ impl Liveness {
     fn end_silence(&mut self, at: Time) {
         self.heard = self.heard.max(at);
         (self.pinging_since, self.deaf_since) = (None, None);
+        (self.has_sent_data, self.is_reported_lost) = (false, false);
         (self.pings_owed, self.unanswered, self.overdue, self.suspect) = (0, 0, Span::ZERO, false);
     }
 
@@ -171,6 +178,23 @@ impl Liveness {
     /// Starts to ping the neighbour, and goes on until it is heard.
     pub fn await_answer(&mut self) {
         (self.unanswered, self.pings_owed) = (UNANSWERED, self.pings_owed.max(1));
+    }
+
+    /// Takes another node's word that it has lost the neighbour. Returns whether that starts the pings of a link
+    /// that has no beats.
+    pub fn hear_of_loss(&mut self) -> bool {
+        let is_news = self.patience == MOST_PATIENCE && !std::mem::replace(&mut self.is_reported_lost, true);
+        if is_news {
+            self.await_answer();
+        }
+        is_news
+    }
+
+    /// The part of the neighbour's grace that puts off pings and suspicion. A precaution does so only on a link that
+    /// nobody is waiting for, so that a hub which stalls is not pinged by all its neighbours.
+    pub fn grace_before_suspicion(&self) -> Span {
+        let is_awaited = self.patience < MOST_PATIENCE || self.has_sent_data || self.is_reported_lost;
+        if self.is_precaution && is_awaited { Span::ZERO } else { self.grace }
     }
 
     pub fn hear_promise(&mut self, patience: Span, grace: Span) {
@@ -217,6 +241,7 @@ impl Liveness {
         let before = std::mem::replace(&mut self.sent_last_tick, packets);
         self.sent_since_tick = packets > if before >= DENSE { before / 4 } else { 0 };
         self.unanswered = self.unanswered.saturating_add(packets);
+        self.has_sent_data |= packets > 0;
     }
 
     /// Notes the data packets that arrived in this tick. Call it at every tick.
@@ -273,12 +298,13 @@ impl Liveness {
         // An idle link is pinged as soon as traffic comes to it, because that traffic may be fleeing a
         // failure that has cut this link too.
         let awaited = !beats && self.unanswered >= UNANSWERED && silence > Span::ZERO;
-        let is_late = silence >= if beats { TICK * 3 } else { PINGED_AFTER };
+        let is_late =
+            silence >= if beats { TICK * 3 } else { PINGED_AFTER } || awaited && self.is_reported_lost;
         if awaited || is_late {
             self.pinging_since.get_or_insert(now);
         }
         // Unanswered pings count only once the neighbour's hello is late too. Our new traffic's own queue may
-        // hold up the pings, but not that hello.
+        // hold up the pings, but not that hello. Another node's word is as good a sign.
         let pinging_for = self.pinging_since.filter(|_| is_late).map(|since| now - since);
         self.overdue = if beats { silence } else { pinging_for.unwrap_or_default() - rtt };
         // With only beats or thin data, a lull of one tick is normal, whether or not our own ticks have
@@ -297,6 +323,8 @@ impl Liveness {
             pinging_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PINGS_PER_TICK.into());
         let outlived = unremarkable.max(self.usual_lull(now) * TIMES_LULL).min(LONGEST_SPIKE);
         let outlived = outlived.max((self.bursts[1] * TIMES_BURST).min(LONGEST_BURST));
+        let put_off = self.grace - self.grace_before_suspicion();
+        let outlived = if put_off > Span::ZERO { outlived.max(put_off + LEAST_PATIENCE) } else { outlived };
         if (silence >= self.patience || answers_overdue && !beats) && self.overdue >= outlived {
             self.deaf_since.get_or_insert(now);
             self.suspended_at.get_or_insert(now);

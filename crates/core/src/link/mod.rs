@@ -30,7 +30,7 @@ pub(crate) use channel::Messages;
 pub(crate) use clock::Clock;
 pub(crate) use cost::{LAST_RESORT, LONGEST_SHUN, SHUNNED};
 pub(crate) use epoch::Epoch;
-pub(crate) use grace::Grace;
+pub(crate) use grace::{Asked, Grace};
 pub use health::FAILED;
 pub(crate) use health::{NEARLY_FAILED, hole_penalty};
 pub(crate) use host_delay::HostDelay;
@@ -304,7 +304,7 @@ impl Link {
     pub fn transmit(
         &mut self,
         now: Time,
-        (me, grace): (NodeId, Span),
+        (me, Asked { grace, is_precaution }): (NodeId, Asked),
         (id, meter): (LinkId, &impl Meter),
         (awaited, messages): (bool, impl FnOnce() -> Messages),
         allowances: &mut Allowances,
@@ -334,6 +334,7 @@ impl Link {
                 grace,
                 saturated: false,
                 drained: self.drained,
+                late: !is_precaution,
                 deaf: false,
                 host_delay: self.host.delay,
                 overrun: self.host.paused || self.host.overrun && meter.may_have_shed(id),
@@ -446,8 +447,8 @@ impl Link {
         let leeway = epoch.rest.leeway(epoch.liveness.last_heard(), epoch.delay.rtt());
         // Others have outwaited the neighbour's grace already. A repair would otherwise wait for the latest host.
         let part = if is_missed_by_others { MISSED_GRACE_PART } else { 1 };
-        let grace = own_grace.max(epoch.liveness.grace) / part + leeway;
         epoch.liveness.bursts = self.health.bursts.allowances();
+        let grace = own_grace.max(epoch.liveness.grace_before_suspicion()) / part + leeway;
         let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), grace);
         if epoch.liveness.beats_owed > 0 && !epoch.liveness.is_suspended() && !self.capacity.needs_quiet() {
             epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());

@@ -20,7 +20,7 @@ use self::rotation::Rotation;
 use crate::census::CensusAgent;
 use crate::gate::Gate;
 use crate::link::{
-    Allowances, Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, Messages, TICK, Uplinks, Written,
+    Allowances, Asked, Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, Messages, TICK, Uplinks, Written,
 };
 use crate::node::Scratch;
 use crate::routes::Routes;
@@ -133,7 +133,7 @@ impl Router {
         self.links.get_mut(link.index())?.as_mut()
     }
 
-    fn asked_grace(&self, now: Time) -> Span {
+    fn asked_grace(&self, now: Time) -> Asked {
         self.grace.asked(now, self.links_in_use)
     }
 
@@ -301,7 +301,7 @@ impl Router {
             // The neighbour may have waited for a whole grace before it ended the epoch. That is beyond the
             // two seconds that a settling window allows for noticing a failure.
             DownReason::Ended => {
-                Time(now.0.saturating_sub(epoch.liveness.grace.max(self.asked_grace(now)).0))
+                Time(now.0.saturating_sub(epoch.liveness.grace.max(self.asked_grace(now).grace).0))
             }
             DownReason::Unacknowledged => Time(0),
             DownReason::Paused | DownReason::Closed => now,

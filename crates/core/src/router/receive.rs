@@ -4,7 +4,7 @@ use super::Router;
 use crate::link::{Greeted, Link};
 
 use crate::wire::{Greeting, Hello, Message, Packet, Padding};
-use crate::{Arrival, DownReason, Event, LinkId, Span, Time};
+use crate::{Arrival, DownReason, Event, LinkId, NodeId, Span, Time};
 
 /// The most answers that a link may owe to pings. A neighbour sends two pings in a tick, so answering more
 /// would only amplify a flood.
@@ -120,6 +120,18 @@ impl Router {
         }
     }
 
+    /// Pings a node that a neighbour has lost its way to, if we have a link to it. It may have died, and that
+    /// neighbour's traffic may be about to come through us.
+    fn check_on(&mut self, now: Time, node: NodeId) {
+        let epochs = self.links.iter_mut().flatten().filter_map(|link| link.epoch.as_mut());
+        for epoch in epochs.filter(|epoch| epoch.port.neighbour == node) {
+            if epoch.liveness.hear_of_loss() {
+                epoch.rest.check(now);
+                self.next_tick = self.next_tick.min(now);
+            }
+        }
+    }
+
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
         let Self { routes, links, traffic, scratch, .. } = self;
         match message {
@@ -137,7 +149,12 @@ impl Router {
                 }
                 routes.hear(now, id, written, update);
             }
-            Message::Request(request) => routes.hear_request(now, id, request),
+            Message::Request(request) => {
+                routes.hear_request(now, id, request);
+                if request.repair && request.relays == 0 {
+                    self.check_on(now, request.dest);
+                }
+            }
             Message::WantRecord(node) => routes.hear_want(now, id, node),
             Message::Record(part) => {
                 traffic.ingress.note_record(now, routes, part.node);

@@ -140,6 +140,15 @@ impl Routes {
         feasible.min_by_key(|way| (may_pass_pleader(way), !is_fresh(way), *way))
     }
 
+    /// Tells the neighbour on `way` that the one on the suspect `link` may have died, by asking it for a repair of
+    /// the route to that node. The way round may pass through it too, on a link that is idle and so is not watched.
+    fn warn(&mut self, now: Time, link: LinkId, way: LinkId) {
+        let silent = self.table.port(link).filter(|_| self.is_suspect(link));
+        if let Some(slot) = silent.and_then(|port| self.slot(port.neighbour)) {
+            self.ask(now, slot, way, (self.dests[slot].label, 0), Urgency::Rescue);
+        }
+    }
+
     /// If the route is to avoid its next hop, moves it to a feasible way round, or else asks neighbours to
     /// become one. Returns whether the route has moved.
     pub(super) fn evade(&mut self, now: Time, slot: Slot) -> bool {
@@ -153,6 +162,7 @@ impl Routes {
             let left = self.switch(now, dest, way.link);
             if left {
                 self.evaded.insert(slot, now + SETTLING);
+                self.warn(now, link, way.link);
             }
             return left;
         }

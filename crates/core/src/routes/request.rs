@@ -55,7 +55,14 @@ impl Routes {
         }
     }
 
-    fn ask(&mut self, now: Time, slot: Slot, link: LinkId, (bound, relays): (Label, u8), urgency: Urgency) {
+    pub(super) fn ask(
+        &mut self,
+        now: Time,
+        slot: Slot,
+        link: LinkId,
+        (bound, relays): (Label, u8),
+        urgency: Urgency,
+    ) {
         #[cfg(feature = "sabotage")]
         if self.never_ask {
             return;

@@ -67,6 +67,8 @@ pub struct Hello {
     pub patience: Span,
     /// Extra silence to allow for, because the sender is short of processor time. It travels in steps of 25 ms.
     pub grace: Span,
+    /// The sender's host has run late, or has just started. Otherwise its grace is only a precaution.
+    pub late: bool,
     /// The sender's own traffic is queueing on the link.
     pub saturated: bool,
     pub drained: bool,
@@ -225,8 +227,7 @@ impl Hello {
             self.echo.is_some(),
             self.saturated,
             self.drained,
-            // The flag 8 is retired.
-            false,
+            self.late,
             self.deaf,
             padding.is_some(),
             slow,
@@ -258,6 +259,7 @@ impl Hello {
             stamp: body.u32()?,
             saturated: flags & 2 != 0,
             drained: flags & 4 != 0,
+            late: flags & 8 != 0,
             deaf: flags & 16 != 0,
             overrun: flags & 128 != 0,
             echo: match flags & 1 {

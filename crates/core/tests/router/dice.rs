@@ -319,6 +319,7 @@ impl Dice {
                     steady: it.flag(),
                     skewed: it.flag(),
                 }),
+                late: it.flag(),
                 deaf: it.below(8) == 0,
                 host_delay: Span(it.up_to(u64::MAX)),
                 echo,

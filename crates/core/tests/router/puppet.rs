@@ -95,6 +95,7 @@ impl Puppet {
             grace: Span::ZERO,
             saturated: false,
             drained: false,
+            late: false,
             deaf: false,
             overrun: false,
             clock: None,

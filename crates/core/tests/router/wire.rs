@@ -29,6 +29,7 @@ const HELLO: Hello = Hello {
     grace: Span::millis(50),
     saturated: false,
     drained: false,
+    late: false,
     deaf: false,
     overrun: false,
     clock: None,

@@ -1,5 +1,6 @@
 //! Faults that come together, or one after another, are repaired as quickly as one alone.
 
+use neap_scenario::Scenario;
 use neap_sim::Options;
 use serde_json::{Value, json};
 
@@ -24,15 +25,39 @@ fn a_relay_that_crashes_again_soon_after_its_start_is_left_as_quickly_as_the_fir
     assert!(report.outage_s.all.count == 4 && report.outage_s.all.max < 0.3, "{report}");
 }
 
+/// Each spoke has a tunnel to both hubs. The second hub's way to a spoke is through the first.
+#[test]
+fn traffic_leaves_a_dead_hub_without_waiting_for_the_grace_that_its_many_links_ask_for() {
+    let spokes = (0..270).map(|spoke| format!("s{spoke}"));
+    let tunnels = spokes.flat_map(|spoke| [tunnel(&spoke, "first", 5), tunnel(&spoke, "second", 8)]);
+    let tunnels = tunnels.chain([tunnel("first", "second", 1)]).collect();
+    let flows = json!([flow("s0", "s1", 5.0), flow("s2", "s3", 0.1)]);
+    let report = run(&scenario(14, tunnels, flows, json!([{"at_s": 12, "do": "kill", "node": "first"}])));
+    assert!(report.outage_s.all.count == 2 && report.outage_s.all.max < 0.4, "{report}");
+}
+
+/// The way round leads to the dead relay too, by a link that is idle.
+#[test]
+fn a_node_that_is_told_of_a_silent_relay_checks_its_own_link_to_it_at_once() {
+    let ways = [("a", "f", 1), ("a", "s", 1), ("f", "s", 1), ("f", "z", 10), ("s", "z", 14)];
+    let tunnels = json!(ways.map(|(a, b, ms)| tunnel(a, b, ms)));
+    let events = json!([{"at_s": 10, "do": "kill", "node": "f"}]);
+    let outage = longest_of_twenty(&scenario(12, tunnels, json!([flow("a", "z", 2.0)]), events));
+    assert!((0.05..0.2).contains(&outage), "{outage} s");
+}
+
+fn longest_of_twenty(scenario: &Scenario) -> f64 {
+    let outage =
+        |seed| run_with(scenario, Options { seed: Some(seed), ..Options::default() }).outage_s.all.max;
+    (0..20).map(outage).fold(0.0, f64::max)
+}
+
 /// The longest outage in twenty draws, if these tunnels are cut together once the idle ones rest.
 fn longest_outage(tunnels: &[(&str, &str, u32)], flows: &[(&str, &str)], cuts: &[(&str, &str)]) -> f64 {
     let tunnels = tunnels.iter().map(|&(a, b, ms)| tunnel(a, b, ms)).collect();
     let flows = flows.iter().map(|&(from, to)| flow(from, to, 5.0)).collect();
     let events = cuts.iter().map(|(a, b)| json!({"at_s": 25, "do": "cut", "a": a, "b": b})).collect();
-    let scenario = scenario(27, tunnels, flows, events);
-    let outage =
-        |seed| run_with(&scenario, Options { seed: Some(seed), ..Options::default() }).outage_s.all.max;
-    (0..20).map(outage).fold(0.0, f64::max)
+    longest_of_twenty(&scenario(27, tunnels, flows, events))
 }
 
 #[test]
