@@ -4,19 +4,24 @@ use neap_scenario::Scenario;
 use neap_sim::{Options, Trace, simulate};
 use serde_json::{Value, json};
 
+use crate::rates::Rates;
 use crate::{bare, flow, run, scenario, tunnel};
 
 /// In how many of sixteen draws a route flaps or a flow swings back, with no event anywhere.
 fn draws_that_flap(scenario: &Scenario) -> usize {
-    flapping_among(16, scenario)
+    (0..16).filter(|&seed| flaps(scenario, seed)).count()
 }
 
-fn flapping_among(draws: u64, scenario: &Scenario) -> usize {
-    let flaps = |&seed: &u64| {
-        let report = simulate(scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
-        report.severe.is_some_and(|it| it.swings > 0 || it.flaps > Some(0))
-    };
-    (0..draws).filter(flaps).count()
+fn flaps(scenario: &Scenario, seed: u64) -> bool {
+    let report = simulate(scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
+    report.severe.is_some_and(|it| it.swings > 0 || it.flaps > Some(0))
+}
+
+/// Asserts that no more draws do so than the `known` share.
+#[track_caller]
+fn seldom_flaps(scenario: &Scenario, known: f64) {
+    let failure = |seed| flaps(scenario, seed).then(|| (format!("seed {seed}"), vec!["flaps".into()]));
+    Rates { known: &[("flaps", known)], batch: 16 }.assert(|seeds| seeds.filter_map(failure).collect());
 }
 
 /// One flow has two ways, which both lose this share in bursts.
@@ -58,8 +63,7 @@ fn a_shallow_buffer_on_a_swinging_line_does_not_pass_for_a_policer() {
     let direct = json!({
         "a": "a", "b": "z", "delay_ms": 3, "rate_mbit": 29, "buffer_ms": 2.4, "rate_swing": 3.4, "swing_ms": 270,
     });
-    let draws = draws_that_flap(&beside_a_way_round(direct, 60));
-    assert!(draws <= 3, "{draws} draws");
+    seldom_flaps(&beside_a_way_round(direct, 60), 0.17);
 }
 
 #[test]
@@ -71,9 +75,7 @@ fn a_policer_with_a_deep_bucket_lifts_the_hold_only_once() {
 /// hasty move, and the policer's window on a second.
 #[test]
 fn a_route_that_is_not_on_hold_retreats_from_a_policer_in_one_move() {
-    // About one draw in 200 still flaps.
-    let draws = flapping_among(64, &neap_sim::search::scenario(7_701_778).resolve().unwrap());
-    assert!(draws <= 3, "{draws} draws");
+    seldom_flaps(&neap_sim::search::scenario(7_701_778).resolve().unwrap(), 0.005);
 }
 
 /// Once the bucket is empty the tunnel loses over half of a load that it had been carrying, as if it had failed.

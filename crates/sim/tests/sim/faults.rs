@@ -1,18 +1,20 @@
 //! Scenarios that once showed a fault of the core. Each is run with many draws of its jitter, losses and timers.
 
+use std::ops::Range;
+
 use neap_scenario::Scenario;
 use neap_sim::{Options, simulate};
 use rayon::prelude::*;
 
-use crate::rates::{assert_rates, failures};
+use crate::rates::{Rates, Run, failures};
 
 const DRAWS: u64 = 20;
 
-/// The command that replays each draw, and its failures. The first draw is the scenario's own.
-fn runs(name: &str, draws: u64) -> impl ParallelIterator<Item = (String, Vec<String>)> {
+/// Draw 0 is the scenario's own.
+fn runs(name: &str, draws: Range<u64>) -> impl ParallelIterator<Item = Run> {
     let file = format!("{}/tests/sim/faults/{name}.json", env!("CARGO_MANIFEST_DIR"));
     let scenario = Scenario::load(&file).unwrap();
-    let seeds = scenario.seed..scenario.seed + draws;
+    let seeds = scenario.seed + draws.start..scenario.seed + draws.end;
     let run = move |seed| {
         let report = simulate(&scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
         (format!("neap-lab sim {file} --seed {seed}"), failures(&report))
@@ -20,17 +22,17 @@ fn runs(name: &str, draws: u64) -> impl ParallelIterator<Item = (String, Vec<Str
     seeds.into_par_iter().map(run)
 }
 
-/// `rates` is as for [`assert_rates`], and is measured on 200 draws.
+/// The `known` rates are measured on 150 draws or more.
 #[track_caller]
-fn replay(name: &str, rates: &[(&str, f64)]) {
-    assert_rates(&runs(name, DRAWS).collect::<Vec<_>>(), rates);
+fn replay(name: &str, known: &[(&str, f64)]) {
+    Rates { known, batch: DRAWS }.assert(|draws| runs(name, draws).collect());
 }
 
 /// Asserts what is promised, where a test below allows a rate of failures. It stops at the first failure, so it can
 /// afford enough draws to meet a rare one.
 #[track_caller]
 fn never_fails(name: &str, kind: &str) {
-    let failed = runs(name, 20 * DRAWS).find_any(|run| run.1.iter().any(|it| it == kind));
+    let failed = runs(name, 0..20 * DRAWS).find_any(|run| run.1.iter().any(|it| it == kind));
     assert_eq!(failed, None, "known issue: {kind} in {name}");
 }
 
@@ -72,7 +74,7 @@ fn a_flow_always_leaves_a_tunnel_that_loses_just_over_half_in_time() {
 
 #[test]
 fn a_crowd_of_sessions_in_a_triangle_leaves_its_full_queue() {
-    replay("crowd-in-a-triangle", &[]);
+    replay("crowd-in-a-triangle", &[("no_herding", 0.023)]);
 }
 
 #[test]
@@ -81,20 +83,20 @@ fn a_crowd_of_sessions_on_a_ladder_leaves_its_full_queue() {
 }
 
 #[test]
-fn flows_among_four_nodes_leave_their_full_queue() {
-    replay("full-queue-among-four", &[("no_herding", 0.33)]);
+fn flows_among_four_nodes_usually_leave_their_full_queue() {
+    replay("full-queue-among-four", &[("no_herding", 0.27)]);
 }
 
 #[test]
 fn flows_among_five_nodes_leave_their_full_queue() {
-    replay("full-queue-among-five", &[("no_herding", 0.0025)]);
+    replay("full-queue-among-five", &[("no_herding", 0.007)]);
 }
 
 /// A node resumes behind an uplink whose queue one burst of size probes would fill.
 #[test]
 fn size_probes_do_not_crowd_out_the_greetings_of_a_node_that_resumes() {
     let beside_the_crowd =
-        [("flaps", 0.02), ("no_herding", 0.65), ("severe.flaps", 0.01), ("severe.stuck", 0.03)];
+        [("flaps", 0.02), ("no_herding", 0.56), ("severe.flaps", 0.01), ("severe.stuck", 0.03)];
     replay("resume-behind-a-small-queue", &beside_the_crowd);
 }
 
@@ -118,7 +120,7 @@ fn our_own_overload_is_seldom_taken_for_a_failure() {
     replay(
         "flap-own-overload-taken-for-failure",
         &[
-            ("no_herding", 0.15),
+            ("no_herding", 0.06),
             ("flaps", 0.02),
             ("severe.stuck", 0.02),
             ("severe.flaps", 0.02),

@@ -1,11 +1,10 @@
 //! Networks that are known to break a promise. Each test is expected to fail.
 //!
-//! Any change to the core may mend one seed of the search by chance, so a test of those has several. The others build
+//! Any change to the core may mend one seed of the search by chance, so a test of those has several, with many draws of each. The others build
 //! a small network for one cause, and first show that all is well without that cause.
 
 use neap_judge::Report;
 use neap_scenario::Scenario;
-use neap_sim::search::{Family, Trial};
 use neap_sim::{Options, simulate};
 use serde_json::{Value, json};
 
@@ -13,10 +12,14 @@ use crate::rates::failures;
 use crate::relief::{crowd, new_delay, on_node, sized};
 use crate::{flow, scenario};
 
-/// The command that replays the first of the seeds to fail in this way.
-fn first_to_fail(kind: &str, seeds: &[u64]) -> Option<String> {
-    let fails = |trial: &Trial| failures(trial.report.as_ref().unwrap()).iter().any(|it| it == kind);
-    seeds.iter().map(|&seed| Trial::run(Family::Faults, seed)).find(fails).map(|trial| trial.replay_command())
+/// The first of the search's seeds whose network fails in this way, and the draw in which it does.
+fn first_to_fail(kind: &str, seeds: &[u64]) -> Option<(u64, u64)> {
+    let fails = |&(seed, draw): &(u64, u64)| {
+        let options = Options { seed: Some(draw), ..Options::default() };
+        let report = simulate(&neap_sim::search::scenario(seed).resolve().unwrap(), options, |_| {});
+        failures(&report).iter().any(|it| it == kind)
+    };
+    (0..50).flat_map(|draw| seeds.iter().map(move |&seed| (seed, seed + draw))).find(fails)
 }
 
 const FLAPPING: [u64; 8] = [58, 94, 7700433, 7701778, 7701855, 7701874, 7702007, 7702148];

@@ -1,13 +1,25 @@
 //! Judges many runs at once. What must never happen fails in any one, and the rest only beyond what chance explains.
 //!
-//! Any change to the core redraws which runs fail, so no test may rest on the luck of one seed.
+//! Any change to the core redraws which runs fail, so no test may rest on the luck of a few. A fixed number of runs
+//! either fails by chance or misses a real rise. So this is Wald's sequential test: it goes on drawing until the
+//! runs show either the known rate or a clearly worse one.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use neap_judge::Report;
 
 /// A test whose rates are right fails by chance this often, for each rate, whenever the core changes.
 const BAD_LUCK: f64 = 0.001;
+/// A rate that has become clearly worse passes by chance this often.
+const OVERSIGHT: f64 = 0.1;
+/// After so many batches, the runs count as showing whichever rate they are nearer to.
+const MOST_BATCHES: u64 = 20;
+/// No run may ever fail in one of these ways.
+const NEVER: [&str; 4] = ["loop_freedom", "safe_restart", "invalid", "panic"];
+
+/// The command that replays a run, and its [`failures`].
+pub type Run = (String, Vec<String>);
 
 /// Each way in which a run failed. Swings and severe flaps are apart from the plain flaps that break the same verdict.
 pub fn failures(report: &Report) -> Vec<String> {
@@ -19,38 +31,88 @@ pub fn failures(report: &Report) -> Vec<String> {
     plain.chain(severe.map(|(kind, _)| format!("severe.{kind}"))).collect()
 }
 
-/// The most of so many `runs` that chance lets fail, if each does so at `rate`.
-fn limit(runs: usize, rate: f64) -> usize {
-    let (mut exactly, mut more) = ((1.0 - rate).powi(runs as i32), 1.0);
-    let is_enough = |&failed: &usize| {
-        more -= exactly;
-        exactly *= (runs - failed) as f64 / (failed + 1) as f64 * rate / (1.0 - rate);
-        more < BAD_LUCK
-    };
-    (0..runs).find(is_enough).unwrap_or(runs)
+/// How often runs may fail.
+pub struct Rates<'a> {
+    /// The share of runs that are known to fail in each way. Lower one when the core improves, and never raise one.
+    pub known: &'a [(&'a str, f64)],
+    /// The runs are drawn so many at a time. Any way of failing that is not listed must be so rare that one batch in
+    /// twenty has it.
+    pub batch: u64,
 }
 
-/// `runs` has the command that replays each one, and its [`failures`]. `rates` has the share of runs that are known to
-/// fail in each way, and no run may fail in another. Lower a rate when the core improves, and never raise one.
-#[track_caller]
-pub fn assert_rates(runs: &[(String, Vec<String>)], rates: &[(&str, f64)]) {
-    let mut failed = BTreeMap::<_, Vec<_>>::new();
-    for (replay, failures) in runs {
-        failures.iter().for_each(|kind| failed.entry(kind).or_default().push(replay));
+impl Rates<'_> {
+    /// The known rate of a kind of failure, and the rate that is clearly worse. That is about twice a small rate, and
+    /// two more failures in each batch. A closer one would take several batches to rule out.
+    fn hypotheses(&self, kind: &str) -> (f64, f64) {
+        let one = 1.0 / self.batch as f64;
+        let known = self.known.iter().find(|it| it.0 == kind).map_or(0.0, |it| it.1).max(one / 20.0);
+        (known, known + known * (1.0 - known).powi(2) + 2.3 * one)
     }
-    let mut too_many = String::new();
-    for (kind, replays) in failed {
-        let most = rates.iter().find(|rate| rate.0 == kind).map_or(0, |rate| limit(runs.len(), rate.1));
-        let line = format!("{kind} in {} of {} runs, with {most} allowed", replays.len(), runs.len());
-        println!("{line}");
-        if replays.len() > most {
-            too_many += &format!("{line}, such as\n    {}\n", replays[0]);
+
+    /// The logarithm of how much likelier these counts are at the worse rate than at the known one.
+    fn evidence(&self, kind: &str, failed: usize, runs: u64) -> f64 {
+        let ((known, worse), failed) = (self.hypotheses(kind), failed as f64);
+        failed * (worse / known).ln() + (runs as f64 - failed) * ((1.0 - worse) / (1.0 - known)).ln()
+    }
+
+    /// Draws runs by their numbers, from 0, until it is clear whether they fail too often. If they do, says how.
+    fn judge(&self, mut draw: impl FnMut(Range<u64>) -> Vec<Run>) -> Result<(), String> {
+        let (mut failed, mut cleared) = (BTreeMap::<String, Vec<String>>::new(), Vec::new());
+        for runs in (1..=MOST_BATCHES).map(|batches| batches * self.batch) {
+            for (replay, failures) in draw(runs - self.batch..runs) {
+                failures.into_iter().for_each(|kind| failed.entry(kind).or_default().push(replay.clone()));
+            }
+            println!("in {runs} runs: {:?}", Vec::from_iter(failed.iter().map(|it| (it.0, it.1.len()))));
+            let is_last = runs == MOST_BATCHES * self.batch;
+            let mut is_open = false;
+            for (kind, replays) in &failed {
+                let evidence = self.evidence(kind, replays.len(), runs);
+                let too_much = if is_last { 0.0 } else { ((1.0 - OVERSIGHT) / BAD_LUCK).ln() };
+                if NEVER.contains(&kind.as_str()) || evidence > too_much && !cleared.contains(kind) {
+                    let (count, known) = (replays.len(), self.hypotheses(kind).0);
+                    return Err(format!(
+                        "{kind} in {count} of {runs} runs, at a known rate of {known}: {}",
+                        replays[0]
+                    ));
+                } else if evidence <= OVERSIGHT.ln() {
+                    cleared.push(kind.clone());
+                }
+                is_open |= !cleared.contains(kind);
+            }
+            if !is_open {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    #[track_caller]
+    pub fn assert(&self, draw: impl FnMut(Range<u64>) -> Vec<Run>) {
+        if let Err(why) = self.judge(draw) {
+            panic!("{why}");
         }
     }
-    assert!(too_many.is_empty(), "{too_many}");
 }
 
 #[test]
-fn the_limit_is_the_binomial_quantile() {
-    assert_eq!([limit(1000, 0.0), limit(1000, 0.001), limit(1000, 0.03), limit(20, 0.5)], [0, 5, 48, 17]);
+fn a_known_rate_hardly_ever_fails_and_a_clearly_worse_one_usually_does() {
+    use rand::{RngExt, SeedableRng};
+
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    for (batch, known, worse) in
+        [(20, 0.0025, 0.12), (20, 0.05, 0.21), (20, 0.3, 0.57), (1000, 0.0055, 0.0133)]
+    {
+        let rates = Rates { known: &[("flaps", known)], batch };
+        let [by_chance, rightly] = [known, worse].map(|rate| {
+            let mut run = |_| rng.random_bool(rate).then(|| (String::new(), vec!["flaps".into()]));
+            (0..1000).filter(|_| rates.judge(|draws| draws.filter_map(&mut run).collect()).is_err()).count()
+        });
+        assert!(by_chance <= 4 && rightly >= 880, "at {known}: {by_chance} and {rightly} of 1,000");
+    }
+}
+
+#[test]
+fn one_loop_fails_whatever_is_known() {
+    let rates = Rates { known: &[("loop_freedom", 0.5)], batch: 20 };
+    assert!(rates.judge(|_| vec![(String::new(), vec!["loop_freedom".into()])]).is_err());
 }

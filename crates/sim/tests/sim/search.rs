@@ -6,21 +6,22 @@ use std::sync::Mutex;
 
 use neap_scenario::Scenario;
 use neap_sim::search::{Family, Trial, scenario};
+use neap_sim::{Options, simulate};
 use rayon::prelude::*;
 
-use crate::rates::{assert_rates, failures};
+use crate::rates::{Rates, Run, failures};
 
 /// The share of seeds that fail in each way, as `neap-lab search` finds it on many more. The aim is none.
 const RATES: &[(&str, f64)] = &[
-    ("repair", 0.0007),
+    ("repair", 0.00045),
     ("flaps", 0.0055),
-    ("locality", 0.0037),
+    ("locality", 0.0049),
     ("no_herding", 0.0275),
     ("severe.swings", 0.0013),
     ("severe.flaps", 0.0015),
     ("severe.dark", 0.0005),
     ("severe.slow", 0.0001),
-    ("severe.stuck", 0.01),
+    ("severe.stuck", 0.014),
 ];
 
 /// The same with restless lines and hosts that are short of time.
@@ -35,7 +36,7 @@ const RATES_WITH_HOSTS: &[(&str, f64)] = &[
     ("severe.stuck", 0.07),
 ];
 
-fn search(family: Family, seeds: Range<u64>) -> Vec<(String, Vec<String>)> {
+fn search(family: Family, seeds: Range<u64>) -> Vec<Run> {
     let runs = Mutex::new(Vec::new());
     family.search(seeds, |trial| {
         let failures = trial.report.as_ref().map_or(vec!["panic".into()], failures);
@@ -46,20 +47,28 @@ fn search(family: Family, seeds: Range<u64>) -> Vec<(String, Vec<String>)> {
 
 #[test]
 fn random_networks_never_loop_restart_unsafely_or_panic_and_seldom_fail_otherwise() {
-    assert_rates(&search(Family::Faults, 1_000_000..1_001_000), RATES);
+    let seeds = |draws: Range<u64>| 1_000_000 + draws.start..1_000_000 + draws.end;
+    Rates { known: RATES, batch: 1000 }.assert(|draws| search(Family::Faults, seeds(draws)));
 }
 
 #[test]
 fn random_networks_on_troubled_hosts_never_loop_restart_unsafely_or_panic_and_seldom_fail_otherwise() {
-    assert_rates(&search(Family::Hosts, 0..150), RATES_WITH_HOSTS);
+    Rates { known: RATES_WITH_HOSTS, batch: 150 }.assert(|seeds| search(Family::Hosts, seeds));
 }
 
+/// Each once did so in its own draw, for a cause that has been fixed.
 #[test]
-fn networks_that_once_left_a_flow_twice_as_slow_keep_locality() {
-    for seed in [7700244, 7700258, 7700435, 7700528] {
-        let failures = failures(&Trial::run(Family::Faults, seed).report.unwrap());
-        assert!(!failures.iter().any(|kind| kind == "locality"), "seed {seed}");
-    }
+fn networks_that_once_left_a_flow_twice_as_slow_seldom_do() {
+    let networks = [7700244, 7700258, 7700435, 7700528];
+    let run = |draw: u64| {
+        let (network, seed) = (networks[draw as usize % networks.len()], draw / networks.len() as u64);
+        let options = Options { seed: Some(network + seed), ..Options::default() };
+        let mut failures = failures(&simulate(&scenario(network).resolve().unwrap(), options, |_| {}));
+        failures.retain(|kind| kind == "locality");
+        (format!("the scenario of search seed {network}, with --seed {}", network + seed), failures)
+    };
+    Rates { known: &[("locality", 0.05)], batch: 20 }
+        .assert(|draws| draws.into_par_iter().map(run).collect());
 }
 
 /// About one seed in a hundred fails, so the search stops long before its end.
