@@ -104,3 +104,5 @@ Testing an idle tunnel with padding before each move onto it was set aside on pa
 **A ring that still turns late, now and then.** With the sweep of [bug 161](bug-161-one-size-found-late.md), draw 8800592 of `ring-turns-behind-a-queue` waited 11.3 s, and 1 of 200 other draws failed too. One node's request took 4 s, by a shared uplink whose queue of 1.3 to 1.8 s it crosses both ways.
 Undoing the sweep does not mend that. The test allows no failure in 20 draws, so any change to the core may fail it about one time in ten. Before that day's changes the longest of 200 draws was 9.9 s, with the same mean.
 Counting a link's queue as length, so that such a repair asks the destination sooner, mended that draw, but 22 of 400 then failed, against 1. It was dropped. We guess that the new seqno then also goes round the old way first.
+
+The ring test no longer passes by the draw: see [second faults](second-faults.md#a-gate-that-means-something).

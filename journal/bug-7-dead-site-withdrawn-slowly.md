@@ -43,3 +43,5 @@ The wave is read from the report's count of changes in each second, which has at
 In the model check, `a_wrong_or_late_doubt_cuts_nobody_off` lets any node doubt a live destination at any moment.
 
 **Cost.** A search of the map whenever a list gains or loses a tunnel, at most once for each round of hellos. If the map is wrong just when a next hop fails, that repair takes a round trip to the destination.
+
+Doubt now comes sooner: see [one change for one death](one-change-for-one-death.md).
