@@ -122,10 +122,6 @@ impl Prospect {
             ready = ready.max(now + ASK_AGAIN);
         }
         let idle = node.vector_rate(dest) == 0.0 && !ingress.has_detours(dest);
-        if settling && idle && !has_failed && node.routes.metric(dest) < crate::link::LAST_RESORT {
-            // An idle route lets the news pass before it moves again, even off a link that is on probation.
-            ready = ready.max(node.routes.changed(dest) + law.dwell);
-        }
         let is_minor = careful && idle && !settling && !is_large;
         if is_minor {
             let due = self.since.max(self.held_until) + turn(node.me(), dest, node.routes.size());
