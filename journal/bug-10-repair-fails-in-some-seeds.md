@@ -1,5 +1,7 @@
 # Repair failed in four seeds of the search
 
+A loss of about half is mended in [loss in bursts](loss-in-bursts.md).
+
 **Found by** the seeded search at 0d14617.
 
 | seed | the judge's wait | the flow was dark for | who was wrong |

@@ -1,4 +1,6 @@
-# Bug 278: flows return to a policer that drops most of them, and stay for their hold (open)
+# Bug 278: flows return to a policer that drops most of them, and stay for their hold
+
+Mended in [loss in bursts](loss-in-bursts.md).
 
 **Found** by the last tester of the fixes, a Claude model that had not written the code, on real daemons.
 
