@@ -89,6 +89,8 @@ pub struct Reconciler {
     seal: Seal,
     hairpins: Table,
     nftables: Writer,
+    /// The last run's nftables table is left as it is in this turn.
+    keeps_old_table: bool,
 
     /// What the last run knew of the host. It stands in for the host's routes at a boot, and is empty otherwise.
     expected: Memory,
@@ -418,7 +420,9 @@ impl Reconciler {
             self.seal.invalidate();
         }
         // 4. The seal and the marks.
-        self.write_nftables(now, settle)?;
+        if !self.keeps_old_table {
+            self.write_nftables(now, settle)?;
+        }
         // 5. The routes. The pieces of an address's network come before the kernel's route to it goes.
         let split = self.routes.split_networks();
         let is_resplit = self.device.set_split_networks(split);

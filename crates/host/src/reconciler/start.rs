@@ -23,6 +23,10 @@ use crate::settings;
 use crate::steering::Steering;
 use crate::subnets::Subnets;
 
+/// Packets wait during a take-over, and sealing takes some 10 µs for each prefix. With more than this, the last run's seal
+/// stays until the first [`Reconciler::apply`].
+const SEALED_AT_ONCE: usize = 1000;
+
 impl Reconciler {
     /// Sets the TUN device with this index up, and takes over the last run's routes and rules. If that run had another
     /// device, `empty_former` is called between the move of the routes and its deletion.
@@ -56,7 +60,9 @@ impl Reconciler {
         it.routes.recall(now, &inheritance, &it.config.record().prefixes);
         it.routes.drop_networks_of(&former);
         let inherited = it.routes.inherited();
+        it.keeps_old_table = inherited.len() > SEALED_AT_ONCE && it.routes.lead_into_device();
         let facts = it.turn(now, true)?;
+        it.keeps_old_table = false;
         Ok((it, inherited, facts))
     }
 
@@ -122,6 +128,7 @@ impl Reconciler {
             seal: Default::default(),
             hairpins: Default::default(),
             nftables: Default::default(),
+            keeps_old_table: false,
             expected: Default::default(),
             host: Host {
                 config: config.clone(),
