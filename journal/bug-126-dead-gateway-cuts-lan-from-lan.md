@@ -13,3 +13,5 @@ Found by a tester of this round's fixes, a Claude model that had not written the
 **Test.** `a_gateway_goes_on_routing_between_its_networks_when_their_other_gateway_dies`, whose first version passed without the fix, as its summary was never announced, and `a_gateway_with_only_wider_routes_goes_on_routing_between_its_routers_when_another_gateway_dies`. Both failed before.
 
 **Cost.** Tables from 632,900,000 on. A machine on the router's LAN that sends straight to the gateway no longer teaches it anything.
+
+**Closed since** by [the seal](seal.md).

@@ -17,3 +17,5 @@ Traffic to the peer's own address then passed through that hole, for up to a sec
 **Test.** `what_a_host_loses_takes_no_uplink_before_another_node_takes_it_over`. Without the fix it fails at its wait for the guards. The tester's script shows the leak, and passes now. `a_wider_route_over_the_same_port_does_not_cost_a_lan_its_guard` failed likewise. `a_shared_lan_with_a_peer_on_it_is_refused_from_the_moment_that_it_is_lost` was expected to fail, and now passes.
 
 **Cost.** One route for each such prefix, and a read of the main table every 5 s on such a node. Up to six rules where a peer is on such a LAN.
+
+**Closed since** by [the seal](seal.md).

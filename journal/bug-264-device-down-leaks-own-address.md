@@ -10,3 +10,5 @@
 A table of its own for these would give every node policy rules, which most now lack. Either is a change for all nodes, against some milliseconds of a host's packets to itself after someone has taken the device down.
 
 **Still open.** `the_nodes_own_ipv6_address_is_refused_while_the_device_is_down` is expected to fail. An address with a length, such as `/64`, has the guard of its network.
+
+**Closed since** by [the seal](seal.md).

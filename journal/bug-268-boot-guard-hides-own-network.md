@@ -7,3 +7,5 @@
 **Cause.** `neap guard` guards the /16 whole, where the daemon would leave the /24 out.
 
 **Still open, and no fix was built.** Before the network is up, nothing says whether the /8 will come. Pieces from the state would leave the /24 to the default route if it does not, and today's error only refuses. A start that fails could read the routes and cut the pieces; that was weighed, and not built, as it needs most of the daemon's review of the host. `the_guards_from_a_boot_leave_a_gateway_its_network_inside_another_nodes` is expected to fail. A route for exactly that network avoids it.
+
+**Closed since** by [the seal](seal.md).

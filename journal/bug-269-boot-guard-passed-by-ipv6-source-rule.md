@@ -7,3 +7,5 @@
 **Cause.** `neap guard` sets the address labels and the decoy only if such a rule is there already, and before the network is up it is not.
 
 **Still open, and no fix was built.** Setting them at every boot would put the decoy on hosts that have no address yet. Interfaces that come later have no labels, and no daemon is there to deprecate it (bug 180), so it could become the source of all IPv6 and lock a host out. `a_rule_for_an_ipv6_source_that_comes_after_the_boots_guards_does_not_pass_them` is expected to fail.
+
+**Closed since** by [the seal](seal.md).

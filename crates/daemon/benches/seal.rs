@@ -1,15 +1,14 @@
-//! What the seal adds to the cost of sending one small datagram, for each way through its rules.
+//! What the seal adds to the processor time for sending one small datagram, for each way through its rules.
 //!
 //! Run it on one idle core: `taskset -c 0 cargo bench -p neap --bench seal`. It makes its own namespace.
 
 use std::net::{SocketAddr, UdpSocket};
 use std::process::Command;
-use std::time::Instant;
 
 use neap_sandbox::Side;
 use serde_json::json;
 
-const SENDS: u32 = 100_000;
+const SENDS: u32 = 40_000;
 const ROUNDS: usize = 9;
 /// Each with its IPv4 and its IPv6 destination, and its firewall mark.
 const CASES: [(&str, [&str; 2], u32); 6] = [
@@ -49,12 +48,16 @@ fn seal(prefixes: u32) {
         way("fd60:2::/64", Some("fd60:1::7")),
     ];
     let dir = tempfile::tempdir().unwrap();
-    let state = json!({"guards": guards, "own_ways": {"routes": routes, "uplinks": ["uplink"]}});
+    let state = json!({"version": 1, "guards": guards, "own_ways": {"routes": routes, "uplinks": ["uplink"], "gateways": [["uplink", "192.0.2.2"], ["uplink", "2001:db8::2"]]}});
     std::fs::write(dir.path().join("state.json"), state.to_string()).unwrap();
     let (config, text) =
         (dir.path().join("neap.toml"), "name = 'a'\nid = 1\naddresses = ['10.9.0.1', 'fd09::1']");
     std::fs::write(&config, format!("{text}\nstate_dir = {:?}", dir.path())).unwrap();
     sh(&format!("{} guard --config {config:?}; {HOST}", env!("CARGO_BIN_EXE_neap")));
+    assert!(
+        UdpSocket::bind("0.0.0.0:0").unwrap().send_to(b"x", "10.100.0.1:9").is_err(),
+        "the state was not read"
+    );
 }
 
 fn nanoseconds(to: &str, mark: u32) -> f64 {
@@ -62,9 +65,9 @@ fn nanoseconds(to: &str, mark: u32) -> f64 {
     let socket = UdpSocket::bind(if to.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).unwrap();
     socket2::SockRef::from(&socket).set_mark(mark).unwrap();
     socket.connect(to).unwrap();
-    let began = Instant::now();
+    let began = neap_sys::thread_time();
     (0..SENDS).for_each(|_| _ = socket.send(b"x").unwrap());
-    began.elapsed().as_nanos() as f64 / f64::from(SENDS)
+    (neap_sys::thread_time() - began).as_secs() * 1e9 / f64::from(SENDS)
 }
 
 fn measure(prefixes: u32) {
