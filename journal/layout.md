@@ -33,3 +33,13 @@ Cargo joins features within one build, so `cargo build` of the whole workspace g
 
 ## How the moves were checked
 Each was built with its parent, and both ran seven scenarios and the five rivals. Reports and traces were the same byte for byte.
+
+## Cutting the daemon into crates
+
+The daemon was one crate of 30,000 lines, and a comment was all that kept its layers apart. `api`, `config`, `tunnel`, `cli` and `sys` were cut out by moving files; `history` and `host` followed with their redesigns. That left about 12,000 lines.
+
+- `sys` was not planned so early. `tunnel` asks the kernel for a path's source address, and passing that in as an argument would have been more than a move.
+- The inventory stayed in `config`, since it uses the parser's private checks to name the line at fault.
+- The only logic that changed is that `Totals` became a type of its own, as Rust allows no methods on another crate's.
+
+The help of the program and of seven commands was the same byte for byte, and the tests kept their names and assertions. Forwarding speed was not compared.

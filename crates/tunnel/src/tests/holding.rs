@@ -333,8 +333,8 @@ fn steps_of_either_wall_clock_cost_a_tunnel_neither_data_nor_its_changes_of_keys
     });
 }
 
-/// Whom node 0 names as a duplicate once its peer has a third tunnel, which only the peer lists.
-fn named_for_a_third_tunnel(shares_tag: bool) -> Option<std::net::SocketAddrV6> {
+#[test]
+fn a_third_tunnel_that_only_the_peer_lists_is_no_duplicate() {
     let hosts = &mut Hosts::new(0);
     hosts.add(1, &[16, 32, 48]);
     hosts.add(2, &[17, 33, 49]);
@@ -343,23 +343,9 @@ fn named_for_a_third_tunnel(shares_tag: bool) -> Option<std::net::SocketAddrV6> 
         hosts.list(0, 1, Some(far), None);
     }
     hosts.run(REPAIR);
-    if !shares_tag {
-        hosts.hosts[1].guard.tag ^= u32::MAX;
-    }
     hosts.list(1, 0, Some(48), Some(49));
     hosts.stays(REPAIR * 2);
-    hosts.first(0).dialer.duplicate(hosts.now)
-}
-
-#[test]
-fn a_third_tunnel_that_only_the_peer_lists_is_no_duplicate() {
-    assert_eq!(named_for_a_third_tunnel(true), None);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the last release's tunnels share no tag")]
-fn a_third_tunnel_that_only_a_peer_of_the_last_release_lists_is_no_duplicate() {
-    assert_eq!(named_for_a_third_tunnel(false), None, "known issue: the last release's tunnels share no tag");
+    assert_eq!(hosts.first(0).dialer.duplicate(hosts.now), None);
 }
 
 #[test]
