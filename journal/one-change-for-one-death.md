@@ -36,6 +36,9 @@ Checking resting links for a second took the hellos in the 8 s after the return 
 - **Waiting 100 ms before asking for a seqno** saved two thirds of the requests, but only 6,000 packets. It made a wrong doubt cost 0.25 s, and was dropped.
 - **Believing only a new edition as a sign of life,** as a prototype did, was not built. Bug 7 found that it slows the return from a cut, and doubted routes now seldom come back: 1 of 4,275.
 
+With 1,000 simulated nodes and no hosts, the 15,744 routes to a dead site changed 17,243 times and were gone after 1.1 s. The death changed other routes 16,710 times, and the return made 88,921 changes.
+That is 123,000 in all, from one run, with no run of 0.3.0 beside it.
+
 ## The return
 
 A route to the site that has returned still changes 2.6 times, where 0.3.0 had 2.3. The first announcement often comes over a link on probation, and the site's gates open one by one.

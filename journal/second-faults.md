@@ -48,6 +48,9 @@ the dead ways round were idle, and had no beats to miss. We had guessed that the
 
 The aim was 0.3 s. Seed 14 misses it through its cut, whose own p99 is 0.49 s. With the grace mended and nothing else, real daemons had 0.316 and 0.278 s.
 
+In 2,000 seeds of the search from 9,000,000, 59 failed, against 78 under 0.3.0, and Repair in none, against one. That build also has the changes to loss and load, and so few failures of Repair show nothing about their rate.
+Eight draws of `small-faults` had a p99 of 0.48 to 0.53 s, against 0.53 to 0.69. `tidewell-faults` was not run.
+
 ## A gate that means something
 
 The tests of rates drew a fixed number of runs. With none allowed in 20, a scenario that fails once in 400 broke one change in twenty, and a doubling of the search's flaps passed 86% of the time.
