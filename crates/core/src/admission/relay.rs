@@ -134,9 +134,14 @@ impl Admission {
         let (now, queues) = (node.now, queues(node, link));
         let hop = self.describe(node, link);
         let in_doubt = !hop.measured || queues.iter().any(|(_, usage)| usage.left.is_some());
-        if in_doubt && granted(&hop, claim) < claim.rate {
+        let mut grant = granted(&hop, claim);
+        if in_doubt && claim.hasty && hop.cost.is_finite() {
+            let measured = queues.iter().filter(|(_, usage)| usage.measured).map(|(_, usage)| usage.capacity);
+            let capacity = measured.fold(Rate::INFINITY, Rate::min);
+            grant = granted(&Hop { capacity, measured: true, ..hop }, claim).max(grant);
+        } else if in_doubt && grant < claim.rate {
             let may_wait = now < latest && self.waiting_bytes < MOST_WAITING_BYTES;
-            let will_do = granted(&hop, claim) > 0.0 && latest - now < MEASURED_WITHIN - PART_AFTER;
+            let will_do = grant > 0.0 && latest - now < MEASURED_WITHIN - PART_AFTER;
             if may_wait && !will_do && queues.iter().any(|(_, usage)| usage.measuring) {
                 return self.wait(latest, link, probe);
             }
@@ -145,7 +150,7 @@ impl Admission {
         // would be a flap. An ingress that sends nothing by this node's route has no such flows.
         let barred = node.routes.has_left(now, probe.dest, link, claim.gain == 0.0)
             && follows_vector(node, probe.ingress, probe.dest);
-        claim.rate = if barred { 0.0 } else { granted(&hop, claim) };
+        claim.rate = if barred { 0.0 } else { grant };
         for &(queue, usage) in &queues {
             if !self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage)).can_agree() {
                 node.routes.counters.overflows += 1;

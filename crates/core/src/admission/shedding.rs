@@ -29,6 +29,8 @@ const PASS_OVER: Span = Span::millis(1200);
 /// The least time between two rounds. While rounds release nothing the wait doubles, or grows by a quarter if
 /// the queue is overflowing.
 const FIRST_BACKOFF: Span = Span::millis(100);
+/// On an overflowing queue the wait is only this long for each sender that was asked, which bounds the notices.
+const FOR_EACH_ASKED: Span = Span::millis(10);
 /// The longest wait between rounds on a full queue. It is also the shortest wait on one that is only crowded with bulk.
 const LONGEST_BACKOFF: Span = Span::secs(2);
 /// The longest wait between rounds on a queue that is only crowded with bulk, which is no overload and can
@@ -60,6 +62,8 @@ pub(super) struct Shedding {
     /// It ended before all its senders had answered, so it was no short round.
     left_out_some: bool,
     backoff: Span,
+    /// The number of senders that the last round asked.
+    asked: u64,
 }
 
 impl Shedding {
@@ -73,6 +77,9 @@ impl Shedding {
     pub fn is_due(&self, now: Time, hop: &Hop, prompted: bool) -> bool {
         let backoff =
             if hop.full { self.backoff.min(LONGEST_BACKOFF) } else { self.backoff.max(LONGEST_BACKOFF) };
+        // Room may appear at any moment, and traffic that is being lost must not wait for it.
+        let retry = FIRST_BACKOFF.max(FOR_EACH_ASKED * self.asked);
+        let backoff = if hop.is_overflowing() { backoff.min(retry) } else { backoff };
         // A far sender answers each round just as late, so its offer must not be refused for being too soon after it.
         let takes_offer = prompted && (self.left_out_some || now - self.closed >= FIRST_BACKOFF);
         self.round.is_none()
@@ -99,6 +106,7 @@ impl Shedding {
                 node.notify(ingress, Body::Solicit { dest, hop });
             }
         }
+        self.asked = awaited.len() as u64;
         let (next_auction, closes) = (now + EARLY_EVERY, now + ROUND);
         self.round = Some(Round {
             next_auction,

@@ -11,6 +11,8 @@ const NOBODY: NodeId = NodeId(0);
 const QUEUE_STEP: Span = Span(10);
 /// The unit of a packet size. Sizes of 255 units or more are taken as unknown.
 const SIZE_STEP: u16 = 8;
+/// The byte that follows the packet size in a hasty claim.
+const HASTY: u8 = 1;
 const WINDOW_STEP: Span = Span::millis(32);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -50,6 +52,9 @@ pub struct Claim {
     pub class: Class,
     /// The traffic is being lost where it is, so it may fill a tunnel further than other traffic may.
     pub pressing: bool,
+    /// The traffic is being lost, and its route may move again if this proves a mistake. So only a capacity that has
+    /// been measured bounds the grant, and the claim waits for no measurement.
+    pub hasty: bool,
     /// The rate that is asked for. Each tunnel lowers it to the room that it has, and zero is a refusal.
     pub rate: Rate,
     /// The smallest grant that is of any use. For a bulk flow, it is the least that each tunnel must be worth
@@ -264,13 +269,17 @@ impl Probe {
         put_list(out, &self.ahead, |link, out| out.varint(link.0));
         put_list(out, &self.back, |link, out| out.varint(link.0));
         put_list(out, &self.hops, Hop::encode);
-        out.extend(self.packet_size.and_then(|size| u8::try_from(size.get().div_ceil(SIZE_STEP)).ok()));
+        let steps = self.packet_size.and_then(|size| u8::try_from(size.get().div_ceil(SIZE_STEP)).ok());
+        match self.purpose {
+            Purpose::Reserve(Claim { hasty: true, .. }) => out.extend([steps.unwrap_or(0), HASTY]),
+            _ => out.extend(steps),
+        }
     }
 
     /// Returns `None` for a purpose that this version does not know.
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Option<Self>> {
         let (kind, ingress, dest, ticket) = (body.u8()?, body.node()?, body.node()?, body.varint()?);
-        let purpose = match kind >> 1 {
+        let mut purpose = match kind >> 1 {
             0 => Purpose::Query(rate(body)?),
             1 => Purpose::Survey,
             3 => Purpose::Refresh,
@@ -278,6 +287,7 @@ impl Probe {
             claim @ 4..10 => Purpose::Reserve(Claim {
                 class: [Class::Steady, Class::Elastic, Class::Bulk][usize::from(claim / 2 - 2)],
                 pressing: claim % 2 == 1,
+                hasty: false,
                 rate: rate(body)?,
                 least: rate(body)?,
                 gain: rate(body)?,
@@ -291,6 +301,9 @@ impl Probe {
         }
         let steps = body.u8().ok().filter(|&steps| steps < u8::MAX).unwrap_or(0);
         let packet_size = NonZeroU16::new(SIZE_STEP * u16::from(steps));
+        if let Purpose::Reserve(claim) = &mut purpose {
+            claim.hasty = body.u8() == Ok(HASTY);
+        }
         Ok(Some(Self {
             ingress,
             dest,

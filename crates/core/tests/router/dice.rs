@@ -108,6 +108,7 @@ impl Dice {
             rate: self.rate(),
             least: self.rate(),
             gain: self.rate(),
+            hasty: self.flag(),
             fresh: self.up_to(u64::MAX),
         }
     }

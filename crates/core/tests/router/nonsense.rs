@@ -198,8 +198,15 @@ fn probe(ingress: NodeId, ticket: u16, purpose: Purpose, ahead: Vec<LinkId>) -> 
 }
 
 /// It is so small that no tunnel has to be measured for it.
-const SLIGHT: Claim =
-    Claim { class: Class::Bulk, pressing: true, rate: 0.0, least: 0.0, gain: 0.0, fresh: u64::MAX };
+const SLIGHT: Claim = Claim {
+    class: Class::Bulk,
+    pressing: true,
+    hasty: true,
+    rate: 0.0,
+    least: 0.0,
+    gain: 0.0,
+    fresh: u64::MAX,
+};
 
 #[test]
 fn a_flood_of_probes_from_ever_new_ingresses_is_absorbed() {

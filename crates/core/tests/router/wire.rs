@@ -174,7 +174,15 @@ fn messages() -> Vec<(Message, &'static str)> {
     };
     let outward = |purpose| Message::Probe(probe(purpose).into());
     let claim = |class, pressing| {
-        outward(Purpose::Reserve(Claim { class, pressing, rate: 2.0, least: 1.0, gain: 0.5, fresh: 5 }))
+        outward(Purpose::Reserve(Claim {
+            class,
+            pressing,
+            hasty: false,
+            rate: 2.0,
+            least: 1.0,
+            gain: 0.5,
+            fresh: 5,
+        }))
     };
     let (back, hops) = (vec![LinkId(300)], vec![HOP, FULL_HOP]);
     let homeward = Probe { homeward: true, ahead: Vec::new(), back, hops, ..probe(Purpose::Trace) };

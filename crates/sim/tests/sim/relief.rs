@@ -57,6 +57,33 @@ fn small_packets_are_granted_no_more_than_a_tunnel_passes_of_them() {
 }
 
 #[test]
+fn lost_traffic_that_may_move_again_takes_a_path_whose_room_cannot_be_proved() {
+    // Through such jitter no train shows much of the long tunnel. The relay b dies, which excuses a second move.
+    let long = json!({"a": "a", "b": "c", "delay_ms": 250, "rate_mbit": 1000, "jitter_ms": 60});
+    let tunnels = json!([
+        sized("a", "b", 10, 2000),
+        sized("b", "z", 10, 2000),
+        sized("a", "z", 30, 1000),
+        long,
+        sized("c", "z", 50, 1000)
+    ]);
+    let flows = vec![json!({"from": "a", "to": "z", "rate_mbit": 45}); 32];
+    let report = run(&scenario(90, tunnels, flows.into(), json!([on_node(20.0, "kill", "b")])));
+    assert!(report.last_minute.loss < 1e-3, "{report}");
+}
+
+#[test]
+fn a_route_does_not_move_for_growth_that_has_ended_while_it_negotiated() {
+    // The way round is long, so the negotiation outlasts the burst.
+    let tunnels = json!([sized("a", "z", 10, 100), sized("a", "b", 150, 1000), sized("b", "z", 150, 1000)]);
+    for tenths in 3..12 {
+        let mut flows = vec![starting(15.0, 4); 30];
+        flows.push(json!({"from": "a", "to": "z", "rate_mbit": 20, "start_s": 40, "stop_s": 40.0 + f64::from(tenths) / 10.0}));
+        run(&scenario(75, tunnels.clone(), flows.into(), json!([])));
+    }
+}
+
+#[test]
 fn bulk_that_is_refused_a_far_better_path_takes_a_better_one() {
     // Through its jitter, the wide tunnel cannot be shown to be eight times as wide as the direct one.
     let wide = json!({"a": "b", "b": "z", "delay_ms": 5, "rate_mbit": 1000, "jitter_ms": 1.5});

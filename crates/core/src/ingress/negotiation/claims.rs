@@ -12,7 +12,7 @@ use crate::ingress::plan::{Move, crosses};
 use crate::ingress::probes::{Probes, is_same, links, steps};
 use crate::ingress::refusals::{ALIKE, Refusals};
 use crate::ingress::route::MOST_DETOURS;
-use crate::map::{Step, Tunnel};
+use crate::map::{Step, Tunnel, length};
 use crate::node::Node;
 use crate::wire::{Claim, Class, Hop, Probe, Purpose};
 use crate::{Flow, FlowId, Metric, Rate, Span, Time};
@@ -28,6 +28,8 @@ const RECOVERING: Metric = Metric(200_000);
 const RECOVERS_WITHIN: Span = Span::secs(5);
 /// A search that has found little room in less than this time has had no time to hear of any more.
 const LOOKS_AGAIN_WITHIN: Span = Span::secs(1);
+/// The time allowed for the nodes along a path to handle a claim, beyond one and a half round trips.
+const HANDLED_WITHIN: Span = Span::millis(200);
 /// The flows move at most this long after the first grant is heard. The other 0.7 s of the grant's life are
 /// for the grant to travel home and the traffic to reach the tunnel.
 pub(super) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
@@ -53,6 +55,8 @@ pub(super) struct Claims {
     /// Some grant is clearly larger than the flows that fit into it. The unused part keeps our other claims
     /// out until the grant is renewed.
     pub loose: bool,
+    /// The claims for relief are [hasty](Claim::hasty).
+    pub hasty: bool,
     /// No claim is out, but more room may appear before the grants must be renewed.
     lingering: bool,
     pub refusals: Refusals,
@@ -83,6 +87,12 @@ impl Claims {
         self.secured.iter().flat_map(|(_, hops)| hops).map(|hop| hop.window).max().unwrap_or_default()
     }
 
+    /// When hasty claims that were sent `now` count as lost. No owner keeps them waiting.
+    pub fn answered_by(&self, now: Time) -> Time {
+        let longest = self.awaited.values().map(|moves| length(&moves[0].to).plain()).max();
+        longest.filter(|_| self.hasty).map_or(Time::NEVER, |it| now + Span(it.0.into()) * 3 + HANDLED_WITHIN)
+    }
+
     pub fn move_by(&self) -> Time {
         self.first_grant.map_or(Time::NEVER, |at| at + MOVE_WITHIN)
     }
@@ -110,7 +120,7 @@ impl Claims {
                 node,
                 (batch[0].flow.dest, None),
                 links(&batch[0].to),
-                reserve(&batch, survey),
+                reserve(&batch, survey, self.hasty),
             );
             self.awaited.insert(ticket, batch);
         }
@@ -153,7 +163,10 @@ impl Claims {
         node.routes.counters.overflows += surplus.len() as u64;
         let send = |batch: &[Move]| {
             let Move { flow, to, .. } = &batch[0];
-            (probes.send(node, (flow.dest, None), links(to), reserve(batch, survey)), batch.to_vec())
+            (
+                probes.send(node, (flow.dest, None), links(to), reserve(batch, survey, self.hasty)),
+                batch.to_vec(),
+            )
         };
         self.awaited = batches(&moves).map(send).collect();
         self.is_waiting()
@@ -208,8 +221,10 @@ impl Claims {
     }
 }
 
-fn reserve(batch: &[Move], survey: &Survey) -> Purpose {
-    Purpose::Reserve(claim_for(batch, fresh(&survey.paths[&batch[0].flow.path], &batch[0].to)))
+fn reserve(batch: &[Move], survey: &Survey, hasty: bool) -> Purpose {
+    let Move { flow, to, class, relieves, .. } = &batch[0];
+    let hasty = hasty && !relieves.is_empty() && *class != Class::Bulk;
+    Purpose::Reserve(Claim { hasty, ..claim_for(batch, fresh(&survey.paths[&flow.path], to)) })
 }
 
 fn lightest(moves: &[Move]) -> Rate {
@@ -235,7 +250,7 @@ pub(super) fn claim_for(batch: &[Move], fresh: u64) -> Claim {
         _ => (batch.iter().map(|it| it.flow.rate).sum(), lightest(batch)),
     };
     let gain = batch.iter().map(Move::gain).fold(f64::INFINITY, f64::min);
-    Claim { class, pressing, rate, least, gain, fresh }
+    Claim { class, pressing, hasty: false, rate, least, gain, fresh }
 }
 
 #[cfg(test)]

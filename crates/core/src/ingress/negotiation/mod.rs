@@ -108,7 +108,10 @@ impl Negotiation {
         // A survey would have to cross the overflowing tunnel, and be slow or lost. While a mistake can still
         // be put right, the map's guess at the path is good enough.
         let hasty = hop.is_overflowing() && route.excused_for(node) > CORRECTED_WITHIN;
-        if hasty && route.guess_vector(&cx.map.graph(node, FRESH_MAP), tunnel) {
+        // So is a recent probe.
+        let is_known =
+            hop.is_overflowing() && node.now - route.paths[&PathId::VECTOR].confirmed < ANSWERED_WITHIN;
+        if (hasty || is_known) && route.guess_vector(&cx.map.graph(node, FRESH_MAP), tunnel) {
             let mut negotiation = Self { hasty, ..Self::awaiting(node, BTreeSet::new()) };
             negotiation.offers.asked_by.insert(tunnel);
             negotiation
@@ -166,6 +169,16 @@ impl Negotiation {
         route: &Route,
         tunnel: Tunnel,
     ) -> bool {
+        let only_shortens =
+            self.offers.asked_by.is_empty() && self.offers.is_empty() && self.mended.is_none();
+        if only_shortens
+            && self.stage != Stage::Surveying
+            && cx.probes.reports.get(tunnel).is_some_and(Hop::is_overflowing)
+        {
+            // An overflow does not wait for a search for shorter paths.
+            let hasty = route.excused_for(node) > CORRECTED_WITHIN;
+            *self = Self { hasty, ..Self::begin(node, cx, route, None) };
+        }
         if self.stage == Stage::Surveying && node.now - self.probed > SURVEY_KEEPS {
             // A probe is lost with any tunnel that fails under it, and the tunnel that asks is still waiting.
             self.unsurveyed = route.survey(node, &mut cx.probes, |id, _| self.unsurveyed.contains(&id));
@@ -260,6 +273,7 @@ impl Negotiation {
                     self.finish(node, cx, route);
                     return false;
                 }
+                self.timeout = self.timeout.min(self.claims.answered_by(node.now));
             }
         }
         true
@@ -374,6 +388,8 @@ impl Negotiation {
         let mut moves = planner.moves;
         let is_known = |way: &[Step]| self.survey.paths.values().any(|path| is_same(path, way));
         moves.retain(|it| it.flow.id != NEXT_CALL || !is_known(&it.to));
+        self.claims.hasty =
+            route.excused_for(node) > CORRECTED_WITHIN && self.offers.is_losing(&cx.probes.reports);
         self.claims.send(node, &mut cx.probes, &self.survey, moves)
     }
 
@@ -382,11 +398,12 @@ impl Negotiation {
         // since, it has left those tunnels and has no grant for them.
         self.claims.secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
         let mended = self.mended.is_some() && self.claims.window() > MOVE_WITHIN;
+        let grown = self.offers.has_grown(node, route);
         let secured = &mut self.claims.secured;
         let changed = match &self.reroute {
             Some(reroute) => reroute.take(node, route),
             None if secured.iter().any(|(it, _)| !it.relieves.is_empty()) => {
-                route.begin_spill(node, self.offers.held || mended)
+                route.begin_spill(node, grown || mended)
             }
             None if secured.is_empty() => false,
             None => route.begin_shortcut(node) || mended,

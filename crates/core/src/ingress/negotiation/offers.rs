@@ -22,6 +22,9 @@ const AMPLE: f64 = 2.0;
 /// A released flow may find that its planned detour has no room left. It then takes a longer one, at up to
 /// this many times the auction's clearing harm.
 const TOLERANCE: f64 = 3.0;
+/// Growth excuses a move only if this share of it is left by then. An owner asks for 6% of its line, and the promise
+/// of bounded flapping for 5%.
+const STILL_GROWN: f64 = 5.0 / 6.0;
 
 /// Offers that have yet to be sent, and the moves that they stand for.
 pub(super) struct Draft {
@@ -37,6 +40,8 @@ struct Sent {
     bulk: bool,
     /// The flows that were offered, with their harms.
     flows: Vec<(FlowId, f64)>,
+    /// The growth that the offer told of, if the route is on hold.
+    growth: Rate,
     release: Option<Release>,
 }
 
@@ -117,7 +122,8 @@ impl Offers {
             offer.add_lots(moves.clone());
             if !offer.lots.is_empty() {
                 let flows = moves.map(|it| (it.flow.id, it.value)).collect();
-                self.sent.insert(tunnel, Sent { bulk: offer.bulk, flows, release: None });
+                let growth = offer.growth.map_or(0.0, |it| it.rate);
+                self.sent.insert(tunnel, Sent { bulk: offer.bulk, flows, growth, release: None });
             }
             if !offer.lots.is_empty() || self.asked_by.contains(&tunnel) {
                 node.notify(tunnel.owner, Body::Offer(offer));
@@ -129,6 +135,16 @@ impl Offers {
         self.sent
             .iter()
             .filter_map(|(&tunnel, sent)| Some((tunnel, sent, sent.release.filter(|it| it.rate > 0.0)?)))
+    }
+
+    /// Whether the route was released for its growth, and still has it. Flows may have ended since the offer.
+    pub fn has_grown(&self, node: &mut Node<'_>, route: &Route) -> bool {
+        self.held && {
+            node.want_fresh_flows();
+            let flows = node.flows(route.dest);
+            self.released()
+                .any(|(tunnel, sent, _)| route.growth(node, &flows, tunnel).rate >= STILL_GROWN * sent.growth)
+        }
     }
 
     /// Whether a tunnel that has released firm load is overflowing, or may be for lack of a recent report.

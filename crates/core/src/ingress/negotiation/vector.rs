@@ -43,7 +43,15 @@ impl Reroute {
         self.granted = false;
         let (to, rate) = (self.path(node.me())?, node.vector_rate(self.dest));
         let (class, fresh) = (Class::Steady, fresh(present, &to));
-        let claim = Claim { class, pressing: false, rate: rate.max(1.0), least: rate, gain: 0.0, fresh };
+        let claim = Claim {
+            class,
+            pressing: false,
+            hasty: false,
+            rate: rate.max(1.0),
+            least: rate,
+            gain: 0.0,
+            fresh,
+        };
         self.ticket = probes.send(node, (self.dest, None), links(&to), Purpose::Reserve(claim));
         Some(self.ticket)
     }
