@@ -5,16 +5,18 @@
 //! back. The host is treated as a full tunnel instead. Its bulk is paced until the stalls end, and admission may
 //! move it to where it gets more. Other traffic is not held back.
 //!
-//! If the stalls go on with little bulk left, something else causes them. The limit then ends.
+//! If the stalls go on with far less bulk, something else causes them. The limit then ends.
 
 use crate::{Rate, Span, Time};
 
 /// Each second of stalls leaves bulk this share of its rate.
 const CUT: f64 = 0.7;
-/// Cuts are in vain once they leave less than this share of the most that bulk has had.
+/// Cuts are in vain if so many in a row have not halved the wait that the stalls cause.
+const TELLING_CUTS: u8 = 2;
+/// They are also in vain once they leave less than this share of the most that bulk has had.
 const LEAST: f64 = 0.15;
 /// While bulk presses on the limit and nothing stalls, each second raises it by this much more than the last.
-const RISE: f64 = 0.02;
+const RISE: f64 = 0.03;
 /// A limit is forgotten this long after the last stall.
 const KEPT_FOR: Span = Span::secs(600);
 
@@ -24,28 +26,32 @@ pub(super) struct BulkLimit {
     peak: Rate,
     rise: f64,
     cut_at: Time,
+    /// The number of cuts in a row, and the mean wait before the first of them.
+    cuts: u8,
+    first_wait: Span,
 }
 
 impl BulkLimit {
     pub fn new(now: Time, bulk: Rate) -> Self {
-        Self { rate: bulk, peak: bulk, rise: 0.0, cut_at: now }
+        Self { rate: bulk, peak: bulk, rise: 0.0, cut_at: now, cuts: 0, first_wait: Span::ZERO }
     }
 
-    /// Takes a second in which the host stalled, and carried this much `bulk`.
-    pub fn cut(&mut self, now: Time, bulk: Rate) {
+    /// Takes a second in which the host carried this much `bulk`, and stalls caused this mean `wait`. Returns false if
+    /// holding bulk back is in vain.
+    pub fn cut(&mut self, now: Time, bulk: Rate, wait: Span) -> bool {
+        let first_wait = if self.cuts == 0 { wait } else { self.first_wait };
+        let has_helped = self.cuts < TELLING_CUTS || wait * 2 < first_wait;
         // Bulk that had paused for part of the second says little of what the host can take.
         let rate = CUT * bulk.clamp(CUT * self.rate, self.rate);
-        *self = Self { rate, peak: self.peak.max(bulk), rise: 0.0, cut_at: now };
+        *self =
+            Self { rate, peak: self.peak.max(bulk), rise: 0.0, cut_at: now, cuts: self.cuts + 1, first_wait };
+        has_helped && rate >= LEAST * self.peak
     }
 
     /// Takes a second without stalls.
     pub fn relax(&mut self, bulk: Rate) {
         self.rise = if bulk > CUT * self.rate { self.rise + RISE } else { 0.0 };
-        self.rate *= 1.0 + self.rise;
-    }
-
-    pub fn is_vain(&self) -> bool {
-        self.rate < LEAST * self.peak
+        (self.rate, self.cuts) = (self.rate * (1.0 + self.rise), 0);
     }
 
     pub fn has_lapsed(&self, now: Time) -> bool {

@@ -96,9 +96,9 @@ impl HostDelay {
         let upper_quartile = neighbours.get(neighbours.len() / 4).copied().unwrap_or_default();
         let (slow, old) = (SLOW + upper_quartile * TIMES_NEIGHBOURS, self.host.charge);
         self.stalling = if stalls > slow { self.stalling.saturating_add(1) } else { 0 };
-        self.is_not_bulk &= stalls > slow / 2;
+        self.is_not_bulk &= stalls.max(stall) > slow / 4;
         // The mean wait grows with the square of a stall's length, so this share of `slow` is a stall half as long.
-        self.limit_bulk(now, take_bulk() / (now - since).as_secs(), stall > slow / 4);
+        self.limit_bulk(now, take_bulk() / (now - since).as_secs(), Some(stall).filter(|&it| it > slow / 4));
         let delay = if self.is_not_bulk { mean.max(stalls) } else { mean };
         // The charge follows only a doubling or a halving, since each change is news to the whole network.
         // It waits before it rises: when all hosts become busy, the neighbours take seconds to say so.
@@ -110,20 +110,19 @@ impl HostDelay {
         self.host.charge != old
     }
 
-    /// Takes the rate of `bulk` in a period, and whether the host has `stalled` in it.
-    fn limit_bulk(&mut self, now: Time, bulk: Rate, stalled: bool) {
-        let is_to_blame = stalled && bulk > LIGHT_DATA;
-        if is_to_blame && self.looks_for_bulk() && self.stalling >= CONFIRMATIONS - 1 {
+    /// Takes the rate of `bulk` in a period, and the mean `wait` for its stalls if that was too long.
+    fn limit_bulk(&mut self, now: Time, bulk: Rate, wait: Option<Span>) {
+        let wait = wait.filter(|_| bulk > LIGHT_DATA);
+        if wait.is_some() && self.looks_for_bulk() && self.stalling >= CONFIRMATIONS - 1 {
             self.bulk_limit.get_or_insert(BulkLimit::new(now, bulk));
         }
         let Some(limit) = &mut self.bulk_limit else { return };
-        if is_to_blame {
-            limit.cut(now, bulk);
-            (self.rising, self.is_not_bulk) = (0, limit.is_vain());
+        if let Some(wait) = wait {
+            (self.rising, self.is_not_bulk) = (0, !limit.cut(now, bulk, wait));
         } else {
             limit.relax(bulk);
         }
-        self.bulk_limit.take_if(|limit| limit.is_vain() || limit.has_lapsed(now));
+        self.bulk_limit.take_if(|limit| self.is_not_bulk || limit.has_lapsed(now));
     }
 
     fn looks_for_bulk(&self) -> bool {
@@ -201,7 +200,8 @@ mod tests {
     #[test]
     fn stalls_that_bulk_does_not_cause_are_charged_and_leave_it_alone() {
         let seconds = beside_bulk(0, |_| 75.0);
-        assert!(seconds[20..].iter().all(|&it| it == (100.0, 75.0, 28)), "{seconds:?}");
+        assert!(seconds[15..].iter().all(|&it| it == (100.0, 75.0, 28)), "{seconds:?}");
+        assert_eq!(seconds.iter().filter(|it| it.0 < 100.0).count(), 2, "{seconds:?}");
     }
 
     #[test]

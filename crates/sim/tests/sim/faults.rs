@@ -37,7 +37,6 @@ fn never_fails(name: &str, kind: &str) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no_herding in full-queue-among-four")]
 fn flows_among_four_nodes_always_leave_their_full_queue() {
     never_fails("full-queue-among-four", "no_herding");
 }

@@ -136,7 +136,6 @@ fn no_flow_stays_slow_beside_an_idle_tunnel_that_is_believed_full() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each fault costs a moment")]
 fn no_flow_loses_for_a_moment_after_each_of_several_faults() {
     let network = |has_faults| {
         let crash = |(at_s, relay)| [on_node(at_s, "kill", relay), on_node(at_s + 2.0, "start", relay)];
@@ -144,7 +143,7 @@ fn no_flow_loses_for_a_moment_after_each_of_several_faults() {
         scenario(70, two_ways_round(), crowd(60, 0.0), events)
     };
     let is_stuck_for_moments = |report: &Report| is_stuck(report) && report.last_minute.loss < 0.05;
-    assert!(!is_caused(network, is_stuck_for_moments), "known issue: each fault costs a moment");
+    assert!(!is_caused(network, is_stuck_for_moments));
 }
 
 #[test]

@@ -82,7 +82,9 @@ fn a_pinned_flow_leaves_a_stopping_relay_as_soon_as_the_vector_does() {
 fn a_move_that_topology_excuses_leaves_no_copy_of_the_vector_as_a_detour() {
     let narrow = json!({"a": "b", "b": "d", "delay_ms": 2, "rate_mbit": 5});
     let tunnels = json!([narrow, tunnel("a", "b", 2), tunnel("b", "c", 20), tunnel("c", "d", 20)]);
-    let flows = vec![json!({"from": "a", "to": "d", "rate_mbit": 0.3, "start_s": 1}); 20];
+    let mut flows = vec![json!({"from": "a", "to": "d", "rate_mbit": 0.3, "start_s": 1}); 20];
+    // These make room for it.
+    flows[..3].iter_mut().for_each(|flow| flow["stop_s"] = json!(2.5));
     let scenario = scenario(25, tunnels, flows.into(), json!([{"at_s": 8, "do": "stop", "node": "c"}]));
     let mut returned = 0;
     for seed in 0..20 {
