@@ -73,17 +73,6 @@ fn lost_traffic_that_may_move_again_takes_a_path_whose_room_cannot_be_proved() {
 }
 
 #[test]
-fn a_route_does_not_move_for_growth_that_has_ended_while_it_negotiated() {
-    // The way round is long, so the negotiation outlasts the burst.
-    let tunnels = json!([sized("a", "z", 10, 100), sized("a", "b", 150, 1000), sized("b", "z", 150, 1000)]);
-    for tenths in 3..12 {
-        let mut flows = vec![starting(15.0, 4); 30];
-        flows.push(json!({"from": "a", "to": "z", "rate_mbit": 20, "start_s": 40, "stop_s": 40.0 + f64::from(tenths) / 10.0}));
-        run(&scenario(75, tunnels.clone(), flows.into(), json!([])));
-    }
-}
-
-#[test]
 fn bulk_that_is_refused_a_far_better_path_takes_a_better_one() {
     // Through its jitter, the wide tunnel cannot be shown to be eight times as wide as the direct one.
     let wide = json!({"a": "b", "b": "z", "delay_ms": 5, "rate_mbit": 1000, "jitter_ms": 1.5});

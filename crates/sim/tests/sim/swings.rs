@@ -5,6 +5,7 @@ use neap_sim::{Options, Trace, simulate};
 use rayon::prelude::*;
 use serde_json::{Value, json};
 
+use crate::relief::sized;
 use crate::{flow, scenario, tunnel};
 
 /// The times of the lines of one draw's trace that have all these words.
@@ -96,4 +97,18 @@ fn a_move_that_topology_excuses_leaves_no_copy_of_the_vector_as_a_detour() {
         }
     }
     assert!(returned >= 8, "{returned}");
+}
+
+#[test]
+fn a_route_on_hold_moves_for_its_growth_only_if_that_outlasts_the_negotiation() {
+    // The first spill fills the way through b, so the burst overflows a path, and room is half a second away.
+    let way =
+        |by, delay_ms, rate_mbit| [sized("a", by, delay_ms, rate_mbit), sized(by, "z", delay_ms, rate_mbit)];
+    let tunnels = [&[sized("a", "z", 10, 100)][..], &way("b", 200, 24), &way("c", 250, 1000)].concat();
+    let changes = |stop_s: f64| {
+        let mut flows = vec![json!({"from": "a", "to": "z", "rate_mbit": 4, "start_s": 15}); 26];
+        flows.push(json!({"from": "a", "to": "z", "rate_mbit": 30, "start_s": 40, "stop_s": stop_s}));
+        times_of(&scenario(60, json!(tunnels), flows.into(), json!([])), 1, ["detour a to z", "Spill"]).len()
+    };
+    assert_eq!([40.9, 50.0].map(changes), [1, 2]);
 }
