@@ -88,3 +88,5 @@ That seed flapped in 28 of 60 draws, and now in none (`a_route_that_is_not_on_ho
 - Several seeds with cross traffic rest on the simulator's mean wait, which jumps to the whole buffer within a millisecond when the load touches 100%.
 
 `known_issues.rs` and `false_failures.rs` have tests for these that are expected to fail, though not one for each.
+
+See also [relief without waiting](relief-without-waiting.md).

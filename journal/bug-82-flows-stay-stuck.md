@@ -81,3 +81,5 @@ That build lacked the last few refinements.
 **Cost.** A move that relieves under half of an overflow comes up to 1.8 s later. A line that has really become faster grants its new room 2 to 5 s later.
 
 Each kind that is left now has a small network of its own in `known_issues.rs`, which must pass without its cause. Those tests used to accept any breach in a list of seeds.
+
+See also [relief without waiting](relief-without-waiting.md).

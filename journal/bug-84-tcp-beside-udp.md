@@ -17,3 +17,5 @@
 **Cost.** A full tunnel that nobody can leave asks all its senders every 2 s, and not only those that carry twelve times its excess.
 
 **What stays, by design.** UDP that fits goes first, so TCP with nowhere to go gets only what is left. A detour that more than doubles its delay, and adds over 15 ms, must be worth twice as much.
+
+See also [load that admission could not see](invisible-load.md).

@@ -73,3 +73,5 @@ count. No waypoints is then the released format by construction, and a detour's 
 
 `neap flows` has to name flows, so each entry also keeps its five-tuple: 40 bytes more. The tuple is read once for each run of packets of one flow. `cargo bench --bench traffic`, one run each on a busy machine, so within the noise of about 20 ns:
 25 to 23 ns a packet for one flow, 102 to 112 ns for 100 in turn, and 113 to 136 ns for 40,000. Relays still keep only totals for each ingress and destination, since a table of all the flows through a hub would cost every relayed packet a lookup.
+
+See also [load that admission could not see](invisible-load.md).
