@@ -1,4 +1,4 @@
-//! The rules that lead to an [`exit`], and those that pass it by.
+//! The rules that lead to an [exit](crate::exit), and those that pass it by.
 //!
 //! Marks decide first. The rules for sources need no nftables, and so keep the host reachable without it.
 
