@@ -37,3 +37,5 @@ A later series had a fresh machine of 32 cores to itself, with `bench-fleet`'s 9
 **Tests.** `a_first_start_does_not_search_the_interfaces_for_settings_of_an_earlier_run`, which failed before, and `a_large_fleets_prefixes_are_saved_at_once_and_then_together`. The rest needs a whole machine, and is speed, so it is left to `scripts/bench-fleet`.
 
 **Cost.** In a large fleet, a kill within 5 s of a second new prefix leaves its guard without an owner. `neap forget PREFIX` lifts that.
+
+The collapse after a site's death has [its own file](a-sites-death.md).

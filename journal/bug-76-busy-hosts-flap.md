@@ -11,3 +11,5 @@
   `a_busy_spell_leaves_no_price_that_the_link_would_not_have_without_it` in `link/cost.rs` was expected to fail. A spell of 0.3 to 0.6 ms still leaves its price, and has such a test: without the margin, a queue near 0.3 ms would keep changing the cost.
   The cause comes from reading, and neither it nor the fix was traced on real daemons.
 - **Moves on routes to other sites after a site's death,** and a route that an unrelated node's return moves, were not traced and have no test. Three later runs of 400 daemons had no flap.
+
+The collapse after a site's death has [its own file](a-sites-death.md).
