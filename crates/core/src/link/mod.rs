@@ -495,12 +495,12 @@ impl Link {
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
         self.capacity.slow = epoch.sender.budget.seems_slow(now);
         self.capacity.has_hole = self.health.fits().is_some();
-        let policed = self.health.bar.policed_at().filter(|_| !self.health.is_lossy());
-        if policed.is_some() && !self.capacity.failed_under_load && self.capacity.limit().is_none() {
+        let returns = self.health.bar.blames_load() && !self.health.is_lossy();
+        let is_new = !std::mem::replace(&mut self.capacity.failed_under_load, returns);
+        if returns && is_new && self.health.bar.passed.is_some() && self.capacity.limit().is_none() {
             // Only what got through then may come back, until a test shows that more fits.
-            self.capacity.set_hint(now, policed);
+            self.capacity.set_hint(now, self.health.bar.passed);
         }
-        self.capacity.failed_under_load = policed.is_some();
         self.capacity.failed = self.health.has_failed();
         self.health.is_paced = self.capacity.paced_at().is_some();
         self.health.is_full = self.capacity.is_holding_back();

@@ -34,8 +34,8 @@ pub(crate) struct Bar {
     misled: Option<(Time, u32)>,
     /// The packets a second under which the link failed, and until when that load is suspected of being the cause.
     load: Option<(f64, Time)>,
-    /// The rate that got through of that load.
-    passed: Rate,
+    /// The rate that got through of that load, if that was under half. A policer that drops less is found by a trial.
+    pub passed: Option<Rate>,
     /// That load was gone in the last sample.
     has_left: bool,
     /// The link is barred as of the last sample.
@@ -65,7 +65,7 @@ impl Bar {
     pub fn suspect_load(&mut self, now: Time, sample: &Sample) {
         let may_be_policed = data_rate(sample) > BUSY && !sample.data.is_all_lost();
         self.load = may_be_policed.then(|| (data_rate(sample), now + AWAY_FOR));
-        self.passed = sample.delivered();
+        self.passed = (sample.data.share() > 0.5).then(|| sample.delivered());
     }
 
     /// Takes the share that a trial has shown to be lost whatever we send. If that is most of the link's loss,
@@ -84,9 +84,9 @@ impl Bar {
         self.holds = now < self.until && self.padding_passed || has_left && self.load.is_some();
     }
 
-    /// The rate that got through at the link's last failure, if that failure ended as soon as its traffic had left.
-    pub fn policed_at(&self) -> Option<Rate> {
-        self.load.map(|_| self.passed)
+    /// Whether the link's last failure ended as soon as its traffic had left.
+    pub fn blames_load(&self) -> bool {
+        self.load.is_some()
     }
 
     /// The least loss that the link is held to. It is capped, since such a link may yet be sound, and so is
