@@ -47,6 +47,8 @@ A margin of one error in place of two gained nothing. Putting off suspicion on t
 
 ## The result, on seeds 21 to 28, which nothing was tuned on
 
+These ran before the quicker return after flapping, which is described below.
+
 | | 0.3.0 | now |
 |---|---|---|
 | flaps | 5,271 to 20,626 | none on five seeds; 1, 6 and 7 |
@@ -65,6 +67,7 @@ Seed 21 on real daemons, at a fiftieth of the rates on four crowded cores, had n
 - **One outage of 0.1 s made the next cut take 2.7 s (400), and hid a policer (402).** A lone outage now counts for neither, and six lossy samples in a row are no bursts. On 60 policed networks, stuck flows then fell below 0.3.0's, though two networks are far worse.
 - **The lower bound was also used to lower a price (404),** so traffic returned to a tunnel that lost 60%. A price falls only to the upper bound.
 - **A hold of 61.25 s** cured the swings of 59.5 s, but took a second from every flow's margin for Locality. Only a return for a small gain waits now.
+- **That upper bound made the return after flapping too slow.** Routes spent their holds on the second best path, and Locality failed on 54 of 6,000 seeds, against 27 under 0.3.0. A spell without loss now counts double, unless the link had reached 55%. On the network that showed it, 15 draws of 40 failed before and 1 after. It costs the heavy case below some more networks. Routes should wait for a recovering link as they do for a shunned one.
 - Allowing for means over 0.2 s made a tunnel take 35 s to return after flapping, and helped nothing.
 
 ## A loss of about half (10), and policers (278)
@@ -72,7 +75,7 @@ Seed 21 on real daemons, at a fiftieth of the rates on four crowded cores, had n
 The vector left a tunnel that lost 52% for a hole whenever the estimate passed 55%, and came back. The estimate now crosses 55% only when that is sure, either way.
 Repair broke in 14 of 200 draws at 52%, and in 7 at 49%. Now it breaks in none.
 
-After a failure that ended with its traffic, the rate that got through becomes the limit. Flows were stuck in 40 of 40 draws, and now in none.
+After a failure that lost over half and ended with its traffic, the rate that got through becomes the limit. Flows were stuck in 40 of 40 draws, and now in none.
 A policer that is found under 1.5 times its rate, which had been passing, is taken to have a deep bucket. From 1.12 times, a second of 25% loss kept a false limit for over a minute.
 
 ## What is left
@@ -80,5 +83,5 @@ A policer that is found under 1.5 times its rate, which had been passing, is tak
 - The flaps above nearly all begin just after 10 s. In the seeds that were traced, a burst in the first seconds, before anything foretold it, had opened a window.
 - A first long burst on a node's only bad tunnel is a failure. The cure is that a suspension which ends within seconds refunds no hold.
 - A clean tunnel beside two with bursts is suspended up to 2.6 s late for some minutes. Only traffic with a near way round leaves at once.
-- A tunnel that is dark for 27% of its time loses three times the bytes of 0.3.0 before traffic takes a way that is 150 ms longer (403). With over half lost in bursts of about a second, 3 of 60 networks wait over 10 s.
-- `link/` grew by 116 lines and 16 numbers.
+- A tunnel that is dark for 27% of its time loses three times the bytes of 0.3.0 before traffic takes a way that is 150 ms longer (403). With over half lost in bursts of about a second, 6 of 60 networks wait over 10 s for a lasting path.
+- `link/` grew by about 120 lines and 17 numbers.

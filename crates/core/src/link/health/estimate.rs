@@ -37,6 +37,8 @@ pub(super) struct Estimate {
     before: f64,
     /// The loss has stepped down, and fewer than [`PROOF`] packets have been sent since.
     pub is_falling: bool,
+    /// [`DARK`] or more has been announced since the link was last sound.
+    was_dark: bool,
     /// The announced loss.
     pub loss: f64,
 }
@@ -103,7 +105,10 @@ impl Estimate {
         let (announced, is_lossy, band) = (self.loss.sqrt(), self.loss > TOLERATED, error.max(LEAST_CHANGE));
         let sure = (root - 2.0 * error).max(0.0).powi(2);
         let unproven = if packets < PROOF { (lost + PROOF * TOLERATED) / packets } else { 0.0 };
-        let at_most = (root + 2.0 * error).powi(2).max(unproven);
+        // In a spell without loss, each mean length of a burst is one trial. A link that was dark is not trusted so soon.
+        self.was_dark = is_lossy && (self.was_dark || self.loss >= DARK);
+        let error_above = if lost == 0.0 && !self.was_dark { self.root(burst / 2).1 } else { error };
+        let at_most = (root + 2.0 * error_above).powi(2).max(unproven);
         // A link becomes lossy only with a margin, so that one near the line does not keep crossing it.
         let most = if sure.sqrt() - band / 2.0 > TOLERATED.sqrt() { 1.0 } else { TOLERATED };
         let has_fallen = is_lossy && sure <= TOLERATED || announced > at_most.sqrt() + LEAST_CHANGE;
