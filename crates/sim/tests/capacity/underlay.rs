@@ -32,6 +32,7 @@ fn an_overload_is_usually_known_in_a_third_of_a_second() {
         let error = (pair.mbit(0) / 50.0 - 1.0).abs();
         pair.run(SECOND);
         assert!(!pair.usage(0).policed, "a first measurement is no change of the underlay");
+        assert!(took < 3.0 && error < 0.15, "{took} s and {error} out at {times}, seed {seed}");
         took >= 0.45 || error >= 0.05
     };
     let misses: Vec<_> = (0..).zip([1.2, 1.5, 2.0, 3.0].repeat(50)).filter(is_miss).collect();
@@ -96,6 +97,7 @@ fn other_peoples_traffic_is_usually_found_before_ours_is_let_in() {
         pair.tunnels[0].demand = Some(48.0);
         let lost = loss(&mut pair, 10, 48.0);
         let total = 70.0 + pair.tunnels[0].load.mbit;
+        assert!(lost < 0.01 && total < 98.0, "{lost} lost, {total} full, seed {seed}");
         (lost > 0.0 || !(80.0..95.0).contains(&total))
             .then(|| format!("{lost} lost, {total} full, seed {seed}"))
     };

@@ -17,6 +17,8 @@ const OVERSIGHT: f64 = 0.1;
 const MOST_BATCHES: u64 = 20;
 /// No run may ever fail in one of these ways.
 const NEVER: [&str; 4] = ["loop_freedom", "safe_restart", "invalid", "panic"];
+/// Nor in one of these, unless it has a known rate.
+const REPAIR: [&str; 2] = ["repair", "severe.dark"];
 
 /// The command that replays a run, and its [`failures`].
 pub type Run = (String, Vec<String>);
@@ -68,7 +70,9 @@ impl Rates<'_> {
             for (kind, replays) in &failed {
                 let evidence = self.evidence(kind, replays.len(), runs);
                 let too_much = if is_last { 0.0 } else { ((1.0 - OVERSIGHT) / BAD_LUCK).ln() };
-                if NEVER.contains(&kind.as_str()) || evidence > too_much && !cleared.contains(kind) {
+                let is_new = REPAIR.contains(&kind.as_str()) && self.known.iter().all(|it| it.0 != kind);
+                if NEVER.contains(&kind.as_str()) || is_new || evidence > too_much && !cleared.contains(kind)
+                {
                     let (count, known) = (replays.len(), self.hypotheses(kind).0);
                     return Err(format!(
                         "{kind} in {count} of {runs} runs, at a known rate of {known}: {}",
@@ -115,4 +119,13 @@ fn a_known_rate_hardly_ever_fails_and_a_clearly_worse_one_usually_does() {
 fn one_loop_fails_whatever_is_known() {
     let rates = Rates { known: &[("loop_freedom", 0.5)], batch: 20 };
     assert!(rates.judge(|_| vec![(String::new(), vec!["loop_freedom".into()])]).is_err());
+}
+
+#[test]
+fn one_slow_repair_fails_where_none_is_known() {
+    let once = |draws: Range<u64>| {
+        Vec::from_iter((draws.start == 0).then(|| (String::new(), vec!["repair".into()])))
+    };
+    assert!(Rates { known: &[], batch: 20 }.judge(once).is_err());
+    assert!(Rates { known: &[("repair", 0.01)], batch: 20 }.judge(once).is_ok());
 }
