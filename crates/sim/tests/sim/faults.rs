@@ -83,7 +83,7 @@ fn flows_among_four_nodes_leave_their_full_queue() {
 
 #[test]
 fn flows_among_five_nodes_leave_their_full_queue() {
-    replay("full-queue-among-five", &[("no_herding", 0.007)]);
+    replay("full-queue-among-five", &[]);
 }
 
 /// A node resumes behind an uplink whose queue one burst of size probes would fill.
