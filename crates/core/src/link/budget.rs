@@ -29,7 +29,7 @@ const DOUBLES_IN: Span = Span::secs(6);
 /// An audit lasts for at least this long beyond two round trips, or half as long while the tunnel queues.
 const SHORTEST_AUDIT: Span = Span::secs(1);
 /// A queue of this length suggests that the segments are too much for the tunnel.
-const FULL_QUEUE: Span = Span::millis(100);
+pub(super) const FULL_QUEUE: Span = Span::millis(100);
 /// An audit covers at least this many bytes, or half as many while the tunnel queues.
 const AUDIT_BYTES: u64 = 6 * MAX_SEGMENT as u64;
 

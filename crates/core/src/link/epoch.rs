@@ -58,7 +58,7 @@ pub(crate) struct Epoch {
     departures: VecDeque<(Time, Sent)>,
     sampler: Sampler,
     /// The outbound queue that the last timed hello met. Hellos that feel for a train are left out.
-    queue: Span,
+    pub queue: Span,
     /// The meter's counts of data sent and received, at the last tick.
     counted: Option<(Count, Count)>,
     /// The time and the counts of data sent and received, at the start of the previous load interval and of

@@ -503,7 +503,9 @@ impl Link {
         }
         self.capacity.failed = self.health.has_failed();
         self.health.is_paced = self.capacity.paced_at().is_some();
-        self.health.is_full = self.capacity.is_holding_back();
+        // On a very slow tunnel, the tests of its loss would fill the queue and so cause the loss that keeps them going.
+        let is_choked = epoch.queue >= budget::FULL_QUEUE && epoch.data_rate < budget::LIGHT_DATA;
+        self.health.is_full = self.capacity.is_holding_back() || self.capacity.slow || is_choked;
         self.capacity.burst = self.health.bursts.excuse();
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {

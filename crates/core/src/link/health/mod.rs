@@ -88,7 +88,7 @@ const BETWEEN_SUSPICIONS: Span = Span::secs(4);
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Health {
     pub is_paced: bool,
-    /// The pace is holding traffic back. That traffic measures the link, and more tests would only overfill it.
+    /// Traffic or control packets fill the link. They measure it, and more tests would only overfill it.
     pub is_full: bool,
     /// All packets of the last whole period of [`RECENT`] and of the present one. They are only shown to
     /// operators.
