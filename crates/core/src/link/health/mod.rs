@@ -435,7 +435,10 @@ impl Health {
 
     /// What loss and holes add to the cost of a link with this `distance`.
     pub fn penalty(&self, distance: Span) -> Metric {
-        penalty::of_loss(self.priced_loss(), distance) + penalty::of_hole(self.fits)
+        // Long bursts make few trials, so heavy loss is slow to become sure. Traffic must not come back meanwhile.
+        let is_heavy = (self.recent[0] + self.recent[1]).share() >= VERY_LOSSY;
+        let least = if is_heavy && self.is_lossy() && !self.of_all.is_falling { VERY_LOSSY } else { 0.0 };
+        penalty::of_loss(self.priced_loss().max(least), distance) + penalty::of_hole(self.fits)
     }
 }
 
