@@ -31,7 +31,7 @@ const QUICKEST_REPEAT: Span = Span::millis(10);
 /// probes take too long. So where a repeat would wait for longer than this, a short segment is followed by
 /// [`COPIES`], each after a [`REPEAT`].
 const COPIED_FROM: Span = Span::millis(700);
-const COPIES: u8 = 2;
+const COPIES: u8 = 4;
 /// A segment that is unacknowledged for this long, beyond two round trips, ends the epoch.
 const GIVE_UP: Span = Span::secs(5);
 /// On a tunnel that is too slow for the budget, the epoch ends only after this long without progress. Such a

@@ -55,6 +55,12 @@ fn flows_that_fled_an_overflow_never_stay_on_a_flooded_tunnel_once_it_is_over() 
 }
 
 #[test]
+#[should_panic(expected = "known issue: repair in heavy-loss-in-long-bursts")]
+fn traffic_never_goes_back_to_a_tunnel_that_loses_over_half_in_long_bursts() {
+    never_fails("heavy-loss-in-long-bursts", "repair");
+}
+
+#[test]
 fn a_tunnel_that_loses_almost_half_always_ranks_above_a_hole() {
     never_fails("repair-49-percent-loss-ranked-below-a-hole", "repair");
 }

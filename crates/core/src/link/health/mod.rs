@@ -90,8 +90,8 @@ pub(crate) struct Health {
     pub is_paced: bool,
     /// Traffic or control packets fill the link. They measure it, and more tests would only overfill it.
     pub is_full: bool,
-    /// All packets of the last whole period of [`RECENT`] and of the present one. They are only shown to
-    /// operators.
+    /// All packets of the last whole period of [`RECENT`] and of the present one, but none from before a step
+    /// down.
     recent: [Tally; 2],
     recent_since: Time,
     all: Onset,
@@ -233,6 +233,9 @@ impl Health {
             if is_explained || estimate.is_falling {
                 estimate.revise(burst);
             }
+        }
+        if self.of_all.is_falling || self.of_data.is_falling {
+            self.recent = Default::default();
         }
         self.only_padding &= self.of_data.loss > TOLERATED;
         self.bar.sample(now, sample);
@@ -437,7 +440,7 @@ impl Health {
     pub fn penalty(&self, distance: Span) -> Metric {
         // Long bursts make few trials, so heavy loss is slow to become sure. Traffic must not come back meanwhile.
         let is_heavy = (self.recent[0] + self.recent[1]).share() >= VERY_LOSSY;
-        let least = if is_heavy && self.is_lossy() && !self.of_all.is_falling { VERY_LOSSY } else { 0.0 };
+        let least = if is_heavy && self.is_lossy() { VERY_LOSSY } else { 0.0 };
         penalty::of_loss(self.priced_loss().max(least), distance) + penalty::of_hole(self.fits)
     }
 }
