@@ -85,3 +85,24 @@ A policer that is found under 1.5 times its rate, which had been passing, is tak
 - A clean tunnel beside two with bursts is suspended up to 2.6 s late for some minutes. Only traffic with a near way round leaves at once.
 - A tunnel that is dark for 27% of its time loses three times the bytes of 0.3.0 before traffic takes a way that is 150 ms longer (403). With over half lost in bursts of about a second, 6 of 60 networks wait over 10 s for a lasting path.
 - `link/` grew by about 120 lines and 17 numbers.
+
+## Three faults found after it had landed
+
+**The tests choked a slow tunnel.** Beats for a loss that is in doubt come to 11 kB/s, and so overfilled a line of 64 kbit/s, which kept the loss in doubt. `a_slow_tunnel_stays_up_under_a_storm_of_records` failed 8 of 8 runs, where the build before failed none.
+A link whose budget is lowered, or whose queue stands under light data, now counts as full, and is not tested faster. The test then passed 8 of 8.
+
+**Heavy loss that is not sure yet (the rest of 404).** A link showed 48% lost over its last seconds and was priced at 21 ms, since long bursts make few trials. The table has 150 random networks that lose 55 to 70% in bursts, of which 0.3.0 failed none of the first 100, and 120 draws of the four networks in the test of Locality, of which it fails 3.
+
+| change | wait over 10 s | break Locality |
+|---|---|---|
+| none | 13 | 8 |
+| the wary return from 44% up, in place of 55% | 13 | 18 |
+| announce the mean from 44% up, however few the trials | 13 | 8 |
+| a last resort while a quarter of the recent packets were lost | 5 | 12 |
+| the same, unless the estimate is falling | 6 | 8, but the price jumped up again when the fall ended |
+| the same, and a step down forgets the recent packets. Chosen | 7 | 10 |
+
+Most of the rest go back for under 7 s, soon after a new epoch has found the link sound. That is open. On 60 further draws of each of four failing networks, the fifth row took 55 failures to 37, where 0.3.0 has 9, so the gain is smaller than the table suggests.
+
+**The ring.** These changes redrew `ring-turns-behind-a-queue`, and 2 of 400 draws broke Repair, with waits of 10.1 and 11.1 s. In the first, one segment waited nearly 7 s to cross a queue of 1.8 s that dropped over half.
+Copying whenever the queue is deep changed nothing, as copies were being sent already. Four copies in place of two left no failure in those 400, with a longest wait of 9.6 s. The margin is still thin.

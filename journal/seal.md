@@ -75,3 +75,7 @@ The first run of the benchmark gave 0.4 to 0.5 µs for those packets, and was wr
 ## Evidence
 
 With the last rule made to drop nothing, all 13 tests that expect a drop failed. The random test held on 25 seeds. Debian's kernel 6.1 ran the tester's scripts for IPVS, for a lost LAN and for a kernel without nftables' modules.
+
+## A script that lists every counter
+
+The seal counts its drops in a named counter, since that outlasts a rewriting of the rules. A script that takes the first entry of `nft list counters` for its own now reads the seal's. The script of bug 301 does so, and then reports all lost; with `table ip t` added it passes.
