@@ -62,3 +62,15 @@ What stays is that a ping, or one unusual round trip, wakes a link for 1 s and n
 - **The simulator does not show the collapse itself**, under 0.3.0 either: it has no cost for searches of the map, and no probes. It does show the outage of 3.6 s. Its test of a crowded host's site guards only against a new loop.
 - In a return, the kernel thread takes 5 to 7% of the machine, and `Reach::review` 1 to 3%.
 - A hello that leaves late is still taken for a sample. The flow table's sweeper still wakes five times a second.
+
+## With the later changes to repair and relief
+
+Three runs of `site` of 100 s each. In the first, the VM's cores waited 120 s for the host's, against 6 s in the others, and the shaper's lateness made it invalid.
+
+| converged, s | lost, % | outage p99, s | calm after, s | flaps | slow flows | last minute's p99 excess, ms | broken |
+|---|---|---|---|---|---|---|---|
+| 23.5 | 0.14 | 9.6 | 11 | 494 | 72 | 234 | bounded flapping, Repair (17 dark), Locality; invalid |
+| 17.8 | 0.08 | 3.3 | 6.7 | 3 | 2 | 119 | bounded flapping, Locality |
+| 16.7 | 0.06 | 3.2 | 3.2 | 5 | 1 | 124 | bounded flapping, Locality |
+
+The last minute includes the site's return. No run had a swing or a severe flap.
