@@ -46,3 +46,19 @@ Seeds 9,000,000 to 9,005,999. Only the flaps among them were read. "Before" has 
 The gain is in the brief spells. Severe cases are as common as before.
 
 **Cost.** An overflow that nobody can leave sends up to 100 solicits a second, where it used to ask every 2 s. A hasty move can overfill a narrow tunnel until the next one.
+
+## On seeds that nobody had looked at
+
+`neap-lab search --seeds 9500000..9506000`, with the changes to loss, repair and relief together. The gains are smaller than on the seeds above, and Repair, swings and false downs are worse.
+
+| networks with | 0.3.0 | now |
+|---|---|---|
+| any failure | 219 | 195 |
+| stuck flows; severely stuck | 168; 80 | 141; 59 |
+| flaps; severe flaps | 29; 13 | 25; 12 |
+| swings (their number) | 5 (23) | 7 (50) |
+| slow flows | 34 | 37 |
+| a broken Repair | 1 | 4 |
+| a false down | 384 | 509 |
+
+Repair breaks in 9502392, 9503699, 9504631 and 9505447, with waits of up to 19.7 s. They are not traced.
