@@ -122,6 +122,15 @@ pub struct Counters {
     #[serde(default)]
     pub padding_sent: u64,
     pub route_changes: u64,
+    /// Announcements and retractions from neighbours, each about one destination.
+    #[serde(default)]
+    pub updates_heard: u64,
+    /// The tunnels in the lists that neighbours have sent for the map.
+    #[serde(default)]
+    pub tunnels_heard: u64,
+    /// The tunnels that searches of the whole map have looked at.
+    #[serde(default)]
+    pub tunnels_searched: u64,
     pub requests_sent: u64,
     pub seqno_rises: u64,
     /// Claims, which ask for room along a path, that this node has sent.

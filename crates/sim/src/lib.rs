@@ -22,6 +22,7 @@ mod observer;
 mod pool;
 mod queue;
 mod readings;
+mod routing_work;
 pub mod search;
 mod sessions;
 mod tables;

@@ -6,9 +6,12 @@ use neap_core::Counters;
 use neap_scenario::Nanos;
 use serde_json::Value;
 
+use crate::routing_work::RoutingWork;
+
 #[derive(Clone, Default)]
 pub struct Totals {
     pub wakes: u64,
+    pub work: RoutingWork,
     /// How long the threads of nodes on hosts have had a core, and have waited for one.
     ran: Nanos,
     waited: Nanos,
@@ -28,7 +31,9 @@ impl Totals {
     /// Every counter that the core has, by its own name.
     pub fn sum<'a>(all: impl Iterator<Item = &'a Self>) -> Value {
         let mut sums = BTreeMap::<String, u64>::new();
+        let mut work = Vec::new();
         for totals in all {
+            work.push(&totals.work);
             *sums.entry("wakes".into()).or_default() += totals.wakes;
             for (name, time) in [("cpu_us", totals.ran), ("cpu_wait_us", totals.waited)] {
                 *sums.entry(name.into()).or_default() += time / 1000;
@@ -40,6 +45,7 @@ impl Totals {
                 }
             }
         }
-        Value::from_iter(sums)
+        let sums = sums.into_iter().map(|(name, sum)| (name, sum.into()));
+        Value::from_iter(sums.chain(RoutingWork::report(&work).map(|work| ("work".into(), work))))
     }
 }

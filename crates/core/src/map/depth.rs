@@ -5,6 +5,7 @@
 //! from the map, so it needs no message. The routes that a node turns away from are ranked as failed, and so are still used
 //! if the map is wrong and there is no other.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -78,9 +79,11 @@ impl Depth {
         nodes: impl ExactSizeIterator<Item = NodeId>,
         list: impl Fn(NodeId) -> Option<&'a [Adjacency]>,
     ) {
-        let me = routes.me();
+        let (me, searched) = (routes.me(), Cell::new(0));
         let from = |node| {
-            list(node).unwrap_or_default().iter().filter(|it| it.cost < FAILED).map(|it| (it.to, it.cost))
+            let list = list(node).unwrap_or_default();
+            searched.update(|count| count + list.len() as u64);
+            list.iter().filter(|it| it.cost < FAILED).map(|it| (it.to, it.cost))
         };
         if self.pending.is_empty() {
             if now < self.next_review || !self.outdated && self.next_repeat.is_none_or(|due| now < due) {
@@ -110,6 +113,7 @@ impl Depth {
             routes.adjacencies().filter(|it| !allowed.contains(&it.to)).map(move |it| (dest, it.link))
         });
         routes.set_too_far(too_far.collect());
+        routes.counters.tunnels_searched += searched.get();
     }
 }
 

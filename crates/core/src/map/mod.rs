@@ -86,6 +86,8 @@ pub(crate) struct Map {
     mended: Time,
     /// The time of the last round of hellos. It stands in for the present when a list arrives.
     tended: Time,
+    /// The tunnels in the graphs that have been built since then.
+    laid_out: usize,
 }
 
 /// A hash of a list (FNV-1a), which is zero only if there is no list. A subscriber sends it, so that it is
@@ -164,6 +166,7 @@ impl Map {
         self.graph.take_if(|(_, built)| self.changed && node.now - *built > staleness);
         self.changed &= self.graph.is_some();
         let lay_out = || {
+            self.laid_out += self.adjacencies;
             let me = node.me();
             let own = self.origins.get(&me).and_then(|it| it.list.as_deref()).unwrap_or_default().iter();
             let own: Vec<_> =
@@ -227,6 +230,7 @@ impl Map {
     /// leave, so that its messages share their packets.
     pub fn tend(&mut self, now: Time, routes: &mut Routes) {
         self.tended = now;
+        routes.counters.tunnels_searched += std::mem::take(&mut self.laid_out) as u64;
         self.issue(now, routes);
         self.unsure.extend(std::iter::from_fn(|| routes.rerouted.pop()).map(|id| NodeId(id as u16)));
         for node in std::mem::take(&mut self.unsure) {
@@ -327,6 +331,7 @@ impl Map {
 
     pub fn hear_part(&mut self, routes: &mut Routes, link: LinkId, part: MapPart) {
         let MapPart { node, first, last, adjacencies } = part;
+        routes.counters.tunnels_heard += adjacencies.len() as u64;
         let partial = &mut self.neighbours.entry(link).or_default().partial;
         let start = if first { Some((node, Vec::new())) } else { partial.take() };
         let Some((_, mut list)) = start.filter(|(origin, _)| *origin == node) else {

@@ -96,8 +96,9 @@ impl Reach {
         while let Some(node) = ahead.pop() {
             if !self.reached.contains(node.0.into()) && !silent.contains(node.0.into()) {
                 self.reached.insert(node.0.into());
-                let onward = neighbours(list(node).unwrap_or_default());
-                ahead.extend(onward.filter(|it| !self.reached.contains(it.0.into())));
+                let onward = list(node).unwrap_or_default();
+                routes.counters.tunnels_searched += onward.len() as u64;
+                ahead.extend(neighbours(onward).filter(|it| !self.reached.contains(it.0.into())));
                 if !before.remove(node.0.into()) {
                     routes.end_doubt(node);
                 }

@@ -456,6 +456,7 @@ impl Routes {
 
     /// Takes a neighbour's update, which it wrote no earlier than `written`.
     pub fn hear(&mut self, now: Time, link: LinkId, written: Time, update: Update) {
+        self.counters.updates_heard += 1;
         let slot = match self.slot(update.dest) {
             Some(0) => return,
             Some(slot) => slot,

@@ -153,11 +153,13 @@ impl Group {
     pub fn add_node(&mut self, node: Node, starts: Nanos) {
         self.events.add(starts, (self.nodes.len() as u16, Wake::FirstStart));
         self.nodes.push(node);
+        self.totals.work.add_node();
     }
 
     /// The scenario's time 0 has come, or that of a future which is played from a checkpoint.
     pub fn begin(&mut self, now: Nanos) {
         self.control_bytes = 0;
+        self.totals.work.begin(now);
         if !std::mem::replace(&mut self.started, true) {
             self.trouble_machines(now);
         }
@@ -228,6 +230,7 @@ impl Group {
         if !env.scenario.nodes[node.at].transit {
             router.refuse_transit();
         }
+        self.totals.work.start_process(index.into(), !env.scenario.nodes[node.at].transit);
         router.set_drained(local, env.scenario.nodes[node.at].drained);
         if let Some(prepare) = env.prepare {
             prepare(&mut router);
@@ -288,6 +291,7 @@ impl Group {
     fn publish(&mut self, now: Nanos, index: u16, env: &Environment) {
         let node = &mut self.nodes[usize::from(index)];
         let Some(router) = &mut node.router else { return };
+        self.totals.work.note(now, index.into(), router.counters());
         let mut changes = TableChanges::default();
         while let Some(event) = router.poll_event() {
             node.work_ns += costs::EVENT;
