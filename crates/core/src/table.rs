@@ -101,7 +101,7 @@ pub struct Table {
 }
 
 impl Table {
-    pub(crate) fn new(me: NodeId) -> Self {
+    pub fn new(me: NodeId) -> Self {
         Self {
             me,
             transit: false,

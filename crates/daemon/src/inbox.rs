@@ -5,8 +5,8 @@ use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
 use neap_api::control::{Answer, Request};
-use neap_core::{Arrival, LinkId, Span};
-use neap_sys::udp::Path;
+use neap_core::Span;
+use neap_plane::{Envelope, Mailbox};
 use neap_tunnel::Handshake;
 use parking_lot::{Condvar, Mutex};
 
@@ -25,18 +25,6 @@ pub enum Command {
     Leave,
     /// Another thread cannot go on.
     Fail(anyhow::Error),
-}
-
-/// Where and when a control packet arrived.
-#[derive(Clone, Copy)]
-pub struct Envelope {
-    pub link: LinkId,
-    /// Which of the peers that have had this link it was.
-    pub serial: u64,
-    pub path: Path,
-    /// WireGuard's index of the keys that opened it, if it was sealed.
-    pub keys: u32,
-    pub arrival: Arrival,
 }
 
 #[derive(Default)]
@@ -61,9 +49,8 @@ pub struct Inbox {
     wake: Condvar,
 }
 
-impl Inbox {
-    /// Queues a control packet. Returns false if there is no room for it.
-    pub fn packet(&self, envelope: Envelope, datagram: &[u8], can_wait: bool) -> bool {
+impl Mailbox for Inbox {
+    fn packet(&self, envelope: Envelope, datagram: &[u8], can_wait: bool) -> bool {
         let mut inputs = self.inputs.lock();
         let link = envelope.link.index();
         if inputs.per_link.len() <= link {
@@ -84,8 +71,7 @@ impl Inbox {
         true
     }
 
-    /// Returns false if there is no room for it.
-    pub fn handshake(&self, handshake: Handshake) -> bool {
+    fn handshake(&self, handshake: Handshake) -> bool {
         let mut inputs = self.inputs.lock();
         let room = inputs.handshakes.len() < HANDSHAKES;
         inputs.handshakes.extend(room.then_some(handshake));
@@ -94,7 +80,9 @@ impl Inbox {
         self.wake.notify_one();
         room
     }
+}
 
+impl Inbox {
     pub fn command(&self, command: Command) {
         let mut inputs = self.inputs.lock();
         inputs.commands.push(command);
@@ -140,7 +128,8 @@ impl Inbox {
 
 #[cfg(test)]
 mod tests {
-    use neap_core::{Count, Time};
+    use neap_core::{Arrival, Count, LinkId, Time};
+    use neap_packet::path::Path;
 
     use super::*;
 

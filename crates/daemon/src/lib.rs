@@ -2,11 +2,10 @@
 //!
 //! `docs/developing.md` lists the threads, and the state that each owns.
 //!
-//! Modules depend only on those to their right: `run`, `server`, `node`, `kernel`, `forward`, `inbox`. A route's way
-//! is `forward` (a control packet) to `inbox` to `node` (the core), which publishes a snapshot for `forward` and
-//! prefixes for `kernel`. A data packet never leaves `forward`.
+//! Modules depend only on those to their right: `run`, `server`, `node`, `kernel`, `inbox`. A route's way is from the
+//! plane (a control packet) to `inbox` to `node` (the core), which publishes a snapshot for the plane and prefixes for
+//! `kernel`. A data packet never leaves the plane.
 
-mod forward;
 mod inbox;
 mod keeper;
 mod kernel;

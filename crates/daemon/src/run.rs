@@ -4,15 +4,17 @@
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::{io, panic, process, thread};
 
 use anyhow::Context;
 use neap_api::control::DEFAULT_SOCKET;
 use neap_api::text::Plain;
 use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT};
-use neap_sys::udp::{Data, Socket};
+use neap_io::socket::{self, Device, Sockets};
+use neap_packet::Traffic;
+use neap_plane::Unsent;
 
-use crate::forward::{self, Device, Unsent};
 use crate::inbox::{Command, Inbox};
 use crate::keeper;
 use crate::kernel::{self, KernelThread};
@@ -34,7 +36,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
 
     let _log = crate::log::start();
     let (_claim, listener) = control_socket(&config)?.unzip();
-    let socket = Socket::bind(PORT, Data::Plain).with_context(|| {
+    let sockets = Sockets::bind().map(Arc::new).with_context(|| {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
     })?;
     let change_log = config.change_log.as_deref().map_or(Ok(None), change_log)?;
@@ -59,22 +61,30 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     // Only now does the host have the node's own addresses.
     let metrics = metrics_listener(config.metrics)?;
     let (kernel, handover) = (kernel_thread.shared.clone(), (inheritance.flatten(), notes.clone()));
-    let mut node = Node::new(config.clone(), socket, inbox.clone(), kernel, change_log, handover)?;
+    let mut node = Node::new(config.clone(), sockets.clone(), inbox.clone(), kernel, change_log, handover)?;
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
     // A daemon that cannot start must not keep the guards from applying, so this comes after all that can fail.
     keeper::maintain(device.as_fd().try_clone_to_owned()?, notes)?;
     let daemon =
         Daemon { inbox: inbox.clone(), kernel: kernel_thread.shared.clone(), history: node.history.clone() };
     let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());
-    spawn("sweep", &inbox, move |_| forward::sweep(&traffic))?;
+    spawn("sweep", &inbox, move |_| sweep(&traffic))?;
     let unsent = node.take_unsent().map(|unsent| Unsent { frames, ..unsent });
-    spawn("forward", &inbox, move |_| forward::run(plane, device, unsent))?;
+    spawn("forward", &inbox, move |_| socket::run(plane, sockets, device, unsent))?;
     let (plane, kernel) = (node.plane.clone(), kernel_thread.shared.clone());
     spawn("state", &inbox, move |_| kernel.store.keep_saving())?;
     spawn("kernel", &inbox, move |_| kernel_thread.run(&plane))?;
     let plane = node.plane.clone();
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon, &plane)?))?;
     node.run()
+}
+
+/// Sweeps the tables of flows and senders for ever. With tens of thousands of flows that would hold up routing.
+fn sweep(traffic: &Traffic) -> ! {
+    loop {
+        std::thread::sleep(Duration::from_micros(Traffic::SWEEP_EVERY.0));
+        traffic.sweep(neap_sys::now());
+    }
 }
 
 /// Daemons in several network namespaces share the default path, so only a configured one is a must.

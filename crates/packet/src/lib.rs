@@ -15,6 +15,7 @@ pub mod kind;
 mod limit;
 mod mss;
 pub mod offload;
+pub mod path;
 pub mod pieces;
 mod prefix_map;
 mod prefix_table;

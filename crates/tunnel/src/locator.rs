@@ -293,8 +293,10 @@ impl Locator {
         // A caller that leaves from where the routing table would have it goes on following that table.
         let free = Path { local: None, ..inward };
         let may_roam = self.endpoint.is_some() && self.bind.is_none() && self.parallel.is_none();
-        let roams =
-            may_roam && inward.local.is_some_and(|it| free.route().is_ok_and(|route| route.source == it));
+        let roams = may_roam
+            && inward
+                .local
+                .is_some_and(|it| neap_sys::udp::route(&free).is_ok_and(|route| route.source == it));
         let outward = if roams { free } else { inward };
         self.found =
             Some(Found { inward, outward, since: now, heard: now, is_new: !self.up, keys, fallback });

@@ -16,6 +16,7 @@ use neap_config::Config;
 use neap_host::{Facts, Intent, Peers, Reconciler};
 pub use neap_host::{Host, Interface, Shared, diversion, rename_former_device};
 use neap_packet::Change;
+use neap_plane::Plane;
 use neap_sys as sys;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -26,7 +27,6 @@ pub use self::boot::{guard, refit_guards};
 pub use self::handle::Kernel;
 use self::handle::Outcome;
 use self::inheritance::inheritance;
-use crate::forward::Plane;
 use crate::inbox::{Command, Inbox};
 use crate::state::{MAX_GUARDS, Store};
 

@@ -15,7 +15,7 @@ use super::paths::FlowsByPath;
 impl Node {
     /// Answers the questions that only read, ahead of all work on routes.
     pub(super) fn answer_at_once(&self) {
-        for (question, reply) in self.plane.inbox.take_questions() {
+        for (question, reply) in self.inbox.take_questions() {
             let _ = reply.send(self.read(sys::now(), &question));
         }
     }
@@ -83,7 +83,7 @@ impl Node {
             let recorded = self.routed.iter().filter(|&&node| self.router.record(node).is_some());
             recorded.filter(|&&node| self.directory.prefixes(node).iter().all(|it| ready(node, it))).count()
         };
-        let control = self.plane.sockets.control_sent.get();
+        let control = self.plane.control_sent.get();
         let mut data = self.plane.totals.read();
         data.overload_drops += self.plane.socket_drops();
         data.device_drops = self.plane.device_drops(&self.config.device);

@@ -10,11 +10,10 @@ use std::num::NonZero;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use neap_core::{SavedPath, Span, Time};
+use neap_plane::{RESTART_WAIT, Unsent};
 use neap_sys::udp::{LISTENING, Path};
 use neap_tunnel::Handshake;
 use serde::{Deserialize, Serialize};
-
-use crate::forward::{RESTART_WAIT, Unsent};
 
 /// A peer takes answers to its last two initiations, and makes a new one every 750 ms.
 const CALL_LIFE: Span = Span::millis(700);

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use neap_core::wire::Hop;
 use neap_core::{NodeId, PathId, Span, Time, UNHINDERED};
+use neap_plane::Room;
 
 use super::Node;
-use crate::forward::Room;
 
 /// They may fill a tunnel this far, which is a little short of where its owner moves flows off it.
 const FILL: f64 = 0.88;

@@ -7,11 +7,11 @@ use neap_api::control;
 use neap_api::text::Plain;
 use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Span, Time};
+use neap_plane::{Plane, bump};
 use neap_sys::udp::{LISTENING, Path, SPARES, mapped, unmapped};
 use neap_tunnel::{Dialer, Handshake, Parallel, Refused, Vetted};
 
 use super::Node;
-use crate::forward::{Plane, bump};
 use crate::state::KnownPath;
 
 /// While some peer stays lost, the spare port is changed this often.
@@ -26,7 +26,7 @@ pub struct Spare {
 
 /// A handshake message that cannot be sent is as good as lost, and is made up for in the same way.
 fn sender(plane: &Plane, link: LinkId) -> impl FnMut(&[u8], Path) {
-    move |message, path| drop(plane.sockets.send(link, message, &path))
+    move |message, path| drop(plane.send(link, message, &path))
 }
 
 impl Node {

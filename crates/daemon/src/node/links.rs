@@ -8,13 +8,12 @@ use neap_api::text::Plain;
 use neap_core::wire::Pause;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::{ecn, kind, sizing};
+use neap_plane::{Envelope, MarkTests};
 use neap_sys::udp::Path;
 use neap_tunnel::{Dialer, HandshakeGuard, Verdict};
 
 use super::Node;
 use super::peers::Way;
-use crate::forward::MarkTests;
-use crate::inbox::Envelope;
 
 /// A little less than between hellos, for which the thread wakes anyway.
 const TEND_EVERY: Span = Span::millis(150);

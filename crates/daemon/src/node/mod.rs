@@ -38,7 +38,8 @@ use neap_api::units::MBIT;
 use neap_config::Config;
 use neap_core::{Cause, Event, Metric, NodeId, Router, Span, Time};
 use neap_packet::{Directory, Filter};
-use neap_sys::{self as sys, udp::Socket};
+use neap_plane::{Plane, Snapshot};
+use neap_sys as sys;
 use neap_tunnel::HandshakeGuard;
 
 use self::bequest::Bequest;
@@ -54,7 +55,6 @@ use self::recent::Recent;
 use self::recorder::{Context, Recorder};
 use self::restarts::Restarts;
 use self::why::PendingWhy;
-use crate::forward::{Plane, Snapshot};
 use crate::inbox::{Command, Inbox, Inputs};
 use crate::keeper::{Inheritance, Notes};
 use crate::kernel::{Host, Kernel};
@@ -91,6 +91,7 @@ pub struct Node {
     /// The nodes that have a route.
     routed: BTreeSet<NodeId>,
     pub plane: Arc<Plane>,
+    inbox: Arc<Inbox>,
     kernel: Arc<Kernel>,
     log: EventLog,
     recent: Recent,
@@ -126,7 +127,7 @@ pub struct Node {
 impl Node {
     pub fn new(
         config: Arc<Config>,
-        socket: Socket,
+        io: Arc<dyn neap_plane::Control>,
         inbox: Arc<Inbox>,
         kernel: Arc<Kernel>,
         change_log: Option<ChangeLog>,
@@ -157,7 +158,8 @@ impl Node {
         let names = kernel.clone();
         let writer = history.clone().writer(move |node| names.store.with(|state| state.name(node)))?;
         let mut node = Self {
-            plane: Arc::new(Plane::new(socket, snapshot, inbox)?),
+            plane: Arc::new(Plane::new(snapshot, io, inbox.clone())),
+            inbox,
             filter: config.filter.clone(),
             conflicts: Conflicts::default(),
             forgotten: BTreeSet::new(),
@@ -225,10 +227,10 @@ impl Node {
         let (mut inputs, mut last_turn) = (Inputs::default(), self.started);
         while !self.restarts.has_said_goodbye() {
             let prefixes = self.prefixes_due().min(self.next_nearest).min(self.restarts.deadline(last_turn));
-            self.plane.inbox.wait(self.router.deadline().min(prefixes) - sys::now());
+            self.inbox.wait(self.router.deadline().min(prefixes) - sys::now());
             self.answer_at_once();
             self.wait_for_forwarding(last_turn)?;
-            self.plane.inbox.take(&mut inputs);
+            self.inbox.take(&mut inputs);
             last_turn = sys::now();
             self.turn(last_turn, &mut inputs)?;
         }
@@ -257,7 +259,7 @@ impl Node {
         let mut pause = FIRST_PAUSE;
         while !self.plane.has_read(needed) {
             if let Some(Command::Fail(error)) =
-                self.plane.inbox.take_commands(|c| matches!(c, Command::Fail(_))).pop()
+                self.inbox.take_commands(|c| matches!(c, Command::Fail(_))).pop()
             {
                 return Err(error);
             }

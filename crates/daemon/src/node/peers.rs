@@ -12,13 +12,11 @@ use neap_config::{Bind, PORT, PeerConfig, PeerKind};
 use neap_core::{LinkId, Rate, Router, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::sizing::{self, ProbeBudget, Sizing};
+use neap_plane::{Classes, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, Tunnel, Tunnels};
 use neap_sys::udp::{PLAIN, Path};
 use neap_tunnel::{self as secure, Dialer, HandshakeGuard, Locator, SCOUT};
 use parking_lot::Mutex;
 
-use crate::forward::{
-    self, Classes, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, Tunnel, Tunnels,
-};
 use crate::kernel::Interface;
 use crate::state::State;
 
@@ -130,7 +128,9 @@ impl Peer {
     pub fn room(&self) -> Option<usize> {
         match &self.way {
             Way::Interface { found, .. } => Some(((*found)?.mtu as usize).saturating_sub(OUTER_HEADERS)),
-            Way::Encrypted(dialer) => Some(secure::room(dialer.locator.path()?.route().ok()?.payload)),
+            Way::Encrypted(dialer) => {
+                Some(secure::room(neap_sys::udp::route(&dialer.locator.path()?).ok()?.payload))
+            }
             Way::Removed => None,
         }
     }
@@ -158,7 +158,7 @@ impl Peer {
     }
 
     pub fn overhead(&self) -> usize {
-        forward::overhead(self.dialer().is_some())
+        neap_plane::overhead(self.dialer().is_some())
     }
 
     pub fn state(&self, in_epoch: bool) -> PeerState {

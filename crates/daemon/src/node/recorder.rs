@@ -13,12 +13,12 @@ use neap_api::control::history::{self as entry, Class, LEAST_LOSS, LEAST_QUEUE_M
 use neap_api::units::{MBIT, millis};
 use neap_core::{Cause, Condition, Event, LinkId, MapSnapshot, NextHopView, NodeId, Router, Span, Time};
 use neap_packet::{PrefixTable, RateLimit};
+use neap_plane::Plane;
 use neap_sys as sys;
 
 use super::gauges::Gauges;
 use super::overloads::Overloads;
 use super::peers::Peers;
-use crate::forward::Plane;
 use neap_history::steps::{DelayLevel, Level, QueueLevel, Step, Threshold, Wait};
 use neap_history::{Draft, DraftPath, Servers, Subject, Writer};
 

@@ -16,13 +16,12 @@ use neap_core::{
 };
 use neap_packet::STALE_AFTER;
 use neap_packet::sizing::Sizing;
+use neap_plane::{Awaited, Envelope, RESTART_WAIT, Unsent};
 use neap_sys::{self as sys, udp::LISTENING, udp::Path};
 
 use super::Node;
 use super::bequest::{Bequest, Call};
 use super::returns::{LONGEST_WAIT, Returns, Route};
-use crate::forward::{Awaited, RESTART_WAIT, Unsent};
-use crate::inbox::Envelope;
 use crate::state::KnownPath;
 use crate::stop::STOP_WITHIN;
 

@@ -10,8 +10,7 @@
 use std::collections::BTreeMap;
 
 use neap_core::{LinkId, Metric, NodeId, Span, Time};
-
-use crate::forward::RESTART_WAIT;
+use neap_plane::RESTART_WAIT;
 
 /// A route is clearly worse if it is longer by a quarter of the old one's delay, and by this.
 const NOISE: Metric = Metric(1_000);

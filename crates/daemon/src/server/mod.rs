@@ -11,6 +11,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use neap_api::control::{Answer, Request, metrics};
+use neap_plane::Plane;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{getsockopt, sockopt};
@@ -21,7 +22,6 @@ use self::clients::{Clients, Protocol};
 pub use self::daemon::Daemon;
 pub use self::socket::{Claim, Listener, bind};
 use self::supervisor::Supervisor;
-use crate::forward::Plane;
 
 /// How often the socket's file is looked for.
 const CHECK_EVERY: Duration = Duration::from_secs(1);

@@ -11,10 +11,10 @@ use std::{env, io, process};
 
 use neap_api::control::{Answer, Request};
 use neap_core::Time;
+use neap_plane::Plane;
 use neap_sys as sys;
 
 use super::Daemon;
-use crate::forward::Plane;
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 

@@ -4,21 +4,18 @@ use std::io;
 use std::mem::zeroed;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::num::NonZero;
-use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::ptr;
 use std::time::Duration;
 
 use libc::{IPPROTO_IP, IPPROTO_IPV6, c_int};
+use neap_packet::path::{MAX_MESSAGE, Path, Run, mapped, unmapped};
 use nix::sys::socket::{SockaddrIn, SockaddrIn6};
 
-use super::{Path, Socket, mapped, unmapped};
+use super::Socket;
 
 /// Messages per system call.
 pub const BATCH: usize = 32;
-/// The most datagrams and bytes in one GSO message that every kernel takes.
-pub const MAX_SEGMENTS: usize = 64;
-pub const MAX_MESSAGE: usize = 65_400;
 /// Room for the longest message.
 pub const SLOT: usize = 1 << 16;
 
@@ -252,20 +249,6 @@ impl Receiver {
             }
             message
         })
-    }
-}
-
-/// Datagrams of one traffic class, back to back in a buffer. All but the last are `stride` bytes long.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Run {
-    pub class: u8,
-    pub stride: usize,
-    pub bytes: Range<usize>,
-}
-
-impl Run {
-    pub fn datagrams(&self) -> usize {
-        self.bytes.len().div_ceil(self.stride)
     }
 }
 

@@ -9,7 +9,7 @@
 //! different neighbours side by side, and one that floods us fills only its own queue.
 
 mod batch;
-mod path;
+mod route;
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -20,8 +20,9 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockFilter, SockRef, Type};
 
-pub use self::batch::{BATCH, MAX_MESSAGE, MAX_SEGMENTS, Received, Receiver, Run, SLOT, Sender};
-pub use self::path::{LISTENING, PLAIN, Path, SPARES, mapped, unmapped};
+pub use self::batch::{BATCH, Received, Receiver, SLOT, Sender};
+pub use self::route::{Route, route};
+pub use neap_packet::path::{LISTENING, PLAIN, Path, SPARES, mapped, unmapped};
 
 /// The kernel doubles these, and uses the memory only while packets wait.
 /// Data is shed at half the receive buffer, which must be more than one TCP flow's 4 MiB window takes up.
@@ -238,6 +239,8 @@ impl Socket {
 
 #[cfg(test)]
 mod tests {
+    use neap_packet::path::Run;
+
     use super::*;
 
     /// Sends runs to the socket itself, each through another outlet, and gives the datagrams that arrive up to one that

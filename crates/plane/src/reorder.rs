@@ -87,12 +87,14 @@ impl<T> State<T> {
     }
 }
 
-impl<T> ReorderBuffer<T> {
-    pub fn new() -> Self {
+impl<T> Default for ReorderBuffer<T> {
+    fn default() -> Self {
         let state = State { entries: Vec::new(), issued: 0 };
         Self { state: Mutex::new(state), room: Condvar::new() }
     }
+}
 
+impl<T> ReorderBuffer<T> {
     /// Whether a batch of these flows is worth beginning now. Behind batches that were not full, more packets had better gather.
     pub fn invites(&self, flows: Flows) -> bool {
         let state = self.state.lock();
@@ -152,7 +154,7 @@ mod tests {
     #[test]
     fn each_flow_finishes_in_the_order_of_reading_whatever_the_threads_do() {
         let (buffer, source, finished) =
-            (ReorderBuffer::new(), Mutex::new(0..20_000), Mutex::new(Vec::new()));
+            (ReorderBuffer::default(), Mutex::new(0..20_000), Mutex::new(Vec::new()));
         let flows_of = |number: u64| [number % 3, number % 5];
         let work = || {
             loop {
@@ -176,7 +178,7 @@ mod tests {
 
     #[test]
     fn a_batch_passes_only_those_of_other_flows() {
-        let (buffer, mut finished) = (ReorderBuffer::new(), Vec::new());
+        let (buffer, mut finished) = (ReorderBuffer::default(), Vec::new());
         let unknown = Contents { flows: [None].into_iter().collect(), ..flows(&[]) };
         let tickets =
             [flows(&[1]), flows(&[2]), flows(&[1, 3]), flows(&[3]), unknown].map(|it| buffer.enter(it));
@@ -188,7 +190,7 @@ mod tests {
 
     #[test]
     fn a_batch_takes_on_only_flows_that_no_other_has_and_later_ones_then_follow_it() {
-        let (buffer, mut finished) = (ReorderBuffer::new(), Vec::new());
+        let (buffer, mut finished) = (ReorderBuffer::default(), Vec::new());
         let [first, second] = [1, 2].map(|flow| buffer.enter(flows(&[flow])));
         assert!(!buffer.widen(first, flows(&[2])) && !buffer.widen(second, flows(&[1])));
         assert!(buffer.widen(first, flows(&[3])));
@@ -201,7 +203,7 @@ mod tests {
 
     #[test]
     fn packets_gather_behind_a_small_batch_unless_a_full_one_is_under_way_too() {
-        let (buffer, flow) = (ReorderBuffer::new(), Flows::one(1));
+        let (buffer, flow) = (ReorderBuffer::default(), Flows::one(1));
         let small = Contents { is_full: false, ..flows(&[1]) };
         let [first, second] = [flows(&[1]), small].map(|it| buffer.enter(it));
         assert!(buffer.invites(flow));
@@ -213,7 +215,7 @@ mod tests {
 
     #[test]
     fn batches_that_are_too_heavy_together_go_one_by_one() {
-        let (buffer, flow) = (ReorderBuffer::new(), Flows::one(1));
+        let (buffer, flow) = (ReorderBuffer::default(), Flows::one(1));
         let ticket = buffer.enter(Contents { weight: u64::MAX, ..flows(&[1]) });
         assert!(!buffer.invites(flow) && buffer.invites(Flows::one(2)));
         buffer.leave(ticket, (), |_| {});

@@ -10,10 +10,11 @@
 
 use std::collections::VecDeque;
 
-use neap_core::{NodeId, Span, Time};
+use neap_core::{LinkId, NodeId, Span, Time};
+use neap_packet::Fate;
 
-use super::waiting::{MOST_BYTES, Packet, Sizes};
-
+/// More than one TCP flow's window.
+pub const MOST_BYTES: usize = 8 << 20;
 /// A line leaves this many times as fast as it came, which a tunnel that is 95% full has room for.
 const LEAST_PACE: f64 = 1.0 / 0.95;
 /// After a long wait it speeds up, where there is room, so as to catch up in this time.
@@ -23,6 +24,42 @@ const CATCH_UP: Span = Span::millis(3500);
 const SHOWS_AFTER: Span = Span::millis(1500);
 /// A longer gap is cut to this. Traffic that has such gaps fills no tunnel.
 const LONGEST_GAP: Span = Span::millis(50);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Source {
+    /// An IP packet from the host.
+    Host,
+    /// A datagram that a tunnel has admitted.
+    Tunnel,
+    /// A datagram for this node, which came with the greeting that is about to begin the link's epoch.
+    Early(LinkId),
+}
+
+pub struct Packet {
+    pub since: Time,
+    /// When it has waited in vain, and what it is then counted as.
+    pub until: Time,
+    pub fate: Fate,
+    pub source: Source,
+    /// The node that it is for, if that is known.
+    pub dest: Option<NodeId>,
+    /// It is for this node's host, so it has no tunnel to overflow.
+    pub has_arrived: bool,
+    pub bytes: Vec<u8>,
+}
+
+impl Packet {
+    pub fn size(&self) -> usize {
+        size_of::<Self>() + self.bytes.len()
+    }
+}
+
+/// The memory that the lines take.
+#[derive(Default)]
+pub struct Sizes {
+    pub stuck: usize,
+    pub leaving: usize,
+}
 
 /// What the tunnels on the way to a node have reported.
 #[derive(Clone, Copy)]
@@ -150,10 +187,7 @@ fn pace_to_make_up(lag: Span) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use neap_packet::Fate;
-
     use super::*;
-    use crate::forward::waiting::Source;
 
     /// One packet comes in every `gap_ms`, and none has a way for `wait_ms`. They fill this share of a tunnel. Gives when
     /// each came and left, in milliseconds, until the line has caught up.

@@ -1,10 +1,8 @@
-//! The two ends of a datagram's way, and what the kernel's routing table says of it.
+//! The two ends of a datagram's way, and the runs in which datagrams are sent.
 
-use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::num::NonZero;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 
 /// The node's sockets: for the peers that are interfaces, on `listen_port`, and on ports of the kernel's choosing,
 /// from which a lost peer is called afresh.
@@ -22,12 +20,6 @@ pub struct Path {
     pub device: Option<NonZero<u32>>,
     /// Which of the node's sockets.
     pub socket: u8,
-}
-
-pub struct Route {
-    pub source: Ipv6Addr,
-    /// The largest UDP payload that needs no fragments, as far as ICMP has told.
-    pub payload: usize,
 }
 
 pub fn mapped(address: SocketAddr) -> SocketAddrV6 {
@@ -56,27 +48,25 @@ impl Path {
         if self.is_v4() { 28 } else { 48 }
     }
 
-    pub(super) fn local_v4(&self) -> Ipv4Addr {
+    pub fn local_v4(&self) -> Ipv4Addr {
         self.local.and_then(|local| local.to_ipv4_mapped()).unwrap_or(Ipv4Addr::UNSPECIFIED)
     }
+}
 
-    /// Asks the kernel, by connecting a socket that sends nothing. That does not take its routing lock.
-    pub fn route(&self) -> io::Result<Route> {
-        let remote = unmapped(self.remote);
-        let socket = super::marked(remote)?;
-        if self.device.is_some() {
-            socket.bind_device_by_index_v4(self.device)?;
-        }
-        if let Some(local) = self.local {
-            socket.bind(&SocketAddr::new(local.to_canonical(), 0).into())?;
-        }
-        socket.connect(&remote.into())?;
-        let (level, name) = match remote {
-            SocketAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_MTU),
-            SocketAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_MTU),
-        };
-        let [mtu] = super::option(socket.as_raw_fd(), level, name)?;
-        let source = std::net::UdpSocket::from(socket).local_addr()?;
-        Ok(Route { source: *mapped(source).ip(), payload: (mtu as usize).saturating_sub(self.headers()) })
+/// The most datagrams and bytes in one GSO message that every kernel takes.
+pub const MAX_SEGMENTS: usize = 64;
+pub const MAX_MESSAGE: usize = 65_400;
+
+/// Datagrams of one traffic class, back to back in a buffer. All but the last are `stride` bytes long.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub class: u8,
+    pub stride: usize,
+    pub bytes: Range<usize>,
+}
+
+impl Run {
+    pub fn datagrams(&self) -> usize {
+        self.bytes.len().div_ceil(self.stride)
     }
 }

@@ -69,7 +69,7 @@ impl Marks {
     }
 
     /// The class that a datagram may show, if its packet has this one.
-    pub(super) fn outer(&self, class: u8) -> u8 {
+    pub(crate) fn outer(&self, class: u8) -> u8 {
         self.used.set(class, true);
         if self.barred.has(class) { 0 } else { class }
     }

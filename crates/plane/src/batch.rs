@@ -9,26 +9,30 @@ use std::sync::Arc;
 use neap_core::wire::Padding;
 use neap_core::{Arrival, LinkId, MAX_CONTROL_PACKET, NodeId, Time, UNHINDERED, can_wait, is_control};
 use neap_packet::offload::{self, Joiner};
+use neap_packet::path::Path;
 use neap_packet::{
     DataPacket, Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, Waypoints, bundle, ecn,
     is_routable, kind, pieces, sizing,
 };
-use neap_sys::udp::{Path, Received};
 use neap_tunnel::{self as secure, Handshake, Opener, Refused};
 
-use super::backlog::Datagrams;
-use super::outbox::Outbox;
-use super::pacer::Pacer;
-use super::sockets::Queue;
-use super::waiting::{self, Serving, Source, may_mend};
-use super::{Device, Plane, Snapshot, Tunnel, bump};
-use crate::inbox::Envelope;
+use crate::backend::{Backend, Received};
+use crate::backlog::Datagrams;
+use crate::line::{Packet, Source};
+use crate::mailbox::Envelope;
+use crate::meter::bump;
+use crate::outbox::Outbox;
+use crate::plane::Plane;
+use crate::snapshot::Snapshot;
+use crate::tunnel::Tunnel;
+use crate::waiting::{self, Serving, may_mend};
 
 enum Arrived {
     Data { packets: usize, bytes: usize },
     Control { path: Path, keys: u32, at: Time, bytes: Range<usize> },
 }
 
+#[derive(Default)]
 pub struct Batch {
     snapshot: Option<Arc<Snapshot>>,
     /// After this the node has been paused, and nothing may leave by the snapshot.
@@ -41,25 +45,9 @@ pub struct Batch {
     bytes: Vec<u8>,
     outbox: Outbox,
     joiner: Joiner,
-    /// The receive queues that it was read from. All that arrived in each before this time is in it, or in an earlier one.
-    pub read_until: Vec<(Queue, Time)>,
 }
 
 impl Batch {
-    pub fn new() -> Self {
-        Self {
-            snapshot: None,
-            good_until: Time(0),
-            arrived: Vec::new(),
-            offers: Vec::new(),
-            held: Datagrams::default(),
-            bytes: Vec::new(),
-            outbox: Outbox::default(),
-            joiner: Joiner::default(),
-            read_until: Vec::new(),
-        }
-    }
-
     /// Takes the snapshot that it is all routed by. Call this in the order of reading, so that when a pace begins no
     /// batch goes round the queue that holds an earlier one.
     pub fn begin(&mut self, plane: &Plane) {
@@ -73,8 +61,14 @@ impl Batch {
     }
 
     /// Routes what `take` hands over, which was `read` at that time. Says how many packets that was.
-    pub fn fill(&mut self, plane: &Plane, read: Time, take: impl FnOnce(&mut Filler<'_>)) -> usize {
-        let (snapshot, now) = (self.snapshot.take().expect("the batch has begun"), neap_sys::now());
+    pub(crate) fn fill(
+        &mut self,
+        plane: &Plane,
+        now: Time,
+        read: Time,
+        take: impl FnOnce(&mut Filler<'_>),
+    ) -> usize {
+        let snapshot = self.snapshot.take().expect("the batch has begun");
         let mut filler =
             Filler { plane, snapshot: &snapshot, batch: self, now, read, packets: 0, fates: None };
         take(&mut filler);
@@ -85,13 +79,17 @@ impl Batch {
     }
 
     /// Call this once, when it is filled.
-    pub fn seal(&mut self, plane: &Plane) {
-        self.outbox.seal(plane, &self.snapshot.as_ref().expect("the batch has begun").tunnels);
+    pub(crate) fn seal(&mut self, plane: &Plane, backend: &impl Backend) {
+        self.outbox.seal(
+            &plane.totals,
+            backend,
+            &self.snapshot.as_ref().expect("the batch has begun").tunnels,
+        );
     }
 
-    /// Counts and queues what arrived, and sends what leaves.
-    pub fn finish(&mut self, plane: &Plane, device: &Device, pacer: &Pacer) {
-        let snapshot = self.snapshot.take().expect("the batch was filled");
+    /// Counts what arrived, and posts the control packets. They have then been [read](crate::Control::has_read).
+    pub fn count(&mut self, plane: &Plane) {
+        let snapshot = self.snapshot.as_ref().expect("the batch has begun");
         for (link, arrived) in self.arrived.drain(..) {
             let tunnel = snapshot.tunnels.get(link).expect("it arrived by this snapshot");
             match arrived {
@@ -101,15 +99,19 @@ impl Batch {
                     let (envelope, datagram) =
                         (Envelope { link, serial: tunnel.serial, path, keys, arrival }, &self.bytes[bytes]);
                     let lane = matches!(datagram.first(), Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)));
-                    if !plane.inbox.packet(envelope, datagram, can_wait(datagram) && !lane) {
+                    if !plane.mailbox.packet(envelope, datagram, can_wait(datagram) && !lane) {
                         bump(&plane.totals.overload_drops, 1);
                     }
                 }
             }
         }
-        self.read_until.drain(..).for_each(|(queue, until)| plane.sockets.progress(queue).end(until));
+    }
+
+    /// Sends, queues and delivers the data, and leaves the batch empty for another use.
+    pub fn finish(&mut self, plane: &Plane, backend: &mut impl Backend) {
+        let snapshot = self.snapshot.take().expect("the batch has begun");
         // A queue dates its packets from now, and so drops them if a pause comes after this.
-        let now = neap_sys::now();
+        let now = backend.now();
         if now > self.good_until {
             self.offers.clear();
             bump(&plane.totals.stale_drops, self.outbox.discard() + self.held.drain().len());
@@ -117,20 +119,20 @@ impl Batch {
         // What an earlier batch left in a link's queue goes first.
         let mut tunnels = self.outbox.links().filter_map(|link| snapshot.tunnels.get(link));
         if tunnels.any(|tunnel| tunnel.meter.backlog.is_in_use()) {
-            pacer.flush(plane);
+            plane.pacer.flush(|| plane.load(), &plane.totals, backend);
         }
         drop(tunnels);
-        self.outbox.send(plane, &snapshot.tunnels, self.good_until);
+        self.outbox.send(&plane.totals, backend, &snapshot.tunnels, self.good_until);
         let mut held = self.held.drain();
         for run in self.offers.chunk_by(|a, b| a.0 == b.0) {
             let offers =
                 run.iter().map(|&(_, offer, is_held)| (offer, is_held.then(|| held.next()).flatten()));
-            pacer.take(now, plane, &snapshot, run[0].0, offers);
+            plane.pacer.take(now, &plane.totals, &snapshot, run[0].0, offers);
         }
         self.offers.clear();
         self.bytes.clear();
         self.joiner.drain(|frame| {
-            if device.write(frame).is_err() {
+            if backend.deliver(frame).is_err() {
                 bump(&plane.totals.device_errors, 1);
             }
         });
@@ -138,7 +140,7 @@ impl Batch {
 }
 
 /// Keeps an example for the log, if this packet is being dropped for its source.
-fn note_foreign_source(plane: &Plane, packet: &mut waiting::Packet) {
+fn note_foreign_source(plane: &Plane, packet: &mut Packet) {
     if packet.fate == Fate::ForeignSource
         && let Ok(DataPacket { trail, inner, .. }) = DataPacket::parse(&mut packet.bytes)
         && let Some((ingress, inner)) = trail.nodes().next().zip(IpPacket::parse(inner).ok())
@@ -286,7 +288,7 @@ impl Filler<'_> {
     #[cold]
     fn wait(&mut self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) {
         let key = self.line_key(source, bytes, switch);
-        if !self.plane.waiting.add(key, self.to_wait(fate, source, bytes, switch), self.snapshot) {
+        if !self.plane.waiting.add(self.now, key, self.to_wait(fate, source, bytes, switch), self.snapshot) {
             self.count(fate);
         }
     }
@@ -297,7 +299,7 @@ impl Filler<'_> {
         let key = self.line_key(source, bytes, switch);
         self.plane
             .waiting
-            .queue_behind(key, self.snapshot, || self.to_wait(Fate::NoRoute, source, bytes, switch))
+            .queue_behind(self.now, key, self.snapshot, || self.to_wait(Fate::NoRoute, source, bytes, switch))
     }
 
     fn line_key(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> waiting::Key {
@@ -305,7 +307,7 @@ impl Filler<'_> {
         self.plane.waiting.key(source, bytes, node)
     }
 
-    fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) -> waiting::Packet {
+    fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) -> Packet {
         let Snapshot { awaited, table, .. } = &**self.snapshot;
         let dest = match source {
             Source::Host => self.node_for(bytes, switch),
@@ -313,40 +315,41 @@ impl Filler<'_> {
         };
         let until = self.now + awaited.patience(self.now, source, dest);
         let has_arrived = source != Source::Host && dest == Some(table.me());
-        waiting::Packet { since: self.read, until, fate, source, dest, has_arrived, bytes: bytes.into() }
+        Packet { since: self.read, until, fate, source, dest, has_arrived, bytes: bytes.into() }
     }
 
     /// Whether the host has routed one of our own sealed datagrams into the overlay.
     fn is_our_tunnels(&self, packet: &mut [u8]) -> bool {
         let Ok(packet) = IpPacket::parse(packet) else { return false };
         // Masquerading gives other machines' datagrams our addresses and ports, so those alone prove nothing.
-        packet.udp_source_port().is_some_and(|port| self.plane.sockets.seals_from(port))
+        packet.udp_source_port().is_some_and(|port| self.plane.seals_from(port))
             && self.snapshot.tunnels.endpoints.contains(&packet.destination())
             && packet.udp_payload().is_some_and(secure::is_message)
             && (self.plane.host_addresses.load().contains(&packet.source())
                 || !is_routable(packet.source().into()))
     }
 
-    pub fn take_plain(&mut self, message: Received<'_>, at: Time, switch: &mut Switch) {
+    pub fn take_plain(&mut self, message: Received<'_>, switch: &mut Switch) {
         let Some((link, tunnel)) = self.snapshot.tunnels.source(message.path.remote) else {
             return bump(&self.plane.totals.stranger_drops, 1);
         };
         if message.bytes.is_empty() {
             return self.count(Fate::Malformed);
         }
-        let origin = Origin { link, tunnel, path: message.path, class: message.class, keys: 0, at };
+        let origin =
+            Origin { link, tunnel, path: message.path, class: message.class, keys: 0, at: message.at };
         message.bytes.chunks_mut(message.stride).for_each(|datagram| self.take(&origin, datagram, switch));
     }
 
     /// `opened` has room for the longest message.
-    pub fn take_sealed(&mut self, messages: Received<'_>, at: Time, switch: &mut Switch, opened: &mut [u8]) {
+    pub fn take_sealed(&mut self, messages: Received<'_>, switch: &mut Switch, opened: &mut [u8]) {
         let (totals, mut opener) = (&self.plane.totals, Opener::default());
-        let Received { path, class, .. } = messages;
-        for message in messages.datagrams() {
+        let Received { path, class, at, stride, bytes } = messages;
+        for message in bytes.chunks(stride.max(1)) {
             if let Some(handshake) = Handshake::parse(path, message) {
                 if !self.snapshot.tunnels.expects(&handshake) {
                     totals.refuse(Refused::Unauthentic);
-                } else if !self.plane.inbox.handshake(handshake) {
+                } else if !self.plane.mailbox.handshake(handshake) {
                     bump(&totals.overload_drops, 1);
                 }
                 continue;

@@ -6,9 +6,8 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use neap_packet::offload::{self, FRAME_HEADER};
+use neap_plane::MOST_WAITING_BYTES;
 use neap_sys::tun;
-
-use super::waiting::MOST_BYTES;
 
 const LONGEST_FRAME: usize = FRAME_HEADER + (1 << 16);
 /// A batch ends at this many bytes or frames.
@@ -42,10 +41,10 @@ impl Device {
     /// Takes out the frames that have gathered in it.
     pub fn empty(&self) -> Vec<Vec<u8>> {
         let (mut reader, mut frames, mut bytes, mut emptied) = (Reader::new(), Vec::new(), 0, false);
-        while !emptied && bytes < MOST_BYTES {
+        while !emptied && bytes < MOST_WAITING_BYTES {
             emptied = reader.read(self).unwrap_or(true);
             bytes += reader.bytes();
-            reader.take_frames(|frame| frames.push(frame.to_vec()));
+            frames.extend(reader.take_frames().map(|frame| frame.to_vec()));
         }
         frames
     }
@@ -101,7 +100,8 @@ impl Reader {
         self.frames.iter().map(|frame| offload::flow_hash(&mut self.bytes[frame.clone()]))
     }
 
-    pub fn take_frames(&mut self, mut take: impl FnMut(&mut [u8])) {
-        self.frames.drain(..).for_each(|frame| take(&mut self.bytes[frame]));
+    pub fn take_frames(&mut self) -> impl Iterator<Item = &mut [u8]> {
+        let mut rest = &mut self.bytes[..];
+        self.frames.drain(..).map_while(move |frame| rest.split_off_mut(..frame.len()))
     }
 }

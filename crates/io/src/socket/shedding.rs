@@ -10,10 +10,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{Span, Time};
-use neap_sys::udp::{Backlog, PLAIN, QUEUES, Received};
-use neap_tunnel as secure;
-
-use super::Tunnels;
+use neap_sys::udp::{Backlog, QUEUES};
 
 /// Queues take turns, so one of small messages can fall this far behind the others with few bytes in it.
 const LONGEST_LAG: Span = Span::millis(100);
@@ -72,26 +69,6 @@ impl Backlogs {
 
     pub fn emptied(&self, queue: usize) {
         self.0[queue].store(0, Relaxed);
-    }
-}
-
-/// Notes that the links of these messages use a queue that has shed. Their hellos still come through it, so each
-/// such link is known before the hello is answered. The node's other links must not excuse their loss by it.
-#[cold]
-pub fn tell_links<'a>(
-    tunnels: &Tunnels,
-    socket: u8,
-    messages: impl Iterator<Item = Received<'a>>,
-    until: Time,
-) {
-    for message in messages {
-        let tunnel = match socket {
-            PLAIN => tunnels.source(message.path.remote).map(|(_, tunnel)| tunnel),
-            _ => secure::link_of(message.bytes).and_then(|link| tunnels.get(link)),
-        };
-        if let Some(tunnel) = tunnel {
-            tunnel.meter.shed_until.fetch_max(until.0, Relaxed);
-        }
     }
 }
 

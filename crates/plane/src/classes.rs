@@ -46,7 +46,7 @@ impl Classes {
     }
 
     /// Counts bytes of a class that are about to be sent, and says whether they keep their mark.
-    pub(super) fn keeps_mark(&mut self, now: Time, dscp: u8, bytes: usize) -> bool {
+    pub(crate) fn keeps_mark(&mut self, now: Time, dscp: u8, bytes: usize) -> bool {
         if let Some(heavy) = self.heavy.iter_mut().find(|heavy| heavy.dscp == dscp) {
             heavy.bytes += bytes;
             let elapsed = now - heavy.since;

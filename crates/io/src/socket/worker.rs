@@ -13,23 +13,22 @@ use std::time::Duration;
 
 use anyhow::Context;
 use neap_core::{OVERRUN_TOLD_FOR, Span, Time, Waited};
-use neap_packet::Switch;
+use neap_plane::reorder::{Contents, Flows, ReorderBuffer, Ticket};
+use neap_plane::{Forwarder, Plane, UnderWay, Unsent, bump};
 use neap_sys as sys;
-use neap_sys::udp::{BATCH, PLAIN, QUEUES, Received, Receiver, SLOT};
+use neap_sys::udp::{BATCH, PLAIN, QUEUES, Received, Receiver};
 use neap_tunnel::CounterSpan;
 use nix::errno::Errno;
 use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};
-use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
+use parking_lot::{Mutex, MutexGuard};
 
-use super::batch::{Batch, Filler};
-use super::device::Reader;
+use super::device::{Device, Reader};
 use super::migration::Migration;
-use super::pacer::Pacer;
+use super::output::Output;
 use super::pool::{Work, WorkerPool};
-use super::reorder::{Contents, Flows, ReorderBuffer, Ticket};
-use super::shedding::{self, Backlogs, Spell};
-use super::sockets::{Queue, SOCKETS};
-use super::{Device, Plane, bump};
+use super::shedding::{Backlogs, Spell};
+use super::sockets::{Queue, SOCKETS, Sockets};
+use super::timer::Timer;
 
 /// Packets come from the sockets' queues, and from the host. Each source has its own order.
 const HOST: usize = SOCKETS * QUEUES;
@@ -42,10 +41,18 @@ const BATCH_DATAGRAMS: usize = 64;
 /// A read is full if it leaves something behind, or has this many bytes. These cost more to open and seal than to send.
 const FULL_BYTES: usize = 16 << 10;
 
+#[derive(Default)]
+struct Batch {
+    packets: neap_plane::Batch,
+    /// The receive queues that it was read from. All that arrived in each before this time is in it, or in an earlier one.
+    read_until: Vec<(Queue, Time)>,
+}
+
 struct Shared {
     plane: Arc<Plane>,
     device: Device,
-    pacer: Pacer,
+    sockets: Arc<Sockets>,
+    timer: Timer,
     states: [Mutex<ReadState>; SOURCES],
     /// Here each receive queue is one flow. A neighbour's packets may be sealed, and its hellos count those before them.
     from_sockets: ReorderBuffer<Box<Batch>>,
@@ -70,44 +77,41 @@ struct ReadState {
     read_at: Time,
     /// The socket is refusing data.
     shedding: Option<Spell>,
-    /// Until this time it counts as having lately done so.
-    shed_until: Time,
+    /// When it last did so.
+    shed_at: Option<Time>,
     counter_span: CounterSpan,
 }
 
-/// The packets that the last daemon left behind when it stopped.
-pub struct Unsent {
-    /// Those of the host's that it had read, and when.
-    pub packets: Vec<(Time, Vec<u8>)>,
-    /// The same for other nodes' datagrams that waited for a third node's restart.
-    pub relayed: Vec<(Time, Vec<u8>)>,
-    /// Those that were in its device, if that has been replaced.
-    pub frames: Vec<Vec<u8>>,
-    /// Since when they and the rest of the host's have gathered in a device.
-    pub unread_since: Time,
-}
-
 /// Forwards on this thread, and on others under load. Returns only if forwarding cannot go on.
-pub fn run(plane: Arc<Plane>, device: Device, unsent: Option<Unsent>) -> anyhow::Result<()> {
-    let pacer = Pacer::new()?;
-    plane.epoll.add(&device, EpollEvent::new(EpollFlags::EPOLLIN, HOST as u64))?;
-    plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, ALARM as u64))?;
-    let alarm = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, ALARM as u64);
-    plane.epoll.add(&plane.waiting.alarm, alarm)?;
+pub fn run(
+    plane: Arc<Plane>,
+    sockets: Arc<Sockets>,
+    device: Device,
+    unsent: Option<Unsent>,
+) -> anyhow::Result<()> {
+    let (timer, alarm) =
+        (Timer::new()?, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, ALARM as u64));
+    sockets.epoll.add(&device, EpollEvent::new(EpollFlags::EPOLLIN, HOST as u64))?;
+    sockets.epoll.add(&timer, alarm)?;
+    sockets.epoll.add(&sockets.alarm, alarm)?;
     let pool = WorkerPool::new(thread::available_parallelism().map_or(1, usize::from));
     let shared = Arc::new(Shared {
         plane,
         device,
-        pacer,
+        sockets,
+        timer,
         states: std::array::from_fn(|_| Mutex::default()),
-        from_sockets: ReorderBuffer::new(),
-        from_host: ReorderBuffer::new(),
+        from_sockets: ReorderBuffer::default(),
+        from_host: ReorderBuffer::default(),
         spare: Mutex::default(),
         backlogs: Default::default(),
         pool,
     });
     let mut worker = Worker::new(&shared);
-    unsent.into_iter().for_each(|unsent| worker.take_over(unsent));
+    if let Some(mut unsent) = unsent {
+        unsent.frames.extend(shared.device.empty());
+        worker.forwarder.take_over(&shared.plane, unsent);
+    }
     loop {
         worker.turn(!shared.pool.polls(0)).context("the TUN device was deleted")?;
     }
@@ -118,7 +122,7 @@ fn spawn(shared: &Arc<Shared>, rank: usize) -> bool {
     let help = move || {
         let mut worker = Worker::new(&shared);
         let park = || {
-            shared.pacer.set_timer();
+            shared.timer.ring_by(shared.plane.due());
             shared.pool.park(rank)
         };
         while shared.pool.polls(rank) || park() {
@@ -136,20 +140,19 @@ struct Open<'a> {
     batch: Box<Batch>,
     began: Time,
     packets: usize,
-    _under_way: RwLockReadGuard<'a, bool>,
+    _under_way: UnderWay<'a>,
 }
 
 struct Worker<'a> {
     shared: &'a Arc<Shared>,
     receiver: Receiver,
     reader: Reader,
-    opened: Vec<u8>,
     /// The batch that this thread finished last, which is in its cache.
     batch: Option<Box<Batch>>,
     open: Option<Open<'a>>,
     /// The packets of this turn, or `None` while it has found nothing to do.
     handled: Option<usize>,
-    switch: Switch,
+    forwarder: Forwarder<Output<'a>>,
     migration: Migration,
 }
 
@@ -160,35 +163,30 @@ impl<'a> Worker<'a> {
             shared,
             receiver,
             reader,
-            opened: vec![0; SLOT],
             batch: None,
             open: None,
             handled: None,
-            switch: Switch::new(shared.plane.traffic.clone()),
+            forwarder: Forwarder::new(&shared.plane, Output::new(&shared.sockets, &shared.device)),
             migration: Migration::new(sys::now()),
         }
     }
 
     /// Reads each source that is ready. Only the first thread `waits`, when none polls.
     fn turn(&mut self, waits: bool) -> io::Result<()> {
-        let Shared { plane, pacer, pool, .. } = &**self.shared;
+        let Shared { plane, sockets, timer, pool, .. } = &**self.shared;
         let mut events = [EpollEvent::empty(); SOURCES + 2];
-        let sleeps = waits && !pacer.is_due(sys::now());
+        let sleeps = waits && plane.due() > sys::now();
         if sleeps {
-            pacer.set_timer();
+            timer.ring_by(plane.due());
         }
-        let timeout = match plane.waiting.due() {
-            _ if !sleeps => EpollTimeout::ZERO,
-            Time::NEVER => EpollTimeout::NONE,
-            due => u16::try_from((due - sys::now()).0.div_ceil(1000)).unwrap_or(u16::MAX).into(),
-        };
-        let ready = match plane.epoll.wait(&mut events, timeout) {
+        let timeout = if sleeps { EpollTimeout::NONE } else { EpollTimeout::ZERO };
+        let ready = match sockets.epoll.wait(&mut events, timeout) {
             Err(Errno::EINTR) => 0,
             ready => ready?,
         };
         let woken = sys::now();
-        if woken >= plane.waiting.due() {
-            self.serve_waiting(woken);
+        if let Some(packets) = self.forwarder.serve_waiting(plane, woken) {
+            self.record(woken, packets, false);
         }
         for source in events[..ready].iter().map(|event| event.data() as usize).filter(|&it| it != ALARM) {
             // What has been read goes before what has not, so an overload is shed where that costs nothing.
@@ -212,51 +210,11 @@ impl<'a> Worker<'a> {
         Ok(())
     }
 
-    /// Fills and sends a batch that has no place in a reorder buffer.
-    fn send_apart(&mut self, fill: impl FnOnce(&mut Filler<'_>, &mut Switch)) -> usize {
-        let Shared { plane, device, pacer, .. } = &**self.shared;
-        let batch = self.batch.get_or_insert_with(|| Batch::new().into());
-        batch.begin(plane);
-        let packets = batch.fill(plane, sys::now(), |filler| fill(filler, &mut self.switch));
-        batch.seal(plane);
-        self.switch.flush();
-        batch.finish(plane, device, pacer);
-        packets
-    }
-
-    fn serve_waiting(&mut self, began: Time) {
-        let plane = &self.shared.plane;
-        let (_under_way, mut lines) = (plane.reads_host.read(), plane.waiting.lock());
-        let packets = self.send_apart(|filler, switch| filler.take_waiting(&mut lines, switch));
-        self.record(began, packets, false);
-    }
-
-    /// Has the packets from before the start wait as if they had been read as they came, so that they leave at that
-    /// pace. The device keeps no times, so its packets are taken to have come evenly.
-    fn take_over(&mut self, Unsent { packets, relayed, mut frames, unread_since }: Unsent) {
-        frames.extend(self.shared.device.empty());
-        let (gap, count) = (sys::now() - unread_since, frames.len() as u64);
-        self.send_apart(|filler, switch| {
-            for (since, mut datagram) in relayed {
-                filler.read = since;
-                filler.take_inherited(&mut datagram, switch);
-            }
-            for (since, mut packet) in packets {
-                filler.read = since;
-                filler.take_from_host(&mut packet, switch);
-            }
-            for (mut frame, number) in frames.into_iter().zip(1..) {
-                filler.read = unread_since + gap * number / count;
-                filler.take_frame(&mut frame, switch);
-            }
-        });
-    }
-
     /// Sends all that the pacer has due, and gives the time.
     fn serve_pacer(&mut self) -> Time {
         loop {
             let began = sys::now();
-            let Some(packets) = self.shared.pacer.serve(began, &self.shared.plane) else { return began };
+            let Some(packets) = self.forwarder.serve_pacer(&self.shared.plane, began) else { return began };
             self.record(began, packets, true);
         }
     }
@@ -288,26 +246,27 @@ impl<'a> Worker<'a> {
     fn begin(
         &mut self,
         began: Time,
-        under_way: RwLockReadGuard<'a, bool>,
+        under_way: UnderWay<'a>,
         buffer: &'a ReorderBuffer<Box<Batch>>,
         ticket: Ticket,
     ) {
         let used = self.batch.take().or_else(|| self.shared.spare.lock().pop());
-        let mut batch = used.unwrap_or_else(|| Batch::new().into());
-        batch.begin(&self.shared.plane);
+        let mut batch = used.unwrap_or_default();
+        batch.packets.begin(&self.shared.plane);
         self.open = Some(Open { buffer, ticket, batch, began, packets: 0, _under_way: under_way });
     }
 
     /// Hands in the open batch, if there is one.
     fn hand_in(&mut self, is_full: bool) {
-        let Shared { plane, device, pacer, spare, .. } = &**self.shared;
+        let Shared { plane, sockets, spare, .. } = &**self.shared;
         let Some(Open { buffer, ticket, mut batch, began, packets, _under_way }) = self.open.take() else {
             return;
         };
-        batch.seal(plane);
-        self.switch.flush();
+        self.forwarder.seal(plane, &mut batch.packets);
         buffer.leave(ticket, batch, |mut batch| {
-            batch.finish(plane, device, pacer);
+            batch.packets.count(plane);
+            batch.read_until.drain(..).for_each(|(queue, until)| sockets.progress(queue).end(until));
+            batch.packets.finish(plane, &mut self.forwarder.backend);
             if let Some(older) = self.batch.replace(batch) {
                 spare.lock().push(older);
             }
@@ -316,14 +275,14 @@ impl<'a> Worker<'a> {
     }
 
     fn read_host(&mut self, state: MutexGuard<'_, ReadState>) -> io::Result<()> {
-        let Shared { plane, device, from_host, .. } = &**self.shared;
+        let Shared { plane, sockets, device, from_host, .. } = &**self.shared;
         self.hand_in(false);
-        let (began, reads) = (sys::now(), plane.reads_host.read());
-        if !*reads {
+        let (began, reads) = (sys::now(), plane.under_way());
+        if !reads.reads_host() {
             // It may have been taken out already.
-            let _ = plane.epoll.delete(device);
+            let _ = sockets.epoll.delete(device);
         }
-        let emptied = match if *reads { self.reader.read(device) } else { Ok(true) } {
+        let emptied = match if reads.reads_host() { self.reader.read(device) } else { Ok(true) } {
             Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
             result => result.inspect_err(|_| bump(&plane.totals.device_errors, 1)).unwrap_or(true),
         };
@@ -337,20 +296,19 @@ impl<'a> Worker<'a> {
         let turn = (has_fragments || plane.waiting.is_moving()).then_some(state);
 
         let open = self.open.as_mut().expect("it has just begun");
-        open.packets = open.batch.fill(plane, began, |filler| {
-            self.reader.take_frames(|frame| filler.take_frame(frame, &mut self.switch))
-        });
+        open.packets =
+            self.forwarder.take_frames(plane, &mut open.batch.packets, began, self.reader.take_frames());
         drop(turn);
         self.hand_in(is_full);
         Ok(())
     }
 
     fn read_socket(&mut self, source: Queue, mut state: MutexGuard<'_, ReadState>, woken: Time) {
-        let Shared { plane, from_sockets, backlogs, pool, .. } = &**self.shared;
+        let Shared { plane, sockets, from_sockets, backlogs, pool, .. } = &**self.shared;
         let (number, queue) = (source.socket(), source.index());
-        let socket = plane.sockets.get(number);
+        let socket = sockets.get(number);
         let socket = socket.as_ref().expect("it is ready");
-        plane.sockets.progress(source).begin();
+        sockets.progress(source).begin();
         let (before, read_size) = (sys::now(), state.read_size.max(1));
         let emptied = self.receiver.receive(socket, number, queue, read_size);
         let clocks = Clocks::read(sys::unix_time, sys::now, state.empty_at);
@@ -375,15 +333,10 @@ impl<'a> Worker<'a> {
             })
         });
         if shed.or(state.shedding).is_some() {
-            state.shed_until = before + OVERRUN_TOLD_FOR;
+            state.shed_at = Some(before);
         }
-        if before < state.shed_until {
-            shedding::tell_links(
-                &plane.snapshot.load().tunnels,
-                number,
-                self.receiver.messages(),
-                state.shed_until,
-            );
+        if let Some(at) = state.shed_at.filter(|&at| before < at + OVERRUN_TOLD_FOR) {
+            plane.note_overrun(at, self.receiver.messages().map(|message| clocks.stamped(message)));
         }
         let [spared, spared_before] = [shed, state.shedding].map(|spell| spell.map(|it| it.spared));
         if spared != spared_before && socket.refuse(queue, spared).is_ok() {
@@ -401,27 +354,22 @@ impl<'a> Worker<'a> {
         let contents = Contents { flows: Flows::one(source.0 as u64), weight, is_full: is_bulk || !emptied };
         // Small packets must not wait while bulk is opened and sealed.
         let joins = |open: &Open<'_>| {
-            !is_bulk && open.batch.is_current(plane) && open.buffer.widen(open.ticket, contents)
+            !is_bulk && open.batch.packets.is_current(plane) && open.buffer.widen(open.ticket, contents)
         };
         if !self.open.as_ref().is_some_and(joins) {
             self.hand_in(false);
-            let under_way = plane.reads_host.read();
+            let under_way = plane.under_way();
             self.begin(before, under_way, from_sockets, from_sockets.enter(contents));
         }
         let turn = plane.waiting.is_moving().then_some(state);
 
         let (open, mut latest) = (self.open.as_mut().expect("it has joined or begun one"), Time(0));
-        open.packets += open.batch.fill(plane, before, |filler| {
-            for message in self.receiver.messages() {
-                latest = clocks.arrival(message.stamp);
-                waited.packets += 1;
-                waited.micros += (resumed - latest).0;
-                match number {
-                    PLAIN => filler.take_plain(message, latest, &mut self.switch),
-                    _ => filler.take_sealed(message, latest, &mut self.switch, &mut self.opened),
-                }
-            }
+        let messages = self.receiver.messages().map(|message| clocks.stamped(message)).inspect(|message| {
+            latest = message.at;
+            waited.packets += 1;
+            waited.micros += (resumed - latest).0;
         });
+        open.packets += self.forwarder.take_datagrams(plane, &mut open.batch.packets, before, messages);
         drop(turn);
         plane.waits.add(waited);
         if let Some(first) = self.receiver.messages().next() {
@@ -452,6 +400,13 @@ impl Clocks {
     fn read(wall: impl FnOnce() -> Duration, now: impl FnOnce() -> Time, earliest: Time) -> Self {
         let wall = wall();
         Self { now: now(), wall, earliest }
+    }
+
+    fn stamped<'a>(
+        &self,
+        Received { path, class, stamp, stride, bytes }: Received<'a>,
+    ) -> neap_plane::Received<'a> {
+        neap_plane::Received { path, class, at: self.arrival(stamp), stride, bytes }
     }
 
     /// An impossible age means that the wall clock was set meanwhile, and the stamp is then of no use.

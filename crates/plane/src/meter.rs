@@ -4,15 +4,14 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
-use std::time::Duration;
 
 use neap_api::control::DataCounters;
 use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Span, Time, Waited};
 use neap_packet::{Fate, Traffic};
 use neap_tunnel::Refused;
 
-use super::backlog::Backlog;
-use super::marks::Marks;
+use crate::backlog::Backlog;
+use crate::marks::Marks;
 
 pub fn bump(counter: &AtomicU64, by: usize) {
     counter.fetch_add(by as u64, Relaxed);
@@ -92,7 +91,7 @@ pub struct LinkMeter {
     pub sent: Counter,
     pub received: Counter,
     /// The packets that were sent in bundles, less one for each of those.
-    pub(super) bundled: AtomicU64,
+    pub(crate) bundled: AtomicU64,
     pub backlog: Backlog,
     pub marks: Marks,
     /// The longest datagram sent, and what each counts as beyond its length.
@@ -101,7 +100,7 @@ pub struct LinkMeter {
     /// The longest datagram that a broken path carries whole, or zero.
     pub carries: AtomicUsize,
     /// Until this time the link's receive queue counts as having lately refused data.
-    pub(super) shed_until: AtomicU64,
+    pub(crate) shed_until: AtomicU64,
 }
 
 impl LinkMeter {
@@ -113,14 +112,6 @@ impl LinkMeter {
     pub fn note_datagram(&self, length: usize, overhead: usize) {
         self.longest.fetch_max(length, Relaxed);
         self.overhead.store(overhead, Relaxed);
-    }
-}
-
-/// Sweeps the tables of flows and senders for ever. With tens of thousands of flows that would hold up routing.
-pub fn sweep(traffic: &Traffic) -> ! {
-    loop {
-        std::thread::sleep(Duration::from_micros(Traffic::SWEEP_EVERY.0));
-        traffic.sweep(neap_sys::now());
     }
 }
 
@@ -189,7 +180,7 @@ impl Deref for Totals {
 }
 
 impl Totals {
-    pub(crate) fn refuse(&self, why: Refused) {
+    pub fn refuse(&self, why: Refused) {
         bump(if why == Refused::Replayed { &self.replay_drops } else { &self.unauthentic_drops }, 1);
     }
 
@@ -213,7 +204,7 @@ impl Totals {
         bump(counter, packets);
     }
 
-    pub(crate) fn read(&self) -> DataCounters {
+    pub fn read(&self) -> DataCounters {
         DataCounters {
             originated: self.originated.load(Relaxed),
             relayed: self.relayed.load(Relaxed),

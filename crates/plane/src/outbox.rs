@@ -5,11 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{LinkId, Time};
 use neap_packet::bundle::{self, Bundle};
+use neap_packet::path::{MAX_MESSAGE, MAX_SEGMENTS, Run};
 use neap_packet::{DataPacket, IpPacket, ecn};
-use neap_sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender};
 use neap_tunnel::{self as secure, Lease, SEAL};
 
-use super::{Plane, Tunnel, Tunnels, bump};
+use crate::backend::{Backend, Transmit};
+use crate::meter::{Totals, bump};
+use crate::tunnel::{Tunnel, Tunnels};
 
 /// A batch with this many bytes for one link is worth a lane. With the main tunnel, threads must take turns to seal and send.
 const BULK: usize = 1024;
@@ -54,7 +56,8 @@ pub struct Outbox {
     messages: Vec<u8>,
     /// A datagram that is being cut or bundled.
     whole: Vec<u8>,
-    sender: Sender,
+    /// One link's runs, as they are sent.
+    leaving: Vec<Run>,
 }
 
 impl Outbox {
@@ -167,12 +170,12 @@ impl Outbox {
     }
 
     /// Call this once, after the last push. It seals what can have a lane, and need not wait for the batch's turn.
-    pub fn seal(&mut self, plane: &Plane, tunnels: &Tunnels) {
+    pub fn seal(&mut self, totals: &Totals, backend: &impl Backend, tunnels: &Tunnels) {
         for index in 0..self.links.len() {
             let link = self.links[index];
             self.close_bundle(link, tunnels.get(link).expect("it was pushed to by this snapshot"));
         }
-        self.unmark_heavy_and_barred_classes(tunnels);
+        self.unmark_heavy_and_barred_classes(backend, tunnels);
         let mut end = 0;
         for (link, run) in &self.frames {
             let link_buffer = &mut self.buffers[link.index()];
@@ -190,18 +193,18 @@ impl Outbox {
             ) {
                 self.sealed.push((*link, sealed));
             } else {
-                bump(&plane.totals.send_drops, run.datagrams());
+                bump(&totals.send_drops, run.datagrams());
             }
         }
     }
 
-    fn unmark_heavy_and_barred_classes(&mut self, tunnels: &Tunnels) {
+    fn unmark_heavy_and_barred_classes(&mut self, backend: &impl Backend, tunnels: &Tunnels) {
         let runs = self.plain.iter_mut().chain(&mut self.frames);
         for (link, run) in runs.filter(|(_, run)| run.class != 0) {
             let tunnel = tunnels.get(*link).expect("it was pushed to by this snapshot");
             let bytes = run.bytes.len() + run.datagrams() * tunnel.overhead();
             let dscp = run.class & ecn::DSCP;
-            if dscp != 0 && !tunnel.classes.lock().keeps_mark(neap_sys::now(), dscp, bytes) {
+            if dscp != 0 && !tunnel.classes.lock().keeps_mark(backend.now(), dscp, bytes) {
                 run.class &= ecn::ECN;
             }
             if run.class != 0 {
@@ -211,15 +214,23 @@ impl Outbox {
     }
 
     /// Says how many datagrams were dropped.
-    fn send_sealed(&mut self, plane: &Plane, tunnels: &Tunnels, good_until: Time) -> usize {
-        let Self { buffers, frames, sealed, messages, sender, .. } = self;
-        let mut dropped = send(sender, plane, tunnels, good_until, sealed, |_| messages);
+    fn send_sealed(
+        &mut self,
+        totals: &Totals,
+        backend: &mut impl Backend,
+        tunnels: &Tunnels,
+        good_until: Time,
+    ) -> usize {
+        let Self { buffers, frames, sealed, messages, leaving, .. } = self;
+        let mut dropped = send(leaving, totals, backend, tunnels, good_until, sealed, |_| messages);
         sealed.clear();
         for (link, run) in frames.iter().filter(|(link, _)| buffers[link.index()].lease.is_none()) {
             let (frames, sealed) =
                 (&buffers[link.index()].bytes[run.bytes.clone()], make_room(messages, 0, run));
             let out = &mut messages[sealed.bytes.clone()];
-            let send = |out: &[u8]| send(sender, plane, tunnels, good_until, &mut [(*link, sealed)], |_| out);
+            let send = |out: &[u8]| {
+                send(leaving, totals, backend, tunnels, good_until, &mut [(*link, sealed)], |_| out)
+            };
             let session = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref());
             dropped += session
                 .and_then(|session| session.seal_and_send(frames, run.stride, out, send))
@@ -239,13 +250,13 @@ impl Outbox {
     }
 
     /// Nothing leaves after `good_until`.
-    pub fn send(&mut self, plane: &Plane, tunnels: &Tunnels, good_until: Time) {
-        let Self { buffers, plain, sender, .. } = self;
+    pub fn send(&mut self, totals: &Totals, backend: &mut impl Backend, tunnels: &Tunnels, good_until: Time) {
+        let Self { buffers, plain, leaving, .. } = self;
         let mut dropped =
-            send(sender, plane, tunnels, good_until, plain, |link| &buffers[link.index()].bytes);
-        dropped += self.send_sealed(plane, tunnels, good_until);
+            send(leaving, totals, backend, tunnels, good_until, plain, |link| &buffers[link.index()].bytes);
+        dropped += self.send_sealed(totals, backend, tunnels, good_until);
         if dropped > 0 {
-            bump(&plane.totals.send_drops, dropped);
+            bump(&totals.send_drops, dropped);
         }
         self.plain.clear();
         self.frames.clear();
@@ -271,8 +282,9 @@ fn make_room(messages: &mut Vec<u8>, start: usize, frames: &Run) -> Run {
 
 /// Says how many datagrams the kernel would not take.
 fn send<'a>(
-    sender: &mut Sender,
-    plane: &Plane,
+    leaving: &mut Vec<Run>,
+    totals: &Totals,
+    backend: &mut impl Backend,
     tunnels: &Tunnels,
     good_until: Time,
     runs: &mut [(LinkId, Run)],
@@ -280,34 +292,19 @@ fn send<'a>(
 ) -> usize {
     runs.sort_unstable_by_key(|(link, run)| (*link, run.bytes.start));
     let mut dropped = 0;
-    for mut runs in runs.chunk_by(|a, b| a.0 == b.0) {
+    for runs in runs.chunk_by(|a, b| a.0 == b.0) {
         let link = runs[0].0;
         let tunnel = tunnels.get(link).expect("its runs were made by this snapshot");
         let path = tunnel.far_end.as_ref().expect("it has runs");
-        let (socket, buffer) = (plane.sockets.get(path.socket), buffer(link));
-        let socket = socket.as_ref().expect("no socket's number falls vacant");
-        while let Some((_, first)) = runs.first() {
-            // A pause most often begins as a system call returns, so one look for a whole batch is too few.
-            if neap_sys::now() > good_until {
-                bump(&plane.totals.stale_drops, runs.iter().map(|(_, run)| run.datagrams()).sum());
-                break;
-            }
-            let done = sender.send(socket, link.index(), path, runs.iter().map(|(_, run)| run), buffer);
-            runs = &runs[*done.as_ref().unwrap_or(&1)..];
-            let Err(error) = done.map_err(|error| error.raw_os_error()) else { continue };
-            // Older kernels refuse GSO, with this error, on an interface that cannot offload checksums.
-            if error == Some(libc::EIO) {
-                tunnel.no_gso.store(true, Relaxed);
-            }
-            // Until the tunnel's limit has followed a smaller MTU, the kernel fragments what is sent by itself.
-            let singly = matches!(error, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE));
-            for start in first.bytes.clone().step_by(first.stride) {
-                let one = Run { bytes: start..first.bytes.end.min(start + first.stride), ..*first };
-                let sent = singly
-                    && neap_sys::now() <= good_until
-                    && sender.send(socket, link.index(), path, [&one].into_iter(), buffer).is_ok();
-                dropped += usize::from(!sent);
-            }
+        leaving.clear();
+        leaving.extend(runs.iter().map(|(_, run)| run.clone()));
+        let lost = backend.send(Transmit { link, path, runs: leaving, bytes: buffer(link), good_until });
+        dropped += lost.refused;
+        if lost.late > 0 {
+            bump(&totals.stale_drops, lost.late);
+        }
+        if lost.refuses_runs {
+            tunnel.no_gso.store(true, Relaxed);
         }
     }
     dropped

@@ -5,86 +5,23 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::hash::{BuildHasher, RandomState};
-use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
-use neap_core::{LinkId, NodeId, Span, Time};
+use neap_core::{NodeId, Span, Time};
 use neap_packet::{DataPacket, Fate, IpPacket, STALE_AFTER};
-use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::{Mutex, MutexGuard};
 
-use super::Snapshot;
-use super::line::{Line, Room};
+use crate::backend::Control;
+use crate::line::{Line, MOST_BYTES, Packet, Room, Sizes, Source};
+use crate::snapshot::Snapshot;
 
-/// How long packets wait for a node that is restarting. Its keeper waits 3.5 s, and then the routes must come back.
-pub const RESTART_WAIT: Span = Span::secs(4);
-/// More than one TCP flow's window.
-pub const MOST_BYTES: usize = 8 << 20;
 /// Anyone can forge sources without end. Such packets must leave the rest of the room to restarts, and be quick to try again.
 const MOST_FOREIGN_BYTES: usize = 512 << 10;
 /// Lines are served no more often than this, and expired packets are looked for no more often than that.
 const SLICE: Span = Span::millis(1);
 const EXPIRE_EVERY: Span = Span::millis(50);
-
-/// Whose restart packets may wait for.
-#[derive(Default, PartialEq)]
-pub struct Awaited {
-    /// This node has just restarted, and may not have heard of every route and prefix yet.
-    pub own: bool,
-    /// Until then the host's packets wait for any node, as one that began to stop meanwhile could not say so.
-    pub any_until: Time,
-    /// The nodes that have said that they may stop, until a moment after they are lost, and all that are `held`.
-    pub nodes: BTreeSet<NodeId>,
-    /// Those of them that have only just said so, and when each is given up. Their packets wait until then, for
-    /// [`RESTART_WAIT`] at most. Others wait for a second.
-    pub restarting: BTreeMap<NodeId, Time>,
-    /// Those of them that have asked for a pause, or seem to have just said goodbye. Any route to one is about to
-    /// be lost, and a packet that took it might find that the only way back is along its trail. After a restart, also
-    /// the nodes that so far have only a poor route.
-    pub held: BTreeSet<NodeId>,
-    /// The links on which such a node has just begun a new epoch, if they were a good way to it.
-    pub back: BTreeSet<LinkId>,
-}
-
-impl Awaited {
-    /// How long a packet may wait for this node. A daemon that has just started may not know whose an address is.
-    pub(super) fn patience(&self, now: Time, source: Source, dest: Option<NodeId>) -> Span {
-        let announced = dest.map_or_else(|| self.restarting.values().max(), |it| self.restarting.get(&it));
-        let given_up = announced.copied().max((source == Source::Host).then_some(self.any_until));
-        given_up.map_or(STALE_AFTER, |at| (at - now).clamp(STALE_AFTER, RESTART_WAIT))
-    }
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub enum Source {
-    /// An IP packet from the host.
-    Host,
-    /// A datagram that a tunnel has admitted.
-    Tunnel,
-    /// A datagram for this node, which came with the greeting that is about to begin the link's epoch.
-    Early(LinkId),
-}
-
-pub struct Packet {
-    pub since: Time,
-    /// When it has waited in vain, and what it is then counted as.
-    pub until: Time,
-    pub fate: Fate,
-    pub source: Source,
-    /// The node that it is for, if that is known.
-    pub dest: Option<NodeId>,
-    /// It is for this node's host, so it has no tunnel to overflow.
-    pub has_arrived: bool,
-    pub bytes: Vec<u8>,
-}
-
-impl Packet {
-    pub fn size(&self) -> usize {
-        size_of::<Self>() + self.bytes.len()
-    }
-}
 
 /// Tells the lines apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -92,13 +29,6 @@ pub struct Key {
     hosts: u64,
     /// The node that the host's packet is for, if that is known. What goes to another does not wait behind it.
     node: Option<NodeId>,
-}
-
-/// The memory that the lines take.
-#[derive(Default)]
-pub struct Sizes {
-    pub stuck: usize,
-    pub leaving: usize,
 }
 
 #[derive(Default)]
@@ -140,13 +70,12 @@ pub struct Waiting {
     tried: AtomicUsize,
     /// When the queue is next to be served.
     due: AtomicU64,
-    /// Has a forwarding thread take a turn, though nothing has arrived.
-    pub(super) alarm: EventFd,
+    io: Arc<dyn Control>,
 }
 
 impl Waiting {
-    pub fn new() -> io::Result<Self> {
-        Ok(Self {
+    pub(crate) fn new(io: Arc<dyn Control>) -> Self {
+        Self {
             queue: Mutex::default(),
             mail: Mutex::default(),
             hasher: RandomState::new(),
@@ -154,19 +83,19 @@ impl Waiting {
             is_moving: false.into(),
             tried: 0.into(),
             due: Time::NEVER.0.into(),
-            alarm: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
-        })
-    }
-
-    /// Has the packets looked at, if there are any.
-    pub fn wake(&self) {
-        if self.in_use.load(SeqCst) {
-            self.due.store(0, SeqCst);
-            let _ = self.alarm.write(1);
+            io,
         }
     }
 
-    pub fn due(&self) -> Time {
+    /// Has the packets looked at, if there are any.
+    pub(crate) fn wake(&self) {
+        if self.in_use.load(SeqCst) {
+            self.due.store(0, SeqCst);
+            self.io.wake();
+        }
+    }
+
+    pub(crate) fn due(&self) -> Time {
         Time(self.due.load(SeqCst))
     }
 
@@ -188,14 +117,14 @@ impl Waiting {
 
     /// Whether a packet that is routed by this snapshot could overtake one that waits.
     #[inline]
-    pub fn may_be_ahead(&self, snapshot: &Snapshot) -> bool {
+    pub(crate) fn may_be_ahead(&self, snapshot: &Snapshot) -> bool {
         self.in_use.load(SeqCst)
             && (self.is_moving() || self.tried.load(SeqCst) != std::ptr::from_ref(snapshot).addr())
     }
 
     /// A line has what one ingress takes from one address to another at one node. Ports are left out, as fragments have
     /// none. TCP has a line to itself, since it stops sending while it waits, and so soon catches up.
-    pub fn key(&self, source: Source, bytes: &mut [u8], node: Option<NodeId>) -> Key {
+    pub(crate) fn key(&self, source: Source, bytes: &mut [u8], node: Option<NodeId>) -> Key {
         let (ends, inner) = match source {
             Source::Host => (None, Some(bytes)),
             _ => DataPacket::parse(bytes)
@@ -209,22 +138,28 @@ impl Waiting {
     }
 
     /// Takes a packet that is yet to be tried, if it would overtake others. Says whether it did.
-    pub fn queue_behind(&self, key: Key, snapshot: &Snapshot, packet: impl FnOnce() -> Packet) -> bool {
+    pub(crate) fn queue_behind(
+        &self,
+        now: Time,
+        key: Key,
+        snapshot: &Snapshot,
+        packet: impl FnOnce() -> Packet,
+    ) -> bool {
         let mut queue = self.queue.lock();
         let key = queue.line_for(key);
         let is_tried = std::ptr::eq(queue.tried.as_ptr(), snapshot);
         queue.lines.get(&key).is_some_and(|line| line.is_moving() || !is_tried)
-            && self.insert(&mut queue, key, packet(), snapshot)
+            && self.insert(now, &mut queue, key, packet(), snapshot)
     }
 
     /// Takes a packet that found no way by this snapshot. Returns false if there is no room for it.
-    pub fn add(&self, key: Key, packet: Packet, snapshot: &Snapshot) -> bool {
+    pub(crate) fn add(&self, now: Time, key: Key, packet: Packet, snapshot: &Snapshot) -> bool {
         let mut queue = self.queue.lock();
         let key = queue.line_for(key);
-        self.insert(&mut queue, key, packet, snapshot)
+        self.insert(now, &mut queue, key, packet, snapshot)
     }
 
-    fn insert(&self, queue: &mut Queue, key: Key, packet: Packet, snapshot: &Snapshot) -> bool {
+    fn insert(&self, now: Time, queue: &mut Queue, key: Key, packet: Packet, snapshot: &Snapshot) -> bool {
         let is_foreign = packet.fate == Fate::ForeignSource && !snapshot.awaited.own;
         let is_moving = queue.moving.contains(&key);
         let (used, most) = match is_moving {
@@ -235,7 +170,7 @@ impl Waiting {
             return false;
         }
         if !self.in_use.swap(true, SeqCst) {
-            queue.served = neap_sys::now();
+            queue.served = now;
         }
         queue.lines.entry(key).or_default().insert(packet, &mut queue.sizes);
         if !is_moving && !std::ptr::eq(queue.tried.as_ptr(), snapshot) {
@@ -248,7 +183,7 @@ impl Waiting {
     }
 
     /// Keeps other threads from the lines. Hold it until what was served has been sent, and nothing can overtake that.
-    pub fn lock(&self) -> Serving<'_> {
+    pub(crate) fn lock(&self) -> Serving<'_> {
         let queue = self.queue.lock();
         self.due.store(Time::NEVER.0, SeqCst);
         Serving { waiting: self, queue }
@@ -273,7 +208,7 @@ pub struct Serving<'a> {
 impl Serving<'_> {
     /// Gives `forward` the packets that are due, and those whose fate can have changed. It must leave a packet that it
     /// cannot place as it is. Returns the fates of those that have left, and the packets that have waited in vain.
-    pub fn serve(
+    pub(crate) fn serve(
         &mut self,
         now: Time,
         snapshot: &Arc<Snapshot>,
@@ -337,18 +272,4 @@ impl Drop for Serving<'_> {
 /// Whether news of a route or a prefix can change this fate.
 pub fn may_mend(fate: Fate) -> bool {
     matches!(fate, Fate::NoRoute | Fate::Revisit | Fate::ForeignSource)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_new_daemons_packets_outwait_the_restart_of_a_node_that_could_not_announce_it() {
-        let awaited = Awaited { own: true, any_until: Time(0) + RESTART_WAIT, ..Awaited::default() };
-        for dest in [None, Some(NodeId(2))] {
-            let patience = |second| awaited.patience(Time(0) + Span::secs(second), Source::Host, dest);
-            assert_eq!([0, 2, 9].map(patience), [RESTART_WAIT, Span::secs(2), STALE_AFTER]);
-        }
-    }
 }

@@ -1,21 +1,24 @@
 //! How each link's datagrams travel: over an interface or sealed, whole or in pieces.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::net::{IpAddr, SocketAddrV6};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
-use std::sync::{Arc, Once};
 
 use neap_config::PORT;
-use neap_core::{LinkId, NodeId, Table, Time};
+use neap_core::{LinkId, NodeId, Table};
 use neap_packet::bundle;
+use neap_packet::path::Path;
 use neap_packet::pieces::{self, Piece, Reassembly};
-use neap_sys::udp::{Path, unmapped};
-use neap_tunnel::{self as secure, Handshake, MOST_OVERHEAD, MacFilter, SEAL, Session};
+use neap_tunnel::{Handshake, MOST_OVERHEAD, MacFilter, Session};
 use parking_lot::Mutex;
 
-use super::{Classes, LinkMeter, OUTER_HEADERS, Plane, bump};
+use crate::classes::Classes;
+use crate::meter::LinkMeter;
+
+/// The IPv6 and UDP headers around every datagram.
+pub const OUTER_HEADERS: usize = 48;
 
 /// What a link keeps about large datagrams, through every snapshot.
 #[derive(Default)]
@@ -23,17 +26,7 @@ pub struct Fragmenter {
     /// The largest datagram that was sent since the control thread last looked, before any cutting.
     pub largest: AtomicUsize,
     number: AtomicU32,
-    pub(super) arriving: Mutex<Reassembly>,
-}
-
-impl Fragmenter {
-    /// Counts the packets whose last piece never came.
-    pub fn count_lost(&self, now: Time, plane: &Plane) {
-        // A thread that holds the lock may have lost its core, and the next call will do.
-        if let Some(lost @ 1..) = self.arriving.try_lock().map(|mut it| it.take_lost(now)) {
-            bump(&plane.totals.piece_drops, lost);
-        }
-    }
+    pub(crate) arriving: Mutex<Reassembly>,
 }
 
 /// What each datagram is taken to grow by on the wire.
@@ -69,69 +62,26 @@ impl Tunnel {
     }
 
     /// The longest bundle that may be sent, or zero.
-    pub(super) fn bundle_limit(&self) -> usize {
+    pub(crate) fn bundle_limit(&self) -> usize {
         let bundles = self.session.as_ref().is_some_and(|session| session.bundles());
         if bundles { bundle::LONGEST.min(self.limit.unwrap_or(usize::MAX)) } else { 0 }
     }
 
     /// Has the tunnel tested for datagrams of this size.
-    pub(super) fn note_size(&self, size: usize) {
+    pub(crate) fn note_size(&self, size: usize) {
         if size > self.fragmenter.largest.load(Relaxed) {
             self.fragmenter.largest.fetch_max(size, Relaxed);
         }
     }
 
     /// Notes a datagram's size, and says whether it must be cut.
-    pub(super) fn is_too_large(&self, size: usize) -> bool {
+    pub(crate) fn is_too_large(&self, size: usize) -> bool {
         self.note_size(size);
         self.limit.is_some_and(|limit| size > limit)
     }
 
-    pub(super) fn cut<'a>(&self, datagram: &'a [u8]) -> impl Iterator<Item = Piece<'a>> {
+    pub(crate) fn cut<'a>(&self, datagram: &'a [u8]) -> impl Iterator<Item = Piece<'a>> {
         pieces::cut(datagram, self.fragmenter.number.fetch_add(1, Relaxed), self.limit.unwrap_or(usize::MAX))
-    }
-
-    /// Sends a control packet, at once.
-    pub fn send(&self, plane: &Plane, datagram: &[u8]) {
-        if !self.is_too_large(datagram.len()) {
-            return self.send_whole(plane, datagram);
-        }
-        for piece in self.cut(datagram) {
-            let mut bytes = Vec::new();
-            piece.encode(&mut bytes);
-            self.send_whole(plane, &bytes);
-        }
-    }
-
-    pub fn send_whole(&self, plane: &Plane, datagram: &[u8]) {
-        self.send_in_class(plane, datagram, 0);
-    }
-
-    pub fn send_in_class(&self, plane: &Plane, datagram: &[u8], class: u8) {
-        static REFUSED: Once = Once::new();
-        for to in self.far_end.iter().chain(&self.last_far_end) {
-            let Err(error) = self.send_by(plane, datagram, class, to) else { continue };
-            bump(&plane.totals.send_drops, 1);
-            if error.raw_os_error() == Some(libc::EPERM) {
-                REFUSED.call_once(|| {
-                    let (to, why) = (unmapped(to.remote), "a rule drops it, or connection tracking is full");
-                    tracing::warn!("this host's firewall refuses a datagram to {to}: {why}; see send_drops");
-                });
-            }
-        }
-    }
-
-    pub fn send_by(&self, plane: &Plane, datagram: &[u8], class: u8, to: &Path) -> io::Result<()> {
-        match &self.session {
-            None => plane.sockets.send_in_class(self.link, datagram, class, to),
-            Some(session) => {
-                let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
-                secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
-                let mut message = vec![0; frame.len() + SEAL];
-                let send = |message: &[u8]| plane.sockets.send_in_class(self.link, message, class, to);
-                session.seal_and_send(&frame, frame.len(), &mut message, send).unwrap_or(Ok(()))
-            }
-        }
     }
 }
 
@@ -163,7 +113,7 @@ impl Tunnels {
         }
     }
 
-    pub(super) fn get(&self, link: LinkId) -> Option<&Tunnel> {
+    pub(crate) fn get(&self, link: LinkId) -> Option<&Tunnel> {
         self.by_link.get(link.index())?.as_ref()
     }
 
@@ -174,7 +124,7 @@ impl Tunnels {
     }
 
     /// Whether a handshake message is worth the control thread's time.
-    pub(super) fn expects(&self, message: &Handshake) -> bool {
+    pub(crate) fn expects(&self, message: &Handshake) -> bool {
         let session = |link| self.get(link)?.session.as_deref();
         self.mac_filter.as_ref().is_some_and(|mac_filter| mac_filter.passes(message, session))
     }
@@ -189,7 +139,7 @@ impl Tunnels {
     /// No router forwards a link-local source, and the kernel sets its scope to the interface that it came in
     /// by, so nothing from the overlay or another interface passes. The daemons hold the port, so nothing from
     /// an ordinary user of either host does.
-    pub(super) fn source(&self, from: SocketAddrV6) -> Option<(LinkId, &Tunnel)> {
+    pub(crate) fn source(&self, from: SocketAddrV6) -> Option<(LinkId, &Tunnel)> {
         if from.port() != PORT || !from.ip().is_unicast_link_local() {
             return None;
         }

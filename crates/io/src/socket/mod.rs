@@ -1,0 +1,16 @@
+//! The default back end: UDP sockets, a TUN device, and the threads that read them.
+
+mod device;
+mod kernel_drops;
+mod migration;
+mod output;
+mod pool;
+mod progress;
+mod shedding;
+mod sockets;
+mod timer;
+mod worker;
+
+pub use self::device::Device;
+pub use self::sockets::Sockets;
+pub use self::worker::run;

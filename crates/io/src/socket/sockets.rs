@@ -1,0 +1,131 @@
+//! The node's UDP sockets, by the numbers that paths know them by.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arc_swap::{ArcSwapOption, Guard};
+use neap_core::{LinkId, Time};
+use neap_packet::path::{PLAIN, Path, SPARES};
+use neap_plane::Control;
+use neap_plane::backend::ReceiveDrops;
+use neap_sys::udp::{Data, QUEUES, Socket};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use parking_lot::Mutex;
+
+use super::kernel_drops::{self, KernelDrops};
+use super::progress::Progress;
+
+pub(super) const SOCKETS: usize = SPARES.end as usize;
+
+/// A receive queue. Those of all the sockets are numbered in a row.
+#[derive(Clone, Copy)]
+pub struct Queue(pub usize);
+
+impl Queue {
+    pub fn socket(self) -> u8 {
+        (self.0 / QUEUES) as u8
+    }
+
+    /// Which of its socket's queues it is.
+    pub fn index(self) -> usize {
+        self.0 % QUEUES
+    }
+}
+
+#[derive(Default)]
+struct Slot {
+    socket: ArcSwapOption<Socket>,
+    progress: [Progress; QUEUES],
+    /// Those of the sockets that were here before.
+    drops: AtomicU64,
+}
+
+pub struct Sockets {
+    slots: [Slot; SOCKETS],
+    pub(super) epoll: Epoll,
+    /// Has a forwarding thread take a turn, though nothing has arrived.
+    pub(super) alarm: EventFd,
+    kernel_drops: Mutex<KernelDrops>,
+}
+
+fn drops(socket: &Socket) -> u64 {
+    (0..QUEUES).map(|queue| u64::from(socket.backlog(queue).drops)).sum()
+}
+
+impl Sockets {
+    /// Opens the socket for the peers that are interfaces.
+    pub fn bind() -> io::Result<Self> {
+        let sockets = Self {
+            slots: Default::default(),
+            epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
+            alarm: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
+            kernel_drops: Mutex::default(),
+        };
+        sockets.put(PLAIN, Socket::bind(neap_config::PORT, Data::Plain)?)?;
+        Ok(sockets)
+    }
+
+    /// Gives the socket this number. One that had it before is closed. In `epoll`, each [`Queue`] has its number.
+    fn put(&self, number: u8, socket: Socket) -> io::Result<()> {
+        let (slot, socket) = (&self.slots[usize::from(number)], Arc::new(socket));
+        let old = slot.socket.swap(Some(socket.clone()));
+        slot.drops.fetch_add(old.as_deref().map_or(0, drops), Relaxed);
+        (0..QUEUES).try_for_each(|queue| {
+            let token = usize::from(number) * QUEUES + queue;
+            Ok(self.epoll.add(socket.queue(queue), EpollEvent::new(EpollFlags::EPOLLIN, token as u64))?)
+        })
+    }
+
+    pub(super) fn get(&self, number: u8) -> Guard<Option<Arc<Socket>>> {
+        self.slots[usize::from(number)].socket.load()
+    }
+
+    pub(super) fn progress(&self, queue: Queue) -> &Progress {
+        &self.slots[usize::from(queue.socket())].progress[queue.index()]
+    }
+}
+
+impl Control for Sockets {
+    fn send(&self, link: LinkId, datagram: &[u8], class: u8, path: &Path) -> io::Result<()> {
+        let socket = self.get(path.socket);
+        socket.as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(link.index(), datagram, class, path)
+    }
+
+    fn open(&self, number: u8, port: u16) -> io::Result<u16> {
+        let socket = Socket::bind(port, Data::Sealed)?;
+        let port = socket.port();
+        self.put(number, socket).map(|()| port)
+    }
+
+    fn payload(&self, path: &Path) -> Option<usize> {
+        Some(neap_sys::udp::route(path).ok()?.payload)
+    }
+
+    fn wake(&self) {
+        let _ = self.alarm.write(1);
+    }
+
+    fn receive_drops(&self) -> ReceiveDrops {
+        let present = |slot: &Slot| slot.socket.load().as_deref().map_or(0, drops);
+        let mut drops = self.kernel_drops.lock();
+        drops.update(
+            neap_sys::now(),
+            self.slots.iter().map(|slot| slot.drops.load(Relaxed) + present(slot)).sum(),
+        );
+        ReceiveDrops { overload: drops.overload, damaged: drops.damaged }
+    }
+
+    fn device_drops(&self, name: &str, failed_writes: u64) -> u64 {
+        kernel_drops::at_device(name, failed_writes)
+    }
+
+    fn has_read(&self, time: Time) -> bool {
+        self.slots.iter().all(|Slot { socket, progress, .. }| {
+            let empty = socket.load().as_ref().map_or([true; QUEUES], |socket| socket.empty_queues());
+            progress.iter().zip(empty).all(|(progress, empty)| progress.has_reached(time, empty))
+        })
+    }
+}

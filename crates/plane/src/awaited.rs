@@ -1,0 +1,54 @@
+//! The restarts that packets may wait for, and for how long.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use neap_core::{LinkId, NodeId, Span, Time};
+use neap_packet::STALE_AFTER;
+
+use crate::line::Source;
+
+/// How long packets wait for a node that is restarting. Its keeper waits 3.5 s, and then the routes must come back.
+pub const RESTART_WAIT: Span = Span::secs(4);
+
+/// Whose restart packets may wait for.
+#[derive(Default, PartialEq)]
+pub struct Awaited {
+    /// This node has just restarted, and may not have heard of every route and prefix yet.
+    pub own: bool,
+    /// Until then the host's packets wait for any node, as one that began to stop meanwhile could not say so.
+    pub any_until: Time,
+    /// The nodes that have said that they may stop, until a moment after they are lost, and all that are `held`.
+    pub nodes: BTreeSet<NodeId>,
+    /// Those of them that have only just said so, and when each is given up. Their packets wait until then, for
+    /// [`RESTART_WAIT`] at most. Others wait for a second.
+    pub restarting: BTreeMap<NodeId, Time>,
+    /// Those of them that have asked for a pause, or seem to have just said goodbye. Any route to one is about to
+    /// be lost, and a packet that took it might find that the only way back is along its trail. After a restart, also
+    /// the nodes that so far have only a poor route.
+    pub held: BTreeSet<NodeId>,
+    /// The links on which such a node has just begun a new epoch, if they were a good way to it.
+    pub back: BTreeSet<LinkId>,
+}
+
+impl Awaited {
+    /// How long a packet may wait for this node. A daemon that has just started may not know whose an address is.
+    pub(crate) fn patience(&self, now: Time, source: Source, dest: Option<NodeId>) -> Span {
+        let announced = dest.map_or_else(|| self.restarting.values().max(), |it| self.restarting.get(&it));
+        let given_up = announced.copied().max((source == Source::Host).then_some(self.any_until));
+        given_up.map_or(STALE_AFTER, |at| (at - now).clamp(STALE_AFTER, RESTART_WAIT))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_daemons_packets_outwait_the_restart_of_a_node_that_could_not_announce_it() {
+        let awaited = Awaited { own: true, any_until: Time(0) + RESTART_WAIT, ..Awaited::default() };
+        for dest in [None, Some(NodeId(2))] {
+            let patience = |second| awaited.patience(Time(0) + Span::secs(second), Source::Host, dest);
+            assert_eq!([0, 2, 9].map(patience), [RESTART_WAIT, Span::secs(2), STALE_AFTER]);
+        }
+    }
+}

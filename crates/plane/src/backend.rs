@@ -1,0 +1,102 @@
+//! What the plane asks of a back end, which moves its packets.
+//!
+//! A back end reads batches from the tunnels and from the host, and passes them through a [`Forwarder`](crate::Forwarder)
+//! on each of its threads. That hands what leaves to the thread's [`Backend`]. The control thread uses [`Control`].
+//!
+//! # The contract
+//!
+//! The routing core relies on four duties. A back end that omits one makes routes flap, or a restart unsafe.
+//!
+//! 1. **Stamp each arrival.** [`Received::at`] is when the datagram reached the host, however late it is read.
+//!    Otherwise our own delay would be measured as the tunnel's.
+//! 2. **Say how far it has read.** [`Control::has_read`] is true only once all that arrived before that time has been
+//!    finished. Otherwise our own delay would be taken for a neighbour's silence.
+//! 3. **Own up to overruns.** When it cannot keep up it drops data before control packets, and calls
+//!    [`Plane::note_overrun`](crate::Plane::note_overrun). Otherwise our own loss would be measured as the tunnel's.
+//! 4. **Send nothing late.** No data leaves after [`Transmit::good_until`]. A process that was paused for that long
+//!    holds a table that its neighbours have forgotten, and could form a loop with it.
+//!
+//! It also finishes the batches of one neighbour, and those of one flow of the host's, in the order of their arrival.
+//! `neap-io` has the suite of tests that each back end passes.
+
+use std::io;
+
+use neap_core::{LinkId, Time};
+use neap_packet::path::{Path, Run};
+
+/// Datagrams from one sender, back to back. All but the last are `stride` bytes long.
+pub struct Received<'a> {
+    /// An unencrypted peer is known by this alone, so the scope of its address must be the interface that it came in by.
+    pub path: Path,
+    /// The outer header's DSCP and ECN.
+    pub class: u8,
+    /// When they reached the host.
+    pub at: Time,
+    pub stride: usize,
+    pub bytes: &'a mut [u8],
+}
+
+/// One tunnel's datagrams of data, to be sent in this order.
+pub struct Transmit<'a> {
+    pub link: LinkId,
+    pub path: &'a Path,
+    pub runs: &'a [Run],
+    /// The buffer that the runs lie in.
+    pub bytes: &'a [u8],
+    pub good_until: Time,
+}
+
+/// The datagrams of a [`Transmit`] that were not sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Dropped {
+    /// Those that the host would not take.
+    pub refused: usize,
+    /// Those whose time had passed.
+    pub late: usize,
+    /// The path takes no run of more than one datagram.
+    pub refuses_runs: bool,
+}
+
+/// One forwarding thread's way out. No call blocks.
+pub trait Backend {
+    fn now(&self) -> Time;
+
+    fn send(&mut self, transmit: Transmit<'_>) -> Dropped;
+
+    /// Hands the host a frame, as [`neap_packet::offload`] describes it.
+    fn deliver(&mut self, frame: &[u8]) -> io::Result<()>;
+}
+
+/// The part of a back end that all threads share. It carries no data.
+pub trait Control: Send + Sync {
+    /// Sends a control datagram at once, ahead of any data that the host has no room for.
+    fn send(&self, link: LinkId, datagram: &[u8], class: u8, path: &Path) -> io::Result<()>;
+
+    /// Opens the socket of this number for encrypted peers, and closes any that had the number. It gives the port,
+    /// which is a free one if `port` is zero.
+    fn open(&self, socket: u8, port: u16) -> io::Result<u16>;
+
+    /// The largest UDP payload that the host would send this way without fragments, if that is known.
+    fn payload(&self, path: &Path) -> Option<usize>;
+
+    /// Whether everything that arrived before `time`, which is past, is counted or in the mailbox.
+    fn has_read(&self, time: Time) -> bool;
+
+    /// Has a forwarding thread look at [`Plane::due`](crate::Plane::due) again, though nothing has arrived.
+    fn wake(&self);
+
+    /// Datagrams that were dropped before they could be read.
+    fn receive_drops(&self) -> ReceiveDrops;
+
+    /// Packets that the host has dropped at the device of this name, less the `failed_writes` that we know of.
+    fn device_drops(&self, name: &str, failed_writes: u64) -> u64;
+}
+
+/// Counts since the start.
+#[derive(Clone, Copy, Default)]
+pub struct ReceiveDrops {
+    /// We could not keep up.
+    pub overload: u64,
+    /// Their checksums were wrong.
+    pub damaged: u64,
+}

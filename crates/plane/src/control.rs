@@ -1,0 +1,67 @@
+//! What the control thread does with a tunnel.
+
+use std::io;
+use std::sync::Once;
+
+use neap_core::Time;
+use neap_packet::path::{Path, unmapped};
+use neap_tunnel::{self as secure, MOST_OVERHEAD, SEAL};
+
+use crate::meter::bump;
+use crate::plane::Plane;
+use crate::tunnel::{Fragmenter, Tunnel};
+
+impl Fragmenter {
+    /// Counts the packets whose last piece never came.
+    pub fn count_lost(&self, now: Time, plane: &Plane) {
+        // A thread that holds the lock may have lost its core, and the next call will do.
+        if let Some(lost @ 1..) = self.arriving.try_lock().map(|mut it| it.take_lost(now)) {
+            bump(&plane.totals.piece_drops, lost);
+        }
+    }
+}
+
+impl Tunnel {
+    /// Sends a control packet, at once.
+    pub fn send(&self, plane: &Plane, datagram: &[u8]) {
+        if !self.is_too_large(datagram.len()) {
+            return self.send_whole(plane, datagram);
+        }
+        for piece in self.cut(datagram) {
+            let mut bytes = Vec::new();
+            piece.encode(&mut bytes);
+            self.send_whole(plane, &bytes);
+        }
+    }
+
+    pub fn send_whole(&self, plane: &Plane, datagram: &[u8]) {
+        self.send_in_class(plane, datagram, 0);
+    }
+
+    pub fn send_in_class(&self, plane: &Plane, datagram: &[u8], class: u8) {
+        static REFUSED: Once = Once::new();
+        for to in self.far_end.iter().chain(&self.last_far_end) {
+            let Err(error) = self.send_by(plane, datagram, class, to) else { continue };
+            bump(&plane.totals.send_drops, 1);
+            if error.raw_os_error() == Some(libc::EPERM) {
+                REFUSED.call_once(|| {
+                    let (to, why) = (unmapped(to.remote), "a rule drops it, or connection tracking is full");
+                    tracing::warn!("this host's firewall refuses a datagram to {to}: {why}; see send_drops");
+                });
+            }
+        }
+    }
+
+    pub fn send_by(&self, plane: &Plane, datagram: &[u8], class: u8, to: &Path) -> io::Result<()> {
+        match &self.session {
+            None => plane.send_in_class(self.link, datagram, class, to),
+            Some(session) => {
+                let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
+                secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
+                let mut message = vec![0; frame.len() + SEAL];
+                let send = |message: &[u8]| plane.send_in_class(self.link, message, class, to);
+                session.seal_and_send(&frame, frame.len(), &mut message, send).unwrap_or(Ok(()))
+            }
+        }
+    }
+}

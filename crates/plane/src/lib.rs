@@ -1,0 +1,37 @@
+//! The forwarding plane: all that happens to a packet between reading it and sending it, free of I/O and of the clock.
+//!
+//! The control thread publishes [`Snapshot`]s in the [`Plane`] and reads its counters. A back end has the sockets, the
+//! threads and the clock, and passes batches of packets through a [`Forwarder`]. [`backend`] states its duties.
+
+pub mod backend;
+
+mod awaited;
+mod backlog;
+mod batch;
+mod classes;
+mod control;
+mod forwarder;
+mod line;
+mod mailbox;
+mod marks;
+mod meter;
+mod outbox;
+mod pacer;
+mod plane;
+pub mod reorder;
+mod snapshot;
+mod tunnel;
+mod waiting;
+
+pub use self::awaited::{Awaited, RESTART_WAIT};
+pub use self::backend::{Backend, Control, Dropped, Received, Transmit};
+pub use self::batch::Batch;
+pub use self::classes::Classes;
+pub use self::forwarder::{Forwarder, Unsent};
+pub use self::line::{MOST_BYTES as MOST_WAITING_BYTES, Room};
+pub use self::mailbox::{Envelope, Mailbox};
+pub use self::marks::MarkTests;
+pub use self::meter::{LinkMeter, Meters, Totals, bump};
+pub use self::plane::{Plane, UnderWay};
+pub use self::snapshot::Snapshot;
+pub use self::tunnel::{Fragmenter, OUTER_HEADERS, Tunnel, Tunnels, overhead};
