@@ -5,7 +5,7 @@
 
 use super::ledger::{Key, Ledger};
 use super::room::{BRIM, FILL, FULL, OVERFLOWING};
-use crate::wire::{Class, Hop};
+use crate::wire::{Elasticity, Hop};
 use crate::{Rate, Span, Time, Usage};
 
 /// The time over which the firm load is averaged, so that a chance burst does not make a queue full.
@@ -175,9 +175,9 @@ impl Account {
         ![&self.grants, &self.bulk_grants, &self.releases, &self.bulk_releases].iter().any(|it| it.is_full())
     }
 
-    pub fn grant(&mut self, now: Time, key: Key, class: Class, rate: Rate) {
-        match class {
-            Class::Bulk => self.bulk_grants.enter(now, key, self.bulk_flows, 1.0),
+    pub fn grant(&mut self, now: Time, key: Key, elasticity: Elasticity, rate: Rate) {
+        match elasticity {
+            Elasticity::Bulk => self.bulk_grants.enter(now, key, self.bulk_flows, 1.0),
             _ => self.grants.enter(now, key, self.firm, rate),
         }
     }

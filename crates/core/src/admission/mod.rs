@@ -27,7 +27,7 @@ pub(crate) use self::room::FILL;
 use self::shedding::Shedding;
 use crate::link::uplink_usage;
 use crate::node::Node;
-use crate::wire::{Class, Hop, Offer, Probe};
+use crate::wire::{Elasticity, Hop, Offer, Probe};
 use crate::{LinkId, NodeId, Rate, Time, UplinkId, Usage};
 
 /// A place where this node's traffic can pile up: one link, or an uplink that several links share.
@@ -76,7 +76,8 @@ impl Admission {
             Some(account) => (Some(queue), account.describe(hop)),
             None => (Some(queue), Account::new(node.now, usage).describe(hop)),
         });
-        let tightness = |hop: &Hop| (hop.full, hop.measured, -hop.room(Class::Elastic, room::FILL) as i64);
+        let tightness =
+            |hop: &Hop| (hop.full, hop.measured, -hop.room(Elasticity::Elastic, room::FILL) as i64);
         views.max_by_key(|(_, hop)| tightness(hop)).unwrap_or((None, hop))
     }
 

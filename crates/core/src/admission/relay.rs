@@ -9,7 +9,7 @@ use super::account::Account;
 use super::room::FILL;
 use super::{Admission, queues};
 use crate::node::Node;
-use crate::wire::{Body, Claim, Class, Detail, Hop, MAX_HOPS, Probe, Purpose};
+use crate::wire::{Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
 use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 
 /// The longest that a claim waits for its link's capacity to be measured. The ingress moves its flows 1.8 s
@@ -116,7 +116,7 @@ impl Admission {
     fn measure(&self, node: &mut Node<'_>, link: LinkId, rate: Rate) {
         let hop = self.describe(node, link);
         if let Some(link) = node.links.get_mut(link.index()).and_then(Option::as_mut)
-            && hop.room(Class::Elastic, FILL) < rate
+            && hop.room(Elasticity::Elastic, FILL) < rate
         {
             link.measure(node.now, (hop.firm + hop.bulk + rate) / FILL);
         }
@@ -165,7 +165,9 @@ impl Admission {
         }
         for (queue, _) in queues {
             let key = (probe.ingress, probe.ticket);
-            self.accounts.entry(queue).and_modify(|account| account.grant(now, key, claim.class, claim.rate));
+            self.accounts
+                .entry(queue)
+                .and_modify(|account| account.grant(now, key, claim.elasticity, claim.rate));
         }
         send_on(node, probe, self.describe(node, link));
     }
@@ -233,10 +235,10 @@ fn brief(hop: Hop) -> Hop {
 
 /// The rate that the tunnel can grant to the claim. Zero is a refusal.
 fn granted(hop: &Hop, claim: &Claim) -> Rate {
-    let most = match claim.class {
-        Class::Bulk if hop.worth(hop.bulk_flows.saturating_add(1)) >= claim.least => return claim.rate,
-        Class::Bulk => return 0.0,
-        class => hop.room(class, hop.ceiling(claim.pressing, claim.gain, claim.least)),
+    let most = match claim.elasticity {
+        Elasticity::Bulk if hop.worth(hop.bulk_flows.saturating_add(1)) >= claim.least => return claim.rate,
+        Elasticity::Bulk => return 0.0,
+        elasticity => hop.room(elasticity, hop.ceiling(claim.pressing, claim.gain, claim.least)),
     };
     if most >= claim.least.min(claim.rate) && hop.cost.is_finite() { most.min(claim.rate) } else { 0.0 }
 }

@@ -8,7 +8,7 @@
 //! it will not be lost.
 
 use crate::Rate;
-use crate::wire::{Class, Hop};
+use crate::wire::{Elasticity, Hop};
 
 /// Grants fill a tunnel to this share of its capacity, and releases bring a full tunnel down to it.
 pub(crate) const FILL: f64 = 0.87;
@@ -72,11 +72,14 @@ impl Hop {
         }
     }
 
-    /// How much more traffic of this class fits under `ceiling`. Steady traffic may displace bulk, but only
+    /// How much more traffic of this elasticity fits under `ceiling`. Steady traffic may displace bulk, but only
     /// on a crowded tunnel: bulk that leaves a tunnel part empty is limited by something else, and would not make way.
-    pub(crate) fn room(&self, class: Class, ceiling: f64) -> Rate {
-        let load =
-            if class == Class::Steady && self.is_crowded() { self.firm } else { self.firm + self.bulk };
+    pub(crate) fn room(&self, elasticity: Elasticity, ceiling: f64) -> Rate {
+        let load = if elasticity == Elasticity::Steady && self.is_crowded() {
+            self.firm
+        } else {
+            self.firm + self.bulk
+        };
         self.capacity * ceiling - load
     }
 

@@ -12,7 +12,7 @@ use super::refusals::{ALIKE, Refusals};
 use crate::admission::room::{BULK_GAIN, FAR_GAIN};
 use crate::link::{BULK_SHARE, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, last_resort_limit, length};
-use crate::wire::{Class, Hop};
+use crate::wire::{Elasticity, Hop};
 use crate::{Flow, FlowId, Metric, NodeId, PathId, Rate};
 
 /// For a modest gain, a bulk flow takes a detour that adds at most its present delay, or this much if that is
@@ -35,7 +35,7 @@ pub(super) fn worth_taking(present: Metric) -> Metric {
 pub(super) struct Move {
     pub flow: Flow,
     pub to: Arc<[Step]>,
-    pub class: Class,
+    pub elasticity: Elasticity,
     /// The flow is losing traffic and has found no ordinary room, so it may fill tunnels further than other flows may.
     pub pressing: bool,
     /// The full tunnels that the move takes the flow off. A shortcut, which only makes the flow faster, has none.
@@ -81,8 +81,8 @@ pub(super) fn crosses(path: &[Step], tunnel: Tunnel) -> bool {
     path.iter().any(|step| step.tunnel == tunnel)
 }
 
-fn class(flow: &Flow) -> Class {
-    if flow.elastic { Class::Elastic } else { Class::Steady }
+fn elasticity(flow: &Flow) -> Elasticity {
+    if flow.elastic { Elasticity::Elastic } else { Elasticity::Steady }
 }
 
 /// Whether the tunnel counts the flow among its bulk, and not in its firm load.
@@ -152,14 +152,14 @@ impl<'a> Planner<'a> {
     }
 
     /// Groups the flows that have the same paths to choose from, provided that their rates are equal.
-    fn kind(&self, flow: &Flow) -> (PathId, Class, usize) {
-        (flow.path, class(flow), self.graph.holes.values().filter(|&&fits| flow.largest <= fits).count())
+    fn kind(&self, flow: &Flow) -> (PathId, Elasticity, usize) {
+        (flow.path, elasticity(flow), self.graph.holes.values().filter(|&&fits| flow.largest <= fits).count())
     }
 
     fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
-        let fits = |hop: Hop| hop.room(class(flow), hop.ceiling(pressing, gain, flow.rate)) >= flow.rate;
+        let fits = |hop: Hop| hop.room(elasticity(flow), hop.ceiling(pressing, gain, flow.rate)) >= flow.rate;
         self.passes(flow, tunnel)
-            && !self.refusals.bars(tunnel, (class(flow), pressing), flow.rate)
+            && !self.refusals.bars(tunnel, (elasticity(flow), pressing), flow.rate)
             && (crosses(&self.paths[&flow.path], tunnel) || self.hop(tunnel).is_none_or(fits))
     }
 
@@ -168,7 +168,7 @@ impl<'a> Planner<'a> {
         let last = self
             .moves
             .last()
-            .filter(|last| (self.kind(&last.flow), last.class) == (self.kind(flow), class(flow)))?;
+            .filter(|last| (self.kind(&last.flow), last.elasticity) == (self.kind(flow), elasticity(flow)))?;
         let gain = last.gain() * last.flow.rate / flow.rate;
         last.to.iter().all(|step| self.has_room(flow, (last.pressing, gain), step.tunnel)).then_some(last)
     }
@@ -176,7 +176,7 @@ impl<'a> Planner<'a> {
     fn add(&mut self, it: Move) {
         for step in it.to.iter().filter(|step| !crosses(&self.paths[&it.flow.path], step.tunnel)) {
             let (firm, flows) = self.added.entry(step.tunnel).or_default();
-            if it.class == Class::Bulk { *flows += 1 } else { *firm += it.flow.rate }
+            if it.elasticity == Elasticity::Bulk { *flows += 1 } else { *firm += it.flow.rate }
         }
         self.moves.push(it);
     }
@@ -228,7 +228,15 @@ impl<'a> Planner<'a> {
             relieves
                 .iter()
                 .for_each(|&tunnel| _ = wanted.entry(tunnel).and_modify(|it| it.rate -= flow.rate));
-            Some(Move { flow, to, class: class(&flow), pressing, relieves, value, least_worth: 0.0 })
+            Some(Move {
+                flow,
+                to,
+                elasticity: elasticity(&flow),
+                pressing,
+                relieves,
+                value,
+                least_worth: 0.0,
+            })
         });
         self.flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
     }
@@ -275,7 +283,7 @@ impl<'a> Planner<'a> {
                     let least = (gain * present).max(1.0);
                     let admits = |tunnel| {
                         tunnel != bottleneck
-                            && !this.refusals.bars(tunnel, (Class::Bulk, false), least)
+                            && !this.refusals.bars(tunnel, (Elasticity::Bulk, false), least)
                             && this.passes(&flow, tunnel)
                             && worth(tunnel).is_none_or(|it| it >= least)
                     };
@@ -287,7 +295,7 @@ impl<'a> Planner<'a> {
             Some(Move {
                 flow,
                 to,
-                class: Class::Bulk,
+                elasticity: Elasticity::Bulk,
                 pressing: false,
                 relieves: vec![bottleneck],
                 value,
@@ -325,8 +333,8 @@ impl<'a> Planner<'a> {
                 stuck.insert(this.kind(&flow));
                 return None;
             };
-            let (class, relieves, value) = (class(&flow), Vec::new(), gain(length(&to)));
-            Some(Move { flow, to, class, pressing: false, relieves, value, least_worth: 0.0 })
+            let (elasticity, relieves, value) = (elasticity(&flow), Vec::new(), gain(length(&to)));
+            Some(Move { flow, to, elasticity, pressing: false, relieves, value, least_worth: 0.0 })
         });
         self.flows.reverse();
     }

@@ -8,24 +8,24 @@ use std::collections::BTreeMap;
 
 use crate::Rate;
 use crate::map::Tunnel;
-use crate::wire::Class;
+use crate::wire::Elasticity;
 
 /// A refusal or a search for one flow also stands for every flow of more than this share of its rate. That
 /// saves a claim or a search for each of many similar flows.
 pub(super) const ALIKE: f64 = 0.9;
 
-/// The rate of the lightest flow that each tunnel has refused, by the claim's class and whether it was pressing.
+/// The rate of the lightest flow that each tunnel has refused, by the claim's elasticity and whether it was pressing.
 /// For bulk, it is the least worth that has been asked in vain.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Refusals(BTreeMap<(Tunnel, Class, bool), Rate>);
+pub(super) struct Refusals(BTreeMap<(Tunnel, Elasticity, bool), Rate>);
 
 impl Refusals {
-    pub fn add(&mut self, tunnel: Tunnel, (class, pressing): (Class, bool), rate: Rate) {
-        self.0.entry((tunnel, class, pressing)).and_modify(|it| *it = it.min(rate)).or_insert(rate);
+    pub fn add(&mut self, tunnel: Tunnel, (elasticity, pressing): (Elasticity, bool), rate: Rate) {
+        self.0.entry((tunnel, elasticity, pressing)).and_modify(|it| *it = it.min(rate)).or_insert(rate);
     }
 
-    pub fn bars(&self, tunnel: Tunnel, (class, pressing): (Class, bool), rate: Rate) -> bool {
-        self.0.get(&(tunnel, class, pressing)).is_some_and(|&refused| rate > ALIKE * refused)
+    pub fn bars(&self, tunnel: Tunnel, (elasticity, pressing): (Elasticity, bool), rate: Rate) -> bool {
+        self.0.get(&(tunnel, elasticity, pressing)).is_some_and(|&refused| rate > ALIKE * refused)
     }
 }
 
@@ -37,9 +37,10 @@ mod tests {
     #[test]
     fn a_refusal_bars_like_claims_but_not_lighter_or_more_pressing_ones() {
         let (tunnel, mut refusals) = (Tunnel { owner: NodeId(1), link: LinkId(0) }, Refusals::default());
-        refusals.add(tunnel, (Class::Steady, false), 10.0);
+        refusals.add(tunnel, (Elasticity::Steady, false), 10.0);
         let claims = [(false, 20.0), (false, 9.5), (false, 8.0), (true, 20.0)];
-        let barred = claims.map(|(pressing, rate)| refusals.bars(tunnel, (Class::Steady, pressing), rate));
+        let barred =
+            claims.map(|(pressing, rate)| refusals.bars(tunnel, (Elasticity::Steady, pressing), rate));
         assert_eq!(barred, [true, true, false, false]);
     }
 }

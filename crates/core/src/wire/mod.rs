@@ -24,7 +24,7 @@ pub use notice::{Body, Growth, Lot, Notice, Offer, Release};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
 pub use padding::Padding;
 pub use pause::Pause;
-pub use probe::{Claim, Class, Detail, Hop, Probe, Purpose};
+pub use probe::{Claim, Detail, Elasticity, Hop, Probe, Purpose};
 
 use crate::NodeId;
 

@@ -49,7 +49,7 @@ pub enum Purpose {
 /// A request for room.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Claim {
-    pub class: Class,
+    pub elasticity: Elasticity,
     /// The traffic is being lost where it is, so it may fill a tunnel further than other traffic may.
     pub pressing: bool,
     /// The traffic is being lost, and its route may move again if this proves a mistake. So only a capacity that has
@@ -70,7 +70,7 @@ pub struct Claim {
 
 /// What kind of traffic wants room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Class {
+pub enum Elasticity {
     /// Traffic that will not slow down. It passes bulk in a paced tunnel's queue, so only firm load is in its way.
     Steady,
     /// TCP or QUIC that is too light to be bulk. It would compete with bulk, so it must fit beside it.
@@ -250,7 +250,7 @@ impl Probe {
             Purpose::Survey => 1,
             Purpose::Refresh => 3,
             Purpose::Trace => 2,
-            Purpose::Reserve(claim) => 4 + 2 * claim.class as u8 + u8::from(claim.pressing),
+            Purpose::Reserve(claim) => 4 + 2 * claim.elasticity as u8 + u8::from(claim.pressing),
         };
         out.push(kind << 1 | u8::from(self.homeward));
         out.node(self.ingress);
@@ -285,7 +285,8 @@ impl Probe {
             3 => Purpose::Refresh,
             2 => Purpose::Trace,
             claim @ 4..10 => Purpose::Reserve(Claim {
-                class: [Class::Steady, Class::Elastic, Class::Bulk][usize::from(claim / 2 - 2)],
+                elasticity: [Elasticity::Steady, Elasticity::Elastic, Elasticity::Bulk]
+                    [usize::from(claim / 2 - 2)],
                 pressing: claim % 2 == 1,
                 hasty: false,
                 rate: rate(body)?,

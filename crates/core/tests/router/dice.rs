@@ -4,9 +4,10 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::wire::{
-    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, Class, ClockState, Detail, Echo, Era, FlowGroup,
-    Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Message, NodeFacts, Notice, Offer, Packet, Parallel, Probe,
-    Purpose, Reach, RecordPart, Release, Request, TunnelFacts, TunnelReading, TunnelState, Update,
+    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo, Elasticity, Era,
+    FlowGroup, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Message, NodeFacts, Notice, Offer, Packet,
+    Parallel, Probe, Purpose, Reach, RecordPart, Release, Request, TunnelFacts, TunnelReading, TunnelState,
+    Update,
 };
 use neap_core::{Condition, Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
 use rand::{RngExt, SeedableRng};
@@ -103,7 +104,7 @@ impl Dice {
 
     pub fn claim(&mut self) -> Claim {
         Claim {
-            class: [Class::Steady, Class::Elastic, Class::Bulk][self.below(3) as usize],
+            elasticity: [Elasticity::Steady, Elasticity::Elastic, Elasticity::Bulk][self.below(3) as usize],
             pressing: self.flag(),
             rate: self.rate(),
             least: self.rate(),

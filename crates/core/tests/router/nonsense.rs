@@ -2,7 +2,7 @@
 //! unbounded memory, and leaves no lasting harm.
 
 use neap_core::wire::{
-    Adjacency, Body, Claim, Class, Greeting, Hop, Lot, MAX_HOPS, MAX_SEGMENT, MapPart, Message, Notice,
+    Adjacency, Body, Claim, Elasticity, Greeting, Hop, Lot, MAX_HOPS, MAX_SEGMENT, MapPart, Message, Notice,
     Offer, Packet, Probe, Purpose, Reach, RecordPart, Release, Request, Segment,
 };
 use neap_core::{Edition, Label, LinkId, MAX_PREFIXES, Metric, NodeId, Span};
@@ -199,7 +199,7 @@ fn probe(ingress: NodeId, ticket: u16, purpose: Purpose, ahead: Vec<LinkId>) -> 
 
 /// It is so small that no tunnel has to be measured for it.
 const SLIGHT: Claim = Claim {
-    class: Class::Bulk,
+    elasticity: Elasticity::Bulk,
     pressing: true,
     hasty: true,
     rate: 0.0,
@@ -236,7 +236,8 @@ fn flood_with_claims(hops: usize) {
     for count in 0..4_000_u16 {
         let claim = |step: u16| {
             let (number, rate) = (count * 5 + step, f64::from(count % 160).exp2().sqrt().sqrt());
-            let claim = Claim { class: Class::Steady, pressing: step.is_multiple_of(2), rate, ..SLIGHT };
+            let claim =
+                Claim { elasticity: Elasticity::Steady, pressing: step.is_multiple_of(2), rate, ..SLIGHT };
             let mut probe = probe(NodeId(5 + number), number, Purpose::Reserve(claim), Vec::new());
             (probe.hops, probe.back) = (probe.hops.repeat(hops), vec![LinkId(0); hops - 1]);
             Message::Probe(probe.into())
@@ -325,7 +326,7 @@ fn a_flood_of_subscriptions_and_endless_lists_is_absorbed() {
 fn a_flood_of_train_reports_buys_no_trains() {
     flood(|net, puppet, count| {
         if count % 700 == 0 {
-            let claim = Purpose::Reserve(Claim { class: Class::Steady, rate: 1e9, ..SLIGHT });
+            let claim = Purpose::Reserve(Claim { elasticity: Elasticity::Steady, rate: 1e9, ..SLIGHT });
             let back_to_the_puppet = probe(PUPPET, count as u16, claim, vec![puppet.end.1]);
             let report = |rate| Message::TrainReport(Reach { least: rate, most: rate });
             puppet.say(net, [Message::Probe(back_to_the_puppet.into()), report(1e12), report(0.0)]);

@@ -1,10 +1,10 @@
 //! Pins the wire format with literal bytes, round trips and random input.
 
 use neap_core::wire::{
-    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, Class, ClockState, Detail, Echo, Era, FlowGroup,
-    Greeting, Growth, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Message, NodeFacts, Notice,
-    Offer, Packet, Padding, Parallel, Probe, Purpose, Reach, RecordPart, Release, Request, Segment,
-    TunnelFacts, TunnelReading, TunnelState, Update,
+    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo, Elasticity, Era,
+    FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Message,
+    NodeFacts, Notice, Offer, Packet, Padding, Parallel, Probe, Purpose, Reach, RecordPart, Release, Request,
+    Segment, TunnelFacts, TunnelReading, TunnelState, Update,
 };
 use neap_core::{
     Condition, Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Roles, Span,
@@ -173,9 +173,9 @@ fn messages() -> Vec<(Message, &'static str)> {
         withdrawn: vec![],
     };
     let outward = |purpose| Message::Probe(probe(purpose).into());
-    let claim = |class, pressing| {
+    let claim = |elasticity, pressing| {
         outward(Purpose::Reserve(Claim {
-            class,
+            elasticity,
             pressing,
             hasty: false,
             rate: 2.0,
@@ -230,15 +230,15 @@ fn messages() -> Vec<(Message, &'static str)> {
         (outward(Purpose::Survey), "12 14 02 0009 0102 07 02 01 02 00 01 01 06 0102 09 8000 7f00"),
         (outward(Purpose::Refresh), "12 14 06 0009 0102 07 02 01 02 00 01 01 06 0102 09 8000 7f00"),
         (
-            claim(Class::Steady, false),
+            claim(Elasticity::Steady, false),
             "12 1b 08 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 06 0102 09 8000 7f00",
         ),
         (
-            claim(Class::Elastic, true),
+            claim(Elasticity::Elastic, true),
             "12 1b 0e 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 06 0102 09 8000 7f00",
         ),
         (
-            claim(Class::Bulk, false),
+            claim(Elasticity::Bulk, false),
             "12 1b 10 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 06 0102 09 8000 7f00",
         ),
         (

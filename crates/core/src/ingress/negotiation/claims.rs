@@ -14,7 +14,7 @@ use crate::ingress::refusals::{ALIKE, Refusals};
 use crate::ingress::route::MOST_DETOURS;
 use crate::map::{Step, Tunnel, length};
 use crate::node::Node;
-use crate::wire::{Claim, Class, Hop, Probe, Purpose};
+use crate::wire::{Claim, Elasticity, Hop, Probe, Purpose};
 use crate::{Flow, FlowId, Metric, Rate, Span, Time};
 
 /// How long a negotiation keeps sending claims while none is granted.
@@ -184,7 +184,7 @@ impl Claims {
         for (ticket, moves) in std::mem::take(&mut self.void) {
             let Move { flow, to, .. } = &moves[0];
             let claim = claim_for(&moves, fresh(&survey.paths[&flow.path], to));
-            if claim.class != Class::Bulk {
+            if claim.elasticity != Elasticity::Bulk {
                 let least = Purpose::Reserve(Claim { rate: 1.0, least: 1.0, ..claim });
                 probes.send_as(ticket, node, (flow.dest, None), links(to), least);
             }
@@ -193,7 +193,8 @@ impl Claims {
 
     pub fn hear(&mut self, now: Time, probe: &Probe) {
         let Some(moves) = self.awaited.remove(&probe.ticket) else { return };
-        let (Move { to, class, pressing, .. }, seen) = (moves[0].clone(), steps(probe.ingress, &probe.hops));
+        let (Move { to, elasticity, pressing, .. }, seen) =
+            (moves[0].clone(), steps(probe.ingress, &probe.hops));
         // The plan came from the map, which may be out of date: a node on the path may already be draining,
         // for example. So a grant counts only if the probe saw the planned tunnels at about the planned costs.
         let differs =
@@ -205,7 +206,7 @@ impl Claims {
             self.void.insert(probe.ticket, moves.clone());
         }
         for it in moves {
-            if granted > 0.0 && (class == Class::Bulk || granted >= ROUNDING * it.flow.rate) {
+            if granted > 0.0 && (elasticity == Elasticity::Bulk || granted >= ROUNDING * it.flow.rate) {
                 granted -= it.flow.rate;
                 self.tickets.insert(it.flow.id, probe.ticket);
                 self.secured.push((it, probe.hops.clone()));
@@ -213,17 +214,17 @@ impl Claims {
         }
         if self.secured.len() > before {
             self.first_grant.get_or_insert(now);
-            self.loose |= granted > (1.0 - ALIKE) * probe.granted() && class != Class::Bulk;
+            self.loose |= granted > (1.0 - ALIKE) * probe.granted() && elasticity != Elasticity::Bulk;
         } else {
             let reached = to[seen.len().clamp(1, to.len()) - 1].tunnel;
-            self.refusals.add(unplanned.unwrap_or(reached), (class, pressing), least);
+            self.refusals.add(unplanned.unwrap_or(reached), (elasticity, pressing), least);
         }
     }
 }
 
 fn reserve(batch: &[Move], survey: &Survey, hasty: bool) -> Purpose {
-    let Move { flow, to, class, relieves, .. } = &batch[0];
-    let hasty = hasty && !relieves.is_empty() && *class != Class::Bulk;
+    let Move { flow, to, elasticity, relieves, .. } = &batch[0];
+    let hasty = hasty && !relieves.is_empty() && *elasticity != Elasticity::Bulk;
     Purpose::Reserve(Claim { hasty, ..claim_for(batch, fresh(&survey.paths[&flow.path], to)) })
 }
 
@@ -239,18 +240,19 @@ pub(super) fn fresh(from: &[Step], to: &[Step]) -> u64 {
 
 /// Splits the moves into runs that can share one claim.
 pub(super) fn batches(moves: &[Move]) -> impl Iterator<Item = &[Move]> {
-    let kind = |it: &Move| (it.flow.path, it.class, it.pressing, it.gain() > 0.0);
-    moves.chunk_by(move |a, b| kind(a) == kind(b) && a.class != Class::Bulk && is_same(&a.to, &b.to))
+    let kind = |it: &Move| (it.flow.path, it.elasticity, it.pressing, it.gain() > 0.0);
+    moves
+        .chunk_by(move |a, b| kind(a) == kind(b) && a.elasticity != Elasticity::Bulk && is_same(&a.to, &b.to))
 }
 
 pub(super) fn claim_for(batch: &[Move], fresh: u64) -> Claim {
-    let Move { class, pressing, least_worth, .. } = batch[0];
-    let (rate, least) = match class {
-        Class::Bulk => (least_worth.max(1.0), least_worth),
+    let Move { elasticity, pressing, least_worth, .. } = batch[0];
+    let (rate, least) = match elasticity {
+        Elasticity::Bulk => (least_worth.max(1.0), least_worth),
         _ => (batch.iter().map(|it| it.flow.rate).sum(), lightest(batch)),
     };
     let gain = batch.iter().map(Move::gain).fold(f64::INFINITY, f64::min);
-    Claim { class, pressing, hasty: false, rate, least, gain, fresh }
+    Claim { elasticity, pressing, hasty: false, rate, least, gain, fresh }
 }
 
 #[cfg(test)]
@@ -279,7 +281,7 @@ mod tests {
                 largest: 500,
             },
             to: steps(ME, &path(number)).into(),
-            class: Class::Steady,
+            elasticity: Elasticity::Steady,
             pressing: false,
             relieves: vec![Tunnel { owner: ME, link: LinkId(0) }],
             value: 1.0,
@@ -360,7 +362,7 @@ mod tests {
     fn a_grant_too_small_for_any_flow_is_a_refusal_and_starts_no_clock() {
         let claims = after(&[(1, 20, 9.0)]);
         let barred = [1, 2].map(|link| {
-            claims.refusals.bars(Tunnel { owner: ME, link: LinkId(link) }, (Class::Steady, false), 10.0)
+            claims.refusals.bars(Tunnel { owner: ME, link: LinkId(link) }, (Elasticity::Steady, false), 10.0)
         });
         assert_eq!((claims.secured.len(), claims.move_by(), barred), (0, Time::NEVER, [true, false]));
     }

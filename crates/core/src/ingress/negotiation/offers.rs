@@ -11,7 +11,7 @@ use crate::ingress::probes::Reports;
 use crate::ingress::route::Route;
 use crate::map::Tunnel;
 use crate::node::Node;
-use crate::wire::{Body, Class, Hop, Lot, Offer, Release};
+use crate::wire::{Body, Elasticity, Hop, Lot, Offer, Release};
 use crate::{Flow, FlowId, NodeId, Rate};
 
 /// Flows share a lot, which is one entry of an offer, while their rates and harms are within this factor of
@@ -233,7 +233,7 @@ impl Offer {
     fn add_lots<'a>(&mut self, moves: impl Iterator<Item = &'a Move>) {
         let mut first = None::<&Move>;
         for it in moves {
-            self.bulk = it.class == Class::Bulk;
+            self.bulk = it.elasticity == Elasticity::Bulk;
             let near = |a: f64, b: f64| a.max(b) <= SAME_LOT * a.min(b);
             let alike =
                 first.is_some_and(|first| near(first.flow.rate, it.flow.rate) && near(first.value, it.value));

@@ -6,7 +6,7 @@ use crate::ingress::probes::{Probes, links, steps};
 use crate::ingress::route::Route;
 use crate::map::Step;
 use crate::node::Node;
-use crate::wire::{Claim, Class, Hop, Probe, Purpose};
+use crate::wire::{Claim, Elasticity, Hop, Probe, Purpose};
 use crate::{LinkId, NodeId, PathId};
 
 #[derive(Clone, Debug)]
@@ -42,9 +42,9 @@ impl Reroute {
     pub fn claim(&mut self, node: &mut Node<'_>, probes: &mut Probes, present: &[Step]) -> Option<u16> {
         self.granted = false;
         let (to, rate) = (self.path(node.me())?, node.vector_rate(self.dest));
-        let (class, fresh) = (Class::Steady, fresh(present, &to));
+        let (elasticity, fresh) = (Elasticity::Steady, fresh(present, &to));
         let claim = Claim {
-            class,
+            elasticity,
             pressing: false,
             hasty: false,
             rate: rate.max(1.0),

@@ -23,7 +23,7 @@ use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::spans_last_resort;
-use crate::wire::{Class, Hop, Purpose};
+use crate::wire::{Elasticity, Hop, Purpose};
 use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
 
 /// The most paths that a route may have besides the vector's. Each one costs regular probes.
@@ -150,7 +150,9 @@ impl Route {
     /// False if the last probe of one of the route's paths found less room than `rate` on the tunnel.
     pub fn may_have_room(&self, tunnel: Tunnel, rate: Rate) -> bool {
         let mut hops = self.paths.values().flat_map(|path| path.steps.iter().zip(&path.hops));
-        !hops.any(|(step, hop)| step.tunnel == tunnel && hop.measured && hop.room(Class::Steady, FILL) < rate)
+        !hops.any(|(step, hop)| {
+            step.tunnel == tunnel && hop.measured && hop.room(Elasticity::Steady, FILL) < rate
+        })
     }
 
     /// Probes each path that `is_stale` picks, given its id and the time since it was confirmed. Returns those
