@@ -24,7 +24,7 @@ const FIRST_FREE_PORT: u16 = 49152;
 pub struct Datagram {
     /// As this node sees it: the remote end is the other node.
     pub path: Path,
-    pub class: u8,
+    pub tos: u8,
     pub bytes: Vec<u8>,
 }
 
@@ -38,7 +38,7 @@ impl Datagram {
     }
 
     fn received(&mut self, at: Time) -> Received<'_> {
-        Received { path: self.path, class: self.class, at, stride: self.bytes.len(), bytes: &mut self.bytes }
+        Received { path: self.path, tos: self.tos, at, stride: self.bytes.len(), bytes: &mut self.bytes }
     }
 }
 
@@ -173,8 +173,8 @@ fn pass(
 }
 
 impl Control for Memory {
-    fn send(&self, _: LinkId, datagram: &[u8], class: u8, path: &Path) -> io::Result<()> {
-        self.queues.lock().sent.push(Datagram { path: *path, class, bytes: datagram.into() });
+    fn send(&self, _: LinkId, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
+        self.queues.lock().sent.push(Datagram { path: *path, tos, bytes: datagram.into() });
         Ok(())
     }
 
@@ -218,7 +218,7 @@ impl Backend for Output {
             return Dropped { late: runs.iter().map(Run::datagrams).sum(), ..Dropped::default() };
         }
         for run in runs {
-            let datagram = |bytes: &[u8]| Datagram { path: *path, class: run.class, bytes: bytes.into() };
+            let datagram = |bytes: &[u8]| Datagram { path: *path, tos: run.tos, bytes: bytes.into() };
             queues.sent.extend(bytes[run.bytes.clone()].chunks(run.stride).map(datagram));
         }
         Dropped::default()

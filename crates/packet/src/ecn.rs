@@ -1,4 +1,4 @@
-//! What crosses between a packet's traffic class and that of the datagram around it: ECN as in RFC 6040, and DSCP
+//! What crosses between a packet's TOS and that of the datagram around it: ECN as in RFC 6040, and DSCP
 //! outward only, as in the pipe model of RFC 2983. Each hop is a tunnel of its own.
 
 use crate::ip::CE;
@@ -9,9 +9,9 @@ const NOT_ECT: u8 = 0;
 const ECT_1: u8 = 1;
 const ECT_0: u8 = 2;
 
-/// The traffic class of the packet in a data datagram.
-pub fn class(datagram: &mut [u8]) -> u8 {
-    DataPacket::parse(datagram).and_then(|packet| IpPacket::parse(packet.inner)).map_or(0, |ip| ip.class())
+/// The TOS of the packet in a data datagram.
+pub fn tos(datagram: &mut [u8]) -> u8 {
+    DataPacket::parse(datagram).and_then(|packet| IpPacket::parse(packet.inner)).map_or(0, |ip| ip.tos())
 }
 
 /// Whether the path has marked a datagram as congested.
@@ -26,7 +26,7 @@ pub fn decapsulate(outer: u8, inner: &mut [u8]) -> bool {
         return true;
     }
     let Ok(mut inner) = IpPacket::parse(inner) else { return true };
-    match (inner.class() & ECN, outer) {
+    match (inner.tos() & ECN, outer) {
         (NOT_ECT, CE) => return false,
         (NOT_ECT | CE, _) | (ECT_1, ECT_1) => {}
         _ => inner.set_ecn(outer),
@@ -38,11 +38,11 @@ pub fn decapsulate(outer: u8, inner: &mut [u8]) -> bool {
 mod tests {
     use super::*;
 
-    fn packet(v4: bool, class: u8) -> Vec<u8> {
+    fn packet(v4: bool, tos: u8) -> Vec<u8> {
         if !v4 {
-            return [&[0x60 | class >> 4, class << 4 | 0x0a][..], &[0; 38]].concat();
+            return [&[0x60 | tos >> 4, tos << 4 | 0x0a][..], &[0; 38]].concat();
         }
-        let mut header = [&[0x45, class, 0, 20][..], &[0; 16]].concat();
+        let mut header = [&[0x45, tos, 0, 20][..], &[0; 16]].concat();
         let sum = internet_checksum::checksum(&header);
         header[10..12].copy_from_slice(&sum);
         header

@@ -137,7 +137,7 @@ impl<'a> IpPacket<'a> {
     }
 
     /// DSCP and ECN.
-    pub(crate) fn class(&self) -> u8 {
+    pub(crate) fn tos(&self) -> u8 {
         if self.is_v4() { self.0[1] } else { self.0[0] << 4 | self.0[1] >> 4 }
     }
 
@@ -151,7 +151,7 @@ impl<'a> IpPacket<'a> {
 
     /// Sets ECN's "congestion experienced" if the sender understands it, and says so.
     pub fn mark_congested(&mut self) -> bool {
-        let capable = self.class() & ECN != 0;
+        let capable = self.tos() & ECN != 0;
         if capable {
             self.set_ecn(CE);
         }

@@ -57,10 +57,10 @@ impl Path {
 pub const MAX_SEGMENTS: usize = 64;
 pub const MAX_MESSAGE: usize = 65_400;
 
-/// Datagrams of one traffic class, back to back in a buffer. All but the last are `stride` bytes long.
+/// Datagrams of one TOS, back to back in a buffer. All but the last are `stride` bytes long.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Run {
-    pub class: u8,
+    pub tos: u8,
     pub stride: usize,
     pub bytes: Range<usize>,
 }

@@ -29,7 +29,7 @@ pub struct Received<'a> {
     /// An unencrypted peer is known by this alone, so the scope of its address must be the interface that it came in by.
     pub path: Path,
     /// The outer header's DSCP and ECN.
-    pub class: u8,
+    pub tos: u8,
     /// When they reached the host.
     pub at: Time,
     pub stride: usize,
@@ -70,7 +70,7 @@ pub trait Backend {
 /// The part of a back end that all threads share. It carries no data.
 pub trait Control: Send + Sync {
     /// Sends a control datagram at once, ahead of any data that the host has no room for.
-    fn send(&self, link: LinkId, datagram: &[u8], class: u8, path: &Path) -> io::Result<()>;
+    fn send(&self, link: LinkId, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()>;
 
     /// Opens the socket of this number for encrypted peers, and closes any that had the number. It gives the port,
     /// which is a free one if `port` is zero.

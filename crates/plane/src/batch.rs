@@ -336,15 +336,14 @@ impl Filler<'_> {
         if message.bytes.is_empty() {
             return self.count(Fate::Malformed);
         }
-        let origin =
-            Origin { link, tunnel, path: message.path, class: message.class, keys: 0, at: message.at };
+        let origin = Origin { link, tunnel, path: message.path, tos: message.tos, keys: 0, at: message.at };
         message.bytes.chunks_mut(message.stride).for_each(|datagram| self.take(&origin, datagram, switch));
     }
 
     /// `opened` has room for the longest message.
     pub fn take_sealed(&mut self, messages: Received<'_>, switch: &mut Switch, opened: &mut [u8]) {
         let (totals, mut opener) = (&self.plane.totals, Opener::default());
-        let Received { path, class, at, stride, bytes } = messages;
+        let Received { path, tos, at, stride, bytes } = messages;
         for message in bytes.chunks(stride.max(1)) {
             if let Some(handshake) = Handshake::parse(path, message) {
                 if !self.snapshot.tunnels.expects(&handshake) {
@@ -362,7 +361,7 @@ impl Filler<'_> {
             };
             match opener.open(session, message, opened) {
                 Ok(Some((keys, datagram))) => {
-                    self.take(&Origin { link, tunnel, path, class, keys, at }, datagram, switch);
+                    self.take(&Origin { link, tunnel, path, tos, keys, at }, datagram, switch);
                 }
                 Ok(None) => {}
                 Err(why) => {
@@ -390,7 +389,7 @@ impl Filler<'_> {
         // Padding and size probes have done their work by arriving.
         let padding = Padding::tag_of(datagram).map(|_| &datagram[..Padding::PREFIX]);
         // Padding stands in for data that does not use ECN, and must fare as that would.
-        if padding.is_some() && ecn::is_congested(origin.class) {
+        if padding.is_some() && ecn::is_congested(origin.tos) {
             return;
         }
         if is_control(datagram) || padding.is_some() {
@@ -433,13 +432,13 @@ impl Filler<'_> {
         let view = self.snapshot.view();
         if self.plane.waiting.may_be_ahead(self.snapshot)
             && Switch::admit(view, origin.link, datagram)
-                .is_ok_and(|it| ecn::decapsulate(origin.class, it.inner))
+                .is_ok_and(|it| ecn::decapsulate(origin.tos, it.inner))
             && self.queues_behind(Source::Tunnel, datagram, switch)
         {
             return true;
         }
         let fate = Switch::admit(view, origin.link, datagram).map(|packet| {
-            if ecn::decapsulate(origin.class, packet.inner) {
+            if ecn::decapsulate(origin.tos, packet.inner) {
                 self.transit(origin.at, packet, switch)
             } else {
                 Fate::Congested
@@ -464,7 +463,7 @@ impl Filler<'_> {
     fn takes_early(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
         let Snapshot { awaited, table, .. } = &**self.snapshot;
         let is_ours =
-            |it: DataPacket<'_>| it.header.dest == table.me() && ecn::decapsulate(origin.class, it.inner);
+            |it: DataPacket<'_>| it.header.dest == table.me() && ecn::decapsulate(origin.tos, it.inner);
         let is_early = awaited.own
             && table.port(origin.link).is_none()
             && DataPacket::parse(datagram).is_ok_and(is_ours);
@@ -480,7 +479,7 @@ struct Origin<'a> {
     link: LinkId,
     tunnel: &'a Tunnel,
     path: Path,
-    class: u8,
+    tos: u8,
     keys: u32,
     at: Time,
 }

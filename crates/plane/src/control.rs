@@ -35,13 +35,13 @@ impl Tunnel {
     }
 
     pub fn send_whole(&self, plane: &Plane, datagram: &[u8]) {
-        self.send_in_class(plane, datagram, 0);
+        self.send_with_tos(plane, datagram, 0);
     }
 
-    pub fn send_in_class(&self, plane: &Plane, datagram: &[u8], class: u8) {
+    pub fn send_with_tos(&self, plane: &Plane, datagram: &[u8], tos: u8) {
         static REFUSED: Once = Once::new();
         for to in self.far_end.iter().chain(&self.last_far_end) {
-            let Err(error) = self.send_by(plane, datagram, class, to) else { continue };
+            let Err(error) = self.send_by(plane, datagram, tos, to) else { continue };
             bump(&plane.totals.send_drops, 1);
             if error.raw_os_error() == Some(libc::EPERM) {
                 REFUSED.call_once(|| {
@@ -52,14 +52,14 @@ impl Tunnel {
         }
     }
 
-    pub fn send_by(&self, plane: &Plane, datagram: &[u8], class: u8, to: &Path) -> io::Result<()> {
+    pub fn send_by(&self, plane: &Plane, datagram: &[u8], tos: u8, to: &Path) -> io::Result<()> {
         match &self.session {
-            None => plane.send_in_class(self.link, datagram, class, to),
+            None => plane.send_with_tos(self.link, datagram, tos, to),
             Some(session) => {
                 let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
                 secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
                 let mut message = vec![0; frame.len() + SEAL];
-                let send = |message: &[u8]| plane.send_in_class(self.link, message, class, to);
+                let send = |message: &[u8]| plane.send_with_tos(self.link, message, tos, to);
                 session.seal_and_send(&frame, frame.len(), &mut message, send).unwrap_or(Ok(()))
             }
         }

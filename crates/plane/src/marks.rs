@@ -1,9 +1,9 @@
-//! Finds the traffic classes that a tunnel's path drops, and keeps those off its datagrams.
+//! Finds the TOS values that a tunnel's path drops, and keeps those off its datagrams.
 //!
-//! Hellos and padding have no class, and loss is counted for the tunnel as a whole. So a thin flow whose ECN or
-//! DSCP mark the path drops would be lost unnoticed. Each class in use is therefore tested with a tiny size probe
+//! Hellos and padding have no TOS, and loss is counted for the tunnel as a whole. So a thin flow whose ECN or
+//! DSCP mark the path drops would be lost unnoticed. Each TOS in use is therefore tested with a tiny size probe
 //! that bears it. If that goes unanswered, it is sent again with an unmarked one behind it. An answer to the
-//! unmarked one alone is a miss, so a dead tunnel bars no class. A barred class travels inside the tunnel only.
+//! unmarked one alone is a miss, so a dead tunnel bars no TOS. A barred TOS travels inside the tunnel only.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -25,17 +25,16 @@ const MARKED: u8 = 0;
 const UNMARKED: u8 = 1;
 
 #[derive(Default)]
-struct ClassSet([AtomicU64; 4]);
+struct TosSet([AtomicU64; 4]);
 
-impl ClassSet {
-    fn has(&self, class: u8) -> bool {
-        self.0[usize::from(class / 64)].load(Relaxed) >> (class % 64) & 1 == 1
+impl TosSet {
+    fn has(&self, tos: u8) -> bool {
+        self.0[usize::from(tos / 64)].load(Relaxed) >> (tos % 64) & 1 == 1
     }
 
     /// Returns whether that changed the set. It writes only then, so that threads do not fight over it.
-    fn set(&self, class: u8, member: bool) -> bool {
-        let (word, bit, changes) =
-            (&self.0[usize::from(class / 64)], 1 << (class % 64), self.has(class) != member);
+    fn set(&self, tos: u8, member: bool) -> bool {
+        let (word, bit, changes) = (&self.0[usize::from(tos / 64)], 1 << (tos % 64), self.has(tos) != member);
         match (changes, member) {
             (false, _) => {}
             (true, true) => _ = word.fetch_or(bit, Relaxed),
@@ -46,16 +45,16 @@ impl ClassSet {
 
     fn members(&self) -> impl Iterator<Item = u8> {
         let is_empty = self.0.iter().all(|word| word.load(Relaxed) == 0);
-        (!is_empty).then_some(0..=u8::MAX).into_iter().flatten().filter(|&class| self.has(class))
+        (!is_empty).then_some(0..=u8::MAX).into_iter().flatten().filter(|&tos| self.has(tos))
     }
 }
 
-/// What forwarding and the control thread share about one tunnel's classes.
+/// What forwarding and the control thread share about one tunnel's TOS values.
 #[derive(Default)]
 pub struct Marks {
-    /// The classes that data has asked for since each was last tested.
-    used: ClassSet,
-    barred: ClassSet,
+    /// The TOS values that data has asked for since each was last tested.
+    used: TosSet,
+    barred: TosSet,
 }
 
 impl Marks {
@@ -63,15 +62,15 @@ impl Marks {
         self.barred.members().collect()
     }
 
-    /// Bars a class that the last run had barred. It is tested again as soon as it is used.
-    pub fn bar(&self, class: u8) {
-        self.barred.set(class, true);
+    /// Bars a TOS that the last run had barred. It is tested again as soon as it is used.
+    pub fn bar(&self, tos: u8) {
+        self.barred.set(tos, true);
     }
 
-    /// The class that a datagram may show, if its packet has this one.
-    pub(crate) fn outer(&self, class: u8) -> u8 {
-        self.used.set(class, true);
-        if self.barred.has(class) { 0 } else { class }
+    /// The TOS that a datagram may show, if its packet has this one.
+    pub(crate) fn outer(&self, tos: u8) -> u8 {
+        self.used.set(tos, true);
+        if self.barred.has(tos) { 0 } else { tos }
     }
 }
 
@@ -86,7 +85,7 @@ struct Test {
 pub struct MarkTests(BTreeMap<u8, Test>);
 
 impl MarkTests {
-    /// The probes to send now, each with its class. `afford` is asked for each try.
+    /// The probes to send now, each with its TOS. `afford` is asked for each try.
     pub fn poll(
         &mut self,
         now: Time,
@@ -94,15 +93,15 @@ impl MarkTests {
         mut afford: impl FnMut() -> bool,
     ) -> Vec<(u8, [u8; HEADER])> {
         let mut probes = Vec::new();
-        for class in marks.used.members() {
-            let test = self.0.entry(class).or_default();
+        for tos in marks.used.members() {
+            let test = self.0.entry(tos).or_default();
             if now < test.due {
                 continue;
             }
             let tries = if test.misses > Some(0) { TRIES_AT_ONCE } else { 1 };
             for _ in (0..tries).take_while(|_| afford()) {
-                probes.push((class, [SIZE_PROBE, class, 0, MARKED]));
-                probes.extend(test.misses.map(|_| (0, [SIZE_PROBE, class, 0, UNMARKED])));
+                probes.push((tos, [SIZE_PROBE, tos, 0, MARKED]));
+                probes.extend(test.misses.map(|_| (0, [SIZE_PROBE, tos, 0, UNMARKED])));
                 (test.due, test.misses) = (now + PATIENCE, test.misses.or(Some(0)));
             }
         }
@@ -113,10 +112,10 @@ impl MarkTests {
         matches!(datagram, [SIZE_ANSWER, _, 0, MARKED | UNMARKED])
     }
 
-    /// Takes an answer. If that bars a class or frees one, returns the class and whether it is barred.
+    /// Takes an answer. If that bars a TOS or frees one, returns the TOS and whether it is barred.
     pub fn answered(&mut self, now: Time, marks: &Marks, answer: &[u8]) -> Option<(u8, bool)> {
-        let &[_, class, _, kind] = answer else { return None };
-        let test = self.0.get_mut(&class)?;
+        let &[_, tos, _, kind] = answer else { return None };
+        let test = self.0.get_mut(&tos)?;
         let barred = kind == UNMARKED;
         if barred {
             let misses = test.misses.as_mut()?;
@@ -127,8 +126,8 @@ impl MarkTests {
             }
         }
         *test = Test { due: now + if barred { BARRED_EVERY } else { EVERY }, misses: None };
-        marks.used.set(class, false);
-        marks.barred.set(class, barred).then_some((class, barred))
+        marks.used.set(tos, false);
+        marks.barred.set(tos, barred).then_some((tos, barred))
     }
 }
 
@@ -141,21 +140,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_class_that_the_path_drops_is_barred_and_only_while_it_does() {
+    fn only_a_tos_that_the_path_drops_is_barred_and_only_while_it_does() {
         let (marks, mut tests) = (Marks::default(), MarkTests::default());
         let mut play = |seconds: Range<u64>, passes: fn(u8) -> bool| {
             for now in (seconds.start * 5..seconds.end * 5).map(|step| Time(step * 200_000)) {
-                _ = [2, 0xba].map(|class| marks.outer(class));
+                _ = [2, 0xba].map(|tos| marks.outer(tos));
                 for (_, probe) in tests.poll(now, &marks, || true).into_iter().filter(|it| passes(it.0)) {
                     tests.answered(now, &marks, &answer(&probe).unwrap());
                 }
             }
-            [2, 0xba].map(|class| marks.outer(class))
+            [2, 0xba].map(|tos| marks.outer(tos))
         };
         assert_eq!(play(0..10, |_| true), [2, 0xba]);
-        assert_eq!(play(10..60, |_| false), [2, 0xba], "a dead tunnel says nothing of classes");
+        assert_eq!(play(10..60, |_| false), [2, 0xba], "a dead tunnel says nothing of dscp_allowance");
         assert_eq!(play(60..61, |_| true), [2, 0xba]);
-        assert_eq!(play(61..67, |class| class != 0xba), [2, 0]);
+        assert_eq!(play(61..67, |tos| tos != 0xba), [2, 0]);
         assert_eq!(play(67..100, |_| true), [2, 0xba]);
     }
 }

@@ -28,7 +28,7 @@ struct LinkBuffer {
     bundled: usize,
     /// The longest bundle that it may be sent, or zero. This is looked up once in a batch.
     bundle_limit: Option<usize>,
-    /// The bundle that can still grow, and its packets' traffic class.
+    /// The bundle that can still grow, and its packets' TOS.
     bundle: Option<(Bundle, u8)>,
     /// The lane that its frames were sealed with.
     lease: Option<Lease>,
@@ -93,11 +93,11 @@ impl Outbox {
             whole.clear();
             write(&mut whole);
             // A mark on one piece would not reach the whole, so pieces ask for none.
-            let class = ecn::class(&mut whole) & ecn::DSCP;
+            let tos = ecn::tos(&mut whole) & ecn::DSCP;
             for piece in tunnel.cut(&whole) {
                 self.append(link, tunnel, |out| {
                     piece.encode(out);
-                    class
+                    tos
                 });
             }
             self.whole = whole;
@@ -105,7 +105,7 @@ impl Outbox {
             self.append(link, tunnel, |out| {
                 let start = out.len();
                 write(out);
-                ecn::class(&mut out[start..])
+                ecn::tos(&mut out[start..])
             });
         }
         self.buffers[link.index()].count(size + tunnel.overhead());
@@ -114,8 +114,8 @@ impl Outbox {
 
     /// Says how much more the bundle now takes of the link.
     fn bundle(&mut self, link: LinkId, tunnel: &Tunnel, limit: usize, datagram: &mut [u8]) -> usize {
-        let class = ecn::class(datagram) & tunnel.copied;
-        let fits = |(bundle, its): &(Bundle, u8)| *its == class && bundle.has_room(datagram.len(), limit);
+        let tos = ecn::tos(datagram) & tunnel.copied;
+        let fits = |(bundle, its): &(Bundle, u8)| *its == tos && bundle.has_room(datagram.len(), limit);
         let before = match self.buffers[link.index()].bundle.as_ref().filter(|open| fits(open)) {
             Some((bundle, _)) => bundle.datagram().len() + tunnel.overhead(),
             None => {
@@ -124,17 +124,17 @@ impl Outbox {
             }
         };
         let open = &mut self.buffers[link.index()].bundle;
-        let (bundle, _) = open.get_or_insert_with(|| (self.spare_bundles.pop().unwrap_or_default(), class));
+        let (bundle, _) = open.get_or_insert_with(|| (self.spare_bundles.pop().unwrap_or_default(), tos));
         bundle.push(datagram);
         bundle.datagram().len() + tunnel.overhead() - before
     }
 
     fn close_bundle(&mut self, link: LinkId, tunnel: &Tunnel) {
-        let Some((mut bundle, class)) = self.buffers[link.index()].bundle.take() else { return };
+        let Some((mut bundle, tos)) = self.buffers[link.index()].bundle.take() else { return };
         tunnel.note_size(bundle.datagram().len());
         self.append(link, tunnel, |out| {
             out.extend_from_slice(bundle.datagram());
-            class
+            tos
         });
         let link_buffer = &mut self.buffers[link.index()];
         link_buffer.count(bundle.datagram().len() + tunnel.overhead());
@@ -143,20 +143,20 @@ impl Outbox {
         self.spare_bundles.push(bundle);
     }
 
-    /// `write` gives the datagram's traffic class.
+    /// `write` gives the datagram's TOS.
     fn append(&mut self, link: LinkId, tunnel: &Tunnel, write: impl FnOnce(&mut Vec<u8>) -> u8) {
         let link_buffer = &mut self.buffers[link.index()];
         if link_buffer.bytes.is_empty() {
             link_buffer.bytes = self.spare.pop().unwrap_or_default();
         }
         let start = link_buffer.bytes.len();
-        let (class, runs) = match tunnel.session {
+        let (tos, runs) = match tunnel.session {
             Some(_) => (secure::frame(&mut link_buffer.bytes, write), &mut self.frames),
             None => (write(&mut link_buffer.bytes), &mut self.plain),
         };
-        let class = class & tunnel.copied;
+        let tos = tos & tunnel.copied;
         let (size, end) = (link_buffer.bytes.len() - start, link_buffer.bytes.len());
-        match link_buffer.open.map(|index| &mut runs[index].1).filter(|run| run.class == class) {
+        match link_buffer.open.map(|index| &mut runs[index].1).filter(|run| run.tos == tos) {
             Some(run) if can_extend(run, size) => run.bytes.end = end,
             Some(run) if tunnel.session.is_none() && can_lead(run, &mut link_buffer.bytes) => {
                 link_buffer.bytes[run.bytes.start..].rotate_right(size);
@@ -164,7 +164,7 @@ impl Outbox {
             }
             _ => {
                 link_buffer.open = (!tunnel.no_gso.load(Relaxed)).then_some(runs.len());
-                runs.push((link, Run { class, stride: size, bytes: start..end }));
+                runs.push((link, Run { tos, stride: size, bytes: start..end }));
             }
         }
     }
@@ -175,7 +175,7 @@ impl Outbox {
             let link = self.links[index];
             self.close_bundle(link, tunnels.get(link).expect("it was pushed to by this snapshot"));
         }
-        self.unmark_heavy_and_barred_classes(backend, tunnels);
+        self.unmark_heavy_and_barred(backend, tunnels);
         let mut end = 0;
         for (link, run) in &self.frames {
             let link_buffer = &mut self.buffers[link.index()];
@@ -198,17 +198,17 @@ impl Outbox {
         }
     }
 
-    fn unmark_heavy_and_barred_classes(&mut self, backend: &impl Backend, tunnels: &Tunnels) {
+    fn unmark_heavy_and_barred(&mut self, backend: &impl Backend, tunnels: &Tunnels) {
         let runs = self.plain.iter_mut().chain(&mut self.frames);
-        for (link, run) in runs.filter(|(_, run)| run.class != 0) {
+        for (link, run) in runs.filter(|(_, run)| run.tos != 0) {
             let tunnel = tunnels.get(*link).expect("it was pushed to by this snapshot");
             let bytes = run.bytes.len() + run.datagrams() * tunnel.overhead();
-            let dscp = run.class & ecn::DSCP;
-            if dscp != 0 && !tunnel.classes.lock().keeps_mark(backend.now(), dscp, bytes) {
-                run.class &= ecn::ECN;
+            let dscp = run.tos & ecn::DSCP;
+            if dscp != 0 && !tunnel.dscp_allowance.lock().keeps_mark(backend.now(), dscp, bytes) {
+                run.tos &= ecn::ECN;
             }
-            if run.class != 0 {
-                run.class = tunnel.meter.marks.outer(run.class);
+            if run.tos != 0 {
+                run.tos = tunnel.meter.marks.outer(run.tos);
             }
         }
     }
@@ -277,7 +277,7 @@ impl Outbox {
 fn make_room(messages: &mut Vec<u8>, start: usize, frames: &Run) -> Run {
     let end = start + frames.bytes.len() + frames.datagrams() * SEAL;
     messages.resize(messages.len().max(end), 0);
-    Run { class: frames.class, stride: frames.stride + SEAL, bytes: start..end }
+    Run { tos: frames.tos, stride: frames.stride + SEAL, bytes: start..end }
 }
 
 /// Says how many datagrams the kernel would not take.
@@ -336,7 +336,7 @@ mod tests {
 
     #[test]
     fn a_run_ends_at_a_change_of_size_or_the_kernels_limits() {
-        let run = |stride, length: usize| Run { class: 0, stride, bytes: 7..7 + length };
+        let run = |stride, length: usize| Run { tos: 0, stride, bytes: 7..7 + length };
         assert!(can_extend(&run(100, 200), 100));
         assert!(can_extend(&run(100, 200), 60));
         assert!(!can_extend(&run(100, 200), 101));
@@ -354,7 +354,7 @@ mod tests {
             bytes
         };
         let leads = |before: &[Vec<u8>], last: Vec<u8>| {
-            let run = Run { class: 0, stride: before[0].len(), bytes: 3..3 + before.concat().len() };
+            let run = Run { tos: 0, stride: before[0].len(), bytes: 3..3 + before.concat().len() };
             can_lead(&run, &mut [vec![0; 3], before.concat(), last].concat())
         };
         assert!(leads(&[datagram(1, 60, false)], datagram(2, 90, false)));

@@ -103,17 +103,17 @@ impl Plane {
 
     /// Sends a control datagram as it is.
     pub fn send(&self, link: LinkId, datagram: &[u8], path: &Path) -> io::Result<()> {
-        self.send_in_class(link, datagram, 0, path)
+        self.send_with_tos(link, datagram, 0, path)
     }
 
-    pub(crate) fn send_in_class(
+    pub(crate) fn send_with_tos(
         &self,
         link: LinkId,
         datagram: &[u8],
-        class: u8,
+        tos: u8,
         path: &Path,
     ) -> io::Result<()> {
-        self.io.send(link, datagram, class, path)?;
+        self.io.send(link, datagram, tos, path)?;
         self.control_sent.add(1, datagram.len() + path.headers());
         Ok(())
     }

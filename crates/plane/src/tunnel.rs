@@ -14,7 +14,7 @@ use neap_packet::pieces::{self, Piece, Reassembly};
 use neap_tunnel::{Handshake, MOST_OVERHEAD, MacFilter, Session};
 use parking_lot::Mutex;
 
-use crate::classes::Classes;
+use crate::dscp_allowance::DscpAllowance;
 use crate::meter::LinkMeter;
 
 /// The IPv6 and UDP headers around every datagram.
@@ -47,9 +47,9 @@ pub struct Tunnel {
     pub session: Option<Arc<Session>>,
     /// The path would drop or fragment larger datagrams.
     pub limit: Option<usize>,
-    /// The bits of a packet's traffic class that are copied to the outer header.
+    /// The bits of a packet's TOS that are copied to the outer header.
     pub copied: u8,
-    pub classes: Arc<Mutex<Classes>>,
+    pub dscp_allowance: Arc<Mutex<DscpAllowance>>,
     pub meter: Arc<LinkMeter>,
     pub fragmenter: Arc<Fragmenter>,
     /// Set once the interface has refused GSO.

@@ -15,5 +15,5 @@ mod resolve;
 pub use file::Error;
 pub use model::*;
 pub use network::{Network, NodeState};
-pub use pipe::{Class, Dropped, Pipe, Underlay};
+pub use pipe::{Dropped, Payload, Pipe, Underlay};
 pub use queue::Grain;

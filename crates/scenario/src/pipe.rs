@@ -26,7 +26,7 @@ pub enum Dropped {
 
 /// Whether `data_loss` applies to a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Class {
+pub enum Payload {
     Control,
     Data,
 }
@@ -153,7 +153,7 @@ impl Pipe {
 
     /// Offers a control packet, and returns when it arrives at the far end. Arrivals keep the order of offers.
     pub fn offer(&mut self, now: Nanos, bytes: usize, rng: &mut impl Rng) -> Option<Nanos> {
-        self.try_offer(now, bytes, Class::Control, rng).ok()
+        self.try_offer(now, bytes, Payload::Control, rng).ok()
     }
 
     /// [`Self::offer`] for any packet, with the reason for a drop. `bytes` is the whole IP packet.
@@ -161,7 +161,7 @@ impl Pipe {
         &mut self,
         now: Nanos,
         bytes: usize,
-        class: Class,
+        payload: Payload,
         rng: &mut impl Rng,
     ) -> Result<Nanos, Dropped> {
         if self.cut {
@@ -175,7 +175,7 @@ impl Pipe {
         }
         let passage = self.edit_queue(|queue| queue.offer(now, bytes, rng)).ok_or(Dropped::QueueFull)?;
         let params @ Params { delay, jitter, loss, .. } = self.present_params();
-        let loss = if class == Class::Data { params.loss_of_data(bytes) } else { loss };
+        let loss = if payload == Payload::Data { params.loss_of_data(bytes) } else { loss };
         if loss > 0.0 && rng.random::<f64>() < loss {
             return Err(Dropped::RandomLoss);
         }

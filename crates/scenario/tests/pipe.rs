@@ -62,7 +62,7 @@ fn a_cut_drops_everything_and_lets_the_queue_drain() {
     let mut pipe = Pipe::new(PLAIN);
     pipe.set_fluid(0, 16e6, 16e6 / FLUID_BITS);
     pipe.set_cut(SECOND, true);
-    assert_eq!(pipe.try_offer(SECOND, 100, Class::Control, &mut rng()), Err(Dropped::Cut));
+    assert_eq!(pipe.try_offer(SECOND, 100, Payload::Control, &mut rng()), Err(Dropped::Cut));
     assert_eq!((pipe.fluid_passing(SECOND), pipe.queue_delay(2 * SECOND)), (0.0, 0));
 }
 
@@ -87,9 +87,9 @@ fn a_queue_that_a_packet_overfilled_takes_packets_again_beside_fluid_at_its_full
 #[test]
 fn data_loss_spares_control_and_a_size_limit_spares_nothing() {
     let (mut pipe, mut rng) = (Pipe::new(Params { data_loss: 1.0, max_bytes: Some(400), ..PLAIN }), rng());
-    let mut fate = |bytes, class| pipe.try_offer(0, bytes, class, &mut rng).err();
-    assert_eq!([400, 401].map(|bytes| fate(bytes, Class::Control)), [None, Some(Dropped::TooBig)]);
-    assert_eq!(fate(400, Class::Data), Some(Dropped::RandomLoss));
+    let mut fate = |bytes, payload| pipe.try_offer(0, bytes, payload, &mut rng).err();
+    assert_eq!([400, 401].map(|bytes| fate(bytes, Payload::Control)), [None, Some(Dropped::TooBig)]);
+    assert_eq!(fate(400, Payload::Data), Some(Dropped::RandomLoss));
 }
 
 #[test]

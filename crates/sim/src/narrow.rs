@@ -4,7 +4,7 @@
 use neap_core::Time;
 use neap_packet::pieces;
 use neap_packet::sizing::{self, ProbeBudget, Sizing};
-use neap_scenario::{Class, MILLISECOND, Nanos};
+use neap_scenario::{MILLISECOND, Nanos, Payload};
 use smallvec::{SmallVec, smallvec};
 
 use crate::wire::{HEADER_BYTES, Wire};
@@ -44,7 +44,7 @@ impl Narrow {
             *next_poll = now + POLL_EVERY;
             for probe in budget.poll(local, sizing, HEADER_BYTES).unwrap_or_default() {
                 bytes += probe.len() + HEADER_BYTES;
-                let arrives = wire.send(now, probe.len() + HEADER_BYTES, Class::Control).map(|sent| sent.0);
+                let arrives = wire.send(now, probe.len() + HEADER_BYTES, Payload::Control).map(|sent| sent.0);
                 answers.extend(arrives.map(|at| at + wire.pipe().params().delay).zip(sizing::answer(&probe)));
             }
         }

@@ -6,7 +6,7 @@
 //! does.
 
 use neap_core::Count;
-use neap_scenario::{BULK_BYTES, Class, Nanos, Pipe, Underlay};
+use neap_scenario::{BULK_BYTES, Nanos, Payload, Pipe, Underlay};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Binomial, Distribution};
@@ -157,10 +157,10 @@ impl Wire {
     }
 
     /// Offers a packet of the core's. Returns when it arrives, and the data that will have arrived before it.
-    pub fn send(&mut self, now: Nanos, bytes: usize, class: Class) -> Option<(Nanos, Count)> {
+    pub fn send(&mut self, now: Nanos, bytes: usize, payload: Payload) -> Option<(Nanos, Count)> {
         self.book(now);
         self.offered_bits += self.pipe.params().charged_bps((8 * bytes) as f64, 1.0);
-        let arrives = self.pipe.try_offer(now, bytes, class, &mut self.rng).ok()?;
+        let arrives = self.pipe.try_offer(now, bytes, payload, &mut self.rng).ok()?;
         Some((arrives.max(now + 1), self.through))
     }
 
@@ -262,7 +262,7 @@ mod tests {
     fn a_burst_leaves_a_full_queue_no_faster_than_the_tunnel_sends() {
         let mut wire = wire(PLAIN, 5e6);
         let arrivals: Vec<_> =
-            (0..20).filter_map(|_| Some(wire.send(2 * SECOND, 500, Class::Control)?.0)).collect();
+            (0..20).filter_map(|_| Some(wire.send(2 * SECOND, 500, Payload::Control)?.0)).collect();
         assert!(arrivals.len() > 10);
         assert!(arrivals.array_windows().all(|[first, next]| next - first >= MILLISECOND));
     }
@@ -270,10 +270,10 @@ mod tests {
     #[test]
     fn a_control_packet_follows_what_was_sent_less_what_overflowed() {
         let mut wire = wire(PLAIN, 5e6);
-        let (arrives, ahead) = wire.send(200 * MILLISECOND + 1, 0, Class::Control).unwrap();
+        let (arrives, ahead) = wire.send(200 * MILLISECOND + 1, 0, Payload::Control).unwrap();
         assert_eq!((arrives / MILLISECOND, ahead.packets), (300, 250), "a filling queue loses nothing");
         wire.set_data(2 * SECOND + 1, Stream::default(), Stream::default());
-        let (arrives, ahead) = wire.send(2 * SECOND + 1, 0, Class::Control).unwrap();
+        let (arrives, ahead) = wire.send(2 * SECOND + 1, 0, Payload::Control).unwrap();
         assert_eq!((arrives / MILLISECOND, ahead.packets), (2150, 2100), "400 of 2,500 overflowed");
     }
 
@@ -285,7 +285,7 @@ mod tests {
             Params { cross_bps: 4e6 / 0.9 - 2e6, ..PLAIN },
         ] {
             let mut wire = wire(params, 2e6);
-            let ahead = |s| Some((s, wire.send(s * SECOND + 1, 0, Class::Control)?.1.packets));
+            let ahead = |s| Some((s, wire.send(s * SECOND + 1, 0, Payload::Control)?.1.packets));
             let seen: Vec<_> = (2..2_000).filter_map(ahead).collect();
             let in_a_second = seen.windows(2).filter(|pair| pair[1].0 - pair[0].0 == 1);
             let errors: Vec<_> = in_a_second.map(|pair| (pair[1].1 - pair[0].1) as f64 - 450.0).collect();
@@ -301,7 +301,7 @@ mod tests {
         for now in (1..150).map(|step| step * 200 * MILLISECOND + 1) {
             let data_loss = f64::from((11 * SECOND..17 * SECOND).contains(&now));
             wire.edit(now, |pipe| pipe.set_params(now, Params { data_loss, ..PLAIN }));
-            let missing = minus(wire.sent(now), wire.send(now, 50, Class::Control).unwrap().1);
+            let missing = minus(wire.sent(now), wire.send(now, 50, Payload::Control).unwrap().1);
             let packets = (now / (2 * SECOND)).clamp(5, 8) - 5;
             assert_eq!(missing, Count { packets, bytes: 500 * packets }, "at {now}");
         }
@@ -314,7 +314,7 @@ mod tests {
         let (now, ahead) = (SECOND + 1, Count { packets: 100, bytes: 10_000 });
         assert_eq!(wire.sent(now), Count { packets: 110, bytes: 20_000 });
         assert_eq!(
-            [400, 401].map(|bytes| Some(wire.send(now, bytes, Class::Control)?.1)),
+            [400, 401].map(|bytes| Some(wire.send(now, bytes, Payload::Control)?.1)),
             [Some(ahead), None]
         );
     }

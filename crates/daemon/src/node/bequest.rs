@@ -29,7 +29,7 @@ pub struct Bequest {
     /// By peer: the largest datagram that the kernel sent whole, where the tunnel had larger ones.
     #[serde(default)]
     pub mtu_limits: BTreeMap<String, usize>,
-    /// By peer: the traffic classes that its path drops.
+    /// By peer: the TOS values that its path drops.
     #[serde(default)]
     pub barred: BTreeMap<String, Vec<u8>>,
     /// By peer: the share of its packets that a lossy tunnel loses.

@@ -1,5 +1,5 @@
 //! What the control thread does for the links beneath the routing protocol: it keeps them as configured, and tests
-//! what sizes and traffic classes each carries.
+//! what sizes and TOS values each carries.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -131,8 +131,8 @@ impl Node {
 
     fn take_mark_answer(&mut self, now: Time, link: LinkId, answer: &[u8]) {
         let peer = self.peers.get_mut(link);
-        if let Some((class, barred)) = peer.mark_tests.answered(now, &peer.meter.marks, answer) {
-            let (name, dscp, ecn) = (Plain(&peer.name), class >> 2, class & ecn::ECN);
+        if let Some((tos, barred)) = peer.mark_tests.answered(now, &peer.meter.marks, answer) {
+            let (name, dscp, ecn) = (Plain(&peer.name), tos >> 2, tos & ecn::ECN);
             let (does, then) =
                 if barred { ("drops", ", so they go unmarked") } else { ("carries", " again") };
             self.log.link(now, format_args!("{name}: {does} datagrams with DSCP {dscp} and ECN {ecn}{then}"));
@@ -208,7 +208,7 @@ impl Node {
                 live.push(link);
             }
             if self.config.copy_dscp && (up || !self.restarts.excuses(link)) {
-                peer.classes.lock().follow(now, self.router.usage(now, link).filter(|_| up));
+                peer.dscp_allowance.lock().follow(now, self.router.usage(now, link).filter(|_| up));
             }
             let copied = ecn::ECN | if self.config.copy_dscp { ecn::DSCP } else { 0 };
             changed |= std::mem::replace(&mut peer.copied, copied) != copied;

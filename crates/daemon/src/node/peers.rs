@@ -12,7 +12,7 @@ use neap_config::{Bind, PORT, PeerConfig, PeerKind};
 use neap_core::{LinkId, Rate, Router, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::sizing::{self, ProbeBudget, Sizing};
-use neap_plane::{Classes, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, Tunnel, Tunnels};
+use neap_plane::{DscpAllowance, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, Tunnel, Tunnels};
 use neap_sys::udp::{PLAIN, Path};
 use neap_tunnel::{self as secure, Dialer, HandshakeGuard, Locator, SCOUT};
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
 /// The node answers so many size probes at once, and then one in each interval, whatever its neighbours ask.
 const SIZE_ANSWERS_AT_ONCE: u64 = 400;
 const SIZE_ANSWER_EVERY: Span = Span::millis(5);
-/// The same for the node's own tries of traffic classes, each of which is one or two tiny probes.
+/// The same for the node's own tries of TOS values, each of which is one or two tiny probes.
 const MARK_TRIES_AT_ONCE: u64 = 200;
 const MARK_TRY_EVERY: Span = Span::millis(10);
 
@@ -59,9 +59,9 @@ pub struct Peer {
     /// The largest datagram that the kernel sends whole, while the tunnel has larger ones, and when to ask it again.
     pub mtu_limit: Option<usize>,
     pub next_mtu_check: Time,
-    /// The bits of the traffic class that its data takes outward.
+    /// The bits of the TOS that its data takes outward.
     pub copied: u8,
-    pub classes: Arc<Mutex<Classes>>,
+    pub dscp_allowance: Arc<Mutex<DscpAllowance>>,
     pub fragmenter: Arc<Fragmenter>,
     pub meter: Arc<LinkMeter>,
 }
@@ -106,7 +106,7 @@ impl Peer {
             session,
             limit,
             copied: self.copied,
-            classes: self.classes.clone(),
+            dscp_allowance: self.dscp_allowance.clone(),
             meter,
             fragmenter,
             no_gso: false.into(),
@@ -242,7 +242,7 @@ impl Peers {
             mtu_limit: None,
             next_mtu_check: now,
             copied: 0,
-            classes: Arc::default(),
+            dscp_allowance: Arc::default(),
             fragmenter: Arc::default(),
             meter: meter.clone(),
         };
@@ -308,12 +308,12 @@ impl Peers {
         }
     }
 
-    /// Sends the probes of traffic classes that are due on a link.
+    /// Sends the probes of TOS values that are due on a link.
     pub fn test_marks(&mut self, now: Time, plane: &Plane, link: LinkId) {
         let peer = &mut self.peers[link.index()];
         let probes = peer.mark_tests.poll(now, &peer.meter.marks, || self.mark_tries.allow(now));
         if let Some(tunnel) = (!probes.is_empty()).then(|| peer.open_tunnel(true)).flatten() {
-            probes.iter().for_each(|(class, probe)| tunnel.send_in_class(plane, probe, *class));
+            probes.iter().for_each(|(tos, probe)| tunnel.send_with_tos(plane, probe, *tos));
         }
     }
 

@@ -527,12 +527,7 @@ impl Node {
         }
         self.restarts.unsent = Some(bequest.unsent(now));
         for (_, peer) in self.peers.iter_mut() {
-            bequest
-                .barred
-                .get(&peer.name)
-                .into_iter()
-                .flatten()
-                .for_each(|&class| peer.meter.marks.bar(class));
+            bequest.barred.get(&peer.name).into_iter().flatten().for_each(|&tos| peer.meter.marks.bar(tos));
             if let Some(&narrow) = bequest.narrow.get(&peer.name) {
                 peer.sizing = Sizing::resume(narrow);
                 peer.note_hole();

@@ -69,8 +69,8 @@ fn pass(state: &Weak<State>, from: &UdpSocket, to: &UdpSocket, outward: bool) {
             *state.last_large.lock() = datagram.to_vec();
         }
         // "Congestion experienced", and a DSCP that is not to reach the packet inside.
-        let class = if mode == Mode::Congest && size > 500 && outward { 0x23 } else { 0 };
-        setsockopt(to, sockopt::Ipv4Tos, &class).unwrap();
+        let tos = if mode == Mode::Congest && size > 500 && outward { 0x23 } else { 0 };
+        setsockopt(to, sockopt::Ipv4Tos, &tos).unwrap();
         if mode == Mode::Meddle {
             datagram[size / 2] ^= 1;
             to.send_to(datagram, target).unwrap();

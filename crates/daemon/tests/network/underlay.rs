@@ -117,9 +117,9 @@ fn a_path_mtu_that_icmp_reports_is_named_and_crossed_without_fragments() {
     }
 }
 
-/// Whether node 1's ping of 500 bytes with this traffic class is answered.
-fn pings(world: &World, address: &str, class: u8) -> bool {
-    world.attempt(1, &format!("ping -c1 -W1 -s500 -Q{class} {address}")).is_ok()
+/// Whether node 1's ping of 500 bytes with this TOS is answered.
+fn pings(world: &World, address: &str, tos: u8) -> bool {
+    world.attempt(1, &format!("ping -c1 -W1 -s500 -Q{tos} {address}")).is_ok()
 }
 
 #[test]
@@ -142,27 +142,26 @@ fn ecn_is_copied_outward_and_so_is_dscp_if_turned_on() {
 
 #[test]
 fn a_mark_that_the_path_drops_is_left_off_even_if_only_a_thin_flow_bears_it() {
-    for (setting, rule, class) in
-        [("", "ip ecn != not-ect", 0x02), ("copy_dscp = true", "ip dscp af21", 0x48)]
+    for (setting, rule, tos) in [("", "ip ecn != not-ect", 0x02), ("copy_dscp = true", "ip dscp af21", 0x48)]
     {
         let world = World::through_router(v4);
         world.configure(1, setting);
         world.reload(1);
         world.firewall(2, "forward", &format!("iifname to1 {rule} drop"));
         let _unmarked = world.spawn(1, "exec ping -q -i0.01 10.9.0.3");
-        world.until("the marked flow gets through", || pings(&world, "10.9.0.3", class));
+        world.until("the marked flow gets through", || pings(&world, "10.9.0.3", tos));
     }
 }
 
 #[test]
-fn a_path_that_drops_one_class_carries_that_class_inside_the_tunnel() {
+fn a_path_that_drops_one_dscp_carries_that_dscp_inside_the_tunnel() {
     let world = World::through_router(v4);
     world.firewall(2, "forward", "ip dscp af21 drop");
     world.answers_every_ping(1, 3, 50, 57, "-q -i0.02 -Q0x48");
 }
 
 #[test]
-fn a_heavy_class_that_the_line_serves_first_starves_neither_hellos_nor_unmarked_traffic() {
+fn a_heavy_dscp_that_the_line_serves_first_starves_neither_hellos_nor_unmarked_traffic() {
     let world = World::pair("copy_dscp = true");
     world.run(1, "tc qdisc add dev to2 root handle 1: tbf rate 20mbit burst 4k limit 1m");
     world.run(1, "tc qdisc add dev to2 parent 1:1 pfifo_fast");
@@ -172,8 +171,7 @@ fn a_heavy_class_that_the_line_serves_first_starves_neither_hellos_nor_unmarked_
     world.answers_every_ping(1, 2, 50, 57, "-q -i0.02");
     assert_eq!((world.downs(1), world.counters(2).replay_drops), (vec![], 0));
     assert_eq!(world.counted(2)[0], 0);
-    world
-        .until("a light class keeps its mark", || pings(&world, "10.9.0.2", 0xb8) && world.counted(2)[1] > 0);
+    world.until("a light DSCP keeps its mark", || pings(&world, "10.9.0.2", 0xb8) && world.counted(2)[1] > 0);
 }
 
 #[test]

@@ -346,21 +346,21 @@ fn a_restart_of_one_anycast_node_delays_no_connection_to_another() {
 }
 
 #[test]
-fn a_tunnel_shows_classes_again_as_soon_as_its_neighbour_has_restarted() {
+fn a_tunnel_shows_dscps_again_as_soon_as_its_neighbour_has_restarted() {
     let _together = together();
     let mut world = World::pair("copy_dscp = true", "");
-    let shows_class = |world: &World| {
+    let shows_dscp = |world: &World| {
         world.firewall(2, "input", "iifname to1 ip6 dscp ef meta length > 600 counter");
-        world.until("a datagram has the class", || {
+        world.until("a datagram has the DSCP", || {
             world.attempt(1, "ping -c2 -i0.1 -W0.3 -s600 -Q0xb8 10.9.0.2").is_ok() && world.counted(2)[0] > 0
         });
     };
-    shows_class(&world);
+    shows_dscp(&world);
     restart_slowly(&mut world, 2);
     world.converge();
     // These use up what credit is left from before.
     world.run(1, "ping -q -c20 -i0.05 -s600 -Q0xb8 10.9.0.2");
-    shows_class(&world);
+    shows_dscp(&world);
 }
 
 fn peer(world: &World, node: usize, name: &str) -> Peer {

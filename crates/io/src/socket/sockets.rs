@@ -89,9 +89,9 @@ impl Sockets {
 }
 
 impl Control for Sockets {
-    fn send(&self, link: LinkId, datagram: &[u8], class: u8, path: &Path) -> io::Result<()> {
+    fn send(&self, link: LinkId, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
         let socket = self.get(path.socket);
-        socket.as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(link.index(), datagram, class, path)
+        socket.as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(link.index(), datagram, tos, path)
     }
 
     fn open(&self, number: u8, port: u16) -> io::Result<u16> {

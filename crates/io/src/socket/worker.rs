@@ -404,9 +404,9 @@ impl Clocks {
 
     fn stamped<'a>(
         &self,
-        Received { path, class, stamp, stride, bytes }: Received<'a>,
+        Received { path, tos, stamp, stride, bytes }: Received<'a>,
     ) -> neap_plane::Received<'a> {
-        neap_plane::Received { path, class, at: self.arrival(stamp), stride, bytes }
+        neap_plane::Received { path, tos, at: self.arrival(stamp), stride, bytes }
     }
 
     /// An impossible age means that the wall clock was set meanwhile, and the stamp is then of no use.

@@ -20,7 +20,7 @@ use anyhow::Result;
 use neap_judge::Fate;
 use neap_judge::terms::{STALL, drops_most};
 use neap_packet::offload::FRAME_HEADER;
-use neap_scenario::{Action, Class, DirIx, Dropped, MILLISECOND, Nanos, Network, NodeIx, Pipe, SECOND};
+use neap_scenario::{Action, DirIx, Dropped, MILLISECOND, Nanos, Network, NodeIx, Payload, Pipe, SECOND};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -219,9 +219,9 @@ impl<'a> Shaper<'a> {
             Some(Entered::Refused) => (Kind::Other, 0, false),
             Some(Entered::NotWireGuard) | None => (classify(packet), packet.len(), true),
         };
-        let class = if let Kind::Control | Kind::Upkeep = kind { Class::Control } else { Class::Data };
+        let payload = if let Kind::Control | Kind::Upkeep = kind { Payload::Control } else { Payload::Data };
         let waited = direction.pipe.queue_delay(now);
-        let outcome = direction.pipe.try_offer(now, packet.len(), class, &mut self.rng);
+        let outcome = direction.pipe.try_offer(now, packet.len(), payload, &mut self.rng);
         if outcome.is_ok() {
             direction.sending.add(now + waited, direction.pipe.params().sending_ns(packet.len()) as Nanos);
         }
@@ -236,7 +236,7 @@ impl<'a> Shaper<'a> {
             if let Some(uplink) = direction.pipe.params().uplink.filter(|_| !direction.pipe.is_cut()) {
                 lab.uplinks.count(uplink, packet.len());
             }
-            if class == Class::Control {
+            if payload == Payload::Control {
                 self.control_bytes += packet.len() as u64;
                 let watched = lab.restarts.concern(direction.from) || lab.restarts.concern(direction.to);
                 if let (true, Kind::Control, Ok(arrives)) = (watched, kind, outcome) {

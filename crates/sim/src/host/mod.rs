@@ -16,7 +16,7 @@ use neap_core::{
 };
 use neap_judge::Heard;
 use neap_judge::terms::ABSENCE;
-use neap_scenario::{Class, DirIx, Nanos, NodeIx, Scenario};
+use neap_scenario::{DirIx, Nanos, NodeIx, Payload, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -357,10 +357,10 @@ impl Group {
                 sizes.fill(0);
             }
             self.control_bytes += (probes + sizes.iter().sum::<usize>()) as u64;
-            let class = if is_control(&self.datagram) { Class::Control } else { Class::Data };
-            let sent = sizes.into_iter().map(|size| link.wire.send(now, size, class));
+            let payload = if is_control(&self.datagram) { Payload::Control } else { Payload::Data };
+            let sent = sizes.into_iter().map(|size| link.wire.send(now, size, payload));
             let Some((arrives, data_ahead)) = sent.reduce(Option::and).flatten() else { continue };
-            if link.restarted && class == Class::Control {
+            if link.restarted && payload == Payload::Control {
                 self.notes.push((now, Note::Control { dir: link.dir as DirIx, arrives }));
             }
 

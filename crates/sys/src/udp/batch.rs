@@ -19,7 +19,7 @@ pub const BATCH: usize = 32;
 /// Room for the longest message.
 pub const SLOT: usize = 1 << 16;
 
-/// Room for a timestamp, a segment size, a local address and a traffic class, aligned as control messages must be.
+/// Room for a timestamp, a segment size, a local address and a TOS, aligned as control messages must be.
 type Control = [u64; 16];
 
 #[derive(Clone, Copy)]
@@ -108,10 +108,10 @@ fn describe(header: &mut libc::msghdr, path: &Path, run: &Run) {
     if run.bytes.len() > run.stride {
         append(header, libc::SOL_UDP, libc::UDP_SEGMENT, run.stride as u16);
     }
-    if run.class != 0 {
+    if run.tos != 0 {
         let (level, kind) =
             if path.is_v4() { (IPPROTO_IP, libc::IP_TOS) } else { (IPPROTO_IPV6, libc::IPV6_TCLASS) };
-        append(header, level, kind, c_int::from(run.class));
+        append(header, level, kind, c_int::from(run.tos));
     }
     if path.local.is_none() && path.device.is_none() {
         return;
@@ -134,8 +134,8 @@ fn describe(header: &mut libc::msghdr, path: &Path, run: &Run) {
     }
 }
 
-pub(super) fn send_one(socket: &UdpSocket, datagram: &[u8], class: u8, path: &Path) -> io::Result<()> {
-    let run = Run { class, stride: datagram.len(), bytes: 0..datagram.len() };
+pub(super) fn send_one(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
+    let run = Run { tos, stride: datagram.len(), bytes: 0..datagram.len() };
     Headers::<1>::new().send(socket, path, [&run].into_iter(), datagram).map(drop)
 }
 
@@ -143,7 +143,7 @@ pub(super) fn send_one(socket: &UdpSocket, datagram: &[u8], class: u8, path: &Pa
 pub struct Received<'a> {
     pub path: Path,
     /// The outer header's DSCP and ECN.
-    pub class: u8,
+    pub tos: u8,
     /// When the kernel got them, by the wall clock.
     pub stamp: Option<Duration>,
     pub stride: usize,
@@ -212,7 +212,7 @@ impl Receiver {
                 }
             };
             let path = Path::to(from, self.socket);
-            let mut message = Received { path, class: 0, stamp: None, stride: bytes.len(), bytes };
+            let mut message = Received { path, tos: 0, stamp: None, stride: bytes.len(), bytes };
             // SAFETY: the header points at a control buffer in the same box, which the kernel filled. The macros
             // stay inside it, and each kind of message is read as the type that the kernel wrote.
             unsafe {
@@ -227,9 +227,9 @@ impl Receiver {
                         (libc::SOL_UDP, libc::UDP_GRO) => {
                             message.stride = data.cast::<c_int>().read_unaligned() as usize;
                         }
-                        (IPPROTO_IP, libc::IP_TOS) => message.class = *data,
+                        (IPPROTO_IP, libc::IP_TOS) => message.tos = *data,
                         (IPPROTO_IPV6, libc::IPV6_TCLASS) => {
-                            message.class = data.cast::<c_int>().read_unaligned() as u8;
+                            message.tos = data.cast::<c_int>().read_unaligned() as u8;
                         }
                         (IPPROTO_IP, libc::IP_PKTINFO) => {
                             let info = data.cast::<libc::in_pktinfo>().read_unaligned();

@@ -195,9 +195,9 @@ impl Socket {
 
     /// Sends one control datagram, in fragments if it is too large for the interface.
     /// Should other tunnels' control packets have filled the buffer, it takes its tunnel's outlet.
-    pub fn send_to(&self, tunnel: usize, datagram: &[u8], class: u8, path: &Path) -> io::Result<()> {
-        batch::send_one(&self.queues[0], datagram, class, path).or_else(|error| match error.kind() {
-            io::ErrorKind::WouldBlock => batch::send_one(self.outlet(tunnel), datagram, class, path),
+    pub fn send_to(&self, tunnel: usize, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
+        batch::send_one(&self.queues[0], datagram, tos, path).or_else(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => batch::send_one(self.outlet(tunnel), datagram, tos, path),
             _ => Err(error),
         })
     }
@@ -249,7 +249,7 @@ mod tests {
         let to = mapped(SocketAddr::new(ip.parse().unwrap(), socket.port()));
         let path = Path { local: Some(*to.ip()), ..Path::to(to, 3) };
         for (tunnel, &(bytes, stride)) in runs.iter().enumerate() {
-            let run = Run { class: 0xba, stride, bytes: 0..bytes.len() };
+            let run = Run { tos: 0xba, stride, bytes: 0..bytes.len() };
             assert_eq!(Sender::default().send(socket, tunnel, &path, [&run].into_iter(), bytes).unwrap(), 1);
         }
         let (mut receiver, mut datagrams) = (Receiver::default(), Vec::<Vec<u8>>::new());
@@ -259,7 +259,7 @@ mod tests {
             receiver.receive(socket, 3, queue, BATCH);
             for message in receiver.messages() {
                 assert_eq!(Path { device: None, ..message.path }, path);
-                assert_eq!((message.class, message.stamp.is_some()), (0xba, true));
+                assert_eq!((message.tos, message.stamp.is_some()), (0xba, true));
                 datagrams.extend(message.bytes.chunks(message.stride).map(<[u8]>::to_vec));
             }
         }

@@ -234,10 +234,10 @@ mod tests {
     #[test]
     fn only_a_message_with_the_mark_or_a_mark_of_congestion_is_surely_a_tracer() {
         let plan = plan();
-        let is_tracer = |class| {
+        let is_tracer = |tos| {
             let mut packet = udp(plan.nodes[1].underlay, plan.nodes[0].underlay, 6328, &sealed(720));
             let mut events = vec![];
-            packet[1] = class;
+            packet[1] = tos;
             Observer::new(&plan, 0).outside(1, "eth0", &packet, |event| events.push(event));
             events == [Event::Tracer { from: 1, source: 1 }]
         };
@@ -248,9 +248,9 @@ mod tests {
     fn short_messages_with_the_mark_are_noted_but_not_all_of_a_flood() {
         let (plan, mut noted) = (plan(), vec![]);
         let mut observer = Observer::new(&plan, 0);
-        for (ms, class) in [(100, 0), (200, 1), (210, 1), (300, 1)] {
+        for (ms, tos) in [(100, 0), (200, 1), (210, 1), (300, 1)] {
             let mut packet = udp(plan.nodes[1].underlay, plan.nodes[0].underlay, 6328, &sealed(112));
-            packet[1] = class;
+            packet[1] = tos;
             observer.outside(ms * 1000, "eth0", &packet, |event| noted.push((ms, event)));
         }
         assert_eq!(noted, [200, 300].map(|ms| (ms, Event::Marked { from: 1 })));
@@ -259,9 +259,9 @@ mod tests {
     #[test]
     fn a_marked_tracer_is_noted_as_it_leaves() {
         let (plan, mut events) = (plan(), vec![]);
-        for class in [0, 1] {
+        for tos in [0, 1] {
             let mut packet = udp(plan.nodes[0].underlay, plan.nodes[1].underlay, 6328, &sealed(720));
-            packet[1] = class;
+            packet[1] = tos;
             Observer::new(&plan, 0).outside(1, "eth0", &packet, |event| events.push(event));
         }
         assert_eq!(events, [Event::TracerLeft { to: 1, source: 1 }]);

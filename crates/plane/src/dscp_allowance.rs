@@ -1,8 +1,8 @@
 //! Decides which of a tunnel's datagrams show their DSCP to the network beneath.
 //!
-//! Hellos have no class. If a class that the path serves first were to fill the line, they would starve, along with
-//! all unmarked traffic. So marked datagrams together may take only half of the tunnel. A class that overruns this
-//! allowance travels unmarked for as long as it stays heavy. The whole class does so, which keeps its flows in order.
+//! Hellos have no DSCP. If a DSCP that the path serves first were to fill the line, they would starve, along with
+//! all unmarked traffic. So marked datagrams together may take only half of the tunnel. A DSCP that overruns this
+//! allowance travels unmarked for as long as it stays heavy. The whole DSCP does so, which keeps its flows in order.
 
 use neap_core::{Rate, Span, Time, Usage};
 
@@ -13,9 +13,9 @@ const UNMEASURED: Rate = 32e3;
 /// How much of the allowance may be used at once. A hello that waits behind this is not yet missed.
 const BURST: Span = Span::millis(50);
 const LEAST_BURST_BYTES: f64 = 6e3;
-/// A heavy class is marked again once it has kept within the allowance for this long.
+/// A heavy DSCP is marked again once it has kept within the allowance for this long.
 const TERM: Span = Span::secs(10);
-/// A tunnel that failed may have shrunk, and been filled by a class. It has no allowance for this long, so that
+/// A tunnel that failed may have shrunk, and been filled by a DSCP. It has no allowance for this long, so that
 /// unmarked traffic can show its capacity.
 const AFTER_FAILURE: Span = Span::secs(60);
 
@@ -26,7 +26,7 @@ struct Heavy {
 }
 
 #[derive(Default)]
-pub struct Classes {
+pub struct DscpAllowance {
     allowance: Rate,
     unmarked_until: Time,
     /// The bytes that may be marked, as of `credited`.
@@ -35,7 +35,7 @@ pub struct Classes {
     heavy: Vec<Heavy>,
 }
 
-impl Classes {
+impl DscpAllowance {
     /// Takes what the core knows of the tunnel's capacity, which is nothing while the tunnel is not up.
     pub fn follow(&mut self, now: Time, usage: Option<Usage>) {
         if usage.is_none() && self.allowance > 0.0 {
@@ -45,7 +45,7 @@ impl Classes {
         self.allowance = usage.filter(|_| now >= self.unmarked_until).map_or(0.0, allowance);
     }
 
-    /// Counts bytes of a class that are about to be sent, and says whether they keep their mark.
+    /// Counts bytes of a DSCP that are about to be sent, and says whether they keep their mark.
     pub(crate) fn keeps_mark(&mut self, now: Time, dscp: u8, bytes: usize) -> bool {
         if let Some(heavy) = self.heavy.iter_mut().find(|heavy| heavy.dscp == dscp) {
             heavy.bytes += bytes;
@@ -80,48 +80,47 @@ mod tests {
 
     const MEGABYTE: Option<Rate> = Some(1e6);
 
-    /// Sends so many bytes of each class in each millisecond, and gives the bytes of each that were marked.
+    /// Sends so many bytes of each DSCP in each millisecond, and gives the bytes of each that were marked.
     fn play<const N: usize>(
-        classes: &mut Classes,
+        marks: &mut DscpAllowance,
         seconds: Range<u64>,
         capacity: Option<Rate>,
         bytes: [usize; N],
     ) -> [usize; N] {
         let mut marked = [0; N];
         for now in (seconds.start * 1000..seconds.end * 1000).map(|ms| Time(ms * 1000)) {
-            classes
+            marks
                 .follow(now, capacity.map(|capacity| Usage { capacity, measured: true, ..Usage::default() }));
-            for class in 0..N {
-                marked[class] +=
-                    bytes[class] * usize::from(classes.keeps_mark(now, class as u8, bytes[class]));
+            for dscp in 0..N {
+                marked[dscp] += bytes[dscp] * usize::from(marks.keeps_mark(now, dscp as u8, bytes[dscp]));
             }
         }
         marked
     }
 
     #[test]
-    fn a_class_loses_its_mark_only_while_it_is_heavy() {
-        let classes = &mut Classes::default();
-        assert_eq!(play(classes, 1..11, MEGABYTE, [20, 400]), [200_000, 4_000_000]);
-        let [light, heavy] = play(classes, 11..61, MEGABYTE, [20, 980]);
+    fn a_dscp_loses_its_mark_only_while_it_is_heavy() {
+        let marks = &mut DscpAllowance::default();
+        assert_eq!(play(marks, 1..11, MEGABYTE, [20, 400]), [200_000, 4_000_000]);
+        let [light, heavy] = play(marks, 11..61, MEGABYTE, [20, 980]);
         assert!(light == 1_000_000 && heavy < 60_000, "{light} and {heavy}");
-        play(classes, 61..81, MEGABYTE, [20, 400]);
-        assert_eq!(play(classes, 81..91, MEGABYTE, [20, 400]), [200_000, 4_000_000]);
+        play(marks, 61..81, MEGABYTE, [20, 400]);
+        assert_eq!(play(marks, 81..91, MEGABYTE, [20, 400]), [200_000, 4_000_000]);
     }
 
     #[test]
-    fn many_classes_together_take_no_more_than_one_may() {
-        let marked: usize = play(&mut Classes::default(), 1..101, MEGABYTE, [100; 10]).iter().sum();
+    fn many_dscps_together_take_no_more_than_one_may() {
+        let marked: usize = play(&mut DscpAllowance::default(), 1..101, MEGABYTE, [100; 10]).iter().sum();
         assert!((30_000_000..50_100_000).contains(&marked), "{marked}");
     }
 
     #[test]
-    fn a_tunnel_that_failed_shows_no_class_for_a_minute() {
-        let classes = &mut Classes::default();
-        play(classes, 1..2, MEGABYTE, [400]);
-        play(classes, 2..3, None, [400]);
-        assert_eq!(play(classes, 3..62, MEGABYTE, [400]), [0]);
-        play(classes, 62..80, MEGABYTE, [400]);
-        assert_eq!(play(classes, 80..81, MEGABYTE, [400]), [400_000]);
+    fn a_tunnel_that_failed_shows_no_dscp_for_a_minute() {
+        let marks = &mut DscpAllowance::default();
+        play(marks, 1..2, MEGABYTE, [400]);
+        play(marks, 2..3, None, [400]);
+        assert_eq!(play(marks, 3..62, MEGABYTE, [400]), [0]);
+        play(marks, 62..80, MEGABYTE, [400]);
+        assert_eq!(play(marks, 80..81, MEGABYTE, [400]), [400_000]);
     }
 }
