@@ -127,7 +127,7 @@ impl Config {
             prefixes: hosts.iter().chain(networks.difference(&hosts)).copied().collect(),
             roles: Some(Roles { addresses: hosts.len() as u16, ..Roles::default() }),
             site: Some(self.site.clone()),
-            withdrawn: Vec::new(),
+            ..Record::default()
         }
     }
 }

@@ -56,6 +56,6 @@ pub use routes::exposed;
 #[cfg(feature = "sabotage")]
 pub use sabotage::Sabotage;
 pub use table::{Detours, Port, Table, Verdict};
-pub use units::{EpochTag, FlowId, LinkId, Metric, NodeId, PathId, Rate, Span, Time};
+pub use units::{EpochTag, FlowId, LinkId, Metric, NodeId, PathId, PathLabel, Priority, Rate, Span, Time};
 pub use view::{CandidateView, Counters, DetourView, Directions, LinkView, NextHopView, RouteView, Standing};
-pub use wire::{Announced, MAX_CONTROL_PACKET, announced, can_wait, is_control};
+pub use wire::{Announced, Capabilities, MAX_CONTROL_PACKET, announced, can_wait, is_control};

@@ -24,6 +24,8 @@ pub struct Record {
     /// Some prefixes that the node has withdrawn although [`Roles::lost`] seems to have them, in order. Version 0.3.0 sends
     /// none, and drops them as a relay.
     pub withdrawn: Vec<IpNet>,
+    /// The items that a later version has added, as they were on the wire. Relays pass them on.
+    pub unknown: Vec<u8>,
 }
 
 impl Record {

@@ -7,7 +7,7 @@
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use crate::{EpochTag, FlowId, LinkId, NodeId, PathId, Rate};
+use crate::{Capabilities, EpochTag, FlowId, LinkId, NodeId, PathId, Rate};
 
 /// The paths that an ingress has to one destination besides the vector's, and which of its flows take them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -53,6 +53,8 @@ pub struct Port {
     pub inbound: EpochTag,
     /// The tag to put on packets for the neighbour.
     pub outbound: EpochTag,
+    /// What the neighbour said in its greeting that it can do.
+    pub capabilities: Capabilities,
 }
 
 /// What to do with a data packet.

@@ -36,6 +36,58 @@ pub struct PathId(pub u16);
 impl PathId {
     /// The distance vector's path, which goes wherever each node's next hop leads.
     pub const VECTOR: Self = Self(0);
+
+    /// The label on the path's packets. Detours whose numbers differ by 30 share one.
+    pub const fn label(self) -> PathLabel {
+        PathLabel(if self.0 == 0 { 1 } else { 2 + (self.0 % 30) as u8 })
+    }
+}
+
+/// Five bits of a data packet that say which of its ingress's paths it was sent on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PathLabel(u8);
+
+impl PathLabel {
+    /// The label of a packet that a node of version 0.3.0 has sent or relayed.
+    pub const UNKNOWN: Self = Self(0);
+
+    /// Takes the lowest five bits.
+    pub const fn from_bits(bits: u8) -> Self {
+        Self(bits & 0x1f)
+    }
+
+    pub const fn bits(self) -> u8 {
+        self.0
+    }
+}
+
+/// How a packet ranks in queues. The ingress decides it, and relays read it from the header.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Priority {
+    Low,
+    #[default]
+    Normal,
+    High,
+}
+
+impl Priority {
+    /// Takes the lowest two bits. The value 3 is reserved, and read as normal.
+    pub const fn from_bits(bits: u8) -> Self {
+        match bits & 3 {
+            1 => Self::High,
+            2 => Self::Low,
+            _ => Self::Normal,
+        }
+    }
+
+    pub const fn bits(self) -> u8 {
+        match self {
+            Self::Normal => 0,
+            Self::High => 1,
+            Self::Low => 2,
+        }
+    }
 }
 
 /// Names a link's epoch, which is one spell from a handshake to a failure, in the packets that travel inside

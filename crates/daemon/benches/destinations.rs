@@ -185,6 +185,7 @@ fn record(node: NodeId) -> Message {
         roles: None,
         site: None,
         withdrawn: Vec::new(),
+        unknown: vec![],
     })
 }
 

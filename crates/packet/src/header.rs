@@ -1,25 +1,37 @@
 //! The header in front of every data packet on a tunnel. `docs/data-format.md` gives the layout.
 //!
 //! A relay takes one waypoint off as it joins the trail, so a packet is as large all along a detour as it would be on
-//! the last hop of a path of that length.
+//! the last hop of a path of that length. The priority and the path label share one byte, and only options add to the
+//! size. With that byte zero, the header is the one that version 0.3.0 knows.
 
-use neap_core::{EpochTag, LinkId, NodeId};
+use neap_core::{EpochTag, LinkId, NodeId, PathLabel, Priority};
 
-use crate::Malformed;
+use crate::{Malformed, Options};
 
 /// The first byte is this plus the number of waypoints.
 const DATA: u8 = 0x80;
 const FIXED: usize = 9;
+/// The second byte has this flag, then two bits of priority, and the path label in the lowest five.
+const HAS_OPTIONS: u8 = 0x80;
+const PRIORITY_SHIFT: u8 = 5;
 
-/// The fixed part of the header.
+/// All of the header but the trail and the waypoints. A relay changes only the tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Header {
+pub struct Header<'a> {
     pub tag: EpochTag,
     pub dest: NodeId,
+    pub priority: Priority,
+    pub path: PathLabel,
+    pub options: Options<'a>,
 }
 
-impl Header {
-    /// The size of a header with this many nodes and waypoints together.
+impl Header<'_> {
+    /// A header that any neighbour can read, whatever its capabilities.
+    pub const fn basic(tag: EpochTag, dest: NodeId) -> Self {
+        Self { tag, dest, priority: Priority::Normal, path: PathLabel::UNKNOWN, options: Options::NONE }
+    }
+
+    /// The size of a header with this many nodes and waypoints together, and no options.
     pub const fn size(entries: usize) -> usize {
         FIXED + 2 * entries
     }
@@ -33,12 +45,18 @@ impl Header {
         let ([t0, t1, t2, t3], [d0, d1]) = (self.tag.0.to_be_bytes(), self.dest.0.to_be_bytes());
         assert!(waypoints.len() <= Waypoints::MOST);
         let first = DATA + waypoints.len() as u8;
-        out.extend_from_slice(&[first, 0, t0, t1, t2, t3, d0, d1, nodes]);
+        let flag = if self.options.is_empty() { 0 } else { HAS_OPTIONS };
+        let second = flag | self.priority.bits() << PRIORITY_SHIFT | self.path.bits();
+        out.extend_from_slice(&[first, second, t0, t1, t2, t3, d0, d1, nodes]);
         out.extend_from_slice(trail.0.as_flattened());
         out.extend_from_slice(&sender.0.to_be_bytes());
         match waypoints {
             Waypoints::Chosen(links) => out.extend(links.iter().flat_map(|link| link.0.to_be_bytes())),
             Waypoints::Carried(links) => out.extend_from_slice(links.as_flattened()),
+        }
+        if !self.options.is_empty() {
+            out.push(self.options.bytes().len() as u8);
+            out.extend_from_slice(self.options.bytes());
         }
     }
 }
@@ -106,7 +124,7 @@ impl Waypoints<'_> {
 /// A data packet as it came off a tunnel.
 #[derive(Debug, PartialEq, Eq)]
 pub struct DataPacket<'a> {
-    pub header: Header,
+    pub header: Header<'a>,
     /// Never empty, so a neighbour's packet cannot pass for one that starts here.
     pub trail: Trail<'a>,
     pub waypoints: Waypoints<'a>,
@@ -116,7 +134,7 @@ pub struct DataPacket<'a> {
 impl<'a> DataPacket<'a> {
     pub fn parse(datagram: &'a mut [u8]) -> Result<Self, Malformed> {
         let (fixed, rest) = datagram.split_first_chunk_mut::<FIXED>().ok_or(Malformed::Truncated)?;
-        let [first, _, t0, t1, t2, t3, d0, d1, nodes] = *fixed;
+        let [first, second, t0, t1, t2, t3, d0, d1, nodes] = *fixed;
         let (nodes, waypoints) = (usize::from(nodes), usize::from(first.wrapping_sub(DATA)));
         if waypoints > Waypoints::MOST {
             return Err(Malformed::Version);
@@ -124,12 +142,22 @@ impl<'a> DataPacket<'a> {
         if nodes == 0 {
             return Err(Malformed::NoTrail);
         }
-        let (entries, inner) =
+        let (entries, rest) =
             rest.split_at_mut_checked(2 * (nodes + waypoints)).ok_or(Malformed::Truncated)?;
         let (trail, waypoints) = entries.as_chunks().0.split_at(nodes);
+        let (options, inner) = if second & HAS_OPTIONS == 0 {
+            (Options::NONE, rest)
+        } else {
+            let (&mut length, rest) = rest.split_first_mut().ok_or(Malformed::Truncated)?;
+            let (options, inner) = rest.split_at_mut_checked(length.into()).ok_or(Malformed::Truncated)?;
+            (Options::parse(options)?, inner)
+        };
         let header = Header {
             tag: EpochTag(u32::from_be_bytes([t0, t1, t2, t3])),
             dest: NodeId(u16::from_be_bytes([d0, d1])),
+            priority: Priority::from_bits(second >> PRIORITY_SHIFT),
+            path: PathLabel::from_bits(second),
+            options,
         };
         Ok(Self { header, trail: Trail(trail), waypoints: Waypoints::Carried(waypoints), inner })
     }

@@ -15,6 +15,7 @@ pub mod kind;
 mod limit;
 mod mss;
 pub mod offload;
+mod options;
 pub mod path;
 pub mod pieces;
 mod prefix_map;
@@ -31,6 +32,7 @@ pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, lon
 pub use header::{DataPacket, Header, Trail, Waypoints};
 pub use ip::{FiveTuple, IpPacket};
 pub use limit::RateLimit;
+pub use options::{Options, Stamp};
 pub use prefix_table::PrefixTable;
 pub use queue::{FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER};
 pub use switch::{Fate, Outgoing, Output, Switch, View};

@@ -6,7 +6,7 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use neap_core::{LinkId, NodeId, Span, Table, Time, Verdict};
+use neap_core::{Capabilities, EpochTag, LinkId, NodeId, Span, Table, Time, Verdict};
 
 use crate::border::{Border, Server};
 use crate::{
@@ -27,7 +27,7 @@ pub struct View<'a> {
 /// A packet on its way into a tunnel.
 #[derive(Debug)]
 pub struct Outgoing<'a> {
-    pub header: Header,
+    pub header: Header<'a>,
     pub inner: &'a IpPacket<'a>,
     trail: Trail<'a>,
     sender: NodeId,
@@ -42,7 +42,9 @@ impl Outgoing<'_> {
 
     /// The length of the datagram.
     pub fn size(&self) -> usize {
-        Header::size(self.trail.len() + 1 + self.waypoints.len()) + self.inner.bytes().len()
+        Header::size(self.trail.len() + 1 + self.waypoints.len())
+            + self.header.options.size()
+            + self.inner.bytes().len()
     }
 
     /// Appends the datagram to `out`.
@@ -85,6 +87,15 @@ pub enum Fate {
     Congested,
 }
 
+/// As much of the header as the link's neighbour can read, or `None` if that would lose a critical option.
+#[inline]
+fn for_neighbour<'a>(view: View<'_>, link: LinkId, header: Header<'a>) -> Option<Header<'a>> {
+    if view.table.port(link)?.capabilities.has(Capabilities::EXTENDED_HEADER) {
+        return Some(header);
+    }
+    (!header.options.has_critical()).then(|| Header::basic(header.tag, header.dest))
+}
+
 /// The little state that forwarding keeps. Each thread has its own.
 pub struct Switch {
     recorder: Recorder,
@@ -122,7 +133,9 @@ impl Switch {
         let placed = self.recorder.place(now, dest, &inner, view.table.detours(dest));
         let trail = Trail::default();
         match self.next_hop(view, dest, trail, Waypoints::Chosen(placed.links)) {
-            Ok(Some((link, header, waypoints))) => {
+            Ok(Some((link, tag, waypoints))) => {
+                let header = Header { path: placed.path.label(), ..Header::basic(tag, dest) };
+                let Some(header) = for_neighbour(view, link, header) else { return Fate::NoRoute };
                 let packet = Outgoing { header, inner: &inner, trail, sender: view.table.me(), waypoints };
                 let size = self.send(now, link, &packet, output);
                 self.recorder.count_flow(now, placed, &inner, size);
@@ -192,7 +205,10 @@ impl Switch {
                 }
                 Fate::Expired
             }
-            Ok(Some((link, header, waypoints))) => {
+            Ok(Some((link, tag, waypoints))) => {
+                let Some(header) = for_neighbour(view, link, Header { tag, ..header }) else {
+                    return Fate::NoRoute;
+                };
                 inner.lower_ttl();
                 self.send(
                     now,
@@ -202,6 +218,8 @@ impl Switch {
                 );
                 Fate::Relayed
             }
+            // This version knows no critical option.
+            Ok(None) if header.options.has_critical() => Fate::Malformed,
             Ok(None) => {
                 let ingress = trail.nodes().next().unwrap_or(me);
                 match self.border.leave(view, ingress, &inner) {
@@ -220,14 +238,14 @@ impl Switch {
         }
     }
 
-    /// The link, header and waypoints to send with, or `None` at the destination.
+    /// The link, tag and waypoints to send with, or `None` at the destination.
     fn next_hop<'a>(
         &mut self,
         view: View<'_>,
         dest: NodeId,
         trail: Trail<'_>,
         waypoints: Waypoints<'a>,
-    ) -> Result<Option<(LinkId, Header, Waypoints<'a>)>, Fate> {
+    ) -> Result<Option<(LinkId, EpochTag, Waypoints<'a>)>, Fate> {
         let (next, rest) = waypoints.split_first().filter(|(_, rest)| rest.len() <= Waypoints::MOST).unzip();
         let verdict = view.table.forward(dest, next, trail.nodes());
         if !waypoints.is_empty() && !matches!(verdict, Verdict::Deliver | Verdict::NoTransit) {
@@ -236,7 +254,7 @@ impl Switch {
         match verdict {
             Verdict::Send { link, tag, on_detour } => {
                 let rest = rest.filter(|_| on_detour).unwrap_or(Waypoints::NONE);
-                Ok(Some((link, Header { tag, dest }, rest)))
+                Ok(Some((link, tag, rest)))
             }
             Verdict::Deliver => Ok(None),
             Verdict::NoRoute => Err(Fate::NoRoute),

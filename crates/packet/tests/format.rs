@@ -5,8 +5,8 @@ mod common;
 use std::collections::BTreeSet;
 
 use common::{udp4, udp6};
-use neap_core::{EpochTag, LinkId, NodeId, Span, Time};
-use neap_packet::{DataPacket, Header, IpPacket, Malformed, RateLimit, Trail, Waypoints};
+use neap_core::{EpochTag, LinkId, NodeId, PathId, Priority, Span, Time};
+use neap_packet::{DataPacket, Header, IpPacket, Malformed, RateLimit, Stamp, Trail, Waypoints};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -16,9 +16,9 @@ fn hash(mut packet: Vec<u8>) -> u64 {
 
 #[test]
 fn header_has_these_bytes() {
-    let mut datagram = [0x80, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 2, 0, 7, 0x03, 0x84, 0x45, 0x99];
+    let mut datagram = [0x80, 0, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 2, 0, 7, 0x03, 0x84, 0x45, 0x99];
     let packet = DataPacket::parse(&mut datagram).unwrap();
-    let header = Header { tag: EpochTag(0xdead_beef), dest: NodeId(258) };
+    let header = Header::basic(EpochTag(0xdead_beef), NodeId(258));
     assert_eq!(packet.header, header);
     assert_eq!(packet.trail.nodes().collect::<Vec<_>>(), [NodeId(7), NodeId(900)]);
     assert_eq!(packet.inner, [0x45, 0x99]);
@@ -32,7 +32,7 @@ fn header_has_these_bytes() {
 
 #[test]
 fn a_header_with_waypoints_has_these_bytes() {
-    let (header, mut out) = (Header { tag: EpochTag(0xdead_beef), dest: NodeId(258) }, Vec::new());
+    let (header, mut out) = (Header::basic(EpochTag(0xdead_beef), NodeId(258)), Vec::new());
     header.encode(Trail::default(), NodeId(7), Waypoints::Chosen(&[LinkId(3), LinkId(256)]), &mut out);
     assert_eq!(out, [0x82, 0, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 1, 0, 7, 0, 3, 1, 0]);
 
@@ -44,6 +44,29 @@ fn a_header_with_waypoints_has_these_bytes() {
 }
 
 #[test]
+fn a_header_with_a_priority_a_path_and_a_stamp_has_these_bytes() {
+    let (stamp, mut room, mut out) =
+        (Stamp { number: 0x0105, sent: 0x0a0b_0c0d }, [0; Stamp::SIZE], Vec::new());
+    let header = Header {
+        priority: Priority::High,
+        path: PathId::VECTOR.label(),
+        options: stamp.write(&mut room),
+        ..Header::basic(EpochTag(0xdead_beef), NodeId(258))
+    };
+    header.encode(Trail::default(), NodeId(7), Waypoints::NONE, &mut out);
+    assert_eq!(out[..11], [0x80, 0xa1, 0xde, 0xad, 0xbe, 0xef, 1, 2, 1, 0, 7]);
+    assert_eq!(out[11..], [9, 0x18, 0, 0, 1, 5, 0x0a, 0x0b, 0x0c, 0x0d]);
+    assert_eq!(out.len(), Header::size(1) + header.options.size());
+
+    out.push(0x45);
+    let packet = DataPacket::parse(&mut out).unwrap();
+    assert_eq!(
+        (packet.header, packet.header.options.stamp(), &*packet.inner),
+        (header, Some(stamp), &[0x45][..])
+    );
+}
+
+#[test]
 fn bad_headers_are_refused_by_reason() {
     let refusal = |bytes: &[u8]| DataPacket::parse(&mut bytes.to_vec()).unwrap_err();
     assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1]), Malformed::Truncated);
@@ -51,6 +74,8 @@ fn bad_headers_are_refused_by_reason() {
     assert_eq!(refusal(&[0x81, 0, 0, 0, 0, 1, 0, 1, 1, 0, 1, 0]), Malformed::Truncated);
     assert_eq!(refusal(&[0xc0, 0, 0, 0, 0, 1, 0, 1, 1, 0, 1]), Malformed::Version);
     assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1, 0, 0x45]), Malformed::NoTrail);
+    assert_eq!(refusal(&[0x80, 0x80, 0, 0, 0, 1, 0, 1, 1, 0, 1, 3, 0x21, 0]), Malformed::Truncated);
+    assert_eq!(refusal(&[0x80, 0x80, 0, 0, 0, 1, 0, 1, 1, 0, 1, 2, 0x22, 0, 0x45]), Malformed::Length);
 }
 
 #[test]
@@ -104,7 +129,7 @@ fn rate_limit_allows_a_burst_and_then_a_trickle() {
 proptest! {
     #[test]
     fn headers_round_trip(tag: u32, dest: u16, path in vec(any::<u16>(), 1..=255)) {
-        let header = Header { tag: EpochTag(tag), dest: NodeId(dest) };
+        let header = Header::basic(EpochTag(tag), NodeId(dest));
         let mut datagram = Vec::new();
         for &node in &path {
             let mut before = std::mem::take(&mut datagram);

@@ -45,7 +45,7 @@ use self::health::Health;
 use self::host_delay::Host;
 use self::rest::RESTING_PATIENCE;
 use crate::rivals::RivalCost;
-use crate::wire::{Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding};
+use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding};
 use crate::{
     Arrival, Condition, Directions, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port,
     Rate, Reading, Span, Time,
@@ -192,7 +192,12 @@ impl Link {
         }
         let Some((rtt, outbound)) = sample else { return Greeted::Nothing };
         let (ours, theirs) = (self.nonce, greeting.nonce);
-        let port = Port { neighbour: greeting.node, inbound: tag(ours, theirs), outbound: tag(theirs, ours) };
+        let port = Port {
+            neighbour: greeting.node,
+            inbound: tag(ours, theirs),
+            outbound: tag(theirs, ours),
+            capabilities: greeting.capabilities,
+        };
         self.epoch.insert(Epoch::new(now, port, ours > theirs, rtt, outbound)).sender =
             std::mem::take(&mut self.next_sender);
         let had_failed = now >= std::mem::take(&mut self.restart_until);
@@ -320,7 +325,12 @@ impl Link {
             epoch.control_sent += 1;
             return Written::Padding;
         }
-        let greeting = Some(Greeting { node: me, nonce: self.nonce, echo: self.neighbour_nonce });
+        let greeting = Some(Greeting {
+            node: me,
+            nonce: self.nonce,
+            echo: self.neighbour_nonce,
+            capabilities: Capabilities::OURS,
+        });
         let urgent = self.capacity.wants_hello(now);
         // Only some hellos usually carry the virtual clock. All do on a resting link, which has few hellos,
         // and on a full one, where few of them meet no queue.

@@ -68,7 +68,12 @@ impl RoutingLayer {
         let mut messages = Vec::new();
         match *input {
             Input::Up { link, neighbour, cost } => {
-                let port = Port { neighbour, inbound: EpochTag(1), outbound: EpochTag(1) };
+                let port = Port {
+                    neighbour,
+                    inbound: EpochTag(1),
+                    outbound: EpochTag(1),
+                    capabilities: crate::Capabilities::OURS,
+                };
                 routes.link_up(now, link, port, cost, cost);
                 // There are no settling windows here, so no link that comes up ends a doubt.
                 routes.peers[link.index()].mended_until = Time(0);

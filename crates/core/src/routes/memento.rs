@@ -72,7 +72,12 @@ mod tests {
         routes.recall(memento);
         assert_eq!(routes.records().count(), 0);
         routes.widen();
-        let port = Port { neighbour: NodeId(2), inbound: EpochTag(1), outbound: EpochTag(1) };
+        let port = Port {
+            neighbour: NodeId(2),
+            inbound: EpochTag(1),
+            outbound: EpochTag(1),
+            capabilities: crate::Capabilities::OURS,
+        };
         routes.link_up(NOW, link, port, Metric(10), Metric(10));
         for (dest, edition) in [NodeId(2), NodeId(3)].into_iter().zip(editions.map(|it| Some(Edition(it)))) {
             let (metric, label, settle) = (Metric(5), Label::new(0, 5), Span::ZERO);

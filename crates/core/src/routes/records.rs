@@ -26,7 +26,7 @@ impl Dest {
     pub(super) fn record_parts(&self) -> impl Iterator<Item = Message> {
         self.record.iter().flat_map(move |(edition, record)| {
             let total = record.prefixes.len();
-            let part = move |offset: usize, prefixes: &[IpNet], withdrawn: &[IpNet]| {
+            let part = move |offset: usize, prefixes: &[IpNet], withdrawn: &[IpNet], unknown: &[u8]| {
                 Message::Record(RecordPart {
                     node: self.id,
                     edition: *edition,
@@ -37,14 +37,18 @@ impl Dest {
                     roles: record.roles,
                     site: record.site.clone(),
                     withdrawn: withdrawn.to_vec(),
+                    unknown: unknown.to_vec(),
                 })
             };
             // The header of their item takes the room of one. A record without prefixes is whole with its first part.
             let withdrawn = record.withdrawn.chunks(RecordPart::PREFIXES - 1).take_while(move |_| total > 0);
-            let listed = (0..total.max(1)).step_by(RecordPart::PREFIXES).map(move |offset| {
-                part(offset, &record.prefixes[offset..total.min(offset + RecordPart::PREFIXES)], &[])
+            // Unknown items may need all of a part's room, so they go ahead in a part without prefixes.
+            let first =
+                (total == 0 || !record.unknown.is_empty()).then(|| part(0, &[], &[], &record.unknown));
+            let listed = (0..total).step_by(RecordPart::PREFIXES).map(move |offset| {
+                part(offset, &record.prefixes[offset..total.min(offset + RecordPart::PREFIXES)], &[], &[])
             });
-            withdrawn.map(move |it| part(0, &[], it)).chain(listed)
+            first.into_iter().chain(withdrawn.map(move |it| part(0, &[], it, &[]))).chain(listed)
         })
     }
 }

@@ -125,7 +125,12 @@ mod tests {
     fn the_slot_of_a_node_that_is_long_gone_serves_the_next() {
         let (mut routes, mut now, link) = (Routes::new(NodeId(1), Law::NEAP), Time(1), LinkId(0));
         routes.widen();
-        let port = Port { neighbour: NodeId(2), inbound: EpochTag(1), outbound: EpochTag(1) };
+        let port = Port {
+            neighbour: NodeId(2),
+            inbound: EpochTag(1),
+            outbound: EpochTag(1),
+            capabilities: crate::Capabilities::OURS,
+        };
         routes.link_up(now, link, port, Metric(10), Metric(10));
         for dest in (3..10).map(NodeId) {
             for (metric, steps) in

@@ -103,6 +103,8 @@ pub struct RecordPart {
     pub site: Option<String>,
     /// The parts that have these come first, and have no other prefixes.
     pub withdrawn: Vec<IpNet>,
+    /// See [`Record::unknown`]. Only those of a record's first part count.
+    pub unknown: Vec<u8>,
 }
 
 const SETTLE_STEP: Span = Span::millis(64);
@@ -161,6 +163,8 @@ impl Update {
 impl RecordPart {
     /// The most prefixes that fit one segment beside the longest name and site.
     pub const PREFIXES: usize = 48;
+    /// The most bytes of unknown items that are kept. They fit a part that has no prefixes.
+    pub const MOST_UNKNOWN: usize = 800;
     /// The types of the items after the prefixes.
     const ROLES: u8 = 1;
     const SITE: u8 = 2;
@@ -174,8 +178,8 @@ impl RecordPart {
     }
 
     pub(crate) fn into_record(self) -> Record {
-        let Self { name, prefixes, roles, site, withdrawn, .. } = self;
-        Record { name, prefixes, roles, site, withdrawn }
+        let Self { name, prefixes, roles, site, withdrawn, unknown, .. } = self;
+        Record { name, prefixes, roles, site, withdrawn, unknown }
     }
 
     fn encode(&self, out: &mut Vec<u8>) {
@@ -207,6 +211,7 @@ impl RecordPart {
                 self.withdrawn.iter().for_each(|&prefix| put_prefix(out, prefix))
             });
         }
+        out.extend_from_slice(&self.unknown);
     }
 
     fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
@@ -218,8 +223,7 @@ impl RecordPart {
         let (node, edition, name) = (body.node()?, Edition(body.u32()?), text(body)?);
         let (offset, total, count) = (body.varint()?, body.varint()?, body.varint::<u8>()?);
         let prefixes = (0..count).map(|_| prefix(body)).collect::<Decoded<_>>()?;
-        let (mut roles, mut site, mut withdrawn) = (None, None, Vec::new());
-        // Items of other types come from a later version, and are skipped.
+        let (mut roles, mut site, mut withdrawn, mut unknown) = (None, None, Vec::new(), Vec::new());
         while let Ok((kind, mut item)) = body.item() {
             if kind == Self::ROLES {
                 let word: u32 = item.varint()?;
@@ -236,9 +240,11 @@ impl RecordPart {
                 while !item.is_empty() {
                     withdrawn.push(prefix(&mut item)?);
                 }
+            } else if kind != Self::TOKEN && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN {
+                unknown.item(kind, |out| out.extend_from_slice(item.0));
             }
         }
-        Ok(Self { node, edition, name, offset, total, prefixes, roles, site, withdrawn })
+        Ok(Self { node, edition, name, offset, total, prefixes, roles, site, withdrawn, unknown })
     }
 }
 

@@ -1,5 +1,6 @@
 //! The format of control packets. Decoding only validates: nothing here changes protocol state.
 
+mod capabilities;
 mod census;
 mod clock;
 mod codec;
@@ -12,6 +13,7 @@ mod padding;
 mod pause;
 mod probe;
 
+pub use capabilities::Capabilities;
 pub use census::{
     Census, CensusBody, FlowGroup, NodeFacts, Parallel, TunnelFacts, TunnelReading, TunnelState,
 };

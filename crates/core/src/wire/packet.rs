@@ -1,5 +1,6 @@
 //! A control packet: a version, an epoch tag and any of a few frames.
 
+use super::Capabilities;
 use super::clock::ClockState;
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use crate::{EpochTag, NodeId, Span};
@@ -56,6 +57,7 @@ pub struct Greeting {
     pub nonce: u64,
     /// The nonce last heard from the other end, or zero.
     pub echo: u64,
+    pub capabilities: Capabilities,
 }
 
 /// The regular, timestamped frame by which the two ends measure a link.
@@ -154,6 +156,7 @@ impl<'a> Packet<'a> {
                 out.node(greeting.node);
                 out.u64(greeting.nonce);
                 out.u64(greeting.echo);
+                out.varint(greeting.capabilities.0);
             });
         }
         if let Some(hello) = self.hello {
@@ -200,8 +203,9 @@ impl<'a> Packet<'a> {
             let (kind, mut body) = reader.item()?;
             match kind {
                 GREETING => {
-                    packet.greeting =
-                        Some(Greeting { node: body.node()?, nonce: body.u64()?, echo: body.u64()? });
+                    let (node, nonce, echo) = (body.node()?, body.u64()?, body.u64()?);
+                    let capabilities = Capabilities(body.varint::<u64>().unwrap_or(0) as u16);
+                    packet.greeting = Some(Greeting { node, nonce, echo, capabilities });
                 }
                 HELLO => packet.hello = Some(Hello::decode(body)?),
                 ACK => packet.ack = Some(Ack { next: body.varint()?, later: body.varint()? }),

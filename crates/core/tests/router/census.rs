@@ -46,6 +46,7 @@ pub fn join(net: &mut Net) -> Puppet {
         roles: None,
         site: None,
         withdrawn: vec![],
+        unknown: vec![],
     };
     puppet.say(net, [Message::Record(record)]);
     puppet.run(net, 2_000);

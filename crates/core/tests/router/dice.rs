@@ -205,6 +205,7 @@ impl Dice {
             roles,
             site: None,
             withdrawn: vec![],
+            unknown: vec![],
         }
     }
 

@@ -347,7 +347,12 @@ fn a_flood_of_greetings_is_not_amplified() {
     let mut dice = Dice::new(0);
     flood(|net, puppet, _| {
         for _ in 0..20 {
-            let greeting = Some(Greeting { node: dice.node(), nonce: dice.up_to(u64::MAX), echo: 0 });
+            let greeting = Some(Greeting {
+                node: dice.node(),
+                nonce: dice.up_to(u64::MAX),
+                echo: 0,
+                capabilities: neap_core::Capabilities::OURS,
+            });
             puppet.send(net, Packet { greeting, ..dice.frames(0) });
         }
     });
@@ -412,6 +417,7 @@ fn an_edition_that_comes_back_is_fetched_again() {
         roles: None,
         site: None,
         withdrawn: vec![],
+        unknown: vec![],
     };
     puppet.heard.clear();
     puppet.say(&mut net, [Message::Record(part), Message::Update(route)]);

@@ -105,7 +105,12 @@ impl Puppet {
     }
 
     fn greet(&self, net: &mut Net) {
-        let greeting = Some(Greeting { node: PUPPET, nonce: self.nonce, echo: self.their_nonce });
+        let greeting = Some(Greeting {
+            node: PUPPET,
+            nonce: self.nonce,
+            echo: self.their_nonce,
+            capabilities: neap_core::Capabilities::OURS,
+        });
         self.send(net, Packet { greeting, hello: self.hello(net), ..Packet::default() });
     }
 

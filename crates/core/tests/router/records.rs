@@ -29,6 +29,17 @@ fn a_record_grows_changes_and_is_withdrawn_as_a_whole() {
 }
 
 #[test]
+fn relays_pass_on_the_items_of_a_later_version() {
+    let mut net = chain();
+    let unknown = [&[99, 1, 7, 200, 0x80, 6][..], &[5; 768]].concat();
+    for prefixes in [0, 1, MOST] {
+        let record = Record { unknown: unknown.clone(), ..record(7, prefixes) };
+        net.nodes[0].router.set_record(net.now, record.clone());
+        net.run_until(1_000, |net| everyone_has(net, &record));
+    }
+}
+
+#[test]
 fn a_record_that_changes_while_it_travels_still_arrives() {
     for gap_ms in (0..400).step_by(10) {
         let mut net = chain();
@@ -57,8 +68,19 @@ fn a_record_returns_although_the_next_hop_never_forgot_it() {
     let mut net = Net::new(&[]);
     let mut relay = Puppet::join(&mut net, 0);
     let (far, edition) = (NodeId(7), Edition(5));
-    let Record { name, prefixes, roles, site, withdrawn } = record(7, 1);
-    let part = RecordPart { node: far, edition, name, offset: 0, total: 1, prefixes, roles, site, withdrawn };
+    let Record { name, prefixes, roles, site, withdrawn, unknown } = record(7, 1);
+    let part = RecordPart {
+        node: far,
+        edition,
+        name,
+        offset: 0,
+        total: 1,
+        prefixes,
+        roles,
+        site,
+        withdrawn,
+        unknown,
+    };
     let Message::Update(route) = update(far.0, 1_000) else { unreachable!() };
     // The edition is named once in an epoch, unless it changes.
     for edition in [Some(edition), None] {

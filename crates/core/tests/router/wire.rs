@@ -1,8 +1,8 @@
 //! Pins the wire format with literal bytes, round trips and random input.
 
 use neap_core::wire::{
-    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo, Elasticity, Era,
-    FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Message,
+    Ack, Adjacency, Body, Capabilities, Car, Census, CensusBody, Claim, ClockState, Detail, Echo, Elasticity,
+    Era, FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Message,
     NodeFacts, Notice, Offer, Packet, Padding, Parallel, Probe, Purpose, Reach, RecordPart, Release, Request,
     Segment, TunnelFacts, TunnelReading, TunnelState, Update,
 };
@@ -124,7 +124,7 @@ fn facts() -> NodeFacts {
 
 fn packets() -> Vec<(Packet<'static>, &'static str)> {
     let beat = || Packet { tag: Some(EpochTag(0xaabb_ccdd)), ..Packet::default() };
-    let greeting = Some(Greeting { node: NODE, nonce: 5, echo: 6 });
+    let greeting = Some(Greeting { node: NODE, nonce: 5, echo: 6, capabilities: Capabilities(0x81) });
     let full = Hello { saturated: true, drained: true, echo: Some(ECHO), ..HELLO };
     let counted = Some(Echo { padding: Some(5), ..ECHO });
     let troubled = Hello { deaf: true, overrun: true, host_delay: Span(300), echo: counted, ..HELLO };
@@ -135,7 +135,7 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
         (Packet { ping: true, suspects: true, ..beat() }, "17 aabbccdd"),
         (
             Packet { greeting, ..Packet::default() },
-            "11 00000000 01 12 0102 0000000000000005 0000000000000006",
+            "11 00000000 01 14 0102 0000000000000005 0000000000000006 8101",
         ),
         (Packet { hello: Some(HELLO), ..beat() }, "10 aabbccdd 02 07 00 08 02 0a0b0c0d"),
         (
@@ -171,6 +171,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         roles: None,
         site: None,
         withdrawn: vec![],
+        unknown: vec![],
     };
     let outward = |purpose| Message::Probe(probe(purpose).into());
     let claim = |elasticity, pressing| {
@@ -397,6 +398,7 @@ fn the_longest_messages_fit_a_segment() {
         }),
         site: Some("s".repeat(MAX_NAME)),
         withdrawn: vec![],
+        unknown: vec![],
     };
     let withdrawing = RecordPart { prefixes: vec![], withdrawn: part.prefixes[1..].to_vec(), ..part.clone() };
     assert!(segment_bytes(&[Message::Record(withdrawing)]).len() <= MAX_SEGMENT);
@@ -423,7 +425,7 @@ fn the_longest_messages_fit_a_segment() {
 #[test]
 fn the_longest_segment_fits_a_packet_beside_every_other_frame() {
     let packet = Packet {
-        greeting: Some(Greeting { node: NODE, nonce: 1, echo: 1 }),
+        greeting: Some(Greeting { node: NODE, nonce: 1, echo: 1, capabilities: Capabilities(u16::MAX) }),
         hello: Some(Hello { echo: Some(ECHO), clock: Some(CLOCK), ..HELLO }),
         ack: Some(Ack { next: u64::MAX, later: u32::MAX }),
         segment: Some(Segment {
@@ -489,7 +491,7 @@ proptest! {
 }
 
 #[test]
-fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
+fn a_records_roles_follow_its_prefixes_and_other_items_there_are_kept() {
     let (name, roles) = (String::new(), Some(Roles { addresses: 2, suspended: true, ..Roles::default() }));
     let part = RecordPart {
         node: NODE,
@@ -501,12 +503,13 @@ fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
         roles,
         site: None,
         withdrawn: vec![],
+        unknown: vec![],
     };
     let (expected, mut found) = ([Message::Record(part)], Vec::new());
     assert_eq!(segment_bytes(&expected), [5, 13, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 1, 5]);
     Message::decode_all(&[5, 16, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 99, 1, 7, 1, 1, 5], &mut found).unwrap();
-    assert_eq!(found, expected);
     let [Message::Record(mut part)] = expected else { unreachable!() };
+    assert_eq!(found, [Message::Record(RecordPart { unknown: vec![99, 1, 7], ..part.clone() })]);
     part.roles.as_mut().unwrap().drained = true;
     let drained = [5, 14, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 2, 5, 1];
     assert_eq!(segment_bytes(&[Message::Record(part.clone())]), drained);
@@ -529,6 +532,7 @@ fn a_records_site_is_an_item_after_its_prefixes() {
         roles: None,
         site,
         withdrawn: vec![],
+        unknown: vec![],
     };
     let (expected, mut found) = ([Message::Record(part)], Vec::new());
     let bytes = [5, 16, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 2, 4, 3, b'f', b'r', b'a'];
@@ -546,4 +550,10 @@ fn padding_has_these_bytes_and_is_no_control_packet() {
     assert!(!is_control(&datagram) && can_wait(&datagram));
     assert_eq!(Padding::tag_of(&datagram[..Padding::PREFIX]), Some(tag));
     assert_eq!(Padding::tag_of(&hex("80 00 aabbccdd 0001 01 0102")), None);
+}
+
+#[test]
+fn a_greeting_that_ends_after_its_nonces_has_no_capabilities() {
+    let datagram = hex("11 00000000 01 12 0102 0000000000000005 0000000000000006");
+    assert_eq!(Packet::decode(&datagram).unwrap().greeting.unwrap().capabilities, Capabilities::NONE);
 }

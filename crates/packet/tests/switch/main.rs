@@ -5,6 +5,7 @@ mod common;
 
 mod anycast;
 mod detours;
+mod extended;
 mod mesh;
 mod queue;
 mod sources;

@@ -4,6 +4,7 @@
 use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
 
+use neap_core::wire::{Capabilities, Packet};
 use neap_core::{Arrival, Count, LinkId, Metric, NoTraffic, NodeId, Record, Router, Table, Time};
 use neap_packet::{
     DataPacket, Directory, Fate, IpPacket, Outgoing, Output, PrefixTable, Switch, Traffic, View,
@@ -47,6 +48,11 @@ fn addresses(node: u16) -> [IpAddr; 2] {
 
 impl Mesh {
     pub fn new(nodes: u16, tunnels: &[(usize, usize)]) -> Self {
+        Self::with_old_nodes(nodes, tunnels, &[])
+    }
+
+    /// The `old` nodes greet without any capabilities.
+    pub fn with_old_nodes(nodes: u16, tunnels: &[(usize, usize)], old: &[usize]) -> Self {
         let record = Record { name: "n".into(), ..Record::default() };
         let router = |id: u16| Router::new(NodeId(id), record.clone(), id.into(), Time(0));
         let mut routers: Vec<_> = (1..=nodes).map(router).collect();
@@ -61,6 +67,12 @@ impl Mesh {
             for node in 0..routers.len() {
                 routers[node].advance(now, &NoTraffic);
                 while let Some(link) = routers[node].poll_transmit(now, &NoTraffic, &mut datagram) {
+                    if old.contains(&(node + 1)) {
+                        let written = datagram.clone();
+                        let mut packet = Packet::decode(&written).unwrap();
+                        packet.greeting.iter_mut().for_each(|it| it.capabilities = Capabilities::NONE);
+                        packet.encode(&mut datagram);
+                    }
                     let (far, link) = far_ends[node][link.index()];
                     routers[far].receive(now, link, Arrival { at: now, data: Count::default() }, &datagram);
                 }

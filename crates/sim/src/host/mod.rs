@@ -220,11 +220,9 @@ impl Group {
         node.clock = node.true_clock.offset(clock_offset_s);
         let (id, name, local) = (node_id(node.at), &env.scenario.nodes[node.at].name, node.clock.read(now));
         let record = Record {
-            roles: None,
-            site: None,
-            withdrawn: Vec::new(),
             name: name[..name.floor_char_boundary(MAX_NAME)].to_owned(),
             prefixes: vec![IpAddr::from(Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id.0)).into()],
+            ..Record::default()
         };
         let mut router = Box::new(Router::with_law(id, record, self.rng.random(), local, env.law));
         if !env.scenario.nodes[node.at].transit {

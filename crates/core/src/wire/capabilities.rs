@@ -1,0 +1,18 @@
+//! What a node can do beyond version 0.3.0. Each end of a link states its own in its greeting.
+
+/// A set of capabilities. Bits that this version does not know are kept, and have no effect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Capabilities(pub u16);
+
+impl Capabilities {
+    /// Those of version 0.3.0, whose greeting has no such field.
+    pub const NONE: Self = Self(0);
+    /// The node reads a data header's priority, path label and options, and relays them.
+    pub const EXTENDED_HEADER: Self = Self(1);
+    /// All that this version can do.
+    pub const OURS: Self = Self(Self::EXTENDED_HEADER.0);
+
+    pub const fn has(self, wanted: Self) -> bool {
+        self.0 & wanted.0 == wanted.0
+    }
+}

@@ -1,0 +1,74 @@
+//! The options that may end a data header. The ingress writes them for the egress, and relays copy them unread.
+//!
+//! Each option is one byte, with its kind in the upper half and the length of its value in the lower, and then the
+//! value. Kinds from 8 up are *critical*: the packet must not be delivered by a node that does not act on them. Any
+//! other option may be skipped or left out.
+
+use crate::Malformed;
+
+const STAMP: u8 = 1;
+const FIRST_CRITICAL: u8 = 8;
+
+/// A header's options as they are on the wire. Each one is whole.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Options<'a>(&'a [u8]);
+
+impl<'a> Options<'a> {
+    pub const NONE: Self = Self(&[]);
+
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let whole: usize = Self(bytes).iter().map(|(_, value)| 1 + value.len()).sum();
+        if whole == bytes.len() && whole <= u8::MAX.into() { Ok(Self(bytes)) } else { Err(Malformed::Length) }
+    }
+
+    pub fn bytes(self) -> &'a [u8] {
+        self.0
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What they add to a header, with the byte that gives their length.
+    pub fn size(self) -> usize {
+        self.0.len() + usize::from(!self.is_empty())
+    }
+
+    /// Each option's kind and value.
+    fn iter(mut self) -> impl Iterator<Item = (u8, &'a [u8])> {
+        std::iter::from_fn(move || {
+            let first = *self.0.split_off_first()?;
+            Some((first >> 4, self.0.split_off(..usize::from(first & 0xf))?))
+        })
+    }
+
+    pub fn has_critical(self) -> bool {
+        self.iter().any(|(kind, _)| kind >= FIRST_CRITICAL)
+    }
+
+    pub fn stamp(self) -> Option<Stamp> {
+        let (_, value) = self.iter().find(|&(kind, _)| kind == STAMP)?;
+        let (&[number, sent, ..], _) = value.as_chunks() else { return None };
+        Some(Stamp { number: u32::from_be_bytes(number), sent: u32::from_be_bytes(sent) })
+    }
+}
+
+/// The option by which the egress measures a path's loss and delay. A few packets a second carry one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp {
+    /// The packet's sequence number among all those of its ingress, destination, path label and priority. It wraps.
+    pub number: u32,
+    /// The ingress's clock, in wrapping microseconds.
+    pub sent: u32,
+}
+
+impl Stamp {
+    pub const SIZE: usize = 9;
+
+    /// Writes the stamp into `room`, as a header's only option.
+    pub fn write(self, room: &mut [u8; Self::SIZE]) -> Options<'_> {
+        room[0] = STAMP << 4 | (Self::SIZE as u8 - 1);
+        room[1..].copy_from_slice([self.number, self.sent].map(u32::to_be_bytes).as_flattened());
+        Options(room)
+    }
+}
