@@ -120,9 +120,13 @@ impl Inbox {
         commands.drain(..count).filter_map(question).collect()
     }
 
-    /// Takes only the commands that `wanted` picks.
-    pub fn take_commands(&self, wanted: impl Fn(&Command) -> bool) -> Vec<Command> {
-        self.inputs.lock().commands.extract_if(.., |command| wanted(command)).collect()
+    /// Fails with the error of a thread that cannot go on, ahead of all other commands.
+    pub fn take_failure(&self) -> anyhow::Result<()> {
+        match self.inputs.lock().commands.extract_if(.., |command| matches!(command, Command::Fail(_))).next()
+        {
+            Some(Command::Fail(error)) => Err(error),
+            _ => Ok(()),
+        }
     }
 }
 

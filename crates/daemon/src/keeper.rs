@@ -49,7 +49,7 @@ const DISCARD_FOR: Span = Span::millis(20);
 /// Files in memory, which the daemon writes and the keeper passes to the next one.
 pub struct Notes {
     /// Written as the daemon stops.
-    pub bequest: File,
+    pub handover: File,
     /// A mirror of the connections to anycast addresses, which is up to date whenever the daemon is killed.
     pub connections: File,
 }
@@ -57,23 +57,23 @@ pub struct Notes {
 impl Notes {
     pub fn new() -> io::Result<Self> {
         let file = |name: &str| memfd_create(name, MFdFlags::MFD_CLOEXEC).map(File::from);
-        Ok(Self { bequest: file("bequest")?, connections: file("connections")? })
+        Ok(Self { handover: file("handover")?, connections: file("connections")? })
     }
 }
 
 /// What was in the last run's [`Notes`].
 pub struct Inheritance {
-    pub bequest: Vec<u8>,
+    pub handover: Vec<u8>,
     pub connections: Vec<u8>,
 }
 
 impl Inheritance {
-    fn read([bequest, connections]: [io::Result<OwnedFd>; 2]) -> io::Result<Self> {
+    fn read([handover, connections]: [io::Result<OwnedFd>; 2]) -> io::Result<Self> {
         let read = |file: OwnedFd| {
             let (mut file, mut bytes) = (File::from(file), Vec::new());
             file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map(|_| bytes)
         };
-        Ok(Self { bequest: read(bequest?)?, connections: read(connections?)? })
+        Ok(Self { handover: read(handover?)?, connections: read(connections?)? })
     }
 }
 
@@ -137,7 +137,7 @@ fn start(device: BorrowedFd<'_>, notes: &Notes) -> io::Result<(UnixStream, Child
     let listener =
         bind(NAME).or_else(|_| bind(&format!("{NAME}/{:x}", getrandom::u64().map_err(io::Error::other)?)))?;
     let (ours, theirs) = UnixStream::pair()?;
-    for file in [device, listener.as_fd(), notes.bequest.as_fd(), notes.connections.as_fd()] {
+    for file in [device, listener.as_fd(), notes.handover.as_fd(), notes.connections.as_fd()] {
         descriptors::send(ours.as_fd(), file)?;
     }
     let mut command = Command::new("/proc/self/exe");

@@ -2,15 +2,17 @@
 //!
 //! `docs/developing.md` lists the threads, and the state that each owns.
 //!
-//! Modules depend only on those to their right: `run`, `server`, `node`, `kernel`, `inbox`. A route's way is from the
-//! plane (a control packet) to `inbox` to `node` (the core), which publishes a snapshot for the plane and prefixes for
-//! `kernel`. A data packet never leaves the plane.
+//! Modules depend only on those to their right: `run`, `server`, `control`, `kernel`, `state`, `inbox`. A route's way is
+//! from the plane (a control packet) to `inbox` to `control`, which runs the node. That publishes a snapshot for the
+//! plane, and prefixes for `kernel`. A data packet never leaves the plane.
 
+mod change_log;
+mod control;
 mod inbox;
 mod keeper;
 mod kernel;
 mod log;
-mod node;
+mod recall;
 mod run;
 mod server;
 mod state;

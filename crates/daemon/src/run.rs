@@ -11,15 +11,18 @@ use anyhow::Context;
 use neap_api::control::DEFAULT_SOCKET;
 use neap_api::text::Plain;
 use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT};
+use neap_history::Archive;
 use neap_io::socket::{self, Device, Sockets};
 use neap_packet::Traffic;
-use neap_plane::Unsent;
+use neap_plane::{Plane, Snapshot, Unsent};
 
+use crate::change_log::ChangeLog;
+use crate::control::{Channels, ControlThread};
 use crate::inbox::{Command, Inbox};
 use crate::keeper;
 use crate::kernel::{self, KernelThread};
-use crate::node::{ChangeLog, Node};
 use crate::server::{self, Claim, Daemon};
+use crate::state::Store;
 
 /// Runs the daemon until SIGTERM or SIGINT. It takes over the process: its signals, its log and its panics.
 pub fn run(file: &Path) -> anyhow::Result<()> {
@@ -56,27 +59,40 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
 
     let mut frames = Vec::new();
     let empty_former = || frames.extend(kept.into_iter().flat_map(|former| former.empty()));
-    let kernel_thread =
-        KernelThread::new(file, config.clone(), device.index()?, inbox.clone(), empty_former)?;
+    let (store, state) = Store::of(&config);
+    let store = Arc::new(store);
+    let kernel_thread = KernelThread::new(
+        file,
+        config.clone(),
+        device.index()?,
+        inbox.clone(),
+        store.clone(),
+        &state,
+        empty_former,
+    )?;
     // Only now does the host have the node's own addresses.
     let metrics = metrics_listener(config.metrics)?;
-    let (kernel, handover) = (kernel_thread.shared.clone(), (inheritance.flatten(), notes.clone()));
-    let mut node = Node::new(config.clone(), sockets.clone(), inbox.clone(), kernel, change_log, handover)?;
+    let plane = Arc::new(Plane::new(Snapshot::empty(&config), sockets.clone(), inbox.clone()));
+    plane.listen(&config)?;
+    let history_dir = config.state_dir.as_ref().map(|dir| dir.join(neap_config::history_dir(config.id)));
+    let history = Arc::new(Archive::new(history_dir.as_deref()));
+    let daemon = Daemon { inbox, kernel: kernel_thread.shared.clone(), store, history };
+    let Daemon { inbox, kernel, store, history } = daemon.clone();
+    let channels =
+        Channels { inbox, plane: plane.clone(), kernel, store, history, change_log, notes: notes.clone() };
+    let (control, unsent) = ControlThread::new(channels, state.node, inheritance.flatten())?;
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
     // A daemon that cannot start must not keep the guards from applying, so this comes after all that can fail.
     keeper::maintain(device.as_fd().try_clone_to_owned()?, notes)?;
-    let daemon =
-        Daemon { inbox: inbox.clone(), kernel: kernel_thread.shared.clone(), history: node.history.clone() };
-    let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());
+    let (inbox, store, traffic) = (daemon.inbox.clone(), daemon.store.clone(), plane.traffic.clone());
     spawn("sweep", &inbox, move |_| sweep(&traffic))?;
-    let unsent = node.take_unsent().map(|unsent| Unsent { frames, ..unsent });
-    spawn("forward", &inbox, move |_| socket::run(plane, sockets, device, unsent))?;
-    let (plane, kernel) = (node.plane.clone(), kernel_thread.shared.clone());
-    spawn("state", &inbox, move |_| kernel.store.keep_saving())?;
-    spawn("kernel", &inbox, move |_| kernel_thread.run(&plane))?;
-    let plane = node.plane.clone();
+    let (unsent, shared) = (unsent.map(|unsent| Unsent { frames, ..unsent }), plane.clone());
+    spawn("forward", &inbox, move |_| socket::run(shared, sockets, device, unsent))?;
+    spawn("state", &inbox, move |_| store.keep_saving())?;
+    let shared = plane.clone();
+    spawn("kernel", &inbox, move |_| kernel_thread.run(&shared))?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon, &plane)?))?;
-    node.run()
+    control.run()
 }
 
 /// Sweeps the tables of flows and senders for ever. With tens of thousands of flows that would hold up routing.

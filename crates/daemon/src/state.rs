@@ -1,132 +1,27 @@
 //! The state file: what a daemon remembers from one run to the next.
 //!
-//! One that is missing, old, corrupt or unwritable never stops the daemon.
+//! One that is missing, old, corrupt or unwritable never stops the daemon. It is read once, at the start, and each
+//! section then goes to the thread that owns it. The [`Store`] only gathers their changes and writes them.
 
+mod contents;
 mod file;
-mod peers;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use ipnet::IpNet;
 use neap_config::Config;
 use neap_core::NodeId;
-use neap_host::Memory;
-use neap_packet::{Guards, Holding, Owner, SavedAnycast};
+use neap_node::saved::{KnownPeer, Saved, Update};
 use parking_lot::{Condvar, Mutex};
-use serde::{Deserialize, Serialize};
 
+pub use self::contents::{HostSection, MAX_GUARDS, State};
 use self::file::StateFile;
-pub use self::peers::KnownPeer;
 
 /// A write that takes longer would use up too much of the time for which packets wait for a restart.
 const SLOW_WRITE: Duration = Duration::from_millis(50);
-/// So many always fit the file, beside all the prefixes that a node may learn.
-pub const MAX_GUARDS: usize = 200_000;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct State {
-    /// By peer, as a head start.
-    pub capacity_mbit: BTreeMap<String, f64>,
-    pub drained: bool,
-    pub drained_peers: BTreeSet<String>,
-    /// The prefixes that must not take the host's default route, which the kernel forgets when it restarts.
-    pub guards: Vec<IpNet>,
-    /// The [outline](Config::outline) of the configuration that was last in force.
-    pub outline: String,
-    /// Whose they are, by id.
-    pub nodes: BTreeMap<String, KnownNode>,
-    /// A prefix whose guard is lifted is taken out of `nodes` too. Files of 0d14617 and before do not keep to that.
-    pub nodes_follow_guards: bool,
-    #[serde(flatten)]
-    pub host: Memory,
-    /// The node in use for each network that several announce.
-    pub chosen: BTreeMap<IpNet, u16>,
-    /// See [`neap_core::Roles::token`]. There is none if the state is not kept.
-    pub token: Option<u64>,
-    /// Which node has which of the connections that enter here for each anycast address.
-    pub anycast: BTreeMap<IpAddr, SavedAnycast>,
-    /// By peer, where each encrypted one last was.
-    pub paths: BTreeMap<String, KnownPath>,
-    /// By peer, the configured address beyond a router at which its tunnel last worked, and the host's own address then.
-    pub reached: BTreeMap<String, (IpAddr, IpAddr)>,
-    /// Which tunnel each of those names stood for.
-    pub peers: BTreeMap<String, KnownPeer>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct KnownPath {
-    pub remote: SocketAddrV6,
-    pub local: Option<Ipv6Addr>,
-    /// It left from a spare port, as `listen_port` did not work.
-    #[serde(default)]
-    pub spare: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct KnownNode {
-    pub name: String,
-    pub prefixes: Vec<IpNet>,
-    /// Those of them that are its own addresses, and those that it has lost its way to.
-    pub addresses: Vec<IpNet>,
-    pub suspended: Vec<IpNet>,
-    /// These are the rest of its [`Guards`].
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub token: Option<u64>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub former: Vec<Holding>,
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    pub merged: BTreeSet<IpNet>,
-    pub unreachable: bool,
-    /// In seconds since 1970. While the node is reachable, it is rounded down to a minute.
-    pub last_reached: Option<u64>,
-    /// When its route went, if it has none. One that may only be restarting is not yet `unreachable` then.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub lost_at: Option<u64>,
-}
-
-impl KnownNode {
-    pub fn guards(&self) -> Guards {
-        let owner = Owner { name: self.name.clone(), addresses: self.addresses.clone(), token: self.token };
-        let latest = Holding { owner, prefixes: self.prefixes.iter().map(IpNet::trunc).collect() };
-        Guards { latest, former: self.former.clone(), merged: self.merged.clone() }
-    }
-
-    /// `suspended` are those of them that the node has lost its way to.
-    pub fn set_guards(&mut self, guards: &Guards, suspended: &[IpNet]) {
-        let Guards { latest: Holding { owner, prefixes }, former, merged } = guards.clone();
-        (self.name, self.token, self.former, self.merged) = (owner.name, owner.token, former, merged);
-        self.addresses = owner.addresses.into_iter().filter(|it| prefixes.contains(it)).collect();
-        (self.prefixes, self.suspended) = (prefixes.into_iter().collect(), suspended.to_vec());
-    }
-
-    fn retain(&mut self, keep: impl Fn(&IpNet) -> bool) {
-        [&mut self.prefixes, &mut self.addresses, &mut self.suspended]
-            .into_iter()
-            .for_each(|it| it.retain(&keep));
-    }
-}
-
-impl State {
-    /// Migrates an older file. What this node announces has no guard, though other nodes may share it.
-    fn follow_guards(&mut self, announced: &[IpNet]) {
-        if !std::mem::replace(&mut self.nodes_follow_guards, true) {
-            let kept: BTreeSet<_> = self.guards.iter().chain(announced).collect();
-            self.nodes.values_mut().for_each(|node| node.retain(|prefix| kept.contains(prefix)));
-        }
-    }
-
-    pub fn name(&self, node: NodeId) -> String {
-        self.nodes.get(&node.to_string()).map_or_else(|| format!("node {node}"), |known| known.name.clone())
-    }
-}
-
-/// The state in memory, which any thread may change at once, and the file that follows it.
+/// What the file is to hold, and the file that follows it.
 pub struct Store {
     latest: Mutex<State>,
     disk: Option<Mutex<Disk>>,
@@ -153,19 +48,21 @@ struct Disk {
 }
 
 impl Store {
-    pub fn of(config: &Config) -> Self {
+    /// Also gives what the last run left.
+    pub fn of(config: &Config) -> (Self, State) {
         let store = Self::open(config.state_dir.as_deref(), config.id);
         store.with(|state| state.follow_guards(&config.record().prefixes));
         if store.is_kept {
             store.with(|state| state.token = state.token.or_else(|| getrandom::u64().ok()));
         }
-        store
+        let state = store.with(|state| state.clone());
+        (store, state)
     }
 
     /// The outline that the directory has for this node, or with no `id` for the node that first used it.
     pub fn outline_in(dir: &Path, id: Option<NodeId>) -> Option<String> {
         let owner = file::owner(dir)?;
-        Some(Self::open(Some(dir), id.unwrap_or(owner)).with(|state| state.outline.clone()))
+        Some(Self::open(Some(dir), id.unwrap_or(owner)).with(|state| state.host.outline.clone()))
     }
 
     fn open(dir: Option<&Path>, id: NodeId) -> Self {
@@ -181,7 +78,21 @@ impl Store {
         }
     }
 
-    pub fn with<T>(&self, act: impl FnOnce(&mut State) -> T) -> T {
+    pub fn update_node(&self, update: Update) {
+        self.with(|state| state.node.apply(update));
+    }
+
+    pub fn update_host(&self, change: impl FnOnce(&mut HostSection)) {
+        self.with(|state| change(&mut state.host));
+    }
+
+    /// The name that is stored for a node, which the history's files are to use too.
+    pub fn name(&self, node: NodeId) -> String {
+        let name = self.with(|state| Some(state.node.nodes.get(&node.to_string())?.name.clone()));
+        name.unwrap_or_else(|| format!("node {node}"))
+    }
+
+    fn with<T>(&self, act: impl FnOnce(&mut State) -> T) -> T {
         act(&mut self.latest.lock())
     }
 
@@ -209,6 +120,13 @@ impl Store {
         matches!(*self.saving.lock(), Saving { is_due: false, is_busy: false, .. })
     }
 
+    pub fn wait_until_idle(&self, patience: Duration) {
+        let began = Instant::now();
+        while !self.is_idle() && began.elapsed() < patience {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     /// From now on a slow disk is given only drains to write, since the process cannot end in the middle of a write.
     pub fn close(&self) {
         self.saving.lock().is_closed = true;
@@ -217,9 +135,10 @@ impl Store {
     /// Fails if the next run would not have the drains that this one has.
     pub fn save_drains(&self) -> anyhow::Result<()> {
         let drains = |state: &State| {
-            let identities = |name| state.peers.get(name).map(|peer: &KnownPeer| peer.identities.clone());
-            let peers = state.drained_peers.iter().map(|name| (name.clone(), identities(name)));
-            (state.drained, peers.collect::<Vec<_>>())
+            let Saved { drained, peers: saved, .. } = &state.node;
+            let identities = |name| saved.peers.get(name).map(|peer: &KnownPeer| peer.identities.clone());
+            let peers = saved.drained_peers.iter().map(|name| (name.clone(), identities(name)));
+            (*drained, peers.collect::<Vec<_>>())
         };
         let written = self.disk.as_ref().map_or(Some(<_>::default()), |disk| {
             let file = &mut disk.lock().file;
@@ -230,7 +149,7 @@ impl Store {
     }
 
     /// Brings the file up to date, so it may wait for the disk.
-    pub fn flush(&self) -> anyhow::Result<()> {
+    fn flush(&self) -> anyhow::Result<()> {
         let is_skipped = matches!(*self.saving.lock(), Saving { is_closed: true, is_slow: true, .. });
         if is_skipped { Ok(()) } else { self.write() }
     }
@@ -256,6 +175,7 @@ impl Store {
 mod tests {
     use std::fs;
 
+    use neap_node::saved::{KnownNode, KnownPath, SavedPeers};
     use serde_json::Value;
 
     use super::file::FILE;
@@ -274,15 +194,17 @@ mod tests {
     #[test]
     fn missing_and_unknown_keys_and_bad_capacities_are_passed_over() {
         let state = loaded(r#"{"version": 1, "capacity_mbit": {"wg0": 940.5, "bad": -1}, "later": 0}"#);
-        assert_eq!(state, State { capacity_mbit: [("wg0".to_owned(), 940.5)].into(), ..State::default() });
+        let mut expected = State::default();
+        expected.node.peers.capacity_mbit.insert("wg0".into(), 940.5);
+        assert_eq!(state, expected);
     }
 
     #[test]
     fn the_last_releases_file_opens_whole() {
         let state = loaded(include_str!("../tests/released/1788d2f/state.json"));
-        assert!((state.capacity_mbit["t0"] - 19.826_182).abs() < 1e-6);
-        assert_eq!((state.drained, state.drained_peers), (false, ["t1".to_owned()].into()));
-        assert_eq!(state.guards, ["10.126.0.2/32", "192.168.7.0/24"].map(|it| it.parse().unwrap()));
+        assert!((state.node.peers.capacity_mbit["t0"] - 19.826_182).abs() < 1e-6);
+        assert_eq!((state.node.drained, state.node.peers.drained_peers), (false, ["t1".to_owned()].into()));
+        assert_eq!(state.host.guards, ["10.126.0.2/32", "192.168.7.0/24"].map(|it| it.parse().unwrap()));
     }
 
     #[test]
@@ -309,17 +231,25 @@ mod tests {
     fn it_comes_back_whole_to_its_own_node_and_no_other_daemon_overwrites_it() {
         let scratch = tempfile::tempdir().unwrap();
         let dir = scratch.path().join("new");
-        let state = State {
-            anycast: serde_json::from_str(
-                r#"{"fd53::1": {"node": 2, "others": [{"node": 3, "open": [18446744073709551615], "other": []}]}}"#,
-            )
-            .unwrap(),
-            capacity_mbit: [("wg0".to_owned(), 940.5)].into(),
+        let path = KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None, spare: true };
+        let peer = KnownPeer { identities: vec!["interface wg1".into()], ..KnownPeer::default() };
+        let anycast = r#"{"fd53::1": {"node": 2, "others": [{"node": 3, "open": [18446744073709551615], "other": []}]}}"#;
+        let node = Saved {
+            anycast: serde_json::from_str(anycast).unwrap(),
             drained: true,
-            drained_peers: ["wg1".to_owned()].into(),
-            guards: vec!["10.1.0.0/24".parse().unwrap()],
             reached: [("lon".into(), ([10, 4, 0, 1].into(), [10, 5, 0, 1].into()))].into(),
-            host: serde_json::from_value(serde_json::json!({
+            nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
+            chosen: [("0.0.0.0/0".parse().unwrap(), 7)].into(),
+            peers: SavedPeers {
+                capacity_mbit: [("wg0".to_owned(), 940.5)].into(),
+                drained_peers: ["wg1".to_owned()].into(),
+                paths: [("lon".into(), path)].into(),
+                peers: [("wg1".into(), peer)].into(),
+            },
+        };
+        let host = HostSection {
+            guards: vec!["10.1.0.0/24".parse().unwrap()],
+            memory: serde_json::from_value(serde_json::json!({
                 "own_ways": {"routes": [{"network": "10.2.0.0/24", "interface": "lan", "gateway": "10.6.0.1"}], "uplinks": ["eth0"]},
                 "covered": {"10.2.0.0/24": 8}, "in_use": ["10.0.0.0/8"], "backed": ["10.2.0.0/24"], "returning": ["10.1.0.0/24"],
                 "ways": {"10.2.0.0/24": "direct"}, "held": ["10.2.0.0/24"], "listed": ["10.3.0.0/24"], "lost": ["10.3.0.0/24"],
@@ -327,13 +257,8 @@ mod tests {
             }))
             .unwrap(),
             outline: "name = 'fra'\nid = 1\n".into(),
-            nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
-            nodes_follow_guards: true,
-            chosen: [("0.0.0.0/0".parse().unwrap(), 7)].into(),
-            token: Some(u64::MAX),
-            paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None, spare: true })].into(),
-            peers: [("wg1".into(), KnownPeer { identities: vec!["interface wg1".into()], ..KnownPeer::default() })].into(),
         };
+        let state = State { node, host, nodes_follow_guards: true, token: Some(u64::MAX) };
         let [first, second] = [1, 2].map(|id| Store::open(Some(&dir), NodeId(id)));
         [&first, &second].iter().for_each(|store| store.with(|latest| *latest = state.clone()));
         first.flush().unwrap();
@@ -345,13 +270,13 @@ mod tests {
     fn the_file_is_replaced_only_by_one_that_is_known_to_be_on_the_disk() {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(Some(dir.path()), NodeId(1));
-        store.with(|state| state.guards.push("10.1.0.0/24".parse().unwrap()));
+        store.with(|state| state.host.guards.push("10.1.0.0/24".parse().unwrap()));
         store.flush().unwrap();
         // This draft can be written, but not synced.
         std::os::unix::fs::symlink("/dev/null", dir.path().join("state.json.new")).unwrap();
-        store.with(|state| state.guards.push("10.2.0.0/24".parse().unwrap()));
+        store.with(|state| state.host.guards.push("10.2.0.0/24".parse().unwrap()));
         assert!(store.flush().is_err());
-        assert_eq!(opened(dir.path(), 1).guards.len(), 1);
+        assert_eq!(opened(dir.path(), 1).host.guards.len(), 1);
     }
 
     #[test]
@@ -360,7 +285,7 @@ mod tests {
         let [dir, copy, old] = ["state", "copy", "old"].map(|name| scratch.path().join(name));
         let store = Store::open(Some(&dir), NodeId(1));
         let add_guard = || {
-            store.with(|state| state.guards.push("10.1.0.0/24".parse().unwrap()));
+            store.with(|state| state.host.guards.push("10.1.0.0/24".parse().unwrap()));
             store.flush().unwrap();
         };
         add_guard();
@@ -370,7 +295,7 @@ mod tests {
         fs::rename(&dir, old).unwrap();
         fs::rename(&copy, &dir).unwrap();
         add_guard();
-        assert_eq!(opened(&dir, 1).guards.len(), 3);
+        assert_eq!(opened(&dir, 1).host.guards.len(), 3);
     }
 
     #[test]

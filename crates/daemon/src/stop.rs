@@ -7,15 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{io, process, thread};
 
-use neap_core::Span;
+use neap_node::STOP_WITHIN;
 use nix::sys::signal::{SigSet, Signal};
 
 use crate::inbox::{Command, Inbox};
 
 /// How long a daemon that is stopping waits for the thread that writes one of its files.
 pub const FILE_PATIENCE: Duration = Duration::from_secs(2);
-/// The process ends this long after the signal, whatever it is waiting for. The service's unit allows 10 s.
-pub const STOP_WITHIN: Span = Span::secs(8);
 
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 

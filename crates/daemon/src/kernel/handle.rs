@@ -2,7 +2,7 @@
 //!
 //! They and it leave each other the latest state, never a history, so nothing piles up between them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::AtomicBool;
@@ -10,12 +10,10 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, SyncSender};
 
 use ipnet::IpNet;
-use neap_host::{Faults, Host, Intent, Shared};
-use neap_packet::Change;
+use neap_host::{Facts, Host, Intent};
+use neap_node::HostRequest;
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::Mutex;
-
-use crate::state::Store;
 
 /// What a reload changed, or why nothing did.
 pub type Outcome = Result<Vec<String>, String>;
@@ -47,18 +45,16 @@ impl AsFd for Wake {
 pub struct Kernel {
     /// The TUN device's index.
     pub device: u32,
-    /// The host was still routing into it when the daemon started.
-    pub restarted: bool,
     /// The prefixes of the last run, and whether each led into the device. The control thread takes them as it starts.
     pub inherited: Mutex<BTreeMap<IpNet, bool>>,
     pub(super) wake: Wake,
     /// What has been asked for since the thread last woke.
     pub(super) intent: Mutex<Intent>,
-    pub faults: Mutex<Faults>,
-    pub store: Store,
+    /// For [`neap_host::Peers::reached`].
+    pub(super) reached: Mutex<Vec<(IpAddr, IpAddr)>>,
+    /// What the control thread has yet to take. Only a new host wakes it.
     pub(super) host: Mutex<Option<Host>>,
-    /// The prefixes that lead into the TUN device.
-    pub installed: Mutex<BTreeSet<IpNet>>,
+    facts: Mutex<Option<Facts>>,
     /// The clients that wait for a reload.
     pub(super) reloads: Mutex<Vec<SyncSender<Outcome>>>,
     /// Those that wait for the routes that they have asked for.
@@ -68,20 +64,18 @@ pub struct Kernel {
 }
 
 impl Kernel {
-    pub(super) fn new(store: Store, device: u32, inherited: BTreeMap<IpNet, bool>) -> nix::Result<Self> {
+    pub(super) fn new(device: u32, inherited: BTreeMap<IpNet, bool>) -> nix::Result<Self> {
         Ok(Self {
             device,
-            restarted: inherited.values().any(|&was_routed| was_routed),
             wake: Wake {
                 event: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
                 is_called: false.into(),
             },
             inherited: inherited.into(),
             intent: Mutex::default(),
-            faults: Mutex::default(),
-            store,
+            reached: Mutex::default(),
             host: Mutex::default(),
-            installed: Mutex::default(),
+            facts: Mutex::default(),
             reloads: Mutex::default(),
             settling: Mutex::default(),
             reload_error: Mutex::default(),
@@ -98,31 +92,35 @@ impl Kernel {
         !self.wake.is_called.load(SeqCst)
     }
 
-    pub fn change_routes(&self, changes: Vec<(IpNet, Change)>) {
-        self.intent.lock().routes.extend(changes);
+    pub fn request(&self, request: HostRequest) {
+        match request {
+            HostRequest::Routes(changes) => self.intent.lock().routes.extend(changes),
+            HostRequest::Shared(shared) => self.intent.lock().shared = Some(shared),
+            HostRequest::Bypassed(addresses) => self.intent.lock().bypassed = Some(addresses),
+            HostRequest::Reached(reached) => *self.reached.lock() = reached,
+            HostRequest::ForgetLost(prefix) => self.intent.lock().forgotten.push(prefix),
+        }
         let _ = self.wake.write(1);
     }
 
-    pub fn set_shared(&self, shared: Shared) {
-        self.intent.lock().shared = Some(shared);
-        let _ = self.wake.write(1);
+    /// Adds to the facts that the control thread has yet to take.
+    pub(super) fn report(&self, mut new: Facts) {
+        let mut facts = self.facts.lock();
+        if let Some(mut old) = facts.take() {
+            old.routed.append(&mut new.routed);
+            new = Facts {
+                routed: old.routed,
+                memory: new.memory.or(old.memory),
+                guards: new.guards.or(old.guards),
+                ..new
+            };
+        }
+        *facts = Some(new);
     }
 
-    /// Has calls to these addresses pass the overlay's routes by.
-    pub fn set_bypassed(&self, addresses: BTreeSet<IpAddr>) {
-        self.intent.lock().bypassed = Some(addresses);
-        let _ = self.wake.write(1);
-    }
-
-    /// Withdraws a prefix that `announce_table` has lost, or without one all of them.
-    pub fn forget_lost(&self, prefix: Option<IpNet>) {
-        self.intent.lock().forgotten.push(prefix);
-        let _ = self.wake.write(1);
-    }
-
-    /// Has the state file written, without waiting for that.
-    pub fn save(&self) {
-        self.store.save();
+    /// All that has been reported since the last call, but for the host.
+    pub fn take_facts(&self) -> Option<Facts> {
+        self.facts.lock().take()
     }
 
     /// The host's state, if it changed since the last call.

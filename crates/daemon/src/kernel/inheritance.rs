@@ -9,21 +9,26 @@ use neap_host::{Inheritance, Peers};
 use crate::state::State;
 
 pub fn inheritance(state: &State, config: &Config) -> Inheritance {
-    let theirs = state.nodes.values().flat_map(|node| &node.addresses).map(IpNet::addr);
+    let theirs = state.node.nodes.values().flat_map(|node| &node.addresses).map(IpNet::addr);
     // The encrypted peers are where they are configured to be, or last were.
     let configured = config.peers.iter().filter_map(|peer| match &peer.kind {
         PeerKind::Encrypted { endpoint, .. } => Some(endpoint.as_ref()?.literal()?.ip()),
         PeerKind::Interface(_) => None,
     });
-    let last = state.paths.values().map(|path| IpAddr::from(*path.remote.ip()));
+    let last = state.node.peers.paths.values().map(|path| IpAddr::from(*path.remote.ip()));
     Inheritance {
-        memory: state.host.clone(),
-        guards: state.guards.clone(),
-        claimed: state.nodes.values().flat_map(|node| Vec::from_iter(node.guards().prefixes())).collect(),
+        memory: state.host.memory.clone(),
+        guards: state.host.guards.clone(),
+        claimed: state
+            .node
+            .nodes
+            .values()
+            .flat_map(|node| Vec::from_iter(node.guards().prefixes()))
+            .collect(),
         shared_addresses: theirs.filter(|&it| config.addresses.iter().any(|own| own.addr() == it)).collect(),
         peers: Peers {
             endpoints: configured.chain(last).map(|address| address.to_canonical()).collect(),
-            reached: state.reached.values().copied().collect(),
+            reached: state.node.reached.values().copied().collect(),
             far_ends: Vec::new(),
         },
         token: state.token,

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow};
 use neap_config::Config;
 use neap_host::{Facts, Intent, Peers, Reconciler};
-pub use neap_host::{Host, Interface, Shared, diversion, rename_former_device};
+pub use neap_host::{diversion, rename_former_device};
 use neap_packet::Change;
 use neap_plane::Plane;
 use neap_sys as sys;
@@ -28,7 +28,7 @@ pub use self::handle::Kernel;
 use self::handle::Outcome;
 use self::inheritance::inheritance;
 use crate::inbox::{Command, Inbox};
-use crate::state::{MAX_GUARDS, Store};
+use crate::state::{MAX_GUARDS, State, Store};
 
 /// The signals that the kernel thread handles. Block them before starting any thread.
 pub fn signals() -> SigSet {
@@ -37,6 +37,7 @@ pub fn signals() -> SigSet {
 
 pub struct KernelThread {
     pub shared: Arc<Kernel>,
+    store: Arc<Store>,
     file: PathBuf,
     inbox: Arc<Inbox>,
     signals: SignalFd,
@@ -51,11 +52,13 @@ impl KernelThread {
         config: Arc<Config>,
         device: u32,
         inbox: Arc<Inbox>,
+        store: Arc<Store>,
+        state: &State,
         empty_former: impl FnOnce(),
     ) -> anyhow::Result<Self> {
-        let store = Store::of(&config);
-        let inheritance = store.with(|state| inheritance(state, &config));
-        store.with(|state| state.outline = config.outline());
+        let inheritance = inheritance(state, &config);
+        let reached = inheritance.peers.reached.clone();
+        store.update_host(|saved| saved.outline = config.outline());
         let (reconciler, inherited, facts) =
             Reconciler::take_over(config, device, inheritance, empty_former)?;
         if let Some(table) = facts.faults.unused_table {
@@ -64,12 +67,16 @@ impl KernelThread {
             );
         }
         let thread = Self {
-            shared: Arc::new(Kernel::new(store, device, inherited)?),
+            shared: Arc::new(Kernel::new(device, inherited)?),
+            store,
             file: file.to_owned(),
             inbox,
             signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
             reconciler,
         };
+        *thread.shared.reached.lock() = reached;
+        let (memory, guards) = (Some(state.host.memory.clone()), Some(state.host.guards.clone()));
+        thread.shared.report(Facts { memory, guards, ..Facts::default() });
         thread.publish(facts);
         Ok(thread)
     }
@@ -107,35 +114,29 @@ impl KernelThread {
         let mut intent = std::mem::take(&mut *self.shared.intent.lock());
         let snapshot = plane.snapshot.load();
         intent.returning = snapshot.prefixes.take_returning();
-        let reached = self.shared.store.with(|state| state.reached.values().copied().collect());
+        let reached = self.shared.reached.lock().clone();
         let (endpoints, far_ends) = (snapshot.tunnels.endpoints.clone(), snapshot.tunnels.plain_far_ends());
         intent.peers = Some(Peers { endpoints, reached, far_ends });
         // A guard that the file still had would come back with the next run, and stay.
         if intent.routes.values().any(|&change| change == Change::Gone) {
-            self.shared
-                .store
-                .with(|state| state.guards.retain(|it| intent.routes.get(it) != Some(&Change::Gone)));
+            self.store
+                .update_host(|saved| saved.guards.retain(|it| intent.routes.get(it) != Some(&Change::Gone)));
         }
         intent
     }
 
-    fn publish(&self, Facts { host, routed, faults, memory, guards }: Facts) {
-        let mut installed = self.shared.installed.lock();
-        for (prefix, is_routed) in routed {
-            _ = if is_routed { installed.insert(prefix) } else { installed.remove(&prefix) };
-        }
-        drop(installed);
-        *self.shared.faults.lock() = faults;
-        if let Some(memory) = memory {
-            self.shared.store.with(|state| {
-                state.host = memory;
-                if let Some(guards) = guards {
-                    state.guards = guards;
-                    state.guards.truncate(MAX_GUARDS);
+    fn publish(&self, mut facts: Facts) {
+        if let Some(memory) = &facts.memory {
+            self.store.update_host(|saved| {
+                saved.memory.clone_from(memory);
+                if let Some(guards) = &facts.guards {
+                    saved.guards = guards.iter().copied().take(MAX_GUARDS).collect();
                 }
             });
-            self.shared.save();
+            self.store.save();
         }
+        let host = facts.host.take();
+        self.shared.report(facts);
         if let Some(host) = host
             && self.shared.host.lock().replace(host).is_none()
         {
@@ -161,7 +162,7 @@ impl KernelThread {
         plane.listen(&new)?;
         self.reconciler.reconfigure(sys::now(), new.clone()).with_context(|| file.to_string())?;
         new.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
-        self.shared.store.with(|state| state.outline = new.outline());
+        self.store.update_host(|saved| saved.outline = new.outline());
         Ok(changes)
     }
 }

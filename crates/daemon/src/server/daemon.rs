@@ -1,15 +1,15 @@
 //! Takes a client's request to the thread that can answer it.
 
-use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use neap_api::control::{Answer, Drained, Forgotten, Reloaded, Request, flows, history};
+use neap_history::Archive;
 use nix::unistd::Uid;
 
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, Kernel};
-use neap_history::Archive;
+use crate::state::Store;
 
 /// How often a thread that waits for other nodes looks whether its client is still there.
 const LOOK_EVERY: Duration = Duration::from_millis(25);
@@ -19,6 +19,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(25);
 pub struct Daemon {
     pub inbox: Arc<Inbox>,
     pub kernel: Arc<Kernel>,
+    pub store: Arc<Store>,
     pub history: Arc<Archive>,
 }
 
@@ -31,7 +32,12 @@ impl Daemon {
     }
 
     pub(super) fn ask(&self, request: Request) -> Answer {
-        self.post(request).recv().unwrap_or_else(|_| Answer::refused("the daemon is exiting"))
+        let mut answer =
+            self.post(request).recv().unwrap_or_else(|_| Answer::refused("the daemon is exiting"));
+        if let Answer::Status(status) = &mut answer {
+            status.reload_error = self.kernel.reload_error.lock().clone();
+        }
+        answer
     }
 
     /// Stops waiting for an answer from other nodes once the client's connection is closed.
@@ -93,8 +99,8 @@ impl Daemon {
             Ok(Request::History(query)) => self.recall(query),
             Ok(request) => match self.ask_while_wanted(request, is_closed) {
                 Answer::Drained(drained) => {
-                    let unsaved = self.kernel.store.save_drains().err().map(|error| format!("{error:#}"));
-                    Answer::Drained(Drained { unsaved, ..drained })
+                    let unsaved = self.store.save_drains().err().map(|error| format!("{error:#}"));
+                    Answer::Drained(Drained { unsaved, keeps_state: self.store.is_kept, ..drained })
                 }
                 Answer::Forgotten(forgotten) => self.finish_forgetting(forgotten),
                 Answer::Explained(mut why) if !why.local => {
@@ -116,10 +122,8 @@ impl Daemon {
         if !self.kernel.settle() {
             return Answer::refused("the daemon is exiting");
         }
-        let (store, lifted) = (&self.kernel.store, BTreeSet::from_iter(&forgotten.prefixes));
-        store.with(|state| state.guards.retain(|guard| !lifted.contains(guard)));
-        match store.write() {
-            Err(error) if store.is_kept => Answer::refused(format_args!(
+        match self.store.write() {
+            Err(error) if self.store.is_kept => Answer::refused(format_args!(
                 "forgotten, but until the state can be written the guards will be back after a restart: {error:#}"
             )),
             _ => Answer::Forgotten(forgotten),

@@ -9,7 +9,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use neap_core::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::contents::State;
 
 pub const FILE: &str = "state.json";
 const VERSION: u32 = 1;
@@ -170,7 +170,7 @@ fn load(path: &Path, id: NodeId) -> Found {
             return Ok(Found::Theirs(other));
         }
         ensure!(stored.version == VERSION, "its version, {}, needs another release", stored.version);
-        stored.state.capacity_mbit.retain(|_, mbit| (0.001..1e7).contains(mbit));
+        stored.state.node.peers.capacity_mbit.retain(|_, mbit| (0.001..1e7).contains(mbit));
         Ok(Found::Ours(stored.into()))
     };
     match path.symlink_metadata().map_err(|error| error.kind()) {

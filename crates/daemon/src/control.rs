@@ -1,0 +1,248 @@
+//! The control thread: the caller's side of the contract in [`Node`]. It decides nothing.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+
+use jiff::Timestamp;
+use neap_api::control::Answer;
+use neap_core::{Span, Time};
+use neap_history::{Archive, Writer};
+use neap_node::saved::Saved;
+use neap_node::{Asker, ClientId, HistoryQuery, Input, Node, Now, Output, Start};
+use neap_plane::{Plane, Unsent};
+use neap_sys as sys;
+
+use crate::change_log::ChangeLog;
+use crate::inbox::{Command, Inbox, Inputs};
+use crate::keeper::{Inheritance, Notes};
+use crate::kernel::Kernel;
+use crate::recall::{HistoryReader, ReplyTo};
+use crate::state::Store;
+
+/// Forwarding may be this far behind without holding the core up: little beside the 200 ms that mean death.
+const TOLERATED_LAG: Span = Span::millis(10);
+/// Between looks at whether forwarding has caught up. The pause grows, since each look takes time from a host that lacks it.
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(16);
+/// How long a daemon that has said goodbye waits for its disk. Packets wait meanwhile.
+const LAST_WRITE: Duration = Duration::from_millis(200);
+
+/// Where the node's inputs come from, and its outputs go.
+pub struct Channels {
+    pub inbox: Arc<Inbox>,
+    pub plane: Arc<Plane>,
+    pub kernel: Arc<Kernel>,
+    pub store: Arc<Store>,
+    pub history: Arc<Archive>,
+    pub change_log: Option<ChangeLog>,
+    pub notes: Arc<Notes>,
+}
+
+pub struct ControlThread {
+    node: Node,
+    io: Channels,
+    history_writer: Writer,
+    history_reader: HistoryReader,
+    /// The requests that the node has yet to answer.
+    clients: BTreeMap<ClientId, SyncSender<Answer>>,
+    last_client: ClientId,
+    /// The node has asked for a save, and has not been told that it is over.
+    is_saving: bool,
+    has_exited: bool,
+}
+
+fn clocks() -> Now {
+    Now {
+        time: sys::now(),
+        wall: Timestamp::UNIX_EPOCH.checked_add(sys::unix_time()).unwrap_or(Timestamp::MAX),
+    }
+}
+
+impl ControlThread {
+    /// Also gives the packets that the last run could not send.
+    pub fn new(
+        io: Channels,
+        saved: Saved,
+        inheritance: Option<Inheritance>,
+    ) -> anyhow::Result<(Self, Option<Unsent>)> {
+        let store = io.store.clone();
+        let history_writer = io.history.clone().writer(move |node| store.name(node))?;
+        let history_reader = HistoryReader::start(io.history.clone())?;
+        let notes = io.notes.clone();
+        // The file is in memory, so this waits for no disk.
+        let mirror = move |offset, bytes: &[u8]| drop(notes.connections.write_all_at(bytes, offset));
+        io.plane.traffic.connections.mirror_to(mirror);
+        let start = Start {
+            host: io.kernel.take_host().expect("the kernel thread begins with a look at the host"),
+            facts: io.kernel.take_facts().unwrap_or_default(),
+            plane: io.plane.clone(),
+            device: io.kernel.device,
+            seed: getrandom::u64()?,
+            saved,
+            inherited: std::mem::take(&mut io.kernel.inherited.lock()),
+            handover: inheritance.as_ref().map(|it| &it.handover[..]),
+            connections: inheritance.as_ref().map(|it| &it.connections[..]),
+        };
+        let (node, unsent) = Node::new(clocks(), start);
+        let mut thread = Self {
+            node,
+            io,
+            history_writer,
+            history_reader,
+            clients: BTreeMap::new(),
+            last_client: ClientId(0),
+            is_saving: false,
+            has_exited: false,
+        };
+        thread.carry_out_all();
+        Ok((thread, unsent))
+    }
+
+    /// Runs until the node has left the network, or another thread fails.
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let mut inputs = Inputs::default();
+        while !self.has_exited {
+            self.io.inbox.wait(self.node.deadline() - sys::now());
+            self.answer_at_once();
+            self.wait_for_forwarding()?;
+            self.io.inbox.take(&mut inputs);
+            self.turn(&mut inputs)?;
+        }
+        self.io.store.wait_until_idle(LAST_WRITE);
+        Ok(())
+    }
+
+    /// Answers the questions that only read, ahead of all work on routes.
+    fn answer_at_once(&mut self) {
+        for (question, client) in self.io.inbox.take_questions() {
+            self.take_facts(clocks());
+            let _ = client.send(self.node.read(sys::now(), &question));
+        }
+    }
+
+    fn take_facts(&mut self, now: Now) {
+        if let Some(facts) = self.io.kernel.take_facts() {
+            self.node.handle(now, Input::Facts(facts.into()));
+        }
+    }
+
+    /// Holds due timers back until all that arrived before them has been read.
+    /// No hellos go out meanwhile, which is right: a node that does not forward should not be routed through.
+    fn wait_for_forwarding(&mut self) -> anyhow::Result<()> {
+        let due = self.node.timers_due();
+        if sys::now() < due {
+            return Ok(());
+        }
+        let mut pause = FIRST_PAUSE;
+        while !self.io.plane.has_read(Time(due.0.saturating_sub(TOLERATED_LAG.0))) {
+            self.io.inbox.take_failure()?;
+            std::thread::sleep(pause);
+            pause = LONGEST_PAUSE.min(pause * 2);
+            self.answer_at_once();
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self, inputs: &mut Inputs) -> anyhow::Result<()> {
+        let now = clocks();
+        self.take_facts(now);
+        if self.is_saving && self.io.store.is_idle() {
+            self.is_saving = false;
+            self.give(now, Input::Saved);
+        }
+        for (envelope, datagram) in inputs.packets() {
+            self.give(now, Input::Packet(envelope, datagram));
+        }
+        for handshake in &inputs.handshakes {
+            self.give(now, Input::Handshake(handshake));
+        }
+        for command in inputs.commands.drain(..) {
+            self.take_command(now, command)?;
+        }
+        while let Some((id, answer)) = self.history_reader.take_answer() {
+            self.give(now, Input::HistoryAnswer(id, answer));
+        }
+        self.node.advance(now);
+        self.carry_out_all();
+        if let Some(log) = &mut self.io.change_log {
+            log.flush();
+        }
+        Ok(())
+    }
+
+    fn take_command(&mut self, now: Now, command: Command) -> anyhow::Result<()> {
+        match command {
+            Command::Ask(request, client) => {
+                self.last_client.0 += 1;
+                self.clients.insert(self.last_client, client);
+                self.give(now, Input::Request(self.last_client, request));
+            }
+            Command::HostChanged => {
+                if let Some(host) = self.io.kernel.take_host() {
+                    // The facts must be no older than the host.
+                    self.take_facts(now);
+                    self.give(now, Input::Host(host.into()));
+                }
+            }
+            Command::Leave => self.give(now, Input::Stop),
+            Command::Fail(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn give(&mut self, now: Now, input: Input<'_>) {
+        self.node.handle(now, input);
+        self.carry_out_all();
+    }
+
+    fn carry_out_all(&mut self) {
+        while let Some(output) = self.node.poll_output(sys::now()) {
+            self.carry_out(output);
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        match output {
+            Output::Transmit(transmit) => transmit.send(&self.io.plane),
+            Output::Host(request) => self.io.kernel.request(request),
+            Output::Answer(client, answer) => drop(self.take_client(client).send(answer)),
+            Output::Update(update) => self.io.store.update_node(update),
+            Output::Save => {
+                self.is_saving = true;
+                self.io.store.save();
+            }
+            Output::AvoidSlowWrites => self.io.store.close(),
+            Output::Change(time, line) => {
+                if let Some(log) = &mut self.io.change_log {
+                    log.add(time, line);
+                }
+            }
+            Output::History(batch) => {
+                if let Err(batch) = self.history_writer.send(batch) {
+                    self.node.handle(clocks(), Input::HistoryRefused(batch));
+                }
+            }
+            Output::Readings(host, tunnels) => self.io.history.note_readings(host, tunnels),
+            Output::QueryHistory(query) => {
+                let HistoryQuery { asker, recall, present } = *query;
+                let reply_to = match asker {
+                    Asker::Client(client) => ReplyTo::Client(self.take_client(client)),
+                    Asker::Node(id) => ReplyTo::Node(id),
+                };
+                self.history_reader.ask(recall, present, reply_to);
+            }
+            Output::Exit(handover) => {
+                let _ = (&self.io.notes.handover).write_all(&handover);
+                self.has_exited = true;
+            }
+        }
+    }
+
+    fn take_client(&mut self, client: ClientId) -> SyncSender<Answer> {
+        self.clients.remove(&client).expect("each request is answered once")
+    }
+}

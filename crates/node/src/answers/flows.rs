@@ -1,0 +1,154 @@
+//! Answers `neap flows`, and finds the flows that `neap why` is asked about.
+
+use std::net::{IpAddr, SocketAddr};
+
+use neap_api::control::Answer;
+use neap_api::control::flows::{Flow, Flows, Heaviest, PROTOCOLS, Query, Relayed, Sender};
+use neap_api::text::Plain;
+use neap_api::units::MBIT;
+use neap_core::{LinkId, NodeId, PathId, Rate, Time};
+use neap_packet::FiveTuple;
+
+use super::view::View;
+
+/// What is not given matches anything.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Pattern {
+    protocol: Option<u8>,
+    /// The source's, and the destination's.
+    addresses: [Option<IpAddr>; 2],
+    ports: [Option<u16>; 2],
+}
+
+/// A flow that this node remembers, with the path that its next packet will take.
+pub struct Placed {
+    tuple: FiveTuple,
+    pub dest: NodeId,
+    pub rate: Rate,
+    pub path: PathId,
+    link: Option<LinkId>,
+}
+
+fn address_and_port(text: &str) -> Option<(IpAddr, Option<u16>)> {
+    let with_port = || text.parse().ok().map(|it: SocketAddr| (it.ip(), Some(it.port())));
+    text.trim_matches(['[', ']']).parse().ok().map(|address| (address, None)).or_else(with_port)
+}
+
+impl Pattern {
+    /// Also gives the destination without its port.
+    pub fn parse(destination: &str, sender: &Sender) -> Result<(Self, String), String> {
+        let source = |text: &String| {
+            address_and_port(text.trim()).ok_or_else(|| {
+                let forms = "10.0.0.1, 10.0.0.1:40000 or [fd00::1]:40000";
+                format!("`{}` is no source; write one like {forms}", Plain(text))
+            })
+        };
+        let protocol = |text: &String| {
+            let named = PROTOCOLS.iter().find(|it| it.0.eq_ignore_ascii_case(text.trim())).map(|it| it.1);
+            let unknown =
+                || format!("`{}` is no IP protocol; give tcp, udp, or a number up to 255", Plain(text));
+            named.or(text.trim().parse().ok()).ok_or_else(unknown)
+        };
+        let ends = [sender.from.as_ref().map(source).transpose()?, address_and_port(destination.trim())];
+        let pattern = Self {
+            protocol: sender.protocol.as_ref().map(protocol).transpose()?,
+            addresses: ends.map(|end| Some(end?.0)),
+            ports: ends.map(|end| end?.1),
+        };
+        Ok((pattern, pattern.addresses[1].map_or_else(|| destination.trim().into(), |it| it.to_string())))
+    }
+
+    /// Whether it says more than where traffic goes.
+    pub fn picks_flows(&self) -> bool {
+        Self { addresses: [self.addresses[0], None], ..*self } != Self::default()
+    }
+
+    fn matches(&self, tuple: &FiveTuple) -> bool {
+        let end = |end: usize| {
+            self.addresses[end].is_none_or(|it| it == tuple.addresses[end])
+                && self.ports[end].is_none_or(|it| it == tuple.ports[end])
+        };
+        self.protocol.is_none_or(|it| it == tuple.protocol) && end(0) && end(1)
+    }
+}
+
+fn heaviest<T, U>(
+    mut all: Vec<T>,
+    limit: Option<usize>,
+    rate: impl Fn(&T) -> Rate,
+    describe: impl Fn(&T) -> U,
+) -> Heaviest<U> {
+    let (count, rate_mbit) = (all.len(), all.iter().fold(0.0, |sum, it| sum + rate(it)) / MBIT);
+    let heavier = |a: &T, b: &T| rate(b).total_cmp(&rate(a));
+    if let Some(limit) = limit.filter(|&limit| limit < count) {
+        all.select_nth_unstable_by(limit, heavier);
+        all.truncate(limit);
+    }
+    all.sort_unstable_by(heavier);
+    Heaviest { listed: all.iter().map(describe).collect(), count, rate_mbit }
+}
+
+impl View<'_> {
+    pub fn list_flows(&self, now: Time, query: &Query) -> Result<Answer, String> {
+        let (pattern, text) =
+            Pattern::parse(query.destination.as_deref().unwrap_or_default(), &query.sender)?;
+        let dest = query.destination.as_ref().map(|_| self.find(&text)).transpose()?.map(|found| found.0);
+        let links = query
+            .tunnel
+            .as_deref()
+            .map(|name| self.peers.links_called(&self.cx.router, name.trim()))
+            .transpose()?;
+        let crosses = |link| links.as_ref().is_none_or(|links| links.iter().any(|&it| Some(it) == link));
+
+        let mut own = self.placed_flows(now, dest, pattern);
+        own.retain(|flow| flow.rate > 0.0 && crosses(flow.link));
+        let mut relayed = self.cx.plane.traffic.all_senders(now);
+        relayed.retain(|(link, sender)| {
+            let wanted = pattern == Pattern::default() && dest.is_none_or(|dest| dest == sender.dest);
+            wanted && sender.ingress != self.cx.config.id && crosses(Some(*link))
+        });
+        let describe = |(link, sender): &(LinkId, neap_core::Sender)| Relayed {
+            ingress: self.cx.named(sender.ingress),
+            node: self.cx.named(sender.dest),
+            rate_mbit: sender.rate / MBIT,
+            tunnel: self.peers.get(*link).name.clone(),
+        };
+        let relayed = heaviest(relayed, query.limit, |it| it.1.rate, describe);
+        Ok(Answer::Flows(Flows { own: self.heaviest_flows(now, own, query.limit), relayed }))
+    }
+
+    /// If the pattern has the destination's address, `dest` is ignored. It is only the node that new connections get,
+    /// and one that is running stays with the node that it has.
+    pub fn placed_flows(&self, now: Time, dest: Option<NodeId>, pattern: Pattern) -> Vec<Placed> {
+        let dest = dest.filter(|_| pattern.addresses[1].is_none());
+        let table = self.cx.router.table();
+        let wanted = |to, tuple: &_| dest.is_none_or(|dest| dest == to) && pattern.matches(tuple);
+        let place = |(flow, tuple): (neap_core::Flow, _)| {
+            let detour = table.detours(flow.dest).map(|it| it.path_of(flow.id, Some(flow.path)));
+            let (path, links) = detour.unwrap_or((PathId::VECTOR, &[]));
+            let link = links.first().copied().or(table.next_hop(flow.dest));
+            Placed { tuple, dest: flow.dest, rate: flow.rate, path, link }
+        };
+        self.cx.plane.traffic.remembered_flows(now, wanted).into_iter().map(place).collect()
+    }
+
+    pub fn heaviest_flows(&self, now: Time, flows: Vec<Placed>, limit: Option<usize>) -> Heaviest<Flow> {
+        let describe = |flow: &Placed| {
+            let FiveTuple { protocol, addresses: [source, destination], ports } = flow.tuple;
+            let [source_port, destination_port] = ports.map(|port| Some(port).filter(|_| ports != [0, 0]));
+            let detour = self.cx.detour_views(now, flow.dest).into_iter().find(|it| it.id == flow.path);
+            Flow {
+                protocol,
+                source,
+                source_port,
+                destination,
+                destination_port,
+                node: self.cx.named(flow.dest),
+                rate_mbit: flow.rate / MBIT,
+                tunnel: flow.link.map(|link| self.peers.get(link).name.clone()),
+                detour: detour.map(|it| self.cx.names(&it.nodes)),
+            }
+        };
+        heaviest(flows, limit, |flow| flow.rate, describe)
+    }
+}

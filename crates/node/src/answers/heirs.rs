@@ -1,0 +1,142 @@
+//! Tells a drain's check what becomes of the traffic of the prefixes that a drained node gives up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_api::control::errand::{Heir, Replies};
+use neap_api::units::MBIT;
+use neap_core::{Flow, NodeId, Span, Time};
+use neap_packet::is_default;
+
+use super::view::View;
+
+/// So many fit a reply to another node.
+const MOST_HEIRS: usize = 300;
+/// So many of the heaviest prefixes name further nodes, and each up to so many.
+const HEIRS_WITH_OTHERS: usize = 10;
+const MOST_OTHERS: usize = 64;
+/// The rate of a flow of this age is taken as it is.
+const STEADY_AFTER: Span = Span::secs(5);
+
+/// Finds the longest of some prefixes that has an address.
+fn longest_match(prefixes: &[IpNet]) -> impl Fn(IpAddr) -> Option<IpNet> {
+    let lengths = BTreeSet::from_iter(prefixes.iter().map(IpNet::prefix_len));
+    move |address| {
+        let around = lengths.iter().rev().filter_map(|&length| IpNet::new(address, length).ok());
+        around.map(|it| it.trunc()).find(|it| prefixes.binary_search(it).is_ok())
+    }
+}
+
+impl View<'_> {
+    /// For each of the node's prefixes, the nearest others that would serve it, in order.
+    fn successors(&self, node: NodeId) -> BTreeMap<IpNet, Vec<u16>> {
+        let others = self.cx.routed.iter().copied().chain([self.cx.config.id]);
+        let mut others: Vec<_> = others.filter(|&it| it != node && !self.cx.is_known_drained(it)).collect();
+        others.sort_by_key(|&it| (it != self.cx.config.id, self.cx.router.metric(it)));
+        let (given_up, mut successors) =
+            (self.prefixes.directory().prefixes(node), BTreeMap::<_, Vec<_>>::new());
+        for other in others {
+            for &prefix in self.prefixes.directory().prefixes(other) {
+                if given_up.binary_search(&prefix).is_ok()
+                    && self.prefixes.directory().may_serve(other, prefix)
+                {
+                    let nodes = successors.entry(prefix).or_default();
+                    nodes.extend((nodes.len() <= MOST_OTHERS).then_some(other.0));
+                }
+            }
+        }
+        successors
+    }
+
+    /// For each of the node's prefixes, some others that have it too. The state still knows nodes that have long been lost.
+    fn fellows(&self, node: NodeId) -> BTreeMap<IpNet, Vec<u16>> {
+        let (given_up, mut fellows) =
+            (self.prefixes.directory().prefixes(node), BTreeMap::<_, Vec<_>>::new());
+        for (&other, known) in self.prefixes.known_nodes().iter().filter(|(other, _)| **other != node) {
+            for &prefix in known.prefixes.iter().filter(|it| given_up.binary_search(it).is_ok()) {
+                let nodes = fellows.entry(prefix).or_default();
+                let most = if is_default(prefix) { MOST_OTHERS } else { 1 };
+                nodes.extend((nodes.len() < most).then_some(other.0));
+            }
+        }
+        fellows
+    }
+
+    pub fn known_ids(&self) -> Vec<u16> {
+        self.prefixes.known_nodes().keys().map(|node| node.0).collect()
+    }
+
+    /// This node's flows to the nodes that are `wanted`: each one's node, its source and destination, and its Mbit/s.
+    ///
+    /// The rates of short flows do not add up. One that has just ended still counts beside the next, and a single packet
+    /// has hardly a rate. So they only share out what the meters for their node show beyond the steady flows.
+    fn flow_rates(&self, now: Time, wanted: impl Fn(NodeId) -> bool) -> Vec<(NodeId, [IpAddr; 2], f64)> {
+        let traffic = &self.cx.plane.traffic;
+        let flows = traffic.remembered_flows(now, |dest, _| wanted(dest));
+        let is_steady = |flow: &Flow| now - flow.began >= STEADY_AFTER;
+        let (mut rest, mut short) = (BTreeMap::<_, f64>::new(), BTreeMap::<_, f64>::new());
+        for (_, sender) in traffic.all_senders(now).iter().filter(|it| it.1.ingress == self.cx.config.id) {
+            *rest.entry(sender.dest).or_default() += sender.rate;
+        }
+        for (flow, _) in &flows {
+            *rest.entry(flow.dest).or_default() -= if is_steady(flow) { flow.rate } else { 0.0 };
+            *short.entry(flow.dest).or_default() += if is_steady(flow) { 0.0 } else { flow.rate };
+        }
+        let rate = |flow: &Flow| match flow.rate {
+            rate if is_steady(flow) || rate == 0.0 => rate,
+            rate => rest[&flow.dest].max(0.0) * rate / short[&flow.dest],
+        };
+        flows.iter().map(|(flow, tuple)| (flow.dest, tuple.addresses, rate(flow) / MBIT)).collect()
+    }
+
+    /// The heaviest first. A prefix that no other node would take has the node itself for its heir. Its traffic includes
+    /// the connections that have stayed with drained nodes, as those count on this one.
+    pub fn heirs(&self, now: Time, node: NodeId) -> Vec<Heir> {
+        let successors = self.successors(node);
+        let (mut prefix_of, mut rates) = (BTreeMap::new(), BTreeMap::<_, f64>::new());
+        let drained =
+            BTreeSet::from_iter(self.cx.routed.iter().copied().filter(|&it| self.cx.is_known_drained(it)));
+        for (dest, [_, to], mbit) in self.flow_rates(now, |dest| dest == node || drained.contains(&dest)) {
+            let prefix = prefix_of
+                .entry(dest)
+                .or_insert_with(|| longest_match(self.prefixes.directory().prefixes(dest)))(
+                to
+            );
+            if let Some(prefix) = prefix.filter(|it| dest == node || !successors.contains_key(it)) {
+                *rates.entry(prefix).or_default() += mbit;
+            }
+        }
+        let fellows = self.fellows(node);
+        let heir = |&prefix| Heir {
+            prefix,
+            node: successors.get(&prefix).map_or(node.0, |nodes| nodes[0]),
+            mbit: rates.get(&prefix).copied().unwrap_or(0.0),
+            others: Vec::new(),
+            lost: fellows
+                .get(&prefix)
+                .filter(|_| !successors.contains_key(&prefix))
+                .cloned()
+                .unwrap_or_default(),
+        };
+        let mut heirs: Vec<_> = self.prefixes.directory().prefixes(node).iter().map(heir).collect();
+        let is_sole = |it: &Heir| it.node == node.0 && it.lost.is_empty();
+        heirs.sort_by(|a, b| b.mbit.total_cmp(&a.mbit).then(is_sole(a).cmp(&is_sole(b))));
+        heirs.truncate(MOST_HEIRS);
+        for heir in heirs.iter_mut().filter(|it| it.node != node.0).take(HEIRS_WITH_OTHERS) {
+            heir.others = successors[&heir.prefix][1..].to_vec();
+        }
+        heirs
+    }
+
+    pub fn replies(&self, now: Time) -> Vec<Replies> {
+        let (prefix_of, mut rates) =
+            (longest_match(self.prefixes.directory().prefixes(self.cx.config.id)), BTreeMap::<_, f64>::new());
+        for (dest, [from, _], mbit) in self.flow_rates(now, |_| true) {
+            if let Some(prefix) = prefix_of(from) {
+                *rates.entry((prefix, dest.0)).or_default() += mbit;
+            }
+        }
+        rates.into_iter().map(|((prefix, to), mbit)| Replies { prefix, to, mbit }).collect()
+    }
+}

@@ -1,0 +1,20 @@
+//! Answers to the control socket's requests, and to other nodes' errands. The caller encodes those for its clients.
+//!
+//! A [`View`] gathers them and changes nothing. The requests that must wait for other nodes are in [`Whys`],
+//! [`CensusClients`] and [`Errands`].
+
+mod census;
+mod errands;
+mod flows;
+mod heirs;
+mod measuring;
+mod paths;
+mod status;
+mod view;
+mod why;
+
+pub use self::census::CensusClients;
+pub use self::errands::{Errands, tell};
+pub use self::measuring::Test;
+pub use self::view::View;
+pub use self::why::Whys;

@@ -1,0 +1,197 @@
+//! The answers that need no other node.
+
+use std::collections::BTreeSet;
+
+use neap_api::control::{Answer, Connections, Counters, FlowCounters, NextHop, Peer, Request, Route, Status};
+use neap_api::units::{MBIT, millis};
+use neap_core::{LinkId, NodeId, PathId, Time};
+
+use super::paths::FlowsByPath;
+use super::view::View;
+
+impl View<'_> {
+    pub fn read(&self, now: Time, question: &Request) -> Answer {
+        match question {
+            Request::Status => Answer::Status(Box::new(self.status(now))),
+            Request::Peers => Answer::Peers(self.all_peers(now)),
+            Request::Routes => {
+                let recorded = self.cx.router.records().map(|(node, _)| node);
+                let nodes: BTreeSet<_> = recorded
+                    .chain(self.cx.routed.iter().copied())
+                    .filter(|it| !self.prefixes.forgotten().contains(it))
+                    .collect();
+                let flows = self.flows_by_path(now);
+                Answer::Routes(nodes.into_iter().map(|node| self.route(now, &flows, node)).collect())
+            }
+            Request::Map { .. } => self.local_map(now),
+            Request::Why { destination, sender, .. } => self.explain_locally(now, destination, sender),
+            Request::Flows(query) => self.list_flows(now, query).unwrap_or_else(Answer::refused),
+            Request::Connections => Answer::Connections(self.connections(now)),
+            Request::History(_)
+            | Request::Errand { .. }
+            | Request::Reload
+            | Request::Forget { .. }
+            | Request::Drain { .. }
+            | Request::Undrain { .. } => {
+                Answer::refused("this request is not a question that the node can answer by itself")
+            }
+        }
+    }
+
+    fn status(&self, now: Time) -> Status {
+        let table = self.cx.router.table();
+        let reachable = {
+            let installed = &self.host.installed;
+            let serves = |node, prefix: &_| self.prefixes.directory().may_serve(node, *prefix);
+            let ready = |node, prefix| {
+                installed.contains(prefix) || serves(table.me(), prefix) || !serves(node, prefix)
+            };
+            let recorded = self.cx.routed.iter().filter(|&&node| self.cx.router.record(node).is_some());
+            recorded
+                .filter(|&&node| self.prefixes.directory().prefixes(node).iter().all(|it| ready(node, it)))
+                .count()
+        };
+        let control = self.cx.plane.control_sent.get();
+        let mut data = self.cx.plane.totals.read();
+        data.overload_drops += self.cx.plane.socket_drops();
+        data.device_drops = self.cx.plane.device_drops(&self.cx.config.device);
+        let flows = self.cx.plane.traffic.flows(now);
+        let detours = self.cx.routed.iter().filter_map(|&node| table.detours(node));
+        let faults = self.host.faults.clone();
+        let (conflicts, prefix_conflicts) = self.prefixes.conflicts(self.cx);
+        Status {
+            name: self.cx.config.name.clone(),
+            id: self.cx.config.id.0,
+            version: env!("CARGO_PKG_VERSION").into(),
+            uptime_s: (now - self.cx.started).as_secs(),
+            device: self.cx.config.device.clone(),
+            public_key: self.cx.config.encryption.key.as_ref().map(|key| key.public.to_string()),
+            prefixes: self.prefixes.directory().prefixes(table.me()).to_vec(),
+            suspended: faults.suspended,
+            unused_table: faults.unused_table,
+            unsealed: faults.unsealed,
+            conflicts,
+            transit: table.transit(),
+            never_transit: !self.cx.config.transit,
+            drained: self.is_drained,
+            host_delay_ms: self.cx.router.host_delay().as_secs() * 1e3,
+            // A file that was refused never reaches the node.
+            reload_error: None,
+            peers: self.peers.iter().count(),
+            peers_up: self.peers.iter().filter(|&(link, _)| table.port(link).is_some()).count(),
+            reachable,
+            known: self.cx.router.records().filter(|it| !self.prefixes.forgotten().contains(&it.0)).count(),
+            flows: flows.len(),
+            detoured_flows: flows.iter().filter(|flow| flow.path != PathId::VECTOR).count(),
+            detours: detours.map(|it| it.paths.len()).sum(),
+            counters: Counters {
+                data,
+                flows: self.flow_counters(),
+                prefix_conflicts,
+                seal_drops: faults.seal_drops,
+                protocol: neap_core::Counters {
+                    control_packets_sent: control.packets,
+                    control_bytes_sent: control.bytes,
+                    ..self.cx.router.counters().clone()
+                },
+            },
+        }
+    }
+
+    /// Leaves the host's sockets for the caller to count.
+    fn connections(&self, now: Time) -> Connections {
+        let choices = self.prefixes.directory().table().anycast_choices();
+        let own = choices.filter(|&(_, node)| node == self.cx.config.id).map(|(address, _)| address);
+        let quiet = now - self.cx.plane.traffic.connections.last_served().max(self.cx.started);
+        Connections { addresses: own.collect(), open: 0, quiet_s: quiet.as_secs() }
+    }
+
+    fn flow_counters(&self) -> FlowCounters {
+        let totals = self.cx.plane.traffic.totals();
+        FlowCounters {
+            detoured: totals.detoured,
+            detour_fallbacks: totals.fallbacks,
+            flow_overflows: totals.flow_overflows,
+            sender_overflows: totals.sender_overflows,
+        }
+    }
+
+    fn all_peers(&self, now: Time) -> Vec<Peer> {
+        let (table, mut uses) = (self.cx.router.table(), vec![(0, 0); self.peers.meters().len()]);
+        for &node in &self.cx.routed {
+            table.next_hop(node).into_iter().for_each(|link| uses[link.index()].0 += 1);
+            let detours = table.detours(node).into_iter().flat_map(|it| &it.paths);
+            detours.filter_map(|path| path.1.first()).for_each(|link| uses[link.index()].1 += 1);
+        }
+        self.peers.iter().map(|(link, _)| self.peer(now, link, uses[link.index()])).collect()
+    }
+
+    fn peer(&self, now: Time, link: LinkId, (routes, detours): (usize, usize)) -> Peer {
+        let (peer, view) = (self.peers.get(link), self.cx.router.link_view(now, link));
+        let meter = &self.peers.meters()[link.index()];
+        let (sent, received) = (meter.sent.get(), meter.received.get());
+        let capacity = view.capacity.into_iter().chain(view.host_capacity).reduce(f64::min);
+        let uplink =
+            self.cx.router.usage(now, link).and_then(|it| self.cx.router.uplink_usage(now, it.uplink?));
+        let uplink_used = uplink.filter(|it| it.measured).map(|it| it.offered / it.capacity);
+        Peer {
+            interface: peer.name.clone(),
+            state: peer.state(view.neighbour.is_some()),
+            neighbour_id: view.neighbour.map(|node| node.0),
+            neighbour_name: view.neighbour.and_then(|node| Some(self.cx.router.record(node)?.name.clone())),
+            last_neighbour_name: self.peers.last_neighbour_name(&self.cx.router, link).map(str::to_owned),
+            up_for_s: view.up_for.map(|age| age.as_secs()),
+            routes,
+            detours,
+            distance_ms: view.neighbour.and(millis(view.distance)),
+            out_ms: view.directions.and_then(|it| millis(it.out)),
+            back_ms: view.directions.and_then(|it| millis(it.back)),
+            price_ms: view.neighbour.and(millis(view.price)),
+            queue_ms: view.queue.as_secs() * 1e3,
+            condition: view.condition,
+            loss: view.loss,
+            relay_delay_ms: view.neighbour_delay.as_secs() * 1e3,
+            load_mbit: view.load / MBIT,
+            capacity_mbit: capacity.map(|rate| rate / MBIT),
+            used: capacity.map(|rate| view.load / rate).into_iter().chain(uplink_used).reduce(f64::max),
+            downs: peer.downs,
+            pace_mbit: view.pace.map(|rate| rate / MBIT),
+            pace_drops: meter.backlog.totals().dropped.packets,
+            shunned_for_s: view.shunned_for.as_secs(),
+            drained: view.drained,
+            drained_here: peer.drained,
+            size_limit: peer.size_limit(),
+            encryption: self.peers.encryption(now, link),
+            sent_packets: sent.packets,
+            sent_bytes: sent.bytes,
+            received_packets: received.packets,
+            received_bytes: received.bytes,
+        }
+    }
+
+    fn route(&self, now: Time, flows: &FlowsByPath, node: NodeId) -> Route {
+        let (table, record) = (self.cx.router.table(), self.cx.router.record(node));
+        let next_hop = |link| {
+            Some(NextHop {
+                interface: self.peers.get(link).name.clone(),
+                neighbour_id: table.port(link)?.neighbour.0,
+                traffic: self.own_traffic(flows, node, PathId::VECTOR),
+            })
+        };
+        let accepted = self.prefixes.directory().prefixes(node).iter().copied();
+        let accepted: Vec<_> =
+            accepted.filter(|&prefix| self.prefixes.directory().may_serve(node, prefix)).collect();
+        let announced = record.into_iter().flat_map(|record| &record.prefixes).map(|prefix| prefix.trunc());
+        Route {
+            id: node.0,
+            name: record.map(|record| record.name.clone()).unwrap_or_default(),
+            prefixes: accepted.to_vec(),
+            refused: announced.filter(|prefix| accepted.binary_search(prefix).is_err()).collect(),
+            suspended: self.prefixes.directory().suspended(node).to_vec(),
+            metric_ms: millis(self.cx.router.metric(node)),
+            last_resort: self.cx.router.metric(node).without_last_resorts().1,
+            next_hops: table.next_hop(node).and_then(next_hop).into_iter().collect(),
+            detours: self.cx.detour_views(now, node).iter().map(|it| self.detour(flows, node, it)).collect(),
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! The whole node, to read. The other files here add what each kind of answer gathers from it.
+
+use crate::context::Context;
+use crate::host::HostView;
+use crate::peers::Peers;
+use crate::prefixes::Prefixes;
+use crate::records::Records;
+
+pub struct View<'a> {
+    pub cx: &'a Context,
+    pub peers: &'a Peers,
+    pub prefixes: &'a Prefixes,
+    pub host: &'a HostView,
+    pub records: &'a Records,
+    pub is_drained: bool,
+}

@@ -1,0 +1,281 @@
+//! Answers `neap why`: finds the node that is meant, traces the paths to it, and recalls how they came about.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_api::control::flows::Sender;
+use neap_api::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
+use neap_api::text::Plain;
+use neap_api::units::{MBIT, millis};
+use neap_core::{CandidateView, NodeId, PathId, Span, Time, wire};
+use neap_packet::is_default;
+
+use super::flows::Pattern;
+use super::view::View;
+use crate::context::Context;
+use crate::interface::ClientId;
+use crate::records::RouteChange;
+
+/// After this the answer goes without the hops that are still unknown.
+const TRACE_WITHIN: Span = Span::secs(2);
+
+/// The tunnels of each path whose trace has come back.
+type Seen = BTreeMap<PathId, Vec<wire::Hop>>;
+
+/// So many of the flows that were asked about are listed.
+const LISTED: usize = 20;
+
+#[derive(Clone, Copy)]
+pub struct Question {
+    dest: NodeId,
+    /// The address that was asked about, if one was, and the prefix that it matched.
+    address: Option<IpAddr>,
+    prefix: Option<IpNet>,
+    flows: Option<Pattern>,
+}
+
+pub struct PendingWhy {
+    pub client: ClientId,
+    question: Question,
+    seen: Seen,
+    until: Time,
+}
+
+impl PendingWhy {
+    /// Says whether every path's trace has come back.
+    fn trace(&mut self, cx: &mut Context, now: Time) -> bool {
+        let dest = self.question.dest;
+        let vector = cx.router.table().next_hop(dest).map(|_| PathId::VECTOR);
+        let mut is_complete = true;
+        for path in vector.into_iter().chain(cx.detour_views(now, dest).iter().map(|it| it.id)) {
+            if !self.seen.contains_key(&path) {
+                let hops = cx.router.trace(now, dest, path);
+                is_complete &= hops.is_some();
+                self.seen.extend(hops.map(|hops| (path, hops)));
+            }
+        }
+        is_complete
+    }
+}
+
+/// The questions that wait for their traces.
+#[derive(Default)]
+pub struct Whys(Vec<PendingWhy>);
+
+impl Whys {
+    pub fn add(&mut self, now: Time, client: ClientId, question: Question) {
+        self.0.push(PendingWhy { client, question, seen: Seen::new(), until: now + TRACE_WITHIN });
+    }
+
+    /// Gives the questions that are to be answered now.
+    pub fn poll(&mut self, cx: &mut Context, now: Time) -> Vec<PendingWhy> {
+        self.0.extract_if(.., |pending| pending.trace(cx, now) || now >= pending.until).collect()
+    }
+}
+
+impl View<'_> {
+    pub fn explain_traced(&self, now: Time, pending: &PendingWhy) -> Answer {
+        self.explain(now, pending.question, &pending.seen)
+    }
+
+    pub fn explain_locally(&self, now: Time, destination: &str, sender: &Sender) -> Answer {
+        let question = self.question(now, destination, sender);
+        question.map_or_else(Answer::refused, |question| self.explain(now, question, &Seen::new()))
+    }
+
+    /// A question about flows is about the node that the heaviest of them goes to.
+    pub fn question(&self, now: Time, destination: &str, sender: &Sender) -> Result<Question, String> {
+        let (pattern, destination) = Pattern::parse(destination, sender)?;
+        let (dest, prefix) = self.find(&destination)?;
+        let address = prefix.and(neap_config::prefix(&destination).ok()).map(|it| it.addr());
+        let flows = Some(pattern).filter(Pattern::picks_flows);
+        let serves = |node| prefix.is_some_and(|it| self.prefixes.directory().prefixes(node).contains(&it));
+        let running = flows.into_iter().flat_map(|pattern| self.placed_flows(now, Some(dest), pattern));
+        let heaviest = running
+            .filter(|flow| serves(flow.dest) && self.cx.router.metric(flow.dest).is_finite())
+            .max_by(|a, b| a.rate.total_cmp(&b.rate));
+        Ok(Question { dest: heaviest.map_or(dest, |flow| flow.dest), address, prefix, flows })
+    }
+
+    /// Every node that has a name, this one first.
+    fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        std::iter::once(self.cx.config.id).chain(self.cx.router.records().map(|(node, _)| node))
+    }
+
+    /// The node that the text means, and for an address the prefix that leads there.
+    pub fn find(&self, text: &str) -> Result<(NodeId, Option<IpNet>), String> {
+        let named = |same: fn(&str, &str) -> bool| -> Vec<_> {
+            self.nodes()
+                .filter(|&node| self.cx.router.record(node).is_some_and(|it| same(&it.name, text)))
+                .collect()
+        };
+        let exact = named(|a, b| a == b);
+        match if exact.is_empty() { named(str::eq_ignore_ascii_case) } else { exact }[..] {
+            [node] => return Ok((node, None)),
+            [a, b, ..] => return Err(format!("nodes {a} and {b} are both `{}`; give an id", Plain(text))),
+            [] => {}
+        }
+        let known = |node: &NodeId| {
+            self.cx.router.record(*node).is_some() || self.records.recent_changes(*node).next().is_some()
+        };
+        if let Some(node) = text.parse().ok().map(NodeId).filter(known) {
+            return Ok((node, None));
+        }
+        let Ok(address) = neap_config::prefix(text).map(|prefix| prefix.addr()) else {
+            return Err(format!(
+                "`{}` is no known node's name or id, nor an address; see `neap routes`",
+                Plain(text)
+            ));
+        };
+        let serving = self.prefixes.directory().table().lookup(address);
+        let matches =
+            self.nodes().filter(|&node| serving.is_none_or(|serving| serving == node)).flat_map(|node| {
+                self.prefixes
+                    .directory()
+                    .prefixes(node)
+                    .iter()
+                    .filter(|it| it.contains(&address))
+                    .map(move |&it| (node, it))
+            });
+        // A reachable exit node that does not serve the address is being kept from it by a guard.
+        let is_kept =
+            |node, prefix| serving.is_none() && is_default(prefix) && self.cx.routed.contains(&node);
+        let matches = matches.filter(|&(node, prefix)| !is_kept(node, prefix));
+        let found = matches.max_by_key(|(_, prefix)| prefix.prefix_len());
+        found.map(|(node, prefix)| (node, Some(prefix))).ok_or_else(|| self.explain_unserved(address))
+    }
+
+    /// Why no node gets the traffic for an address, and what becomes of it.
+    fn explain_unserved(&self, address: IpAddr) -> String {
+        let records = self.cx.router.records().filter(|it| !self.prefixes.forgotten().contains(&it.0));
+        let claims = records.flat_map(|(node, record)| {
+            let prefixes = record.prefixes.iter().chain(self.prefixes.directory().suspended(node));
+            let unserved =
+                move |it: &&IpNet| it.contains(&address) && !self.prefixes.directory().may_serve(node, **it);
+            prefixes.filter(unserved).map(move |&prefix| (node, Plain(&record.name), prefix))
+        });
+        let cause = match claims.max_by_key(|(_, _, prefix)| prefix.prefix_len()) {
+            None => match self.prefixes.former_owner(address) {
+                Some((node, name)) => {
+                    format!("{} (id {node}) announced {address}, and has not withdrawn it", Plain(name))
+                }
+                None => format!("no node announces {address}"),
+            },
+            Some((node, name, prefix)) => match self.prefixes.filter().check_from(node, prefix) {
+                Err(why) => format!("{name} announces {prefix}, which is refused here: {why}"),
+                Ok(()) => format!("{name} has lost its way to {prefix}"),
+            },
+        };
+        let is_guarded = self.prefixes.directory().table().awaits(address)
+            || self.host.guards.iter().any(|guard| guard.contains(&address));
+        match is_guarded && !self.prefixes.filter().is_attached(address) {
+            true => format!("{cause}; its traffic is refused, so that it takes no default route"),
+            false => format!("{cause}, so the host's own routes apply"),
+        }
+    }
+
+    fn explain(&self, now: Time, question: Question, seen: &Seen) -> Answer {
+        let Question { dest, address, prefix, .. } = question;
+        let picked = question.flows.map(|pattern| self.placed_flows(now, Some(dest), pattern));
+        let taken: Option<Vec<_>> = picked
+            .as_ref()
+            .map(|flows| flows.iter().filter(|it| it.dest == dest).map(|it| it.path).collect());
+        let is_asked_for = |id: PathId| match taken.as_deref() {
+            None => true,
+            Some([]) => id == self.cx.router.table().detours(dest).map_or(PathId::VECTOR, |it| it.newborn),
+            Some(paths) => paths.contains(&id),
+        };
+        let view = self.cx.router.route_view(now, dest);
+        let rivals = self.nodes().filter(|&node| {
+            node != dest
+                && prefix.is_some_and(|prefix| self.prefixes.directory().prefixes(node).contains(&prefix))
+        });
+        let announcer = |node: NodeId| Announcer {
+            id: node.0,
+            name: self.cx.name(node),
+            drained: self.cx.router.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained),
+            metric_ms: millis(self.cx.router.metric(node)),
+        };
+        let (flows, detours) = (self.flows_by_path(now), self.cx.detour_views(now, dest));
+        let vector = self.cx.router.table().next_hop(dest).map(|link| (PathId::VECTOR, link, None));
+        let others = detours.iter().enumerate().map(|(index, it)| (it.id, it.link, Some(index)));
+        let path = |(id, link, detour)| TracedPath {
+            interface: self.peers.get(link).name.clone(),
+            detour,
+            traffic: self.own_traffic(&flows, dest, id),
+            hops: seen.get(&id).into_iter().flatten().map(|hop| self.hop(hop)).collect(),
+        };
+        Answer::Explained(Box::new(Explanation {
+            id: dest.0,
+            name: self.cx.name(dest),
+            local: dest == self.cx.config.id,
+            prefix,
+            address,
+            diverted: None,
+            other_announcers: rivals.map(announcer).collect(),
+            metric_ms: millis(self.cx.router.metric(dest)),
+            host_delay_ms: self.cx.router.host_delay().as_secs() * 1e3,
+            held_for_s: view.as_ref().map_or(0.0, |view| view.held_for.as_secs()),
+            paths: vector.into_iter().chain(others).filter(|it| is_asked_for(it.0)).map(path).collect(),
+            flows: picked.map(|flows| self.heaviest_flows(now, flows, Some(LISTED))),
+            detours: detours.iter().map(|it| self.detour(&flows, dest, it)).collect(),
+            alternatives: view
+                .iter()
+                .flat_map(|view| &view.candidates)
+                .filter_map(|it| self.alternative(now, dest, it))
+                .collect(),
+            changes: self.records.recent_changes(dest).map(|entry| self.change(now, entry)).collect(),
+        }))
+    }
+
+    fn change(&self, now: Time, entry: &RouteChange) -> Change {
+        let [left, joined] =
+            entry.paths.as_deref().map_or([&[][..]; 2], |it| it.each_ref().map(Vec::as_slice));
+        let via: Vec<_> = match joined {
+            [] => entry.next_hop.into_iter().collect(),
+            _ => joined.iter().filter_map(|path| path.first().copied().or(entry.next_hop)).collect(),
+        };
+        Change {
+            ago_s: (now - entry.at).as_secs(),
+            cause: entry.cause,
+            moved_traffic: entry.traffic,
+            via: self.cx.names(&via),
+            left: left.iter().map(|path| self.cx.names(path)).collect(),
+            joined: joined.iter().map(|path| self.cx.names(path)).collect(),
+        }
+    }
+
+    fn hop(&self, hop: &wire::Hop) -> Hop {
+        let out_ms = hop.detail.and_then(|detail| millis(detail.distance));
+        let back_ms = hop.detail.and_then(|detail| millis(detail.back?));
+        Hop {
+            id: hop.to.0,
+            name: self.cx.name(hop.to),
+            distance_ms: out_ms.map(|out| out.midpoint(back_ms.unwrap_or(out))),
+            out_ms: back_ms.and(out_ms),
+            back_ms,
+            queue_ms: hop.detail.map(|detail| detail.queue.as_secs() * 1e3),
+            relay_delay_ms: hop.detail.map_or(0.0, |detail| detail.relay_delay.as_secs() * 1e3),
+            load_mbit: (hop.firm + hop.bulk) / MBIT,
+            bulk_mbit: hop.bulk / MBIT,
+            capacity_mbit: hop.measured.then_some(hop.capacity / MBIT),
+            overloaded: hop.full,
+            last_resort: hop.cost.without_last_resorts().1,
+        }
+    }
+
+    fn alternative(&self, now: Time, dest: NodeId, candidate: &CandidateView) -> Option<Alternative> {
+        let neighbour = self.cx.router.table().port(candidate.link)?.neighbour;
+        let relay_delay = self.cx.router.link_view(now, candidate.link).neighbour_delay;
+        Some(Alternative {
+            interface: self.peers.get(candidate.link).name.clone(),
+            neighbour_id: neighbour.0,
+            neighbour_name: self.cx.name(neighbour),
+            metric_ms: millis(candidate.metric),
+            relay_delay_ms: if neighbour == dest { 0.0 } else { relay_delay.as_secs() * 1e3 },
+            last_resort: candidate.metric.without_last_resorts().1,
+            standing: candidate.standing,
+        })
+    }
+}

@@ -1,0 +1,101 @@
+//! What every part of the node is lent while it works. All other state is private to one part.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use jiff::Timestamp;
+use neap_api::control::Answer;
+use neap_api::control::history::Named;
+use neap_config::Config;
+use neap_core::{DetourView, LinkId, NodeId, Router, Time};
+use neap_plane::Plane;
+
+use crate::interface::{ClientId, HostRequest, Output};
+use crate::log::Log;
+use crate::saved::Update;
+use crate::transmit::{ControlPacket, Via};
+
+pub struct Context {
+    pub config: Arc<Config>,
+    pub router: Router,
+    /// The nodes that have a route, as far as the router's events have been taken.
+    pub routed: BTreeSet<NodeId>,
+    pub plane: Arc<Plane>,
+    pub started: Time,
+    /// The wall clock as of the present turn.
+    pub wall: Timestamp,
+    pub log: Log,
+    pub out: Outputs,
+}
+
+impl Context {
+    /// Whether the link is in an epoch.
+    pub fn is_up(&self, link: LinkId) -> bool {
+        self.router.table().port(link).is_some()
+    }
+
+    /// Whether the node's record says that it is drained. A daemon drains itself as it begins to stop.
+    pub fn is_known_drained(&self, node: NodeId) -> bool {
+        self.router.record(node).and_then(|record| record.roles).is_some_and(|roles| roles.drained)
+    }
+
+    pub fn name(&self, node: NodeId) -> String {
+        self.router.record(node).map_or_else(|| format!("node {node}"), |record| record.name.clone())
+    }
+
+    pub fn names(&self, nodes: &[NodeId]) -> Vec<String> {
+        nodes.iter().map(|&node| self.name(node)).collect()
+    }
+
+    pub fn named(&self, node: NodeId) -> Named {
+        Named { id: node.0, name: self.name(node) }
+    }
+
+    pub fn detour_views(&self, now: Time, dest: NodeId) -> Vec<DetourView> {
+        let view = self.router.table().detours(dest).and_then(|_| self.router.route_view(now, dest));
+        view.map(|view| view.detours).unwrap_or_default()
+    }
+}
+
+/// The outputs that the caller has yet to take.
+#[derive(Default)]
+pub struct Outputs {
+    queue: VecDeque<Output>,
+    /// A save has been asked for, and has not been reported as tried.
+    pub is_saving: bool,
+}
+
+impl Outputs {
+    pub fn push(&mut self, output: Output) {
+        self.queue.push_back(output);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn pop(&mut self) -> Option<Output> {
+        self.queue.pop_front()
+    }
+
+    pub fn transmit(&mut self, via: Via, datagram: impl Into<Vec<u8>>) {
+        self.push(Output::Transmit(ControlPacket { datagram: datagram.into(), via }));
+    }
+
+    pub fn ask_host(&mut self, request: HostRequest) {
+        self.push(Output::Host(request));
+    }
+
+    pub fn answer(&mut self, client: ClientId, answer: Answer) {
+        self.push(Output::Answer(client, answer));
+    }
+
+    pub fn update(&mut self, update: Update) {
+        self.push(Output::Update(update));
+    }
+
+    pub fn save(&mut self) {
+        self.is_saving = true;
+        self.push(Output::Save);
+    }
+}

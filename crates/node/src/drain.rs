@@ -1,0 +1,126 @@
+//! Drains: an operator's wish that traffic keep off this node or a tunnel. They last until they are undone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use neap_api::control::Drained;
+use neap_api::text::{self, Plain};
+use neap_core::Time;
+
+use crate::context::Context;
+use crate::peers::Peers;
+use crate::records::Records;
+use crate::saved::Update;
+
+/// The requests that want each drain. It ends when all of them have been taken back. A drain that is not listed, as one
+/// from an earlier run, can only be undrained. The key is a peer's serial, or `None` for the node.
+type Tickets = BTreeMap<Option<u64>, BTreeSet<u64>>;
+
+/// A drain that so many requests want is no longer listed.
+const MOST_TICKETS: usize = 64;
+
+/// What a request wants of a drain.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wish {
+    Drain,
+    Undrain,
+    TakeBack { ticket: u64 },
+}
+
+pub struct Drains {
+    /// The node is drained by `neap drain`. Each peer has its own flag.
+    is_requested: bool,
+    /// The node is drained, by that or by its configuration.
+    is_in_force: bool,
+    tickets: Tickets,
+    last_ticket: u64,
+}
+
+impl Drains {
+    pub fn new(was_drained: bool) -> Self {
+        Self { is_requested: was_drained, is_in_force: false, tickets: Tickets::new(), last_ticket: 0 }
+    }
+
+    pub fn is_node_drained(&self) -> bool {
+        self.is_in_force
+    }
+
+    /// Reminds the operator of the drains that the last run has left.
+    pub fn log_inherited(&self, cx: &mut Context, now: Time, peers: &Peers) {
+        if self.is_requested {
+            tracing::warn!("this node is still drained; `neap undrain` ends that");
+        }
+        for (_, peer) in peers.iter().filter(|(_, peer)| peer.drained) {
+            cx.log.link(now, format_args!("{}: still drained", Plain(&peer.name)));
+        }
+    }
+
+    /// Drains or undrains the node, as the requests and the configuration now want it.
+    pub fn enforce(&mut self, cx: &mut Context, now: Time, peers: &Peers, records: &mut Records) {
+        let drained = self.is_requested || cx.config.drained;
+        if std::mem::replace(&mut self.is_in_force, drained) != drained {
+            tracing::info!("this node is {}, at the operator's request", text::drained(drained));
+            cx.router.set_drained(now, drained);
+            records.node_drained(cx, now, peers, drained);
+        }
+    }
+
+    /// Takes a request about the tunnels that `peer` names, or without one about the node. It is for the caller to
+    /// say in the answer whether the state has been saved.
+    pub fn request(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        peers: &mut Peers,
+        records: &mut Records,
+        peer: Option<&str>,
+        wish: Wish,
+    ) -> Result<Drained, String> {
+        // A ticket is about the time of its request, so one from an earlier run matches nothing.
+        let ticket = now.0.max(self.last_ticket + 1);
+        self.last_ticket = ticket;
+        let mut packets = 0;
+        if let Some(name) = peer {
+            let links = peers.links_called(&cx.router, name.trim())?;
+            let ours = links.iter().any(|&link| peers.get(link).drained);
+            let theirs = !ours && links.iter().any(|&link| cx.router.link_view(now, link).drained);
+            if theirs && wish == Wish::Undrain {
+                return Err(format!("`{}` was drained at its far end; undrain it there", Plain(name)));
+            }
+            for link in links {
+                let peer = peers.get(link);
+                packets += peer.meter.sent.get().packets + peer.meter.received.get().packets;
+                let drained = self.grant(Some(peer.serial), peer.drained, wish, ticket);
+                if peers.set_drained(now, &mut cx.router, link, drained) {
+                    let name = Plain(&peers.get(link).name);
+                    tracing::info!("{name}: {}, at the operator's request", text::drained(drained));
+                    records.tunnel_drained(cx, now, peers, link, drained);
+                }
+            }
+        } else if cx.config.drained && wish == Wish::Undrain {
+            return Err("the configuration has `drained = true`; remove that and reload first".into());
+        } else {
+            self.is_requested = self.grant(None, self.is_requested, wish, ticket);
+            cx.out.update(Update::Drained(self.is_requested));
+            self.enforce(cx, now, peers, records);
+            packets = cx.plane.totals.read().relayed;
+        }
+        peers.remember(cx, now);
+        let ticket = (wish == Wish::Drain).then_some(ticket);
+        Ok(Drained { packets, ticket, unsaved: None, keeps_state: false })
+    }
+
+    /// Says whether the node, or the peer of this serial, is drained after the request.
+    fn grant(&mut self, target: Option<u64>, was_drained: bool, wish: Wish, ticket: u64) -> bool {
+        let mut tickets = self.tickets.remove(&target).or_else(|| (!was_drained).then(BTreeSet::new));
+        match (wish, &mut tickets) {
+            (Wish::Undrain, _) => return false,
+            (_, None) => return true,
+            (Wish::Drain, Some(tickets)) => tickets.insert(ticket),
+            (Wish::TakeBack { ticket }, Some(tickets)) => tickets.remove(&ticket),
+        };
+        let tickets = tickets.filter(|it| !it.is_empty());
+        let is_wanted = tickets.is_some();
+        self.tickets.extend(tickets.filter(|it| it.len() < MOST_TICKETS).map(|it| (target, it)));
+        is_wanted
+    }
+}

@@ -1,0 +1,50 @@
+//! What the host has last reported of its routes and guards.
+
+use std::collections::BTreeSet;
+
+use ipnet::IpNet;
+use neap_host::{Facts, Faults};
+use neap_packet::Change;
+
+use crate::context::Outputs;
+use crate::interface::HostRequest;
+
+#[derive(Default)]
+pub struct HostView {
+    /// The prefixes that lead into the TUN device.
+    pub installed: BTreeSet<IpNet>,
+    pub faults: Faults,
+    /// The prefixes that must not take the host's default route.
+    pub guards: Vec<IpNet>,
+    /// The prefixes that `announce_table` has lost, and whether it has lost more than are listed.
+    pub lost: BTreeSet<IpNet>,
+    pub has_unlisted_losses: bool,
+}
+
+impl HostView {
+    pub fn update(&mut self, facts: Facts) {
+        for (prefix, is_routed) in facts.routed {
+            _ = if is_routed { self.installed.insert(prefix) } else { self.installed.remove(&prefix) };
+        }
+        self.faults = facts.faults;
+        if let Some(guards) = facts.guards {
+            self.guards = guards;
+        }
+        if let Some(memory) = facts.memory {
+            self.has_unlisted_losses = memory.long_lost != [0; 32];
+            self.lost = memory.lost;
+        }
+    }
+
+    /// Asks the host for these changes. A guard counts as lifted from now on.
+    pub fn change_routes(&mut self, out: &mut Outputs, changes: Vec<(IpNet, Change)>) {
+        let gone = changes.iter().filter(|(_, change)| *change == Change::Gone);
+        let gone: BTreeSet<_> = gone.map(|(prefix, _)| prefix).collect();
+        if !gone.is_empty() {
+            self.guards.retain(|guard| !gone.contains(guard));
+        }
+        if !changes.is_empty() {
+            out.ask_host(HostRequest::Routes(changes));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What goes into a node, and what comes out.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use jiff::Timestamp;
+use neap_api::control::errand::Recall;
+use neap_api::control::history::Entry;
+use neap_api::control::{Answer, Request};
+use neap_core::{ErrandId, Time};
+use neap_history::{Draft, Present};
+use neap_host::{Facts, Host, Shared};
+use neap_packet::Change;
+use neap_plane::{Envelope, Plane};
+use neap_tunnel::Handshake;
+
+use crate::saved::{Saved, Update};
+use crate::transmit::ControlPacket;
+
+/// One reading of both clocks.
+#[derive(Clone, Copy)]
+pub struct Now {
+    pub time: Time,
+    /// It only dates what is written down. Routing never depends on it.
+    pub wall: Timestamp,
+}
+
+/// All that a node starts from.
+pub struct Start<'a> {
+    /// The configuration, and the host as it is now.
+    pub host: Host,
+    /// As in [`Input::Facts`].
+    pub facts: Facts,
+    /// The node publishes its snapshots here, and reads the counters.
+    pub plane: Arc<Plane>,
+    /// The index of the TUN device.
+    pub device: u32,
+    /// For the core's random numbers. It must differ from run to run.
+    pub seed: u64,
+    pub saved: Saved,
+    /// The prefixes that the last run left in the kernel, and whether each still leads into the device. If one does,
+    /// this start is a restart.
+    pub inherited: BTreeMap<IpNet, bool>,
+    /// What the last run gave in [`Output::Exit`].
+    pub handover: Option<&'a [u8]>,
+    /// The last run's mirror of its connections to anycast addresses.
+    pub connections: Option<&'a [u8]>,
+}
+
+/// The caller's number for a request. Each request gets one [`Output::Answer`] or [`Output::QueryHistory`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientId(pub u64);
+
+pub enum Input<'a> {
+    /// A control packet from a tunnel.
+    Packet(Envelope, &'a [u8]),
+    Handshake(&'a Handshake),
+    /// It is answered at the end of the turn, or later if other nodes must be asked.
+    Request(ClientId, Request),
+    /// The configuration, the interfaces or the networks to announce have changed.
+    Host(Box<Host>),
+    /// What else the host has reported since the last time. This needs no turn, and its `host` is ignored.
+    Facts(Box<Facts>),
+    /// Every [`Output::Save`] so far has been tried.
+    Saved,
+    /// The result of an [`Output::QueryHistory`] that another node asked for.
+    HistoryAnswer(ErrandId, Answer),
+    /// The history had no room for this [`Output::History`]. This needs no turn.
+    HistoryRefused(Vec<Draft>),
+    /// Begins an orderly stop, which ends in [`Output::Exit`].
+    Stop,
+}
+
+/// Carry these out in the order in which they come.
+pub enum Output {
+    Transmit(ControlPacket),
+    Host(HostRequest),
+    Answer(ClientId, Answer),
+    /// A change to what the next run is to start from. It need not be written before the next [`Self::Save`].
+    Update(Update),
+    /// Write the state, without holding the node up.
+    Save,
+    /// Packets now wait for the exit, so start no write that may take long.
+    AvoidSlowWrites,
+    /// A line for the change log, with its time.
+    Change(Timestamp, String),
+    /// Events for the history.
+    History(Vec<Draft>),
+    /// Readings for the history: the host's, and those of the tunnels that carry traffic.
+    Readings(Entry, Vec<Entry>),
+    /// Work that is too slow for a turn.
+    QueryHistory(Box<HistoryQuery>),
+    /// The last output. Its bytes are for the next run's [`Start::handover`].
+    Exit(Vec<u8>),
+}
+
+/// What the node wants of its host. [`neap_host::Intent`] describes each.
+pub enum HostRequest {
+    Routes(Vec<(IpNet, Change)>),
+    Shared(Shared),
+    Bypassed(BTreeSet<IpAddr>),
+    Reached(Vec<(IpAddr, IpAddr)>),
+    ForgetLost(Option<IpNet>),
+}
+
+/// A question for [`neap_history::Archive::recall`].
+pub struct HistoryQuery {
+    pub asker: Asker,
+    pub recall: Recall,
+    pub present: Present,
+}
+
+/// Who gets an errand's answer.
+#[derive(Clone, Copy)]
+pub enum Asker {
+    Client(ClientId),
+    Node(ErrandId),
+}

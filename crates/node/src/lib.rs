@@ -1,0 +1,34 @@
+//! All that a Neap node decides, around the protocol core: its peers, prefixes, restarts, drains and answers.
+//!
+//! Like the core, it opens nothing, reads no clock and starts no thread. [`Node`] has the contract with its caller.
+//!
+//! Each module uses only those in the rows below its own.
+//!
+//! | modules | what they own |
+//! |---|---|
+//! | `node` | the parts below, and the order of a turn |
+//! | `answers`, `drain` | the clients' requests that are under way; the node's drain |
+//! | `prefixes`, `records` | other nodes' prefixes and guards; what goes to the history and the change log |
+//! | `restart` | the stages of this node's start and stop, and of other nodes' restarts |
+//! | `peers`, `host` | the tunnels and their handshakes; what the host has last reported |
+//! | `context` | the core, the configuration, the log and the queue of outputs, which every part is lent |
+//! | `interface`, `transmit`, `saved`, `log` | what goes in and out |
+
+mod answers;
+mod context;
+mod drain;
+mod host;
+mod interface;
+mod log;
+mod node;
+mod peers;
+mod prefixes;
+mod records;
+mod restart;
+pub mod saved;
+mod transmit;
+
+pub use interface::{Asker, ClientId, HistoryQuery, HostRequest, Input, Now, Output, Start};
+pub use node::Node;
+pub use restart::STOP_WITHIN;
+pub use transmit::ControlPacket;

@@ -1,0 +1,509 @@
+//! Holds the node's parts, and takes each input and each of the core's events to those that it concerns.
+
+use std::sync::Arc;
+
+use neap_api::control::errand::Errand;
+use neap_api::control::{Answer, PeerState, Reloaded, Request};
+use neap_config::Config;
+use neap_core::wire::Pause;
+use neap_core::{Event, LinkId, NodeId, Record, Router, Span, Time};
+use neap_host::Host;
+use neap_plane::{Envelope, Snapshot, Unsent};
+
+use crate::answers::{CensusClients, Errands, Test, View, Whys, tell};
+use crate::context::Context;
+use crate::drain::{Drains, Wish};
+use crate::host::HostView;
+use crate::interface::{Asker, ClientId, HistoryQuery, Input, Now, Output, Start};
+use crate::peers::Peers;
+use crate::prefixes::Prefixes;
+use crate::records::Records;
+use crate::restart::{CatchingUp, Handover, Restarts, Shutdown, Startup, ToRemember};
+
+const SAVE_EVERY: Span = Span::secs(60);
+
+/// One node, driven in turns by its caller:
+///
+/// 1. Wait until the [`deadline`](Self::deadline), or until an input comes that cannot wait.
+/// 2. If the [timers are due](Self::timers_due), wait until the plane has read all that arrived before then.
+/// 3. [`handle`](Self::handle) each input.
+/// 4. [`advance`](Self::advance).
+/// 5. Carry out what [`poll_output`](Self::poll_output) gives, until it gives nothing. This may also be done after
+///    any input, so that a handshake's answer need not wait for the rest of the turn.
+///
+/// Work that is too slow for a turn leaves as an output, and its result comes back as an input.
+pub struct Node {
+    cx: Context,
+    peers: Peers,
+    host: HostView,
+    prefixes: Prefixes,
+    drains: Drains,
+    startup: Startup,
+    shutdown: Shutdown,
+    restarts: Restarts,
+    catching_up: CatchingUp,
+    records: Records,
+    /// They are answered at the end of the turn.
+    requests: Vec<(ClientId, Request)>,
+    whys: Whys,
+    census: CensusClients,
+    errands: Errands,
+    last_turn: Time,
+    /// The turn has published its table, so the core's packets may leave. What is sent must never be ahead of the table
+    /// that packets are forwarded by.
+    is_transmitting: bool,
+    published_version: Option<u64>,
+    next_save: Time,
+}
+
+/// The contract with the caller.
+impl Node {
+    /// Also gives the packets that the last run could not send, for the plane's back end to start with.
+    pub fn new(Now { time: now, wall }: Now, start: Start<'_>) -> (Self, Option<Unsent>) {
+        let Start { host, facts, plane, device, seed, mut saved, inherited, handover, connections } = start;
+        let (config, is_restart) = (host.config.clone(), inherited.values().any(|&is_routed| is_routed));
+        // The configuration may list networks that the host has lost, which must not seem to be withdrawn only now.
+        let mut router = Router::new(config.id, host.record.clone(), seed, now);
+        if !config.transit {
+            router.refuse_transit();
+        }
+        let (routed, log, out) = Default::default();
+        let cx = Context { config, router, routed, plane, started: now, wall, log, out };
+        let peers = Peers::new(device, std::mem::take(&mut saved.peers));
+        let mut node = Self {
+            host: HostView::default(),
+            drains: Drains::new(saved.drained),
+            prefixes: Prefixes::new(now, &cx.config, &host.record, saved),
+            startup: Startup::Settled,
+            shutdown: Shutdown::default(),
+            restarts: Restarts::default(),
+            catching_up: CatchingUp::default(),
+            records: Records::new(&cx, now, &peers),
+            requests: Vec::new(),
+            whys: Whys::default(),
+            census: CensusClients::default(),
+            errands: Errands::default(),
+            last_turn: now,
+            is_transmitting: false,
+            published_version: None,
+            // Daemons that start together would otherwise always save together.
+            next_save: now + Span(SAVE_EVERY.0 - seed % (SAVE_EVERY.0 * 3 / 4)),
+            peers,
+            cx,
+        };
+        node.host.update(facts);
+        node.follow_config(now);
+        node.drains.log_inherited(&mut node.cx, now, &node.peers);
+        node.prefixes.resume(&mut node.cx, now, is_restart, inherited, connections);
+        let handover = handover.and_then(Handover::parse);
+        if is_restart {
+            node.startup =
+                Startup::after_restart(&node.peers, handover.as_ref().unwrap_or(&Handover::default()));
+            node.peers.resume_paths(&node.cx, now);
+        }
+        node.set_host(now, host);
+        if let Some(handover) = &handover {
+            node.take_over(now, handover);
+        }
+        for (_, peer) in node.peers.iter().filter(|(_, peer)| peer.state(false) == PeerState::Missing) {
+            node.cx.log.link(now, format_args!("{}: no such interface yet; waiting for it", peer.name));
+        }
+        node.publish(now);
+        // Packets from before the start are waiting in the device, and may be read before the first turn.
+        node.cx.plane.vouch(now);
+        (node, handover.map(|handover| handover.unsent(now)))
+    }
+
+    /// When the next turn is needed. It may lie in the past.
+    pub fn deadline(&self) -> Time {
+        if self.shutdown.has_said_goodbye() {
+            return self.cx.router.deadline();
+        }
+        let parts = [
+            self.prefixes.deadline(&self.cx),
+            self.startup.deadline(&self.cx),
+            self.shutdown.deadline(self.last_turn),
+            self.restarts.deadline(self.last_turn),
+        ];
+        parts.into_iter().fold(self.cx.router.deadline(), Time::min)
+    }
+
+    /// From when a turn may take a neighbour's silence for a failure.
+    pub fn timers_due(&self) -> Time {
+        // Work that the last turn left over has a deadline far in the past, and timers must not slip through with it.
+        if self.shutdown.has_said_goodbye() {
+            Time::NEVER
+        } else {
+            self.cx.router.deadline().max(self.last_turn)
+        }
+    }
+
+    /// Answers a request that [only reads](Request::only_reads), without a turn.
+    pub fn read(&self, now: Time, question: &Request) -> Answer {
+        self.view().read(now, question)
+    }
+
+    /// A node that has said goodbye takes no more inputs.
+    pub fn handle(&mut self, Now { time: now, wall }: Now, input: Input<'_>) {
+        if self.shutdown.has_said_goodbye() {
+            return;
+        }
+        self.cx.wall = wall;
+        match input {
+            Input::Packet(envelope, datagram) => self.receive(now, envelope, datagram),
+            Input::Handshake(message) => {
+                self.peers.handle_handshake(&mut self.cx, now, &self.prefixes, message)
+            }
+            Input::Request(client, request) => self.requests.push((client, request)),
+            Input::Host(host) => self.set_host(now, *host),
+            Input::Facts(facts) => self.host.update(*facts),
+            Input::Saved => self.cx.out.is_saving = false,
+            Input::HistoryAnswer(id, answer) => tell(&mut self.cx, now, Asker::Node(id), answer),
+            Input::HistoryRefused(batch) => self.records.history_refused(batch),
+            Input::Stop => self.stop(now),
+        }
+    }
+
+    /// Runs the core and the timers, and publishes what comes of them.
+    pub fn advance(&mut self, Now { time: now, wall }: Now) {
+        self.cx.wall = wall;
+        self.last_turn = now;
+        self.is_transmitting = true;
+        // Only the goodbyes are left to send. A whole turn would record every route and detour as lost.
+        if self.shutdown.has_said_goodbye() {
+            return;
+        }
+        self.cx.router.advance(now, &self.cx.plane.meters(now, self.peers.meters()));
+        self.startup.advance(&mut self.cx, now, &self.peers);
+        match self.shutdown.advance(&mut self.cx, now, &self.peers) {
+            Some(ToRemember::Everything) => self.save(now, true),
+            Some(ToRemember::Choices) => self.prefixes.remember_last_choices(&mut self.cx),
+            None => {}
+        }
+        self.take_events(now);
+        if self.peers.tend(&mut self.cx, now, &self.prefixes, |link| self.restarts.pauses.contains(link)) {
+            self.next_save = now;
+        }
+        self.publish(now);
+        self.cx.plane.vouch(now);
+        self.restarts.pauses.answer(&mut self.cx, now, &self.peers);
+        self.poll_whys(now);
+        self.catching_up.find_room(&mut self.cx, now, &self.peers);
+        while let Some((asker, errand)) = Errands::receive(&mut self.cx, now) {
+            self.do_errand(now, asker, errand);
+        }
+        self.errands.poll(&mut self.cx, now);
+    }
+
+    /// Read the clock anew for each call, and send a datagram before the next, as `now` goes into the hellos.
+    pub fn poll_output(&mut self, now: Time) -> Option<Output> {
+        if self.cx.out.is_empty() && self.is_transmitting && !self.peers.transmit_next(&mut self.cx, now) {
+            self.is_transmitting = false;
+            self.end_turn(self.last_turn);
+        }
+        self.cx.out.pop()
+    }
+}
+
+/// Inputs, and the core's events.
+impl Node {
+    fn take_over(&mut self, now: Time, handover: &Handover) {
+        self.cx.router.recall(&handover.memento);
+        self.restarts.resume(now, &handover.restarting);
+        self.peers.resume_faults(&mut self.cx, now, &handover.faults);
+        for initiation in handover.initiations(now) {
+            self.peers.handle_handshake(&mut self.cx, now, &self.prefixes, &initiation);
+        }
+    }
+
+    fn receive(&mut self, now: Time, envelope: Envelope, datagram: &[u8]) {
+        match self.peers.receive(&mut self.cx, now, &self.prefixes, envelope, datagram) {
+            Some(Pause::Ask) => self.restarts.pause(&mut self.cx, now, envelope.link, || {
+                // If this daemon is stopping too, it will not be there for the answer to a call.
+                if self.shutdown.has_begun() { None } else { self.peers.call_ahead(now, envelope.link) }
+            }),
+            Some(Pause::Done { initiation }) => self.shutdown.neighbour_has_paused(envelope, initiation),
+            None => {}
+        }
+    }
+
+    fn set_host(&mut self, now: Time, host: Host) {
+        if host.config != self.cx.config {
+            self.reconfigure(now, host.config);
+        }
+        let single = host.filter.attached.iter().filter(|it| it.prefix_len() == it.max_prefix_len());
+        let addresses = single.chain(&self.cx.config.addresses).map(|it| it.addr());
+        self.cx.plane.host_addresses.store(Arc::new(addresses.collect()));
+        let filter = host.filter.announcing(&host.record.prefixes);
+        self.announce(now, host.record);
+        self.peers.set_interfaces(now, &mut self.cx.router, &host.interfaces);
+        self.prefixes.set_host_filter(&mut self.cx, now, filter);
+    }
+
+    fn reconfigure(&mut self, now: Time, config: Arc<Config>) {
+        let addresses = config.addresses.iter().map(|address| address.addr()).collect();
+        let old = self.cx.plane.snapshot.load_full();
+        self.cx.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
+        self.prefixes.reconfigure(&config);
+        self.cx.config = config;
+        self.follow_config(now);
+        self.peers.remember(&mut self.cx, now);
+        self.cx.out.save();
+    }
+
+    /// Makes the node's drain and its peers those of the configuration.
+    fn follow_config(&mut self, now: Time) {
+        self.drains.enforce(&mut self.cx, now, &self.peers, &mut self.records);
+        self.announce_roles(now);
+        let difference = self.peers.match_config(&mut self.cx, now);
+        if !difference.leaving.is_empty() {
+            self.remove_peers(now, &difference.leaving);
+        }
+        self.peers.add_all(&mut self.cx, now, &self.prefixes, &difference.new);
+    }
+
+    fn remove_peers(&mut self, now: Time, links: &[LinkId]) {
+        links.iter().for_each(|&link| self.cx.router.set_carrier(now, link, false));
+        self.publish(now);
+        // The goodbyes need the tunnels that are about to go.
+        while self.peers.transmit_next(&mut self.cx, now) {}
+        // Whoever takes an event may look up the link that it names, so none may outlast its link.
+        self.take_events(now);
+        links.iter().for_each(|&link| self.peers.remove(now, &mut self.cx.router, link));
+        self.take_events(now);
+    }
+
+    /// Makes this the node's own record, with the mark of a drain or a stop.
+    fn announce(&mut self, now: Time, mut record: Record) {
+        if let Some(roles) = &mut record.roles {
+            roles.drained = self.drains.is_node_drained() || self.shutdown.has_begun();
+            roles.stopping = !self.drains.is_node_drained() && self.shutdown.has_begun();
+        }
+        self.prefixes.announce(&mut self.cx, now, record);
+    }
+
+    fn announce_roles(&mut self, now: Time) {
+        self.announce(now, self.cx.router.record(self.cx.config.id).cloned().unwrap_or_default());
+    }
+
+    fn stop(&mut self, now: Time) {
+        if self.shutdown.has_begun() {
+            return;
+        }
+        tracing::info!("stopping: moving transit traffic away first");
+        self.prefixes.remember_stop(&mut self.cx, now, &self.restarts);
+        self.shutdown.begin(&mut self.cx, now);
+        self.announce_roles(now);
+        // Packets would wait for the disk if this were left to the end.
+        self.peers.remember(&mut self.cx, now);
+        self.cx.out.save();
+    }
+
+    fn take_events(&mut self, now: Time) {
+        let Self { cx, peers, prefixes, restarts, records, .. } = self;
+        while let Some(event) = cx.router.poll_event() {
+            records.event(cx, now, peers, &event);
+            match event {
+                Event::Record(node) => {
+                    prefixes.read_record(cx, now, node);
+                    restarts.record_changed(cx, now, node);
+                }
+                Event::LinkUp { link, neighbour } => {
+                    restarts.pauses.link_up(now, link, neighbour);
+                    self.shutdown.link_up(link);
+                    // Packets wait until each end has the other's table.
+                    if !self.startup.is_settled() || restarts.pauses.contains(link) {
+                        cx.router.hurry(now, link);
+                    }
+                    records.link_up(cx, peers, link, neighbour);
+                }
+                Event::LinkDown { link, neighbour, reason } => {
+                    peers.link_down(link);
+                    restarts.link_down(now, link, neighbour, reason);
+                }
+                Event::Route { dest, cause } => {
+                    restarts.route_changed(now, dest, cause);
+                    let has_come_or_gone = match cx.router.table().next_hop(dest) {
+                        Some(_) => cx.routed.insert(dest),
+                        None => cx.routed.remove(&dest),
+                    };
+                    if has_come_or_gone {
+                        prefixes.reach_changed(cx, now, dest);
+                        restarts.review(cx, now, dest);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Gives the forwarding plane and the host whatever has changed.
+    fn publish(&mut self, now: Time) {
+        let Self { cx, peers, prefixes, restarts, host, .. } = self;
+        prefixes.review(cx, now, peers, host, restarts, self.shutdown.has_begun());
+        let tunnels = peers.take_tunnels().map(Arc::new);
+        if let Some(tunnels) = &tunnels {
+            prefixes.follow_tunnels(cx, now, peers, host, tunnels.endpoints.clone());
+        }
+        restarts.expire(cx, now).into_iter().for_each(|node| prefixes.give_up(node));
+        let old = cx.plane.snapshot.load_full();
+        let mut awaited = self.startup.awaited(cx, now);
+        restarts.extend_awaited(cx, now, &mut awaited);
+        let awaited = (awaited != *old.awaited).then(|| Arc::new(awaited));
+        let refresh = prefixes.refresh(cx, now, restarts);
+        let prefix_table = refresh.has_new_table.then(|| {
+            self.records.prefixes_changed(cx, now, peers, prefixes.directory(), &refresh.changes);
+            Arc::new(prefixes.directory().table().clone())
+        });
+        let version = Some(cx.router.table_version());
+        if version != self.published_version
+            || prefix_table.is_some()
+            || tunnels.is_some()
+            || awaited.is_some()
+        {
+            self.published_version = version;
+            let awaited = awaited.unwrap_or_else(|| old.awaited.clone());
+            let mut table = cx.router.table().clone();
+            awaited.back.iter().for_each(|&link| table.lead_to_neighbour(link));
+            cx.plane.snapshot.store(Arc::new(Snapshot {
+                table,
+                prefixes: prefix_table.unwrap_or_else(|| old.prefixes.clone()),
+                tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
+                addresses: old.addresses.clone(),
+                tcp_mtu: old.tcp_mtu,
+                awaited,
+            }));
+        }
+        host.change_routes(&mut cx.out, refresh.changes);
+    }
+
+    /// Does what comes after the core's packets have left.
+    fn end_turn(&mut self, now: Time) {
+        if self.shutdown.has_said_goodbye() {
+            return self.exit_if_done(now);
+        }
+        if self.restarts.pauses.greetings_sent() {
+            self.publish(now);
+            self.cx.plane.vouch(now);
+        }
+        self.census.poll(&mut self.cx, now, &self.peers, self.prefixes.forgotten());
+        self.take_events(now);
+        self.records.end_turn(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
+        for (client, request) in std::mem::take(&mut self.requests) {
+            self.take_request(now, client, request);
+        }
+        if now >= self.next_save {
+            self.next_save = now + SAVE_EVERY;
+            self.save(now, false);
+        }
+    }
+
+    fn save(&mut self, now: Time, is_last: bool) {
+        self.peers.remember(&mut self.cx, now);
+        self.prefixes.remember_connections(&mut self.cx, is_last);
+        self.cx.out.save();
+    }
+
+    fn exit_if_done(&mut self, now: Time) {
+        let Some(handover) = self.shutdown.finish(&self.cx, now, &self.peers) else { return };
+        self.prefixes.remember_connections(&mut self.cx, true);
+        self.records.stop(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
+        self.cx.out.save();
+        self.cx
+            .out
+            .push(Output::Exit(Handover { restarting: self.restarts.restarting(), ..handover }.encode()));
+    }
+}
+
+/// Clients' requests, and other nodes' errands.
+impl Node {
+    fn view(&self) -> View<'_> {
+        let Self { cx, peers, prefixes, host, records, .. } = self;
+        View { cx, peers, prefixes, host, records, is_drained: self.drains.is_node_drained() }
+    }
+
+    fn take_request(&mut self, now: Time, client: ClientId, request: Request) {
+        let answer = match request {
+            Request::Map { local: false, flows } => {
+                self.census.add(client, flows);
+                return self.census.poll(&mut self.cx, now, &self.peers, self.prefixes.forgotten());
+            }
+            Request::Why { destination, local: false, sender } => {
+                match self.view().question(now, &destination, &sender) {
+                    Ok(question) => {
+                        self.whys.add(now, client, question);
+                        return self.poll_whys(now);
+                    }
+                    Err(why) => Answer::refused(why),
+                }
+            }
+            Request::Errand { node: Some(node), errand } if NodeId(node) != self.cx.config.id => {
+                return self.errands.send(&mut self.cx, now, client, NodeId(node), &errand);
+            }
+            Request::Errand { errand, .. } => return self.do_errand(now, Asker::Client(client), errand),
+            Request::Drain { peer } => self.drain(now, peer.as_deref(), Wish::Drain),
+            Request::Undrain { peer, ticket } => {
+                let wish = ticket.map_or(Wish::Undrain, |ticket| Wish::TakeBack { ticket });
+                self.drain(now, peer.as_deref(), wish)
+            }
+            Request::Forget { node } => self.forget(now, node.trim()).unwrap_or_else(Answer::refused),
+            Request::Reload => {
+                self.prefixes.hurry();
+                self.publish(now);
+                Answer::Reloaded(Reloaded { changes: Vec::new() })
+            }
+            question => self.read(now, &question),
+        };
+        self.cx.out.answer(client, answer);
+    }
+
+    fn poll_whys(&mut self, now: Time) {
+        for pending in self.whys.poll(&mut self.cx, now) {
+            let answer = self.view().explain_traced(now, &pending);
+            self.cx.out.answer(pending.client, answer);
+        }
+    }
+
+    fn drain(&mut self, now: Time, peer: Option<&str>, wish: Wish) -> Answer {
+        let outcome = self.drains.request(&mut self.cx, now, &mut self.peers, &mut self.records, peer, wish);
+        self.announce_roles(now);
+        outcome.map_or_else(Answer::refused, Answer::Drained)
+    }
+
+    fn forget(&mut self, now: Time, what: &str) -> Result<Answer, String> {
+        let prefixes = self.prefixes.forget(&mut self.cx, now, &self.host, what)?;
+        self.publish(now);
+        Ok(Answer::Forgotten(self.prefixes.lift_guards(&mut self.cx, &mut self.host, what, prefixes)))
+    }
+
+    fn do_errand(&mut self, now: Time, asker: Asker, errand: Errand) {
+        let answer = match errand {
+            Errand::Recall(recall) => {
+                self.records.read_gauges(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
+                let present = self.view().present(now, &recall.traffic);
+                return self
+                    .cx
+                    .out
+                    .push(Output::QueryHistory(HistoryQuery { asker, recall, present }.into()));
+            }
+            Errand::Measure { link, up_to_mbit: mbit } | Errand::Rehearse { link, mbit } => {
+                let test =
+                    if matches!(errand, Errand::Rehearse { .. }) { Test::Rehearsal } else { Test::Survey };
+                let Err(why) = self.errands.measurements.add(LinkId(link), test, mbit, asker) else { return };
+                Answer::refused(why)
+            }
+            Errand::Links { peer } => self
+                .peers
+                .links_called(&self.cx.router, peer.trim())
+                .map_or_else(Answer::refused, Answer::Links),
+            Errand::Senders { link, limit } => Answer::Senders(self.view().senders(now, link, limit)),
+            Errand::Heirs { node } => Answer::Heirs(self.view().heirs(now, NodeId(node))),
+            Errand::Replies => Answer::Replies(self.view().replies(now)),
+            Errand::Known => Answer::Known(self.view().known_ids()),
+            Errand::Turn { drain, seconds } => {
+                Answer::Turn(self.errands.take_turn(now, drain, Span::secs(seconds.into())))
+            }
+        };
+        tell(&mut self.cx, now, asker, answer);
+    }
+}

@@ -1,0 +1,146 @@
+//! Keeps the peers as the configuration has them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use neap_api::text::Plain;
+use neap_api::units::MBIT;
+use neap_config::{PeerConfig, PeerKind};
+use neap_core::{LinkId, LocalNames, Router, Time};
+use neap_packet::sizing::Sizing;
+use neap_plane::{LinkMeter, MarkTests};
+use neap_tunnel::{Dialer, HandshakeGuard, Locator};
+
+use super::peer::{Peer, Way};
+use super::{Overlay, Peers};
+use crate::context::Context;
+use crate::saved::Update;
+
+/// What is left to do for a new configuration.
+pub struct Difference {
+    /// The links to say goodbye on, and then to [remove](Peers::remove).
+    pub leaving: Vec<LinkId>,
+    /// The peers to [add](Peers::add_all) after that, which may take the same links' numbers.
+    pub new: Vec<PeerConfig>,
+}
+
+impl Peers {
+    /// Updates the peers that the configuration still has. One whose interface, or whose ends and one of whose keys, are
+    /// still there keeps its link.
+    pub fn match_config(&mut self, cx: &mut Context, now: Time) -> Difference {
+        for name in self.saved.follow_peers(&cx.config.peers) {
+            let name = Plain(&name);
+            tracing::warn!("{name}: its drain has ended, as the configuration no longer has that peer");
+        }
+        cx.out.update(Update::Peers(self.saved.clone()));
+        let config = cx.config.clone();
+        if self.handshake_guard.as_ref().map(|guard| &guard.key) != config.encryption.key.as_ref() {
+            (self.handshake_guard, self.changed) =
+                (config.encryption.key.clone().map(HandshakeGuard::new), true);
+        }
+        let mut wanted = BTreeMap::new();
+        for peer in &config.peers {
+            let keys = peer.kind.keys().into_iter().map(Some).chain([None]);
+            wanted.extend(keys.map(|key| (peer.kind.with_key(key), peer)));
+        }
+        let mut staying = BTreeSet::new();
+        let mut leaving = Vec::new();
+        for peer in self.peers.iter_mut().filter(|peer| !matches!(peer.way, Way::Removed)) {
+            let link = peer.link;
+            let keys = peer.dialer().map(Dialer::key).into_iter().chain(peer.kind.keys()).map(Some);
+            let is_interface = peer.dialer().is_none();
+            let kept =
+                keys.chain(is_interface.then_some(None)).find_map(|key| wanted.get(&peer.kind.with_key(key)));
+            match kept.filter(|kept| staying.insert(&kept.name)) {
+                Some(kept) => {
+                    peer.kind.clone_from(&kept.kind);
+                    if let Some((dialer, guard)) = peer.dialer_mut().zip(self.handshake_guard.as_ref()) {
+                        dialer.set_keys(now, guard, &kept.kind.keys());
+                    }
+                    peer.name.clone_from(&kept.name);
+                    if std::mem::replace(&mut peer.bandwidth, kept.bandwidth) != kept.bandwidth {
+                        cx.router.set_capacity(now, link, kept.bandwidth);
+                    }
+                }
+                None => leaving.push(link),
+            }
+        }
+        let new = config.peers.iter().filter(|peer| !staying.contains(&peer.name));
+        Difference { leaving, new: new.cloned().collect() }
+    }
+
+    pub fn add_all(&mut self, cx: &mut Context, now: Time, overlay: &impl Overlay, new: &[PeerConfig]) {
+        new.iter().for_each(|peer| self.add(now, &mut cx.router, peer));
+        self.group_parallels();
+        self.share_out_addresses(cx, overlay);
+        self.next_tend = now;
+        let peers = self.iter().map(|(link, peer)| (link, peer.name.clone())).collect();
+        cx.router.set_local_names(LocalNames { site: cx.config.site.clone(), peers });
+    }
+
+    /// An interface's link has no carrier until the interface is seen.
+    fn add(&mut self, now: Time, router: &mut Router, config: &PeerConfig) {
+        let learned = self.saved.capacity_mbit.get(&config.name).map(|mbit| mbit * MBIT);
+        let link = router.add_link(now, config.bandwidth.or(learned));
+        let drained = self.saved.drained_peers.contains(&config.name);
+        router.set_link_drained(now, link, drained);
+        let way = match &config.kind {
+            PeerKind::Interface(_) => {
+                router.set_carrier(now, link, false);
+                Way::Interface { found: None, far_end: None }
+            }
+            PeerKind::Encrypted { endpoint, bind, .. } => {
+                let guard =
+                    self.handshake_guard.as_ref().expect("a configuration with encrypted peers has a key");
+                let locator = Locator::new(endpoint.clone(), bind.clone());
+                Way::Encrypted(Dialer::new(now, guard, link, &config.kind.keys(), locator).into())
+            }
+        };
+        (self.serial, self.changed) = (self.serial + 1, true);
+        let meter = Arc::<LinkMeter>::default();
+        let peer = Peer {
+            link,
+            name: config.name.clone(),
+            kind: config.kind.clone(),
+            bandwidth: config.bandwidth,
+            drained,
+            serial: self.serial,
+            way,
+            downs: 0,
+            siblings: Vec::new(),
+            sizing: Sizing::default(),
+            mark_tests: MarkTests::default(),
+            next_sizing: Time(0),
+            mtu_limit: None,
+            next_mtu_check: now,
+            copied: 0,
+            dscp_allowance: Arc::default(),
+            fragmenter: Arc::default(),
+            meter: meter.clone(),
+        };
+        if link.index() == self.peers.len() {
+            self.peers.push(peer);
+            self.meters.push(meter);
+        } else {
+            (self.peers[link.index()], self.meters[link.index()]) = (peer, meter);
+        }
+    }
+
+    pub fn remove(&mut self, now: Time, router: &mut Router, link: LinkId) {
+        router.remove_link(now, link);
+        (self.peers[link.index()].way, self.changed) = (Way::Removed, true);
+    }
+
+    /// Finds the tunnels that lead to the same peer.
+    fn group_parallels(&mut self) {
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        for (link, peer) in self.iter() {
+            peer.kind.keys().into_iter().for_each(|key| by_key.entry(key).or_default().push(link));
+        }
+        for (link, peer) in self.iter_mut() {
+            let same = peer.kind.keys().into_iter().flat_map(|key| &by_key[&key]);
+            peer.siblings = same.copied().filter(|&other| other != link).collect();
+            peer.dialer_mut().into_iter().for_each(|dialer| dialer.locator.parallel = None);
+        }
+    }
+}

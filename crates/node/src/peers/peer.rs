@@ -1,0 +1,170 @@
+//! One configured peer, and how its datagrams travel.
+
+use std::net::{Ipv6Addr, SocketAddrV6};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use neap_api::control::PeerState;
+use neap_config::{PORT, PeerKind};
+use neap_core::{LinkId, Rate, Time};
+use neap_host::Interface;
+use neap_packet::path::{PLAIN, Path};
+use neap_packet::sizing::{self, Sizing};
+use neap_plane::{DscpAllowance, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, Tunnel};
+use neap_tunnel::{self as secure, Dialer, SCOUT};
+use parking_lot::Mutex;
+
+use crate::context::Outputs;
+use crate::transmit::Via;
+
+/// Every interface is in this group already, so there is nothing to join.
+const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
+
+pub enum Way {
+    Interface {
+        found: Option<Interface>,
+        far_end: Option<Ipv6Addr>,
+    },
+    Encrypted(Box<Dialer>),
+    /// The peer's name is still needed for what was under way, until its link is used again.
+    Removed,
+}
+
+pub struct Peer {
+    pub(super) link: LinkId,
+    pub name: String,
+    pub kind: PeerKind,
+    pub bandwidth: Option<Rate>,
+    /// By this end.
+    pub drained: bool,
+    /// How often its link has gone down.
+    pub downs: u64,
+    pub serial: u64,
+    pub way: Way,
+    /// The other tunnels to the same encrypted peer.
+    pub siblings: Vec<LinkId>,
+    pub sizing: Sizing,
+    pub mark_tests: MarkTests,
+    /// When its last probes will have passed. More before then would flood a slow tunnel, and make it look narrow.
+    pub next_sizing: Time,
+    /// The largest datagram that the kernel sends whole, while the tunnel has larger ones, and when to ask it again.
+    pub mtu_limit: Option<usize>,
+    pub next_mtu_check: Time,
+    /// The bits of the TOS that its data takes outward.
+    pub copied: u8,
+    pub dscp_allowance: Arc<Mutex<DscpAllowance>>,
+    pub fragmenter: Arc<Fragmenter>,
+    pub meter: Arc<LinkMeter>,
+}
+
+pub fn working(interface: Option<Interface>) -> Option<u32> {
+    interface.filter(|interface| interface.running && interface.addressed).map(|interface| interface.index)
+}
+
+impl Peer {
+    pub fn dialer(&self) -> Option<&Dialer> {
+        if let Way::Encrypted(dialer) = &self.way { Some(dialer) } else { None }
+    }
+
+    pub fn dialer_mut(&mut self) -> Option<&mut Dialer> {
+        if let Way::Encrypted(dialer) = &mut self.way { Some(dialer) } else { None }
+    }
+
+    /// Also for an interface that does not work yet: what arrives on it is early, but from no stranger.
+    pub(super) fn tunnel(&self, in_epoch: bool) -> Option<Tunnel> {
+        let (far_end, last_far_end, session) = match &self.way {
+            Way::Interface { found, far_end } => {
+                // Outside an epoch the far end may be a new machine, so then everyone on the link is addressed.
+                let found = (*found)?;
+                let to = |ip| Path {
+                    local: found.source,
+                    ..Path::to(SocketAddrV6::new(ip, PORT, 0, found.index), PLAIN)
+                };
+                match far_end.map(to) {
+                    Some(known) if in_epoch => (Some(known), None, None),
+                    last => (Some(to(ALL_NODES)), last, None),
+                }
+            }
+            Way::Encrypted(dialer) => (dialer.locator.path(), None, Some(dialer.session.clone())),
+            Way::Removed => return None,
+        };
+        let (meter, fragmenter, limit) = (self.meter.clone(), self.fragmenter.clone(), self.size_limit());
+        Some(Tunnel {
+            link: self.link,
+            serial: self.serial,
+            far_end,
+            last_far_end,
+            session,
+            limit,
+            copied: self.copied,
+            dscp_allowance: self.dscp_allowance.clone(),
+            meter,
+            fragmenter,
+            no_gso: false.into(),
+        })
+    }
+
+    /// Larger datagrams go in pieces.
+    pub fn size_limit(&self) -> Option<usize> {
+        self.sizing.cut_at().into_iter().chain(self.mtu_limit).min()
+    }
+
+    /// Lets the core know if the tunnel has a hole. Pieces make up for a path that is merely narrow.
+    pub fn note_hole(&self) {
+        let broken = self.sizing.carries().filter(|&carries| carries < sizing::SAFE);
+        self.meter.carries.store(broken.unwrap_or(0), Relaxed);
+    }
+
+    /// The largest datagram that needs no fragments, for all that the kernel knows.
+    pub fn room(&self, plane: &Plane) -> Option<usize> {
+        match &self.way {
+            Way::Interface { found, .. } => Some(((*found)?.mtu as usize).saturating_sub(OUTER_HEADERS)),
+            Way::Encrypted(dialer) => Some(secure::room(plane.payload(&dialer.locator.path()?)?)),
+            Way::Removed => None,
+        }
+    }
+
+    /// The way for control packets, if there is one.
+    pub fn open_tunnel(&self, in_epoch: bool) -> Option<Tunnel> {
+        let closed = matches!(self.way, Way::Interface { found, .. } if working(found).is_none());
+        self.tunnel(in_epoch).filter(|_| !closed)
+    }
+
+    /// Sends control datagrams that are not to be cut.
+    pub fn send_whole(
+        &self,
+        out: &mut Outputs,
+        in_epoch: bool,
+        datagrams: impl IntoIterator<Item = Vec<u8>>,
+    ) {
+        for datagram in datagrams {
+            if let Some(tunnel) = self.open_tunnel(in_epoch) {
+                out.transmit(Via::Whole(tunnel, 0), datagram);
+            }
+        }
+    }
+
+    /// Has the peer answer by another path, if an encrypted tunnel wants to try one.
+    pub fn scout(&mut self, now: Time, out: &mut Outputs) {
+        let Some(path) = self.dialer_mut().and_then(|dialer| dialer.scout(now)) else { return };
+        if let Some(tunnel) = self.open_tunnel(true) {
+            out.transmit(Via::OtherPath(tunnel, path), SCOUT);
+            self.send_whole(out, true, [SCOUT.into()]);
+        }
+    }
+
+    pub fn overhead(&self) -> usize {
+        neap_plane::overhead(self.dialer().is_some())
+    }
+
+    pub fn state(&self, in_epoch: bool) -> PeerState {
+        match &self.way {
+            Way::Removed | Way::Interface { found: None, .. } => PeerState::Missing,
+            Way::Interface { found: Some(Interface { running: false, .. }), .. } => PeerState::Down,
+            Way::Interface { found: Some(Interface { addressed: false, .. }), .. } => PeerState::NoAddress,
+            _ if in_epoch => PeerState::Up,
+            Way::Encrypted(dialer) if dialer.locator.unresolved.is_some() => PeerState::Unresolved,
+            _ => PeerState::Searching,
+        }
+    }
+}

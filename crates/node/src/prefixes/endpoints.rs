@@ -1,0 +1,158 @@
+//! Which of the encrypted peers' addresses keep a prefix out of the overlay.
+//!
+//! The address at which a peer was last heard may be outdated, and so may an old answer for its name, or an address on a
+//! network that the host has left. None of them may cost the overlay a network that it has had.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_api::text::Plain;
+use neap_config::PeerKind;
+use neap_core::{NodeId, Time};
+use neap_packet::{Directory, Filter, is_default};
+use neap_tunnel::Locator;
+
+use crate::context::Context;
+use crate::interface::HostRequest;
+use crate::peers::Peers;
+use crate::saved::{Reached, Update};
+
+#[derive(Default, PartialEq)]
+struct Addresses {
+    /// Those that the configuration or a present lookup gives for a peer beyond a router, and those at which a tunnel works.
+    certain: BTreeSet<IpAddr>,
+    /// The others of the peers that are lost.
+    possible: BTreeSet<IpAddr>,
+    /// Those that a lookup gives for a lost peer now, but that lie in a live node's network, with their peers' names. They are called
+    /// outside the overlay, and the network stays in use unless the peer answers there.
+    rivals: BTreeSet<(String, IpAddr)>,
+}
+
+#[derive(Default)]
+pub struct Endpoints {
+    addresses: Addresses,
+    /// The configured addresses that have been on one of the host's own networks.
+    once_attached: BTreeSet<IpAddr>,
+    /// The nodes that announce a prefix around any address of a peer.
+    contested: BTreeSet<NodeId>,
+    reached: Reached,
+}
+
+/// Whether a lost peer's name now gives an address that it was not last heard at, inside a network that a live
+/// node announces. A name server inside that network may well answer so, and the network matters more than one tunnel.
+fn is_rival_answer(cx: &Context, locator: &Locator, ip: IpAddr) -> bool {
+    let mut live = cx.router.records().filter(|(node, _)| cx.routed.contains(node));
+    locator.path().is_none_or(|path| path.remote.ip().to_canonical() != ip)
+        && live.any(|(_, record)| record.prefixes.iter().any(|&it| !is_default(it) && it.contains(&ip)))
+}
+
+impl Endpoints {
+    pub fn new(reached: Reached) -> Self {
+        Self { reached, ..Self::default() }
+    }
+
+    pub fn set_contested(&mut self, node: NodeId, is_contested: bool) {
+        _ = if is_contested { self.contested.insert(node) } else { self.contested.remove(&node) };
+    }
+
+    /// Whether a tunnel needs an address in the prefix.
+    pub fn is_needed_outside(&self, prefix: IpNet, filter: &Filter, directory: &Directory) -> bool {
+        let Addresses { certain, possible, .. } = &self.addresses;
+        let has = |addresses: &BTreeSet<IpAddr>| {
+            addresses.range(prefix.network()..=prefix.broadcast()).any(|&ip| !filter.is_attached(ip))
+        };
+        has(certain) || has(possible) && !directory.remembers(prefix)
+    }
+
+    /// A tunnel that works at its configured address shows that the host's own routes lead to the network around it. The
+    /// kernel thread leaves that network to them, until the peer or the host moves.
+    fn remember_reached(&mut self, cx: &mut Context, peers: &Peers) {
+        let before = &self.reached;
+        if before.is_empty() && self.contested.is_empty() {
+            return;
+        }
+        let reached = peers.iter().filter_map(|(link, peer)| {
+            let (locator, known) = (&peer.dialer()?.locator, before.get(&peer.name).copied());
+            let remote = locator.path().map(|path| path.remote.ip().to_canonical());
+            let is_up = cx.is_up(link);
+            let is_configured = |ip| locator.configured.iter().any(|it| it.ip().to_canonical() == ip);
+            // A name that has no answer yet says nothing, and its server may be in that very network.
+            let known = known.filter(|&(ip, _)| {
+                remote.is_none_or(|remote| remote == ip)
+                    && (is_up || locator.configured.is_empty() || is_configured(ip))
+            });
+            let is_meant =
+                |&ip: &IpAddr| known.is_some() || is_configured(ip) && !self.once_attached.contains(&ip);
+            let working = remote.filter(is_meant).filter(|_| is_up);
+            Some((peer.name.clone(), working.zip(locator.source().map(|it| it.to_canonical())).or(known)?))
+        });
+        let reached: Reached = reached.collect();
+        if reached != self.reached {
+            cx.out.ask_host(HostRequest::Reached(reached.values().copied().collect()));
+            cx.out.update(Update::Reached(reached.clone()));
+            cx.out.save();
+            self.reached = reached;
+        }
+    }
+
+    pub fn is_bypassed(&self, peer: &str, ip: IpAddr) -> bool {
+        self.addresses.rivals.contains(&(peer.to_owned(), ip))
+    }
+
+    /// Gives the nodes whose records must be read again. The host has lost its way to the `lost_networks`.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        peers: &Peers,
+        filter: &Filter,
+        lost_networks: &[IpNet],
+    ) -> BTreeSet<NodeId> {
+        let mut addresses = Addresses::default();
+        let before = std::mem::take(&mut self.once_attached);
+        for (link, peer) in peers.iter() {
+            let (Some(dialer), PeerKind::Encrypted { endpoint, .. }) = (peer.dialer(), &peer.kind) else {
+                continue;
+            };
+            let (locator, is_up) = (&dialer.locator, cx.is_up(link));
+            // A name is looked up again only while its peer is lost.
+            let is_literal = endpoint.as_ref().is_some_and(|it| it.literal().is_some());
+            let is_current = is_literal || !is_up && locator.unresolved.is_none();
+            for ip in locator.configured.iter().map(|it| it.ip().to_canonical()) {
+                let was_attached = before.contains(&ip)
+                    || lost_networks.iter().any(|it| !is_default(*it) && it.contains(&ip));
+                if was_attached || filter.is_attached(ip) {
+                    self.once_attached.insert(ip);
+                } else if is_current && !is_literal && is_rival_answer(cx, locator, ip) {
+                    addresses.rivals.insert((peer.name.clone(), ip));
+                } else if is_current {
+                    addresses.certain.insert(ip);
+                }
+            }
+            match locator.path().filter(|_| is_up) {
+                Some(path) => _ = addresses.certain.insert(path.remote.ip().to_canonical()),
+                None => addresses.possible.extend(locator.ips()),
+            }
+        }
+        addresses.rivals.iter().for_each(|(_, ip)| _ = addresses.possible.remove(ip));
+        for (name, ip) in addresses.rivals.difference(&self.addresses.rivals) {
+            let name = Plain(name);
+            cx.log.refusal(
+                now,
+                format_args!(
+                    "{name}: calling it at {ip} outside the overlay, though that is in another node's network"
+                ),
+            );
+        }
+        self.remember_reached(cx, peers);
+        if addresses.rivals != self.addresses.rivals {
+            cx.out.ask_host(HostRequest::Bypassed(addresses.rivals.iter().map(|it| it.1).collect()));
+        }
+        if addresses == self.addresses {
+            return BTreeSet::new();
+        }
+        self.addresses = addresses;
+        self.contested.clone()
+    }
+}

@@ -1,0 +1,357 @@
+//! All nodes' prefixes: which are accepted, who serves each, and which stay guarded when their node is gone.
+
+mod anycast;
+mod conflicts;
+mod endpoints;
+mod forget;
+mod known;
+mod sources;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_api::control;
+use neap_config::Config;
+use neap_core::{Metric, NodeId, Record, Span, Time};
+use neap_packet::{AWAIT, Change, Directory, Filter, Recollection, Refusal, is_default};
+
+use self::anycast::Anycast;
+use self::conflicts::Conflicts;
+use self::endpoints::Endpoints;
+use self::known::KnownNodes;
+use self::sources::SourceWarnings;
+use crate::context::Context;
+use crate::host::HostView;
+use crate::log::node_name;
+use crate::peers::{Overlay, Peers};
+use crate::restart::Restarts;
+use crate::saved::{KnownNode, Saved};
+
+/// Publishing the prefixes copies them all, so a stream of changes is gathered for this long.
+const REFRESH_EVERY: Span = Span::millis(20);
+/// News that repairs nothing waits longer by this much for each node, or learning a network would take quadratic time.
+const REFRESH_PER_NODE: Span = Span(25);
+/// How often the nearest of a prefix's announcers is looked for.
+const REVIEW_EVERY: Span = Span::secs(1);
+
+pub struct Prefixes {
+    me: NodeId,
+    directory: Directory,
+    filter: Filter,
+    /// Unreachable nodes whose records an operator has set aside.
+    forgotten: BTreeSet<NodeId>,
+    known: KnownNodes,
+    anycast: Anycast,
+    conflicts: Conflicts,
+    endpoints: Endpoints,
+    source_warnings: SourceWarnings,
+    refreshed: Time,
+    /// A node with prefixes has been lost or found since the last refresh.
+    is_urgent: bool,
+    next_review: Time,
+}
+
+/// What [`Prefixes::refresh`] has changed.
+#[derive(Default)]
+pub struct Refresh {
+    /// For the host's routes.
+    pub changes: Vec<(IpNet, Change)>,
+    /// The forwarding plane needs a new copy of the table.
+    pub has_new_table: bool,
+}
+
+impl Prefixes {
+    /// `record` is this node's own.
+    pub fn new(now: Time, config: &Config, record: &Record, saved: Saved) -> Self {
+        let mut directory = Directory::new(config.id);
+        directory.set_record(config.id, Some(record), |_| true);
+        directory.set_filter(&config.filter);
+        directory.set_own_addresses(&config.addresses);
+        Self {
+            me: config.id,
+            directory,
+            filter: config.filter.clone(),
+            forgotten: BTreeSet::new(),
+            known: KnownNodes::new(saved.nodes),
+            anycast: Anycast::new(saved.chosen, saved.anycast),
+            conflicts: Conflicts::default(),
+            endpoints: Endpoints::new(saved.reached),
+            source_warnings: SourceWarnings::default(),
+            refreshed: Time(0),
+            is_urgent: false,
+            next_review: now,
+        }
+    }
+
+    /// Takes up the last run's guards, choices and connections. [`crate::Start`] describes `inherited` and `connections`.
+    pub fn resume(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        is_restart: bool,
+        mut inherited: BTreeMap<IpNet, bool>,
+        connections: Option<&[u8]>,
+    ) {
+        let restored = self.known.resume(cx, now, &mut self.directory, &mut inherited);
+        for (prefix, was_reachable) in inherited.into_iter().filter(|it| self.filter.check(it.0).is_ok()) {
+            self.directory.inherit(now, prefix, was_reachable);
+        }
+        for &node in &restored {
+            self.known
+                .reachable_addresses(node)
+                .for_each(|address| self.directory.resume_address(address, node));
+        }
+        if is_restart {
+            self.anycast.resume_choices(&mut self.directory);
+        }
+        restored.into_iter().for_each(|node| self.read_record(cx, now, node));
+        if let Some(mirror) = connections {
+            self.anycast.complete_connections(mirror, |address| self.known.reachable_owner(address));
+        }
+        self.anycast.resume_connections(cx, now, &mut self.directory, is_restart);
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    pub fn filter(&self) -> &Filter {
+        &self.filter
+    }
+
+    pub fn forgotten(&self) -> &BTreeSet<NodeId> {
+        &self.forgotten
+    }
+
+    /// Every node that has guards here, however long it has been lost.
+    pub fn known_nodes(&self) -> &BTreeMap<NodeId, KnownNode> {
+        self.known.all()
+    }
+
+    /// The present conflicts, and how many there have been since the start.
+    pub fn conflicts(&self, cx: &Context) -> (control::Conflicts, u64) {
+        (self.conflicts.summary(cx), self.conflicts.total)
+    }
+
+    /// The id and name of a node that has a guard for the address, and whose id another node has taken.
+    pub fn former_owner(&self, address: IpAddr) -> Option<(NodeId, &str)> {
+        self.directory.guarded_nodes().find_map(|node| {
+            let mut former = self.directory.guards(node)?.former.iter();
+            Some((
+                node,
+                former.find(|it| it.prefixes.iter().any(|it| it.contains(&address)))?.owner.name.as_str(),
+            ))
+        })
+    }
+
+    /// Makes this the node's own record.
+    pub fn announce(&mut self, cx: &mut Context, now: Time, record: Record) {
+        if cx.router.record(self.me) != Some(&record) {
+            self.directory.set_own_record(now, &record);
+            self.conflicts.invalidate();
+            cx.router.set_record(now, record);
+        }
+    }
+
+    pub fn reconfigure(&mut self, config: &Config) {
+        self.directory.set_own_addresses(&config.addresses);
+    }
+
+    /// Takes the host's filter, which does not know the encrypted peers' addresses.
+    pub fn set_host_filter(&mut self, cx: &mut Context, now: Time, filter: Filter) {
+        self.set_filter(cx, now, Filter { endpoints: self.filter.endpoints.clone(), ..filter });
+    }
+
+    /// The tunnels have changed, and the encrypted peers now have these addresses.
+    pub fn follow_tunnels(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        peers: &Peers,
+        host: &HostView,
+        endpoints: BTreeSet<IpAddr>,
+    ) {
+        self.review_endpoints(cx, now, peers, host);
+        self.set_filter(cx, now, Filter { endpoints, ..self.filter.clone() });
+    }
+
+    fn set_filter(&mut self, cx: &mut Context, now: Time, filter: Filter) {
+        if filter != self.filter {
+            self.directory.set_filter(&filter);
+            self.filter = filter;
+            let nodes: Vec<_> = self.directory.guarded_nodes().collect();
+            nodes.into_iter().for_each(|node| self.read_record(cx, now, node));
+        }
+    }
+
+    fn review_endpoints(&mut self, cx: &mut Context, now: Time, peers: &Peers, host: &HostView) {
+        for node in self.endpoints.review(cx, now, peers, &self.filter, &host.faults.suspended) {
+            self.read_record(cx, now, node);
+        }
+    }
+
+    /// The node's route has come or gone.
+    pub fn reach_changed(&mut self, cx: &mut Context, now: Time, node: NodeId) {
+        if self.forgotten.remove(&node) {
+            self.read_record(cx, now, node);
+        }
+        self.known.invalidate_reach();
+        self.directory.touch(node);
+        self.is_urgent |= !self.directory.prefixes(node).is_empty();
+    }
+
+    /// The node has not come back from a stop, so its prefixes are no longer kept for it.
+    pub fn give_up(&mut self, node: NodeId) {
+        self.directory.touch(node);
+    }
+
+    /// Gives the directory those of the node's prefixes that pass the filter: its record's, or else the last run's.
+    pub fn read_record(&mut self, cx: &mut Context, now: Time, node: NodeId) {
+        let record = cx.router.record(node).filter(|_| !self.forgotten.contains(&node));
+        if record.is_some() {
+            self.known.end_claims(node);
+        }
+        let held = self.directory.guards(node).into_iter().flat_map(|it| it.prefixes());
+        let contested = record.into_iter().flat_map(|it| &it.prefixes).map(IpNet::trunc).chain(held);
+        let contested: BTreeMap<_, _> = contested
+            .filter(|&prefix| self.filter.check(prefix) == Err(Refusal::Endpoint))
+            .map(|prefix| (prefix, self.endpoints.is_needed_outside(prefix, &self.filter, &self.directory)))
+            .collect();
+        self.endpoints.set_contested(node, !contested.is_empty());
+        let check = |prefix| match contested.get(&prefix) {
+            Some(false) => self.filter.check_origin(node, prefix),
+            _ => self.filter.check_from(node, prefix),
+        };
+        let announced: BTreeSet<_> = record.iter().flat_map(|it| &it.prefixes).map(IpNet::trunc).collect();
+        let mut forbidden = BTreeSet::new();
+        let check = |prefix| {
+            check(prefix).inspect_err(|&why| match why {
+                _ if !announced.contains(&prefix) => {}
+                Refusal::Origin => _ = forbidden.insert(prefix),
+                _ => {
+                    let name = node_name(&cx.router, node);
+                    cx.log.refusal(now, format_args!("refusing {prefix} from {name}: {why}"));
+                }
+            })
+        };
+        match self.known.recalled(node) {
+            Some(KnownNode { prefixes, addresses, suspended, unreachable, .. }) => {
+                let known = Recollection { prefixes, addresses, suspended, was_reachable: !unreachable };
+                self.directory.recall(node, known, check);
+            }
+            None => self.directory.set_checked_record(node, record, check),
+        }
+        self.conflicts.note_record(node, forbidden);
+        self.known.copy_guards(cx, &mut self.directory, node);
+    }
+
+    pub fn deadline(&self, cx: &Context) -> Time {
+        self.next_refresh(cx).min(self.next_review)
+    }
+
+    fn next_refresh(&self, cx: &Context) -> Time {
+        let nodes = if self.is_urgent { 0 } else { cx.routed.len() as u64 };
+        match self.directory.is_dirty() {
+            true => self.refreshed + REFRESH_EVERY + REFRESH_PER_NODE * nodes,
+            false => Time::NEVER,
+        }
+    }
+
+    /// Lets the next refresh come at once.
+    pub fn hurry(&mut self) {
+        self.refreshed = Time(0);
+    }
+
+    /// Decides anew who serves the prefixes that have had news, if that is due.
+    pub fn refresh(&mut self, cx: &mut Context, now: Time, restarts: &Restarts) -> Refresh {
+        let mut refresh = Refresh::default();
+        if now >= self.next_refresh(cx) {
+            self.refreshed = now;
+            self.is_urgent = false;
+            // Nearness takes searches of the whole map, and a failure brings a refresh every few milliseconds.
+            let metric: Box<dyn Fn(NodeId) -> Metric> = match self.directory.has_choice_due() {
+                true => Box::new(cx.router.nearness(now)),
+                false => Box::new(|node| cx.router.metric(node)),
+            };
+            let nearness = move |node| restarts.nearness(node, metric(node));
+            let report = |prefix, change| refresh.changes.push((prefix, change));
+            refresh.has_new_table = self.directory.refresh(now, nearness, report);
+            // The kernel's guards and the keeper's connections outlast a kill, and only the file can then say whose they are.
+            if self.known.schedule_new_prefixes() {
+                self.anycast.save_if_moved(cx, &self.directory);
+            }
+        }
+        self.known.save_if_due(cx, now);
+        refresh
+    }
+
+    /// Does the chores of each second, if they are due.
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        peers: &Peers,
+        host: &HostView,
+        restarts: &Restarts,
+        is_stopping: bool,
+    ) {
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + REVIEW_EVERY;
+        self.directory.touch_shared();
+        self.remember(cx, now, restarts, is_stopping);
+        self.review_endpoints(cx, now, peers, host);
+        self.conflicts.review(cx, now, &self.directory);
+        self.source_warnings.review(cx, now, self.directory.table());
+        self.anycast.save_if_moved(cx, &self.directory);
+    }
+
+    /// Notes which nodes are reachable and which are in use, and ends the claims that have lasted long enough.
+    fn remember(&mut self, cx: &mut Context, now: Time, restarts: &Restarts, is_stopping: bool) {
+        for node in self.known.expire_claims(now) {
+            self.read_record(cx, now, node);
+        }
+        // A daemon that is starting or stopping lacks routes for reasons of its own.
+        let is_steady = !is_stopping && now - cx.started >= AWAIT;
+        if is_steady {
+            self.known.note_reach(cx, &self.directory, restarts);
+        }
+        if self.anycast.remember_choices(cx, &self.directory, is_steady) {
+            cx.out.save();
+        }
+    }
+
+    /// The daemon begins to stop. The next one must know how long the nodes have gone unheard.
+    pub fn remember_stop(&mut self, cx: &mut Context, now: Time, restarts: &Restarts) {
+        self.remember(cx, now, restarts, false);
+        self.known.note_last_reached(cx);
+    }
+
+    pub fn remember_last_choices(&mut self, cx: &mut Context) {
+        self.anycast.remember_choices(cx, &self.directory, false);
+    }
+
+    /// `is_last` says that the daemon is about to exit.
+    pub fn remember_connections(&mut self, cx: &mut Context, is_last: bool) {
+        self.anycast.remember_connections(cx, &self.directory, is_last);
+    }
+}
+
+impl Overlay for Prefixes {
+    /// A tunnel's datagrams pass an exit node's route by.
+    fn would_nest(&self, address: IpAddr) -> bool {
+        let server = self.directory.table().lookup(address).filter(|&node| node != self.me);
+        let mut prefixes = server.into_iter().flat_map(|node| self.directory.prefixes(node));
+        prefixes.any(|&it| it.contains(&address) && !is_default(it)) && !self.filter.is_attached(address)
+    }
+
+    fn is_bypassed(&self, peer: &str, address: IpAddr) -> bool {
+        self.endpoints.is_bypassed(peer, address)
+    }
+
+    fn host_addresses(&self) -> impl Iterator<Item = IpAddr> {
+        self.filter.attached.iter().filter(|it| it.prefix_len() == it.max_prefix_len()).map(IpNet::addr)
+    }
+}

@@ -1,0 +1,159 @@
+//! Reads the host and each tunnel that carries traffic once a second, for the history's readings.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+use jiff::SignedDuration;
+use neap_api::control::history::{Entry, Event};
+use neap_api::control::reading::{HostReading, TunnelReading};
+use neap_api::units::MBIT;
+use neap_core::{LinkId, Span, Time, Usage};
+
+use super::observed::{Observed, rounded};
+use crate::context::Context;
+use crate::peers::Peers;
+
+const READ_EVERY: Span = Span::secs(1);
+/// A packet's delay and loss show only in later hellos, so a tunnel is read for this long after its last packet.
+const BUSY_FOR: Span = Span::secs(3);
+/// A shorter wait harmed nobody if no tunnel carried anything. A longer one may be why none did.
+const LONG_WAIT: Span = Span::secs(1);
+
+/// The running counts at the last reading.
+pub struct Gauges {
+    read: Time,
+    tunnels: BTreeMap<LinkId, Counts>,
+    /// The packets that the host had taken from its device or given to it.
+    through_device: u64,
+    /// The device outlives a daemon, so its count is `None` until it has been read once.
+    device_drops: Option<u64>,
+    other_drops: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    /// Tells the peer from an earlier one on the same link.
+    serial: u64,
+    sent: u64,
+    received: u64,
+    dropped: u64,
+    busy_until: Time,
+}
+
+fn millis(span: Span) -> f64 {
+    rounded(span.as_secs() * 1e3)
+}
+
+fn fullness(usage: Usage) -> Option<f64> {
+    let Usage { offered, capacity, measured, .. } = usage.without_hint();
+    (measured && capacity > 0.0).then(|| rounded(offered / capacity))
+}
+
+impl Gauges {
+    pub fn new(now: Time) -> Self {
+        Self { read: now, tunnels: BTreeMap::new(), through_device: 0, device_drops: None, other_drops: 0 }
+    }
+
+    pub fn are_due(&self, now: Time) -> bool {
+        now - self.read >= READ_EVERY
+    }
+
+    /// The readings since the last call: the host's, and the tunnels'.
+    pub fn read(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        peers: &Peers,
+        is_drained: bool,
+    ) -> (Entry, Vec<Entry>) {
+        let hellos = peers.iter().map(|(link, _)| cx.router.take_observed(link)).collect();
+        let seen = Observed::new(cx, now, peers);
+        let lasted = now - std::mem::replace(&mut self.read, now);
+        let (end, lasted_s) = (seen.time, lasted.as_secs());
+        let time = end.checked_sub(SignedDuration::from_secs_f64(lasted_s)).unwrap_or(end);
+        let tunnels = self.read_tunnels(seen, hellos);
+        let entry = |(link, reading)| Entry {
+            time,
+            tunnel: Some(seen.peers.get(link).name.clone()),
+            node: seen.router.last_neighbour(link).map(|id| seen.named(id)),
+            event: Event::TunnelReading { lasted_s, reading },
+        };
+        let tunnels = Vec::from_iter(tunnels.into_iter().map(entry));
+        let reading = self.read_host(seen, !tunnels.is_empty(), is_drained);
+        let host = Entry { time, tunnel: None, node: None, event: Event::HostReading { lasted_s, reading } };
+        (host, tunnels)
+    }
+
+    fn read_tunnels(
+        &mut self,
+        seen: Observed<'_>,
+        hellos: Vec<neap_core::Observed>,
+    ) -> Vec<(LinkId, TunnelReading)> {
+        let now = seen.now;
+        let (mut readings, mut uplinks) = (Vec::new(), BTreeMap::new());
+        for ((link, peer), observed) in seen.peers.iter().zip(hellos) {
+            seen.plane.totals.lost_in_tunnels.fetch_add(observed.lost, Relaxed);
+            let counts = self.tunnels.entry(link).or_default();
+            if counts.serial != peer.serial {
+                *counts = Counts { serial: peer.serial, ..Counts::default() };
+            }
+            let before = *counts;
+            (counts.sent, counts.received) =
+                (peer.meter.sent.get().packets, peer.meter.received.get().packets);
+            if (counts.sent, counts.received, observed.lost) != (before.sent, before.received, 0) {
+                counts.busy_until = now + BUSY_FOR;
+            }
+            if now >= counts.busy_until {
+                continue;
+            }
+            counts.dropped = peer.meter.backlog.totals().dropped.packets;
+            let dropped = counts.dropped.saturating_sub(before.dropped);
+            let own = seen.router.usage(now, link).unwrap_or_default();
+            let uplink = own
+                .uplink
+                .and_then(|id| *uplinks.entry(id).or_insert_with(|| seen.router.uplink_usage(now, id)));
+            let reading = TunnelReading {
+                round_trip_ms: observed.longest_round_trip.map(millis),
+                excess_ms: millis(observed.excess),
+                packets: counts.sent.saturating_sub(before.sent) + dropped,
+                lost: observed.lost + dropped,
+                loss: 0.0,
+                mbit: rounded(own.offered / MBIT),
+                fullness: uplink.into_iter().chain([own]).filter_map(fullness).reduce(f64::max),
+                drained: peer.drained,
+            };
+            readings.push((link, reading));
+        }
+        readings
+    }
+
+    fn read_host(&mut self, seen: Observed<'_>, carries_traffic: bool, is_drained: bool) -> HostReading {
+        let totals = seen.plane.totals.read();
+        // Stray packets and traceroutes find no route or run out of TTL all the time, and a lost route has its own entry.
+        let other_drops = seen.plane.socket_drops()
+            + totals.overload_drops
+            + totals.stale_drops
+            + totals.send_drops
+            + totals.guard_drops
+            + totals.no_transit_drops
+            + totals.not_ours_drops
+            + totals.source_drops
+            + totals.device_errors;
+        let mut dropped = other_drops.saturating_sub(std::mem::replace(&mut self.other_drops, other_drops));
+        // The device drops nothing unless it is in use, so an idle node reads no file.
+        let through_device =
+            totals.originated + totals.delivered + totals.stale_drops + totals.no_route_drops;
+        let is_used = std::mem::replace(&mut self.through_device, through_device) != through_device;
+        if is_used || self.device_drops.is_none() {
+            let drops = seen.device_drops();
+            dropped += self.device_drops.replace(drops).map_or(0, |before| drops.saturating_sub(before));
+        }
+        let wait = Some(seen.plane.waits.take_longest()).filter(|&wait| carries_traffic || wait >= LONG_WAIT);
+        HostReading {
+            wait_ms: wait.map_or(0.0, millis),
+            host_delay_ms: millis(seen.router.host_delay()),
+            dropped,
+            drained: is_drained,
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! What the node writes down: the history, the logs, and the last changes of each route. No decision depends on any of it.
+
+mod event_log;
+mod gauges;
+mod observed;
+mod overloads;
+mod recent;
+mod recorder;
+
+use ipnet::IpNet;
+use neap_api::control::errand::Traffic;
+use neap_api::control::history;
+use neap_core::{Cause, Event, LinkId, NodeId, Time};
+use neap_history::{Draft, Present};
+use neap_packet::{Change, Directory};
+
+use self::event_log::{Circumstances, EventLog};
+use self::gauges::Gauges;
+use self::observed::Observed;
+use self::recent::Recent;
+pub use self::recent::RouteChange;
+use self::recorder::Recorder;
+use crate::context::Context;
+use crate::interface::Output;
+use crate::peers::Peers;
+
+pub struct Records {
+    log: EventLog,
+    recorder: Recorder,
+    gauges: Gauges,
+    recent: Recent,
+}
+
+impl Records {
+    pub fn new(cx: &Context, now: Time, peers: &Peers) -> Self {
+        Self {
+            log: EventLog::default(),
+            recorder: Recorder::new(Observed::new(cx, now, peers)),
+            gauges: Gauges::new(now),
+            recent: Recent::default(),
+        }
+    }
+
+    pub fn event(&mut self, cx: &mut Context, now: Time, peers: &Peers, event: &Event) {
+        let had_traffic = matches!(*event, Event::Route { dest, .. } if cx.plane.traffic.is_busy(dest));
+        let retold = self.recorder.as_told(Observed::new(cx, now, peers), event);
+        self.log.event(cx, now, peers, event, Circumstances { had_traffic, evaded: retold.is_some() });
+        let event = retold.as_ref().unwrap_or(event);
+        self.recorder.event(Observed::new(cx, now, peers), event);
+        let table = cx.router.table();
+        let next_hop = |dest| Some(table.port(table.next_hop(dest)?)?.neighbour);
+        match *event {
+            Event::Detour { dest, cause, ref left, ref joined } => {
+                let (next_hop, paths) = (next_hop(dest), Some([left.clone(), joined.clone()].into()));
+                self.recent.note(dest, RouteChange { at: now, cause, traffic: true, next_hop, paths });
+            }
+            Event::Route { dest, cause } => {
+                let next_hop = next_hop(dest).filter(|_| cause != Cause::Lost);
+                self.recent
+                    .note(dest, RouteChange { at: now, cause, traffic: had_traffic, next_hop, paths: None });
+            }
+            _ => {}
+        }
+    }
+
+    pub fn node_drained(&mut self, cx: &mut Context, now: Time, peers: &Peers, drained: bool) {
+        self.log.drain(cx, drained, None);
+        self.recorder.note_node(Observed::new(cx, now, peers), history::Event::Drain { drained });
+    }
+
+    /// The change log names a tunnel by its neighbour's id, so its line may have to wait until the link is up.
+    pub fn tunnel_drained(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        peers: &mut Peers,
+        link: LinkId,
+        drained: bool,
+    ) {
+        self.recorder.note_tunnel(Observed::new(cx, now, peers), link, history::Event::Drain { drained });
+        match cx.router.last_neighbour(link) {
+            Some(neighbour) => self.log.drain(cx, drained, Some((neighbour, &peers.get(link).name))),
+            None => _ = peers.replace_unlogged_undrain(&mut cx.out, link, !drained),
+        }
+    }
+
+    /// Gives the change log an undrain that has waited for the link to come up.
+    pub fn link_up(&mut self, cx: &mut Context, peers: &mut Peers, link: LinkId, neighbour: NodeId) {
+        if peers.replace_unlogged_undrain(&mut cx.out, link, false) {
+            self.log.drain(cx, false, Some((neighbour, &peers.get(link).name)));
+        }
+    }
+
+    /// The directory has a table with these changes, which the forwarding plane has yet to get.
+    pub fn prefixes_changed(
+        &mut self,
+        cx: &Context,
+        now: Time,
+        peers: &Peers,
+        directory: &Directory,
+        changes: &[(IpNet, Change)],
+    ) {
+        let changed: Vec<_> =
+            changes.iter().map(|&(prefix, _)| (prefix, directory.is_shared(prefix))).collect();
+        let old = &cx.plane.snapshot.load().prefixes;
+        self.recorder.note_servers(Observed::new(cx, now, peers), &changed, [old, directory.table()]);
+    }
+
+    pub fn end_turn(&mut self, cx: &mut Context, now: Time, peers: &Peers, is_drained: bool) {
+        self.log.end_turn(cx, now);
+        let batch = self.recorder.tend(Observed::new(cx, now, peers));
+        if !batch.is_empty() {
+            cx.out.push(Output::History(batch));
+        }
+        if self.gauges.are_due(now) {
+            self.read_gauges(cx, now, peers, is_drained);
+        }
+    }
+
+    /// Brings the history's readings up to this moment.
+    pub fn read_gauges(&mut self, cx: &mut Context, now: Time, peers: &Peers, is_drained: bool) {
+        let (host, tunnels) = self.gauges.read(cx, now, peers, is_drained);
+        cx.out.push(Output::Readings(host, tunnels));
+    }
+
+    pub fn stop(&mut self, cx: &mut Context, now: Time, peers: &Peers, is_drained: bool) {
+        self.read_gauges(cx, now, peers, is_drained);
+        let batch = self.recorder.stop(Observed::new(cx, now, peers));
+        cx.out.push(Output::History(batch));
+    }
+
+    pub fn history_refused(&mut self, batch: Vec<Draft>) {
+        self.recorder.take_back(batch);
+    }
+
+    /// The latest first.
+    pub fn recent_changes(&self, dest: NodeId) -> impl Iterator<Item = &RouteChange> {
+        self.recent.of(dest)
+    }
+
+    /// What bears on this traffic and has yet to be handed to the history.
+    pub fn pending(&self, traffic: &Traffic) -> Present {
+        let mut present = Present {
+            has_just_changed: self.recorder.holds_change_for(traffic),
+            left_out: self.recorder.left_out(),
+            ..Present::default()
+        };
+        if let Traffic::ToPrefix(address) = *traffic {
+            present.unserved = self.recorder.servers.unknown(address);
+            present.keepers = self.recorder.servers.keepers(address.addr());
+        }
+        present
+    }
+}

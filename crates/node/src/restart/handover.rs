@@ -1,0 +1,92 @@
+//! What a daemon that stops leaves with the keeper, so that the next one need not ask for it.
+//!
+//! It holds no key and no next hop. The next daemon runs without it too, but loses the packets that were waiting.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv6Addr, SocketAddrV6};
+use std::num::NonZero;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use neap_core::{SavedPath, Span, Time};
+use neap_packet::path::{LISTENING, Path};
+use neap_plane::{RESTART_WAIT, Unsent};
+use neap_tunnel::Handshake;
+use serde::{Deserialize, Serialize};
+
+use crate::saved::TunnelFaults;
+
+/// A peer takes answers to its last two initiations, and makes a new one every 750 ms.
+const CALL_LIFE: Span = Span::millis(700);
+
+/// It is encoded as one line of JSON, and then the memento.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Handover {
+    pub written_us: u64,
+    pub calls: Vec<Call>,
+    #[serde(flatten)]
+    pub faults: TunnelFaults,
+    /// The ids of the nodes that had no better route than a last resort or a lossy tunnel.
+    pub last_resorts: BTreeSet<u16>,
+    /// By destination, the paths of the host's flows, if some took a detour. Each comes with its first peer's name.
+    pub detours: BTreeMap<u16, Vec<(String, SavedPath)>>,
+    /// The ids of the nodes that were restarting too.
+    pub restarting: BTreeSet<u16>,
+    /// The host's packets that were still waiting, in Base64, and when each came.
+    pub packets: Vec<(u64, String)>,
+    /// Other nodes' waiting datagrams in the same form, with their trails. They wait until the next daemon may relay.
+    pub relayed: Vec<(u64, String)>,
+    /// When the daemon stopped reading the device.
+    pub unread_since_us: Option<u64>,
+    /// See [`neap_core::Router::memento`].
+    #[serde(skip)]
+    pub memento: Vec<u8>,
+}
+
+/// A peer's handshake initiation, and the way by which the peer would have sent it.
+#[derive(Serialize, Deserialize)]
+pub struct Call {
+    remote: SocketAddrV6,
+    local: Option<Ipv6Addr>,
+    device: Option<NonZero<u32>>,
+    initiation: Vec<u8>,
+}
+
+impl Call {
+    /// Gives nothing unless the peer calls `listen_port`, as the next daemon has none of our other ports.
+    pub fn new(Path { remote, local, device, socket }: Path, initiation: &[u8]) -> Option<Self> {
+        (socket == LISTENING).then(|| Self { remote, local, device, initiation: initiation.into() })
+    }
+}
+
+impl Handover {
+    pub fn encode(&self) -> Vec<u8> {
+        [&serde_json::to_vec(self).expect("plain data serialises")[..], b"\n", &self.memento].concat()
+    }
+
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let (line, rest) = bytes.split_at(bytes.iter().position(|&byte| byte == b'\n')?);
+        Some(Self { memento: rest[1..].into(), ..serde_json::from_slice(line).ok()? })
+    }
+
+    pub fn encode_packets(packets: Vec<(Time, Vec<u8>)>) -> Vec<(u64, String)> {
+        packets.into_iter().map(|(since, bytes)| (since.0, BASE64_STANDARD.encode(bytes))).collect()
+    }
+
+    pub fn unsent(&self, now: Time) -> Unsent {
+        let decode = |(since, text): &(u64, String)| Some((Time(*since), BASE64_STANDARD.decode(text).ok()?));
+        let unread_since = Time(self.unread_since_us.unwrap_or(self.written_us));
+        let [packets, relayed] = [&self.packets, &self.relayed].map(|packets| {
+            packets.iter().filter(|(since, _)| now - Time(*since) < RESTART_WAIT).filter_map(decode).collect()
+        });
+        Unsent { packets, relayed, frames: Vec::new(), unread_since }
+    }
+
+    /// The calls that can still be answered.
+    pub fn initiations(&self, now: Time) -> impl Iterator<Item = Handshake> {
+        let calls = self.calls.iter().filter(move |_| now - Time(self.written_us) < CALL_LIFE);
+        calls.filter_map(|&Call { remote, local, device, ref initiation }| {
+            Handshake::parse(Path { remote, local, device, socket: LISTENING }, initiation)
+        })
+    }
+}

@@ -1,0 +1,214 @@
+//! Other nodes' restarts: which of them packets wait for, and for how long.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use neap_core::{Cause, DownReason, LinkId, Metric, NodeId, Span, Time};
+use neap_packet::STALE_AFTER;
+use neap_plane::{Awaited, RESTART_WAIT};
+
+use super::pauses::{LOOK_EVERY, Pauses};
+use super::returns::Returns;
+use super::route::{Route, route};
+use super::shutdown::STOP_WITHIN;
+use super::startup::LEARNING;
+use crate::context::Context;
+
+/// By then the nodes nearby have heard a goodbye too, and have retracted their routes.
+const NEWS_SPREADS: Span = Span::millis(100);
+
+/// Whether the packets for a node wait when it has no route.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Stage {
+    /// They do not. It has had no route since it said that it may stop, or it has been given up.
+    #[default]
+    NotAwaited,
+    /// It has a route, and its record or a request for a pause says that it may stop.
+    MayStop,
+    /// It has lost its route since.
+    Away { until: Time },
+    /// It has a route, and no longer says that it may stop. That route may be by a neighbour that is about to stop, and be
+    /// lost before another has come.
+    Back { until: Time },
+}
+
+impl Stage {
+    /// When the node is given up, if it is awaited.
+    fn end(self) -> Option<Time> {
+        match self {
+            Self::NotAwaited => None,
+            Self::MayStop => Some(Time::NEVER),
+            Self::Away { until } | Self::Back { until } => Some(until),
+        }
+    }
+}
+
+#[derive(Default, PartialEq)]
+struct Remote {
+    stage: Stage,
+    /// Until when its word that it may stop is fresh enough to mean a restart, and not a lasting drain.
+    restarting_until: Option<Time>,
+    /// It has just said goodbye on a link. Until then any route to it by another neighbour is about to be lost.
+    just_left_until: Option<Time>,
+    /// Its route has just been repaired, and is not trusted until then.
+    rerouted_until: Option<Time>,
+}
+
+#[derive(Default)]
+pub struct Restarts {
+    nodes: BTreeMap<NodeId, Remote>,
+    pub pauses: Pauses,
+    returns: Returns,
+}
+
+impl Restarts {
+    /// Goes on waiting for the nodes of these ids, which were [restarting](Self::restarting) when the last run stopped.
+    pub fn resume(&mut self, now: Time, restarting: &BTreeSet<u16>) {
+        for &id in restarting {
+            self.nodes.entry(NodeId(id)).or_default().restarting_until = Some(now + RESTART_WAIT);
+        }
+    }
+
+    pub fn restarting(&self) -> BTreeSet<u16> {
+        let restarting = self.nodes.iter().filter(|(_, remote)| remote.restarting_until.is_some());
+        restarting.map(|(node, _)| node.0).collect()
+    }
+
+    /// Whether the node has said that it may stop, and has not been given up since.
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|remote| remote.stage != Stage::NotAwaited)
+    }
+
+    /// An awaited node keeps the prefixes that no other serves, so that their packets are known to be its own.
+    pub fn nearness(&self, node: NodeId, metric: Metric) -> Metric {
+        if !metric.is_finite() && self.awaits(node) { neap_packet::RESTARTING } else { metric }
+    }
+
+    /// When packets that wait for a better route must next be let go, or an answer may be due.
+    pub fn deadline(&self, last_turn: Time) -> Time {
+        let answer = self.pauses.owes_answers().then_some(last_turn + LOOK_EVERY);
+        let rerouted = self.nodes.values().filter_map(|remote| remote.rerouted_until);
+        rerouted
+            .filter(|&until| until > last_turn)
+            .chain(answer)
+            .fold(self.returns.deadline(last_turn), Time::min)
+    }
+
+    pub fn link_down(&mut self, now: Time, link: LinkId, neighbour: NodeId, reason: DownReason) {
+        if reason == DownReason::Ended && self.awaits(neighbour) {
+            self.nodes.entry(neighbour).or_default().just_left_until = Some(now + NEWS_SPREADS);
+            self.returns.left(now, neighbour);
+        }
+        self.pauses.link_down(now, link, neighbour);
+    }
+
+    /// If the node is stopping, a way that takes over from a lost one is about to be lost too. Packets that took it would wait
+    /// at another relay than those before them, and overtake them.
+    pub fn route_changed(&mut self, now: Time, node: NodeId, cause: Cause) {
+        let Some(remote) = self.nodes.get_mut(&node) else { return };
+        let is_doomed = cause == Cause::Repair && remote.restarting_until.is_some();
+        remote.rerouted_until = is_doomed.then_some(now + NEWS_SPREADS);
+        if is_doomed {
+            self.returns.left(now, node);
+        }
+    }
+
+    pub fn record_changed(&mut self, cx: &Context, now: Time, node: NodeId) {
+        if cx.is_known_drained(node) {
+            self.nodes.entry(node).or_default().restarting_until = Some(now + STOP_WITHIN + RESTART_WAIT);
+        }
+        self.review(cx, now, node);
+    }
+
+    /// Moves the node to the stage that fits its record, and whether it has a route.
+    pub fn review(&mut self, cx: &Context, now: Time, node: NodeId) {
+        match (route(&cx.router, node), cx.is_known_drained(node)) {
+            (Some(route), true) => {
+                self.nodes.entry(node).or_default().stage = Stage::MayStop;
+                self.returns.may_stop(node, route);
+            }
+            (Some(_), false) => {
+                self.returns.stays(node);
+                let Some(remote) = self.nodes.get_mut(&node) else { return };
+                remote.restarting_until = None;
+                if let Some(end) = remote.stage.end() {
+                    remote.stage = Stage::Back { until: end.min(now + STALE_AFTER) };
+                }
+            }
+            (None, _) => {
+                self.returns.left(now, node);
+                let Some(remote) = self.nodes.get_mut(&node) else { return };
+                let wait = if remote.restarting_until.is_some() { RESTART_WAIT } else { STALE_AFTER };
+                if let Some(end) = remote.stage.end() {
+                    remote.stage = Stage::Away { until: end.min(now + wait) };
+                }
+            }
+        }
+    }
+
+    /// The link's neighbour asks for a pause. `call_ahead` makes the initiation of a handshake with its next daemon.
+    pub fn pause(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        link: LinkId,
+        call_ahead: impl FnOnce() -> Option<Vec<u8>>,
+    ) {
+        let Some(node) = cx.router.table().port(link).map(|port| port.neighbour) else { return };
+        if self.pauses.repeat(now, link) {
+            return;
+        }
+        let (view, used) = (cx.router.link_view(now, link), route(&cx.router, node));
+        let direct = Route { link, metric: view.distance + view.price, is_direct: true };
+        let is_good = used.is_none_or(|used| !direct.is_clearly_worse_than(used));
+        self.pauses.begin(now, link, node, is_good, call_ahead().unwrap_or_default());
+        let remote = self.nodes.entry(node).or_default();
+        remote.stage = Stage::MayStop;
+        remote.restarting_until = Some(now + STALE_AFTER + RESTART_WAIT);
+        if let Some(used) = used {
+            self.returns.stops(node, used);
+        }
+        cx.router.expect_restart(link, now + LEARNING);
+    }
+
+    /// Ends all that has lasted long enough. Gives the nodes that are no longer awaited.
+    pub fn expire(&mut self, cx: &Context, now: Time) -> Vec<NodeId> {
+        let is_neighbour = |node| cx.plane.snapshot.load().tunnels.link_to(cx.router.table(), node).is_some();
+        let mut given_up = Vec::new();
+        self.nodes.retain(|&node, remote| {
+            if remote.stage.end().is_some_and(|end| now >= end) {
+                remote.stage = Stage::NotAwaited;
+                remote.restarting_until = None;
+                given_up.push(node);
+            }
+            remote.restarting_until.take_if(|until| now >= *until);
+            remote.just_left_until.take_if(|until| now >= *until || is_neighbour(node));
+            remote.rerouted_until.take_if(|until| now >= *until);
+            *remote != Remote::default()
+        });
+        self.pauses.expire(now);
+        given_up
+    }
+
+    /// Adds what packets wait for on account of other nodes' restarts.
+    pub fn extend_awaited(&mut self, cx: &Context, now: Time, awaited: &mut Awaited) {
+        for (&node, remote) in &self.nodes {
+            let end = remote.stage.end();
+            if end.is_some() {
+                awaited.nodes.insert(node);
+            }
+            if let Some(until) = remote.restarting_until {
+                awaited.restarting.insert(node, until.min(end.unwrap_or(Time::NEVER)));
+            }
+            if remote.just_left_until.is_some() || remote.rerouted_until.is_some() {
+                awaited.held.insert(node);
+            }
+        }
+        let (back, led): (BTreeSet<_>, BTreeSet<_>) = self.pauses.back().unzip();
+        let present = |node| route(&cx.router, node).filter(|_| !led.contains(&node));
+        let is_away = |node| self.nodes.get(&node).is_some_and(|remote| remote.restarting_until.is_some());
+        awaited.held.extend(self.returns.review(now, present, is_away));
+        awaited.held.extend(self.pauses.held());
+        awaited.nodes.extend(&awaited.held);
+        awaited.back = back;
+    }
+}

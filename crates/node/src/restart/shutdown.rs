@@ -1,0 +1,192 @@
+//! This node's stop, in stages that each end by a deadline at the latest.
+
+use std::collections::BTreeMap;
+
+use neap_core::wire::Pause;
+use neap_core::{Condition, LinkId, SavedPath, Span, Time};
+use neap_packet::STALE_AFTER;
+use neap_plane::Envelope;
+
+use super::handover::{Call, Handover};
+use super::pauses::{LOOK_EVERY, QUEUE_EMPTIES, send_pause};
+use super::route::is_last_resort;
+use crate::context::Context;
+use crate::interface::Output;
+use crate::peers::Peers;
+
+/// The process must end this long after it is told to stop, whatever it is waiting for. The service's unit allows 10 s.
+pub const STOP_WITHIN: Span = Span::secs(8);
+/// With the 2.5 s that moving transit may take, this leaves time to exit in order.
+const DISK_PATIENCE: Span = Span::secs(4);
+/// How long after a round trip the neighbours are given to pause, and how often they are asked meanwhile.
+const ANSWER_SLACK: Span = Span::millis(250);
+const ASK_EVERY: Span = Span::millis(50);
+const HEAD_START: Span = Span::millis(5);
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Running,
+    /// Other nodes move their transit traffic away.
+    Draining,
+    /// The state is written before the neighbours pause, so that no packet waits for the disk.
+    Saving {
+        until: Time,
+    },
+    /// The neighbours are asked to pause. Whatever one sent before its answer has arrived by then. `answered` has the
+    /// links that have answered in their present epoch, each with its call to the next daemon.
+    Pausing {
+        until: Time,
+        next_ask: Time,
+        answered: BTreeMap<LinkId, Option<Call>>,
+    },
+    /// The host's further packets stay in the device, and those that queue behind a pace leave.
+    Flushing {
+        until: Time,
+    },
+    /// The last packets get ahead of the goodbye.
+    HeadStart {
+        until: Time,
+    },
+    /// The goodbyes leave, which can take several rounds.
+    Closing,
+    Gone,
+}
+
+/// What the stop needs from the other parts of the node before the turn goes on.
+pub enum ToRemember {
+    /// The whole state must be saved.
+    Everything,
+    /// The choices among several announcers must be noted, as the goodbye is about to take every route.
+    Choices,
+}
+
+#[derive(Default)]
+pub struct Shutdown {
+    stage: Stage,
+    /// Each stage adds what only it can know.
+    handover: Handover,
+}
+
+/// The links whose neighbours can answer.
+fn live_links(cx: &Context, now: Time, peers: &Peers) -> Vec<LinkId> {
+    let is_live =
+        |&link: &LinkId| cx.is_up(link) && cx.router.link_view(now, link).condition != Condition::Suspended;
+    peers.iter().map(|(link, _)| link).filter(is_live).collect()
+}
+
+fn time_to_pause(cx: &Context, now: Time, peers: &Peers) -> Span {
+    let views = live_links(cx, now, peers).into_iter().map(|link| cx.router.link_view(now, link));
+    let farthest = views.map(|view| Span(view.distance.0.into()) + view.queue).max();
+    (farthest.unwrap_or_default() * 2 + ANSWER_SLACK).min(STALE_AFTER)
+}
+
+impl Shutdown {
+    pub fn begin(&mut self, cx: &mut Context, now: Time) {
+        self.stage = Stage::Draining;
+        cx.router.leave_on_cue(now);
+    }
+
+    pub fn has_begun(&self) -> bool {
+        !matches!(self.stage, Stage::Running)
+    }
+
+    pub fn has_said_goodbye(&self) -> bool {
+        matches!(self.stage, Stage::Closing | Stage::Gone)
+    }
+
+    /// Only the stages in which packets wait have a deadline of their own. The others make do with the core's.
+    pub fn deadline(&self, last_turn: Time) -> Time {
+        match self.stage {
+            Stage::Flushing { .. } => last_turn + LOOK_EVERY,
+            Stage::HeadStart { until } => until,
+            _ => Time::NEVER,
+        }
+    }
+
+    /// An answer from an earlier epoch no longer holds.
+    pub fn link_up(&mut self, link: LinkId) {
+        if let Stage::Pausing { answered, .. } = &mut self.stage {
+            answered.remove(&link);
+        }
+    }
+
+    pub fn neighbour_has_paused(&mut self, Envelope { link, path, .. }: Envelope, initiation: &[u8]) {
+        if let Stage::Pausing { answered, .. } = &mut self.stage {
+            answered.entry(link).or_insert_with(|| Call::new(path, initiation));
+        }
+    }
+
+    /// Goes through all the stages that are over.
+    pub fn advance(&mut self, cx: &mut Context, now: Time, peers: &Peers) -> Option<ToRemember> {
+        let are_queues_empty = || peers.iter().all(|(_, peer)| !peer.meter.backlog.is_in_use());
+        let mut to_remember = None;
+        loop {
+            self.stage = match &mut self.stage {
+                Stage::Draining if cx.router.awaits_goodbye() => {
+                    let last_resorts =
+                        cx.routed.iter().filter(|&&node| is_last_resort(now, &cx.router, node));
+                    self.handover.last_resorts = last_resorts.map(|node| node.0).collect();
+                    self.stage = Stage::Saving { until: now + DISK_PATIENCE };
+                    return Some(ToRemember::Everything);
+                }
+                Stage::Saving { until } if !cx.out.is_saving || now >= *until => {
+                    cx.out.push(Output::AvoidSlowWrites);
+                    let until = now + time_to_pause(cx, now, peers);
+                    Stage::Pausing { until, next_ask: now, answered: BTreeMap::new() }
+                }
+                Stage::Pausing { until, next_ask, answered } => {
+                    let mut unanswered = live_links(cx, now, peers);
+                    unanswered.retain(|link| !answered.contains_key(link));
+                    if now < *until && !unanswered.is_empty() {
+                        if now >= *next_ask {
+                            *next_ask = now + ASK_EVERY;
+                            unanswered.into_iter().for_each(|link| send_pause(cx, peers, link, Pause::Ask));
+                        }
+                        return None;
+                    }
+                    self.handover.calls = std::mem::take(answered).into_values().flatten().collect();
+                    self.leave_host(cx, now, peers);
+                    to_remember = Some(ToRemember::Choices);
+                    Stage::Flushing { until: now + QUEUE_EMPTIES }
+                }
+                Stage::Flushing { until } if now >= *until || are_queues_empty() => {
+                    Stage::HeadStart { until: now + HEAD_START }
+                }
+                Stage::HeadStart { until } if now >= *until => {
+                    cx.plane.await_batches();
+                    cx.router.say_goodbye(now);
+                    Stage::Closing
+                }
+                _ => return to_remember,
+            };
+        }
+    }
+
+    /// Leaves the host's packets to the next daemon, with the paths that its flows have.
+    fn leave_host(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
+        cx.plane.leave_host();
+        self.handover.unread_since_us = Some(now.0);
+        let name = |path: SavedPath| (peers.get(path.link).name.clone(), path);
+        for (dest, paths) in cx.router.save_detours(now, &cx.plane.meters(now, peers.meters())) {
+            self.handover.detours.insert(dest.0, paths.into_iter().map(name).collect());
+        }
+    }
+
+    /// Gives the handover, once, when the last goodbye has left.
+    pub fn finish(&mut self, cx: &Context, now: Time, peers: &Peers) -> Option<Handover> {
+        if !matches!(self.stage, Stage::Closing) || !cx.router.has_left() {
+            return None;
+        }
+        self.stage = Stage::Gone;
+        let [packets, relayed] = cx.plane.waiting.take_all().map(Handover::encode_packets);
+        Some(Handover {
+            written_us: now.0,
+            faults: peers.faults(&cx.router),
+            packets,
+            relayed,
+            memento: cx.router.memento(),
+            ..std::mem::take(&mut self.handover)
+        })
+    }
+}

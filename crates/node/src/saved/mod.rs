@@ -1,0 +1,104 @@
+//! The node's section of the state file: what it remembers from one run to the next.
+//!
+//! Each field has one owner among the node's parts, which takes it at the start and sends an [`Update`] when it changes.
+
+mod peers;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_core::NodeId;
+use neap_packet::{Guards, Holding, Owner, SavedAnycast};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::peers::TunnelFaults;
+pub use self::peers::{KnownPath, KnownPeer, SavedPeers};
+
+/// By peer, the configured address beyond a router at which its tunnel last worked, and the host's own address then.
+pub type Reached = BTreeMap<String, (IpAddr, IpAddr)>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Saved {
+    /// By `neap drain`.
+    pub drained: bool,
+    #[serde(flatten)]
+    pub peers: SavedPeers,
+    /// By id, each other node's prefixes, so that it is known whose each guard is.
+    pub nodes: BTreeMap<String, KnownNode>,
+    /// The node in use for each network that several announce.
+    pub chosen: BTreeMap<IpNet, u16>,
+    /// Which node has which of the connections that enter here for each anycast address.
+    pub anycast: BTreeMap<IpAddr, SavedAnycast>,
+    pub reached: Reached,
+}
+
+/// A new value for one field of [`Saved`], or for one of its nodes.
+pub enum Update {
+    Drained(bool),
+    Peers(SavedPeers),
+    Node(NodeId, Option<KnownNode>),
+    Chosen(BTreeMap<IpNet, u16>),
+    Anycast(BTreeMap<IpAddr, SavedAnycast>),
+    Reached(Reached),
+}
+
+impl Saved {
+    pub fn apply(&mut self, update: Update) {
+        match update {
+            Update::Drained(drained) => self.drained = drained,
+            Update::Peers(peers) => self.peers = peers,
+            Update::Node(node, Some(known)) => _ = self.nodes.insert(node.to_string(), known),
+            Update::Node(node, None) => _ = self.nodes.remove(&node.to_string()),
+            Update::Chosen(chosen) => self.chosen = chosen,
+            Update::Anycast(anycast) => self.anycast = anycast,
+            Update::Reached(reached) => self.reached = reached,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct KnownNode {
+    pub name: String,
+    pub prefixes: Vec<IpNet>,
+    /// Those of them that are its own addresses, and those that it has lost its way to.
+    pub addresses: Vec<IpNet>,
+    pub suspended: Vec<IpNet>,
+    /// These are the rest of its [`Guards`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<u64>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub former: Vec<Holding>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub merged: BTreeSet<IpNet>,
+    pub unreachable: bool,
+    /// In seconds since 1970. While the node is reachable, it is rounded down to a minute.
+    pub last_reached: Option<u64>,
+    /// When its route went, if it has none. One that may only be restarting is not yet `unreachable` then.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lost_at: Option<u64>,
+}
+
+impl KnownNode {
+    pub fn guards(&self) -> Guards {
+        let owner = Owner { name: self.name.clone(), addresses: self.addresses.clone(), token: self.token };
+        let latest = Holding { owner, prefixes: self.prefixes.iter().map(IpNet::trunc).collect() };
+        Guards { latest, former: self.former.clone(), merged: self.merged.clone() }
+    }
+
+    /// `suspended` are those of them that the node has lost its way to.
+    pub fn set_guards(&mut self, guards: &Guards, suspended: &[IpNet]) {
+        let Guards { latest: Holding { owner, prefixes }, former, merged } = guards.clone();
+        (self.name, self.token, self.former, self.merged) = (owner.name, owner.token, former, merged);
+        self.addresses = owner.addresses.into_iter().filter(|it| prefixes.contains(it)).collect();
+        (self.prefixes, self.suspended) = (prefixes.into_iter().collect(), suspended.to_vec());
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&IpNet) -> bool) {
+        [&mut self.prefixes, &mut self.addresses, &mut self.suspended]
+            .into_iter()
+            .for_each(|it| it.retain(&keep));
+    }
+}

@@ -1,0 +1,103 @@
+//! The state has each peer under its name, but a peer is known by its ends and keys, as in a reload.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv6Addr, SocketAddrV6};
+
+use neap_config::{Bind, PeerConfig, PeerKind};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SavedPeers {
+    /// The capacities that were learned, as a head start.
+    pub capacity_mbit: BTreeMap<String, f64>,
+    pub drained_peers: BTreeSet<String>,
+    /// Where each encrypted peer last was.
+    pub paths: BTreeMap<String, KnownPath>,
+    /// Which tunnel each name stood for.
+    pub peers: BTreeMap<String, KnownPeer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KnownPath {
+    pub remote: SocketAddrV6,
+    pub local: Option<Ipv6Addr>,
+    /// It left from a spare port, as `listen_port` did not work.
+    #[serde(default)]
+    pub spare: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct KnownPeer {
+    /// Its interface, or its two ends with each of its keys. A peer that shares one of these is the same.
+    pub identities: Vec<String>,
+    /// The name of the node that was last at its far end.
+    pub neighbour: Option<String>,
+    /// It was undrained while its neighbour's id was not known, so the change log has yet to say that.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub unlogged_undrain: bool,
+}
+
+/// What a run has found wrong with its tunnels. This goes into the handover, and not into the state file.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TunnelFaults {
+    /// By peer: a size that its tunnel carries, and one that it does not.
+    pub narrow: BTreeMap<String, (usize, usize)>,
+    /// By peer: the largest datagram that the kernel sent whole, where the tunnel had larger ones.
+    pub mtu_limits: BTreeMap<String, usize>,
+    /// By peer: the TOS values that its path drops.
+    pub barred: BTreeMap<String, Vec<u8>>,
+    /// By peer: the share of its packets that a lossy tunnel loses.
+    pub lossy: BTreeMap<String, f64>,
+}
+
+fn identities(kind: &PeerKind) -> Vec<String> {
+    match kind {
+        PeerKind::Interface(name) => vec![format!("interface {name}")],
+        PeerKind::Encrypted { endpoint, bind, .. } => {
+            let far = endpoint.as_ref().map(|endpoint| format!(" at {endpoint}")).unwrap_or_default();
+            let near = match bind {
+                None => String::new(),
+                Some(Bind::Address(address)) => format!(" from {address}"),
+                Some(Bind::Device(name)) => format!(" from {name}"),
+            };
+            kind.keys().iter().map(|key| format!("key {key}{far}{near}")).collect()
+        }
+    }
+}
+
+fn rename<T>(map: &mut BTreeMap<String, T>, new_names: &BTreeMap<String, &String>) {
+    let renamed = |(name, value)| Some((new_names.get(&name)?.to_string(), value));
+    *map = std::mem::take(map).into_iter().filter_map(renamed).collect();
+}
+
+impl SavedPeers {
+    /// Moves what is known of each peer to the name that it has now. A peer that matches none by its ends and keys takes
+    /// over what is left under its name. Returns the names of the drained peers that are gone.
+    pub(crate) fn follow_peers(&mut self, peers: &[PeerConfig]) -> Vec<String> {
+        let known = self.peers.iter().flat_map(|(name, it)| it.identities.iter().map(move |id| (id, name)));
+        let known: BTreeMap<_, _> = known.collect();
+        let (mut new_names, mut unmatched) = (BTreeMap::new(), Vec::new());
+        for peer in peers {
+            let mut old_names = identities(&peer.kind).into_iter().filter_map(|it| known.get(&it).copied());
+            match old_names.find(|old| !new_names.contains_key(*old)) {
+                Some(old) => _ = new_names.insert(old.clone(), &peer.name),
+                None => unmatched.push(&peer.name),
+            }
+        }
+        unmatched.into_iter().for_each(|name| _ = new_names.entry(name.clone()).or_insert(name));
+
+        rename(&mut self.capacity_mbit, &new_names);
+        rename(&mut self.paths, &new_names);
+        rename(&mut self.peers, &new_names);
+        for peer in peers {
+            self.peers.entry(peer.name.clone()).or_default().identities = identities(&peer.kind);
+        }
+        let (kept, gone): (Vec<_>, _) =
+            std::mem::take(&mut self.drained_peers).into_iter().partition(|it| new_names.contains_key(it));
+        self.drained_peers = kept.iter().map(|old| new_names[old].clone()).collect::<BTreeSet<_>>();
+        gone
+    }
+}
