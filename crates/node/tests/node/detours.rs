@@ -1,0 +1,93 @@
+//! Flows keep their detours through a restart of either end.
+
+use neap_core::Span;
+
+use crate::network::{Network, StreamId};
+use crate::restarts::{lost_by_restart_of, narrow};
+
+const SHORT_QUEUE_MS: u64 = 20;
+/// A measurement of the tunnel does not overflow this.
+const DEEP_QUEUE_MS: u64 = 100;
+
+/// Node 1 sends more to node 2 than their tunnel carries, and the rest needs a detour by node 3.
+fn overflowing_triangle(detour_ms: u64, queue_ms: u64) -> (Network, [StreamId; 4]) {
+    let mut network = Network::new(3, &[(1, 2), (2, 3)]);
+    network.plug_delayed(&[(1, 3, detour_ms)]);
+    narrow(&mut network, 1, 2, 6.0, queue_ms);
+    network.start_all();
+    let streams = [(); 4].map(|()| network.stream(1, 2, 1100));
+    (network, streams)
+}
+
+/// How often node 1 has left a detour as broken.
+fn repairs(network: &Network) -> usize {
+    network[1].change_log.matches("detour 2 repair").count()
+}
+
+#[test]
+#[should_panic(expected = "known issue: a detour outlives its tunnel")]
+fn a_detour_whose_tunnel_does_not_come_back_from_a_restart_is_left_at_once() {
+    let (mut network, streams) = overflowing_triangle(5, SHORT_QUEUE_MS);
+    network.until_nothing_is_lost(&streams);
+    let before = repairs(&network);
+    network.stop(2);
+    let gone = network.now;
+    network.wire(3, 2).drop_if(|_| true);
+    network.start(2);
+    network.until("the detour is left", |network| repairs(network) > before);
+    assert!(network.now - gone < Span::millis(470), "known issue: a detour outlives its tunnel");
+}
+
+#[test]
+fn a_detour_is_kept_though_its_relay_reports_a_restart_only_when_that_is_over() {
+    let (mut network, streams) = overflowing_triangle(80, SHORT_QUEUE_MS);
+    network.until_nothing_is_lost(&streams);
+    let before = repairs(&network);
+    network.restart(2);
+    network.until_nothing_is_lost(&streams);
+    assert_eq!(repairs(&network), before, "{}", network[1].change_log);
+}
+
+/// A deep queue would hide a moment without the detour. So not one packet of a second stream may take the full tunnel.
+#[test]
+fn a_restart_of_either_end_sends_no_packet_of_a_detour_by_the_full_tunnel() {
+    let (mut network, streams) = overflowing_triangle(5, DEEP_QUEUE_MS);
+    for node in [1, 2] {
+        let before = network.until_nothing_is_lost(&streams);
+        let sent = streams.map(|stream| network[stream].sent.len());
+        network.restart(node);
+        network.run_for(Span::secs(1));
+        assert_eq!(network.lost(&streams), before);
+        let count_by = |relays| {
+            let has_such = |&(stream, sent): &(StreamId, usize)| {
+                network[stream].arrived_since(sent).any(|it| it.relays == relays)
+            };
+            streams.into_iter().zip(sent).filter(has_such).count()
+        };
+        assert!(count_by(0) <= 1 && count_by(1) >= 3, "{} direct, {} detoured", count_by(0), count_by(1));
+    }
+}
+
+#[test]
+fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
+    let (mut network, streams) = overflowing_triangle(5, SHORT_QUEUE_MS);
+    assert_eq!(lost_by_restart_of(&mut network, 1, &streams), 0);
+    // The new daemon has no state, so it soon measures the tunnel again. That overflows the tunnel's short queue.
+    let back = network.now;
+    network.until("the tunnel has been measured", |network| {
+        network.now - network.wire(1, 2).last_overflow.max(back) > Span::secs(3)
+    });
+    assert_eq!(lost_by_restart_of(&mut network, 2, &streams), 0);
+    // By then the detour has been probed again.
+    network.run_for(Span::millis(2500));
+    assert_eq!(repairs(&network), 0, "{}", network[1].change_log);
+}
+
+/// The known loss of a few packets to the measurement is allowed, and a lost detour costs hundreds.
+#[test]
+fn a_detour_outlasts_a_restart_of_its_destination_while_its_ingress_is_still_measuring() {
+    let (mut network, streams) = overflowing_triangle(5, SHORT_QUEUE_MS);
+    assert_eq!(lost_by_restart_of(&mut network, 1, &streams), 0);
+    let lost = lost_by_restart_of(&mut network, 2, &streams);
+    assert!(lost < 10, "{lost}");
+}

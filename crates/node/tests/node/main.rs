@@ -1,0 +1,7 @@
+//! Whole nodes, each with its forwarding plane, on a network in virtual time.
+//!
+//! `NEAP_SEED` gives the nodes other random numbers, and the wires other noise.
+
+mod detours;
+mod network;
+mod restarts;

@@ -1,0 +1,280 @@
+//! One host: its daemon, and all that outlasts a daemon. It does for a node what the threads of `neap run` do.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ipnet::IpNet;
+use neap_api::control::{Answer, Request};
+use neap_config::Config;
+use neap_config::keys::PrivateKey;
+use neap_core::{Span, Time};
+use neap_host::{Facts, Host, Interface};
+use neap_io::memory::{Mail, Memory};
+use neap_node::saved::Saved;
+use neap_node::{ClientId, HostRequest, Input, Node, Now, Output, Start};
+use neap_packet::{Change, Traffic};
+use neap_plane::{Envelope, Mailbox, Plane, Snapshot};
+use neap_tunnel::Handshake;
+use parking_lot::Mutex;
+
+/// How long the keeper holds the device and the handover for the next daemon.
+const KEPT_FOR: Span = Span::millis(3500);
+/// How long the host goes on routing a lost prefix into the device.
+const LINGER: Span = Span::secs(10);
+
+/// As in the daemon, a packet that can wait causes no turn.
+#[derive(Default)]
+struct Inbox {
+    mail: Mail,
+    is_urgent: AtomicBool,
+}
+
+impl Mailbox for Inbox {
+    fn packet(&self, envelope: Envelope, datagram: &[u8], can_wait: bool) -> bool {
+        self.is_urgent.fetch_or(!can_wait, Relaxed);
+        self.mail.packet(envelope, datagram, can_wait)
+    }
+
+    fn handshake(&self, handshake: Handshake) -> bool {
+        self.is_urgent.store(true, Relaxed);
+        self.mail.handshake(handshake)
+    }
+}
+
+struct Daemon {
+    node: Node,
+    plane: Arc<Plane>,
+    inbox: Arc<Inbox>,
+    next_sweep: Time,
+}
+
+#[derive(Default)]
+pub struct Disk {
+    /// How long a write takes. With `None`, the host keeps no state.
+    pub delay: Option<Span>,
+    file: Option<String>,
+    /// What the next write is to hold, and whether one is wanted.
+    latest: Saved,
+    is_due: bool,
+    /// The write that is under way, and when it ends.
+    writing: Option<(String, Time)>,
+}
+
+impl Disk {
+    pub fn read(&self) -> Saved {
+        self.file.as_deref().map(|text| serde_json::from_str(text).unwrap()).unwrap_or_default()
+    }
+
+    /// Says whether every write has ended.
+    fn work(&mut self, now: Time) -> bool {
+        if let Some((text, _)) = self.writing.take_if(|(_, ends)| now >= *ends) {
+            self.file = Some(text);
+        }
+        if self.writing.is_none() && std::mem::take(&mut self.is_due) {
+            self.writing =
+                self.delay.map(|delay| (serde_json::to_string(&self.latest).unwrap(), now + delay));
+            return self.work(now);
+        }
+        self.writing.is_none()
+    }
+}
+
+pub struct Machine {
+    /// The text of its configuration file.
+    pub config: String,
+    pub key: PrivateKey,
+    pub interfaces: BTreeMap<String, Interface>,
+    pub disk: Disk,
+    pub change_log: String,
+    /// The turns that all its daemons have taken.
+    pub turns: usize,
+    pub io: Arc<Memory>,
+    pub answers: BTreeMap<ClientId, Answer>,
+    /// The kernel's routes for the overlay's prefixes, and until when each leads into the device. After that it is a guard.
+    routes: BTreeMap<IpNet, Time>,
+    daemon: Option<Daemon>,
+    /// The keeper's notes, and until when it has them.
+    handover: Option<Vec<u8>>,
+    connections: Arc<Mutex<Vec<u8>>>,
+    kept_until: Time,
+}
+
+impl Machine {
+    pub fn new(node: usize) -> Self {
+        Self {
+            config: format!(
+                "name = 'node{node}'\nid = {node}\naddresses = ['10.9.0.{node}', 'fd00:9::{node}']\n\
+                 change_log = 'changes'\nprivate_key_file = 'key'\n"
+            ),
+            key: PrivateKey::new([node as u8; 32]),
+            interfaces: BTreeMap::new(),
+            disk: Disk::default(),
+            change_log: String::new(),
+            turns: 0,
+            io: Memory::new(),
+            answers: BTreeMap::new(),
+            routes: BTreeMap::new(),
+            daemon: None,
+            handover: None,
+            connections: Arc::default(),
+            kept_until: Time(0),
+        }
+    }
+
+    pub fn host(&self) -> Host {
+        let mut config = Config::parse("neap.toml".as_ref(), &self.config).unwrap();
+        config.encryption.key = Some(self.key.clone());
+        Host {
+            record: config.record(),
+            filter: config.filter.clone(),
+            interfaces: self.interfaces.clone(),
+            config: config.into(),
+        }
+    }
+
+    fn facts(&self, now: Time, changed: impl Iterator<Item = IpNet>) -> Facts {
+        let routed = changed.map(|prefix| (prefix, self.routes.get(&prefix) > Some(&now))).collect();
+        Facts { routed, guards: Some(self.routes.keys().copied().collect()), ..Facts::default() }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.daemon.is_some()
+    }
+
+    /// Whether a program's packet for the address goes into the device.
+    pub fn routes_to(&self, now: Time, address: IpAddr) -> bool {
+        let matches = self.routes.iter().filter(|(prefix, _)| prefix.contains(&address));
+        let longest = matches.max_by_key(|(prefix, _)| prefix.prefix_len());
+        (self.is_running() || now < self.kept_until) && longest.is_some_and(|(_, &until)| now < until)
+    }
+
+    pub fn start(&mut self, now: Now, seed: u64) {
+        assert!(!self.is_running());
+        let is_kept = now.time < self.kept_until;
+        self.io = if is_kept { self.io.restart() } else { Memory::new() };
+        self.io.set_time(now.time);
+        self.disk.latest = self.disk.read();
+        let (host, inbox) = (self.host(), Arc::<Inbox>::default());
+        let plane = Arc::new(Plane::new(Snapshot::empty(&host.config), self.io.clone(), inbox.clone()));
+        plane.listen(&host.config).unwrap();
+        let (handover, connections) = (self.handover.take(), std::mem::take(&mut *self.connections.lock()));
+        let mirror = self.connections.clone();
+        plane.traffic.connections.mirror_to(move |offset, bytes: &[u8]| {
+            let (mut mirror, end) = (mirror.lock(), offset as usize + bytes.len());
+            let length = mirror.len().max(end);
+            mirror.resize(length, 0);
+            mirror[offset as usize..end].copy_from_slice(bytes);
+        });
+        let start = Start {
+            host,
+            facts: self.facts(now.time, self.routes.keys().copied()),
+            plane: plane.clone(),
+            device: 1,
+            seed,
+            saved: self.disk.read(),
+            inherited: self.routes.iter().map(|(&prefix, &until)| (prefix, now.time < until)).collect(),
+            handover: handover.as_deref().filter(|_| is_kept),
+            connections: is_kept.then_some(&connections),
+        };
+        let (node, unsent) = Node::new(now, start);
+        self.daemon = Some(Daemon { node, plane: plane.clone(), inbox, next_sweep: now.time });
+        self.carry_out_all(now);
+        if let Some(unsent) = unsent {
+            self.io.take_over(&plane, unsent);
+        }
+    }
+
+    /// Ends the daemon at once, and with it any write that the disk has yet to finish.
+    pub fn kill(&mut self, now: Time) {
+        self.disk.work(now);
+        self.disk.writing = None;
+        self.disk.is_due = false;
+        self.daemon = None;
+        self.kept_until = now + KEPT_FOR;
+    }
+
+    pub fn read(&self, now: Time, question: &Request) -> Answer {
+        self.daemon.as_ref().expect("the daemon runs").node.read(now, question)
+    }
+
+    /// The next step will be a turn.
+    pub fn give(&mut self, now: Now, input: Input<'_>) {
+        let daemon = self.daemon.as_mut().expect("the daemon runs");
+        daemon.inbox.is_urgent.store(true, Relaxed);
+        daemon.node.handle(now, input);
+    }
+
+    pub fn due(&self) -> Time {
+        match &self.daemon {
+            None => Time::NEVER,
+            Some(daemon) if daemon.inbox.is_urgent.load(Relaxed) => Time(0),
+            Some(daemon) => daemon.node.deadline().min(daemon.plane.due()),
+        }
+    }
+
+    pub fn step(&mut self, now: Now) {
+        let Some(Daemon { node, plane, inbox, next_sweep }) = &mut self.daemon else { return };
+        self.io.step(plane);
+        if now.time >= *next_sweep {
+            *next_sweep = now.time + Traffic::SWEEP_EVERY;
+            plane.traffic.sweep(now.time);
+        }
+        if !inbox.is_urgent.swap(false, Relaxed) && now.time < node.deadline() {
+            return;
+        }
+        self.turns += 1;
+        if self.disk.work(now.time) {
+            node.handle(now, Input::Saved);
+        }
+        for (envelope, datagram) in inbox.mail.take_packets() {
+            node.handle(now, Input::Packet(envelope, &datagram));
+        }
+        for handshake in inbox.mail.take_handshakes() {
+            node.handle(now, Input::Handshake(&handshake));
+        }
+        node.advance(now);
+        self.carry_out_all(now);
+    }
+
+    fn carry_out_all(&mut self, now: Now) {
+        while let Some(daemon) = &mut self.daemon
+            && let Some(output) = daemon.node.poll_output(now.time)
+        {
+            match output {
+                Output::Transmit(packet) => packet.send(&daemon.plane),
+                Output::Host(HostRequest::Routes(changes)) => self.change_routes(now, changes),
+                Output::Answer(client, answer) => _ = self.answers.insert(client, answer),
+                Output::Update(update) => self.disk.latest.apply(update),
+                Output::Save => {
+                    self.disk.is_due = true;
+                    self.disk.work(now.time);
+                }
+                Output::Change(time, line) => {
+                    self.change_log += &format!("{} {line}\n", time.as_microsecond())
+                }
+                Output::Exit(handover) => {
+                    self.handover = Some(handover);
+                    self.kill(now.time);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn change_routes(&mut self, now: Now, changes: Vec<(IpNet, Change)>) {
+        for &(prefix, change) in &changes {
+            let until = self.routes.get(&prefix).copied().unwrap_or(Time::NEVER);
+            match change {
+                Change::Gone => self.routes.remove(&prefix),
+                Change::Remote => self.routes.insert(prefix, Time::NEVER),
+                Change::Suspended => self.routes.insert(prefix, now.time),
+                Change::Unreachable => self.routes.insert(prefix, until.min(now.time + LINGER)),
+            };
+        }
+        let facts = self.facts(now.time, changes.iter().map(|&(prefix, _)| prefix));
+        self.daemon.as_mut().unwrap().node.handle(now, Input::Facts(facts.into()));
+    }
+}

@@ -1,0 +1,133 @@
+//! Numbered UDP datagrams at a steady rate, and what became of each.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use neap_core::{Span, Time};
+
+const UDP: u8 = 17;
+const FIRST_TTL: u8 = 64;
+/// Each stream's destination port is this plus its index.
+const FIRST_PORT: u16 = 5000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct StreamId(pub usize);
+
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub node: usize,
+    pub delay: Span,
+    pub relays: u8,
+}
+
+pub struct Stream {
+    id: StreamId,
+    pub from: usize,
+    /// The node at which it should arrive.
+    pub to: usize,
+    source: IpAddr,
+    pub address: IpAddr,
+    /// The bytes after the UDP header.
+    pub size: usize,
+    pub every: Span,
+    /// The DSCP and ECN of its packets.
+    pub tos: u8,
+    /// After so many datagrams it takes a new source port.
+    pub call_length: usize,
+    pub next: Time,
+    /// When each datagram was sent.
+    pub sent: Vec<Time>,
+    /// How many the host refused, as it had no route into the overlay.
+    pub errors: usize,
+    pub overtaken: usize,
+    pub arrived: BTreeMap<usize, Arrival>,
+}
+
+impl Stream {
+    /// It sends 500 small datagrams a second.
+    pub fn new(id: StreamId, first: Time, from: usize, to: usize, address: IpAddr) -> Self {
+        let network = if address.is_ipv4() { "10.9.0." } else { "fd00:9::" };
+        Self {
+            id,
+            from,
+            to,
+            source: format!("{network}{from}").parse().unwrap(),
+            address,
+            size: 4,
+            every: Span::millis(2),
+            tos: 0,
+            call_length: usize::MAX,
+            next: first,
+            sent: Vec::new(),
+            errors: 0,
+            overtaken: 0,
+            arrived: BTreeMap::new(),
+        }
+    }
+
+    /// The next IP packet. Nothing on its way looks at checksums.
+    pub fn send(&mut self, now: Time) -> Vec<u8> {
+        let number = self.sent.len();
+        self.sent.push(now);
+        self.next = now + self.every;
+        let length = 8 + self.size as u16;
+        let mut packet = match (self.source, self.address) {
+            (IpAddr::V4(from), IpAddr::V4(to)) => {
+                let [high, low] = (20 + length).to_be_bytes();
+                let header = [0x45, self.tos, high, low, 0, 0, 0x40, 0, FIRST_TTL, UDP, 0, 0];
+                [&header[..], &from.octets(), &to.octets()].concat()
+            }
+            (IpAddr::V6(from), IpAddr::V6(to)) => {
+                let [high, low] = length.to_be_bytes();
+                let header = [0x60 | self.tos >> 4, self.tos << 4, 0, 0, high, low, UDP, FIRST_TTL];
+                [&header[..], &from.octets(), &to.octets()].concat()
+            }
+            _ => unreachable!("both ends have one IP version"),
+        };
+        let end = packet.len() + usize::from(length);
+        let source_port = 30_000 + (number / self.call_length % 30_000) as u16;
+        packet.extend([source_port, FIRST_PORT + self.id.0 as u16, length, 0].map(u16::to_be_bytes).concat());
+        packet.extend((number as u32).to_be_bytes());
+        packet.resize(end, 0);
+        packet
+    }
+
+    /// Counts a packet that a node has handed to its host. An ICMP message about one is an error for its stream.
+    pub fn receive(streams: &mut [Self], now: Time, node: usize, packet: &[u8]) {
+        fn split(packet: &[u8]) -> (u8, u8, &[u8]) {
+            if packet[0] >> 4 == 4 {
+                (packet[9], packet[8], &packet[20..])
+            } else {
+                (packet[6], packet[7], &packet[40..])
+            }
+        }
+        let (protocol, ttl, payload) = split(packet);
+        let udp = if protocol == UDP { payload } else { split(&payload[8..]).2 };
+        let stream = &mut streams[usize::from(u16::from_be_bytes([udp[2], udp[3]]) - FIRST_PORT)];
+        if protocol != UDP {
+            stream.errors += 1;
+            return;
+        }
+        let number = u32::from_be_bytes(udp[8..12].try_into().unwrap()) as usize;
+        stream.overtaken += usize::from(stream.arrived.range(number..).next().is_some());
+        let arrival = Arrival { node, delay: now - stream.sent[number], relays: FIRST_TTL - ttl };
+        assert!(stream.arrived.insert(number, arrival).is_none(), "{stream}: {number} arrived twice");
+    }
+
+    /// The datagrams from this number on that have reached the right node.
+    pub fn arrived_since(&self, number: usize) -> impl Iterator<Item = Arrival> + Clone {
+        self.arrived.range(number..).map(|(_, arrival)| *arrival).filter(|arrival| arrival.node == self.to)
+    }
+
+    /// By how much the slowest datagram took longer than the fastest.
+    pub fn longest_wait(&self) -> Span {
+        let delays = self.arrived_since(0).map(|arrival| arrival.delay.0);
+        Span(delays.clone().max().unwrap() - delays.min().unwrap())
+    }
+}
+
+impl std::fmt::Display for Stream {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(out, "the stream from {} to {}", self.from, self.address)
+    }
+}

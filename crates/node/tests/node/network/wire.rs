@@ -1,0 +1,126 @@
+//! One direction of a tunnel.
+
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV6};
+
+use neap_config::PORT;
+use neap_core::{Span, Time};
+use neap_io::memory::Datagram;
+use neap_packet::path::{LISTENING, PLAIN, Path};
+
+/// The default of `listen_port`.
+const LISTEN_PORT: u16 = 6328;
+/// What Ethernet adds to each packet, which a shaper counts.
+const FRAME: usize = 14;
+
+/// The address at which a host's encrypted peers find it.
+pub fn underlay_address(node: usize) -> Ipv4Addr {
+    Ipv4Addr::new(192, 0, 2, node as u8)
+}
+
+/// A datagram's length with its IP and UDP headers.
+pub fn length(datagram: &Datagram) -> usize {
+    datagram.bytes.len() + datagram.path.headers()
+}
+
+/// A token bucket with a queue, as Linux's `tbf`. Without a queue it is a policer.
+pub struct Shaper {
+    mbit: f64,
+    burst: usize,
+    queue: Span,
+    /// When the bucket would be full again, in microseconds.
+    full_at: f64,
+}
+
+impl Shaper {
+    pub fn new(mbit: f64, burst: usize, queue: Span) -> Self {
+        Self { mbit, burst, queue, full_at: 0.0 }
+    }
+
+    /// When a packet leaves, unless it is dropped.
+    fn admit(&mut self, now: Time, bytes: usize) -> Option<Time> {
+        let micros = |bytes: usize| bytes as f64 * 8.0 / self.mbit;
+        let full_at = self.full_at.max(now.0 as f64) + micros(bytes);
+        let leaves = Time((full_at - micros(self.burst)).ceil() as u64).max(now);
+        (leaves - now <= self.queue).then(|| {
+            self.full_at = full_at;
+            leaves
+        })
+    }
+}
+
+pub struct Wire {
+    pub from: usize,
+    pub to: usize,
+    /// The index of the interface at both ends, unless the tunnel is encrypted.
+    interface: Option<u32>,
+    delay: Span,
+    pub shaper: Shaper,
+    drops: Box<dyn FnMut(&Datagram) -> bool>,
+    /// When the shaper last dropped a datagram.
+    pub last_overflow: Time,
+    /// How many have been dropped by [`Self::drop_if`].
+    pub filtered: usize,
+    under_way: VecDeque<(Time, Datagram)>,
+}
+
+impl Wire {
+    pub fn new(from: usize, to: usize, interface: Option<u32>, delay: Span) -> Self {
+        Self {
+            from,
+            to,
+            interface,
+            delay,
+            shaper: Shaper::new(10_000.0, 2000, Span::millis(100)),
+            drops: Box::new(|_| false),
+            last_overflow: Time(0),
+            filtered: 0,
+            under_way: VecDeque::new(),
+        }
+    }
+
+    pub fn drop_if(&mut self, condition: impl FnMut(&Datagram) -> bool + 'static) {
+        self.drops = Box::new(condition);
+    }
+
+    /// Whether a datagram that its near end sends by this path takes this wire.
+    pub fn is_on(&self, path: &Path) -> bool {
+        match self.interface {
+            Some(index) => path.socket == PLAIN && path.remote.scope_id() == index,
+            None => path.remote.ip().to_ipv4_mapped() == Some(underlay_address(self.to)),
+        }
+    }
+
+    /// `noise` is added to the delay, but reorders nothing.
+    pub fn send(&mut self, now: Time, datagram: Datagram, noise: Span) {
+        let Some(leaves) = self.shaper.admit(now, length(&datagram) + FRAME) else {
+            self.last_overflow = now;
+            return;
+        };
+        if (self.drops)(&datagram) {
+            self.filtered += 1;
+            return;
+        }
+        let path = self.reverse(datagram.path);
+        self.under_way.push_back((leaves + self.delay + noise, Datagram { path, ..datagram }));
+    }
+
+    /// The path as the far end sees it. A host's sockets for encrypted peers have ports in a row.
+    fn reverse(&self, path: Path) -> Path {
+        if let Some(index) = self.interface {
+            let link_local = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0, self.from as u16);
+            return Path::to(SocketAddrV6::new(link_local, PORT, 0, index), PLAIN);
+        }
+        let port = LISTEN_PORT + u16::from(path.socket - LISTENING);
+        let socket = LISTENING + (path.remote.port() - LISTEN_PORT) as u8;
+        Path::to(SocketAddrV6::new(underlay_address(self.from).to_ipv6_mapped(), port, 0, 0), socket)
+    }
+
+    pub fn due(&self) -> Time {
+        self.under_way.front().map_or(Time::NEVER, |(arrives, _)| *arrives)
+    }
+
+    pub fn receive(&mut self, now: Time) -> Option<Datagram> {
+        self.under_way.pop_front_if(|(arrives, _)| *arrives <= now).map(|(_, datagram)| datagram)
+    }
+}

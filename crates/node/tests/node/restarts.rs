@@ -1,0 +1,348 @@
+//! What programs notice of a daemon's restart.
+
+use neap_api::control::PeerState;
+use neap_core::Span;
+
+use crate::network::{Network, Shaper, StreamId, length};
+
+const ANYCAST: [&str; 2] = ["10.53.0.1", "fd53::1"];
+
+fn restart_slowly(network: &mut Network, node: usize) {
+    network.stop(node);
+    network.run_for(Span::millis(2200));
+    network.start(node);
+}
+
+/// Gives the longest that any packet waited.
+#[track_caller]
+fn restart_loses_nothing(network: &mut Network, node: usize, others: &[usize]) -> Span {
+    let streams: Vec<_> = others.iter().flat_map(|&other| network.streams_between(node, other)).collect();
+    network.restart(node);
+    assert_eq!(network.lost(&streams), 0);
+    streams.iter().map(|&stream| network[stream].longest_wait()).max().unwrap()
+}
+
+/// How many datagrams a restart of the node loses, once the streams have settled.
+#[track_caller]
+pub fn lost_by_restart_of(network: &mut Network, node: usize, streams: &[StreamId]) -> usize {
+    let before = network.until_nothing_is_lost(streams);
+    network.restart(node);
+    network.run_for(Span::secs(1));
+    network.lost(streams) - before
+}
+
+pub fn narrow(network: &mut Network, from: usize, to: usize, mbit: f64, queue_ms: u64) {
+    // As in `tbf`, the queue holds the bucket's bytes too.
+    let queue = Span::millis(queue_ms) + Span((4096.0 * 8.0 / mbit) as u64);
+    network.wire(from, to).shaper = Shaper::new(mbit, 4096, queue);
+}
+
+#[test]
+fn two_nodes_exchange_packets_through_a_drain_and_a_restart_of_each() {
+    let mut network = Network::new(2, &[]);
+    network.plug_delayed(&[(1, 2, 10)]);
+    network.keep_state(1);
+    network.start_all();
+    let streams = network.streams_between(1, 2);
+    network.drain(1, Some("node2"));
+    network.drain(1, None);
+    for node in [1, 2] {
+        network.restart(node);
+        assert_eq!(network.lost(&streams), 0);
+        assert!(network.status(1).drained && network.peer(2, "to1").drained);
+    }
+}
+
+#[test]
+fn a_restart_holds_no_packet_for_over_300_ms_beyond_a_round_trip() {
+    for round_trip_ms in [20, 100, 200] {
+        let mut network = Network::new(4, &[(2, 3), (3, 4)]);
+        network.plug_delayed(&[(1, 2, round_trip_ms / 2), (4, 1, round_trip_ms / 2)]);
+        network.start_all();
+        let first = [2, 3, 4].map(|other| network.streams_between(1, other));
+        network.lost(first.as_flattened());
+        let wait = restart_loses_nothing(&mut network, 1, &[2, 3, 4]);
+        assert!(wait <= Span::millis(300 + round_trip_ms), "{wait:?} at a round trip of {round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn a_restart_loses_no_packet_to_or_from_a_neighbour_or_a_node_beyond() {
+    restart_loses_nothing(&mut Network::running(4, &[(1, 2), (2, 3), (3, 4), (4, 1)]), 1, &[2, 3]);
+}
+
+#[test]
+fn a_restart_that_takes_over_two_seconds_loses_nothing_and_keeps_the_order() {
+    let mut network = Network::running(3, &[(1, 2), (2, 3)]);
+    let streams = [(1, 3), (3, 1), (2, 1)].map(|(from, to)| network.stream(from, to, 4));
+    restart_slowly(&mut network, 1);
+    assert_eq!(network.lost(&streams), 0);
+    assert_eq!(streams.map(|stream| network[stream].overtaken), [0; 3]);
+}
+
+/// Without word of the room on their paths, the streams would lag for longer than this waits.
+#[test]
+fn what_has_waited_long_for_a_restart_catches_up_where_there_is_room() {
+    let mut network = Network::running(3, &[(1, 2), (2, 3)]);
+    let streams = [(1, 3), (3, 1)].map(|(from, to)| network.stream(from, to, 4));
+    restart_slowly(&mut network, 1);
+    network.converge();
+    for stream in streams {
+        let sent = network[stream].sent.len();
+        network.until("it has caught up", |network| {
+            network[stream]
+                .arrived
+                .last_key_value()
+                .is_some_and(|(&number, it)| number > sent && it.delay < Span::millis(300))
+        });
+    }
+}
+
+/// Node 1 reaches node 2 by way of node 3. Their own tunnel is drained, and would be far quicker.
+fn drained_shortcut() -> Network {
+    let mut network = Network::new(3, &[(1, 2), (2, 3)]);
+    network.plug_delayed(&[(1, 3, 15)]);
+    network.keep_state(1);
+    network.start_all();
+    network.until("all tunnels are up", |network| (1..=3).all(|node| network.status(node).peers_up == 2));
+    network.drain(1, Some("to2"));
+    network.run_for(Span::secs(1));
+    network
+}
+
+fn sent_between_1_and_2(network: &Network) -> [u64; 2] {
+    [network.peer(1, "to2").sent_packets, network.peer(2, "to1").sent_packets]
+}
+
+#[test]
+fn a_restart_sends_nothing_over_a_drained_tunnel_in_either_direction() {
+    let mut network = drained_shortcut();
+    restart_loses_nothing(&mut network, 1, &[2]);
+    assert_eq!(sent_between_1_and_2(&network), [0, 0]);
+}
+
+#[test]
+fn a_drained_node_sends_nothing_over_a_drained_tunnel_when_its_neighbour_restarts() {
+    let mut network = drained_shortcut();
+    network.drain(2, None);
+    network.run_for(Span::secs(1));
+    let stream = network.stream(2, 1, 4);
+    network.restart(1);
+    assert_eq!(network.lost(&[stream]), 0);
+    assert_eq!(network.peer(2, "to1").sent_packets, 0);
+}
+
+#[test]
+fn a_restart_loses_nothing_from_a_neighbour_whose_own_tunnel_is_the_slower_way() {
+    let mut network = Network::new(3, &[]);
+    network.plug_delayed(&[(1, 3, 1), (2, 3, 12), (1, 2, 40)]);
+    network.start_all();
+    network.until_way_is(2, 3, 1);
+    let streams = [2, 3].map(|other| network.streams_between(1, other));
+    for _ in 0..3 {
+        network.restart(1);
+        network.until("the tunnel is back", |network| network.peer(2, "to1").state == PeerState::Up);
+        assert_eq!(network.lost(streams.as_flattened()), 0);
+    }
+}
+
+#[test]
+fn restarts_move_no_packet_to_a_slower_tunnel_that_was_idle() {
+    let mut network = Network::new(3, &[]);
+    network.plug_delayed(&[(1, 3, 10), (2, 3, 1), (1, 2, 30)]);
+    network.start_all();
+    network.until_way_is(1, 3, 2);
+    network.until_way_is(2, 3, 1);
+    let streams = network.streams_between(1, 2);
+    for _ in 0..3 {
+        network.restart(1);
+        assert_eq!(network.lost(&streams), 0);
+        assert_eq!(sent_between_1_and_2(&network), [0, 0]);
+    }
+}
+
+#[test]
+fn no_packet_goes_to_wait_at_a_second_relay_where_it_would_overtake_those_at_the_first() {
+    let mut network = Network::new(4, &[]);
+    network.plug_delayed(&[(1, 2, 10), (2, 3, 50), (1, 4, 25), (4, 3, 50)]);
+    network.start_all();
+    network.until_way_is(1, 2, 3);
+    let streams = [network.stream(1, 3, 4)];
+    let (lost, sent) = (network.until_nothing_is_lost(&streams), network.peer(1, "to4").sent_packets);
+    network.stop(3);
+    network.until("it is missed", |network| network.status(1).reachable == 2);
+    assert_eq!(network.peer(1, "to4").sent_packets, sent);
+    network.start(3);
+    assert_eq!(network.lost(&streams), lost);
+
+    // Those that wait at the first outlast its own restart.
+    let lost = network.until_nothing_is_lost(&streams);
+    network.stop(3);
+    network.restart(2);
+    network.start(3);
+    assert_eq!(network.lost(&streams), lost);
+}
+
+/// Nodes 2 and 3 have the same addresses, and the first is nearer to node 1. Only node 1 runs yet.
+fn anycast_pair() -> Network {
+    let mut network = Network::new(3, &[]);
+    network.plug_delayed(&[(1, 2, 10), (1, 3, 30)]);
+    for node in [2, 3] {
+        ANYCAST.into_iter().for_each(|address| network.add_address(node, address));
+        network.keep_state(node);
+    }
+    network.start(1);
+    network
+}
+
+fn join(network: &mut Network, node: usize) {
+    network.start(node);
+    network.converge();
+    let first = network.stream(1, node, 4);
+    network.lost(&[first]);
+}
+
+#[test]
+fn a_restart_loses_nothing_of_a_connection_to_the_nodes_anycast_address() {
+    let mut network = anycast_pair();
+    [2, 3].into_iter().for_each(|node| join(&mut network, node));
+    let streams = ANYCAST.map(|address| network.stream_to(1, 2, address));
+    assert_eq!(lost_by_restart_of(&mut network, 2, &streams), 0);
+}
+
+#[test]
+fn a_restart_of_one_anycast_node_delays_no_connection_to_another() {
+    let mut network = anycast_pair();
+    let streams = [3, 2].map(|node| {
+        join(&mut network, node);
+        let streams = ANYCAST.map(|address| network.stream_to(1, node, address));
+        network.lost(&streams);
+        streams
+    });
+    restart_slowly(&mut network, 2);
+    assert_eq!(network.lost(streams.as_flattened()), 0);
+    let waits = streams[0].map(|stream| network[stream].longest_wait());
+    assert!(waits.iter().all(|&wait| wait < Span::millis(10)), "{waits:?}");
+}
+
+#[test]
+fn a_restart_loses_nothing_on_a_slow_disk_or_on_one_that_it_cannot_wait_for() {
+    for seconds in [1, 12] {
+        let mut network = Network::new(2, &[(1, 2)]);
+        network[1].disk.delay = Some(Span::secs(seconds));
+        network.start_all();
+        // A node that sends nothing stops soon, and so before its disk has done.
+        let stream = network.stream(2, 1, 4);
+        network.drain(1, Some("to2"));
+        network.restart(1);
+        assert_eq!(network.lost(&[stream]), 0);
+        assert!(network[stream].longest_wait() < Span::millis(300), "packets waited for the disk");
+        assert_eq!(network.peer(1, "to2").drained_here, seconds == 1);
+    }
+}
+
+#[test]
+fn a_restart_loses_nothing_on_a_path_that_silently_drops_large_packets() {
+    let mut network = Network::new(2, &[(1, 2)]);
+    network.keep_state(1);
+    network.start_all();
+    network.wire(1, 2).drop_if(|datagram| length(datagram) > 1300);
+    let streams = [network.stream(1, 2, 1280)];
+    assert_eq!(lost_by_restart_of(&mut network, 1, &streams), 0);
+    assert!(network.wire(1, 2).filtered > 0);
+}
+
+#[test]
+fn a_restart_loses_nothing_on_a_tunnel_with_a_small_mtu_that_drops_fragments() {
+    let mut network = Network::new(2, &[(1, 2)]);
+    network[1].interfaces.get_mut("to2").unwrap().mtu = 1300;
+    network.wire(1, 2).drop_if(|datagram| length(datagram) > 1300);
+    network.start_all();
+    let streams = [network.stream(1, 2, 1280)];
+    assert_eq!(lost_by_restart_of(&mut network, 1, &streams), 0);
+    assert!(network.wire(1, 2).filtered > 0);
+}
+
+#[test]
+fn a_restart_loses_nothing_on_a_path_that_drops_marked_datagrams() {
+    let mut network = Network::running(2, &[(1, 2)]);
+    network.wire(1, 2).drop_if(|datagram| datagram.tos & 0b11 != 0);
+    let stream = network.stream(1, 2, 4);
+    network[stream].tos = 0b10;
+    assert_eq!(lost_by_restart_of(&mut network, 1, &[stream]), 0);
+    assert!(network.wire(1, 2).filtered > 0, "no datagram had a mark");
+}
+
+#[test]
+fn a_restart_brings_no_traffic_back_to_a_tunnel_that_is_lossy_or_has_a_hole() {
+    for one_in in [8, 1] {
+        let mut network = Network::new(3, &[(1, 2), (2, 3)]);
+        network.plug_delayed(&[(1, 3, 5)]);
+        let mut turns = (0..one_in).cycle();
+        network.wire(1, 2).drop_if(move |datagram| length(datagram) > 500 && turns.next() == Some(0));
+        network.start_all();
+        let streams = [network.stream(1, 2, 480)];
+        assert_eq!(lost_by_restart_of(&mut network, 1, &streams), 0, "where one in {one_in} is dropped");
+        assert!(network.wire(1, 2).filtered > 0);
+    }
+}
+
+#[test]
+fn restarts_lose_nothing_beside_tunnels_that_are_overloaded_nearly_full_drained_slow_and_narrow() {
+    let mut network = Network::new(7, &[(1, 2), (1, 3), (1, 5), (3, 5), (3, 6), (1, 7)]);
+    network.plug_delayed(&[(2, 3, 5), (1, 4, 25), (1, 6, 40)]);
+    for (from, to, mbit) in [(1, 2, 6.0), (1, 4, 5.2), (4, 1, 5.2), (1, 5, 0.5), (1, 6, 0.5)] {
+        narrow(&mut network, from, to, mbit, 100);
+    }
+    network.wire(1, 7).drop_if(|datagram| length(datagram) > 1300);
+    network.keep_state(1);
+    network.start_all();
+    network.drain(1, Some("to5"));
+    network.until_way_is(1, 3, 6);
+    let flows =
+        [(1, 2, 1100), (1, 2, 1100), (1, 4, 1100), (4, 1, 1100), (1, 5, 200), (1, 6, 200), (1, 7, 1280)];
+    let streams = flows.map(|(from, to, size)| network.stream(from, to, size));
+    for _ in 0..2 {
+        assert_eq!(lost_by_restart_of(&mut network, 1, &streams), 0);
+    }
+}
+
+#[test]
+fn what_has_waited_for_a_restart_overflows_no_tunnel() {
+    let mut network = Network::new(2, &[]);
+    network.plug_delayed(&[(1, 2, 50)]);
+    narrow(&mut network, 1, 2, 8.0, 50);
+    network.start_all();
+    let streams = [network.stream(1, 2, 1100)];
+    assert_eq!(lost_by_restart_of(&mut network, 1, &streams), 0);
+}
+
+#[test]
+fn two_neighbours_that_restart_together_lose_nothing() {
+    let mut network = Network::new(2, &[]);
+    network.plug_delayed(&[(1, 2, 20)]);
+    (1..=2).for_each(|node| network.keep_state(node));
+    network.start_all();
+    let streams = network.streams_between(1, 2);
+    for _ in 0..8 {
+        (1..=2).for_each(|node| network.begin_stop(node));
+        (1..=2).for_each(|node| network.stop(node));
+        (1..=2).for_each(|node| network.start(node));
+        assert_eq!(network.lost(&streams), 0);
+    }
+}
+
+#[test]
+fn a_drained_node_with_a_dead_peer_holds_its_packets_no_longer_for_that() {
+    let mut network = Network::new(3, &[(1, 2), (1, 3)]);
+    network.keep_state(1);
+    network.start_all();
+    network.crash(3);
+    network.drain(1, None);
+    let stream = network.stream(1, 2, 4);
+    for _ in 0..2 {
+        network.restart(1);
+        assert_eq!(network.lost(&[stream]), 0);
+    }
+    assert!(network[stream].longest_wait() < Span::millis(300), "{:?}", network[stream].longest_wait());
+}
