@@ -3,5 +3,6 @@
 //! `NEAP_SEED` gives the nodes other random numbers, and the wires other noise.
 
 mod detours;
+mod gateways;
 mod network;
 mod restarts;

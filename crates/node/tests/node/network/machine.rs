@@ -55,7 +55,7 @@ struct Daemon {
 pub struct Disk {
     /// How long a write takes. With `None`, the host keeps no state.
     pub delay: Option<Span>,
-    file: Option<String>,
+    pub file: Option<String>,
     /// What the next write is to hold, and whether one is wanted.
     latest: Saved,
     is_due: bool,
