@@ -15,7 +15,7 @@ use neap_tunnel::Handshake;
 use parking_lot::Mutex;
 
 /// With this many datagrams unread, further data is dropped.
-const RECEIVE_QUEUE: usize = 8192;
+pub const RECEIVE_QUEUE: usize = 8192;
 const BATCH: usize = 64;
 const FIRST_FREE_PORT: u16 = 49152;
 
@@ -102,6 +102,11 @@ impl Memory {
     /// The IP packets that the host has been handed since the last call.
     pub fn take_delivered(&self) -> Vec<Vec<u8>> {
         mem::take(&mut self.queues.lock().delivered)
+    }
+
+    /// The way out that its forwarder has.
+    pub fn output(&self) -> impl Backend {
+        Output(self.queues.clone())
     }
 
     /// Takes what the last daemon left, and what has gathered in the device since.

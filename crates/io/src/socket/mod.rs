@@ -12,5 +12,6 @@ mod timer;
 mod worker;
 
 pub use self::device::Device;
+pub use self::output::Output;
 pub use self::sockets::Sockets;
 pub use self::worker::run;
