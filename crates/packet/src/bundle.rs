@@ -19,39 +19,39 @@ pub fn is_small(size: usize, limit: usize) -> bool {
     2 * (LENGTH + size) < limit
 }
 
-/// A bundle that is being filled.
-#[derive(Default)]
+/// A bundle that is being filled, at the end of a buffer. A lone packet stays as it is.
 pub struct Bundle {
-    bytes: Vec<u8>,
-    packets: usize,
+    size: usize,
+    is_lone: bool,
 }
 
 impl Bundle {
-    pub fn packets(&self) -> usize {
-        self.packets
+    /// Begins with the datagram of this size that ends the buffer.
+    pub fn new(size: usize) -> Self {
+        Self { size, is_lone: true }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size
+    }
+
+    fn size_with(&self, more: usize) -> usize {
+        self.size + if self.is_lone { 1 + LENGTH } else { 0 } + LENGTH + more
     }
 
     pub fn has_room(&self, size: usize, limit: usize) -> bool {
-        self.bytes.len().max(1) + LENGTH + size <= limit
+        self.size_with(size) <= limit
     }
 
-    pub fn push(&mut self, datagram: &[u8]) {
-        if self.packets == 0 {
-            self.bytes.push(BUNDLE);
+    /// `write` appends a datagram of `size` bytes.
+    pub fn push(&mut self, buffer: &mut Vec<u8>, size: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        if self.is_lone {
+            let (start, [high, low]) = (buffer.len() - self.size, (self.size as u16).to_be_bytes());
+            buffer.splice(start..start, [BUNDLE, high, low]);
         }
-        self.bytes.extend_from_slice(&(datagram.len() as u16).to_be_bytes());
-        self.bytes.extend_from_slice(datagram);
-        self.packets += 1;
-    }
-
-    /// What is to be sent. A lone packet goes as it is.
-    pub fn datagram(&self) -> &[u8] {
-        &self.bytes[if self.packets == 1 { 1 + LENGTH } else { 0 }..]
-    }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.packets = 0;
+        buffer.extend_from_slice(&(size as u16).to_be_bytes());
+        write(buffer);
+        *self = Self { size: self.size_with(size), is_lone: false };
     }
 }
 
@@ -79,13 +79,13 @@ mod tests {
 
     #[test]
     fn the_format_is_pinned_and_a_lone_packet_is_not_wrapped() {
-        let mut bundle = Bundle::default();
-        bundle.push(&[0x80, 1, 2]);
-        assert_eq!(bundle.datagram(), [0x80, 1, 2]);
+        let (mut buffer, mut bundle) = (vec![7, 0x80, 1, 2], Bundle::new(3));
+        assert_eq!(bundle.size(), 3);
         assert!(bundle.has_room(1, 9) && !bundle.has_room(2, 9));
-        bundle.push(&[0x81]);
-        assert_eq!(bundle.datagram(), [0xf5, 0, 3, 0x80, 1, 2, 0, 1, 0x81]);
-        assert_eq!(parts(bundle.datagram()), [Ok(vec![0x80, 1, 2]), Ok(vec![0x81])]);
+        bundle.push(&mut buffer, 1, |out| out.push(0x81));
+        assert_eq!(bundle.size(), 9);
+        assert_eq!(buffer, [7, 0xf5, 0, 3, 0x80, 1, 2, 0, 1, 0x81]);
+        assert_eq!(parts(&buffer[1..]), [Ok(vec![0x80, 1, 2]), Ok(vec![0x81])]);
     }
 
     #[test]

@@ -137,7 +137,7 @@ impl<'a> IpPacket<'a> {
     }
 
     /// DSCP and ECN.
-    pub(crate) fn tos(&self) -> u8 {
+    pub fn tos(&self) -> u8 {
         if self.is_v4() { self.0[1] } else { self.0[0] << 4 | self.0[1] >> 4 }
     }
 

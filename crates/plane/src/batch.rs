@@ -497,7 +497,7 @@ impl Output for Filler<'_> {
         if is_held {
             packet.encode(held.add());
         } else {
-            outbox.push(link, tunnel, packet.size(), |out| packet.encode(out));
+            outbox.push(tunnel, packet.size(), packet.inner.tos(), |out| packet.encode(out));
         }
         if pace.is_some() {
             offers.push((link, Offer::new(packet.ingress(), packet.size(), packet.inner), is_held));

@@ -5,7 +5,7 @@ use std::sync::Once;
 
 use neap_core::Time;
 use neap_packet::path::{Path, unmapped};
-use neap_tunnel::{self as secure, MOST_OVERHEAD, SEAL};
+use neap_tunnel::{self as secure, MOST_OVERHEAD};
 
 use crate::meter::bump;
 use crate::plane::Plane;
@@ -56,11 +56,15 @@ impl Tunnel {
         match &self.session {
             None => plane.send_with_tos(self.link, datagram, tos, to),
             Some(session) => {
-                let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
-                secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
-                let mut message = vec![0; frame.len() + SEAL];
-                let send = |message: &[u8]| plane.send_with_tos(self.link, message, tos, to);
-                session.seal_and_send(&frame, frame.len(), &mut message, send).unwrap_or(Ok(()))
+                let (mut message, mut main) =
+                    (Vec::with_capacity(datagram.len() + MOST_OVERHEAD + 1), session.main());
+                secure::frame(&mut message, |out| out.extend_from_slice(datagram));
+                let size = message.len();
+                if main.seal(&mut message, size) {
+                    plane.send_with_tos(self.link, &message, tos, to)
+                } else {
+                    Ok(())
+                }
             }
         }
     }

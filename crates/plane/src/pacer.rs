@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
 use neap_core::{LinkId, Time, UNHINDERED};
-use neap_packet::Offer;
+use neap_packet::{Offer, ecn};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::backend::Backend;
@@ -123,7 +123,8 @@ impl Pacer {
                     bump(&totals.send_drops, 1);
                     continue;
                 };
-                let taken = outbox.push(link, tunnel, datagram.len(), |out| out.extend_from_slice(datagram));
+                let taken = outbox
+                    .push(tunnel, datagram.len(), ecn::tos(datagram), |out| out.extend_from_slice(datagram));
                 saved += datagram.len() + tunnel.overhead() - taken;
             }
             if saved > 0 {

@@ -173,8 +173,8 @@ mod tests {
             [(); 2].map(|_| (Lanes::new(LinkId(3), 2040), Session::default()));
         let mut frames = Vec::new();
         (0..8).for_each(|_| frame(&mut frames, |out| out.extend([0x80; 1020])));
-        let (mut sealed, mut used) = (vec![0; frames.len() + 8 * SEAL], std::collections::BTreeSet::new());
-        assert!(near.seal_and_send(&frames, 1024, &mut sealed, |_| ()).is_none(), "there are no keys yet");
+        let (mut sealed, mut used) = (frames.clone(), std::collections::BTreeSet::new());
+        assert!(!near.main().seal(&mut sealed, 1024 + SEAL), "there are no keys yet");
         assert!(ours.poll(Time(1_000_000), ends[0], &near, Span::secs(10), 1000).is_empty());
 
         for second in 2..=201 {
@@ -185,7 +185,8 @@ mod tests {
             }
             theirs.poll(now, ends[1], &far, Span::secs(120), 0);
             for _ in 0..LANES {
-                assert!(near.lease().unwrap().seal(&frames, 1024, &mut sealed));
+                sealed.copy_from_slice(&frames);
+                assert!(near.lease().unwrap().seal(&mut sealed, 1024 + SEAL));
                 let (message, out, mut opener) = (&sealed[..1024 + SEAL], &mut [0; 2000], Opener::default());
                 assert_eq!(opener.open(&far, message, out).unwrap().unwrap().1, [0x80; 1020]);
                 assert_eq!(opener.open(&far, message, out), Err(Refused::Replayed));

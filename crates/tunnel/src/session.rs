@@ -6,6 +6,7 @@
 //! Whoever seals with a tunnel keeps other senders off it until the messages are sent. Otherwise those of a thread
 //! that lost its core could fall so far behind that the peer took them for replays.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicUsize};
@@ -15,10 +16,12 @@ use boringtun::noise::errors::WireGuardError;
 use boringtun::noise::{Packet, Tunn, TunnResult};
 use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Time, is_control};
-use parking_lot::{ArcMutexGuard, Mutex, RawMutex};
+use parking_lot::{ArcMutexGuard, Mutex, MutexGuard, RawMutex};
 
 /// What WireGuard adds to a frame.
-pub const SEAL: usize = 32;
+pub const SEAL: usize = HEADER + TAG;
+const HEADER: usize = 16;
+const TAG: usize = 16;
 /// The library hands over only what starts like an IPv4 packet, and trims it to the length that it finds there.
 const FRAME: [u8; 4] = [0x40, KNOWS_SCOUTS, 0, 0];
 /// A flag in the second byte, without which version 0.3.0 sends us no scouts from a new address.
@@ -128,32 +131,64 @@ pub struct Session {
 pub struct Lease(ArcMutexGuard<RawMutex, Tunn>);
 
 impl Lease {
-    /// Seals frames of `stride` bytes into `out`, each growing by [`SEAL`].
-    pub fn seal(&mut self, frames: &[u8], stride: usize, out: &mut [u8]) -> bool {
-        seal(&mut self.0, frames, stride, out)
+    /// Seals messages of `stride` bytes in place, as [`frame`] has made them. False if there are no keys.
+    pub fn seal(&mut self, messages: &mut [u8], stride: usize) -> bool {
+        seal(&mut self.0, messages, stride)
     }
 }
 
-fn seal(tunnel: &mut Tunn, frames: &[u8], stride: usize, out: &mut [u8]) -> bool {
-    // Without keys, the library would queue the frames and start a handshake of its own.
-    tunnel.time_since_last_handshake().is_some()
-        && frames
-            .chunks(stride)
-            .zip(out.chunks_mut(stride + SEAL))
-            .all(|(frame, out)| matches!(tunnel.encapsulate(frame, out), TunnResult::WriteToNetwork(_)))
+/// The sole right to send with the main tunnel. Keep it until what it sealed has been sent.
+pub struct MainLease<'a> {
+    session: &'a Session,
+    _sending: MutexGuard<'a, ()>,
 }
 
-/// Appends a frame around the datagram that `write` appends. Data is padded to whole blocks and control to one
-/// byte more, by which an overloaded socket can tell them apart.
-pub fn frame<T>(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> T) -> T {
+impl MainLease<'_> {
+    /// As [`Lease::seal`].
+    pub fn seal(&mut self, messages: &mut [u8], stride: usize) -> bool {
+        self.session.mains.load().first().is_some_and(|main| seal(&mut main.tunnel.lock(), messages, stride))
+    }
+}
+
+fn seal(tunnel: &mut Tunn, messages: &mut [u8], stride: usize) -> bool {
+    thread_local! {
+        /// The library cannot encrypt in place, so it reads each frame from here.
+        static PLAINTEXT: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+    }
+    // Without keys, the library would queue the frames and start a handshake of its own.
+    tunnel.time_since_last_handshake().is_some()
+        && PLAINTEXT.with_borrow_mut(|frame| {
+            messages.chunks_mut(stride).all(|message| {
+                message[HEADER..message.len() - TAG].clone_into(frame);
+                matches!(tunnel.encapsulate(frame, message), TunnResult::WriteToNetwork(_))
+            })
+        })
+}
+
+/// Appends a message that is yet to be sealed: a frame around the datagram that `write` appends, and room on either side.
+pub fn frame(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    begin_frame(out);
     let start = out.len();
+    write(out);
+    end_frame(out, out.len() - start);
+}
+
+/// The first half of [`frame`]. The datagram is to follow.
+#[inline]
+pub fn begin_frame(out: &mut Vec<u8>) {
+    out.extend_from_slice(&[0; HEADER]);
     out.extend_from_slice(&FRAME);
-    let written = write(out);
-    let length = out.len() - start;
-    out[start + 2..start + 4].copy_from_slice(&(length as u16).to_be_bytes());
-    let mark = usize::from(is_control(&out[start + FRAME.len()..]));
-    out.resize(start + length.next_multiple_of(BLOCK).max(2 * BLOCK) + mark, 0);
-    written
+}
+
+/// The second half, behind a datagram of `size` bytes. Data is padded to whole blocks and control to one byte more, by
+/// which an overloaded socket can tell them apart.
+#[inline]
+pub fn end_frame(out: &mut Vec<u8>, size: usize) {
+    let (datagram, length) = (out.len() - size, FRAME.len() + size);
+    out[datagram - 2..datagram].copy_from_slice(&(length as u16).to_be_bytes());
+    let padding =
+        length.next_multiple_of(BLOCK).max(2 * BLOCK) - length + usize::from(is_control(&out[datagram..]));
+    out.resize(out.len() + padding + TAG, 0);
 }
 
 impl Session {
@@ -176,17 +211,9 @@ impl Session {
             .map(Lease)
     }
 
-    /// As [`Lease::seal`], with the main tunnel, and then calls `send`. `None` if there are no keys yet.
-    pub fn seal_and_send<T>(
-        &self,
-        frames: &[u8],
-        stride: usize,
-        out: &mut [u8],
-        send: impl FnOnce(&[u8]) -> T,
-    ) -> Option<T> {
-        let _sending = self.sending.lock();
-        let sealed = seal(&mut self.mains.load().first()?.tunnel.lock(), frames, stride, out);
-        sealed.then(|| send(out))
+    /// Waits for the main tunnel.
+    pub fn main(&self) -> MainLease<'_> {
+        MainLease { session: self, _sending: self.sending.lock() }
     }
 }
 

@@ -13,9 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::clock;
 use crate::SCOUT;
-use crate::{
-    Dialer, Handshake, HandshakeGuard, Locator, Opener, Parallel, SEAL, Verdict, Vetted, frame, link_of,
-};
+use crate::{Dialer, Handshake, HandshakeGuard, Locator, Opener, Parallel, Verdict, Vetted, frame, link_of};
 
 const TICK: Span = Span::millis(150);
 const LIFE: Span = Span::secs(120);
@@ -91,12 +89,12 @@ fn seal(dialer: &Dialer, datagram: &[u8], sent: &mut Sent) {
 fn seal_for(path: Option<Path>, dialer: &Dialer, datagram: &[u8], sent: &mut Sent) {
     let (Some(path), mut framed) = (path, Vec::new()) else { return };
     frame(&mut framed, |out| out.extend(datagram));
-    let mut out = vec![0; framed.len() + SEAL];
+    let size = framed.len();
     let is_sealed = match dialer.session.lease().filter(|_| datagram[0] == DATA) {
-        Some(mut lane) => lane.seal(&framed, framed.len(), &mut out),
-        None => dialer.session.seal_and_send(&framed, framed.len(), &mut out, |_| ()).is_some(),
+        Some(mut lane) => lane.seal(&mut framed, size),
+        None => dialer.session.main().seal(&mut framed, size),
     };
-    sent.extend(is_sealed.then_some((out, path)));
+    sent.extend(is_sealed.then_some((framed, path)));
 }
 
 impl Hosts {

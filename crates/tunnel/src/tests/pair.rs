@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::clock;
 use crate::session::Index;
-use crate::{Dialer, Handshake, HandshakeGuard, Locator, Opener, SEAL, Verdict, frame};
+use crate::{Dialer, Handshake, HandshakeGuard, Locator, Opener, Verdict, frame};
 
 const HELLO_EVERY: Span = Span::millis(200);
 const DEAD_AFTER: Span = Span::millis(700);
@@ -164,8 +164,8 @@ impl Pair {
         end.dialer.poll(now, transmit, hears && end.is_heard, end.life);
         let mut hello = Vec::new();
         frame(&mut hello, |out| out.extend([u8::from(hears); 20]));
-        let out = &mut vec![0; hello.len() + SEAL];
-        let send = |to| end.dialer.session.seal_and_send(&hello, hello.len(), out, |it| transmit(it, to));
+        let size = hello.len();
+        let send = |to| end.dialer.session.main().seal(&mut hello, size).then(|| transmit(&hello, to));
         if end.dialer.locator.path().and_then(send).is_none() {
             self.lost_at = now;
         }
