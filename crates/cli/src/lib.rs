@@ -8,4 +8,4 @@ pub mod io;
 pub mod map;
 pub mod tables;
 
-pub use commands::{Command, execute};
+pub use commands::{Command, drain, execute};

@@ -3,7 +3,8 @@
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 
@@ -30,15 +31,56 @@ fn remedy(cause: &io::Error) -> &'static str {
     }
 }
 
-/// Asks the daemon at `socket`. `T` is the answer that the [`Request`] names.
-pub fn ask<T: DeserializeOwned>(socket: &Path, request: &Request, timeout: Duration) -> Result<T, Error> {
-    serde_json::from_str(&ask_json(socket, request, timeout)?).map_err(Error::Garbled)
+/// A daemon as a command sees it, with the time that it runs in. The path of a control socket is one. Tests have
+/// daemons in virtual time, which can pass only while all of a command's work waits in these methods.
+pub trait Daemon: Sync {
+    /// Gives the answer as a line of JSON.
+    fn exchange(&self, request: &Request, timeout: Duration) -> Result<String, Error>;
+
+    fn now(&self) -> Instant;
+
+    fn sleep(&self, duration: Duration);
+
+    /// Calls `work` with each number under `count`, all at the same time, and returns when all have.
+    fn side_by_side(&self, count: usize, work: &(dyn Fn(usize) + Sync));
+}
+
+impl<P: AsRef<Path> + Sync + ?Sized> Daemon for P {
+    fn exchange(&self, request: &Request, timeout: Duration) -> Result<String, Error> {
+        let socket = self.as_ref();
+        exchange(socket, request, timeout)
+            .map_err(|cause| Error::Unreachable { socket: socket.to_owned(), cause })
+    }
+
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn sleep(&self, duration: Duration) {
+        thread::sleep(duration);
+    }
+
+    fn side_by_side(&self, count: usize, work: &(dyn Fn(usize) + Sync)) {
+        thread::scope(|scope| (0..count).for_each(|number| drop(scope.spawn(move || work(number)))));
+    }
+}
+
+/// `T` is the answer that the [`Request`] names.
+pub fn ask<T: DeserializeOwned>(
+    daemon: &(impl Daemon + ?Sized),
+    request: &Request,
+    timeout: Duration,
+) -> Result<T, Error> {
+    serde_json::from_str(&ask_json(daemon, request, timeout)?).map_err(Error::Garbled)
 }
 
 /// Like [`ask`], but gives the answer as the daemon wrote it.
-pub fn ask_json(socket: &Path, request: &Request, timeout: Duration) -> Result<String, Error> {
-    let line = exchange(socket, request, timeout)
-        .map_err(|cause| Error::Unreachable { socket: socket.to_owned(), cause })?;
+pub fn ask_json(
+    daemon: &(impl Daemon + ?Sized),
+    request: &Request,
+    timeout: Duration,
+) -> Result<String, Error> {
+    let line = daemon.exchange(request, timeout)?;
     match serde_json::from_str(&line) {
         Ok(Refusal { error }) => Err(Error::Refused(error)),
         Err(_) => Ok(line),

@@ -1,9 +1,8 @@
 //! What one daemon can be asked to do for another's client. `neap history`, `drain` and `measure` are made of these.
 
-use std::path::Path;
+use std::sync::Mutex;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::thread;
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -12,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::history::Entry;
-use super::{Error, Request};
+use super::{Daemon, Error, Request};
 
 /// How long a daemon waits for another's reply. A measurement may have to wait its turn.
 pub const PATIENCE: Duration = Duration::from_secs(20);
@@ -152,23 +151,32 @@ pub struct Replies {
     pub mbit: f64,
 }
 
-/// Has the daemon at `socket` put the errand to a node, or with none do it itself.
-pub fn ask<T: DeserializeOwned>(socket: &Path, node: Option<u16>, errand: Errand) -> Result<T, Error> {
-    super::ask(socket, &Request::Errand { node, errand }, PATIENCE + super::DEFAULT_TIMEOUT)
+/// Has the daemon put the errand to a node, or with none do it itself.
+pub fn ask<T: DeserializeOwned>(
+    daemon: &(impl Daemon + ?Sized),
+    node: Option<u16>,
+    errand: Errand,
+) -> Result<T, Error> {
+    super::ask(daemon, &Request::Errand { node, errand }, PATIENCE + super::DEFAULT_TIMEOUT)
 }
 
 /// Does work that mostly waits, for several items at once. The results are in the items' order.
-pub fn for_each<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+pub fn for_each<T: Sync, R: Send>(
+    daemon: &(impl Daemon + ?Sized),
+    items: &[T],
+    work: impl Fn(&T) -> R + Sync,
+) -> Vec<R> {
     let next = AtomicUsize::new(0);
     let take = || {
         let index = next.fetch_add(1, Relaxed);
         Some((index, work(items.get(index)?)))
     };
-    let mut results: Vec<_> = thread::scope(|scope| {
-        let spawn = |_| scope.spawn(|| Vec::from_iter(std::iter::from_fn(take)));
-        let threads: Vec<_> = (0..items.len().min(AT_ONCE)).map(spawn).collect();
-        threads.into_iter().flat_map(|it| it.join().expect("the work does not panic")).collect()
+    let results = Mutex::new(Vec::new());
+    daemon.side_by_side(items.len().min(AT_ONCE), &|_| {
+        let done = Vec::from_iter(std::iter::from_fn(take));
+        results.lock().expect("no thread panics with the lock").extend(done);
     });
+    let mut results = results.into_inner().expect("no thread panics with the lock");
     results.sort_by_key(|it| it.0);
     results.into_iter().map(|it| it.1).collect()
 }

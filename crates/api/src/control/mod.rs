@@ -20,7 +20,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-pub use self::client::{DEFAULT_TIMEOUT, Error, ask, ask_json};
+pub use self::client::{DEFAULT_TIMEOUT, Daemon, Error, ask, ask_json};
 pub use self::connections::Connections;
 pub use self::explanation::{Alternative, Announcer, Change, Explanation, Hop, Path as TracedPath};
 use crate::map::Findings;

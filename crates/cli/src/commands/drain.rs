@@ -3,10 +3,11 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use neap_api::control::{self, Connections, Drained, Peer, Request, Status};
+use neap_api::control::{self, Connections, DEFAULT_TIMEOUT, Daemon, Drained, Peer, Request, Status};
 use neap_api::text::Plain;
+use serde::de::DeserializeOwned;
 
-use crate::io::{DISK_TIMEOUT, Socket, print, warn};
+use crate::io::{DISK_TIMEOUT, warn};
 use crate::map::shared::Shared;
 use crate::map::survey::{self, Verdict};
 use crate::map::turn::Turn;
@@ -18,23 +19,25 @@ const QUIET: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
-pub struct Target {
+pub struct Subject {
     /// A peer or its neighbour, as `neap peers` names them; without one, the whole node
     peer: Option<String>,
     /// Only the peer of that name, even if its neighbour has that name too, and further tunnels
     #[arg(long, requires = "peer")]
     only: bool,
-    /// The names that the daemon is given for it.
-    #[arg(skip)]
+}
+
+/// The node or the tunnels that a command is about.
+struct Target<'a> {
+    daemon: &'a dyn Daemon,
+    /// The names that the daemon is given for the tunnels. The node has none.
     names: Vec<String>,
-    #[command(flatten)]
-    socket: Socket,
 }
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    target: Target,
+    subject: Subject,
     /// Only say whether the traffic would fit elsewhere
     #[arg(long, conflicts_with_all = ["force", "wait", "connections"])]
     check: bool,
@@ -49,15 +52,21 @@ pub struct Args {
     connections: Option<u32>,
 }
 
-pub fn drain(mut args: Args) -> anyhow::Result<()> {
-    args.target.resolve()?;
-    let Args { ref target, check, force, wait, connections } = args;
-    let socket = &target.socket.socket;
+/// Gives what the command prints.
+pub fn drain(daemon: &dyn Daemon, args: &Args) -> anyhow::Result<String> {
+    let target = Target::resolve(daemon, &args.subject)?;
+    if args.force || args.check {
+        return carry_out(&target, args, None);
+    }
     let tell = |other: Plain<'_>| warn(format!("waiting for the drain of {other} to finish"));
-    let turn = (!force && !check)
-        .then(|| Turn::take(socket, target.names.first().map(String::as_str), tell))
-        .transpose()?;
-    let verdict = (!force).then(|| survey::drain(socket, &target.names, check)).transpose()?;
+    Turn::hold(daemon, target.names.first().map(String::as_str), tell, |turn| {
+        carry_out(&target, args, Some(turn))
+    })?
+}
+
+fn carry_out(target: &Target<'_>, args: &Args, turn: Option<&Turn>) -> anyhow::Result<String> {
+    let (daemon, &Args { check, force, wait, connections, .. }) = (target.daemon, args);
+    let verdict = (!force).then(|| survey::drain(daemon, &target.names, check)).transpose()?;
     let Verdict { moved_mbit, unknown_mbit, obstacles, doubts, watch, shared } = verdict.unwrap_or_default();
     if unknown_mbit > 0.0 {
         warn(format!(
@@ -69,11 +78,11 @@ pub fn drain(mut args: Args) -> anyhow::Result<()> {
         bail!("the traffic would not fit elsewhere:\n{}{outcome}", obstacles.join("\n"));
     }
     if check {
-        return print(&passed(moved_mbit, doubts));
+        return Ok(passed(moved_mbit, doubts));
     }
 
     let (drained, tickets) = target.change(|peer, _| Request::Drain { peer })?;
-    turn.iter().for_each(|it| it.begin(wait == 0 && watch.is_some()));
+    turn.iter().for_each(|it| it.begin(daemon.now(), wait == 0 && watch.is_some()));
     // This is said at once, since the command may end early, and leave the drain in force.
     if let Some(why) = &drained.unsaved {
         warn(format!("the drain will not outlast a restart: {why}"));
@@ -84,24 +93,26 @@ pub fn drain(mut args: Args) -> anyhow::Result<()> {
         _ => passage.settle(watch.as_ref(), &shared, &tickets),
     };
     let mut outcome = settle(&mut passage)?;
-    drop(turn);
+    if let Some(turn) = turn {
+        turn.end();
+    }
     if let Some(seconds) = connections {
-        await_connections(&target.socket, Duration::from_secs(seconds.into()), &mut passage)?;
+        await_connections(target, Duration::from_secs(seconds.into()), &mut passage)?;
         if !passage.is_quiet() {
             outcome = settle(&mut passage)?;
         } else if wait > 0 {
             passage.check_stranded(&shared)?;
         }
         outcome += "\nall connections to this node's anycast addresses have ended";
-    } else if target.peer.is_none()
-        && let Ok(Connections { open: open @ 1.., .. }) = target.socket.ask(&Request::Connections)
+    } else if target.names.is_empty()
+        && let Ok(Connections { open: open @ 1.., .. }) = target.ask(&Request::Connections)
     {
         warn(format!("{} still open; `--connections SECONDS` waits for that to end", sockets(open)));
     }
     if let Some(why) = drained.unsaved.filter(|_| !force && drained.keeps_state) {
         bail!("drained, but that will not outlast a restart: {why}\nTo accept that, add --force.");
     }
-    print(&outcome)
+    Ok(outcome)
 }
 
 /// The words for a check that has found no obstacle.
@@ -127,16 +138,16 @@ fn sockets(open: usize) -> String {
     format!("{open} TCP connection{plural} to this node's anycast addresses {verb}")
 }
 
-fn await_connections(socket: &Socket, wait: Duration, passage: &mut Passage<'_>) -> anyhow::Result<()> {
-    let started = Instant::now();
+fn await_connections(target: &Target<'_>, wait: Duration, passage: &mut Passage<'_>) -> anyhow::Result<()> {
+    let started = target.daemon.now();
     loop {
-        let left: Connections = socket.ask(&Request::Connections)?;
+        let left: Connections = target.ask(&Request::Connections)?;
         passage.look()?;
         if left.have_ended() {
             return Ok(());
         }
         match left.open {
-            _ if started.elapsed() < wait => std::thread::sleep(QUIET),
+            _ if target.daemon.now() - started < wait => target.daemon.sleep(QUIET),
             0 => bail!("drained, but after {wait:?} packets still come for this node's anycast addresses"),
             open => bail!("drained, but after {wait:?} {} still open", sockets(open)),
         }
@@ -151,19 +162,30 @@ fn key(peer: &Peer) -> Option<&str> {
     Some(&peer.encryption.as_ref()?.public_key)
 }
 
-impl Target {
+impl<'a> Target<'a> {
+    fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T, control::Error> {
+        control::ask(self.daemon, request, DEFAULT_TIMEOUT)
+    }
+
+    fn resolve(daemon: &'a dyn Daemon, subject: &Subject) -> anyhow::Result<Self> {
+        let mut target = Self { daemon, names: Vec::new() };
+        if let Some(name) = &subject.peer {
+            target.add_tunnels(name.trim(), subject.only)?;
+        }
+        Ok(target)
+    }
+
     /// A peer may have its neighbour's name. Whoever gives that name may be about to work on either, so it stands for
     /// every tunnel to the neighbour.
-    fn resolve(&mut self) -> anyhow::Result<()> {
-        let Some(name) = self.peer.as_deref().map(str::trim) else { return Ok(()) };
-        self.names = vec![name.into()];
-        let peers: Vec<Peer> = self.socket.ask(&Request::Peers)?;
+    fn add_tunnels(&mut self, name: &str, only: bool) -> anyhow::Result<()> {
+        self.names.push(name.into());
+        let peers: Vec<Peer> = self.ask(&Request::Peers)?;
         let Some(named) = peers.iter().find(|it| it.interface == name) else {
-            ensure!(!self.only, "there is no peer `{}`; see `neap peers`", Plain(name));
+            ensure!(!only, "there is no peer `{}`; see `neap peers`", Plain(name));
             return Ok(());
         };
         let to_node: Vec<_> = peers.iter().filter(|it| neighbour(it) == Some(name)).collect();
-        if self.only || to_node.is_empty() {
+        if only || to_node.is_empty() {
             return Ok(());
         }
         // A tunnel that has never been up is known by its key.
@@ -201,10 +223,10 @@ impl Target {
     }
 
     fn request(&self, request: &Request) -> anyhow::Result<Drained> {
-        let began = Instant::now();
-        control::ask(&self.socket.socket, request, DISK_TIMEOUT).or_else(|error| {
+        let began = self.daemon.now();
+        control::ask(self.daemon, request, DISK_TIMEOUT).or_else(|error| {
             ensure!(
-                began.elapsed() < DISK_TIMEOUT,
+self.daemon.now() - began < DISK_TIMEOUT,
                 "the daemon or its disk does not answer, and the node may be drained or not; see `neap status`"
             );
             Err(error.into())
@@ -214,11 +236,9 @@ impl Target {
     /// The running count of the packets that have passed. It only reads, and fails unless the drain is in force.
     fn packets(&self) -> anyhow::Result<u64> {
         let (drained, packets) = match self.names.first().map(String::as_str) {
-            None => {
-                self.socket.ask(&Request::Status).map(|it: Status| (it.drained, it.counters.data.relayed))?
-            }
+            None => self.ask(&Request::Status).map(|it: Status| (it.drained, it.counters.data.relayed))?,
             Some(name) => {
-                let peers: Vec<Peer> = self.socket.ask(&Request::Peers)?;
+                let peers: Vec<Peer> = self.ask(&Request::Peers)?;
                 let is_peer = peers.iter().any(|it| it.interface == name);
                 let is_called = |it: &&Peer| match is_peer {
                     true => self.names.contains(&it.interface),
@@ -238,7 +258,7 @@ impl Target {
 
 /// What passes the drained node or tunnel.
 struct Passage<'a> {
-    target: &'a Target,
+    target: &'a Target<'a>,
     wait: Duration,
     began: Instant,
     packets: u64,
@@ -247,9 +267,13 @@ struct Passage<'a> {
 }
 
 impl<'a> Passage<'a> {
-    fn new(target: &'a Target, wait: Duration) -> anyhow::Result<Self> {
-        let now = Instant::now();
+    fn new(target: &'a Target<'a>, wait: Duration) -> anyhow::Result<Self> {
+        let now = target.daemon.now();
         Ok(Self { target, wait, began: now, packets: target.packets()?, last_packet: now })
+    }
+
+    fn now(&self) -> Instant {
+        self.target.daemon.now()
     }
 
     /// Says whether anything has passed since the last look.
@@ -257,13 +281,13 @@ impl<'a> Passage<'a> {
         let latest = self.target.packets()?;
         let has_passed = std::mem::replace(&mut self.packets, latest) != latest;
         if has_passed {
-            self.last_packet = Instant::now();
+            self.last_packet = self.now();
         }
         Ok(has_passed)
     }
 
     fn is_quiet(&self) -> bool {
-        self.last_packet.elapsed() >= QUIET
+        self.now() - self.last_packet >= QUIET
     }
 
     fn is_late(&self) -> bool {
@@ -280,17 +304,17 @@ impl<'a> Passage<'a> {
     ) -> anyhow::Result<String> {
         loop {
             while !self.is_quiet() && !self.is_late() {
-                std::thread::sleep(LOOK_EVERY);
+                self.target.daemon.sleep(LOOK_EVERY);
                 self.look()?;
             }
             if let Some(watch) = watch {
-                let is_early = self.began.elapsed() < watch.moves_until;
+                let is_early = self.now() - self.began < watch.moves_until;
                 self.check_harm(watch, tickets)?;
                 if is_early {
                     // A packet is dated by the look that finds it, and the second watch ends after the usual wait.
                     self.look()?;
-                    while self.began.elapsed() < watch.moves_until {
-                        std::thread::sleep(LOOK_EVERY);
+                    while self.now() - self.began < watch.moves_until {
+                        self.target.daemon.sleep(LOOK_EVERY);
                         self.look()?;
                     }
                     self.check_harm(watch, tickets)?;
@@ -312,7 +336,7 @@ impl<'a> Passage<'a> {
 
     /// A shared prefix's traffic is delivered here and not relayed, so only its senders know whether it is back.
     fn check_stranded(&self, shared: &Shared) -> anyhow::Result<()> {
-        let stranded = shared.stranded(&self.target.socket.socket);
+        let stranded = shared.stranded(self.target.daemon);
         let stranded = stranded.context("drained, but cannot tell how the traffic fares")?.join("\n");
         ensure!(stranded.is_empty(), "drained, but traffic still needs this node:\n{stranded}");
         Ok(())
@@ -321,7 +345,7 @@ impl<'a> Passage<'a> {
     /// Takes back what this command changed, if the traffic that went elsewhere is being lost.
     fn check_harm(&self, watch: &Watch, tickets: &[Option<u64>]) -> anyhow::Result<()> {
         let is_back = || self.target.packets().is_ok_and(|it| it != self.packets);
-        let harm = watch.lasting_harm(&self.target.socket.socket, is_back);
+        let harm = watch.lasting_harm(self.target.daemon, is_back);
         let harm = harm.context("drained, but cannot tell how the traffic fares")?.join("\n");
         if harm.is_empty() {
             return Ok(());
@@ -336,10 +360,11 @@ impl<'a> Passage<'a> {
     }
 }
 
-pub fn undrain(mut target: Target) -> anyhow::Result<()> {
-    target.resolve()?;
+/// Gives what the command prints.
+pub fn undrain(daemon: &dyn Daemon, subject: &Subject) -> anyhow::Result<String> {
+    let mut target = Target::resolve(daemon, subject)?;
     // A tunnel that only its far end has drained is refused. That is a failure only if none is ours to undrain.
-    let peers: Vec<Peer> = target.socket.ask(&Request::Peers)?;
+    let peers: Vec<Peer> = target.ask(&Request::Peers)?;
     let is_ours = |name: &String| peers.iter().any(|it| it.interface == *name && it.drained_here);
     if target.names.iter().any(is_ours) {
         target.names.retain(is_ours);
@@ -349,6 +374,5 @@ pub fn undrain(mut target: Target) -> anyhow::Result<()> {
         ensure!(!undrained.keeps_state, "undrained, but the drain may be back after a restart: {why}");
         warn(format!("the drain may be back after a restart: {why}"));
     }
-    let socket = target.socket;
-    print(&tables::undrained(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
+    Ok(tables::undrained(&target.ask(&Request::Status)?, &target.ask::<Vec<_>>(&Request::Peers)?))
 }

@@ -1,6 +1,6 @@
 //! The commands that an operator types, other than those that start the daemon.
 
-mod drain;
+pub mod drain;
 mod history;
 mod map;
 mod measure;
@@ -69,9 +69,19 @@ pub enum Command {
     /// Read the configuration again; a bad one leaves the running one in force
     Reload(Query),
     /// Move transit traffic away from this node, or all traffic off one tunnel, if it fits elsewhere
-    Drain(drain::Args),
+    Drain {
+        #[command(flatten)]
+        args: drain::Args,
+        #[command(flatten)]
+        socket: Socket,
+    },
     /// Let traffic back onto this node, or onto one tunnel
-    Undrain(drain::Target),
+    Undrain {
+        #[command(flatten)]
+        subject: drain::Subject,
+        #[command(flatten)]
+        socket: Socket,
+    },
     /// Stop refusing traffic for the prefixes of a node that is gone, on this host
     Forget {
         /// An unreachable node's name or id, or a prefix that is still guarded
@@ -119,8 +129,8 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
         Command::Reload(query) => query.show(&Request::Reload, |Reloaded { changes }| {
             if changes.is_empty() { "nothing changed".into() } else { changes.join("\n") }
         }),
-        Command::Drain(args) => drain::drain(args),
-        Command::Undrain(target) => drain::undrain(target),
+        Command::Drain { args, socket } => print(&drain::drain(&socket.socket, &args)?),
+        Command::Undrain { subject, socket } => print(&drain::undrain(&socket.socket, &subject)?),
         Command::Forget { node, query } => query.show(&Request::Forget { node }, |Forgotten { prefixes }| {
             let lines =
                 prefixes.iter().map(|prefix| format!("\n{prefix} now follows the host's other routes"));

@@ -152,7 +152,7 @@ impl Walk<'_> {
             }
             questions.extend(nodes.into_iter().map(|node| (node, visit.clone(), rest.clone())));
         }
-        let answers = errand::for_each(&questions, |(node, visit, _)| self.ask(visit, node.id));
+        let answers = errand::for_each(self.socket, &questions, |(node, visit, _)| self.ask(visit, node.id));
         for ((node, visit, rest), answer) in questions.into_iter().zip(answers) {
             match answer {
                 Ok(recalled) => {

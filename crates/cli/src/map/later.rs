@@ -4,11 +4,10 @@
 //! an exit or an anycast node is lengthened by the drain goes over to a nearer one, when its hold or its patience ends.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 
 use ipnet::IpNet;
 use neap_api::control::errand::{self, Errand, Heir};
-use neap_api::control::{self, DEFAULT_TIMEOUT, Error, Request, Route};
+use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route};
 use neap_packet::is_default;
 
 use super::fit::{Demand, Drain, Fit, Shortage, TAKEN, fit};
@@ -25,8 +24,8 @@ pub(super) struct Later {
 }
 
 /// The nodes that have a prefix in common with another. `own` are the id and the prefixes of this one.
-fn sharing_nodes(socket: &Path, own: (u16, &[IpNet])) -> Result<BTreeSet<u16>, Error> {
-    let routes: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
+fn sharing_nodes(daemon: &dyn Daemon, own: (u16, &[IpNet])) -> Result<BTreeSet<u16>, Error> {
+    let routes: Vec<Route> = control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?;
     let lists = routes.iter().flat_map(|it| [(it.id, &it.prefixes[..]), (it.id, &it.refused[..])]);
     let mut announcers = BTreeMap::<_, Vec<_>>::new();
     for (node, prefixes) in lists.chain([own]) {
@@ -38,7 +37,7 @@ fn sharing_nodes(socket: &Path, own: (u16, &[IpNet])) -> Result<BTreeSet<u16>, E
 impl Later {
     /// `moving` is what the drain moves at once. The traffic of a sender that does not answer is taken to stay.
     pub fn ask(
-        socket: &Path,
+        daemon: &dyn Daemon,
         map: &FleetMap,
         own: (u16, &[IpNet]),
         drain: &Drain,
@@ -49,7 +48,7 @@ impl Later {
         };
         let (up, drained) = (nodes(|it| it.state == NodeState::Up), nodes(|it| it.drained));
         let is_leaving = |node| matches!(*drain, Drain::Node(it) if it == node);
-        let mut sharing = sharing_nodes(socket, own)?;
+        let mut sharing = sharing_nodes(daemon, own)?;
         sharing.retain(|&node| up.contains(&node) && !is_leaving(node));
 
         // By a sender, and the node that serves it now.
@@ -69,11 +68,11 @@ impl Later {
         let pairs: Vec<_> = pairs.into_iter().map(|it| it.0).take(MOST_ASKED).collect();
 
         let servers = Vec::from_iter(BTreeSet::from_iter(pairs.iter().map(|it| it.1)));
-        let replies = errand::for_each(&servers, |&node| (node, replies(socket, node)));
+        let replies = errand::for_each(daemon, &servers, |&node| (node, replies(daemon, node)));
         let replies = BTreeMap::from_iter(replies);
-        let ask = |&(far, node): &_| errand::ask::<Vec<Heir>>(socket, Some(far), Errand::Heirs { node });
+        let ask = |&(far, node): &_| errand::ask::<Vec<Heir>>(daemon, Some(far), Errand::Heirs { node });
         let mut later = Self::default();
-        for (&(far, node), heirs) in pairs.iter().zip(errand::for_each(&pairs, ask)) {
+        for (&(far, node), heirs) in pairs.iter().zip(errand::for_each(daemon, &pairs, ask)) {
             for Heir { prefix, node: next, mbit: there, others, .. } in heirs.unwrap_or_default() {
                 let mbit = [there, replies[&node].get(&(prefix, far)).copied().unwrap_or(0.0)];
                 if next == node || mbit == [0.0; 2] {

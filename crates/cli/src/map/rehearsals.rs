@@ -4,8 +4,8 @@
 //! own traffic, but a check moves none.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 
+use neap_api::control::Daemon;
 use neap_api::control::errand::{self, Errand, Rehearsed};
 use neap_api::map::{FleetMap, Tunnel};
 use neap_core::REHEARSED_FOR;
@@ -22,12 +22,12 @@ pub(super) struct Rehearsals(BTreeMap<Key, Option<Rehearsed>>);
 
 impl Rehearsals {
     /// Tries the `takers` of a [`Fit`](super::fit::Fit) that have not been tried. Says whether any fell behind.
-    pub fn run(&mut self, socket: &Path, map: &FleetMap, takers: &[(usize, f64)]) -> bool {
+    pub fn run(&mut self, daemon: &dyn Daemon, map: &FleetMap, takers: &[(usize, f64)]) -> bool {
         let loads =
             takers.iter().take(MOST).map(|&(tunnel, capacity)| (&map.tunnels[tunnel], capacity * FILL));
         let wanted: Vec<_> = loads.filter(|it| !self.0.contains_key(&key(it.0))).collect();
-        let results = one_at_each_sender(&wanted, |from, link, mbit| {
-            errand::ask::<Rehearsed>(socket, Some(from), Errand::Rehearse { link, mbit })
+        let results = one_at_each_sender(daemon, &wanted, |from, link, mbit| {
+            errand::ask::<Rehearsed>(daemon, Some(from), Errand::Rehearse { link, mbit })
         });
         let has_failed = results.iter().any(|it| it.1.as_ref().is_ok_and(|it| it.limit_mbit.is_some()));
         self.0.extend(results.into_iter().map(|(tunnel, result)| (key(tunnel), result.ok())));

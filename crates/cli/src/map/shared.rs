@@ -1,11 +1,10 @@
 //! The traffic that a drained node hands over with its anycast addresses and the networks that it shares.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 
 use ipnet::IpNet;
 use neap_api::control::errand::{self, Errand, Heir, Replies};
-use neap_api::control::{self, DEFAULT_TIMEOUT, Error, Request, Route, Status};
+use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
 use neap_packet::is_default;
 
 use super::FleetMap;
@@ -37,9 +36,9 @@ pub struct Shared {
 
 impl Shared {
     /// It is for the senders to say who may serve a prefix. An exit, for one, does not accept another's default route.
-    pub(super) fn ask(socket: &Path, own: &Status) -> Result<Self, Error> {
-        let routes: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
-        let heirs: Vec<Heir> = errand::ask(socket, None, Errand::Heirs { node: own.id }).unwrap_or_default();
+    pub(super) fn ask(daemon: &dyn Daemon, own: &Status) -> Result<Self, Error> {
+        let routes: Vec<Route> = control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?;
+        let heirs: Vec<Heir> = errand::ask(daemon, None, Errand::Heirs { node: own.id }).unwrap_or_default();
         let mut shared = Self {
             me: own.id,
             prefixes: heirs.iter().filter(|it| !it.lost.is_empty()).map(|it| it.prefix).collect(),
@@ -57,11 +56,11 @@ impl Shared {
     }
 
     /// Gives in words the traffic that has no node but this one, as after its standby has failed.
-    pub fn stranded(&self, socket: &Path) -> Result<Vec<String>, Error> {
+    pub fn stranded(&self, daemon: &dyn Daemon) -> Result<Vec<String>, Error> {
         if self.is_empty() {
             return Ok(Vec::new());
         }
-        Ok(handover(socket, &census(socket, true)?, self).stranded)
+        Ok(handover(daemon, &census(daemon, true)?, self).stranded)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -100,8 +99,8 @@ impl<'a> Choice<'a> {
 }
 
 /// What the node sends from each of its prefixes to each other node. A node that does not say sends nothing.
-pub(super) fn replies(socket: &Path, node: u16) -> BTreeMap<(IpNet, u16), f64> {
-    let replies: Vec<Replies> = errand::ask(socket, Some(node), Errand::Replies).unwrap_or_default();
+pub(super) fn replies(daemon: &dyn Daemon, node: u16) -> BTreeMap<(IpNet, u16), f64> {
+    let replies: Vec<Replies> = errand::ask(daemon, Some(node), Errand::Replies).unwrap_or_default();
     replies.iter().map(|it| ((it.prefix, it.to), it.mbit)).collect()
 }
 
@@ -117,7 +116,7 @@ pub(super) fn passing(
 }
 
 /// Running connections stay with a drained node, but only until it stops. So all of them count.
-pub(super) fn handover(socket: &Path, map: &FleetMap, shared: &Shared) -> Handover {
+pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> Handover {
     let me = shared.me;
     if shared.is_empty() {
         return Handover::default();
@@ -134,11 +133,11 @@ pub(super) fn handover(socket: &Path, map: &FleetMap, shared: &Shared) -> Handov
     }
     let mut partners = Vec::from_iter(partners);
     partners.sort_by(|a, b| b.1.total_cmp(&a.1));
-    let (replies, mut choice) = (replies(socket, me), Choice::new(map, &Drain::Node(me)));
-    let ask = |&(far, _): &_| errand::ask::<Vec<Heir>>(socket, Some(far), Errand::Heirs { node: me }).ok();
-    let mut answers = errand::for_each(&partners[..partners.len().min(MOST_ASKED)], ask).into_iter();
+    let (replies, mut choice) = (replies(daemon, me), Choice::new(map, &Drain::Node(me)));
+    let ask = |&(far, _): &_| errand::ask::<Vec<Heir>>(daemon, Some(far), Errand::Heirs { node: me }).ok();
+    let mut answers = errand::for_each(daemon, &partners[..partners.len().min(MOST_ASKED)], ask).into_iter();
     // An exit that has been forgotten here is retired, though its clients may still remember it.
-    let known: BTreeSet<u16> = errand::ask(socket, None, Errand::Known).unwrap_or_default();
+    let known: BTreeSet<u16> = errand::ask(daemon, None, Errand::Known).unwrap_or_default();
     let is_remembered = |nodes: &[u16]| nodes.iter().any(|it| known.contains(it));
     let mut handover = Handover::default();
     for (far, total) in partners {

@@ -1,11 +1,10 @@
 //! A client's questions about the fleet's room: it takes censuses, and has tunnels measured where they say too little.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::time::Duration;
 
 use neap_api::control::errand::{self, Errand, Measured, Senders};
-use neap_api::control::{self, DEFAULT_TIMEOUT, Error, Request, Status};
+use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Status};
 use neap_api::text::Plain;
 
 use super::fit::{Demand, Drain, Fit, Shortage};
@@ -58,22 +57,23 @@ pub(super) fn key(tunnel: &Tunnel) -> Key {
     (tunnel.from_id, tunnel.link)
 }
 
-pub fn census(socket: &Path, flows: bool) -> Result<FleetMap, Error> {
-    control::ask(socket, &Request::Map { local: false, flows }, CENSUS_TIMEOUT)
+pub fn census(daemon: &dyn Daemon, flows: bool) -> Result<FleetMap, Error> {
+    control::ask(daemon, &Request::Map { local: false, flows }, CENSUS_TIMEOUT)
 }
 
 /// Has each tunnel measured up to its rate. A node does one at a time.
 pub fn measure<'a>(
-    socket: &Path,
+    daemon: &dyn Daemon,
     wanted: &[(&'a Tunnel, f64)],
 ) -> Vec<(&'a Tunnel, Result<Measured, Error>)> {
-    one_at_each_sender(wanted, |from, link, up_to_mbit| {
-        errand::ask(socket, Some(from), Errand::Measure { link, up_to_mbit })
+    one_at_each_sender(daemon, wanted, |from, link, up_to_mbit| {
+        errand::ask(daemon, Some(from), Errand::Measure { link, up_to_mbit })
     })
 }
 
 /// Calls `test` with each tunnel's sender, link and rate. Different senders' tunnels are tested at the same time.
 pub(super) fn one_at_each_sender<'a, T: Send>(
+    daemon: &dyn Daemon,
     wanted: &[(&'a Tunnel, f64)],
     test: impl Fn(u16, u16, f64) -> Result<T, Error> + Sync,
 ) -> Vec<(&'a Tunnel, Result<T, Error>)> {
@@ -85,15 +85,20 @@ pub(super) fn one_at_each_sender<'a, T: Send>(
         (tunnel, link.and_then(|link| test(tunnel.from_id, link, mbit)))
     };
     let senders: Vec<_> = by_sender.into_values().collect();
-    errand::for_each(&senders, |tunnels| Vec::from_iter(tunnels.iter().map(one)))
+    errand::for_each(daemon, &senders, |tunnels| Vec::from_iter(tunnels.iter().map(one)))
         .into_iter()
         .flatten()
         .collect()
 }
 
 /// The places in the map of both directions of the tunnels that this node's peer, or neighbour, of that name stands for.
-pub fn tunnels_called(socket: &Path, map: &FleetMap, me: u16, peer: &str) -> Result<BTreeSet<usize>, Error> {
-    let links: Vec<u16> = errand::ask(socket, None, Errand::Links { peer: peer.into() })?;
+pub fn tunnels_called(
+    daemon: &dyn Daemon,
+    map: &FleetMap,
+    me: u16,
+    peer: &str,
+) -> Result<BTreeSet<usize>, Error> {
+    let links: Vec<u16> = errand::ask(daemon, None, Errand::Links { peer: peer.into() })?;
     let is_out = |it: &Tunnel| it.from_id == me && it.link.is_some_and(|link| links.contains(&link));
     let far_ends: Vec<_> = map.tunnels.iter().filter(|it| is_out(it)).map(|it| (it.to_id, it.key)).collect();
     // Where the two ends cannot be paired, every tunnel back may be the one.
@@ -119,17 +124,17 @@ fn spread(map: &FleetMap, owner: u16, senders: &Senders) -> Vec<Demand> {
     senders.listed.iter().filter_map(demand).collect()
 }
 
-fn relayed(socket: &Path) -> Result<Senders, Error> {
-    errand::ask(socket, None, Errand::Senders { link: None, limit: OWN_SENDERS })
+fn relayed(daemon: &dyn Daemon) -> Result<Senders, Error> {
+    errand::ask(daemon, None, Errand::Senders { link: None, limit: OWN_SENDERS })
 }
 
 /// If a tunnel's sender does not say whose its load is, all of that must get from one end to the other.
-fn crossing(socket: &Path, map: &FleetMap, me: u16, tunnels: &BTreeSet<usize>) -> Vec<Demand> {
+fn crossing(daemon: &dyn Daemon, map: &FleetMap, me: u16, tunnels: &BTreeSet<usize>) -> Vec<Demand> {
     let of_tunnel = |&tunnel: &usize| {
         let it = &map.tunnels[tunnel];
         let limit = if it.from_id == me { OWN_SENDERS } else { FAR_SENDERS };
         let senders = Errand::Senders { link: it.link, limit };
-        match (errand::ask(socket, Some(it.from_id), senders), it.to_id.zip(it.load_mbit)) {
+        match (errand::ask(daemon, Some(it.from_id), senders), it.to_id.zip(it.load_mbit)) {
             (Ok(senders), _) => spread(map, it.from_id, &senders),
             (Err(_), load) => Vec::from_iter(load.map(|(to, mbit)| leaving(tunnel, [it.from_id, to], mbit))),
         }
@@ -139,14 +144,14 @@ fn crossing(socket: &Path, map: &FleetMap, me: u16, tunnels: &BTreeSet<usize>) -
 
 /// Finds out whether the traffic of this node, or of the tunnels of any `peers`, fits elsewhere. What is drained already is only
 /// to be watched, unless this is a mere check. A check also has the new loads rehearsed.
-pub fn drain(socket: &Path, peers: &[String], is_check: bool) -> Result<Verdict, Error> {
-    let status @ Status { id: me, drained, .. } = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
-    let shared = if peers.is_empty() { Shared::ask(socket, &status)? } else { Shared::default() };
+pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Verdict, Error> {
+    let status @ Status { id: me, drained, .. } = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
+    let shared = if peers.is_empty() { Shared::ask(daemon, &status)? } else { Shared::default() };
     if peers.is_empty() && drained && !is_check {
-        let watch = Watch::new(census(socket, false)?, Drain::Node(me), &[], true);
+        let watch = Watch::new(census(daemon, false)?, Drain::Node(me), &[], true);
         return Ok(Verdict { watch: Some(watch), shared, ..Verdict::default() });
     }
-    if peers.is_empty() && shared.is_empty() && relayed(socket)?.listed.is_empty() {
+    if peers.is_empty() && shared.is_empty() && relayed(daemon)?.listed.is_empty() {
         return Ok(Verdict::default());
     }
     // The capacity that each tunnel has been asked to show. It is 0 for one that was only measured again.
@@ -156,7 +161,7 @@ pub fn drain(socket: &Path, peers: &[String], is_check: bool) -> Result<Verdict,
     let (mut last_load, mut handed_over, mut may_remeasure) = (0.0, None, MOST_REMEASURED);
     let (mut later, mut rehearsals) = (None, Rehearsals::default());
     for round in 1.. {
-        let mut map = census(socket, true)?;
+        let mut map = census(daemon, true)?;
         for it in map.tunnels.iter_mut().filter(|it| it.uplink.is_none()) {
             if let Some(&mbit) = found.get(&key(it)).filter(|&&mbit| Some(mbit) < it.capacity_mbit) {
                 (it.capacity_mbit, it.measured) = (Some(mbit), true);
@@ -168,21 +173,21 @@ pub fn drain(socket: &Path, peers: &[String], is_check: bool) -> Result<Verdict,
             asked.insert(key(it), f64::INFINITY);
         }
         let Handover { demands: handed, unknown_mbit, stranded } =
-            handed_over.get_or_insert_with(|| handover(socket, &map, &shared));
+            handed_over.get_or_insert_with(|| handover(daemon, &map, &shared));
         if !stranded.is_empty() {
             return Ok(Verdict { obstacles: stranded.clone(), ..Verdict::default() });
         }
         let mut has_begun = false;
         let (drain, demands) = match peers {
-            [] => (Drain::Node(me), [spread(&map, me, &relayed(socket)?), handed.clone()].concat()),
+            [] => (Drain::Node(me), [spread(&map, me, &relayed(daemon)?), handed.clone()].concat()),
             peers => {
                 let mut tunnels = BTreeSet::new();
                 for peer in peers {
-                    tunnels.extend(tunnels_called(socket, &map, me, peer)?);
+                    tunnels.extend(tunnels_called(daemon, &map, me, peer)?);
                 }
                 let moves = is_check || tunnels.iter().any(|&it| !map.tunnels[it].drained);
                 has_begun = tunnels.iter().any(|&it| map.tunnels[it].drained);
-                let demands = if moves { crossing(socket, &map, me, &tunnels) } else { Vec::new() };
+                let demands = if moves { crossing(daemon, &map, me, &tunnels) } else { Vec::new() };
                 (Drain::Tunnels(tunnels), demands)
             }
         };
@@ -193,7 +198,7 @@ pub fn drain(socket: &Path, peers: &[String], is_check: bool) -> Result<Verdict,
         let later = match &mut later {
             Some(later) => later,
             none if demands.is_empty() && shared.is_empty() => none.insert(Later::default()),
-            none => none.insert(Later::ask(socket, &map, (me, &status.prefixes), &drain, &demands)?),
+            none => none.insert(Later::ask(daemon, &map, (me, &status.prefixes), &drain, &demands)?),
         };
         let fit = later.fit(&map, &drain, &demands, is_settled);
         let short = fit.shortages.iter().map(|it| (&map.tunnels[it.tunnel], it.needed_mbit * MARGIN));
@@ -210,12 +215,12 @@ pub fn drain(socket: &Path, peers: &[String], is_check: bool) -> Result<Verdict,
                 fit.shortages.iter().filter(|it| is_settled(&map.tunnels[it.tunnel])).copied().collect();
             let load: f64 = shortages.iter().map(|it| it.load_mbit).sum();
             if (load - std::mem::replace(&mut last_load, load)).abs() > AGREE * load && round < MOST_ROUNDS {
-                std::thread::sleep(RATES_LAG);
+                daemon.sleep(RATES_LAG);
                 continue;
             }
             let is_rehearsed =
                 is_check && shortages.is_empty() && fit.stranded.is_empty() && !fit.takers.is_empty();
-            if is_rehearsed && round < MOST_ROUNDS && rehearsals.run(socket, &map, &fit.takers) {
+            if is_rehearsed && round < MOST_ROUNDS && rehearsals.run(daemon, &map, &fit.takers) {
                 continue;
             }
             let doubts = is_rehearsed.then(|| rehearsals.doubts(&map, &fit.takers));
@@ -234,7 +239,7 @@ pub fn drain(socket: &Path, peers: &[String], is_check: bool) -> Result<Verdict,
         }
         asked.extend(wanted.iter().map(|&(it, mbit)| (key(it), mbit)));
         asked.extend(old.iter().map(|(it, _)| (key(it), 0.0)));
-        let results = measure(socket, &[wanted, old].concat());
+        let results = measure(daemon, &[wanted, old].concat());
         let exact = results.iter().filter_map(|(it, result)| Some((key(it), result.as_ref().ok()?)));
         found.extend(exact.filter(|it| it.1.measured).map(|(key, it)| (key, it.capacity_mbit)));
     }

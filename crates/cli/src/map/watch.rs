@@ -2,12 +2,11 @@
 //! traffic itself.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
 use std::time::Duration;
 
 use ipnet::IpNet;
 use neap_api::control::errand::{self, Errand, Senders};
-use neap_api::control::{self, DEFAULT_TIMEOUT, Error, Request, Route, Status};
+use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
 
 use super::fit::{Demand, Drain, TAKEN, would_return};
 use super::survey::{FAR_SENDERS, Key, MOST_LISTED, census, key};
@@ -57,9 +56,9 @@ impl Taker {
 struct Prefixes(BTreeMap<u16, BTreeSet<IpNet>>);
 
 impl Prefixes {
-    fn ask(socket: &Path) -> Result<Self, Error> {
-        let own: Status = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
-        let routes: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
+    fn ask(daemon: &dyn Daemon) -> Result<Self, Error> {
+        let own: Status = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
+        let routes: Vec<Route> = control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?;
         let all = routes
             .into_iter()
             .map(|it| (it.id, [it.prefixes, it.refused].concat()))
@@ -90,20 +89,24 @@ impl Watch {
 
     /// Watches the fleet for some seconds, and gives in words the tunnels that have taken the drain's traffic and go on
     /// losing it. `is_back` says whether traffic passes what is drained.
-    pub fn lasting_harm(&self, socket: &Path, is_back: impl Fn() -> bool) -> Result<Vec<String>, Error> {
+    pub fn lasting_harm(
+        &self,
+        daemon: &dyn Daemon,
+        is_back: impl Fn() -> bool,
+    ) -> Result<Vec<String>, Error> {
         let figures = |it: &Tunnel| it.load_mbit.zip(it.lost());
         let before = self.before.tunnels.iter().filter(|_| !self.has_begun);
         let before: BTreeMap<_, _> = before.filter_map(|it| Some((key(it), figures(it)?))).collect();
-        let prefixes = Prefixes::ask(socket)?;
+        let prefixes = Prefixes::ask(daemon)?;
         let taker = |it: &Tunnel, most_mbit| Taker { name: it.to_string(), most_mbit, losses: Vec::new() };
         // What an earlier drain had moved may have left its tunnel again by the first look.
         let loaded = self.before.tunnels.iter().filter(|it| self.has_begun && it.load_mbit > Some(0.0));
         let mut takers: BTreeMap<Key, _> =
             loaded.filter_map(|it| Some((key(it), taker(it, it.load_mbit?)))).collect();
         for looks_left in (0..LOOKS).rev() {
-            std::thread::sleep(LOOK_EVERY);
+            daemon.sleep(LOOK_EVERY);
             let mut losing = Vec::new();
-            for it in census(socket, false)?.tunnels {
+            for it in census(daemon, false)?.tunnels {
                 let Some((load, lost)) = figures(&it) else { continue };
                 let (load_before, lost_before) = before.get(&key(&it)).copied().unwrap_or_default();
                 if load > TAKEN * load_before || takers.contains_key(&key(&it)) {
@@ -115,11 +118,11 @@ impl Watch {
             // Traffic may leave a tunnel as soon as its loss is known, and then nobody can say whose it was. If traffic
             // is back on what is drained, it is taken to be that.
             let is_back = !losing.is_empty() && is_back();
-            let is_ours = errand::for_each(&losing, |(it, _)| {
+            let is_ours = errand::for_each(daemon, &losing, |(it, _)| {
                 let Taker { most_mbit, losses, .. } = &takers[&key(it)];
                 !losses.is_empty()
                     || is_back && it.load_mbit < Some(LEFT * most_mbit)
-                    || self.is_carried(socket, &prefixes, it)
+                    || self.is_carried(daemon, &prefixes, it)
             });
             for ((it, lost), _) in losing.into_iter().zip(is_ours).filter(|it| it.1) {
                 takers.entry(key(&it)).and_modify(|taker| taker.losses.push(lost));
@@ -138,9 +141,9 @@ impl Watch {
     }
 
     /// Whether the tunnel carries traffic that the drain has moved. If its sender does not say, it may.
-    fn is_carried(&self, socket: &Path, prefixes: &Prefixes, tunnel: &Tunnel) -> bool {
+    fn is_carried(&self, daemon: &dyn Daemon, prefixes: &Prefixes, tunnel: &Tunnel) -> bool {
         let (owner, link) = key(tunnel);
-        let senders = errand::ask(socket, Some(owner), Errand::Senders { link, limit: FAR_SENDERS });
+        let senders = errand::ask(daemon, Some(owner), Errand::Senders { link, limit: FAR_SENDERS });
         let Ok(Senders { listed, .. }) = senders else { return true };
         let ends = listed.iter().map(|it| [it.from, it.to]);
         let has_moved = |[from, to]: [u16; 2]| {

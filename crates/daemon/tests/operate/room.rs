@@ -16,7 +16,7 @@ fn ring(prepare: impl FnOnce(&World)) -> World {
 
 /// The same with 5 ms between 5 and 4. Without that the two ways differ by less than the noise, and traffic may leave
 /// node 2 by itself. The delay lasts as long as the second result.
-pub fn ring_with_longer_way_round(prepare: impl FnOnce(&World)) -> (World, Arc<AtomicU64>) {
+fn ring_with_longer_way_round(prepare: impl FnOnce(&World)) -> (World, Arc<AtomicU64>) {
     let plain = [(1, 2), (2, 4), (1, 3), (3, 5)];
     let mut world = World::new(5, &plain);
     plain.into_iter().for_each(|(a, b)| world.plug(a, b));
@@ -27,12 +27,12 @@ pub fn ring_with_longer_way_round(prepare: impl FnOnce(&World)) -> (World, Arc<A
     (world, line)
 }
 
-pub fn narrow(world: &World, from: usize, to: usize, mbit: u32) {
+fn narrow(world: &World, from: usize, to: usize, mbit: u32) {
     world.run(from, &format!("tc qdisc add dev to{to} root tbf rate {mbit}mbit burst 2kb latency 100ms"));
 }
 
 /// Ten flows of 1 Mbit/s between the two ends, by node 2 however noisy the delays are.
-pub fn traffic(world: &World, from: usize, to: usize) -> [Process; 2] {
+fn traffic(world: &World, from: usize, to: usize) -> [Process; 2] {
     world.neap(3, "drain --wait 0");
     world.until("the way is by 2", || {
         world.neap(from, &format!("why node{to}")).contains("All traffic, by to2")
@@ -48,29 +48,6 @@ pub fn traffic(world: &World, from: usize, to: usize) -> [Process; 2] {
 fn figure(text: &str, words: &str) -> f64 {
     let rest = text.split_once(words).unwrap_or_else(|| panic!("{text}")).1;
     rest.split(' ').next().unwrap().parse().unwrap()
-}
-
-#[test]
-fn a_drain_that_would_not_fit_says_where_and_changes_nothing_unless_forced() {
-    let _alone = alone();
-    let (world, _line) = ring_with_longer_way_round(|world| narrow(world, 3, 5, 4));
-    let _flows = traffic(&world, 1, 4);
-    for command in ["drain --check", "drain", "drain node4"] {
-        let refusal = world.try_neap(2, command).unwrap_err();
-        assert!((5.0..9.0).contains(&figure(&refusal, "node3 > node5 is short by ")), "{refusal}");
-    }
-    assert!(!world.read(2, "changes").contains("drain"));
-    world.neap(2, "drain --force --wait 0");
-    assert!(world.status(2).unwrap().drained);
-}
-
-#[test]
-fn a_tunnels_drain_counts_the_traffic_that_comes_the_other_way() {
-    let _alone = alone();
-    let (world, _line) = ring_with_longer_way_round(|world| narrow(world, 5, 3, 4));
-    let _flows = traffic(&world, 4, 1);
-    let refusal = world.try_neap(1, "drain to2").unwrap_err();
-    assert!((5.0..9.0).contains(&figure(&refusal, "node5 > node3 is short by ")), "{refusal}");
 }
 
 #[test]

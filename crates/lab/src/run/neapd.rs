@@ -41,7 +41,7 @@ struct NextHop {
 }
 
 fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, request: Request) -> Result<T> {
-    Ok(control::ask(NodeFiles::new(node, 0).socket.as_ref(), &request, control::DEFAULT_TIMEOUT)?)
+    Ok(control::ask(&NodeFiles::new(node, 0).socket, &request, control::DEFAULT_TIMEOUT)?)
 }
 
 impl Daemon for Neap {

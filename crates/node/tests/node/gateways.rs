@@ -7,10 +7,6 @@ use crate::network::Network;
 
 const INTERNET: &str = "20.0.0.1";
 
-fn server_of(network: &Network, address: &str) -> usize {
-    network.why(1, address).map_or(0, |why| why.id.into())
-}
-
 /// Node 1 has tunnels to 2 and 3, which both announce the prefix. Also gives the one in use, and the other.
 fn shared(prefix: &str, address: &str) -> (Network, usize, usize) {
     let mut network = Network::new(3, &[(1, 2), (1, 3)]);
@@ -19,7 +15,7 @@ fn shared(prefix: &str, address: &str) -> (Network, usize, usize) {
     (2..=3).for_each(|node| network.configure(node, &format!("announce = ['{prefix}']")));
     network.start_all();
     network.until("both are heard of", |network| network.status(1).conflicts.shared > 0);
-    let used = server_of(&network, address);
+    let used = network.server_of(1, address);
     (network, used, 5 - used)
 }
 
@@ -48,13 +44,13 @@ fn an_exit_that_is_chosen_while_its_client_stops_is_kept_through_the_restart() {
         network.begin_stop(1);
         network.run_for(Span::millis(drained_after_ms));
         network.drain(used, None);
-        network.until("it has the other exit", |network| server_of(network, INTERNET) == other);
+        network.until("it has the other exit", |network| network.server_of(1, INTERNET) == other);
         network.stop(1);
         network.ask(used, Request::Undrain { peer: None, ticket: None });
         assert!(network[1].disk.read().chosen.into_values().eq([other as u16]));
         network.start(1);
         network.converge();
-        network.until("it still has that one", |network| server_of(network, INTERNET) == other);
+        network.until("it still has that one", |network| network.server_of(1, INTERNET) == other);
     }
 }
 
@@ -64,7 +60,7 @@ fn a_gateway_whose_way_back_drops_all_data_is_left() {
     network.drain(other, None);
     network.wire(used, 1).drop_if(|datagram| datagram.bytes[0] & 0x80 != 0);
     network.streams_between(1, used);
-    network.until("the other is in use", |network| server_of(network, "10.70.0.7") == other);
+    network.until("the other is in use", |network| network.server_of(1, "10.70.0.7") == other);
 }
 
 #[test]

@@ -3,6 +3,9 @@
 //! `NEAP_SEED` gives the nodes other random numbers, and the wires other noise.
 
 mod detours;
+mod drain_checks;
+mod drains;
 mod gateways;
+mod heirs;
 mod network;
 mod restarts;

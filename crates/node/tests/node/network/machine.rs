@@ -68,6 +68,11 @@ impl Disk {
         self.file.as_deref().map(|text| serde_json::from_str(text).unwrap()).unwrap_or_default()
     }
 
+    fn save(&mut self, now: Time) {
+        self.is_due = true;
+        self.work(now);
+    }
+
     /// Says whether every write has ended.
     fn work(&mut self, now: Time) -> bool {
         if let Some((text, _)) = self.writing.take_if(|(_, ends)| now >= *ends) {
@@ -87,6 +92,8 @@ pub struct Machine {
     pub config: String,
     pub key: PrivateKey,
     pub interfaces: BTreeMap<String, Interface>,
+    /// The host has no way to any network in `announce`.
+    pub has_lost_its_networks: bool,
     pub disk: Disk,
     pub change_log: String,
     /// The turns that all its daemons have taken.
@@ -111,6 +118,7 @@ impl Machine {
             ),
             key: PrivateKey::new([node as u8; 32]),
             interfaces: BTreeMap::new(),
+            has_lost_its_networks: false,
             disk: Disk::default(),
             change_log: String::new(),
             turns: 0,
@@ -127,8 +135,15 @@ impl Machine {
     pub fn host(&self) -> Host {
         let mut config = Config::parse("neap.toml".as_ref(), &self.config).unwrap();
         config.encryption.key = Some(self.key.clone());
+        let mut record = config.record();
+        if self.has_lost_its_networks {
+            record = config.record_with([].into_iter());
+            let roles = record.roles.get_or_insert_default();
+            roles.lost.get_or_insert_default().extend(config.announce.iter().copied());
+            roles.suspended = true;
+        }
         Host {
-            record: config.record(),
+            record,
             filter: config.filter.clone(),
             interfaces: self.interfaces.clone(),
             config: config.into(),
@@ -246,12 +261,15 @@ impl Machine {
             match output {
                 Output::Transmit(packet) => packet.send(&daemon.plane),
                 Output::Host(HostRequest::Routes(changes)) => self.change_routes(now, changes),
-                Output::Answer(client, answer) => _ = self.answers.insert(client, answer),
-                Output::Update(update) => self.disk.latest.apply(update),
-                Output::Save => {
-                    self.disk.is_due = true;
-                    self.disk.work(now.time);
+                Output::Answer(client, answer) => {
+                    // The daemon writes a drain before it passes the answer on.
+                    if matches!(answer, Answer::Drained(_)) {
+                        self.disk.save(now.time);
+                    }
+                    self.answers.insert(client, answer);
                 }
+                Output::Update(update) => self.disk.latest.apply(update),
+                Output::Save => self.disk.save(now.time),
                 Output::Change(time, line) => {
                     self.change_log += &format!("{} {line}\n", time.as_microsecond())
                 }

@@ -2,20 +2,24 @@
 
 #[path = "../../../../tunnel/src/tests/clock.rs"]
 mod clock;
+mod commands;
 mod machine;
 mod stream;
 mod wire;
 
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
 use jiff::Timestamp;
-use neap_api::control::{Answer, Explanation, Peer, Request, Status};
+use neap_api::control::{Answer, Daemon, Explanation, Peer, Request, Status};
 use neap_core::{Span, Time};
 use neap_host::Interface;
 use neap_node::{ClientId, Input, Now};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use self::commands::Outcome;
+use self::commands::{Job, Threads, Wait};
 use self::machine::Machine;
 pub use self::stream::{Stream, StreamId};
 pub use self::wire::{Shaper, length};
@@ -33,6 +37,9 @@ pub struct Network {
     streams: Vec<Stream>,
     rng: ChaCha8Rng,
     last_client: ClientId,
+    /// The commands' threads, and what they wait for.
+    threads: Arc<Threads>,
+    waits: Vec<Wait>,
 }
 
 /// Building it.
@@ -47,6 +54,8 @@ impl Network {
             streams: Vec::new(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             last_client: ClientId(0),
+            threads: Arc::default(),
+            waits: Vec::new(),
         };
         network.set_time(network.now);
         for &(a, b) in tunnels {
@@ -91,6 +100,11 @@ impl Network {
         self.wires.iter_mut().find(|wire| (wire.from, wire.to) == (from, to)).unwrap()
     }
 
+    pub fn lose_at_random(&mut self, from: usize, to: usize, share: f64) {
+        let mut rng = ChaCha8Rng::seed_from_u64(self.rng.random());
+        self.wire(from, to).drop_if(move |_| rng.random_bool(share));
+    }
+
     /// Puts lines at the top of a node's configuration.
     pub fn configure(&mut self, node: usize, lines: &str) {
         self[node].config.insert_str(0, &format!("{lines}\n"));
@@ -121,11 +135,31 @@ impl Network {
     pub fn run_for(&mut self, span: Span) {
         let end = self.now + span;
         while self.now < end {
-            let machines = self.machines.iter().map(Machine::due);
+            self.serve_commands();
+            let machines =
+                self.machines.iter().map(Machine::due).chain(self.waits.iter().map(|wait| wait.until));
             let due =
                 machines.chain(self.wires.iter().map(Wire::due)).chain(self.streams.iter().map(|it| it.next));
             self.set_time(due.fold(end, Time::min).max(self.now + Span(1)));
             self.step();
+        }
+    }
+
+    /// Lets the commands run, one thread after the other, until all of them wait for a later time.
+    fn serve_commands(&mut self) {
+        loop {
+            for mut wait in self.threads.settle() {
+                wait.client = wait.request.take().map(|request| self.post(wait.node, request));
+                self.waits.push(wait);
+            }
+            let is_answered =
+                |wait: &Wait| wait.client.is_some_and(|it| self[wait.node].answers.contains_key(&it));
+            let Some(index) = self.waits.iter().position(|it| is_answered(it) || it.until <= self.now) else {
+                return;
+            };
+            let wait = self.waits.remove(index);
+            let answer = wait.client.and_then(|client| self[wait.node].answers.remove(&client));
+            self.threads.wake(self.now, &wait, answer.map(|answer| serde_json::to_string(&answer).unwrap()));
         }
     }
 
@@ -250,6 +284,50 @@ impl Network {
         })
     }
 
+    /// Starts work that talks to the node as a command does.
+    pub fn spawn<T: Send + 'static>(
+        &mut self,
+        node: usize,
+        work: impl FnOnce(&dyn Daemon) -> T + Send + 'static,
+    ) -> Job<T> {
+        let job = self.threads.start(self.now, node, work);
+        self.serve_commands();
+        job
+    }
+
+    pub fn spawn_neap(&mut self, node: usize, command: &'static str) -> Job<Outcome> {
+        self.spawn(node, |daemon| commands::execute(daemon, command))
+    }
+
+    #[track_caller]
+    pub fn finish<T>(&mut self, job: Job<T>) -> T {
+        let mut result = None;
+        self.until("the command ends", |_| {
+            result = job.try_recv().ok();
+            result.is_some()
+        });
+        result.unwrap()
+    }
+
+    #[track_caller]
+    pub fn try_neap(&mut self, node: usize, command: &'static str) -> Outcome {
+        let job = self.spawn_neap(node, command);
+        self.finish(job)
+    }
+
+    #[track_caller]
+    pub fn neap(&mut self, node: usize, command: &'static str) -> String {
+        self.try_neap(node, command).unwrap()
+    }
+
+    /// The command must fail with these words. Gives its error.
+    #[track_caller]
+    pub fn refused(&mut self, node: usize, command: &'static str, words: &str) -> String {
+        let error = self.try_neap(node, command).unwrap_err();
+        assert!(error.contains(words), "{error}");
+        error
+    }
+
     /// Drains the node or a tunnel, without the command's checks.
     pub fn drain(&mut self, node: usize, peer: Option<&str>) {
         assert!(matches!(
@@ -278,11 +356,16 @@ impl Network {
         Some(*why)
     }
 
+    /// The node to which another sends new connections for the address.
+    pub fn server_of(&self, node: usize, address: &str) -> usize {
+        self.why(node, address).map_or(0, |why| why.id.into())
+    }
+
     /// Waits until all of a node's traffic for another leaves by the tunnel to this neighbour.
     pub fn until_way_is(&mut self, from: usize, by: usize, to: usize) {
         self.until(&format!("the way from {from} to {to} is by {by}"), |network| {
             let paths = network.why(from, &format!("node{to}")).map(|why| why.paths).unwrap_or_default();
-            paths.into_iter().map(|path| path.interface).eq([format!("to{by}")])
+            paths.iter().map(|path| network.peer(from, &path.interface).neighbour_id).eq([Some(by as u16)])
         });
     }
 }
@@ -294,6 +377,18 @@ impl Network {
         let stream = self.stream_to(from, to, &format!("10.9.0.{to}"));
         self[stream].size = size;
         stream
+    }
+
+    /// Starts so many streams of large datagrams, each at this rate.
+    pub fn load(&mut self, from: usize, to: usize, address: &str, count: usize, mbit: f64) -> Vec<StreamId> {
+        let start = |_| {
+            let (stream, every) = (self.stream_to(from, to, address), (1100.0 * 8.0 / mbit) as u64);
+            self[stream].size = 1100;
+            self[stream].every = Span(every);
+            self[stream].next = self.now + Span(self.rng.random_range(0..every));
+            stream
+        };
+        (0..count).map(start).collect()
     }
 
     pub fn stream_to(&mut self, from: usize, to: usize, address: &str) -> StreamId {

@@ -25,7 +25,7 @@ pub struct Stream {
     pub from: usize,
     /// The node at which it should arrive.
     pub to: usize,
-    source: IpAddr,
+    pub source: IpAddr,
     pub address: IpAddr,
     /// The bytes after the UDP header.
     pub size: usize,

@@ -1,0 +1,163 @@
+//! A drain finds out first whether its traffic fits elsewhere. It counts all that it moves and nothing else, by what the
+//! lines carry now.
+
+use neap_api::control::errand::Errand;
+use neap_api::control::{Answer, Request};
+use neap_cli::map::turn::Turn;
+use neap_core::Span;
+
+use crate::network::{Network, Shaper};
+
+pub const SHORT: &str = "node3 > node5 is short by ";
+
+/// Node 2 joins 1 and 4, and so does a longer way round by 3 and 5. No daemon runs yet.
+pub fn ring(nodes: usize) -> Network {
+    let mut network = Network::new(nodes, &[(1, 2), (2, 4), (1, 3), (3, 5)]);
+    network.plug_delayed(&[(5, 4, 5)]);
+    network
+}
+
+pub fn narrow(network: &mut Network, from: usize, to: usize, mbit: f64) {
+    network.wire(from, to).shaper = Shaper::new(mbit, 2048, Span::millis(100));
+}
+
+/// Has the way round drop what is over about 7 Mbit/s.
+pub fn police(network: &mut Network) {
+    network.wire(3, 5).shaper = Shaper::new(7.4, 1_024_000, Span::ZERO);
+}
+
+pub fn relayed(network: &Network, node: usize) -> u64 {
+    network.status(node).counters.data.relayed
+}
+
+/// Starts the daemons, and ten flows of 1 Mbit/s between the two ends. The way round has carried nothing.
+pub fn start_with_traffic(network: &mut Network, from: usize, to: usize) {
+    network.start_all();
+    network.until_way_is(from, 2, to);
+    network.load(from, to, &format!("10.9.0.{to}"), 10, 1.0);
+    network.until("it flows", |network| relayed(network, 2) > 2_000);
+}
+
+/// A [`ring`] with traffic from 1 to 4.
+pub fn loaded_ring(prepare: impl FnOnce(&mut Network)) -> Network {
+    let mut network = ring(5);
+    prepare(&mut network);
+    start_with_traffic(&mut network, 1, 4);
+    network
+}
+
+/// The first figure after these words.
+fn figure(text: &str, words: &str) -> f64 {
+    text.split_once(words).unwrap().1.split(' ').next().unwrap().parse().unwrap()
+}
+
+#[test]
+fn a_drain_that_would_not_fit_says_where_and_changes_nothing_unless_forced() {
+    let mut network = loaded_ring(|network| narrow(network, 3, 5, 4.0));
+    for command in ["drain --check", "drain", "drain node4"] {
+        let refusal = network.refused(2, command, SHORT);
+        assert!((5.0..9.0).contains(&figure(&refusal, SHORT)), "{refusal}");
+    }
+    assert!(!network[2].change_log.contains("drain"));
+    network.neap(2, "drain --force --wait 0");
+    assert!(network.status(2).drained && network[2].change_log.contains("drain"));
+}
+
+#[test]
+fn a_tunnels_drain_counts_the_traffic_that_comes_the_other_way() {
+    let (mut network, words) = (ring(5), "node5 > node3 is short by ");
+    narrow(&mut network, 5, 3, 4.0);
+    start_with_traffic(&mut network, 4, 1);
+    let refusal = network.refused(1, "drain to2", words);
+    assert!((5.0..9.0).contains(&figure(&refusal, words)), "{refusal}");
+}
+
+#[test]
+fn a_drain_that_meets_a_policer_is_undone() {
+    let mut network = loaded_ring(police);
+    let refusal = network.refused(2, "drain", "has been undone");
+    assert!(figure(&refusal, SHORT) > 1.0, "{refusal}");
+    assert!(!network.status(2).drained);
+}
+
+#[test]
+fn a_line_that_has_slowed_since_it_was_measured_is_measured_again() {
+    let mut network = loaded_ring(|network| narrow(network, 3, 5, 40.0));
+    network.neap(2, "drain --check");
+    narrow(&mut network, 3, 5, 4.0);
+    network.refused(2, "drain --check", SHORT);
+}
+
+#[test]
+fn a_shaper_with_a_large_bucket_fails_the_check() {
+    let mut network =
+        loaded_ring(|network| network.wire(3, 5).shaper = Shaper::new(4.0, 1 << 20, Span::millis(2200)));
+    network.refused(2, "drain --check", SHORT);
+    network.refused(2, "drain", SHORT);
+    assert!(!network.status(2).drained);
+}
+
+#[test]
+fn a_check_says_that_it_does_not_know_if_the_load_is_too_much_to_rehearse() {
+    let mut network = loaded_ring(|_| {});
+    network.load(1, 4, "10.9.0.4", 10, 5.0);
+    network.until("they flow", |network| relayed(network, 2) > 15_000);
+    let answer = network.neap(2, "drain --check");
+    assert!(
+        answer.starts_with("it is not known") && answer.contains("node3 > node5 passes a brief"),
+        "{answer}"
+    );
+}
+
+#[test]
+fn of_two_drains_that_count_on_each_other_one_is_refused_before_it_changes_anything() {
+    let mut network = loaded_ring(|_| {});
+    network.until_way_is(1, 3, 5);
+    network.load(1, 5, "10.9.0.5", 10, 1.0);
+    network.until("they flow", |network| relayed(network, 3) > 2_000);
+    // Each would fit by itself.
+    [2, 3].into_iter().for_each(|node| drop(network.neap(node, "drain --check")));
+    // A node takes a census once a second at most, and the two are to take theirs together.
+    network.run_for(Span::secs(1));
+    let outcomes = [2, 3].map(|node| network.spawn_neap(node, "drain")).map(|job| network.finish(job));
+    let refusals =
+        outcomes.each_ref().map(|it| it.as_ref().err().map(|why| why.contains("Nothing has changed")));
+    assert!(matches!(refusals, [None, Some(true)] | [Some(true), None]), "{outcomes:?}");
+    assert_eq!([2, 3].map(|node| network.status(node).drained), refusals.map(|it| it.is_none()));
+}
+
+#[test]
+fn an_overload_on_another_tunnel_of_the_same_sender_undoes_no_drain() {
+    let mut network = ring(6);
+    network.plug((1, "to6"), (6, "to1"));
+    narrow(&mut network, 1, 6, 2.0);
+    start_with_traffic(&mut network, 1, 4);
+    let drain = network.spawn_neap(2, "drain");
+    network.until("it is drained", |network| network.status(2).drained);
+    network.load(1, 6, "10.9.0.6", 1, 6.0);
+    let outcome = network.finish(drain);
+    assert!(outcome.is_ok() && network.status(2).drained, "{outcome:?}");
+}
+
+#[test]
+fn a_drain_that_the_first_umpire_does_not_answer_hears_of_the_turn_from_the_next() {
+    let mut network = Network::running(4, &[(1, 2), (2, 3), (3, 4)]);
+    let holders = |network: &mut Network| {
+        [1, 2, 3].map(|umpire| {
+            let errand = Errand::Turn { drain: "another".into(), seconds: 0 };
+            let Answer::Turn(holder) = network.ask(umpire, Request::Errand { node: None, errand }) else {
+                panic!()
+            };
+            holder
+        })
+    };
+    let drain = network.spawn(4, |daemon| {
+        let work = |_: &Turn| daemon.sleep(std::time::Duration::from_secs(10));
+        Turn::hold(daemon, None, |other| panic!("it waits for {other}"), work).unwrap();
+    });
+    // A turn that was not renewed would have lapsed by then.
+    network.run_for(Span::secs(9));
+    assert_eq!(holders(&mut network), ["node4 (id 4)"; 3]);
+    network.finish(drain);
+    assert_eq!(holders(&mut network), ["another"; 3]);
+}
