@@ -1,6 +1,7 @@
 //! A node's configuration. Every error in reading one names the place, the field and the remedy.
 
 mod changes;
+mod classes;
 pub mod disk;
 pub mod fleet;
 pub mod keys;
@@ -18,7 +19,7 @@ use std::path::PathBuf;
 use ipnet::IpNet;
 use neap_api::text::Plain;
 use neap_core::{NodeId, Record, Roles};
-use neap_packet::{Filter, Refusal};
+use neap_packet::{Class, Filter, Refusal};
 
 pub use self::outline::Whereabouts;
 pub use self::parse_peers::MAX_PEERS;
@@ -69,6 +70,8 @@ pub struct Config {
     pub tcp_mtu: u16,
     /// Whether a tunnel's datagrams take the DSCP of the packets in them.
     pub copy_dscp: bool,
+    /// In order: the first that matches a flow wins.
+    pub classes: Vec<Class>,
     pub state_dir: Option<PathBuf>,
     pub control_socket: Option<PathBuf>,
     pub change_log: Option<PathBuf>,

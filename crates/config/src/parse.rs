@@ -11,6 +11,7 @@ use neap_packet::{Filter, Origins};
 use serde::Deserialize;
 use toml::Spanned;
 
+use super::classes::RawClass;
 use super::parse_peers::RawPeer;
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
 use super::source::{Error, Source, Text, read};
@@ -56,6 +57,8 @@ struct RawConfig {
     rekey_seconds: Option<Spanned<i64>>,
     #[serde(default)]
     peer: Vec<Spanned<RawPeer>>,
+    #[serde(default)]
+    class: Vec<Spanned<RawClass>>,
 }
 
 impl Config {
@@ -204,6 +207,7 @@ impl Source<'_> {
             transit: raw.transit.unwrap_or(true),
             drained: raw.drained,
             copy_dscp: raw.copy_dscp.unwrap_or(false),
+            classes: self.classes(&raw.class)?,
             state_dir: raw
                 .state_dir
                 .map_or(Ok(None), |it| self.check("state_dir", &it, |it| self.directory(it, id)))?,

@@ -111,7 +111,10 @@ fn plain_words(message: &str) -> String {
                 and anything else in quotes"
             .into();
     }
+    // Keys that are only known so as to be refused are no suggestions.
     message
+        .replace("`priority`, `protect`", "`priority`")
+        .replace("`vni`, `tenant`", "`vni`")
         .replace("expected i64", "expected a whole number without quotes")
         .replace("expected a boolean", "expected `true` or `false`, without quotes")
         .replace("expected a string", "expected text in quotes")
@@ -121,10 +124,14 @@ fn plain_words(message: &str) -> String {
 fn remedy(line: &str, message: &str) -> Option<&'static str> {
     let wants_list = message.contains("expected a sequence");
     Some(match () {
+        () if wants_list && line.trim_start().starts_with("[class") => "double the brackets, as in [[class]]",
         () if wants_list && line.trim_start().starts_with('[') => "double the brackets, as in [[peer]]",
         () if wants_list => "put the value in brackets, as in [\"a\", \"b\"]",
         () if message.starts_with("unknown field") && message.contains("`bandwidth`") => {
             "a key for the whole file goes above every [[table]]"
+        }
+        () if message.starts_with("unknown field") && message.contains("`match`, `priority`") => {
+            "a condition goes inside `match`, and a key for the whole file above every [[table]]"
         }
         () if line.contains(['“', '”', '‘', '’']) => "retype the quotes as plain ones",
         () if line.contains('\u{a0}') => "retype the no-break space as a plain one",

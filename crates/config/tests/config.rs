@@ -220,3 +220,78 @@ fn the_tables_that_the_daemon_fills_itself_are_refused() {
         assert!(parse(&format!("{line}\n{CLEAN}")).unwrap_err().contains("Neap's own"), "{line}");
     }
 }
+
+fn with_class(entry: &str) -> String {
+    format!("{CLEAN}\n[[class]]\nname = 'games'\npriority = 'high'\nmatch = [\n  {{ {entry} }},\n]\n")
+}
+
+#[test]
+fn a_class_is_read_as_people_write_it() {
+    let entry =
+        "protocol = 'udp', ports = ['80', '27000-27100'], dscp = ['EF'], from = ['10.0.0.1/32'], vni = [5]";
+    let text = with_class(entry);
+    let clean = parse(&text).unwrap();
+    assert_eq!(clean.classes[0].matches[0].ports, Some(vec![80..=80, 27000..=27100]));
+    assert_eq!(clean.changes_from(&parse(CLEAN).unwrap()), Ok(vec!["changed classes".into()]));
+    let head = text.split("match").next().unwrap();
+    for text in [
+        text.replace("'udp'", "['UDP']"),
+        text.replace("'udp'", "17"),
+        text.replace("'high'", "'High '"),
+        text.replace("'80'", "80"),
+        text.replace("['80', '27000-27100']", "'80, 27000 - 27100'"),
+        text.replace("27000-", "27000:"),
+        text.replace("27000-", "27000–"),
+        text.replace("['EF']", "'ef'"),
+        text.replace("'EF'", "46"),
+        text.replace("'EF'", "'0x2E'"),
+        text.replace("['10.0.0.1/32']", "'10.0.0.1'"),
+        text.replace("[5]", "'5'"),
+        format!("{head}match = {{ {entry} }}"),
+        format!("{head}[[class.match]]\n{}", entry.replace("p', ", "p'\n").replace("], ", "]\n")),
+    ] {
+        assert_eq!(parse(&text).as_ref(), Ok(&clean), "{text}");
+    }
+    let manual = include_str!("../../../docs/classes.md").split("```toml\n").nth(1).unwrap();
+    assert!(parse(&format!("{CLEAN}{}", manual.split("```").next().unwrap())).unwrap().classes.len() > 1);
+}
+
+#[test]
+fn a_class_that_is_wrong_or_can_match_nothing_is_refused() {
+    let after = |entries: &[&str]| {
+        let class = |(at, entry)| format!("[[class]]\nname = 'c{at}'\nmatch = [{{ {entry} }}]\n");
+        CLEAN.to_owned() + &entries.iter().enumerate().map(class).collect::<String>()
+    };
+    let entries = [
+        ("ports = [0]", "ports: `0` is no port"),
+        ("ports = ['1-65536']", "`1-65536` is no port"),
+        ("ports = ['27,015']", "`015` is no port"),
+        ("ports = ['90-80']", "is backwards; write \"80-90\""),
+        ("ports = []", "an empty `ports` can match nothing"),
+        ("port = 80", "unknown field `port`"),
+        ("protocol = 'quic'", "is no IP protocol"),
+        ("protocol = 'icmp', ports = [80]", "has no `ports`"),
+        ("dscp = [184]", "TOS byte, write 46"),
+        ("dscp = ['AF51']", "is no DSCP"),
+        ("from = ['10.1.2.3/16']", "write 10.1.0.0/16"),
+        ("to = ['10.0.0.0/33']", "0 to 32"),
+        ("to = ['127.0.0.1']", "cannot be routed"),
+        ("from = ['10.0.0.0/8'], to = ['::/0']", "mix IPv4 with IPv6"),
+        ("vni = [16777216]", "is no VNI"),
+        ("tenant = 'acme'", "cannot match a `tenant`"),
+    ];
+    let cases = entries.map(|(entry, problem)| (with_class(entry), 13, problem)).into_iter().chain([
+        (with_class("") + "protect = true", 15, "cannot `protect`"),
+        (with_class("").replace("high", "urgent"), 11, "class `games`: priority: `urgent` is no priority"),
+        (with_class("").replace("{  },", ""), 9, "can match nothing"),
+        (with_class("").replace("name = 'games'", ""), 9, "class.name is missing"),
+        (with_class("").replace("[[class]]", "[class]"), 9, "as in [[class]]"),
+        (after(&["ports = 1", "ports = 2"]).replace("c1", "c0"), 12, "is there twice"),
+        (after(&["protocol = 'udp'", "protocol = 'udp', ports = '1-9999'"]), 11, "class `c0` takes all"),
+        (after(&["vni = '1-5'", "vni = '6-9'", "vni = '3-7'"]), 14, "classes `c0`, `c1` take all"),
+    ]);
+    for (text, line, problem) in cases {
+        let error = parse(&text).unwrap_err();
+        assert!(error.starts_with(&format!("neap.toml:{line}: ")) && error.contains(problem), "{error}");
+    }
+}

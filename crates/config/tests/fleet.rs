@@ -477,3 +477,18 @@ fn a_file_whose_keys_a_formatter_has_quoted_is_still_ours() {
     fs::write(&file, fs::read_to_string(&file).unwrap().replace("\nname =", "\n\"name\" =")).unwrap();
     assert_eq!(desk.write(example()), Ok(Written { changed: 1, unchanged: 2, ..Written::default() }));
 }
+
+#[test]
+fn every_node_gets_the_inventorys_classes_after_its_own() {
+    let desk = Desk::new();
+    let inventory = "[[class]]\nname = 'a \"b\"'\npriority = 'high'\n[[class.match]]\nports = [80, '90-99']\n\
+                     [[node]]\nname = 'a'\n\
+                     [[node]]\nname = 'b'\nconfig.class = [{ name = 'own', match = [{ ports = 80 }] }]\n";
+    desk.write(inventory).unwrap();
+    let [a, b] = ["a", "b"].map(|node| desk.config(node).classes);
+    assert_eq!((a[0].name.as_str(), &a[0].matches[0].ports), ("a \"b\"", &Some(vec![80..=80, 90..=99])));
+    assert_eq!((b[0].name.as_str(), &b[1..]), ("own", &a[..]));
+    let error = desk.write(&inventory.replace("90-99", "99-90")).unwrap_err();
+    assert!(error.contains("fleet.toml:5: ") && error.contains("is backwards"), "{error}");
+    assert_eq!(desk.config("a").classes, a);
+}

@@ -43,7 +43,10 @@ pub use label::Label;
 pub use law::Law;
 pub use link::{BULK_SHARE, FAILED, Observed, REHEARSED_FOR, Rehearsed, Shown, UNHINDERED, UplinkId, Usage};
 pub use map::{DARK, MapSnapshot, OnwardPaths};
-pub use meter::{Arrival, Count, Ended, Flow, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender, Waited};
+pub use meter::{
+    Arrival, Count, Ended, Flow, HIGH_SHARE, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender, Unyielding,
+    Waited,
+};
 pub use record::{
     Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, MAX_WITHDRAWN, PrefixDigest, Record, Roles,
 };
@@ -56,6 +59,8 @@ pub use routes::exposed;
 #[cfg(feature = "sabotage")]
 pub use sabotage::Sabotage;
 pub use table::{Detours, Port, Table, Verdict};
-pub use units::{EpochTag, FlowId, LinkId, Metric, NodeId, PathId, PathLabel, Priority, Rate, Span, Time};
+pub use units::{
+    ByPriority, EpochTag, FlowId, LinkId, Metric, NodeId, PathId, PathLabel, Priority, Rate, Span, Time,
+};
 pub use view::{CandidateView, Counters, DetourView, Directions, LinkView, NextHopView, RouteView, Standing};
 pub use wire::{Announced, Capabilities, MAX_CONTROL_PACKET, announced, can_wait, is_control};

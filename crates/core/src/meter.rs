@@ -2,10 +2,14 @@
 //! [`Waited`], they leave out control packets.
 
 use crate::wire::OUTER_HEADERS;
-use crate::{FlowId, LinkId, NodeId, PathId, Rate, Span, Time};
+use crate::{FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, Time};
 
 /// A node that has dropped data unread says so in its hellos for this long.
 pub const OVERRUN_TOLD_FOR: Span = Span::secs(1);
+
+/// High priority goes first in a paced link's queue for up to this share of the pace. So whatever is marked, others
+/// are left as much.
+pub const HIGH_SHARE: f64 = 0.5;
 
 /// Data packets, and their size on the tunnel with the outer IP and UDP headers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -23,6 +27,23 @@ pub struct Queued {
     pub bulk_bytes: u64,
     /// How many bulk flows there are at present, counted as if all were of one size.
     pub bulk_flows: f64,
+    pub unyielding: Unyielding,
+}
+
+/// Bulk usually makes way for traffic that cannot slow down. These are the rates of bulk that does not, because
+/// of its priority.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Unyielding {
+    /// Bulk of high priority, as far as it is within the share that goes first.
+    pub to_any: Rate,
+    /// The rest of the bulk above low priority, if low-priority traffic that cannot slow down is being lost behind it.
+    pub to_low: Rate,
+}
+
+impl Unyielding {
+    pub fn total(self) -> Rate {
+        self.to_any + self.to_low
+    }
 }
 
 /// A running flow that enters the overlay at this node.
@@ -38,6 +59,7 @@ pub struct Flow {
     pub began: Time,
     /// It is TCP or QUIC, so it slows down when it is held back.
     pub elastic: bool,
+    pub priority: Priority,
     /// Its largest packet, sized as in [`Count`].
     pub largest: u16,
 }
@@ -59,11 +81,12 @@ pub struct Ended {
     pub at: Time,
 }
 
-/// The traffic that one ingress, which may be this node, offers to a link for one destination.
+/// The traffic that one ingress, which may be this node, offers to a link for one destination at one priority.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sender {
     pub ingress: NodeId,
     pub dest: NodeId,
+    pub priority: Priority,
     /// Measured in the same way as [`Flow::rate`].
     pub rate: Rate,
 }

@@ -1,7 +1,7 @@
 //! Identifiers and quantities, each with a type of its own.
 
 use std::fmt;
-use std::ops::{Add, AddAssign, Div, Mul, Sub};
+use std::ops::{Add, AddAssign, Div, Index, IndexMut, Mul, Sub};
 
 use serde::{Deserialize, Serialize};
 
@@ -219,3 +219,58 @@ impl Sub for Metric {
 
 /// Bytes per second.
 pub type Rate = f64;
+
+/// One value for each [`Priority`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ByPriority<T> {
+    pub high: T,
+    pub normal: T,
+    pub low: T,
+}
+
+impl<T> ByPriority<T> {
+    pub fn from_fn(mut value: impl FnMut(Priority) -> T) -> Self {
+        Self { high: value(Priority::High), normal: value(Priority::Normal), low: value(Priority::Low) }
+    }
+
+    /// The highest comes first.
+    pub fn iter(&self) -> impl Iterator<Item = (Priority, &T)> {
+        [(Priority::High, &self.high), (Priority::Normal, &self.normal), (Priority::Low, &self.low)]
+            .into_iter()
+    }
+
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        [&self.high, &self.normal, &self.low].into_iter()
+    }
+
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        [&mut self.high, &mut self.normal, &mut self.low].into_iter()
+    }
+}
+
+impl<T> Index<Priority> for ByPriority<T> {
+    type Output = T;
+    fn index(&self, priority: Priority) -> &T {
+        match priority {
+            Priority::High => &self.high,
+            Priority::Normal => &self.normal,
+            Priority::Low => &self.low,
+        }
+    }
+}
+
+impl<T> IndexMut<Priority> for ByPriority<T> {
+    fn index_mut(&mut self, priority: Priority) -> &mut T {
+        match priority {
+            Priority::High => &mut self.high,
+            Priority::Normal => &mut self.normal,
+            Priority::Low => &mut self.low,
+        }
+    }
+}
+
+impl fmt::Display for Priority {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(ByPriority { high: "high", normal: "normal", low: "low" }[*self])
+    }
+}

@@ -50,6 +50,7 @@ fn main() {
             rate,
             began: Time(0),
             elastic: false,
+            priority: neap_core::Priority::Normal,
             largest: 500,
         };
         net.nodes[flow.from].plane.flows.push(flow_seen);

@@ -67,6 +67,7 @@ impl Node {
         if !config.transit {
             router.refuse_transit();
         }
+        plane.traffic.classes.configure(&config.classes);
         let (routed, log, out) = Default::default();
         let cx = Context { config, router, routed, plane, started: now, wall, log, out };
         let peers = Peers::new(device, std::mem::take(&mut saved.peers));
@@ -245,6 +246,7 @@ impl Node {
         let old = self.cx.plane.snapshot.load_full();
         self.cx.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
         self.prefixes.reconfigure(&config);
+        self.cx.plane.traffic.classes.configure(&config.classes);
         self.cx.config = config;
         self.follow_config(now);
         self.peers.remember(&mut self.cx, now);

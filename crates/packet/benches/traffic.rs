@@ -8,8 +8,8 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use neap_core::{Detours, LinkId, NodeId, PathId, Time};
-use neap_packet::{IpPacket, Recorder, Traffic};
+use neap_core::{Detours, LinkId, NodeId, PathId, Priority, Time};
+use neap_packet::{Dissection, IpPacket, Recorder, Traffic};
 
 const PACKETS: usize = 4_000_000;
 const BATCH: usize = 64;
@@ -22,9 +22,10 @@ fn send(traffic: &Arc<Traffic>, flows: usize, detours: Option<&Detours>) -> f64 
         let (now, flow) = (Time(number as u64), (number % flows) as u32);
         bytes[20..24].copy_from_slice(&flow.to_be_bytes());
         let (packet, dest) = (IpPacket::parse(&mut bytes).unwrap(), NodeId((flow % 900) as u16));
+        let packet = Dissection::of(&packet);
         let placed = black_box(recorder.place(now, dest, &packet, detours));
         recorder.count_flow(now, placed, &packet, 1000);
-        recorder.count_sender(now, LinkId(0), NodeId(1), dest, 1000);
+        recorder.count_sender(now, LinkId(0), NodeId(1), dest, Priority::Normal, 1000);
         if number % BATCH == 0 {
             recorder.flush();
         }

@@ -1,12 +1,13 @@
 //! The little that forwarding needs to know about the IPv4 or IPv6 packet inside.
 
 use std::net::IpAddr;
+use std::ops::Deref;
 
 use etherparse::checksum::Sum16BitWords;
 
 use crate::Malformed;
 
-/// The two parts of a traffic class.
+/// The two parts of IPv4's type of service, or *TOS*. IPv6 has the same byte.
 pub const DSCP: u8 = 0xfc;
 pub const ECN: u8 = 0x03;
 /// ECN's "congestion experienced".
@@ -14,9 +15,6 @@ pub(crate) const CE: u8 = 3;
 
 pub(crate) const V4_HEADER: usize = 20;
 pub(crate) const V6_HEADER: usize = 40;
-
-/// QUIC pads its handshake to this many bytes, and a full datagram has no fewer (RFC 9000, 14).
-pub(crate) const QUIC_DATAGRAM: usize = 1200;
 
 const HOP_BY_HOP: u8 = 0;
 pub(crate) const TCP: u8 = 6;
@@ -35,8 +33,13 @@ pub(crate) const SYN: u8 = 0x02;
 pub(crate) const RST: u8 = 0x04;
 
 /// An IP packet whose header is whole, and whose length is what the header says.
-#[derive(Debug)]
-pub struct IpPacket<'a>(&'a mut [u8]);
+pub type IpPacket<'a> = Ip<&'a mut [u8]>;
+/// The start of an IP packet, or all of it, for reading only.
+pub(crate) type IpView<'a> = Ip<&'a [u8]>;
+
+/// Bytes that begin with a whole IP header.
+#[derive(Clone, Copy, Debug)]
+pub struct Ip<B>(B);
 
 /// What people know a flow by. Each pair is the source's and the destination's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,11 +60,15 @@ pub(crate) struct Transport<'a> {
     pub bytes: &'a [u8],
 }
 
+pub(crate) const fn has_ports(protocol: u8) -> bool {
+    matches!(protocol, TCP | UDP | DCCP | SCTP | UDP_LITE)
+}
+
 impl Transport<'_> {
     /// What tells a flow from others between the same hosts.
     pub fn protocol_and_ports(&self) -> u64 {
         let ports = match (self.protocol, self.bytes.first_chunk()) {
-            (TCP | UDP | DCCP | SCTP | UDP_LITE, Some(&ports)) => u32::from_be_bytes(ports),
+            (protocol, Some(&ports)) if has_ports(protocol) => u32::from_be_bytes(ports),
             _ => 0,
         };
         u64::from(self.protocol) << 32 | u64::from(ports)
@@ -83,8 +90,106 @@ impl<'a> IpPacket<'a> {
         if fits { Ok(Self(bytes)) } else { Err(Malformed::Length) }
     }
 
+    pub fn lower_ttl(&mut self) {
+        let ttl = self.ttl().saturating_sub(1);
+        if self.is_v4() {
+            self.set_v4_word(8, [ttl, self.0[9]]);
+        } else {
+            self.0[7] = ttl;
+        }
+    }
+
+    pub(crate) fn set_ecn(&mut self, ecn: u8) {
+        if self.is_v4() {
+            self.set_v4_word(0, [self.0[0], self.0[1] & !ECN | ecn]);
+        } else {
+            self.0[1] = self.0[1] & !(ECN << 4) | ecn << 4;
+        }
+    }
+
+    /// Sets ECN's "congestion experienced" if the sender understands it, and says so.
+    pub fn mark_congested(&mut self) -> bool {
+        let capable = self.tos() & ECN != 0;
+        if capable {
+            self.set_ecn(CE);
+        }
+        capable
+    }
+
+    fn set_v4_word(&mut self, at: usize, word: [u8; 2]) {
+        let checksum = internet_checksum::update(self.field(10), &self.0[at..at + 2], &word);
+        self.0[at..at + 2].copy_from_slice(&word);
+        self.0[10..12].copy_from_slice(&checksum);
+    }
+
+    pub(crate) fn transport_mut(&mut self) -> &mut [u8] {
+        let start = self.0.len() - self.transport().bytes.len();
+        &mut self.0[start..]
+    }
+
+    pub(crate) fn view(&self) -> IpView<'_> {
+        Ip(self.0)
+    }
+}
+
+impl<'a> IpView<'a> {
+    /// Takes any bytes that begin with a whole IP header. The first fragment of a VXLAN datagram has only the start
+    /// of the packet inside.
+    pub(crate) fn starting(bytes: &'a [u8]) -> Option<Self> {
+        let header = match *bytes.first()? {
+            first @ 0x45..=0x4f => usize::from(first & 0xf) * 4,
+            0x60..=0x6f => V6_HEADER,
+            _ => return None,
+        };
+        (header <= bytes.len()).then_some(Self(bytes))
+    }
+
+    #[inline(always)]
+    pub(crate) fn into_transport(self) -> Transport<'a> {
+        if self.is_v4() {
+            let fragment = u16::from_be_bytes(self.field(6));
+            let start = if fragment & 0x1fff == 0 { usize::from(self.0[0] & 0xf) * 4 } else { self.0.len() };
+            return Transport {
+                protocol: self.0[9],
+                fragment: fragment & 0x3fff != 0,
+                identification: u32::from_be_bytes([0, self.0[9], self.0[4], self.0[5]]),
+                bytes: &self.0[start..],
+            };
+        }
+        let first = Transport {
+            protocol: self.0[6],
+            fragment: false,
+            identification: 0,
+            bytes: &self.0[V6_HEADER..],
+        };
+        if matches!(first.protocol, TCP | UDP) { first } else { Self::skip_extensions(first) }
+    }
+
+    fn skip_extensions(mut found: Transport<'_>) -> Transport<'_> {
+        while let Some(&[next, length, a, b]) = found.bytes.first_chunk() {
+            let skip = match found.protocol {
+                HOP_BY_HOP | ROUTING | DESTINATION_OPTIONS => (usize::from(length) + 1) * 8,
+                FRAGMENT if u16::from_be_bytes([a, b]) >> 3 == 0 => 8,
+                FRAGMENT => found.bytes.len(),
+                _ => break,
+            };
+            found = Transport {
+                protocol: next,
+                fragment: found.fragment || found.protocol == FRAGMENT,
+                identification: match (found.protocol, found.bytes) {
+                    (FRAGMENT, &[_, _, _, _, a, b, c, d, ..]) => u32::from_be_bytes([a, b, c, d]),
+                    _ => found.identification,
+                },
+                bytes: found.bytes.get(skip..).unwrap_or_default(),
+            };
+        }
+        found
+    }
+}
+
+impl<B: Deref<Target = [u8]>> Ip<B> {
     pub fn bytes(&self) -> &[u8] {
-        self.0
+        &self.0
     }
 
     pub(crate) fn is_v4(&self) -> bool {
@@ -127,67 +232,15 @@ impl<'a> IpPacket<'a> {
         self.0[if self.is_v4() { 8 } else { 7 }]
     }
 
-    pub fn lower_ttl(&mut self) {
-        let ttl = self.ttl().saturating_sub(1);
-        if self.is_v4() {
-            self.set_v4_word(8, [ttl, self.0[9]]);
-        } else {
-            self.0[7] = ttl;
-        }
-    }
-
     /// DSCP and ECN.
     pub fn tos(&self) -> u8 {
         if self.is_v4() { self.0[1] } else { self.0[0] << 4 | self.0[1] >> 4 }
-    }
-
-    pub(crate) fn set_ecn(&mut self, ecn: u8) {
-        if self.is_v4() {
-            self.set_v4_word(0, [self.0[0], self.0[1] & !ECN | ecn]);
-        } else {
-            self.0[1] = self.0[1] & !(ECN << 4) | ecn << 4;
-        }
-    }
-
-    /// Sets ECN's "congestion experienced" if the sender understands it, and says so.
-    pub fn mark_congested(&mut self) -> bool {
-        let capable = self.tos() & ECN != 0;
-        if capable {
-            self.set_ecn(CE);
-        }
-        capable
-    }
-
-    fn set_v4_word(&mut self, at: usize, word: [u8; 2]) {
-        let checksum = internet_checksum::update(self.field(10), &self.0[at..at + 2], &word);
-        self.0[at..at + 2].copy_from_slice(&word);
-        self.0[10..12].copy_from_slice(&checksum);
-    }
-
-    pub(crate) fn is_tcp(&self) -> bool {
-        self.transport().protocol == TCP
     }
 
     /// Nothing unless it is TCP. A later fragment has no flags set.
     pub(crate) fn tcp_flags(&self) -> Option<u8> {
         let Transport { protocol: TCP, bytes, .. } = self.transport() else { return None };
         Some(bytes.get(TCP_FLAGS).copied().unwrap_or(0))
-    }
-
-    /// Whether this packet shows that its flow slows down when it is held back: TCP, or QUIC by its usual port or by
-    /// the long header of a handshake (RFC 9000, 17.2; RFC 9369).
-    pub fn is_elastic(&self) -> bool {
-        const HTTPS: [u8; 2] = 443_u16.to_be_bytes();
-        match self.transport() {
-            Transport {
-                protocol: UDP, bytes: &[a, b, c, d, _, _, _, _, first, v0, v1, v2, v3, ..], ..
-            } => {
-                let handshake =
-                    first >= 0x80 && matches!(u32::from_be_bytes([v0, v1, v2, v3]), 1 | 0x6b33_43cf);
-                handshake && self.0.len() > QUIC_DATAGRAM || [[a, b], [c, d]].contains(&HTTPS)
-            }
-            transport => transport.protocol == TCP,
-        }
     }
 
     pub fn udp_payload(&self) -> Option<&[u8]> {
@@ -202,49 +255,7 @@ impl<'a> IpPacket<'a> {
 
     #[inline(always)]
     pub(crate) fn transport(&self) -> Transport<'_> {
-        if self.is_v4() {
-            let fragment = u16::from_be_bytes(self.field(6));
-            let start = if fragment & 0x1fff == 0 { usize::from(self.0[0] & 0xf) * 4 } else { self.0.len() };
-            return Transport {
-                protocol: self.0[9],
-                fragment: fragment & 0x3fff != 0,
-                identification: u32::from_be_bytes([0, self.0[9], self.0[4], self.0[5]]),
-                bytes: &self.0[start..],
-            };
-        }
-        let first = Transport {
-            protocol: self.0[6],
-            fragment: false,
-            identification: 0,
-            bytes: &self.0[V6_HEADER..],
-        };
-        if matches!(first.protocol, TCP | UDP) { first } else { Self::skip_extensions(first) }
-    }
-
-    pub(crate) fn transport_mut(&mut self) -> &mut [u8] {
-        let start = self.0.len() - self.transport().bytes.len();
-        &mut self.0[start..]
-    }
-
-    fn skip_extensions(mut found: Transport<'_>) -> Transport<'_> {
-        while let Some(&[next, length, a, b]) = found.bytes.first_chunk() {
-            let skip = match found.protocol {
-                HOP_BY_HOP | ROUTING | DESTINATION_OPTIONS => (usize::from(length) + 1) * 8,
-                FRAGMENT if u16::from_be_bytes([a, b]) >> 3 == 0 => 8,
-                FRAGMENT => found.bytes.len(),
-                _ => break,
-            };
-            found = Transport {
-                protocol: next,
-                fragment: found.fragment || found.protocol == FRAGMENT,
-                identification: match (found.protocol, found.bytes) {
-                    (FRAGMENT, &[_, _, _, _, a, b, c, d, ..]) => u32::from_be_bytes([a, b, c, d]),
-                    _ => found.identification,
-                },
-                bytes: found.bytes.get(skip..).unwrap_or_default(),
-            };
-        }
-        found
+        Ip(self.bytes()).into_transport()
     }
 
     /// A hash of the addresses, the protocol and the ports. Only the first fragment of a datagram shows the

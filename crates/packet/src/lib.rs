@@ -5,9 +5,12 @@
 
 mod border;
 pub mod bundle;
+mod class;
 mod directory;
+mod dissect;
 pub mod ecn;
 mod filter;
+mod fragments;
 mod header;
 mod icmp;
 mod ip;
@@ -25,16 +28,18 @@ pub mod sizing;
 mod switch;
 mod traffic;
 
+pub use class::{Class, ClassId, ClassTotal, Classes, Contradiction, LARGEST_VNI, Match, first_hidden};
 pub use directory::{
     AWAIT, Change, Conflict, ConflictKind, Directory, Guards, Holding, Owner, RESTARTING, Recollection,
 };
+pub use dissect::{Dissection, FlowHeaders, Wrapper};
 pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, longest_default, numbered};
 pub use header::{DataPacket, Header, Trail, Waypoints};
 pub use ip::{FiveTuple, IpPacket};
 pub use limit::RateLimit;
 pub use options::{Options, Stamp};
 pub use prefix_table::PrefixTable;
-pub use queue::{FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER};
+pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
 pub use traffic::{Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals};
 

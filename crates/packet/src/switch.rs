@@ -6,11 +6,12 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use neap_core::{Capabilities, EpochTag, LinkId, NodeId, Span, Table, Time, Verdict};
+use neap_core::{Capabilities, EpochTag, LinkId, NodeId, Priority, Span, Table, Time, Verdict};
 
 use crate::border::{Border, Server};
 use crate::{
-    DataPacket, Header, IpPacket, PrefixTable, RateLimit, Recorder, Traffic, Trail, Waypoints, icmp, mss,
+    DataPacket, Dissection, Header, IpPacket, PrefixTable, RateLimit, Recorder, Traffic, Trail, Waypoints,
+    icmp, mss,
 };
 
 /// The state that a batch of packets is forwarded by.
@@ -28,6 +29,8 @@ pub struct View<'a> {
 #[derive(Debug)]
 pub struct Outgoing<'a> {
     pub header: Header<'a>,
+    /// The priority in this node's own queue. The header lacks it if the neighbour could not read it.
+    pub priority: Priority,
     pub inner: &'a IpPacket<'a>,
     trail: Trail<'a>,
     sender: NodeId,
@@ -130,15 +133,18 @@ impl Switch {
             Ok(dest) => dest,
             Err(fate) => return fate,
         };
-        let placed = self.recorder.place(now, dest, &inner, view.table.detours(dest));
+        let dissection = Dissection::of(&inner);
+        let placed = self.recorder.place(now, dest, &dissection, view.table.detours(dest));
         let trail = Trail::default();
         match self.next_hop(view, dest, trail, Waypoints::Chosen(placed.links)) {
             Ok(Some((link, tag, waypoints))) => {
-                let header = Header { path: placed.path.label(), ..Header::basic(tag, dest) };
+                let priority = placed.class.priority();
+                let header = Header { priority, path: placed.path.label(), ..Header::basic(tag, dest) };
                 let Some(header) = for_neighbour(view, link, header) else { return Fate::NoRoute };
-                let packet = Outgoing { header, inner: &inner, trail, sender: view.table.me(), waypoints };
+                let packet =
+                    Outgoing { header, priority, inner: &inner, trail, sender: view.table.me(), waypoints };
                 let size = self.send(now, link, &packet, output);
-                self.recorder.count_flow(now, placed, &inner, size);
+                self.recorder.count_flow(now, placed, &dissection, size);
                 Fate::Originated
             }
             // The host has no better route to a part of our own prefix, and would only send it back.
@@ -193,7 +199,7 @@ impl Switch {
     ) -> Fate {
         let DataPacket { header, trail, waypoints, inner } = packet;
         let Ok(mut inner) = IpPacket::parse(inner) else { return Fate::Malformed };
-        let me = view.table.me();
+        let (me, priority) = (view.table.me(), header.priority);
         match self.next_hop(view, header.dest, trail, waypoints) {
             Ok(Some(_)) if inner.ttl() <= 1 || trail.is_full() => {
                 if self.errors.allow(now)
@@ -213,7 +219,7 @@ impl Switch {
                 self.send(
                     now,
                     link,
-                    &Outgoing { header, inner: &inner, trail, sender: me, waypoints },
+                    &Outgoing { header, priority, inner: &inner, trail, sender: me, waypoints },
                     output,
                 );
                 Fate::Relayed
@@ -265,7 +271,7 @@ impl Switch {
 
     fn send(&mut self, now: Time, link: LinkId, packet: &Outgoing<'_>, output: &mut impl Output) -> usize {
         let (size, ingress) = (output.send(link, packet), packet.ingress());
-        self.recorder.count_sender(now, link, ingress, packet.header.dest, size);
+        self.recorder.count_sender(now, link, ingress, packet.header.dest, packet.priority, size);
         size
     }
 }

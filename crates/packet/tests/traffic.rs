@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use common::{udp4, udp6};
-use neap_core::{Detours, Flow, FlowId, LinkId, NodeId, PathId, Rate, Span, Time};
-use neap_packet::{FORGET_AFTER, IpPacket, Recorder, Traffic};
+use neap_core::{Detours, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, Time};
+use neap_packet::{Dissection, FORGET_AFTER, IpPacket, Recorder, Traffic};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -46,6 +46,7 @@ impl Ingress {
 
     fn send_packet(&mut self, packet: &mut [u8], bytes: usize) -> (FlowId, PathId) {
         let packet = IpPacket::parse(packet).unwrap();
+        let packet = Dissection::of(&packet);
         let placed = self.recorder.place(self.now, DEST, &packet, self.detours.as_ref());
         self.recorder.count_flow(self.now, placed, &packet, bytes);
         (placed.flow, placed.path)
@@ -53,7 +54,14 @@ impl Ingress {
 
     /// Each flow is a sender too.
     fn send(&mut self, flow: u32, bytes: usize) -> PathId {
-        self.recorder.count_sender(self.now, LINK, NodeId(flow as u16), NodeId((flow >> 16) as u16), bytes);
+        self.recorder.count_sender(
+            self.now,
+            LINK,
+            NodeId(flow as u16),
+            NodeId((flow >> 16) as u16),
+            Priority::Normal,
+            bytes,
+        );
         self.send_packet(&mut packet(flow), bytes).1
     }
 
@@ -277,7 +285,7 @@ fn a_flood_that_the_table_cannot_hold_is_metered_whole_and_can_be_moved_in_part(
         assert!((0.34..0.44).contains(&share), "{share}");
     }
     let named = ingress.traffic.remembered_flows(ingress.now, |_, _| true);
-    assert!(named.iter().all(|(flow, _)| flow.rate < 1e3), "a bucket is not named after one of its flows");
+    assert!(named.iter().all(|(flow, ..)| flow.rate < 1e3), "a bucket is not named after one of its flows");
 
     ingress.detours = detours(2);
     ingress.wait(Span::secs(11));
@@ -290,7 +298,14 @@ fn threads_that_share_flows_lose_no_byte_while_the_table_grows_and_is_swept() {
     let send = || {
         let mut recorder = Recorder::new(traffic.clone());
         for number in 0..100_000 {
-            recorder.count_sender(Time(0), LINK, NodeId((number % 10_000) as u16), DEST, 100);
+            recorder.count_sender(
+                Time(0),
+                LINK,
+                NodeId((number % 10_000) as u16),
+                DEST,
+                Priority::Normal,
+                100,
+            );
         }
         recorder.flush();
     };

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
-use neap_core::{Queued, Rate, Time};
+use neap_core::{ByPriority, Queued, Rate, Time};
 use neap_packet::{FlowQueue, Offer};
 use parking_lot::Mutex;
 
@@ -29,6 +29,11 @@ impl Backlog {
 
     pub fn totals(&self) -> Queued {
         self.queue.lock().as_ref().map(|queue| queue.totals()).unwrap_or_default()
+    }
+
+    pub fn priority_drops(&self) -> ByPriority<u64> {
+        let dropped = self.queue.lock().as_ref().map(|queue| queue.dropped()).unwrap_or_default();
+        ByPriority::from_fn(|priority| dropped[priority].packets)
     }
 
     fn report(&self, queue: &FlowQueue, drops: &AtomicU64) {

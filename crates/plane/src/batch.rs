@@ -500,7 +500,11 @@ impl Output for Filler<'_> {
             outbox.push(tunnel, packet.size(), packet.inner.tos(), |out| packet.encode(out));
         }
         if pace.is_some() {
-            offers.push((link, Offer::new(packet.ingress(), packet.size(), packet.inner), is_held));
+            offers.push((
+                link,
+                Offer::new(packet.ingress(), packet.priority, packet.size(), packet.inner),
+                is_held,
+            ));
         }
         packet.size() + tunnel.overhead()
     }

@@ -150,6 +150,17 @@ pub struct FlowEntry {
     pub stop_s: Option<f64>,
     pub packet_bytes: Option<u32>,
     pub arrivals: Option<Arrivals>,
+    pub priority: Option<Priority>,
+}
+
+/// The priority that the daemons are to give a flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Priority {
+    High,
+    #[default]
+    Normal,
+    Low,
 }
 
 /// When a steady flow's packets come.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::file::ScenarioFile;
-pub use crate::file::{Arrivals, Disk, FlowKind};
+pub use crate::file::{Arrivals, Disk, FlowKind, Priority};
 
 /// A span of time, or a moment counted from the scenario's time 0.
 pub type Nanos = u64;
@@ -226,6 +226,7 @@ pub struct Flow {
     /// The size of a steady flow's IP packets, unless the file leaves it to the rig.
     pub packet_bytes: Option<usize>,
     pub arrivals: Arrivals,
+    pub priority: Priority,
 }
 
 /// What a tunnel's IPv6 and UDP headers and a daemon's own add to a packet, about.

@@ -63,7 +63,7 @@ impl Bottlenecks {
         let (queue, bulk) = (fluid.queue(dir), &self.paces[&dir]);
         if queue.holds_back() {
             // Where only other senders are held back, the flow grows until it is too.
-            let level_bps = Some(queue.level_bps(flow.hops[0].node)).filter(|bps| bps.is_finite());
+            let level_bps = Some(queue.level_bps(flow.offer(flow.sent.bps))).filter(|bps| bps.is_finite());
             level_bps.map_or(FILLING * flow.sent.bps, |bps| FULL * bps)
         } else {
             bulk.fair_bps(bulk.total_bps, fluid.load_bps(dir), FULL * queue.pace_bps)

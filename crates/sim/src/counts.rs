@@ -3,7 +3,7 @@
 //! A count is a straight line in time, replaced whenever its rate changes, so reading one costs a
 //! multiplication. Readings are whole packets, so a thin flow shows as one packet now and then.
 
-use neap_core::Count;
+use neap_core::{Count, Unyielding};
 use neap_scenario::Nanos;
 
 /// A number of bits that grows steadily from `since`.
@@ -157,6 +157,7 @@ pub struct LinkCounts {
     pub dropped: Tally,
     pub bulk: Ramp,
     pub bulk_flows: f64,
+    pub unyielding: Unyielding,
 }
 
 impl LinkCounts {

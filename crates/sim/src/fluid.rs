@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use neap_core::{FlowId, LinkId, NodeId, PathId, Table, Verdict};
+use neap_core::{FlowId, LinkId, NodeId, PathId, Priority, Table, Verdict};
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
@@ -50,6 +50,7 @@ pub struct Flow {
     /// What the ingress's meter has for it.
     metered: (PathId, u64),
     tcp: bool,
+    priority: Priority,
     /// The size of its packets on a tunnel, and how many bits it puts there for each of its own.
     pub bytes: usize,
     inflation: f64,
@@ -196,6 +197,11 @@ impl<'a> Fluid<'a> {
                 metered: (PathId::VECTOR, 0),
                 dest: flow.to as u32,
                 tcp: flow.kind == FlowKind::Bulk,
+                priority: match flow.priority {
+                    neap_scenario::Priority::High => Priority::High,
+                    neap_scenario::Priority::Normal => Priority::Normal,
+                    neap_scenario::Priority::Low => Priority::Low,
+                },
                 running: false,
                 lit: false,
                 last_delay: None,
@@ -491,18 +497,26 @@ impl<'a> Fluid<'a> {
         let old = std::mem::replace(&mut flow.metered, new);
         if old != new {
             self.daemons[flow.source as usize].own.replace(old.1, bps, flow.bytes);
-            let (key, label) = ((flow.ends().1, flow.id), (new.0, flow.tcp, flow.bytes as u16));
+            let (key, label) =
+                ((flow.ends().1, flow.id), (new.0, flow.tcp, flow.priority, flow.bytes as u16));
             self.meters.write().flows.change(now, flow.source as usize, key, label, [old.1, bps]);
         }
     }
 
     fn set_hop_rate(&mut self, now: Nanos, flow: FlowIx, hop: usize, bps: u64) {
-        let (ends, Flow { hops, bytes, .. }) = (self.flows[flow].ends(), &mut self.flows[flow]);
+        let ((ingress, dest), Flow { hops, bytes, priority, .. }) =
+            (self.flows[flow].ends(), &mut self.flows[flow]);
         let hop = &mut hops[hop];
         if let Some(dir) = hop.dir.filter(|_| hop.bps != bps) {
             let load = &mut self.loads[dir as usize];
             load.sum_for(*bytes).replace(hop.bps, bps, *bytes);
-            self.meters.write().senders.change(now, dir as usize, ends, (), [hop.bps, bps]);
+            self.meters.write().senders.change(
+                now,
+                dir as usize,
+                (ingress, dest, *priority),
+                (),
+                [hop.bps, bps],
+            );
             (hop.bps, load.stale) = (bps, true);
             self.changed_dirs.add(dir);
         }
@@ -540,7 +554,7 @@ impl<'a> Fluid<'a> {
 impl Flow {
     /// The flow as a paced tunnel's queue sees it, where it has this rate. The flow must have a path.
     pub fn offer(&self, bps: f64) -> Offer {
-        Offer { ingress: self.hops[0].node, bps, tcp: self.tcp }
+        Offer { ingress: self.hops[0].node, bps, tcp: self.tcp, priority: self.priority }
     }
 
     /// The path that an ingress with this table gives the flow's next packet.

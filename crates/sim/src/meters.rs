@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use neap_core::{Flow, FlowId, NodeId, PathId, Rate, Sender, Time};
+use neap_core::{Flow, FlowId, NodeId, PathId, Priority, Rate, Sender, Time};
 use neap_scenario::{DirIx, MILLISECOND, Nanos, NodeIx, Scenario, to_seconds};
 
 use crate::counts::Ramp;
@@ -24,10 +24,10 @@ pub struct Meters(RwLock<Gauges>);
 
 #[derive(Clone)]
 pub struct Gauges {
-    /// For each node, by destination and flow, with the flow's path, whether it is elastic, and its packets' size.
-    pub flows: GaugeTable<(NodeId, FlowId), (PathId, bool, u16)>,
-    /// For each direction, by ingress and destination.
-    pub senders: GaugeTable<(NodeId, NodeId), ()>,
+    /// For each node, by destination and flow, with the flow's path, whether it is elastic, its priority, and its packets' size.
+    pub flows: GaugeTable<(NodeId, FlowId), (PathId, bool, Priority, u16)>,
+    /// For each direction, by ingress, destination and priority.
+    pub senders: GaugeTable<(NodeId, NodeId, Priority), ()>,
 }
 
 impl Meters {
@@ -47,16 +47,16 @@ impl Meters {
     /// `local` is the node's own time at `now`.
     pub fn flows(&self, (now, local): (Nanos, Time), node: NodeIx) -> Vec<Flow> {
         let flows = &self.read().flows;
-        let flow = |((dest, id), (path, elastic, largest), rate)| {
+        let flow = |((dest, id), (path, elastic, priority, largest), rate)| {
             let age = now - flows.places[node][&(dest, id)].0.began;
             let began = Time(local.0.saturating_sub(age / 1000));
-            Flow { dest, id, path, rate, began, elastic, largest }
+            Flow { dest, id, path, rate, began, elastic, priority, largest }
         };
         flows.rates(now, node).map(flow).collect()
     }
 
     pub fn senders(&self, now: Nanos, dir: DirIx) -> Vec<Sender> {
-        let sender = |((ingress, dest), (), rate)| Sender { ingress, dest, rate };
+        let sender = |((ingress, dest, priority), (), rate)| Sender { ingress, dest, priority, rate };
         self.read().senders.rates(now, dir).map(sender).collect()
     }
 

@@ -1,11 +1,13 @@
 //! The daemon's flow queue in front of a paced tunnel, for fluid.
 //!
-//! Senders share the pace max-min fairly, and then each sender's flows share its part. While all but bulk fits, light
+//! The daemon's own policy shares the pace among the priorities.
+//!
+//! Senders share their priority's part max-min fairly, and then each sender's flows share its part. While all but bulk fits, light
 //! flows go first, and beside bulk so do all that are not TCP. A flow under its sender's level passes at once and whole, and the rest are cut to it, after about
 //! the wait that the real queue imposes. It has no buffer, so it forgives no burst, and no two flows share a line.
 
-use neap_core::BULK_SHARE;
-use neap_packet::LONGEST_WAIT;
+use neap_core::{BULK_SHARE, ByPriority, Priority, Unyielding};
+use neap_packet::{Allotment, Demand, LONGEST_WAIT, allot};
 use neap_scenario::{MILLISECOND, Nanos};
 
 /// The real queue allows a burst a longer wait than a line that stands. The line of a flow lighter than this runs
@@ -15,8 +17,6 @@ const STANDING_WAIT: Nanos = LONGEST_WAIT.0 * 1000;
 const BURSTY_WAIT: Nanos = 2 * STANDING_WAIT;
 const BURSTY_SPREAD: Nanos = 35 * MILLISECOND;
 
-/// The share of the pace beyond which traffic that is not bulk ceases to go first.
-const OVERFILLS: f64 = 0.97;
 /// Flows follow a level when that has moved by this much of itself.
 const LEVEL_TOLERANCE: f64 = 1e-4;
 
@@ -25,19 +25,24 @@ pub struct Offer {
     pub ingress: u32,
     pub bps: f64,
     pub tcp: bool,
+    pub priority: Priority,
 }
+
+/// A priority and a sender, and the most that one of their flows gets.
+type Level = ((Priority, u32), f64);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Queue {
     /// Infinite on a tunnel that is not paced.
     pub pace_bps: f64,
-    /// The most that one flow gets, for each sender that is held back, in order.
-    levels: Vec<(u32, f64)>,
+    /// One for each priority and sender that is held back, in order.
+    levels: Vec<Level>,
     /// Only TCP is held to those levels.
-    firm_first: bool,
+    firm_first: ByPriority<bool>,
     /// What the real queue's census would find.
     pub bulk_bps: f64,
     pub bulk_flows: f64,
+    pub unyielding: Unyielding,
 }
 
 /// The most that any of the demands gets of `total`. Infinite if all fit.
@@ -58,51 +63,78 @@ fn rates(flows: &[Offer]) -> impl Iterator<Item = f64> {
     flows.iter().map(|flow| flow.bps)
 }
 
+/// The most that one flow gets, for each sender of one priority that is held back. `firm_first` says that only TCP is.
+fn levels(
+    mut flows: Vec<Offer>,
+    Allotment { rate: allotted_bps, firm_fits }: Allotment,
+    firm_first: bool,
+    is_bulk: impl Fn(&&Offer) -> bool,
+) -> Vec<Level> {
+    let all_bps: f64 = rates(&flows).sum();
+    flows.retain(|flow| flow.tcp || !firm_first);
+    let left_bps = allotted_bps - (all_bps - rates(&flows).sum::<f64>());
+
+    // Flows under half of what they would get were there no senders are not charged to their sender's share.
+    let light_bps = if firm_fits { fair_level(left_bps, rates(&flows)) / 2.0 } else { 0.0 };
+    let light = |flows: &[Offer]| -> f64 {
+        flows.iter().filter(|it| !is_bulk(it) && it.bps <= light_bps).map(|it| it.bps).sum()
+    };
+    flows.sort_by_key(|flow| flow.ingress);
+    let senders = || flows.chunk_by(|a, b| a.ingress == b.ingress);
+    let charged = |flows: &[Offer]| rates(flows).sum::<f64>() - light(flows);
+    let share_bps = fair_level(left_bps - light(&flows), senders().map(charged));
+
+    let level = |flows: &[Offer]| {
+        ((flows[0].priority, flows[0].ingress), fair_level(share_bps + light(flows), rates(flows)))
+    };
+    senders().map(level).filter(|level| level.1.is_finite()).collect()
+}
+
 impl Queue {
     pub const UNPACED: Self = Self::unfilled(f64::INFINITY);
 
     pub const fn unfilled(pace_bps: f64) -> Self {
-        Self { pace_bps, levels: Vec::new(), firm_first: false, bulk_bps: 0.0, bulk_flows: 0.0 }
+        Self {
+            pace_bps,
+            levels: Vec::new(),
+            firm_first: ByPriority { high: false, normal: false, low: false },
+            bulk_bps: 0.0,
+            bulk_flows: 0.0,
+            unyielding: Unyielding { to_any: 0.0, to_low: 0.0 },
+        }
     }
 
-    pub fn new(pace_bps: f64, mut flows: Vec<Offer>) -> Self {
+    pub fn new(pace_bps: f64, flows: Vec<Offer>) -> Self {
         let all_bps: f64 = rates(&flows).sum();
         let is_bulk = |flow: &&Offer| flow.tcp && flow.bps > BULK_SHARE * all_bps;
         let bulk = flows.iter().filter(is_bulk);
         let (bulk_bps, squares) =
             bulk.fold((0.0, 0.0), |(sum, squares), it| (sum + it.bps, squares + it.bps * it.bps));
 
-        let fits = all_bps - bulk_bps < OVERFILLS * pace_bps;
-        let firm_first = fits && bulk_bps > 0.0;
-        flows.retain(|flow| flow.tcp || !firm_first);
-        let left_bps = pace_bps - (all_bps - rates(&flows).sum::<f64>());
-
-        // Flows under half of what they would get were there no senders are not charged to their sender's share.
-        let light_bps = if fits { fair_level(left_bps, rates(&flows)) / 2.0 } else { 0.0 };
-        let light = |flows: &[Offer]| -> f64 {
-            flows.iter().filter(|it| !is_bulk(it) && it.bps <= light_bps).map(|it| it.bps).sum()
-        };
-        flows.sort_by_key(|flow| flow.ingress);
-        let senders = || flows.chunk_by(|a, b| a.ingress == b.ingress);
-        let charged = |flows: &[Offer]| rates(flows).sum::<f64>() - light(flows);
-        let share_bps = fair_level(left_bps - light(&flows), senders().map(charged));
-        let levels =
-            senders().map(|flows| (flows[0].ingress, fair_level(share_bps + light(flows), rates(flows))));
-        let levels = levels.filter(|level| level.1.is_finite()).collect();
+        let of = |priority| flows.iter().filter(move |flow| flow.priority == priority);
+        let demands = ByPriority::from_fn(|priority| {
+            let bulk = of(priority).filter(is_bulk).fold(0.0, |sum, it| sum + it.bps);
+            Demand { firm: of(priority).fold(0.0, |sum, it| sum + it.bps) - bulk, bulk }
+        });
+        let (allotments, Unyielding { to_any, to_low }) = allot(pace_bps, demands);
+        let firm_first = ByPriority::from_fn(|it| allotments[it].firm_fits && demands[it].bulk > 0.0);
+        let levels = [Priority::Low, Priority::Normal, Priority::High]
+            .into_iter()
+            .flat_map(|it| levels(of(it).copied().collect(), allotments[it], firm_first[it], is_bulk));
         Self {
             pace_bps,
-            levels,
+            levels: levels.collect(),
             firm_first,
             bulk_bps,
             bulk_flows: bulk_bps * bulk_bps / f64::max(squares, 1.0),
+            unyielding: Unyielding { to_any: to_any / 8.0, to_low: to_low / 8.0 },
         }
     }
 
     /// Keeps the levels of `old` unless they have moved, and says whether they have.
     pub fn supersedes(&mut self, old: &Self) -> bool {
-        let alike = |(new, old): (&(u32, f64), &(u32, f64))| {
-            new.0 == old.0 && (new.1 - old.1).abs() <= LEVEL_TOLERANCE * old.1
-        };
+        let alike =
+            |(new, old): (&Level, &Level)| new.0 == old.0 && (new.1 - old.1).abs() <= LEVEL_TOLERANCE * old.1;
         let moved = self.firm_first != old.firm_first
             || self.levels.len() != old.levels.len()
             || !self.levels.iter().zip(&old.levels).all(alike);
@@ -112,9 +144,9 @@ impl Queue {
         moved
     }
 
-    /// The most that a flow of this sender gets. Infinite while all its flows fit.
-    pub fn level_bps(&self, ingress: u32) -> f64 {
-        let found = self.levels.binary_search_by_key(&ingress, |level| level.0);
+    /// The most that a flow of this one's sender and priority gets. Infinite while all of those fit.
+    pub fn level_bps(&self, flow: Offer) -> f64 {
+        let found = self.levels.binary_search_by_key(&(flow.priority, flow.ingress), |level| level.0);
         found.map_or(f64::INFINITY, |index| self.levels[index].1)
     }
 
@@ -125,7 +157,7 @@ impl Queue {
     /// The share of a flow that passes.
     pub fn passing(&self, flow: Offer) -> f64 {
         let level_bps =
-            if flow.tcp || !self.firm_first { self.level_bps(flow.ingress) } else { f64::INFINITY };
+            if flow.tcp || !self.firm_first[flow.priority] { self.level_bps(flow) } else { f64::INFINITY };
         if flow.bps > level_bps { level_bps / flow.bps } else { 1.0 }
     }
 
@@ -160,8 +192,23 @@ mod tests {
     const INNER: usize = 11;
     const PAYLOAD: usize = INNER + 60;
 
-    /// A flow's ingress, its packets a second, and whether it is TCP.
+    /// A flow's ingress, its packets a second, and whether it is TCP. Its ingress gives it its [`priority`].
     type Stream = (u8, u64, bool);
+
+    const HIGH: u8 = 100;
+    const LOW: u8 = 200;
+
+    fn priority(ingress: u8) -> Priority {
+        match ingress {
+            LOW.. => Priority::Low,
+            HIGH.. => Priority::High,
+            _ => Priority::Normal,
+        }
+    }
+
+    fn offer(ingress: u8, bps: f64, tcp: bool) -> Offer {
+        Offer { ingress: ingress.into(), bps, tcp, priority: priority(ingress) }
+    }
 
     fn datagram(port: u16, (ingress, _, tcp): Stream, now: Time) -> Vec<u8> {
         let mut bytes = vec![0; BYTES - OVERHEAD];
@@ -187,6 +234,7 @@ mod tests {
                     let (ingress, length) = (neap_core::NodeId(flow.0.into()), bytes.len());
                     let offer = neap_packet::Offer::new(
                         ingress,
+                        priority(flow.0),
                         length,
                         &IpPacket::parse(&mut bytes[INNER..]).unwrap(),
                     );
@@ -205,7 +253,7 @@ mod tests {
     #[test]
     fn each_flow_gets_and_waits_what_it_does_in_the_daemon_s_queue() {
         let udp = |pps| (1, pps, false);
-        let cases: [Vec<Stream>; 8] = [
+        let cases: [Vec<Stream>; _] = [
             vec![udp(900), udp(900), udp(100)],
             vec![udp(3000), udp(1500), udp(300), udp(50), udp(20)],
             vec![udp(130); 20],
@@ -214,20 +262,26 @@ mod tests {
             [vec![udp(300); 10], vec![(2, 400, false), (2, 30, false)]].concat(),
             [vec![(1, 260, true); 4], vec![(2, 1010, true)]].concat(),
             [vec![udp(30); 50], (2..6).map(|ingress| (ingress, 130, true)).collect()].concat(),
+            vec![(HIGH, 900, false), udp(3000), (2, 3000, false)],
+            vec![(HIGH, 4000, false), (HIGH, 50, false), udp(3000), udp(50)],
+            vec![(HIGH, 4000, false), udp(700)],
+            vec![(HIGH, 1400, false), (1, 610, true)],
+            vec![(HIGH, 1010, true), udp(1600), udp(50)],
+            vec![(HIGH, 300, false), (HIGH + 1, 710, true), (1, 885, true), (LOW, 130, true)],
+            vec![udp(1600), (LOW, 3000, false)],
+            vec![udp(1900), (LOW, 110, true)],
+            vec![udp(4000), (LOW, 60, false)],
         ];
         for flows in cases {
             let bps = |pps: u64| (8 * BYTES as u64 * pps) as f64;
             let model = Queue::new(
                 bps(PACE_PPS),
-                flows
-                    .iter()
-                    .map(|&(ingress, pps, tcp)| Offer { ingress: ingress.into(), bps: bps(pps), tcp })
-                    .collect(),
+                flows.iter().map(|&(ingress, pps, tcp)| offer(ingress, bps(pps), tcp)).collect(),
             );
             let (queue, waits) = real(&flows);
             assert!((queue.totals().bulk_flows - model.bulk_flows).abs() < 0.1, "{flows:?}");
             for (&(ingress, pps, tcp), waits) in flows.iter().zip(waits) {
-                let offer = Offer { ingress: ingress.into(), bps: bps(pps), tcp };
+                let offer = offer(ingress, bps(pps), tcp);
                 let passing = model.passing(offer);
                 let passed = waits.len() as f64 / (4 * pps) as f64;
                 assert!((passed / passing - 1.0).abs() < 0.04, "{pps} of {flows:?}: {passed} for {passing}");
@@ -243,24 +297,26 @@ mod tests {
     #[test]
     fn light_flows_pass_whole_and_the_rest_share_what_is_left() {
         let queue = |flows: &[(f64, bool)]| {
-            Queue::new(100.0, flows.iter().map(|&(bps, tcp)| Offer { ingress: 1, bps, tcp }).collect())
+            Queue::new(100.0, flows.iter().map(|&(bps, tcp)| offer(1, bps, tcp)).collect())
         };
         let full = queue(&[(80.0, true), (10.0, false), (0.5, true), (80.0, true)]);
-        assert_eq!((full.level_bps(1), full.bulk_bps, full.bulk_flows), (44.75, 160.0, 2.0));
-        let passing = |bps, tcp| full.passing(Offer { ingress: 1, bps, tcp });
+        assert_eq!(
+            (full.level_bps(offer(1, 80.0, true)), full.bulk_bps, full.bulk_flows),
+            (44.75, 160.0, 2.0)
+        );
+        let passing = |bps, tcp| full.passing(offer(1, bps, tcp));
         assert_eq!((passing(10.0, false), passing(89.5, true)), (1.0, 0.5));
         assert_eq!(queue(&[(80.0, false), (20.0, false)]), Queue::unfilled(100.0));
     }
 
     /// So many flows of one sender, and what each gets of a pace of 100.
     fn shares<const N: usize>(senders: [(usize, f64, bool); N]) -> [f64; N] {
-        let flows = (0..)
-            .zip(senders)
-            .flat_map(|(ingress, (count, bps, tcp))| vec![Offer { ingress, bps, tcp }; count]);
+        let flows =
+            (0..).zip(senders).flat_map(|(ingress, (count, bps, tcp))| vec![offer(ingress, bps, tcp); count]);
         let queue = Queue::new(100.0, flows.collect());
         std::array::from_fn(|at| {
             let (_, bps, tcp) = senders[at];
-            (1e3 * bps * queue.passing(Offer { ingress: at as u32, bps, tcp })).round() / 1e3
+            (1e3 * bps * queue.passing(offer(at as u8, bps, tcp))).round() / 1e3
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use neap_core::Priority;
 use serde::{Deserialize, Serialize};
 
 use super::history::Named;
@@ -16,6 +17,8 @@ pub struct Query {
     pub sender: Sender,
     /// A peer's name, or its neighbour's.
     pub tunnel: Option<String>,
+    /// The name of a class.
+    pub class: Option<String>,
     /// So many of the heaviest are given. Without it, all are.
     pub limit: Option<usize>,
 }
@@ -36,7 +39,7 @@ pub struct Sender {
 pub struct Flows {
     /// Those that enter the overlay here.
     pub own: Heaviest<Flow>,
-    /// A relay knows no addresses, so there are none if the query has any, or a protocol.
+    /// A relay knows no addresses, so there are none if the query has any, or a protocol or a class.
     pub relayed: Heaviest<Relayed>,
 }
 
@@ -56,6 +59,13 @@ pub struct Flow {
     pub source_port: Option<u16>,
     pub destination: IpAddr,
     pub destination_port: Option<u16>,
+    /// The VXLAN or Geneve network that it is inside. The fields above are then the inner packet's.
+    pub vni: Option<u32>,
+    /// Empty if the daemon is too old to have classes.
+    #[serde(default)]
+    pub class: String,
+    #[serde(default)]
+    pub priority: Priority,
     /// Where it leaves the overlay.
     pub node: Named,
     /// Zero if it has just paused.
@@ -66,14 +76,27 @@ pub struct Flow {
     pub detour: Option<Vec<String>>,
 }
 
-/// All that one other node sends through a tunnel of this one, to one destination.
+/// All that one other node sends through a tunnel of this one, to one destination at one priority.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Relayed {
     pub ingress: Named,
     pub node: Named,
+    #[serde(default)]
+    pub priority: Priority,
     pub rate_mbit: f64,
     pub tunnel: String,
 }
 
 /// The IP protocols that go by a name.
-pub const PROTOCOLS: [(&str, u8); 5] = [("icmp", 1), ("tcp", 6), ("udp", 17), ("icmpv6", 58), ("sctp", 132)];
+pub const PROTOCOLS: [(&str, u8); 10] = [
+    ("icmp", 1),
+    ("tcp", 6),
+    ("udp", 17),
+    ("dccp", 33),
+    ("gre", 47),
+    ("esp", 50),
+    ("ah", 51),
+    ("icmpv6", 58),
+    ("sctp", 132),
+    ("udplite", 136),
+];

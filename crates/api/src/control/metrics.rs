@@ -1,8 +1,8 @@
-//! The metrics, in Prometheus's text format. Their number grows with this node's peers, never with the network.
+//! The metrics, in Prometheus's text format. Their number grows with this node's peers and classes, never with the network.
 
 use std::fmt::Write;
 
-use super::{Conflicts, Peer, PeerState, Status};
+use super::{Class, Conflicts, Peer, PeerState, Status};
 use crate::units::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
@@ -99,6 +99,13 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
     page.single("flows", "The running flows that enter the overlay here.", status.flows as f64);
     page.single("detoured_flows", "Those of them that are on a detour.", status.detoured_flows as f64);
 
+    let by_class = |count: fn(&Class) -> u64| {
+        let labels = |it: &Class| format!("{},priority=\"{}\"", label("class", &it.name), it.priority);
+        status.classes.iter().map(move |it| (labels(it), count(it) as f64))
+    };
+    page.family("class_packets_total", "Packets that entered the overlay here.", by_class(|it| it.packets));
+    page.family("class_bytes_total", "Their bytes, as on the first tunnel.", by_class(|it| it.bytes));
+
     let mut drops = Vec::new();
     for (name, total) in status.counters.named() {
         match name.strip_suffix("_drops") {
@@ -114,5 +121,14 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
         let samples = peers.iter().filter_map(|peer| Some((label("peer", &peer.interface), reading(peer)?)));
         page.family(&format!("peer_{name}"), help, samples);
     }
+    let drops = peers.iter().flat_map(|peer| {
+        let labels = |priority| format!("{},priority=\"{priority}\"", label("peer", &peer.interface));
+        peer.priority_drops.iter().map(move |(priority, &drops)| (labels(priority), drops as f64))
+    });
+    page.family(
+        "peer_priority_drops_total",
+        "The packets of each priority dropped to keep to the pace.",
+        drops,
+    );
     page.0
 }

@@ -18,6 +18,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use ipnet::IpNet;
+use neap_core::{ByPriority, Priority};
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{DEFAULT_TIMEOUT, Daemon, Error, ask, ask_json};
@@ -184,7 +185,19 @@ pub struct Status {
     /// The detours that this node has for its own flows.
     #[serde(default)]
     pub detours: usize,
+    /// The configured classes in their order, and then the built-in ones.
+    #[serde(default)]
+    pub classes: Vec<Class>,
     pub counters: Counters,
+}
+
+/// A class, and what it has sent into the overlay at this node since the start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Class {
+    pub name: String,
+    pub priority: Priority,
+    pub packets: u64,
+    pub bytes: u64,
 }
 
 /// Totals since the start, as one flat JSON object.
@@ -320,6 +333,8 @@ pub struct Peer {
     pub pace_mbit: Option<f64>,
     #[serde(default)]
     pub pace_drops: u64,
+    #[serde(default)]
+    pub priority_drops: ByPriority<u64>,
     pub shunned_for_s: f64,
     /// By either end.
     #[serde(default)]

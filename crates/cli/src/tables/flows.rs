@@ -5,13 +5,19 @@ use std::net::{IpAddr, SocketAddr};
 use neap_api::control::flows::{Flow, Flows, Heaviest, PROTOCOLS, Relayed};
 use neap_api::text;
 
-use crate::columns::{mbit, table};
+use crate::columns::{mbit, or_dash, table};
 
 pub fn flows(Flows { own, relayed }: &Flows) -> String {
     let row = |it: &Relayed| {
-        [it.ingress.name.clone(), it.node.name.clone(), mbit(Some(it.rate_mbit)), it.tunnel.clone()]
+        [
+            it.ingress.name.clone(),
+            it.node.name.clone(),
+            mbit(Some(it.rate_mbit)),
+            it.priority.to_string(),
+            it.tunnel.clone(),
+        ]
     };
-    let others = table(["RELAYED FROM", "TO", ">RATE", "VIA"], relayed.listed.iter().map(row));
+    let others = table(["RELAYED FROM", "TO", ">RATE", "PRIORITY", "VIA"], relayed.listed.iter().map(row));
     let parts =
         [(own.count > 0).then(|| own_flows(own)), (relayed.count > 0).then(|| with_rest(others, relayed))];
     match parts.into_iter().flatten().collect::<Vec<_>>() {
@@ -34,17 +40,20 @@ fn own_flows(flows: &Heaviest<Flow>) -> String {
     };
     let row = |flow: &Flow| {
         let protocol = PROTOCOLS.iter().find(|it| it.1 == flow.protocol);
+        let protocol = protocol.map_or_else(|| flow.protocol.to_string(), |it| it.0.into());
         [
-            protocol.map_or_else(|| flow.protocol.to_string(), |it| it.0.into()),
+            flow.vni.map_or_else(|| protocol.clone(), |vni| format!("{protocol} in vni {vni}")),
             end(flow.source, flow.source_port),
             end(flow.destination, flow.destination_port),
             flow.node.name.clone(),
             mbit(Some(flow.rate_mbit)),
+            or_dash(Some(flow.class.clone())),
+            flow.priority.to_string(),
             flow.tunnel.clone().unwrap_or("unreachable".into()),
             text::path(flow.detour.as_deref().unwrap_or_default()),
         ]
     };
-    let headings = ["PROTOCOL", "FROM", "TO", "NODE", ">RATE", "VIA", "PATH"];
+    let headings = ["PROTOCOL", "FROM", "TO", "NODE", ">RATE", "CLASS", "PRIORITY", "VIA", "PATH"];
     with_rest(table(headings, flows.listed.iter().map(row)), flows)
 }
 

@@ -5,8 +5,8 @@ mod history;
 
 use ipnet::IpNet;
 use neap_api::control::{
-    Alternative, Change, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState, Route, Status,
-    TracedPath,
+    Alternative, Change, Class, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState, Route,
+    Status, TracedPath,
 };
 use neap_api::text::{self, Plain};
 use neap_api::units::excess_share;
@@ -78,7 +78,22 @@ pub fn status(status: &Status) -> String {
     ];
     let conflicts = status.conflicts.listed.iter().map(|line| format!("Conflict: {line}"));
     let notes = notes.into_iter().flatten().chain(conflicts).collect::<Vec<_>>().join("\n");
-    [facts, notes, counters].into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
+    [facts, notes, classes(&status.classes), counters]
+        .into_iter()
+        .filter(|part| !part.is_empty())
+        .collect::<Vec<_>>()
+        .join("\n\n")
+}
+
+/// The classes that have sent anything, unless that is only the default one.
+fn classes(classes: &[Class]) -> String {
+    let used = classes.iter().filter(|it| it.packets > 0);
+    if used.clone().all(|it| it.name == "default") {
+        return String::new();
+    }
+    let row =
+        |it: &Class| [it.name.clone(), it.priority.to_string(), it.packets.to_string(), it.bytes.to_string()];
+    table(["CLASS", "PRIORITY", ">PACKETS", ">BYTES"], used.map(row))
 }
 
 pub fn peers(peers: &[Peer]) -> String {

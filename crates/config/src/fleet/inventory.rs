@@ -13,6 +13,7 @@ use toml::{Spanned, Table, Value};
 use super::ids::Ids;
 use super::reach::{self, Joined};
 use super::{MARK, claims};
+use crate::classes::RawClass;
 use crate::parse_peers::RawEncrypted;
 use crate::peer::DEFAULT_PORT;
 use crate::source::{Error, MAX_FILE_MIB, Source, Text};
@@ -38,6 +39,16 @@ struct Inventory {
     node: Vec<Node>,
     #[serde(default)]
     tunnel: Vec<Tunnel>,
+    /// As they are to be copied into each configuration.
+    #[serde(default)]
+    class: Vec<Value>,
+}
+
+/// The inventory's classes once more, with their places in the text.
+#[derive(Deserialize)]
+struct Classes {
+    #[serde(default)]
+    class: Vec<Spanned<RawClass>>,
 }
 
 #[derive(Deserialize)]
@@ -137,6 +148,8 @@ impl Source<'_> {
         if inventory.node.is_empty() {
             return Err(self.error(None, "there are no nodes; add a [[node]] with a name".into()));
         }
+        let Classes { class } = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
+        self.classes(&class)?;
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;
@@ -321,6 +334,11 @@ impl Inventory {
         let mut settings = self.config.clone();
         let site = member.site.map(|site| &self.site[site]).map(|it| (&it.config, [it.transit, it.drained]));
         let Node { config, transit, drained, .. } = member.node;
+        // A node's own classes come first, then its site's, and then the fleet's.
+        let tables = [Some(config), site.map(|it| it.0), Some(&self.config)].into_iter().flatten();
+        let lists = tables.filter_map(|table| table.get("class"));
+        let own = lists.flat_map(|it| it.as_array().map_or(std::slice::from_ref(it), Vec::as_slice));
+        let classes: Vec<_> = own.chain(&self.class).collect();
         for (config, flags) in site.into_iter().chain([(config, [*transit, *drained])]) {
             settings.extend(config.clone());
             let flags = ["transit", "drained"].into_iter().zip(flags);
@@ -333,6 +351,7 @@ impl Inventory {
                 "has `{key}` in a config table, and the inventory itself sets that; remove it"
             ));
         }
+        settings.remove("class");
         if let Some(site) = member.site {
             settings.entry("site").or_insert(self.site[site].name.get_ref().as_str().into());
         }
@@ -357,6 +376,17 @@ impl Inventory {
         let mut text =
             format!("{MARK}name = {name}\nid = {}\naddresses = {addresses}\n{settings}", member.id);
 
+        for class in classes {
+            let class = class.as_table().ok_or("has a `class` that is no table; write it as [[class]]")?;
+            text.push_str("\n[[class]]\n");
+            let mut keys: Vec<_> = class.iter().collect();
+            keys.sort_by_key(|(key, _)| *key != "name");
+            for (key, value) in keys {
+                // An inline table quotes its keys where they need it, and keeps `match` on one line.
+                let line = Value::from(Table::from_iter([(key.clone(), value.clone())])).to_string();
+                let _ = writeln!(text, "{}", line[1..line.len() - 1].trim());
+            }
+        }
         for (far, name, end) in member.peers_in_order(all) {
             let mut peer = self.peer([member, &all[far]], name, &end)?;
             peer.extend(end.bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));

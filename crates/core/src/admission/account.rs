@@ -6,7 +6,7 @@
 use super::ledger::{Key, Ledger};
 use super::room::{BRIM, FILL, FULL, OVERFLOWING};
 use crate::wire::{Elasticity, Hop};
-use crate::{Rate, Span, Time, Usage};
+use crate::{Rate, Span, Time, Unyielding, Usage};
 
 /// The time over which the firm load is averaged, so that a chance burst does not make a queue full.
 const SMOOTHING: Span = Span::millis(600);
@@ -62,6 +62,8 @@ pub(super) struct Account {
     bulk_releases: Ledger,
     /// The mean harm of the lots that the queue's last auction released.
     pub clearing_harm: f64,
+    /// The bulk that counts as firm load.
+    pub unyielding: Unyielding,
 }
 
 impl Account {

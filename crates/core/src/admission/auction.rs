@@ -1,9 +1,9 @@
-//! Picks which of the offered flows must leave a tunnel: just enough to clear its excess, least harm first. A
-//! flow's *harm* is the delay that its detour adds, divided by its rate.
+//! Picks which of the offered flows must leave a tunnel: just enough to clear its excess, the lowest priority first
+//! and then least harm first. A flow's *harm* is the delay that its detour adds, divided by its rate.
 
 use super::room::{BULK_GAIN, FAR_GAIN, FILL};
-use crate::Rate;
 use crate::wire::{Growth, Hop, Lot, Offer};
+use crate::{ByPriority, Priority, Rate};
 
 /// A route on hold may leave an overflow if its own new flows have added this share of the line's rate. The
 /// promise of bounded flapping allows that from 5%, and the rest is a margin for error.
@@ -17,10 +17,21 @@ const SLIGHT: f64 = 0.05;
 pub(super) struct Outcome {
     /// For each offer, the rate that is to leave and, if the offer is of bulk, the number of flows.
     pub released: Vec<(Rate, u16)>,
-    /// The clearing harm: the mean harm of the released flows, weighted by their rates.
+    /// The clearing harm: the mean harm of the released flows of the `last` priority, weighted by their rates.
     pub clearing_harm: f64,
     /// Enough was released to clear the excess.
     pub cleared: bool,
+    /// The highest priority that had to leave.
+    pub last: Priority,
+}
+
+/// What keeps traffic of a higher priority on a tunnel that has an excess.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Precedence {
+    /// For each priority, the part of the excess that it need not clear, since other traffic will or should.
+    pub spared: ByPriority<Rate>,
+    /// High priority is within the share that goes first. It then leaves only to end an overflow.
+    pub high_stays: bool,
 }
 
 /// The lots of the offers that `admit` accepts, each with the index of its offer.
@@ -40,13 +51,16 @@ pub(super) fn shed(
     (mut excess, share): (Rate, f64),
     line_rate: Rate,
     offers: &[Offer],
+    precedence: Precedence,
 ) -> Outcome {
     let excused = |it: Growth| hop.is_overflowing() && it.rate >= GROWTH_THAT_EXCUSES * line_rate;
     let mut lots = lots(offers, |offer| !offer.bulk && offer.growth.is_none_or(excused));
     let held = |at: usize| offers[at].growth.is_some();
     let slight = |at: usize| held(at) && offers[at].sending < SLIGHT * hop.capacity;
     let rank = |at: usize| (held(at), slight(at));
-    lots.sort_by(|(i, a), (j, b)| rank(*i).cmp(&rank(*j)).then(a.value.total_cmp(&b.value)));
+    lots.sort_by(|(i, a), (j, b)| {
+        (a.priority, rank(*i)).cmp(&(b.priority, rank(*j))).then(a.value.total_cmp(&b.value))
+    });
     if excess > 0.0 {
         excess *= share;
         // The measured load lacks what earlier tunnels drop, and lags behind flows that have just begun. The
@@ -59,34 +73,47 @@ pub(super) fn shed(
     if excess - offered > (1.0 - FILL) * hop.capacity {
         lots.retain(|&(at, _)| !slight(at));
     }
-    let mut outcome = Outcome { released: vec![(0.0, 0); offers.len()], clearing_harm: 0.0, cleared: false };
+    let (mut released, mut last, mut staying) = (vec![(0.0, 0); offers.len()], Priority::Low, *hop);
     let (mut sum, mut weight) = (0.0, 0.0);
-    for (at, lot) in lots {
-        if excess > 0.0 {
-            let each = lot.rate / f64::from(lot.flows);
-            let flows = (excess / each).ceil().min(lot.flows.into());
-            outcome.released[at].0 += flows * each;
-            (sum, weight) = (sum + flows * each * lot.value, weight + flows * each);
-            excess -= flows * each;
+    for lots in lots.chunk_by(|(_, a), (_, b)| a.priority == b.priority) {
+        let priority = lots[0].1.priority;
+        let spared = precedence.spared[priority];
+        if excess <= spared
+            || priority == Priority::High && precedence.high_stays && !staying.is_overflowing()
+        {
+            break;
         }
+        (sum, weight, last) = (0.0, 0.0, priority);
+        for &(at, lot) in lots {
+            if excess > spared {
+                let each = lot.rate / f64::from(lot.flows);
+                let rate = ((excess - spared) / each).ceil().min(lot.flows.into()) * each;
+                released[at].0 += rate;
+                (sum, weight) = (sum + rate * lot.value, weight + rate);
+                excess -= rate;
+            }
+        }
+        staying.firm -= weight;
     }
-    Outcome { clearing_harm: sum / weight.max(1e-9), cleared: excess <= 0.0, ..outcome }
+    Outcome { released, clearing_harm: sum / f64::max(weight, 1e-9), cleared: excess <= 0.0, last }
 }
 
-/// Releases bulk flows whose detours are worth clearly more to them than this tunnel, the best detours first.
+/// Releases bulk flows whose detours are worth clearly more to them than this tunnel: the lowest priority first,
+/// and then the best detours.
 ///
 /// The last half of the flows leave only for a far greater gain, since they may be limited by something else
 /// and then already have all that they want.
 pub(super) fn spread(hop: &Hop, offers: &[Offer], outcome: &mut Outcome) {
     let hop = Hop { firm: hop.firm - outcome.released.iter().map(|it| it.0).sum::<Rate>(), ..*hop };
     let mut lots = lots(offers, |offer| offer.bulk && offer.growth.is_none());
-    lots.sort_by(|(_, a), (_, b)| b.value.total_cmp(&a.value));
-    let staying = (1..=hop.bulk_flows).rev();
-    for ((at, lot), flows) in lots.into_iter().zip(staying) {
+    lots.sort_by(|(_, a), (_, b)| a.priority.cmp(&b.priority).then(b.value.total_cmp(&a.value)));
+    let mut flows = hop.bulk_flows;
+    for (at, lot) in lots {
         let gain = if flows > hop.bulk_flows / 2 { BULK_GAIN } else { FAR_GAIN };
-        if lot.value >= gain * hop.worth(flows) {
+        if flows > 0 && lot.value >= gain * hop.worth(flows) {
             let (rate, count) = &mut outcome.released[at];
             (*rate, *count) = (*rate + lot.rate, *count + 1);
+            flows -= 1;
         }
     }
 }
@@ -101,8 +128,35 @@ mod tests {
     }
 
     fn offer(rate: Rate, flows: u16, value: f64) -> Offer {
-        let lots = vec![Lot { rate, flows, value }];
+        let lots = vec![Lot { rate, flows, value, priority: Priority::Normal }];
         Offer { lots, ..Offer::none(LinkId(0), NodeId(2)) }
+    }
+
+    fn shed(hop: &Hop, excess: (Rate, f64), line_rate: Rate, offers: &[Offer]) -> Outcome {
+        super::shed(hop, excess, line_rate, offers, Precedence::default())
+    }
+
+    /// What leaves of three offers of 10 each, whose priority rises as their harm falls.
+    fn by_priority(firm: Rate, precedence: Precedence) -> Vec<Rate> {
+        let offers = [(Priority::Low, 9.0), (Priority::Normal, 5.0), (Priority::High, 1.0)].map(
+            |(priority, value)| Offer {
+                lots: vec![Lot { rate: 10.0, flows: 10, value, priority }],
+                ..offer(0.0, 0, 0.0)
+            },
+        );
+        rates(&super::shed(&hop(firm, 0), (firm - 87.0, 1.0), 100.0, &offers, precedence))
+    }
+
+    #[test]
+    fn low_priority_leaves_first_whatever_its_harm() {
+        assert_eq!(by_priority(100.0, Precedence::default()), [10.0, 3.0, 0.0]);
+        assert_eq!(by_priority(112.0, Precedence::default()), [10.0, 10.0, 5.0]);
+    }
+
+    #[test]
+    fn high_priority_within_its_share_leaves_only_an_overflow() {
+        let stays = Precedence { high_stays: true, ..Precedence::default() };
+        assert_eq!([by_priority(112.0, stays), by_priority(120.0, stays)], [[10.0, 10.0, 0.0], [10.0; 3]]);
     }
 
     fn rates(outcome: &Outcome) -> Vec<Rate> {

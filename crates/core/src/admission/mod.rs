@@ -28,7 +28,7 @@ use self::shedding::Shedding;
 use crate::link::uplink_usage;
 use crate::node::Node;
 use crate::wire::{Elasticity, Hop, Offer, Probe};
-use crate::{LinkId, NodeId, Rate, Time, UplinkId, Usage};
+use crate::{LinkId, NodeId, Rate, Time, Unyielding, UplinkId, Usage};
 
 /// A place where this node's traffic can pile up: one link, or an uplink that several links share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,11 +48,35 @@ pub(crate) struct Admission {
 }
 
 /// The queues that the link's traffic passes: its uplink, if it shares one, and its own. A link that is down has none.
-fn queues(node: &Node<'_>, link: LinkId) -> SmallVec<[(Queue, Usage); 2]> {
+fn queues(node: &Node<'_>, link: LinkId) -> SmallVec<[(Queue, Usage, Unyielding); 2]> {
     let Some(usage) = node.usage(link) else { return SmallVec::new() };
     let uplink =
         usage.uplink.and_then(|id| Some((Queue::Uplink(id), uplink_usage(node.links, node.now, id)?)));
-    uplink.into_iter().chain([(Queue::Link(link), usage)]).collect()
+    let with_firm_bulk = |(queue, usage): (Queue, Usage)| {
+        let unyielding = unyielding(node, queue, usage.bulk);
+        (queue, Usage { bulk: (usage.bulk - unyielding.total()).max(0.0), ..usage }, unyielding)
+    };
+    uplink.into_iter().chain([(Queue::Link(link), usage)]).map(with_firm_bulk).collect()
+}
+
+/// The part of a queue's `bulk` that makes no way for firm load, and so counts as firm itself.
+fn unyielding(node: &Node<'_>, queue: Queue, bulk: Rate) -> Unyielding {
+    if bulk == 0.0 {
+        return Unyielding::default();
+    }
+    let add = |sum: Unyielding, link| {
+        let Some(usage) = node.usage(link).filter(|usage| usage.bulk > 0.0) else { return sum };
+        let Unyielding { to_any, to_low } = node.meter.queued(link).unyielding;
+        let to_any = to_any.min(usage.bulk);
+        Unyielding { to_any: sum.to_any + to_any, to_low: sum.to_low + to_low.min(usage.bulk - to_any) }
+    };
+    match queue {
+        Queue::Link(link) => add(Unyielding::default(), link),
+        Queue::Uplink(id) => {
+            let shares = |&link: &LinkId| node.usage(link).is_some_and(|usage| usage.uplink == Some(id));
+            node.link_ids().filter(shares).fold(Unyielding::default(), add)
+        }
+    }
 }
 
 impl Admission {
@@ -72,7 +96,7 @@ impl Admission {
         if let Some(port) = node.routes.table.port(link) {
             (hop.to, (hop.cost, hop.fits)) = (port.neighbour, node.routes.cost_if_fitting(link));
         }
-        let views = queues(node, link).into_iter().map(|(queue, usage)| match self.accounts.get(&queue) {
+        let views = queues(node, link).into_iter().map(|(queue, usage, _)| match self.accounts.get(&queue) {
             Some(account) => (Some(queue), account.describe(hop)),
             None => (Some(queue), Account::new(node.now, usage).describe(hop)),
         });
@@ -89,9 +113,11 @@ impl Admission {
     /// Updates each queue's load, and starts a round of shedding on those that are full.
     pub fn tick(&mut self, node: &mut Node<'_>) {
         let (now, mut busy) = (node.now, BTreeSet::new());
-        for (queue, usage) in node.link_ids().flat_map(|link| queues(node, link)) {
+        for (queue, usage, unyielding) in node.link_ids().flat_map(|link| queues(node, link)) {
             if (Account::is_needed_for(&usage) || self.accounts.contains_key(&queue)) && busy.insert(queue) {
-                self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage)).observe(now, usage);
+                let account = self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage));
+                account.observe(now, usage);
+                account.unyielding = unyielding;
             }
         }
         self.accounts.retain(|queue, account| busy.contains(queue) && account.is_needed());
@@ -109,12 +135,14 @@ impl Admission {
     fn begin_round(&mut self, node: &mut Node<'_>, queue: Queue, prompted: bool) {
         let Some(account) = self.accounts.get(&queue).filter(|_| node.routes.law.detours) else { return };
         let (state, excess) = (account.describe_staying(Hop::dead(node.me(), LinkId(0))), account.excess());
-        if !self.rounds.entry(queue).or_default().is_due(node.now, &state, prompted) {
+        let shedding = self.rounds.entry(queue).or_default();
+        shedding.observe(node.now, &state);
+        if !shedding.is_due(node.now, &state, prompted) {
             return;
         }
         let mut senders = Vec::new();
         for link in node.link_ids() {
-            if queues(node, link).iter().any(|&(passed, _)| passed == queue) {
+            if queues(node, link).iter().any(|&(passed, ..)| passed == queue) {
                 let hop = self.describe(node, link);
                 senders.extend(node.senders(link).iter().map(|&sender| (sender, hop)));
             }
@@ -139,10 +167,10 @@ impl Admission {
         }
         // The link and its uplink may each be running a round. One that has asked for this offer gets it first.
         let mut queues = queues(node, offer.link);
-        queues.sort_by_key(|(queue, _)| {
+        queues.sort_by_key(|(queue, ..)| {
             !self.rounds.get(queue).is_some_and(|round| round.awaits(ingress, offer.dest))
         });
-        for (queue, _) in queues {
+        for (queue, ..) in queues {
             if let Some(round) = self.rounds.get_mut(&queue) {
                 let Err(unheard) = round.hear(ingress, offer) else { return };
                 offer = unheard;
@@ -158,7 +186,7 @@ impl Admission {
         (ingress, dest): (NodeId, NodeId),
         rate: Rate,
     ) {
-        for (queue, _) in queues(node, link) {
+        for (queue, ..) in queues(node, link) {
             if let Some(account) = self.accounts.get_mut(&queue) {
                 account.complete_release(node.now, (ingress, dest.0), rate);
             }

@@ -101,7 +101,7 @@ impl Admission {
     pub fn pass_back(&mut self, node: &mut Node<'_>, mut probe: Probe) {
         let (key, at, granted) = ((probe.ingress, probe.ticket), probe.back.len(), probe.granted());
         if let (Purpose::Reserve(_), Some(hop)) = (probe.purpose, probe.hops.get_mut(at)) {
-            for (queue, _) in queues(node, hop.link) {
+            for (queue, ..) in queues(node, hop.link) {
                 self.accounts.entry(queue).and_modify(|account| account.amend_grant(key, granted));
             }
             *hop = self.describe(node, hop.link);
@@ -127,22 +127,23 @@ impl Admission {
     fn claim(&mut self, node: &mut Node<'_>, latest: Time, link: LinkId, mut probe: Probe) {
         let Purpose::Reserve(claim) = &mut probe.purpose else { return };
         // A claim that is renewed takes the place of the earlier one.
-        for (queue, _) in queues(node, link) {
+        for (queue, ..) in queues(node, link) {
             self.accounts.entry(queue).and_modify(|it| it.amend_grant((probe.ingress, probe.ticket), 0.0));
         }
         self.measure(node, link, claim.rate);
         let (now, queues) = (node.now, queues(node, link));
         let hop = self.describe(node, link);
-        let in_doubt = !hop.measured || queues.iter().any(|(_, usage)| usage.left.is_some());
+        let in_doubt = !hop.measured || queues.iter().any(|(_, usage, _)| usage.left.is_some());
         let mut grant = granted(&hop, claim);
         if in_doubt && claim.hasty && hop.cost.is_finite() {
-            let measured = queues.iter().filter(|(_, usage)| usage.measured).map(|(_, usage)| usage.capacity);
+            let measured =
+                queues.iter().filter(|(_, usage, _)| usage.measured).map(|(_, usage, _)| usage.capacity);
             let capacity = measured.fold(Rate::INFINITY, Rate::min);
             grant = granted(&Hop { capacity, measured: true, ..hop }, claim).max(grant);
         } else if in_doubt && grant < claim.rate {
             let may_wait = now < latest && self.waiting_bytes < MOST_WAITING_BYTES;
             let will_do = grant > 0.0 && latest - now < MEASURED_WITHIN - PART_AFTER;
-            if may_wait && !will_do && queues.iter().any(|(_, usage)| usage.measuring) {
+            if may_wait && !will_do && queues.iter().any(|(_, usage, _)| usage.measuring) {
                 return self.wait(latest, link, probe);
             }
         }
@@ -151,7 +152,7 @@ impl Admission {
         let barred = node.routes.has_left(now, probe.dest, link, claim.gain == 0.0)
             && follows_vector(node, probe.ingress, probe.dest);
         claim.rate = if barred { 0.0 } else { grant };
-        for &(queue, usage) in &queues {
+        for &(queue, usage, _) in &queues {
             if !self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage)).can_agree() {
                 node.routes.counters.overflows += 1;
                 claim.rate = 0.0;
@@ -163,7 +164,7 @@ impl Admission {
             probe.hops.push(Hop { measured: hop.measured || claim.pressing, ..hop });
             return node.send_home(probe);
         }
-        for (queue, _) in queues {
+        for (queue, ..) in queues {
             let key = (probe.ingress, probe.ticket);
             self.accounts
                 .entry(queue)

@@ -7,11 +7,11 @@
 use std::collections::BTreeMap;
 
 use super::account::Account;
-use super::auction;
+use super::auction::{self, Precedence};
 use crate::link::BULK_SHARE;
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Release};
-use crate::{NodeId, Rate, Sender, Span, Time};
+use crate::{ByPriority, HIGH_SHARE, NodeId, Priority, Rate, Sender, Span, Time};
 
 /// The heaviest senders are asked until together they carry this many times the excess, so that the auction
 /// has a choice of cheap moves.
@@ -36,6 +36,9 @@ const LONGEST_BACKOFF: Span = Span::secs(2);
 /// The longest wait between rounds on a queue that is only crowded with bulk, which is no overload and can
 /// last for ever.
 const LONGEST_BULK_BACKOFF: Span = Span::secs(12);
+/// For this long after a queue has become full, a priority is not shed in place of a lower one that is far away or
+/// cannot move yet. Any loss meanwhile falls on the lower one.
+const PATIENCE: Span = Span::secs(1);
 
 /// An ingress and a destination.
 type Route = (NodeId, NodeId);
@@ -44,13 +47,34 @@ type Route = (NodeId, NodeId);
 struct Round {
     next_auction: Time,
     closes: Time,
-    /// The senders that have yet to answer, each with the rate that it sends.
-    awaited: BTreeMap<Route, Rate>,
+    /// The senders that have yet to answer, each with the rates that it sends.
+    awaited: BTreeMap<Route, ByPriority<Rate>>,
+    /// The load of each priority when the round began.
+    loads: ByPriority<Rate>,
     /// The total rate of the senders that have answered since the last auction.
     answered: Rate,
     offers: BTreeMap<Route, Offer>,
     /// Some auction of this round has released load.
     relieved: bool,
+}
+
+impl Round {
+    /// A priority leaves the excess to the lower ones as far as they might clear it. That means all their load while the
+    /// queue `is_patient`, and later only that of senders which may still answer in this round. Nor does it leave for
+    /// bulk that is in the way of low priority alone.
+    fn precedence(&self, account: &Account, hop: &Hop, is_patient: bool, last: bool) -> Precedence {
+        let [low, normal] = [Priority::Low, Priority::Normal].map(|priority| {
+            let lots = self.offers.values().filter(|it| !it.bulk).flat_map(|it| &it.lots);
+            let offered: Rate = lots.filter(|lot| lot.priority == priority).map(|lot| lot.rate).sum();
+            let awaited = self.awaited.values().filter(|_| !last).map(|rates| rates[priority]);
+            if is_patient { (self.loads[priority] - offered).max(0.0) } else { awaited.sum() }
+        });
+        let below_normal = low + account.unyielding.to_low;
+        Precedence {
+            spared: ByPriority { low: 0.0, normal: below_normal, high: below_normal + normal },
+            high_stays: self.loads.high <= HIGH_SHARE * hop.capacity,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -64,6 +88,7 @@ pub(super) struct Shedding {
     backoff: Span,
     /// The number of senders that the last round asked.
     asked: u64,
+    full_since: Option<Time>,
 }
 
 impl Shedding {
@@ -71,6 +96,10 @@ impl Shedding {
     pub fn deadline(&self) -> Time {
         let due = |round: &Round| if round.awaited.is_empty() { Time(0) } else { round.next_auction };
         self.round.as_ref().map_or(Time::NEVER, due)
+    }
+
+    pub fn observe(&mut self, now: Time, hop: &Hop) {
+        self.full_since = hop.full.then(|| self.full_since.unwrap_or(now));
     }
 
     /// Whether a round should begin on the queue that `hop` describes. `prompted` says that an offer has come unasked.
@@ -87,23 +116,32 @@ impl Shedding {
             && (now - self.closed >= backoff || takes_offer)
     }
 
-    /// Begins a round by asking the heaviest senders for offers. `hop` describes the queue, and each sender
-    /// comes with a report on the link that it uses.
+    /// Begins a round by asking the heaviest senders for offers, the lowest priority first. `hop` describes the
+    /// queue, and each sender comes with a report on the link that it uses.
     pub fn solicit(&mut self, node: &mut Node<'_>, hop: &Hop, excess: Rate, mut senders: Vec<(Sender, Hop)>) {
         let now = node.now;
         self.passed_over.retain(|_, until| now < *until);
         let is_last = |sender: &Sender| self.passed_over.contains_key(&(sender.ingress, sender.dest));
-        senders.sort_by(|(a, _), (b, _)| is_last(a).cmp(&is_last(b)).then(b.rate.total_cmp(&a.rate)));
+        senders.sort_by(|(a, _), (b, _)| {
+            (is_last(a), a.priority).cmp(&(is_last(b), b.priority)).then(b.rate.total_cmp(&a.rate))
+        });
         // If round after round has released nothing, the heaviest senders cannot leave, and all are asked.
         let is_stuck = hop.full && self.backoff >= LONGEST_BACKOFF;
         let mut wanted = if is_stuck { Rate::INFINITY } else { CHOICE * excess };
         // A sender's rate does not tell whether it is bulk, so all that are heavy enough to be are asked.
         let may_be_bulk = |rate| hop.bulk > 0.0 && rate >= BULK_SHARE * (hop.firm + hop.bulk);
-        let mut awaited = BTreeMap::new();
-        for (Sender { ingress, dest, rate }, hop) in senders.into_iter().take(MOST_ASKED) {
-            if (wanted > 0.0 || may_be_bulk(rate)) && awaited.insert((ingress, dest), rate).is_none() {
-                wanted -= rate;
-                node.notify(ingress, Body::Solicit { dest, hop });
+        let loads = ByPriority::from_fn(|priority| {
+            senders.iter().filter(|it| it.0.priority == priority).map(|it| it.0.rate).sum()
+        });
+        let mut awaited = BTreeMap::<_, ByPriority<Rate>>::new();
+        for (Sender { ingress, dest, priority, rate }, hop) in senders.into_iter().take(MOST_ASKED) {
+            if wanted > 0.0 || may_be_bulk(rate) {
+                let ask = || {
+                    wanted -= rate;
+                    node.notify(ingress, Body::Solicit { dest, hop });
+                    ByPriority::default()
+                };
+                awaited.entry((ingress, dest)).or_insert_with(ask)[priority] = rate;
             }
         }
         self.asked = awaited.len() as u64;
@@ -112,6 +150,7 @@ impl Shedding {
             next_auction,
             closes,
             awaited,
+            loads,
             answered: 0.0,
             offers: BTreeMap::new(),
             relieved: false,
@@ -128,7 +167,8 @@ impl Shedding {
         let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < 2 * MOST_ASKED) else {
             return Err(offer);
         };
-        round.answered += round.awaited.remove(&(ingress, offer.dest)).unwrap_or(offer.sending);
+        round.answered +=
+            round.awaited.remove(&(ingress, offer.dest)).map_or(offer.sending, |it| it.values().sum());
         round.offers.insert((ingress, offer.dest), offer);
         Ok(())
     }
@@ -152,12 +192,23 @@ impl Shedding {
             return;
         }
         let answered = std::mem::take(&mut round.answered);
-        let share =
-            if last { 1.0 } else { answered / (answered + round.awaited.values().sum::<Rate>()).max(1.0) };
+        let share = if last {
+            1.0
+        } else {
+            answered / (answered + round.awaited.values().flat_map(ByPriority::values).sum::<Rate>()).max(1.0)
+        };
+        let is_patient = self.full_since.is_some_and(|since| now - since < PATIENCE);
+        let precedence = round.precedence(account, hop, is_patient, last);
         let (routes, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
-        let mut outcome = auction::shed(hop, (account.excess(), share), account.line_rate(), &offers);
+        let mut outcome =
+            auction::shed(hop, (account.excess(), share), account.line_rate(), &offers, precedence);
         if last {
-            auction::spread(hop, &offers, &mut outcome);
+            // What a tunnel is worth to bulk includes the part that its unyielding bulk has.
+            auction::spread(
+                &Hop { firm: hop.firm - account.unyielding.total(), ..*hop },
+                &offers,
+                &mut outcome,
+            );
         }
         if outcome.clearing_harm > 0.0 {
             account.clearing_harm = outcome.clearing_harm;
@@ -169,6 +220,9 @@ impl Shedding {
             if rate > 0.0 && account.can_agree() {
                 account.release(now, (ingress, dest.0), released);
                 round.relieved = true;
+                // The clearing harm is that of another priority's flows, and so no limit to these.
+                let is_outranked = offer.lots.iter().any(|lot| lot.priority < outcome.last);
+                let clearing_harm = if is_outranked { 0.0 } else { clearing_harm };
                 let release = Release { link: offer.link, dest: offer.dest, rate, clearing_harm };
                 node.notify(ingress, Body::Release(release));
             } else if !last {

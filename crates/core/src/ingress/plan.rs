@@ -13,7 +13,7 @@ use crate::admission::room::{BULK_GAIN, FAR_GAIN};
 use crate::link::{BULK_SHARE, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, last_resort_limit, length};
 use crate::wire::{Elasticity, Hop};
-use crate::{Flow, FlowId, Metric, NodeId, PathId, Rate};
+use crate::{Flow, FlowId, Metric, NodeId, PathId, Priority, Rate};
 
 /// For a modest gain, a bulk flow takes a detour that adds at most its present delay, or this much if that is
 /// more. Without this floor, a flow inside a site could take almost no detour.
@@ -50,7 +50,7 @@ pub(super) struct Move {
 impl Move {
     /// The gain that a shortcut bids for room on a nearly full tunnel. Other moves bid nothing.
     pub fn gain(&self) -> f64 {
-        if self.relieves.is_empty() { self.value } else { 0.0 }
+        if self.relieves.is_empty() { bid(&self.flow, self.value) } else { 0.0 }
     }
 }
 
@@ -68,7 +68,7 @@ pub(super) struct Planner<'a> {
     refusals: &'a Refusals,
     dest: NodeId,
     paths: &'a BTreeMap<PathId, Vec<Step>>,
-    /// The flows that are yet to be placed, the heaviest first.
+    /// The flows that are yet to be placed. Within each priority, the heaviest come first.
     flows: Vec<Flow>,
     /// The firm load and the number of bulk flows that the moves so far add to each tunnel.
     added: BTreeMap<Tunnel, (Rate, u16)>,
@@ -82,7 +82,13 @@ pub(super) fn crosses(path: &[Step], tunnel: Tunnel) -> bool {
 }
 
 fn elasticity(flow: &Flow) -> Elasticity {
-    if flow.elastic { Elasticity::Elastic } else { Elasticity::Steady }
+    if flow.elastic || flow.priority == Priority::Low { Elasticity::Elastic } else { Elasticity::Steady }
+}
+
+/// What a flow may bid for a shortcut with this gain. A flow of low priority bids nothing: if it pushed into a tunnel,
+/// it would itself be the first to be shed.
+fn bid(flow: &Flow, gain: f64) -> f64 {
+    if flow.priority == Priority::Low { 0.0 } else { gain }
 }
 
 /// Whether the tunnel counts the flow among its bulk, and not in its firm load.
@@ -152,12 +158,19 @@ impl<'a> Planner<'a> {
     }
 
     /// Groups the flows that have the same paths to choose from, provided that their rates are equal.
-    fn kind(&self, flow: &Flow) -> (PathId, Elasticity, usize) {
-        (flow.path, elasticity(flow), self.graph.holes.values().filter(|&&fits| flow.largest <= fits).count())
+    fn kind(&self, flow: &Flow) -> (PathId, Priority, Elasticity, usize) {
+        (
+            flow.path,
+            flow.priority,
+            elasticity(flow),
+            self.graph.holes.values().filter(|&&fits| flow.largest <= fits).count(),
+        )
     }
 
     fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
-        let fits = |hop: Hop| hop.room(elasticity(flow), hop.ceiling(pressing, gain, flow.rate)) >= flow.rate;
+        let fits = |hop: Hop| {
+            hop.room(elasticity(flow), hop.ceiling(pressing, bid(flow, gain), flow.rate)) >= flow.rate
+        };
         self.passes(flow, tunnel)
             && !self.refusals.bars(tunnel, (elasticity(flow), pressing), flow.rate)
             && (crosses(&self.paths[&flow.path], tunnel) || self.hop(tunnel).is_none_or(fits))
@@ -191,11 +204,11 @@ impl<'a> Planner<'a> {
 
     /// Plans moves that take the `wanted` load off each tunnel.
     ///
-    /// Flows that have been offered go first, least of their `harms` first, which is the order in which an
-    /// auction takes them. The rest follow, heaviest first.
+    /// The lowest priority goes first. Within a priority, flows that have been offered go first, least of their `harms`
+    /// first, which is the order in which an auction takes them. The rest follow, heaviest first.
     pub fn shed(&mut self, mut wanted: BTreeMap<Tunnel, Relief>, harms: &BTreeMap<FlowId, f64>) {
         let harm = |flow: &Flow| harms.get(&flow.id).copied().unwrap_or(f64::INFINITY);
-        self.flows.sort_by(|a, b| harm(a).total_cmp(&harm(b)));
+        self.flows.sort_by(|a, b| a.priority.cmp(&b.priority).then(harm(a).total_cmp(&harm(b))));
         // `stuck` has, for each kind of flow, the lightest rate that found no path. `searched` is the rate of
         // the last search. Both spare similar flows a search of their own.
         let mut stuck: BTreeMap<_, Rate> = BTreeMap::new();
@@ -255,10 +268,11 @@ impl<'a> Planner<'a> {
     }
 
     /// Plans moves that take up to the `wanted` rate of bulk flows off each tunnel, to paths that are worth
-    /// clearly more to them.
+    /// clearly more to them. The lowest priority goes first.
     pub fn spread(&mut self, mut wanted: BTreeMap<Tunnel, Rate>) {
         let mut left: BTreeMap<Tunnel, u16> = BTreeMap::new();
         let mut tries = 0;
+        self.flows.sort_by_key(|flow| flow.priority);
         self.place_each(|this, flow| {
             let from = &this.paths[&flow.path];
             let worth_now = |tunnel| {
@@ -304,9 +318,11 @@ impl<'a> Planner<'a> {
         });
     }
 
-    /// Plans shortcuts: moves to shorter paths with room. The lightest flows go first, so that as many as possible fit.
+    /// Plans shortcuts: moves to shorter paths with room. The highest priority goes first, and within it the
+    /// lightest flows, so that as many as possible fit.
     pub fn shorten(&mut self) {
         let mut stuck = BTreeSet::new();
+        self.flows.sort_by_key(|flow| flow.priority);
         self.flows.reverse();
         self.place_each(|this, flow| {
             if stuck.contains(&this.kind(&flow)) {

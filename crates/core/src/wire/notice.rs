@@ -4,7 +4,7 @@
 use super::codec::{Decoded, Reader, Writer};
 use super::fields::{MAX_HOPS, link, list, put_list, put_rate, rate};
 use super::probe::Hop;
-use crate::{LinkId, NodeId, Rate};
+use crate::{LinkId, NodeId, Priority, Rate};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Notice {
@@ -62,7 +62,7 @@ pub struct Growth {
     pub seconds: u8,
 }
 
-/// One entry of an offer: flows of about one size, which a move would harm about equally.
+/// One entry of an offer: flows of one priority and about one size, which a move would harm about equally.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Lot {
     pub rate: Rate,
@@ -70,6 +70,7 @@ pub struct Lot {
     /// The *harm* of moving one of the flows: the microseconds that its detour adds, divided by its rate in
     /// MB/s. For a bulk flow, this is instead the rate that its detour is worth to it.
     pub value: f64,
+    pub priority: Priority,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -109,8 +110,12 @@ impl Notice {
                 begin(2, offer.dest, offer.link, offer.hidden);
                 put_rate(out, offer.sending);
                 let shrunk = offer.growth.is_some_and(|growth| growth.rate < 0.0);
+                let ranked = offer.lots.iter().any(|lot| lot.priority != Priority::Normal);
                 out.push(
-                    u8::from(offer.bulk) | u8::from(offer.growth.is_some()) << 1 | u8::from(shrunk) << 2,
+                    u8::from(offer.bulk)
+                        | u8::from(offer.growth.is_some()) << 1
+                        | u8::from(shrunk) << 2
+                        | u8::from(ranked) << 3,
                 );
                 if let Some(growth) = offer.growth {
                     put_rate(out, growth.rate.abs());
@@ -121,6 +126,10 @@ impl Notice {
                     out.varint(lot.flows);
                     put_rate(out, lot.value);
                 });
+                // Version 0.3.0 stops reading here, and takes every lot for a normal one.
+                if ranked {
+                    out.extend(offer.lots.iter().map(|lot| lot.priority.bits()));
+                }
             }
             Body::Release(release) => {
                 begin(3, release.dest, release.link, release.rate);
@@ -146,8 +155,19 @@ impl Notice {
                 } else {
                     None
                 };
-                let lots =
-                    list(reader, |it| Ok(Lot { rate: rate(it)?, flows: it.varint()?, value: rate(it)? }))?;
+                let mut lots = list(reader, |it| {
+                    Ok(Lot {
+                        rate: rate(it)?,
+                        flows: it.varint()?,
+                        value: rate(it)?,
+                        priority: Priority::Normal,
+                    })
+                })?;
+                if flags & 8 != 0 {
+                    for lot in &mut lots {
+                        lot.priority = Priority::from_bits(reader.u8()?);
+                    }
+                }
                 Body::Offer(Offer { link, dest, bulk: flags & 1 != 0, sending, hidden, growth, lots })
             }
             3 => Body::Release(Release {

@@ -73,7 +73,8 @@ pub struct Claim {
 pub enum Elasticity {
     /// Traffic that will not slow down. It passes bulk in a paced tunnel's queue, so only firm load is in its way.
     Steady,
-    /// TCP or QUIC that is too light to be bulk. It would compete with bulk, so it must fit beside it.
+    /// TCP or QUIC that is too light to be bulk, or any traffic of low priority. Bulk does not make way for it, so it
+    /// must fit beside the bulk.
     Elastic,
     /// One heavy TCP or QUIC flow, which takes whatever rate it is given.
     Bulk,

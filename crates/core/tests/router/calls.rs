@@ -1,6 +1,6 @@
 //! Flows that are over before any look at the meter finds them running.
 
-use neap_core::{Ended, Flow, FlowId, LinkId, PathId, Sender, Span, Time};
+use neap_core::{Ended, Flow, FlowId, LinkId, PathId, Priority, Sender, Span, Time};
 
 use crate::net::{Net, id};
 
@@ -16,10 +16,11 @@ fn stream_beside_a_narrow_shortcut() -> Net {
         rate,
         began: Time(0),
         elastic: false,
+        priority: Priority::Normal,
         largest: 1000,
     };
     net.nodes[0].plane.flows = vec![stream];
-    net.nodes[0].plane.senders = vec![Sender { ingress: id(0), dest, rate }];
+    net.nodes[0].plane.senders = vec![Sender { ingress: id(0), dest, priority: Priority::Normal, rate }];
     net.nodes[0].router.set_capacity(net.now, LinkId(1), Some(2.5e7));
     for end in [net.end(0, 2), net.end(2, 0)] {
         net.tunnel(end).delay = Span::millis(1);

@@ -1,6 +1,6 @@
 //! The life of a detour.
 
-use neap_core::{Flow, FlowId, LinkId, PathId, Sender, Span, Time};
+use neap_core::{Flow, FlowId, LinkId, PathId, Priority, Sender, Span, Time};
 
 use crate::net::{Net, id};
 
@@ -17,10 +17,12 @@ fn a_detour_whose_failure_is_never_reported_is_dropped_within_seven_seconds() {
             rate: 2.5e5,
             began: Time(0),
             elastic: false,
+            priority: Priority::Normal,
             largest: 1000,
         };
         net.nodes[0].plane.flows = (0..4).map(flow).collect();
-        net.nodes[0].plane.senders = vec![Sender { ingress: id(0), dest, rate: 1e6 }];
+        net.nodes[0].plane.senders =
+            vec![Sender { ingress: id(0), dest, priority: Priority::Normal, rate: 1e6 }];
         net.nodes[0].router.set_capacity(net.now, LinkId(0), Some(1e6));
         let has_detour = |net: &Net| net.nodes[0].router.table().detours(dest).is_some();
         net.run_until(10_000, has_detour);

@@ -9,7 +9,7 @@ use neap_core::wire::{
     Parallel, Probe, Purpose, Reach, RecordPart, Release, Request, TunnelFacts, TunnelReading, TunnelState,
     Update,
 };
-use neap_core::{Condition, Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
+use neap_core::{Condition, Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Priority, Rate, Roles, Span};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -144,7 +144,12 @@ impl Dice {
                 rate: if it.flag() { it.rate() } else { -it.rate() },
                 seconds: it.rate() as u8,
             }),
-            lots: self.list(MAX_HOPS, |it| Lot { rate: it.rate(), flows: it.u16(), value: it.rate() }),
+            lots: self.list(MAX_HOPS, |it| Lot {
+                rate: it.rate(),
+                flows: it.u16(),
+                value: it.rate(),
+                priority: Priority::from_bits(it.below(3) as u8),
+            }),
         }
     }
 

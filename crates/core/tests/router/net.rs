@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use neap_core::wire::{Message, OUTER_HEADERS, Packet, Padding, Segment};
 use neap_core::{
     Answers, Arrival, Count, Ended, Event, Flow, FlowId, LinkId, LinkView, MAX_CONTROL_PACKET, Meter, NodeId,
-    PathId, Record, Router, Sender, Span, Time, Verdict, is_control,
+    PathId, Priority, Record, Router, Sender, Span, Time, Verdict, is_control,
 };
 
 /// No honest burst comes near this, so more packets at one instant mean an endless loop.
@@ -260,10 +260,16 @@ impl Net {
                     rate,
                     began: Time(0),
                     elastic: n == 0,
+                    priority: Priority::Normal,
                     largest: 500,
                 };
                 plane.flows.extend((0..3).map(flow));
-                plane.senders.push(Sender { ingress: id(at), dest, rate: 3.0 * rate });
+                plane.senders.push(Sender {
+                    ingress: id(at),
+                    dest,
+                    priority: Priority::Normal,
+                    rate: 3.0 * rate,
+                });
             }
         }
     }

@@ -5,7 +5,7 @@ use neap_core::wire::{
     Adjacency, Body, Claim, Elasticity, Greeting, Hop, Lot, MAX_HOPS, MAX_SEGMENT, MapPart, Message, Notice,
     Offer, Packet, Probe, Purpose, Reach, RecordPart, Release, Request, Segment,
 };
-use neap_core::{Edition, Label, LinkId, MAX_PREFIXES, Metric, NodeId, Span};
+use neap_core::{Edition, Label, LinkId, MAX_PREFIXES, Metric, NodeId, Priority, Span};
 
 use crate::dice::Dice;
 use crate::net::{MOST_BYTES_A_SECOND, Net, id, record};
@@ -293,7 +293,7 @@ fn a_flood_of_notices_is_absorbed() {
         for step in 0..5 {
             let (from, to) = (NodeId(5 + (count * 5 + step) as u16), id(step as usize % 4));
             let (link, dest) = (LinkId(count as u16 % 4), from);
-            let lots = vec![Lot { rate: 1e6, flows: 1, value: 1.0 }; 8];
+            let lots = vec![Lot { rate: 1e6, flows: 1, value: 1.0, priority: Priority::Normal }; 8];
             let hop = Hop { cost: Metric(1), full: true, ..Hop::dead(id(1), link) };
             let bodies = [
                 Body::Report { hop, back: vec![LinkId(0); 64] },

@@ -1,6 +1,6 @@
 //! The quotas by which the forwarding plane places new flows.
 
-use neap_core::{Flow, FlowId, LinkId, PathId, Sender, Time};
+use neap_core::{Flow, FlowId, LinkId, PathId, Priority, Sender, Time};
 
 use crate::net::{Net, id};
 
@@ -10,10 +10,18 @@ fn a_route_with_a_detour_has_a_quota_on_its_narrow_path() {
     // Every tunnel carries 1 MB a second, and on the direct one that is node 0's own.
     net.busy = true;
     let (dest, path) = (id(1), PathId::VECTOR);
-    let flow =
-        |nth| Flow { dest, id: FlowId(nth), path, rate: 5e4, began: Time(0), elastic: false, largest: 1000 };
+    let flow = |nth| Flow {
+        dest,
+        id: FlowId(nth),
+        path,
+        rate: 5e4,
+        began: Time(0),
+        elastic: false,
+        priority: Priority::Normal,
+        largest: 1000,
+    };
     net.nodes[0].plane.flows = (0..20).map(flow).collect();
-    net.nodes[0].plane.senders = vec![Sender { ingress: id(0), dest, rate: 1e6 }];
+    net.nodes[0].plane.senders = vec![Sender { ingress: id(0), dest, priority: Priority::Normal, rate: 1e6 }];
     net.nodes[0].router.set_capacity(net.now, LinkId(0), Some(1e6));
     net.run_until(10_000, |net| net.nodes[0].router.table().detours(dest).is_some());
 

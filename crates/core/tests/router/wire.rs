@@ -7,8 +7,8 @@ use neap_core::wire::{
     Segment, TunnelFacts, TunnelReading, TunnelState, Update,
 };
 use neap_core::{
-    Condition, Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Roles, Span,
-    can_wait, is_control,
+    Condition, Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Priority,
+    Roles, Span, can_wait, is_control,
 };
 use proptest::prelude::*;
 
@@ -187,7 +187,8 @@ fn messages() -> Vec<(Message, &'static str)> {
     };
     let (back, hops) = (vec![LinkId(300)], vec![HOP, FULL_HOP]);
     let homeward = Probe { homeward: true, ahead: Vec::new(), back, hops, ..probe(Purpose::Trace) };
-    let (link, dest, lots) = (LinkId(3), NODE, vec![Lot { rate: 2.0, flows: 2, value: 4.0 }]);
+    let (link, dest, lots) =
+        (LinkId(3), NODE, vec![Lot { rate: 2.0, flows: 2, value: 4.0, priority: Priority::Normal }]);
     let refusal = Offer::none(link, dest);
     let offer = Offer {
         bulk: true,
@@ -252,6 +253,13 @@ fn messages() -> Vec<(Message, &'static str)> {
         ),
         (notice(Body::Solicit { dest, hop: HOP }), "13 11 0009 0102 40 01 0102 01 06 0102 09 8000 7f00"),
         (notice(Body::Offer(offer)), "13 17 0009 0102 40 02 0102 03 7e00 8100 07 7f00 09 01 8000 02 8100"),
+        (
+            notice(Body::Offer(Offer {
+                lots: vec![Lot { rate: 2.0, flows: 2, value: 4.0, priority: Priority::Low }],
+                ..refusal.clone()
+            })),
+            "13 15 0009 0102 40 02 0102 03 0000 0000 08 01 8000 02 8100 02",
+        ),
         (notice(Body::Offer(refusal)), "13 0f 0009 0102 40 02 0102 03 0000 0000 00 00"),
         (
             notice(Body::Release(Release { link, dest, rate: 2.0, clearing_harm: 4.0 })),
@@ -407,7 +415,7 @@ fn the_longest_messages_fit_a_segment() {
     let (link, cost) = (LinkId(u16::MAX), Metric::INFINITE);
     let adjacencies = vec![Adjacency { link, to: NODE, cost, fits: Some(u16::MAX) }; MAX_HOPS];
     let map = Message::Map(MapPart { node: NODE, first: true, last: true, adjacencies });
-    let lots = vec![Lot { rate: 1.0, flows: u16::MAX, value: 1.0 }; MAX_HOPS];
+    let lots = vec![Lot { rate: 1.0, flows: u16::MAX, value: 1.0, priority: Priority::Low }; MAX_HOPS];
     let offer = Offer {
         link,
         dest: NODE,

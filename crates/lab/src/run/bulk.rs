@@ -36,6 +36,11 @@ impl Bulk {
         OPEN_FILES * self.0.len()
     }
 
+    /// The port that a bulk flow's receiver listens on.
+    pub fn port(&self, flow: FlowIx) -> u16 {
+        PORTS.start + self.0.partition_point(|&earlier| earlier < flow) as u16
+    }
+
     /// The flow whose TCP segment a packet on a tunnel ends in.
     pub fn flow_of(&self, scenario: &Scenario, packet: &[u8]) -> Option<FlowIx> {
         self.0.first()?;

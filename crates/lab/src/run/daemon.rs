@@ -47,6 +47,8 @@ pub trait Insight: Sync {
 
 /// Where one run of a node's daemon keeps things. The paths are plain ASCII.
 pub struct NodeFiles {
+    /// The number of the node's earlier starts.
+    pub life: usize,
     pub config: String,
     pub key: String,
     pub state: String,
@@ -57,10 +59,10 @@ pub struct NodeFiles {
 }
 
 impl NodeFiles {
-    /// `life` counts the node's earlier starts.
     pub fn new(node: NodeIx, life: usize) -> Self {
         let stem = format!("{SCRATCH}/{}", super::hosts::id(node));
         Self {
+            life,
             config: format!("{stem}.conf"),
             key: format!("{stem}.key"),
             state: format!("{stem}.state"),

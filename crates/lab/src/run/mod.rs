@@ -8,6 +8,7 @@
 mod babeld;
 mod builds;
 mod bulk;
+mod classes;
 mod clock;
 mod collector;
 mod commands;

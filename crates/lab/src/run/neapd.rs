@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::{Context, Result, bail};
 use neap_api::control::{self, Request};
@@ -13,7 +14,7 @@ use serde::Deserialize;
 use super::builds::Builds;
 use super::daemon::{Daemon, Insight, NodeFiles};
 use super::findings::{Logged, Table};
-use super::{Lab, hosts};
+use super::{Lab, classes, hosts};
 
 /// The most that Neap's `mtu` may be.
 const LARGEST_MTU: u16 = 9000;
@@ -42,6 +43,11 @@ struct NextHop {
 
 fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, request: Request) -> Result<T> {
     Ok(control::ask(&NodeFiles::new(node, 0).socket, &request, control::DEFAULT_TIMEOUT)?)
+}
+
+/// Version 0.3.0 refuses a configuration with classes, so its flows go without priority.
+fn has_classes(program: &Path) -> Result<bool> {
+    Ok(!Command::new(program).arg("--version").output()?.stdout.starts_with(b"neap 0.3."))
 }
 
 impl Daemon for Neap {
@@ -82,6 +88,10 @@ impl Daemon for Neap {
         // Older builds know neither key.
         config.extend((!about.transit).then(|| ("transit".into(), false.into())));
         config.extend(about.drained.then(|| ("drained".into(), true.into())));
+        let classes = classes::of(lab, node);
+        if !classes.is_empty() && has_classes(self.program(node, files.life))? {
+            config.insert("class".into(), classes.into());
+        }
         if let Some(wiretap) = &lab.wiretap {
             wiretap.write_private_key(node, &files.key)?;
             config.insert("private_key_file".into(), files.key.as_str().into());

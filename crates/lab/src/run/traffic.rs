@@ -45,11 +45,15 @@ pub fn thin(scenario: &mut Scenario, share: f64) {
     });
 }
 
+/// The source port of a flow's probes.
+pub fn port(flow: FlowIx) -> u16 {
+    10_000 + (flow % 55_000) as u16
+}
+
 /// Sends a probe with the ports of `flow`.
 pub fn send(lab: &Lab, flow: FlowIx, marker: Marker, scratch: &mut Vec<u8>) {
     let Flow { from, to, .. } = lab.scenario.flows[flow];
-    let port = 10_000 + (flow % 55_000) as u16;
-    build_probe(scratch, hosts::ipv6(from), hosts::ipv6(to), port, marker);
+    build_probe(scratch, hosts::ipv6(from), hosts::ipv6(to), port(flow), marker);
     // Without a route this fails, and the probe is lost like any other that never arrives.
     let _ = lab.hosts[from].sender.send_to(scratch, &SocketAddrV6::new(hosts::ipv6(to), 0, 0, 0).into());
 }

@@ -7,9 +7,11 @@ use neap_api::control::flows::{Flow, Flows, Heaviest, PROTOCOLS, Query, Relayed,
 use neap_api::text::Plain;
 use neap_api::units::MBIT;
 use neap_core::{LinkId, NodeId, PathId, Rate, Time};
-use neap_packet::FiveTuple;
+use neap_packet::{ClassId, FiveTuple, FlowHeaders};
 
 use super::view::View;
+
+const UDP: u8 = 17;
 
 /// What is not given matches anything.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -22,7 +24,8 @@ pub struct Pattern {
 
 /// A flow that this node remembers, with the path that its next packet will take.
 pub struct Placed {
-    tuple: FiveTuple,
+    headers: FlowHeaders,
+    class: ClassId,
     pub dest: NodeId,
     pub rate: Rate,
     pub path: PathId,
@@ -63,7 +66,14 @@ impl Pattern {
         Self { addresses: [self.addresses[0], None], ..*self } != Self::default()
     }
 
-    fn matches(&self, tuple: &FiveTuple) -> bool {
+    /// A flow inside VXLAN or Geneve is found by its own headers, and by those of its wrapper.
+    fn matches(&self, FlowHeaders { tuple, wrapper }: &FlowHeaders) -> bool {
+        let outer =
+            wrapper.map(|it| FiveTuple { protocol: UDP, addresses: it.addresses, ports: [0, it.port] });
+        outer.iter().chain([tuple]).any(|tuple| self.matches_tuple(tuple))
+    }
+
+    fn matches_tuple(&self, tuple: &FiveTuple) -> bool {
         let end = |end: usize| {
             self.addresses[end].is_none_or(|it| it == tuple.addresses[end])
                 && self.ports[end].is_none_or(|it| it == tuple.ports[end])
@@ -92,6 +102,7 @@ impl View<'_> {
     pub fn list_flows(&self, now: Time, query: &Query) -> Result<Answer, String> {
         let (pattern, text) =
             Pattern::parse(query.destination.as_deref().unwrap_or_default(), &query.sender)?;
+        let text = self.wrapper_destination(now, pattern).unwrap_or(text);
         let dest = query.destination.as_ref().map(|_| self.find(&text)).transpose()?.map(|found| found.0);
         let links = query
             .tunnel
@@ -100,16 +111,22 @@ impl View<'_> {
             .transpose()?;
         let crosses = |link| links.as_ref().is_none_or(|links| links.iter().any(|&it| Some(it) == link));
 
+        let classes = query.class.as_deref().map(|name| self.classes_called(name.trim())).transpose()?;
         let mut own = self.placed_flows(now, dest, pattern);
-        own.retain(|flow| flow.rate > 0.0 && crosses(flow.link));
+        own.retain(|flow| {
+            flow.rate > 0.0
+                && crosses(flow.link)
+                && classes.as_ref().is_none_or(|it| it.contains(&flow.class))
+        });
         let mut relayed = self.cx.plane.traffic.all_senders(now);
         relayed.retain(|(link, sender)| {
             let wanted = pattern == Pattern::default() && dest.is_none_or(|dest| dest == sender.dest);
-            wanted && sender.ingress != self.cx.config.id && crosses(Some(*link))
+            wanted && classes.is_none() && sender.ingress != self.cx.config.id && crosses(Some(*link))
         });
         let describe = |(link, sender): &(LinkId, neap_core::Sender)| Relayed {
             ingress: self.cx.named(sender.ingress),
             node: self.cx.named(sender.dest),
+            priority: sender.priority,
             rate_mbit: sender.rate / MBIT,
             tunnel: self.peers.get(*link).name.clone(),
         };
@@ -117,24 +134,46 @@ impl View<'_> {
         Ok(Answer::Flows(Flows { own: self.heaviest_flows(now, own, query.limit), relayed }))
     }
 
+    /// A configured class may have the name of a built-in one.
+    fn classes_called(&self, name: &str) -> Result<Vec<ClassId>, String> {
+        let all = self.cx.plane.traffic.classes.totals();
+        let is_exact = all.iter().any(|it| it.name == name);
+        let called =
+            all.iter().filter(|it| it.name == name || !is_exact && it.name.eq_ignore_ascii_case(name));
+        let ids: Vec<_> = called.map(|it| it.id).collect();
+        if ids.is_empty() {
+            Err(format!("there is no class `{}`; `neap status --json` lists them", Plain(name)))
+        } else {
+            Ok(ids)
+        }
+    }
+
+    /// Where the wrapper goes, if the pattern's destination is that of a flow inside VXLAN or Geneve.
+    pub fn wrapper_destination(&self, now: Time, pattern: Pattern) -> Option<String> {
+        let inner = pattern.addresses[1]?;
+        let flows = self.placed_flows(now, None, pattern).into_iter();
+        let [_, outer] = flows.max_by(|a, b| a.rate.total_cmp(&b.rate))?.headers.outer_addresses();
+        (outer != inner).then(|| outer.to_string())
+    }
+
     /// If the pattern has the destination's address, `dest` is ignored. It is only the node that new connections get,
     /// and one that is running stays with the node that it has.
     pub fn placed_flows(&self, now: Time, dest: Option<NodeId>, pattern: Pattern) -> Vec<Placed> {
         let dest = dest.filter(|_| pattern.addresses[1].is_none());
         let table = self.cx.router.table();
-        let wanted = |to, tuple: &_| dest.is_none_or(|dest| dest == to) && pattern.matches(tuple);
-        let place = |(flow, tuple): (neap_core::Flow, _)| {
+        let wanted = |to, headers: &_| dest.is_none_or(|dest| dest == to) && pattern.matches(headers);
+        let place = |(flow, headers, class): (neap_core::Flow, _, _)| {
             let detour = table.detours(flow.dest).map(|it| it.path_of(flow.id, Some(flow.path)));
             let (path, links) = detour.unwrap_or((PathId::VECTOR, &[]));
             let link = links.first().copied().or(table.next_hop(flow.dest));
-            Placed { tuple, dest: flow.dest, rate: flow.rate, path, link }
+            Placed { headers, class, dest: flow.dest, rate: flow.rate, path, link }
         };
         self.cx.plane.traffic.remembered_flows(now, wanted).into_iter().map(place).collect()
     }
 
     pub fn heaviest_flows(&self, now: Time, flows: Vec<Placed>, limit: Option<usize>) -> Heaviest<Flow> {
         let describe = |flow: &Placed| {
-            let FiveTuple { protocol, addresses: [source, destination], ports } = flow.tuple;
+            let FiveTuple { protocol, addresses: [source, destination], ports } = flow.headers.tuple;
             let [source_port, destination_port] = ports.map(|port| Some(port).filter(|_| ports != [0, 0]));
             let detour = self.cx.detour_views(now, flow.dest).into_iter().find(|it| it.id == flow.path);
             Flow {
@@ -143,6 +182,9 @@ impl View<'_> {
                 source_port,
                 destination,
                 destination_port,
+                vni: flow.headers.wrapper.map(|it| it.vni),
+                class: self.cx.plane.traffic.classes.name(flow.class),
+                priority: flow.class.priority(),
                 node: self.cx.named(flow.dest),
                 rate_mbit: flow.rate / MBIT,
                 tunnel: flow.link.map(|link| self.peers.get(link).name.clone()),

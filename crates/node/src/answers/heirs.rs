@@ -79,7 +79,7 @@ impl View<'_> {
         for (_, sender) in traffic.all_senders(now).iter().filter(|it| it.1.ingress == self.cx.config.id) {
             *rest.entry(sender.dest).or_default() += sender.rate;
         }
-        for (flow, _) in &flows {
+        for (flow, ..) in &flows {
             *rest.entry(flow.dest).or_default() -= if is_steady(flow) { flow.rate } else { 0.0 };
             *short.entry(flow.dest).or_default() += if is_steady(flow) { 0.0 } else { flow.rate };
         }
@@ -87,7 +87,10 @@ impl View<'_> {
             rate if is_steady(flow) || rate == 0.0 => rate,
             rate => rest[&flow.dest].max(0.0) * rate / short[&flow.dest],
         };
-        flows.iter().map(|(flow, tuple)| (flow.dest, tuple.addresses, rate(flow) / MBIT)).collect()
+        flows
+            .iter()
+            .map(|(flow, headers, _)| (flow.dest, headers.outer_addresses(), rate(flow) / MBIT))
+            .collect()
     }
 
     /// The heaviest first. A prefix that no other node would take has the node itself for its heir. Its traffic includes

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use neap_api::control::{Answer, Connections, Counters, FlowCounters, NextHop, Peer, Request, Route, Status};
+use neap_api::control::{
+    Answer, Class, Connections, Counters, FlowCounters, NextHop, Peer, Request, Route, Status,
+};
 use neap_api::units::{MBIT, millis};
 use neap_core::{LinkId, NodeId, PathId, Time};
+use neap_packet::ClassTotal;
 
 use super::paths::FlowsByPath;
 use super::view::View;
@@ -59,6 +62,12 @@ impl View<'_> {
         let detours = self.cx.routed.iter().filter_map(|&node| table.detours(node));
         let faults = self.host.faults.clone();
         let (conflicts, prefix_conflicts) = self.prefixes.conflicts(self.cx);
+        let class = |ClassTotal { id, name, sent }| Class {
+            name,
+            priority: id.priority(),
+            packets: sent.packets,
+            bytes: sent.bytes,
+        };
         Status {
             name: self.cx.config.name.clone(),
             id: self.cx.config.id.0,
@@ -84,6 +93,7 @@ impl View<'_> {
             flows: flows.len(),
             detoured_flows: flows.iter().filter(|flow| flow.path != PathId::VECTOR).count(),
             detours: detours.map(|it| it.paths.len()).sum(),
+            classes: self.cx.plane.traffic.classes.totals().into_iter().map(class).collect(),
             counters: Counters {
                 data,
                 flows: self.flow_counters(),
@@ -157,6 +167,7 @@ impl View<'_> {
             downs: peer.downs,
             pace_mbit: view.pace.map(|rate| rate / MBIT),
             pace_drops: meter.backlog.totals().dropped.packets,
+            priority_drops: meter.backlog.priority_drops(),
             shunned_for_s: view.shunned_for.as_secs(),
             drained: view.drained,
             drained_here: peer.drained,

@@ -87,6 +87,7 @@ impl View<'_> {
     /// A question about flows is about the node that the heaviest of them goes to.
     pub fn question(&self, now: Time, destination: &str, sender: &Sender) -> Result<Question, String> {
         let (pattern, destination) = Pattern::parse(destination, sender)?;
+        let destination = self.wrapper_destination(now, pattern).unwrap_or(destination);
         let (dest, prefix) = self.find(&destination)?;
         let address = prefix.and(neap_config::prefix(&destination).ok()).map(|it| it.addr());
         let flows = Some(pattern).filter(Pattern::picks_flows);

@@ -1,10 +1,10 @@
 //! What a queue needs to know of a packet. Any thread may work it out, before it takes the queue's lock.
 
-use neap_core::NodeId;
+use neap_core::{NodeId, Priority};
 
 use crate::IpPacket;
-use crate::ip::QUIC_DATAGRAM;
-use crate::traffic::{Fragment, Fragments};
+use crate::dissect::Dissection;
+use crate::fragments::{Fragment, Fragments};
 
 /// A sender's subqueues for TCP, and as many for the rest, so that a game never shares one with a TCP download. In an
 /// overload, flows that share a subqueue fare unequally, so there are enough for a crowd.
@@ -22,6 +22,7 @@ impl SubqueueId {
 #[derive(Clone, Copy)]
 pub struct Offer {
     pub(super) ingress: NodeId,
+    pub(super) priority: Priority,
     pub(super) id: SubqueueId,
     /// The datagram's length.
     pub(super) length: usize,
@@ -29,28 +30,29 @@ pub struct Offer {
     pub(super) elastic: bool,
     /// The first byte of a UDP payload that is as long as QUIC's full ones.
     pub(super) first_byte: Option<u8>,
-    fragment: Option<Fragment>,
+    fragments: [Option<Fragment>; 2],
 }
 
 impl Offer {
     /// For a datagram of this length around `packet`, which came into the network at `ingress`.
-    pub fn new(ingress: NodeId, length: usize, packet: &IpPacket<'_>) -> Self {
+    pub fn new(ingress: NodeId, priority: Priority, length: usize, packet: &IpPacket<'_>) -> Self {
+        let packet = Dissection::of(packet);
         // The low bits chose the path, so the flows on one tunnel may all have the same.
-        let hash = (packet.hash_with(packet.transport().protocol_and_ports()) >> 32) as u16 % SUBQUEUES;
+        let hash = (packet.hash() >> 32) as u16 % SUBQUEUES;
         Self {
             ingress,
+            priority,
             id: SubqueueId(hash + if packet.is_tcp() { 0 } else { SUBQUEUES }),
             length,
             elastic: packet.is_elastic(),
-            first_byte: packet.udp_payload().filter(|it| it.len() >= QUIC_DATAGRAM).map(|it| it[0]),
-            fragment: Fragment::of(packet),
+            first_byte: packet.first_byte_if_full(),
+            fragments: packet.fragments(),
         }
     }
 
     /// Puts a later fragment, which has no ports, in the subqueue of its datagram's first.
     pub(super) fn place(self, fragments: &Fragments) -> Self {
-        let Some(fragment) = self.fragment else { return self };
-        let id = SubqueueId(fragments.share(fragment, self.id.0.into()) as u16 % (2 * SUBQUEUES));
+        let id = SubqueueId(fragments.share(self.fragments, self.id.0.into()) as u16);
         Self { id, ..self }
     }
 }

@@ -1,11 +1,10 @@
-//! What the forwarding threads remember of traffic: the path and rate of each flow that enters the overlay here,
+//! What the forwarding threads remember of traffic: the class, path and rate of each flow that enters the overlay here,
 //! and the rate that each ingress offers each link.
 //!
 //! Each thread writes through a [`Recorder`] of its own. Only a key's first packet allocates, and no packet waits for
 //! a reader. `journal/flow-table.md` has the measurements behind this.
 
 mod connections;
-mod fragments;
 mod mirror;
 mod quotas;
 mod rate;
@@ -18,20 +17,21 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Rate, Sender, Span, Time};
+use neap_core::{Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Sender, Span, Time};
 use parking_lot::Mutex;
 
 pub use self::connections::{Connections, SavedAnycast};
-pub(crate) use self::fragments::{Fragment, Fragments};
 use self::quotas::Quotas;
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, Key, RateTable, Writer, drain};
+use crate::class::Classifier;
 use crate::directory::Anycast;
-use crate::{FiveTuple, IpPacket, icmp};
+use crate::fragments::Fragments;
+use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, icmp};
 
 type FlowKey = (NodeId, FlowId);
-/// The link, the ingress and the destination.
-type SenderKey = (LinkId, NodeId, NodeId);
+/// The link, the ingress, the destination and the priority.
+type SenderKey = (LinkId, NodeId, NodeId, Priority);
 
 /// The flows to one destination that have no entry are hashed into this many buckets. The core takes each for a
 /// flow, so it moves them a sixty-fourth at a time. The buckets have the lowest ids.
@@ -50,10 +50,13 @@ impl Key for SenderKey {
 }
 
 pub struct Traffic {
+    pub classes: Classes,
     pub connections: Connections,
-    flows: Arc<RateTable<FlowKey, FiveTuple>>,
+    flows: Arc<RateTable<FlowKey, FlowHeaders>>,
     senders: Arc<RateTable<SenderKey>>,
+    /// Where first fragments leave their flows, and their anycast connections.
     fragments: Fragments,
+    connection_fragments: Fragments,
     quotas: Quotas,
     busy: Mutex<BTreeSet<NodeId>>,
     foreign_source: Mutex<Option<(NodeId, IpAddr)>>,
@@ -74,7 +77,7 @@ pub struct TrafficTotals {
     pub sender_overflows: u64,
 }
 
-fn flow((dest, id): FlowKey, entry: &Entry<FiveTuple>, rate: Rate) -> Flow {
+fn flow((dest, id): FlowKey, entry: &Entry<FlowHeaders>, rate: Rate) -> Flow {
     Flow {
         dest,
         id,
@@ -82,8 +85,14 @@ fn flow((dest, id): FlowKey, entry: &Entry<FiveTuple>, rate: Rate) -> Flow {
         rate,
         began: entry.began,
         elastic: entry.is_elastic(),
+        priority: entry.class().priority(),
         largest: entry.largest(),
     }
+}
+
+#[inline]
+fn flow_of(fragments: &Fragments, packet: &Dissection<'_>) -> FlowId {
+    FlowId(fragments.share(packet.fragments(), packet.hash() as u32))
 }
 
 impl Default for Traffic {
@@ -102,10 +111,12 @@ impl Traffic {
 
     pub fn with_limit(limit: usize) -> Self {
         Self {
+            classes: Classes::default(),
             connections: Connections::new(limit * Self::CONNECTIONS_PER_FLOW),
             flows: RateTable::new(limit).into(),
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
+            connection_fragments: Fragments::new(),
             quotas: Quotas::new(),
             busy: Mutex::default(),
             foreign_source: Mutex::default(),
@@ -120,7 +131,7 @@ impl Traffic {
         self.connections.sweep(now);
         self.flows.watch_flood(now, Self::SWEEP_EVERY);
         self.flows.sweep(now, |_| {});
-        self.senders.sweep(now, |(_, _, dest)| _ = dests.insert(dest));
+        self.senders.sweep(now, |(_, _, dest, _)| _ = dests.insert(dest));
         *self.busy.lock() = dests;
     }
 
@@ -159,15 +170,15 @@ impl Traffic {
     pub fn remembered_flows(
         &self,
         now: Time,
-        wanted: impl Fn(NodeId, &FiveTuple) -> bool,
-    ) -> Vec<(Flow, FiveTuple)> {
+        wanted: impl Fn(NodeId, &FlowHeaders) -> bool,
+    ) -> Vec<(Flow, FlowHeaders, ClassId)> {
         let mut flows = Vec::new();
         self.flows.remembered(
             now,
             |key, tuple| !key.is_bucket() && wanted(key.0, tuple),
             |key, entry, rate| {
                 let rate = rate.unwrap_or(0.0);
-                flows.push((flow(key, entry, rate), entry.label));
+                flows.push((flow(key, entry, rate), entry.label, entry.class()));
             },
         );
         flows
@@ -178,7 +189,9 @@ impl Traffic {
         self.senders.running(
             now,
             |_| true,
-            |(link, ingress, dest), _, rate| senders.push((link, Sender { ingress, dest, rate })),
+            |(link, ingress, dest, priority), _, rate| {
+                senders.push((link, Sender { ingress, dest, priority, rate }))
+            },
         );
         senders
     }
@@ -189,8 +202,8 @@ impl Traffic {
         self.senders.running(
             now,
             |key| key.0 == link,
-            |(_, ingress, dest), _, rate| {
-                senders.push(Sender { ingress, dest, rate });
+            |(_, ingress, dest, priority), _, rate| {
+                senders.push(Sender { ingress, dest, priority, rate });
             },
         );
         senders
@@ -226,17 +239,19 @@ impl Traffic {
 /// One thread's way to write to [`Traffic`]. Others see its last packets only after [`Self::flush`].
 pub struct Recorder {
     traffic: Arc<Traffic>,
-    flows: Writer<FlowKey, FiveTuple>,
+    classifier: Classifier,
+    flows: Writer<FlowKey, FlowHeaders>,
     senders: Writer<SenderKey>,
     detoured: u64,
     fallbacks: u64,
 }
 
-/// A packet's flow, and the path that it is to take.
+/// A packet's flow, its class, and the path that it is to take.
 #[derive(Clone, Copy, Debug)]
 pub struct Placement<'a> {
     pub dest: NodeId,
     pub flow: FlowId,
+    pub class: ClassId,
     pub path: PathId,
     pub links: &'a [LinkId],
     /// The path is the flow's own, and not its bucket's.
@@ -249,7 +264,14 @@ pub struct Placement<'a> {
 impl Recorder {
     pub fn new(traffic: Arc<Traffic>) -> Self {
         let (flows, senders) = (Writer::new(traffic.flows.clone()), Writer::new(traffic.senders.clone()));
-        Self { traffic, flows, senders, detoured: 0, fallbacks: 0 }
+        Self {
+            classifier: Classifier::new(&traffic.classes),
+            traffic,
+            flows,
+            senders,
+            detoured: 0,
+            fallbacks: 0,
+        }
     }
 
     /// The node for a packet to an anycast address, whose new connections go to `best`.
@@ -260,19 +282,18 @@ impl Recorder {
         best: NodeId,
         packet: &IpPacket<'_>,
     ) -> NodeId {
-        let Traffic { connections, flows, fragments, .. } = &*self.traffic;
-        let identify = |packet: &IpPacket<'_>| {
-            let flow = fragments.flow_of(packet);
-            (flow, packet.hash_with(flow.0.into()))
+        let Traffic { connections, flows, fragments, connection_fragments, .. } = &*self.traffic;
+        // A connection goes by the outer headers, which are all that an ICMP error is sure to quote.
+        let key = |packet: &IpPacket<'_>| {
+            packet.hash_with(flow_of(connection_fragments, &Dissection::outermost(packet)).0.into())
         };
         if icmp::is_icmp(packet) {
             // An error goes to the node whose packet it is about, or that node would never learn a path's MTU.
-            let node =
-                icmp::turn_quote(packet, &mut Vec::new()).and_then(|it| connections.peek(identify(&it).1));
+            let node = icmp::turn_quote(packet, &mut Vec::new()).and_then(|it| connections.peek(key(&it)));
             return node.filter(|&node| anycast.keeps(now, node)).unwrap_or(best);
         }
-        let (flow, key) = identify(packet);
-        connections.node_of(now, (key, packet), (anycast, best), |node| flows.contains((node, flow)))
+        let was_running = |node| flows.contains((node, flow_of(fragments, &Dissection::of(packet))));
+        connections.node_of(now, (key(packet), packet), (anycast, best), was_running)
     }
 
     /// Notes a packet that was delivered to one of this node's own anycast addresses.
@@ -282,19 +303,21 @@ impl Recorder {
         }
     }
 
-    /// Chooses the path of a packet that enters the overlay here. Once it is sent, call [`Self::count_flow`].
+    /// Chooses the class and path of a packet that enters the overlay here. Once it is sent, call [`Self::count_flow`].
     pub fn place<'a>(
-        &self,
+        &mut self,
         now: Time,
         dest: NodeId,
-        packet: &IpPacket<'_>,
+        packet: &Dissection<'_>,
         detours: Option<&'a Detours>,
     ) -> Placement<'a> {
-        let flow = self.traffic.fragments.flow_of(packet);
+        let flow = flow_of(&self.traffic.fragments, packet);
+        let class = self.classifier.classify(&self.traffic.classes, packet);
         let Some(detours) = detours else {
             return Placement {
                 dest,
                 flow,
+                class,
                 path: PathId::VECTOR,
                 links: &[],
                 is_apart: false,
@@ -316,6 +339,7 @@ impl Recorder {
         Placement {
             dest,
             flow,
+            class,
             path,
             links,
             is_apart: id == flow,
@@ -325,17 +349,28 @@ impl Recorder {
     }
 
     /// `bytes` is the packet's size on the tunnel, here and below.
-    pub fn count_flow(&mut self, now: Time, placed: Placement<'_>, packet: &IpPacket<'_>, bytes: usize) {
+    pub fn count_flow(&mut self, now: Time, placed: Placement<'_>, packet: &Dissection<'_>, bytes: usize) {
+        self.classifier.count(placed.class, bytes);
         if let Some(quota) = placed.quota {
             self.traffic.quotas.count(now, (placed.dest, placed.path), quota, bytes, placed.expected);
         }
         self.flows.count(now, (placed.dest, placed.flow), (placed.path, placed.is_apart), bytes, || {
-            (packet.five_tuple(), packet.is_elastic())
+            (packet.headers(), packet.is_elastic(), placed.class)
         });
     }
 
-    pub fn count_sender(&mut self, now: Time, link: LinkId, ingress: NodeId, dest: NodeId, bytes: usize) {
-        self.senders.count(now, (link, ingress, dest), (PathId::VECTOR, false), bytes, || ((), false));
+    pub fn count_sender(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        ingress: NodeId,
+        dest: NodeId,
+        priority: Priority,
+        bytes: usize,
+    ) {
+        self.senders.count(now, (link, ingress, dest, priority), (PathId::VECTOR, false), bytes, || {
+            ((), false, ClassId::default())
+        });
     }
 
     /// Counts a packet that had a detour, and `followed` it or not.

@@ -10,13 +10,14 @@
 use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use foldhash::fast::RandomState;
 use neap_core::{Count, PathId, Rate, Span, Time};
 use parking_lot::Mutex;
 
 use super::rate::{RateMeter, Reader};
+use crate::ClassId;
 
 pub const FORGET_AFTER: Span = Span::secs(10);
 /// A full table takes one key for about this many bytes that overflow: a flow of 10 Mbit/s waits 50 ms.
@@ -47,6 +48,7 @@ struct Run<K, L> {
     largest: u16,
     path: PathId,
     elastic: bool,
+    class: ClassId,
     /// The path is not known to be that of the key's bucket, so the key needs an entry.
     is_apart: bool,
 }
@@ -58,12 +60,17 @@ pub struct Entry<L> {
     meter: RateMeter,
     path: AtomicU16,
     elastic: AtomicBool,
+    class: AtomicU32,
     largest: AtomicU16,
 }
 
 impl<L> Entry<L> {
     pub fn path(&self) -> PathId {
         PathId(self.path.load(Relaxed))
+    }
+
+    pub fn class(&self) -> ClassId {
+        ClassId(self.class.load(Relaxed))
     }
 
     pub fn largest(&self) -> u16 {
@@ -124,6 +131,7 @@ impl<K: Key, L: Copy> RateTable<K, L> {
                     meter,
                     path: run.path.0.into(),
                     elastic: run.elastic.into(),
+                    class: run.class.0.into(),
                     largest: run.largest.into(),
                 };
                 match entries.try_insert(run.key, entry) {
@@ -135,14 +143,16 @@ impl<K: Key, L: Copy> RateTable<K, L> {
                 }
             }
             None => {
-                // Many flows together do not slow down as one elastic flow would.
-                let as_bucket = |key| Run { key, elastic: false, is_apart: true, ..run };
+                // Many flows together do not slow down as one elastic flow would, and are of no one class.
+                let as_bucket =
+                    |key| Run { key, elastic: false, class: ClassId::default(), is_apart: true, ..run };
                 run.key.bucket().map(|bucket| self.record(as_bucket(bucket), draw));
                 return false;
             }
         };
         entry.meter.add(run.at, run.count);
         entry.path.store(run.path.0, Relaxed);
+        entry.class.store(run.class.0, Relaxed);
         if run.largest > entry.largest() {
             entry.largest.fetch_max(run.largest, Relaxed);
         }
@@ -270,27 +280,28 @@ impl<K: Key, L: Copy> Writer<K, L> {
             false => run.key.bucket() == Some(key) && self.table.is_crowded(run.at),
         };
         self.run
-            .filter(stands_for)
+            .as_ref()
+            .filter(|run| stands_for(run))
             .map(|run| run.path)
             .or_else(|| self.table.entries.pin().get(&key).map(Entry::path))
     }
 
-    /// `is_apart` says that the path was not chosen by the key's bucket. `describe` gives the label, and whether the
-    /// packet is elastic.
+    /// `is_apart` says that the path was not chosen by the key's bucket. `describe` gives the label, whether the
+    /// packet is elastic, and its class.
     pub fn count(
         &mut self,
         at: Time,
         key: K,
         (path, is_apart): (PathId, bool),
         bytes: usize,
-        describe: impl FnOnce() -> (L, bool),
+        describe: impl FnOnce() -> (L, bool, ClassId),
     ) {
-        if self.run.is_some_and(|run| (run.key, run.path) != (key, path)) {
+        if self.run.as_ref().is_some_and(|run| (run.key, run.path) != (key, path)) {
             self.end_run();
         }
         let begin = || {
-            let (label, elastic) = describe();
-            Run { key, label, at, count: Count::default(), largest: 0, path, elastic, is_apart }
+            let (label, elastic, class) = describe();
+            Run { key, label, at, count: Count::default(), largest: 0, path, elastic, class, is_apart }
         };
         let run = self.run.get_or_insert_with(begin);
         run.largest = run.largest.max(bytes.try_into().unwrap_or(u16::MAX));

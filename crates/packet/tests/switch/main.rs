@@ -4,6 +4,7 @@
 mod common;
 
 mod anycast;
+mod classes;
 mod detours;
 mod extended;
 mod mesh;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use neap_core::{LinkId, NodeId, Span, Time, UNHINDERED};
+use neap_core::{LinkId, NodeId, Priority, Span, Time, UNHINDERED};
 use neap_packet::{
-    DataPacket, FlowQueue, IpPacket, LONGEST_WAIT, Offer, Outgoing, Output, STALE_AFTER, Switch,
+    DataPacket, Dissection, FlowQueue, IpPacket, LONGEST_WAIT, Offer, Outgoing, Output, STALE_AFTER, Switch,
 };
 
 use crate::common::{udp4, udp6};
@@ -58,7 +58,7 @@ impl Output for Paced {
         self.0.push(
             self.1,
             RATE,
-            Offer::new(NodeId(self.2.into()), packet.size(), packet.inner),
+            Offer::new(NodeId(self.2.into()), Priority::Normal, packet.size(), packet.inner),
             &mut datagram,
         );
         packet.size() + OVERHEAD
@@ -144,7 +144,8 @@ fn a_busy_host_does_not_lower_the_pace_of_traffic_that_cannot_slow_down() {
 fn play_with_stalls(protocol: u8, per_second: u64, runs: impl Fn(u64) -> bool) -> (u64, u64) {
     let mut packet = udp6(2, 3, 64, 1);
     packet[6] = protocol;
-    let offer = Offer::new(NodeId(1), 1000 - OVERHEAD, &IpPacket::parse(&mut packet).unwrap());
+    let offer =
+        Offer::new(NodeId(1), Priority::Normal, 1000 - OVERHEAD, &IpPacket::parse(&mut packet).unwrap());
     let (mut queue, mut due, mut read, mut sent) = (FlowQueue::new(Time(0), OVERHEAD), None, 0, 0);
     for now in (1..100_000).map(|tick| Time(tick * TICK.0)).filter(|now| runs(now.0 / 1000)) {
         for _ in (read..now.0 * per_second / 1_000_000).take(64) {
@@ -234,7 +235,7 @@ fn two_fast_flows(micros: u64, mut give: impl FnMut(Time, Offer, &[u8])) {
         let mut packet = udp6(2, 3, 64, port);
         packet[6] = TCP;
         (
-            Offer::new(NodeId(1), 1000 - OVERHEAD, &IpPacket::parse(&mut packet).unwrap()),
+            Offer::new(NodeId(1), Priority::Normal, 1000 - OVERHEAD, &IpPacket::parse(&mut packet).unwrap()),
             [port as u8; 1000 - OVERHEAD],
         )
     });
@@ -428,7 +429,7 @@ fn a_quic_handshake_shows_its_flow_to_be_elastic() {
         let mut packet = [udp6(2, 3, 64, 1), start.to_vec()].concat();
         packet.resize(bytes.into(), 0);
         packet[4..6].copy_from_slice(&(bytes - 40).to_be_bytes());
-        IpPacket::parse(&mut packet).unwrap().is_elastic()
+        Dissection::of(&IpPacket::parse(&mut packet).unwrap()).is_elastic()
     };
     assert!(is_elastic([0xc3, 0, 0, 0, 1], 1248) && is_elastic([0xd0, 0x6b, 0x33, 0x43, 0xcf], 1248));
     assert!(!is_elastic([0xc3, 0, 0, 0, 1], 200) && !is_elastic([0x80, 0x60, 0, 1, 1], 1248));
@@ -442,7 +443,8 @@ fn push_datagram(queue: &mut FlowQueue, now: Time, (port, number): (u16, u16), p
         [packet[6], packet[7]] = [u8::from(nth + 1 < packets) << 5, nth];
         let mut datagram = [port, number].map(u16::to_be_bytes).concat();
         datagram.resize(1000 - OVERHEAD, 0);
-        let offer = Offer::new(NodeId(1), datagram.len(), &IpPacket::parse(&mut packet).unwrap());
+        let offer =
+            Offer::new(NodeId(1), Priority::Normal, datagram.len(), &IpPacket::parse(&mut packet).unwrap());
         queue.push(now, RATE, offer, &mut datagram);
     }
 }

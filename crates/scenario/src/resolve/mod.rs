@@ -218,8 +218,8 @@ impl<'a> Resolver<'a> {
             return Err(Error::new(field, "is for steady flows, and TCP chooses its own; remove it"));
         }
         let packet_bytes = flow.packet_bytes.map(|bytes| packet_size("packet_bytes", bytes)).transpose()?;
-        let arrivals = flow.arrivals.unwrap_or_default();
-        Ok(Flow { from, to, rate_bps, kind, start, stop, packet_bytes, arrivals })
+        let (arrivals, priority) = (flow.arrivals.unwrap_or_default(), flow.priority.unwrap_or_default());
+        Ok(Flow { from, to, rate_bps, kind, start, stop, packet_bytes, arrivals, priority })
     }
 
     /// `None` for a signal that has no effect, such as a second `kill`.

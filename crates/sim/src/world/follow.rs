@@ -225,7 +225,7 @@ impl World<'_, '_> {
             let Link { counts, wire, .. } = &mut sender.links[link];
             counts.dropped.set_stream(now, offered.thinned(1.0 - passing));
             counts.bulk.set_rate(now, queue.bulk_bps);
-            counts.bulk_flows = queue.bulk_flows;
+            (counts.bulk_flows, counts.unyielding) = (queue.bulk_flows, queue.unyielding);
             wire.set_data(now, fitting.thinned(passing), too_big.thinned(passing));
             let tally = wire.next_tally(now);
             self.post_tally(dir, tally);

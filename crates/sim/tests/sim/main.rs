@@ -12,6 +12,7 @@ mod lines;
 mod model;
 mod pacing;
 mod parallel;
+mod priorities;
 mod rates;
 mod relief;
 mod repeated;

@@ -278,6 +278,7 @@ mod tests {
                 rate: 10.0,
                 began: Time(0),
                 elastic: false,
+                priority: crate::Priority::Normal,
                 largest: 500,
             },
             to: steps(ME, &path(number)).into(),

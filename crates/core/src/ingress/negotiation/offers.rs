@@ -235,12 +235,20 @@ impl Offer {
         for it in moves {
             self.bulk = it.elasticity == Elasticity::Bulk;
             let near = |a: f64, b: f64| a.max(b) <= SAME_LOT * a.min(b);
-            let alike =
-                first.is_some_and(|first| near(first.flow.rate, it.flow.rate) && near(first.value, it.value));
+            let alike = first.is_some_and(|first| {
+                first.flow.priority == it.flow.priority
+                    && near(first.flow.rate, it.flow.rate)
+                    && near(first.value, it.value)
+            });
             match self.lots.last_mut().filter(|lot| alike && !self.bulk && lot.flows < u16::MAX) {
                 Some(lot) => (lot.rate, lot.flows) = (lot.rate + it.flow.rate, lot.flows + 1),
                 None => {
-                    self.lots.push(Lot { rate: it.flow.rate, flows: 1, value: it.value });
+                    self.lots.push(Lot {
+                        rate: it.flow.rate,
+                        flows: 1,
+                        value: it.value,
+                        priority: it.flow.priority,
+                    });
                     first = Some(it);
                 }
             }

@@ -49,6 +49,7 @@ fn moves(
         path: PathId::VECTOR,
         rate: rate * 1e6,
         elastic,
+        priority: Priority::Normal,
         largest: 500,
     };
     let refusals = Refusals::default();

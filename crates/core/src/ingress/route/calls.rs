@@ -8,7 +8,7 @@ use crate::ingress::Context;
 use crate::ingress::URGENT;
 use crate::map::{RECENT_MAP, is_longer, length};
 use crate::node::Node;
-use crate::{Flow, FlowId, Rate, Span, Time};
+use crate::{Flow, FlowId, Priority, Rate, Span, Time};
 
 /// The id of the stand-in for a route's next call.
 pub(in crate::ingress) const NEXT_CALL: FlowId = FlowId(u32::MAX);
@@ -86,8 +86,16 @@ impl Route {
             )
         {
             let (dest, path) = (self.dest, self.newborn);
-            let call =
-                Flow { dest, id: NEXT_CALL, path, rate, began: Time(0), elastic: false, largest: u16::MAX };
+            let call = Flow {
+                dest,
+                id: NEXT_CALL,
+                path,
+                rate,
+                began: Time(0),
+                elastic: false,
+                priority: Priority::Normal,
+                largest: u16::MAX,
+            };
             flows.insert(flows.partition_point(|flow| flow.rate > rate), call);
         }
         flows

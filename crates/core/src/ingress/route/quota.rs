@@ -52,10 +52,11 @@ impl Route {
         let first_link = |path: &Path| path.steps.first().map(|step| step.tunnel.link);
         let Some(link) = first_link(&self.paths[&id]) else { return 0.0 };
         let senders = node.senders(link);
-        let total = senders.iter().find(|it| (it.ingress, it.dest) == (node.me(), self.dest));
+        let own = senders.iter().filter(|it| (it.ingress, it.dest) == (node.me(), self.dest));
+        let total = own.fold(0.0, |sum, it| sum + it.rate);
         let alike = self.paths.iter().filter(|(_, path)| first_link(path) == Some(link));
         let metered: Rate = alike.map(|(&id, _)| carried(flows, id)).sum();
-        total.map_or(0.0, |total| total.rate * carried(flows, id) / metered.max(1.0))
+        total * carried(flows, id) / metered.max(1.0)
     }
 
     /// Sets the path's quota by the reports that its probe has just brought.

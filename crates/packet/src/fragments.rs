@@ -1,12 +1,9 @@
-//! Finds the flow of a fragment. Only a datagram's first fragment has the ports, so it leaves word for the others.
+//! Lets a datagram's fragments fare alike. Only the first has the ports, so it leaves word for the others.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::FlowId;
-
-use crate::IpPacket;
-use crate::ip::mix;
+use crate::ip::{IpView, mix};
 
 /// A datagram's fragments come back to back, so few datagrams are under way at once.
 const SLOTS: usize = 512;
@@ -16,22 +13,22 @@ const SLOTS: usize = 512;
 pub struct Fragment {
     /// The datagram's, and then its two hosts'. A fragment that has overtaken the first goes with the last flow between
     /// them to send any.
-    keys: [u64; 2],
+    keys: [u32; 2],
     is_first: bool,
 }
 
 impl Fragment {
-    pub fn of(packet: &IpPacket<'_>) -> Option<Self> {
+    pub fn of(packet: IpView<'_>) -> Option<Self> {
         let transport = Some(packet.transport()).filter(|it| it.fragment)?;
         let hosts = packet.hash_with(0);
         Some(Self {
-            keys: [mix(hosts, transport.identification.into()), hosts],
+            keys: [mix(hosts, transport.identification.into()) as u32, hosts as u32],
             is_first: !transport.bytes.is_empty(),
         })
     }
 }
 
-/// Each slot has the upper half of a key, and then a flow. A later key simply takes the slot.
+/// Each slot has a key, and then the word that was left for it. A later key simply takes the slot.
 pub struct Fragments([AtomicU64; SLOTS]);
 
 impl Fragments {
@@ -39,20 +36,19 @@ impl Fragments {
         Self([const { AtomicU64::new(0) }; SLOTS])
     }
 
-    pub fn flow_of(&self, packet: &IpPacket<'_>) -> FlowId {
-        let transport = packet.transport();
-        let own = packet.hash_with(transport.protocol_and_ports()) as u32;
-        let fragment = transport.fragment.then(|| Fragment::of(packet)).flatten();
-        FlowId(fragment.map_or(own, |fragment| self.share(fragment, own)))
+    /// Gives a later fragment the word that its datagram's first one left, and any other packet its `own`.
+    /// A packet inside VXLAN or Geneve may be a fragment at both `levels`, of which the inner comes first.
+    #[inline]
+    pub fn share(&self, levels: [Option<Fragment>; 2], own: u32) -> u32 {
+        levels.into_iter().flatten().fold(own, |own, fragment| self.share_one(fragment, own))
     }
 
-    /// Gives a fragment the word of its datagram's first one, which leaves its `own`.
-    pub fn share(&self, Fragment { keys, is_first }: Fragment, own: u32) -> u32 {
-        let mut slots = keys.into_iter().map(|key| (&self.0[key as usize % SLOTS], key >> 32));
+    fn share_one(&self, Fragment { keys, is_first }: Fragment, own: u32) -> u32 {
+        let mut slots = keys.into_iter().map(|key| (&self.0[key as usize % SLOTS], u64::from(key)));
         if !is_first {
             let find =
                 |(slot, key): (&AtomicU64, _)| Some(slot.load(Relaxed)).filter(|word| word >> 32 == key);
-            return slots.find_map(find).unwrap_or(keys[1]) as u32;
+            return slots.find_map(find).map_or(own, |word| word as u32);
         }
         slots.for_each(|(slot, key)| slot.store(key << 32 | u64::from(own), Relaxed));
         own

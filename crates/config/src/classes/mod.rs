@@ -1,0 +1,178 @@
+//! Reads the `[[class]]` tables of a configuration or an inventory.
+
+mod values;
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use neap_api::text::Plain;
+use neap_core::Priority;
+use neap_packet::{Class, Contradiction, Match, first_hidden};
+use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
+use serde::de::{MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+use toml::{Spanned, Value};
+
+use crate::source::{Error, Source, Text};
+use crate::values::node_name;
+
+/// Bounds the time that the check for hidden classes takes, which grows with the square of this.
+const MOST_ENTRIES: usize = 10_000;
+const EXAMPLE: &str = "match = [{ protocol = \"udp\", ports = [\"27000-27100\"] }]";
+
+type Key = Option<Spanned<Value>>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[class]] table")]
+pub(crate) struct RawClass {
+    name: Option<Text>,
+    #[serde(rename = "match")]
+    entries: Option<Entries>,
+    priority: Key,
+    protect: Key,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "conditions in braces, as in { protocol = \"udp\" }")]
+struct RawMatch {
+    protocol: Key,
+    ports: Key,
+    dscp: Key,
+    from: Key,
+    to: Key,
+    vni: Key,
+    tenant: Key,
+}
+
+/// A list of entries, or one without the brackets.
+struct Entries(Vec<RawMatch>);
+
+impl<'de> Deserialize<'de> for Entries {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct OneOrMany;
+        impl<'de> Visitor<'de> for OneOrMany {
+            type Value = Vec<RawMatch>;
+
+            fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "a list of conditions, as in {EXAMPLE}")
+            }
+
+            fn visit_seq<A: SeqAccess<'de>>(self, list: A) -> Result<Self::Value, A::Error> {
+                Vec::deserialize(SeqAccessDeserializer::new(list))
+            }
+
+            fn visit_map<A: MapAccess<'de>>(self, table: A) -> Result<Self::Value, A::Error> {
+                Ok(vec![RawMatch::deserialize(MapAccessDeserializer::new(table))?])
+            }
+        }
+        deserializer.deserialize_any(OneOrMany).map(Self)
+    }
+}
+
+impl Source<'_> {
+    pub(crate) fn classes(&self, raw: &[Spanned<RawClass>]) -> Result<Vec<Class>, Error> {
+        let mut names = BTreeSet::new();
+        let classes = raw.iter().map(|class| self.class(class, &mut names)).collect::<Result<Vec<_>, _>>()?;
+        if classes.iter().map(|class| class.matches.len()).sum::<usize>() > MOST_ENTRIES {
+            let remedy = "list several ports or prefixes in one entry";
+            return Err(
+                self.error(None, format!("class.match: over {MOST_ENTRIES} entries in all; {remedy}"))
+            );
+        }
+        let Some((hidden, hiding)) = first_hidden(&classes) else { return Ok(classes) };
+        let name = |&position: &usize| format!("`{}`", Plain(&classes[position].name));
+        let named = hiding.iter().take(5).map(name).collect::<Vec<_>>().join(", ");
+        let (cause, them) = match hiding.len() {
+            1 => (format!("class {named} takes"), "that"),
+            ..=5 => (format!("classes {named} take"), "them"),
+            _ => (format!("classes {named} and others take"), "them"),
+        };
+        let message = format!(
+            "class {} can match nothing, since the earlier {cause} all its packets; move it above {them}, or remove it",
+            name(&hidden)
+        );
+        Err(self.error(Some(raw[hidden].span().start), message))
+    }
+
+    fn class(&self, raw: &Spanned<RawClass>, names: &mut BTreeSet<String>) -> Result<Class, Error> {
+        let (start, RawClass { name, entries, priority, protect }) = (Some(raw.span().start), raw.get_ref());
+        let nameless =
+            || self.error(start, "class.name is missing; add a line such as name = \"games\"".into());
+        let name =
+            self.check("class.name", name.as_ref().ok_or_else(nameless)?, |name| match node_name(name)? {
+                name if names.insert(name.clone()) => Ok(name),
+                _ => Err("is there twice; rename one, or join their `match` lists".into()),
+            })?;
+        let class = format!("class `{}`", Plain(&name));
+        if let Some(protect) = protect {
+            let problem = match protect.get_ref() {
+                Value::Array(_) => "a list to `protect` is for the whole file; put it above every [[table]]",
+                _ => "this version cannot `protect` a class; remove that line",
+            };
+            return Err(self.error(Some(protect.span().start), format!("{class}: {problem}")));
+        }
+        let Some(Entries(entries)) = entries.as_ref().filter(|it| !it.0.is_empty()) else {
+            let message = format!(
+                "{class} can match nothing; give it a line such as {EXAMPLE}, or match = [{{}}] for all"
+            );
+            return Err(self.error(start, message));
+        };
+        let matches = entries.iter().map(|entry| self.entry(&class, entry)).collect::<Result<_, _>>()?;
+        let priority = priority.as_ref().map_or(Ok(Priority::Normal), |it| {
+            let text = Text::new(it.span(), values::text(it.get_ref()));
+            self.check(&format!("{class}: priority"), &text, |text| values::priority(text))
+        })?;
+        Ok(Class { name, matches, priority })
+    }
+
+    fn entry(&self, class: &str, raw: &RawMatch) -> Result<Match, Error> {
+        let at = |key: &Key, message: String| self.error(key.as_ref().map(|it| it.span().start), message);
+        if raw.tenant.is_some() {
+            let problem =
+                "this version cannot match a `tenant`; use `from` and `to` with the tenant's prefixes";
+            return Err(at(&raw.tenant, format!("{class}: {problem}")));
+        }
+        let entry = Match {
+            protocols: self
+                .condition(class, "protocol", &raw.protocol, values::protocol)?
+                .map(|it| it.concat()),
+            ports: self.condition(class, "ports", &raw.ports, values::ports)?,
+            dscps: self.condition(class, "dscp", &raw.dscp, values::dscps)?,
+            from: self.condition(class, "from", &raw.from, values::prefix)?,
+            to: self.condition(class, "to", &raw.to, values::prefix)?,
+            vnis: self.condition(class, "vni", &raw.vni, values::vnis)?,
+        };
+        let (key, problem) = match entry.contradiction() {
+            None => return Ok(entry),
+            Some(Contradiction::Ports) => {
+                (&raw.ports, "its `protocol` has no `ports`; remove one of the two")
+            }
+            Some(Contradiction::Family) => (
+                if raw.from.is_some() { &raw.from } else { &raw.to },
+                "its `from`, `to` and `protocol` mix IPv4 with IPv6; give each an entry of its own",
+            ),
+        };
+        Err(at(key, format!("{class} has an entry that can match nothing, since {problem}")))
+    }
+
+    /// Reads one value or a list of them. Text may itself be a list, with commas.
+    fn condition<T>(
+        &self,
+        class: &str,
+        key: &str,
+        given: &Key,
+        read: impl Fn(&str) -> Result<T, String>,
+    ) -> Result<Option<Vec<T>>, Error> {
+        let Some(given) = given else { return Ok(None) };
+        let listed = given.get_ref().as_array().map_or(std::slice::from_ref(given.get_ref()), Vec::as_slice);
+        if listed.is_empty() {
+            let message = format!(
+                "{class}: an empty `{key}` can match nothing; list some, or leave it out to match any"
+            );
+            return Err(self.error(Some(given.span().start), message));
+        }
+        let (field, texts) = (format!("{class}: {key}"), listed.iter().map(values::text).collect::<Vec<_>>());
+        let check = |item: &str| self.check(&field, &Spanned::new(given.span(), item.trim()), |it| read(it));
+        texts.iter().flat_map(|text| text.split(',')).map(check).collect::<Result<_, _>>().map(Some)
+    }
+}

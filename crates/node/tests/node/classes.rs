@@ -1,0 +1,94 @@
+//! Classes, from the configuration at the ingress to the queue of a relay.
+
+use neap_api::control::flows::{Flows, Query};
+use neap_api::control::{Answer, Request, metrics};
+use neap_core::{Priority, Span};
+
+use crate::network::{Network, StreamId};
+use crate::restarts::narrow;
+
+const EF: u8 = 46 << 2;
+const CS1: u8 = 8 << 2;
+
+/// The share of each stream that arrives in the next seconds, once the pace is known, and its median delay.
+fn fares<const N: usize>(network: &mut Network, streams: [StreamId; N]) -> [(f64, Span); N] {
+    network.run_for(Span::secs(12));
+    let first = streams.map(|it| (it, network[it].sent.len()));
+    network.run_for(Span::secs(2));
+    let numbers = first.map(|(it, first)| (it, first..network[it].sent.len()));
+    network.run_for(Span::millis(500));
+    numbers.map(|(it, numbers)| {
+        let mut delays: Vec<_> = network[it].arrived.range(numbers.clone()).map(|it| it.1.delay).collect();
+        delays.sort();
+        (delays.len() as f64 / numbers.len() as f64, delays[delays.len() / 2])
+    })
+}
+
+fn flows(network: &mut Network, node: usize, class: Option<&str>) -> Flows {
+    let query = Query { class: class.map(Into::into), ..Query::default() };
+    let Answer::Flows(flows) = network.ask(node, Request::Flows(query)) else { panic!("refused") };
+    flows
+}
+
+/// Each stream takes 4 Mbit/s, and the relay's tunnel carries 10.
+#[test]
+fn a_relay_honours_the_ingresss_classes_and_a_reload_changes_them_for_running_flows() {
+    for is_encrypted in [false, true] {
+        let mut network = Network::new(3, if is_encrypted { &[] } else { &[(1, 2), (2, 3)] });
+        network.plug_delayed(if is_encrypted { &[(1, 2, 1), (2, 3, 1)] } else { &[] });
+        narrow(&mut network, 2, 3, 10.0, 100);
+        network[1].config += "[[class]]\nname = 'games'\nmatch = [{ ports = [5000] }]\npriority = 'high'\n";
+        network.start_all();
+        let streams = [(); 5].map(|()| network.stream(1, 3, 900));
+        network[streams[4]].tos = CS1;
+
+        let [game, normal, _, _, low] = fares(&mut network, streams);
+        assert!(game.0 == 1.0 && game.1 < Span::millis(5), "{game:?}");
+        assert!((0.35..0.5).contains(&normal.0) && (0.13..0.17).contains(&low.0), "{normal:?} {low:?}");
+        let relayed = flows(&mut network, 2, None).relayed.listed;
+        assert!(relayed.len() == 3 && relayed[0].priority == Priority::Normal, "{relayed:?}");
+        let drops = network.peer(2, "to3").priority_drops;
+        assert!(drops.normal > drops.low && drops.low > 1000 + drops.high, "{drops:?}");
+        let sent = network[streams[0]].sent.len();
+        let line = format!("neap_class_packets_total{{class=\"games\",priority=\"high\"}} {sent}\n");
+        assert!(metrics::render(&network.status(1), &[]).contains(&line));
+
+        network[1].config = network[1].config.replace("[5000]", "[5001]");
+        network.reload(1);
+        let [former, game, ..] = fares(&mut network, streams);
+        assert!(former.0 < 0.5 && game.0 == 1.0, "{former:?} {game:?}");
+        let games = flows(&mut network, 1, Some("games")).own.listed;
+        assert!(games.iter().map(|it| (it.destination_port, it.priority)).eq([(Some(5001), Priority::High)]));
+    }
+}
+
+#[test]
+fn a_marked_flood_takes_half_of_a_tunnel_and_delays_no_light_flow() {
+    let mut network = Network::new(2, &[(1, 2)]);
+    narrow(&mut network, 1, 2, 5.0, 100);
+    network.start_all();
+    let streams = [(1100, EF), (1100, 0), (100, EF), (100, 0)].map(|(size, tos)| {
+        let stream = network.stream(1, 2, size);
+        (network[stream].tos, network[stream].every) = (tos, Span::millis(if size > 100 { 1 } else { 20 }));
+        stream
+    });
+    let [marked, plain, call, game] = fares(&mut network, streams);
+    assert!((marked.0 / plain.0 - 1.0).abs() < 0.03, "{marked:?} {plain:?}");
+    assert!([call, game].iter().all(|it| it.0 == 1.0 && it.1 < Span::millis(5)), "{call:?} {game:?}");
+}
+
+#[test]
+fn low_priority_takes_the_detour_round_a_relays_full_tunnel() {
+    let mut network = Network::new(4, &[(1, 2), (2, 3), (4, 3)]);
+    network.plug_delayed(&[(2, 4, 5)]);
+    narrow(&mut network, 2, 3, 11.0, 100);
+    network.start_all();
+    let streams = [(1000, EF), (1000, 0), (400, CS1), (400, CS1)].map(|(size, tos)| {
+        let stream = network.stream(1, 3, size);
+        network[stream].tos = tos;
+        stream
+    });
+    network.until_nothing_is_lost(&streams);
+    network.run_for(Span::secs(3));
+    assert_eq!(streams.map(|it| network[it].arrived_since(0).last().unwrap().relays), [1, 1, 2, 2]);
+}

@@ -1,0 +1,52 @@
+//! One thread's way to classify packets. It takes no lock, and for a whole packet it writes nothing that is shared.
+
+use std::sync::Arc;
+
+use super::registry::{ClassId, Classes, Compiled, Tally};
+use crate::Dissection;
+
+/// The flows whose class a thread remembers. A later flow simply takes an earlier one's place.
+const REMEMBERED: usize = 1 << 13;
+
+pub(crate) struct Classifier {
+    compiled: Arc<Compiled>,
+    tally: Arc<Tally>,
+    /// A hash of each flow and its DSCP, with its class. It is empty while no class is configured.
+    remembered: Vec<(u64, ClassId)>,
+}
+
+impl Classifier {
+    #[cold]
+    pub fn new(classes: &Classes) -> Self {
+        let (compiled, tally) = classes.subscribe();
+        let slots = if compiled.classes.is_empty() { 0 } else { REMEMBERED };
+        Self { compiled, tally, remembered: vec![(0, ClassId::default()); slots] }
+    }
+
+    /// A flow that changes its DSCP is classified anew, since many programs mark a socket only once it is connected.
+    #[inline]
+    pub fn classify(&mut self, classes: &Classes, packet: &Dissection<'_>) -> ClassId {
+        if classes.edition() != self.compiled.edition {
+            *self = Self::new(classes);
+        }
+        let dscp = packet.dscp();
+        let own =
+            if self.remembered.is_empty() { ClassId::of_dscp(dscp) } else { self.look_up(packet, dscp) };
+        ClassId(classes.fragments.share(packet.fragments(), own.0))
+    }
+
+    fn look_up(&mut self, packet: &Dissection<'_>, dscp: u8) -> ClassId {
+        let key = packet.hash() ^ u64::from(dscp);
+        let slot = &mut self.remembered[key as usize % REMEMBERED];
+        if slot.0 != key {
+            let rule = self.compiled.index.find(&packet.headers(), dscp);
+            *slot = (key, rule.map_or(ClassId::of_dscp(dscp), |rule| self.compiled.classes[rule]));
+        }
+        slot.1
+    }
+
+    #[inline]
+    pub fn count(&self, class: ClassId, bytes: usize) {
+        self.tally.count(class, bytes);
+    }
+}

@@ -1,0 +1,191 @@
+//! The classes in force on a node, and what each has sent.
+//!
+//! Forwarding threads come here only when the classes have changed. Each counts in a [`Tally`] of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use neap_core::{Count, Priority};
+use parking_lot::Mutex;
+
+use super::Class;
+use super::index::Index;
+use crate::fragments::Fragments;
+
+/// The classes that need no configuration, each with its DSCPs (RFC 4594, 5865 and 8622).
+const BUILT_IN: [(&str, Priority, &[u8]); 5] = [
+    ("default", Priority::Normal, &[]),
+    // CS5, VOICE-ADMIT and EF.
+    ("voice", Priority::High, &[40, 44, 46]),
+    // CS3, AF3x, CS4 and AF4x.
+    ("video", Priority::High, &[24, 26, 28, 30, 32, 34, 36, 38]),
+    // CS6 and CS7.
+    ("network-control", Priority::High, &[48, 56]),
+    // LE and CS1.
+    ("background", Priority::Low, &[1, 8]),
+];
+
+/// Stands for a class's name and its treatment. It keeps that meaning through reloads, for as long as the daemon runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClassId(pub(crate) u32);
+
+impl ClassId {
+    const fn new(place: usize, priority: Priority) -> Self {
+        Self((place as u32) << 2 | priority.bits() as u32)
+    }
+
+    const fn place(self) -> usize {
+        (self.0 >> 2) as usize
+    }
+
+    pub const fn priority(self) -> Priority {
+        Priority::from_bits(self.0 as u8)
+    }
+
+    /// The built-in class of a DSCP.
+    pub(super) fn of_dscp(dscp: u8) -> Self {
+        static BY_DSCP: [ClassId; 64] = {
+            let (mut table, mut place) = ([ClassId(0); 64], 0);
+            while place < BUILT_IN.len() {
+                let (_, priority, mut dscps) = BUILT_IN[place];
+                while let [dscp, rest @ ..] = dscps {
+                    (table[*dscp as usize], dscps) = (ClassId::new(place, priority), rest);
+                }
+                place += 1;
+            }
+            table
+        };
+        BY_DSCP[usize::from(dscp % 64)]
+    }
+}
+
+/// What a class has sent into the overlay at this node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClassTotal {
+    pub id: ClassId,
+    pub name: String,
+    pub sent: Count,
+}
+
+/// The configured classes, ready for look-ups.
+#[derive(Default)]
+pub(super) struct Compiled {
+    /// Counts the changes of the configuration.
+    pub edition: u64,
+    pub index: Index,
+    /// The class of each rule in the index.
+    pub classes: Vec<ClassId>,
+}
+
+/// The packets and bytes of one class. It has a cache line to itself, so that no two threads write to one.
+#[derive(Default)]
+#[repr(align(64))]
+struct Counter([AtomicU64; 2]);
+
+/// One thread's counts, by [`ClassId::place`]. Only that thread writes to it.
+pub(super) struct Tally(Box<[Counter]>);
+
+impl Tally {
+    #[inline]
+    pub fn count(&self, class: ClassId, bytes: usize) {
+        // A fragment may have been told a class that this thread does not know yet.
+        if let Some(Counter(counts)) = self.0.get(class.place()) {
+            for (count, more) in counts.iter().zip([1, bytes as u64]) {
+                count.store(count.load(Relaxed) + more, Relaxed);
+            }
+        }
+    }
+
+    fn add_to(&self, totals: &mut [ClassTotal]) {
+        for (Counter([packets, bytes]), total) in self.0.iter().zip(totals) {
+            total.sent.packets += packets.load(Relaxed);
+            total.sent.bytes += bytes.load(Relaxed);
+        }
+    }
+}
+
+#[derive(Default)]
+struct State {
+    configured: Vec<Class>,
+    compiled: Arc<Compiled>,
+    /// Every class that has ever been in force, by [`ClassId::place`], with the counts of the tallies that are gone.
+    known: Vec<ClassTotal>,
+    tallies: Vec<Arc<Tally>>,
+}
+
+pub struct Classes {
+    /// That of [`State::compiled`].
+    edition: AtomicU64,
+    state: Mutex<State>,
+    /// Where a first fragment leaves its class.
+    pub(super) fragments: Fragments,
+}
+
+impl Default for Classes {
+    fn default() -> Self {
+        let built_in = BUILT_IN.iter().enumerate().map(|(place, &(name, priority, _))| ClassTotal {
+            id: ClassId::new(place, priority),
+            name: name.into(),
+            sent: Count::default(),
+        });
+        let state = State { known: built_in.collect(), ..State::default() };
+        Self { edition: 0.into(), state: state.into(), fragments: Fragments::new() }
+    }
+}
+
+impl Classes {
+    /// Puts these classes in force, for running flows too.
+    pub fn configure(&self, configured: &[Class]) {
+        if self.state.lock().configured == configured {
+            return;
+        }
+        let rules: Vec<_> = configured.iter().flat_map(|it| &it.matches).map(|it| it.rule()).collect();
+        let (index, copy) = (Index::new(&rules), configured.to_vec());
+        let state = &mut *self.state.lock();
+        let mut ids: BTreeMap<_, _> =
+            state.known.iter().map(|it| ((it.name.clone(), it.id.priority()), it.id)).collect();
+        let mut classes = Vec::new();
+        for Class { name, matches, priority } in configured {
+            let id = ids.entry((name.clone(), *priority)).or_insert_with(|| {
+                let id = ClassId::new(state.known.len(), *priority);
+                state.known.push(ClassTotal { id, name: name.clone(), sent: Count::default() });
+                id
+            });
+            classes.extend(matches.iter().map(|_| *id));
+        }
+        let edition = state.compiled.edition + 1;
+        (state.configured, state.compiled) = (copy, Compiled { edition, index, classes }.into());
+        self.edition.store(edition, Relaxed);
+    }
+
+    pub(super) fn edition(&self) -> u64 {
+        self.edition.load(Relaxed)
+    }
+
+    /// Gives a thread the classes in force, and a new tally that has room for them all.
+    pub(super) fn subscribe(&self) -> (Arc<Compiled>, Arc<Tally>) {
+        let State { compiled, known, tallies, .. } = &mut *self.state.lock();
+        for abandoned in tallies.extract_if(.., |tally| Arc::get_mut(tally).is_some()) {
+            abandoned.add_to(known);
+        }
+        let tally = Arc::new(Tally(known.iter().map(|_| Counter::default()).collect()));
+        tallies.push(tally.clone());
+        (compiled.clone(), tally)
+    }
+
+    pub fn name(&self, class: ClassId) -> String {
+        self.state.lock().known[class.place()].name.clone()
+    }
+
+    /// The classes in force: the configured ones in their order, and then the built-in ones.
+    pub fn totals(&self) -> Vec<ClassTotal> {
+        let state = self.state.lock();
+        let mut totals = state.known.clone();
+        state.tallies.iter().for_each(|tally| tally.add_to(&mut totals));
+        let places = state.compiled.classes.iter().map(|id| id.place()).chain(0..BUILT_IN.len());
+        let mut listed = BTreeSet::new();
+        places.filter(|&place| listed.insert(place)).map(|place| totals[place].clone()).collect()
+    }
+}

@@ -1,0 +1,178 @@
+//! Finds out which flow a packet belongs to, and what kind of flow that is. Paths, classes and queues all go by this.
+//!
+//! A packet inside VXLAN or Geneve belongs to the flow that its inner headers name. So each connection of a container
+//! network has its own path and its own turn, and its TCP is known to slow down when it is held back.
+
+use std::net::IpAddr;
+
+use crate::fragments::Fragment;
+use crate::ip::{IpView, TCP, Transport, UDP, mix};
+use crate::{FiveTuple, IpPacket};
+
+/// QUIC pads its handshake to this many bytes, and a full datagram has no fewer (RFC 9000, 14).
+const QUIC_DATAGRAM: usize = 1200;
+const UDP_HEADER: usize = 8;
+
+const VXLAN_PORT: u16 = 4789;
+/// Linux's default for VXLAN, which Flannel and Cilium keep.
+const LINUX_VXLAN_PORT: u16 = 8472;
+const GENEVE_PORT: u16 = 6081;
+
+/// EtherTypes.
+const ETHERNET: u16 = 0x6558;
+const VLAN: u16 = 0x8100;
+const OUTER_VLAN: u16 = 0x88a8;
+const IPV4: u16 = 0x0800;
+const IPV6: u16 = 0x86dd;
+
+/// What people know a flow by, and what classes match.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlowHeaders {
+    /// The inner packet's, if there is a wrapper.
+    pub tuple: FiveTuple,
+    pub wrapper: Option<Wrapper>,
+}
+
+impl FlowHeaders {
+    /// The source and destination that the overlay goes by.
+    pub fn outer_addresses(&self) -> [IpAddr; 2] {
+        self.wrapper.map_or(self.tuple.addresses, |it| it.addresses)
+    }
+}
+
+/// The VXLAN or Geneve datagram around a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wrapper {
+    pub vni: u32,
+    /// The source's and the destination's.
+    pub addresses: [IpAddr; 2],
+    /// The destination's. The source port is only a hash of the inner flow.
+    pub port: u16,
+}
+
+/// A packet whose headers have been read.
+pub struct Dissection<'a> {
+    outer: IpView<'a>,
+    /// The same as `outer`, unless there is a `wrapper`.
+    inner: IpView<'a>,
+    transport: Transport<'a>,
+    /// The VNI and the destination port.
+    wrapper: Option<(u32, u16)>,
+    hash: u64,
+    /// Either `outer` or `inner` is a fragment.
+    is_fragment: bool,
+}
+
+impl<'a> Dissection<'a> {
+    #[inline(always)]
+    pub fn of(packet: &'a IpPacket<'_>) -> Self {
+        let plain = Self::outermost(packet);
+        if let Transport { protocol: UDP, bytes: &[_, _, high, low, ..], .. } = plain.transport
+            && let port @ (VXLAN_PORT | LINUX_VXLAN_PORT | GENEVE_PORT) = u16::from_be_bytes([high, low])
+            && let Some(unwrapped) = plain.unwrapped(port)
+        {
+            return unwrapped;
+        }
+        plain
+    }
+
+    /// Does not look inside VXLAN or Geneve.
+    #[inline(always)]
+    pub(crate) fn outermost(packet: &'a IpPacket<'_>) -> Self {
+        let (outer, transport) = (packet.view(), packet.transport());
+        let (hash, is_fragment) = (outer.hash_with(transport.protocol_and_ports()), transport.fragment);
+        Self { outer, inner: outer, transport, wrapper: None, hash, is_fragment }
+    }
+
+    /// The IP packet in a datagram of VXLAN (RFC 7348, 5) or Geneve (RFC 8926, 3), if it holds one.
+    fn unwrapped(&self, port: u16) -> Option<Self> {
+        let (&[first, _, high, low, v0, v1, v2, _], rest) =
+            self.transport.bytes.get(UDP_HEADER..)?.split_first_chunk()?;
+        let (mut ether_type, mut rest) = match port {
+            GENEVE_PORT if first < 0x40 => {
+                (u16::from_be_bytes([high, low]), rest.get(4 * usize::from(first)..)?)
+            }
+            VXLAN_PORT | LINUX_VXLAN_PORT if first & 0x08 != 0 => (ETHERNET, rest),
+            _ => return None,
+        };
+        while !matches!(ether_type, IPV4 | IPV6) {
+            let skipped = match ether_type {
+                ETHERNET => 12,
+                VLAN | OUTER_VLAN => 2,
+                _ => return None,
+            };
+            let (&next, after) = rest.get(skipped..)?.split_first_chunk()?;
+            (ether_type, rest) = (u16::from_be_bytes(next), after);
+        }
+        let (inner, vni) = (IpView::starting(rest)?, u32::from_be_bytes([0, v0, v1, v2]));
+        let transport = inner.into_transport();
+        Some(Self {
+            outer: self.outer,
+            inner,
+            wrapper: Some((vni, port)),
+            hash: mix(
+                self.outer.hash_with(u64::from(vni) << 16 | u64::from(port)),
+                inner.hash_with(transport.protocol_and_ports()),
+            ),
+            is_fragment: self.is_fragment || transport.fragment,
+            transport,
+        })
+    }
+
+    /// A hash of the [`FlowHeaders`]. A later fragment lacks some of those: see [`Self::fragments`].
+    pub(crate) fn hash(&self) -> u64 {
+        self.hash
+    }
+
+    /// For [`Fragments::share`](crate::fragments::Fragments::share).
+    #[inline]
+    pub(crate) fn fragments(&self) -> [Option<Fragment>; 2] {
+        match self.is_fragment {
+            true => [Fragment::of(self.inner), self.wrapper.and_then(|_| Fragment::of(self.outer))],
+            false => [None; 2],
+        }
+    }
+
+    #[inline]
+    pub fn headers(&self) -> FlowHeaders {
+        let wrapper =
+            |(vni, port)| Wrapper { vni, addresses: [self.outer.source(), self.outer.destination()], port };
+        FlowHeaders { tuple: self.inner.five_tuple(), wrapper: self.wrapper.map(wrapper) }
+    }
+
+    /// The wrapper's if that is marked, and otherwise the inner packet's. Linux leaves a wrapper unmarked by default.
+    #[inline]
+    pub fn dscp(&self) -> u8 {
+        match self.outer.tos() >> 2 {
+            0 if self.wrapper.is_some() => self.inner.tos() >> 2,
+            dscp => dscp,
+        }
+    }
+
+    pub(crate) fn is_tcp(&self) -> bool {
+        self.transport.protocol == TCP
+    }
+
+    /// Whether this packet shows that its flow slows down when it is held back: TCP, or QUIC by its usual port or by
+    /// the long header of a handshake (RFC 9000, 17.2; RFC 9369).
+    #[inline]
+    pub fn is_elastic(&self) -> bool {
+        const HTTPS: [u8; 2] = 443_u16.to_be_bytes();
+        match self.transport {
+            Transport {
+                protocol: UDP, bytes: &[a, b, c, d, _, _, _, _, first, v0, v1, v2, v3, ..], ..
+            } => {
+                let handshake =
+                    first >= 0x80 && matches!(u32::from_be_bytes([v0, v1, v2, v3]), 1 | 0x6b33_43cf);
+                handshake && self.inner.bytes().len() > QUIC_DATAGRAM || [[a, b], [c, d]].contains(&HTTPS)
+            }
+            _ => self.is_tcp(),
+        }
+    }
+
+    /// The first byte of a UDP payload that is as long as QUIC's full ones. A run of those tells QUIC on any port.
+    pub(crate) fn first_byte_if_full(&self) -> Option<u8> {
+        let Transport { protocol: UDP, bytes, .. } = self.transport else { return None };
+        (bytes.len() >= UDP_HEADER + QUIC_DATAGRAM).then(|| bytes[UDP_HEADER])
+    }
+}

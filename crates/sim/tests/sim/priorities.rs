@@ -1,0 +1,53 @@
+//! Flows of several priorities on tunnels of 100 Mbit/s.
+
+use neap_judge::report::LastMinute;
+use serde_json::{Value, json};
+
+use crate::{run, scenario, tunnel};
+
+fn flows(count: usize, from: &str, rate_mbit: f64, kind: &str, priority: &str) -> Vec<Value> {
+    vec![json!({"from": from, "to": "b", "rate_mbit": rate_mbit, "kind": kind, "priority": priority}); count]
+}
+
+/// The tunnel from `a` to `b` has a way round that is 16 ms longer. `far` answers an owner later than `near` does.
+fn with_detour(flows: &[Vec<Value>]) -> LastMinute {
+    let tunnels = [("a", "b", 20), ("a", "x", 18), ("x", "b", 18), ("near", "a", 1), ("far", "a", 30)];
+    let mut tunnels = tunnels.map(|(a, b, delay_ms)| tunnel(a, b, delay_ms));
+    tunnels[3..].iter_mut().for_each(|access| access["rate_mbit"] = 1000.into());
+    run(&scenario(200, tunnels.into(), flows.concat().into(), json!([]))).last_minute
+}
+
+#[test]
+fn the_lower_priority_leaves_a_full_tunnel_although_more_flows_must_move() {
+    for [stays, leaves] in [["normal", "low"], ["high", "normal"]] {
+        for from in ["near", "far"] {
+            let last = with_detour(&[
+                flows(4, "near", 11.0, "steady", stays),
+                flows(60, from, 1.0, "steady", leaves),
+            ]);
+            // Two heavy flows would have been enough.
+            let moved = last.excess_ms.mean * 64.0 / 16.0;
+            assert!(moved > 16.0 && last.loss == 0.0 && last.moves == 0, "{leaves} from {from}: {last:?}");
+        }
+    }
+}
+
+#[test]
+fn steady_traffic_that_bulk_outranks_takes_another_path_and_stays_there() {
+    for [bulk, steady] in [["normal", "low"], ["high", "normal"]] {
+        let last =
+            with_detour(&[flows(1, "near", 95.0, "bulk", bulk), flows(6, "far", 10.0, "steady", steady)]);
+        assert!(last.bulk_mbit > 50.0 && last.loss == 0.0 && last.moves == 0, "{steady}: {last:?}");
+    }
+}
+
+#[test]
+fn on_a_sole_path_each_priority_gets_its_share() {
+    for (bulk, flood, share) in
+        [("high", "normal", 0.5), ("normal", "high", 0.5), ("low", "high", 0.0625), ("normal", "low", 0.9375)]
+    {
+        let flows = [flows(1, "a", 1000.0, "bulk", bulk), flows(8, "a", 20.0, "steady", flood)].concat();
+        let last = run(&scenario(90, json!([tunnel("a", "b", 20)]), flows.into(), json!([]))).last_minute;
+        assert!((last.bulk_mbit / (98.0 * share) - 1.0).abs() < 0.05, "{bulk} beside {flood}: {last:?}");
+    }
+}
