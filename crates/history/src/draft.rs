@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use jiff::Timestamp;
-use neap_api::control::history::{Class, Entry, Event, Named, Path};
+use neap_api::control::history::{Entry, Event, Named, Path, Topic};
 use neap_core::{Cause, MapSnapshot, Metric, NodeId, OnwardPaths, Span, Time};
 
 pub struct Draft {
     pub time: Timestamp,
-    pub class: Class,
+    pub topic: Topic,
     pub tunnel: Option<String>,
     pub node: Option<NodeId>,
     pub subject: Subject,
@@ -48,10 +48,10 @@ impl SearchBudget {
     const BURST: Span = Span::secs(5);
 
     /// A route with traffic may overdraw the budget by one search. One without must leave half of it.
-    fn allow(&mut self, now: Time, tunnels: usize, class: Class) -> bool {
+    fn allow(&mut self, now: Time, tunnels: usize, topic: Topic) -> bool {
         let (debt, cost) = (self.paid - now, Self::PER_TUNNEL * tunnels as u64);
         let is_allowed =
-            if class == Class::IdleRoutes { debt + cost <= Self::BURST / 2 } else { debt < Self::BURST };
+            if topic == Topic::IdleRoutes { debt + cost <= Self::BURST / 2 } else { debt < Self::BURST };
         if is_allowed {
             self.paid = now + debt + cost;
         }
@@ -83,7 +83,7 @@ impl<'a> EntryBuilder<'a> {
             Subject::Complete(event) => event.clone(),
             Subject::Route { cause, from, to } => Event::Route {
                 cause: *cause,
-                traffic: draft.class == Class::BusyRoutes,
+                traffic: draft.topic == Topic::BusyRoutes,
                 from: paths(from.as_slice(), false).pop(),
                 to: paths(to.as_slice(), true).pop(),
             },
@@ -101,7 +101,7 @@ impl<'a> EntryBuilder<'a> {
             let mut maps = [Some(then), draft.later.as_ref()];
             maps.rotate_left(is_new.into());
             let fits = |map| {
-                let paths = self.search(map, neighbour, draft.class)?;
+                let paths = self.search(map, neighbour, draft.topic)?;
                 Some((paths.shortest(dest, *announced)?, paths.to(dest, *announced).is_some()))
             };
             match maps.into_iter().flatten().find_map(fits) {
@@ -120,11 +120,11 @@ impl<'a> EntryBuilder<'a> {
         }
     }
 
-    fn search(&mut self, map: &Arc<MapSnapshot>, neighbour: NodeId, class: Class) -> Option<&OnwardPaths> {
+    fn search(&mut self, map: &Arc<MapSnapshot>, neighbour: NodeId, topic: Topic) -> Option<&OnwardPaths> {
         let key = (Arc::as_ptr(map), neighbour);
         if !self.searched.contains_key(&key) {
             let tunnels = *self.sizes.entry(key.0).or_insert_with(|| map.search_size());
-            if self.budget.allow(self.now, tunnels, class) {
+            if self.budget.allow(self.now, tunnels, topic) {
                 self.searched.insert(key, map.paths_from(neighbour));
             }
         }
@@ -137,16 +137,16 @@ mod tests {
     use super::*;
 
     /// How many searches are made in a minute in which 1,000 routes change every second.
-    fn searches(tunnels: usize, class: Class) -> usize {
+    fn searches(tunnels: usize, topic: Topic) -> usize {
         let mut budget = SearchBudget::default();
         let times = (0..60_000).map(|change| Time(0) + Span::secs(change / 1000));
-        times.filter(|&now| budget.allow(now, tunnels, class)).count()
+        times.filter(|&now| budget.allow(now, tunnels, topic)).count()
     }
 
     #[test]
     fn a_storm_searches_a_large_map_only_now_and_then_and_never_for_an_idle_route() {
-        assert_eq!([Class::BusyRoutes, Class::IdleRoutes].map(|class| searches(14_000, class)), [23, 0]);
-        assert_eq!(searches(80_000, Class::BusyRoutes), 4);
-        assert!(searches(20, Class::IdleRoutes) > 15_000);
+        assert_eq!([Topic::BusyRoutes, Topic::IdleRoutes].map(|topic| searches(14_000, topic)), [23, 0]);
+        assert_eq!(searches(80_000, Topic::BusyRoutes), 4);
+        assert!(searches(20, Topic::IdleRoutes) > 15_000);
     }
 }

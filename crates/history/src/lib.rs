@@ -22,7 +22,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use neap_api::control::Answer;
 use neap_api::control::errand::Recall;
-use neap_api::control::history::{Class, Entry, History, Query};
+use neap_api::control::history::{Entry, History, Query, Topic};
 use neap_core::NodeId;
 use neap_sys as sys;
 use parking_lot::Mutex;
@@ -49,7 +49,7 @@ pub struct Archive {
 }
 
 struct Kept {
-    rings: [Ring; Class::ALL.len()],
+    rings: [Ring; Topic::ALL.len()],
     clock: Clock,
     summary: Summary,
 }
@@ -59,13 +59,13 @@ impl Kept {
     fn rings(&mut self) -> &mut [Ring] {
         self.rings.iter_mut().for_each(|ring| ring.notice_other_files(Timestamp::now()));
         if let Some(step) = self.clock.look(sys::now(), Timestamp::now()) {
-            ring::push(&mut self.rings, Class::Tunnels as usize, &step);
+            ring::push(&mut self.rings, Topic::Tunnels as usize, &step);
         }
         &mut self.rings
     }
 
-    fn keep(&mut self, class: Class, period: &Period) {
-        period.entries().for_each(|entry| ring::push(&mut self.rings, class as usize, entry));
+    fn keep(&mut self, topic: Topic, period: &Period) {
+        period.entries().for_each(|entry| ring::push(&mut self.rings, topic as usize, entry));
     }
 
     /// The readings that overlap a time. Summaries stand in only where the periods themselves have made way.
@@ -75,18 +75,18 @@ impl Kept {
         span @ [begins, ends]: [Timestamp; 2],
     ) -> anyhow::Result<Vec<Entry>> {
         let times = begins.checked_sub(readings::LONGEST).unwrap_or(Timestamp::MIN)..=ends;
-        let read = |class: Class, unsaved: &[Period], is_wanted: &dyn Fn(&Entry) -> bool| {
+        let read = |topic: Topic, unsaved: &[Period], is_wanted: &dyn Fn(&Entry) -> bool| {
             let mut found =
                 Vec::from_iter(unsaved.iter().flat_map(Period::entries).filter(|it| is_wanted(it)).cloned());
-            self.rings[class as usize]
+            self.rings[topic as usize]
                 .read_within(times.clone(), |it| found.extend(is_wanted(&it).then_some(it)))?;
             anyhow::Ok(found)
         };
-        let mut found = read(Class::Readings, unsaved, &|it| readings::overlaps(it, span))?;
+        let mut found = read(Topic::Readings, unsaved, &|it| readings::overlaps(it, span))?;
         let gaps = readings::unwatched(&found, span);
         if !gaps.is_empty() {
             let fills = |it: &Entry| gaps.iter().any(|&gap| readings::fills(it, gap));
-            found.extend(read(Class::Summaries, self.summary.0.as_slice(), &fills)?);
+            found.extend(read(Topic::Summaries, self.summary.0.as_slice(), &fills)?);
         }
         Ok(found)
     }
@@ -101,7 +101,7 @@ pub struct Writer {
 impl Archive {
     /// Without a directory, the history stays in memory.
     pub fn new(dir: Option<&Path>) -> Self {
-        let rings = Class::ALL.map(|class| Ring::new(dir, class));
+        let rings = Topic::ALL.map(|topic| Ring::new(dir, topic));
         let kept =
             Kept { rings, clock: Clock::new(sys::now(), Timestamp::now()), summary: Summary::default() };
         Self { kept: kept.into(), latest: Mutex::default() }
@@ -123,20 +123,20 @@ impl Archive {
     }
 
     fn add(&self, batch: Vec<Draft>, mut builder: EntryBuilder<'_>) {
-        let entries: Vec<(Class, _)> =
-            batch.iter().map(|draft| (draft.class, builder.entry(draft))).collect();
+        let entries: Vec<(Topic, _)> =
+            batch.iter().map(|draft| (draft.topic, builder.entry(draft))).collect();
         self.save(&entries);
     }
 
-    fn save(&self, entries: &[(Class, Entry)]) {
+    fn save(&self, entries: &[(Topic, Entry)]) {
         let mut kept = self.kept.lock();
         let rings = kept.rings();
-        entries.iter().for_each(|(class, entry)| ring::push(rings, *class as usize, entry));
+        entries.iter().for_each(|(topic, entry)| ring::push(rings, *topic as usize, entry));
         let closed = self.latest.lock().take_closed();
         for period in closed {
-            kept.keep(Class::Readings, &period);
+            kept.keep(Topic::Readings, &period);
             if let Some(summary) = kept.summary.add(period) {
-                kept.keep(Class::Summaries, &summary);
+                kept.keep(Topic::Summaries, &summary);
             }
         }
         ring::save(&mut kept.rings);
@@ -148,7 +148,7 @@ impl Archive {
         self.save(&[]);
         let mut kept = self.kept.lock();
         if let Some(summary) = kept.summary.0.take() {
-            kept.keep(Class::Summaries, &summary);
+            kept.keep(Topic::Summaries, &summary);
             ring::save(&mut kept.rings);
         }
     }
@@ -214,12 +214,12 @@ impl Archive {
         let readings =
             span.map_or(Ok(Vec::new()), |span| kept.readings(&latest, span)).map_err(unreadable)?;
         let rings = kept.rings();
-        let (unsaved, rings) = (rings.iter().find_map(Ring::failure), &rings[..Class::EVENTS.len()]);
+        let (unsaved, rings) = (rings.iter().find_map(Ring::failure), &rings[..Topic::EVENTS.len()]);
         let (mut entries, mut begins) = (Vec::new(), None);
-        for (class, ring) in Class::EVENTS.into_iter().zip(rings) {
+        for (topic, ring) in Topic::EVENTS.into_iter().zip(rings) {
             ring.read(|entry| {
-                // Each start is in this class, so the history begins where it does.
-                begins = begins.or((class == Class::Tunnels).then_some(entry.time));
+                // Each start is in this topic, so the history begins where it does.
+                begins = begins.or((topic == Topic::Tunnels).then_some(entry.time));
                 entries.extend(wanted(&entry).then_some(entry));
             })
             .map_err(unreadable)?;

@@ -1,6 +1,6 @@
-//! One class of the history: two files of JSON lines, of which the older makes way, and what has yet to reach them.
+//! One topic of the history: two files of JSON lines, of which the older makes way, and what has yet to reach them.
 //!
-//! The classes are saved together or not at all. So an entry on disk shows that no class lacks a much earlier one.
+//! The topics are saved together or not at all. So an entry on disk shows that no topic lacks a much earlier one.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -11,14 +11,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use jiff::Timestamp;
-use neap_api::control::history::{Class, Entry, Event};
+use neap_api::control::history::{Entry, Event, Topic};
 
 const FILE_BYTES: u64 = 4 << 20;
 /// What stays in memory while there is no disk.
 const UNSAVED_BYTES: usize = 512 << 10;
 
 pub(crate) struct Ring {
-    class: Class,
+    topic: Topic,
     /// The older and the newer.
     files: Option<[PathBuf; 2]>,
     unsaved: VecDeque<u8>,
@@ -80,13 +80,13 @@ fn write_line(lines: &mut VecDeque<u8>, entry: &Entry) {
 }
 
 impl Ring {
-    pub fn new(dir: Option<&Path>, class: Class) -> Self {
+    pub fn new(dir: Option<&Path>, topic: Topic) -> Self {
         let names = ["tunnels", "busy-routes", "idle-routes", "overloads", "readings", "summaries"];
-        let name = names[class as usize];
+        let name = names[topic as usize];
         let files = dir.map(|dir| ["1.jsonl", "jsonl"].map(|ending| dir.join(format!("{name}.{ending}"))));
         let failure = files.is_none().then(|| "the configuration has no state_dir".into());
         Self {
-            class,
+            topic,
             files,
             unsaved: VecDeque::new(),
             failure,
@@ -108,7 +108,7 @@ impl Ring {
         let is_other = |length: &mut u64| fs::metadata(newer).map_or(0, |it| it.len()) != *length;
         if self.length.take_if(is_other).is_some() {
             let lasted_s = Some(now.duration_since(first.time).as_secs_f64().max(0.0));
-            let event = Event::LeftOut { count: *count, of: self.class, lasted_s };
+            let event = Event::LeftOut { count: *count, of: self.topic, lasted_s };
             if matches!(first.event, Event::Started { .. }) {
                 write_line(&mut self.unsaved, first);
             }
@@ -134,7 +134,7 @@ impl Ring {
         let mut lines = VecDeque::new();
         if let Some(((time, count), end)) = self.lost.zip(self.kept_from) {
             let lasted_s = Some(end.duration_since(time).as_secs_f64().max(0.0));
-            let event = Event::LeftOut { count, of: self.class, lasted_s };
+            let event = Event::LeftOut { count, of: self.topic, lasted_s };
             write_line(&mut lines, &Entry { time, tunnel: None, node: None, event });
         }
         lines.extend(&self.unsaved);
@@ -223,7 +223,7 @@ mod tests {
     fn the_latest_entries_are_kept_without_a_gap_within_the_bounds() {
         let dir = tempfile::tempdir().unwrap();
         for (dir, least, most) in [(Some(dir.path()), 3_600, 8_800), (None, 500, 550)] {
-            let mut rings = [Ring::new(dir, Class::Tunnels)];
+            let mut rings = [Ring::new(dir, Topic::Tunnels)];
             (0..20_000).for_each(|second| push(&mut rings, 0, &entry(second)));
             save(&mut rings);
             let [ring] = rings;
@@ -240,7 +240,7 @@ mod tests {
     fn files_that_take_the_place_of_this_runs_are_told_of_its_start_and_of_what_they_lack() {
         let (dir, started) = (tempfile::tempdir().unwrap(), Event::Started { version: String::new() });
         let (file, mut rings) =
-            (dir.path().join("tunnels.jsonl"), [Ring::new(Some(dir.path()), Class::Tunnels)]);
+            (dir.path().join("tunnels.jsonl"), [Ring::new(Some(dir.path()), Topic::Tunnels)]);
         push(&mut rings, 0, &Entry { event: started.clone(), ..entry(10) });
         push(&mut rings, 0, &entry(11));
         save(&mut rings);
@@ -255,7 +255,7 @@ mod tests {
         }
         let mut events = Vec::new();
         rings[0].read(|entry| events.push(entry.event)).unwrap();
-        let left_out = Event::LeftOut { count: 2, of: Class::Tunnels, lasted_s: Some(20.0) };
+        let left_out = Event::LeftOut { count: 2, of: Topic::Tunnels, lasted_s: Some(20.0) };
         assert_eq!(events, [Event::Stopped, started, left_out]);
     }
 
@@ -264,16 +264,16 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let whole = serde_json::to_string(&entry(1)).unwrap();
         fs::write(dir.path().join("tunnels.jsonl"), format!("{whole}\n\0\0\n{}", &whole[..40])).unwrap();
-        let mut rings = [Ring::new(Some(dir.path()), Class::Tunnels)];
+        let mut rings = [Ring::new(Some(dir.path()), Topic::Tunnels)];
         push(&mut rings, 0, &entry(2));
         save(&mut rings);
-        assert_eq!(seconds(&Ring::new(Some(dir.path()), Class::Tunnels)), [1, 2]);
+        assert_eq!(seconds(&Ring::new(Some(dir.path()), Topic::Tunnels)), [1, 2]);
     }
 
     #[test]
-    fn no_class_is_saved_while_one_cannot_be_and_what_made_way_meanwhile_is_counted_on_disk() {
+    fn no_topic_is_saved_while_one_cannot_be_and_what_made_way_meanwhile_is_counted_on_disk() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || [Class::Tunnels, Class::Overloads].map(|class| Ring::new(Some(dir.path()), class));
+        let open = || [Topic::Tunnels, Topic::Overloads].map(|topic| Ring::new(Some(dir.path()), topic));
         let (mut rings, blocker) = (open(), dir.path().join("overloads.jsonl"));
         fs::create_dir(&blocker).unwrap();
         (0..1000).for_each(|second| push(&mut rings, 1, &entry(second)));
@@ -286,7 +286,7 @@ mod tests {
         let ([tunnels, overloads], mut events) = (open(), Vec::new());
         overloads.read(|entry| events.push(entry.event)).unwrap();
         let count = 1001 - events.len() as u64;
-        assert_eq!(events[0], Event::LeftOut { count, of: Class::Overloads, lasted_s: Some(count as f64) });
+        assert_eq!(events[0], Event::LeftOut { count, of: Topic::Overloads, lasted_s: Some(count as f64) });
         assert_eq!(seconds(&tunnels), [1000]);
     }
 }

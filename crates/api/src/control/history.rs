@@ -163,7 +163,7 @@ pub enum Event {
     /// So many entries came too fast to be kept, from this time on. They span over ten seconds only if the disk failed.
     LeftOut {
         count: u64,
-        of: Class,
+        of: Topic,
         #[serde(default, skip_serializing_if = "Option::is_none")]
         lasted_s: Option<f64>,
     },
@@ -184,10 +184,10 @@ pub enum Direction {
     Back,
 }
 
-/// Each class has its own rate limit and its own room, so that none crowds out another.
+/// Each topic has its own rate limit and its own room, so that none crowds out another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Class {
+pub enum Topic {
     /// And this node itself.
     Tunnels,
     BusyRoutes,
@@ -222,7 +222,7 @@ impl Path {
     }
 }
 
-impl Class {
+impl Topic {
     pub const ALL: [Self; 6] =
         [Self::Tunnels, Self::BusyRoutes, Self::IdleRoutes, Self::Overloads, Self::Readings, Self::Summaries];
     /// Those that tell of what happened at one moment, and are rate-limited.

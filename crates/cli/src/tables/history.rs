@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
-use neap_api::control::history::{Class, Direction, Entry, Event, History, Path, Sender};
+use neap_api::control::history::{Direction, Entry, Event, History, Path, Sender, Topic};
 use neap_api::control::reading::{HostReading, TunnelReading};
 use neap_api::text::{self, Plain};
 use neap_core::Cause;
@@ -250,11 +250,11 @@ fn event(event: &Event, dest: &str) -> String {
         Event::Renamed { from } => format!("renamed; it was {from}"),
         Event::LeftOut { count, of, lasted_s } => {
             let of = match of {
-                Class::Tunnels => "tunnels and this node",
-                Class::BusyRoutes => "routes with traffic",
-                Class::Overloads => "overloads",
-                Class::Readings | Class::Summaries => "readings",
-                Class::IdleRoutes => "routes without traffic",
+                Topic::Tunnels => "tunnels and this node",
+                Topic::BusyRoutes => "routes with traffic",
+                Topic::Overloads => "overloads",
+                Topic::Readings | Topic::Summaries => "readings",
+                Topic::IdleRoutes => "routes without traffic",
             };
             match lasted_s {
                 None => format!("{count} entries about {of} came too fast to be kept"),

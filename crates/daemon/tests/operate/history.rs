@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use neap_api::control::history::{Class, Entry, Event, History, Path};
+use neap_api::control::history::{Entry, Event, History, Path, Topic};
 use neap_api::control::{self, Drained, Request};
 use neap_core::Cause;
 use nix::sys::signal::Signal;
@@ -157,7 +157,7 @@ fn a_storm_is_counted_and_keeps_within_the_bounds_and_spares_the_past() {
         for entry in history(&world, 1, "--since 1h --limit 100000").entries {
             match entry.event {
                 Event::Drain { .. } => kept += 1,
-                Event::LeftOut { count, of: Class::Tunnels, .. } => left_out += count,
+                Event::LeftOut { count, of: Topic::Tunnels, .. } => left_out += count,
                 _ => {}
             }
         }
@@ -197,7 +197,7 @@ fn a_full_disk_harms_no_routing_and_the_history_is_saved_once_there_is_room() {
     world.ping(1, 2);
     let before = history(&world, 1, "--limit 9999");
     assert!(before.unsaved.unwrap().contains("No space left"));
-    assert!(world.read(1, "log").matches("keeping the history in memory").count() <= Class::ALL.len());
+    assert!(world.read(1, "log").matches("keeping the history in memory").count() <= Topic::ALL.len());
 
     let daemon = world.thread(1, "history");
     let state = format!("/proc/{daemon}/root{}", world.path(1, "state").display());

@@ -199,8 +199,8 @@ fn entries_that_a_failing_disk_and_a_restart_lost_are_a_gap() {
         world.keep_state(3);
         fs::write(world.path(3, "toml"), with_service(&world.read(3, "toml"))).unwrap();
         // A full disk may still have room in one file's last block, and none in another's.
-        for class in ["idle-routes", "busy-routes"] {
-            fs::create_dir_all(world.path(3, "state").join(format!("history-3/{class}.jsonl"))).unwrap();
+        for topic in ["idle-routes", "busy-routes"] {
+            fs::create_dir_all(world.path(3, "state").join(format!("history-3/{topic}.jsonl"))).unwrap();
         }
     });
     world.until("the start is saved", || world.neap(3, "history --tunnel to2").contains(" up"));

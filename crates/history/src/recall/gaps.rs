@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use jiff::{SignedDuration, Timestamp};
 use neap_api::control::errand::{Recall, Traffic};
-use neap_api::control::history::{Class, Entry, Event};
+use neap_api::control::history::{Entry, Event, Topic};
 
 use super::{Parts, Present, USUAL_AFTER, is_start, route};
 
@@ -17,8 +17,8 @@ fn utc(time: Timestamp) -> String {
     time.strftime("%F %T UTC").to_string()
 }
 
-fn leaves_out(entry: &Entry, classes: [Class; 2]) -> bool {
-    matches!(entry.event, Event::LeftOut { of, .. } if classes.contains(&of))
+fn leaves_out(entry: &Entry, topics: [Topic; 2]) -> bool {
+    matches!(entry.event, Event::LeftOut { of, .. } if topics.contains(&of))
 }
 
 fn seconds(from: Timestamp, to: Timestamp) -> f64 {
@@ -96,7 +96,7 @@ pub(super) fn gaps(
     }
     let is_recent = |it: &&Entry| parts.since.duration_since(it.end()) < LEFT_OUT_HIDES;
     let around = || parts.leading_up().filter(is_recent).chain(parts.during);
-    let is_route_left_out = |it: &Entry| leaves_out(it, [Class::BusyRoutes, Class::IdleRoutes]);
+    let is_route_left_out = |it: &Entry| leaves_out(it, [Topic::BusyRoutes, Topic::IdleRoutes]);
     if let Traffic::ToPrefix(address) = question.traffic {
         let until_next = parts.after.iter().take_while(|it| !matches!(it.event, Event::Anycast { .. }));
         if present.unserved.iter().any(|&[start, end]| start <= ends && begins < end)
@@ -118,7 +118,7 @@ pub(super) fn gaps(
             utc(start.time)
         ));
     }
-    let hides_trouble = |it: &&Entry| leaves_out(it, [Class::Tunnels, Class::Overloads]);
+    let hides_trouble = |it: &&Entry| leaves_out(it, [Topic::Tunnels, Topic::Overloads]);
     if around().any(|it| hides_trouble(&it)) {
         gaps.push("left out entries about that time, as they came too fast or its disk failed".into());
     }

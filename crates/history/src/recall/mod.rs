@@ -251,7 +251,7 @@ pub(super) fn recall(
 
 #[cfg(test)]
 mod tests {
-    use neap_api::control::history::{Class, Named};
+    use neap_api::control::history::{Named, Topic};
     use neap_api::control::reading::{HostReading, TunnelReading};
     use neap_core::Cause;
 
@@ -345,7 +345,7 @@ mod tests {
         let started = |second| own(second, Event::Started { version: String::new() });
         let left_out = |second, of| own(second, Event::LeftOut { count: 1, of, lasted_s: None });
         let lost =
-            |second, lasted_s| own(second, Event::LeftOut { count: 9, of: Class::Overloads, lasted_s });
+            |second, lasted_s| own(second, Event::LeftOut { count: 9, of: Topic::Overloads, lasted_s });
         let step = |second, by_s, uptime_s| own(second, Event::ClockStep { by_s, uptime_s });
         for (more, whole_from, words) in [
             (vec![step(700, 600.0, 590.0)], 0, "clock"),
@@ -363,12 +363,12 @@ mod tests {
             (vec![started(131)], 0, "been running"),
             (vec![started(105), own(130, Event::Stopped), started(131)], 0, "which way"),
             (vec![started(210)], 0, ""),
-            (vec![left_out(105, Class::Overloads)], 0, "left out"),
+            (vec![left_out(105, Topic::Overloads)], 0, "left out"),
             (vec![lost(10, None)], 0, ""),
             (vec![lost(10, Some(105.0))], 0, "left out"),
             (vec![started(170)], 0, "may have lost"),
-            (vec![left_out(130, Class::Overloads), left_out(210, Class::IdleRoutes)], 0, ""),
-            (vec![left_out(190, Class::IdleRoutes)], 0, "which way"),
+            (vec![left_out(130, Topic::Overloads), left_out(210, Topic::IdleRoutes)], 0, ""),
+            (vec![left_out(190, Topic::IdleRoutes)], 0, "which way"),
             (vec![entry(130, Some("b"), Event::Up)], 0, "not up"),
         ] {
             let gaps = asked(&more, whole_from).gaps;

@@ -1,7 +1,7 @@
 //! The rest of the node, as far as the history's entries describe it.
 
 use jiff::Timestamp;
-use neap_api::control::history::{Class, Named};
+use neap_api::control::history::{Named, Topic};
 use neap_core::{NodeId, Router, Time};
 use neap_plane::Plane;
 
@@ -29,8 +29,8 @@ impl<'a> Observed<'a> {
         self.cx.named(node)
     }
 
-    pub fn class_of_route(&self, dest: NodeId) -> Class {
-        Class::of_route(self.plane.traffic.is_busy(dest))
+    pub fn topic_of_route(&self, dest: NodeId) -> Topic {
+        Topic::of_route(self.plane.traffic.is_busy(dest))
     }
 
     pub fn device_drops(&self) -> u64 {

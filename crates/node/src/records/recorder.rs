@@ -1,6 +1,6 @@
 //! Notes for the history what the core reports, and the steps that a look once a second shows.
 //!
-//! A rate limit for each [`Class`] bounds the work, and keeps a storm from pushing out what came before it.
+//! A rate limit for each [`Topic`] bounds the work, and keeps a storm from pushing out what came before it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use ipnet::IpNet;
 use jiff::{SignedDuration, Timestamp};
 use neap_api::control::errand::Traffic;
-use neap_api::control::history::{self as entry, Class, LEAST_LOSS, LEAST_QUEUE_MS};
+use neap_api::control::history::{self as entry, LEAST_LOSS, LEAST_QUEUE_MS, Topic};
 use neap_api::units::{MBIT, millis};
 use neap_core::{Cause, Condition, Event, LinkId, MapSnapshot, NextHopView, NodeId, Span, Time};
 use neap_history::steps::{DelayLevel, Level, QueueLevel, Step, Threshold, Wait};
@@ -23,10 +23,10 @@ use crate::peers::Peers;
 const LOOK_EVERY: Span = Span::secs(1);
 /// The map takes about this long to follow a change of topology.
 const MAP_LAG: Span = Span::secs(2);
-/// Enough for every route of a large network at once. At the lasting rate a class's files hold over half a day.
+/// Enough for every route of a large network at once. At the lasting rate a topic's files hold over half a day.
 const LIMIT: RateLimit = RateLimit::new(1000, Span::secs(5));
 /// For this long after a start, every route of a large network settles several times. Few of those without traffic are
-/// noted, as they would spend the class's whole allowance, and much CPU when it is most needed.
+/// noted, as they would spend the topic's whole allowance, and much CPU when it is most needed.
 const STARTING: Span = Span::secs(30);
 const WHILE_STARTING: RateLimit = RateLimit::new(50, Span::secs(1));
 /// One look reads the metrics of at most so many routes without traffic. On a large network they take turns.
@@ -62,7 +62,7 @@ struct Allowance {
     left_out: Option<([Timestamp; 2], u64)>,
 }
 
-fn left_out(of: Class, ([first, last], count): ([Timestamp; 2], u64)) -> entry::Event {
+fn left_out(of: Topic, ([first, last], count): ([Timestamp; 2], u64)) -> entry::Event {
     let lasted_s = Some(last.duration_since(first).as_secs_f64());
     entry::Event::LeftOut { count, of, lasted_s: lasted_s.filter(|&it| it > 2.0 * LEFT_OUT_EVERY.as_secs()) }
 }
@@ -72,7 +72,7 @@ fn queue_step(Step { from, to, .. }: Step) -> entry::Event {
 }
 
 pub struct Recorder {
-    allowances: [Allowance; Class::EVENTS.len()],
+    allowances: [Allowance; Topic::EVENTS.len()],
     started: Time,
     while_starting: RateLimit,
     /// Each with the time at which it is handed over.
@@ -122,7 +122,7 @@ impl Recorder {
     pub fn new(seen: Observed<'_>) -> Self {
         let Observed { now, router, .. } = seen;
         let mut recorder = Self {
-            allowances: Class::EVENTS.map(|_| Allowance { limit: LIMIT, left_out: None }),
+            allowances: Topic::EVENTS.map(|_| Allowance { limit: LIMIT, left_out: None }),
             started: now,
             while_starting: WHILE_STARTING,
             drafts: VecDeque::new(),
@@ -144,21 +144,21 @@ impl Recorder {
         recorder
     }
 
-    fn draft(&self, class: Class, node: Option<NodeId>, subject: Subject) -> Draft {
-        Draft { time: self.time, class, tunnel: None, node, subject, later: None }
+    fn draft(&self, topic: Topic, node: Option<NodeId>, subject: Subject) -> Draft {
+        Draft { time: self.time, topic, tunnel: None, node, subject, later: None }
     }
 
-    fn leave_out(&mut self, class: Class, time: Timestamp, count: u64) {
-        let ([first, last], sum) = self.allowances[class as usize].left_out.get_or_insert(([time; 2], 0));
+    fn leave_out(&mut self, topic: Topic, time: Timestamp, count: u64) {
+        let ([first, last], sum) = self.allowances[topic as usize].left_out.get_or_insert(([time; 2], 0));
         (*first, *last, *sum) = (time.min(*first), time.max(*last), *sum + count);
     }
 
-    fn allow(&mut self, now: Time, class: Class) -> bool {
-        let is_settling = class == Class::IdleRoutes && now - self.started < STARTING;
+    fn allow(&mut self, now: Time, topic: Topic) -> bool {
+        let is_settling = topic == Topic::IdleRoutes && now - self.started < STARTING;
         let allowed = (!is_settling || self.while_starting.allow(now))
-            && self.allowances[class as usize].limit.allow(now);
+            && self.allowances[topic as usize].limit.allow(now);
         if !allowed {
-            self.leave_out(class, self.time, 1);
+            self.leave_out(topic, self.time, 1);
         }
         allowed
     }
@@ -166,8 +166,8 @@ impl Recorder {
     pub fn note_node(&mut self, seen: Observed<'_>, event: entry::Event) {
         let now = seen.now;
         self.time = seen.time;
-        if self.allow(now, Class::Tunnels) {
-            self.drafts.push_back((now, self.draft(Class::Tunnels, None, Subject::Complete(event))));
+        if self.allow(now, Topic::Tunnels) {
+            self.drafts.push_back((now, self.draft(Topic::Tunnels, None, Subject::Complete(event))));
         }
     }
 
@@ -183,14 +183,14 @@ impl Recorder {
         (link, neighbour): (LinkId, Option<NodeId>),
         event: entry::Event,
     ) {
-        let class = match event {
+        let topic = match event {
             entry::Event::Overload { .. }
             | entry::Event::OverloadOver { .. }
-            | entry::Event::Queue { .. } => Class::Overloads,
-            _ => Class::Tunnels,
+            | entry::Event::Queue { .. } => Topic::Overloads,
+            _ => Topic::Tunnels,
         };
-        if self.allow(seen.now, class) {
-            let draft = self.draft(class, neighbour, Subject::Complete(event));
+        if self.allow(seen.now, topic) {
+            let draft = self.draft(topic, neighbour, Subject::Complete(event));
             let tunnel = Some(seen.peers.get(link).name.clone());
             // The neighbour's name may still be on its way.
             self.drafts.push_back((seen.now + MAP_LAG, Draft { time, tunnel, ..draft }));
@@ -215,15 +215,15 @@ impl Recorder {
                 to.filter(|&to| last.is_some_and(|last| last != to)).and_then(|to| seen.router.record(to));
             let is_gone = taker.is_some_and(|it| !it.prefixes.contains(&prefix));
             let Some((from, to)) = from.or(last).zip(to).filter(|(from, to)| from != to) else { continue };
-            let class = seen.class_of_route(from);
+            let topic = seen.topic_of_route(from);
             // An entry for its going, without one for its coming, would credit all earlier times to its node.
-            let is_noted = is_shared || class == Class::BusyRoutes || last.is_some() && !is_gone;
+            let is_noted = is_shared || topic == Topic::BusyRoutes || last.is_some() && !is_gone;
             if is_gone {
                 self.servers.retire(self.time, prefix, is_noted);
             }
-            if is_noted && self.allow(seen.now, class) {
+            if is_noted && self.allow(seen.now, topic) {
                 let event = entry::Event::Anycast { prefix, from: seen.named(from) };
-                self.drafts.push_back((seen.now, self.draft(class, Some(to), Subject::Complete(event))));
+                self.drafts.push_back((seen.now, self.draft(topic, Some(to), Subject::Complete(event))));
             }
         }
     }
@@ -259,13 +259,13 @@ impl Recorder {
             }
             Event::Route { dest, cause } => self.route(seen, dest, cause),
             Event::Detour { dest, cause, ref left, ref joined }
-                if self.allow(seen.now, Class::BusyRoutes) =>
+                if self.allow(seen.now, Topic::BusyRoutes) =>
             {
                 let [left, joined] = [left, joined].map(|paths| {
                     paths.iter().filter_map(|nodes| self.detour_path(seen, dest, nodes)).collect()
                 });
                 let draft =
-                    self.draft(Class::BusyRoutes, Some(dest), Subject::Detour { cause, left, joined });
+                    self.draft(Topic::BusyRoutes, Some(dest), Subject::Detour { cause, left, joined });
                 self.drafts.push_back((seen.now + MAP_LAG, draft));
             }
             _ => {}
@@ -291,10 +291,10 @@ impl Recorder {
     fn route(&mut self, seen: Observed<'_>, dest: NodeId, cause: Cause) {
         let hop = seen.router.next_hop_view(dest).filter(|_| cause != Cause::Lost);
         let new = hop.map(|hop| Route::new(hop, &self.map));
-        let class = seen.class_of_route(dest);
+        let topic = seen.topic_of_route(dest);
         // Each start finds every route, which says nothing.
         let Some(old) = self.routes.insert(dest, new) else { return };
-        if !self.allow(seen.now, class) {
+        if !self.allow(seen.now, topic) {
             return;
         }
         let from = old.map(|old| {
@@ -304,7 +304,7 @@ impl Recorder {
             DraftPath { became_ms, ..old.path(seen.peers) }
         });
         let to = self.routes[&dest].as_ref().map(|new| new.path(seen.peers));
-        let draft = self.draft(class, Some(dest), Subject::Route { cause: Some(cause), from, to });
+        let draft = self.draft(topic, Some(dest), Subject::Route { cause: Some(cause), from, to });
         self.drafts.push_back((seen.now + MAP_LAG, draft));
     }
 
@@ -361,11 +361,11 @@ impl Recorder {
 
     /// The counts of entries that were left out, as far as they have yet to be handed to the history.
     pub fn left_out(&self) -> Vec<entry::Entry> {
-        let count = |of: Class| {
+        let count = |of: Topic| {
             let it = self.allowances[of as usize].left_out?;
             Some(entry::Entry { time: it.0[0], tunnel: None, node: None, event: left_out(of, it) })
         };
-        Class::EVENTS.into_iter().filter_map(count).collect()
+        Topic::EVENTS.into_iter().filter_map(count).collect()
     }
 
     /// Gives all the entries that are left.
@@ -374,7 +374,7 @@ impl Recorder {
         for (link, _) in seen.peers.iter() {
             self.release_queue(seen, link);
         }
-        let draft = self.draft(Class::Tunnels, None, Subject::Complete(entry::Event::Stopped));
+        let draft = self.draft(Topic::Tunnels, None, Subject::Complete(entry::Event::Stopped));
         self.drafts.push_back((now, Draft { time: seen.time, ..draft }));
         self.next_count = now;
         self.take_due(now + MAP_LAG)
@@ -394,7 +394,7 @@ impl Recorder {
             if let Some((_, from)) = old.filter(|(serial, _)| *serial == peer.serial) {
                 let neighbour = seen.router.table().port(link).map(|port| port.neighbour);
                 let draft =
-                    self.draft(Class::Tunnels, neighbour, Subject::Complete(entry::Event::Renamed { from }));
+                    self.draft(Topic::Tunnels, neighbour, Subject::Complete(entry::Event::Renamed { from }));
                 self.drafts.push_front((seen.now, Draft { tunnel: Some(peer.name.clone()), ..draft }));
             }
         }
@@ -470,8 +470,8 @@ impl Recorder {
             self.next_host_drops = seen.now + HOST_DROPS_EVERY;
             let event =
                 entry::Event::HostDrops { packets: drops - std::mem::replace(&mut self.host_drops, drops) };
-            if self.allow(seen.now, Class::Overloads) {
-                let draft = self.draft(Class::Overloads, None, Subject::Complete(event));
+            if self.allow(seen.now, Topic::Overloads) {
+                let draft = self.draft(Topic::Overloads, None, Subject::Complete(event));
                 self.drafts.push_back((seen.now, Draft { time, ..draft }));
             }
         }
@@ -482,7 +482,7 @@ impl Recorder {
         let mut changes = Vec::new();
         let (first_idle, mut idle) = (std::mem::replace(&mut self.next_idle, NodeId(0)), 0);
         for (&dest, route) in &mut self.routes {
-            if seen.class_of_route(dest) == Class::IdleRoutes {
+            if seen.topic_of_route(dest) == Topic::IdleRoutes {
                 idle += usize::from(dest >= first_idle);
                 if idle == IDLE_ROUTES_AT_ONCE + 1 {
                     self.next_idle = dest;
@@ -501,10 +501,10 @@ impl Recorder {
             }
         }
         for (dest, time, from, to) in changes {
-            let class = seen.class_of_route(dest);
-            if self.allow(seen.now, class) {
+            let topic = seen.topic_of_route(dest);
+            if self.allow(seen.now, topic) {
                 let subject = Subject::Route { cause: None, from: Some(from), to: Some(to) };
-                self.drafts.push_back((seen.now, Draft { time, ..self.draft(class, Some(dest), subject) }));
+                self.drafts.push_back((seen.now, Draft { time, ..self.draft(topic, Some(dest), subject) }));
             }
         }
     }
@@ -513,7 +513,7 @@ impl Recorder {
         let due = self.drafts.iter().take_while(|(due, _)| *due <= now).count();
         let later = |(_, draft)| Draft { later: Some(self.map.clone()), ..draft };
         let mut batch: Vec<_> = self.drafts.drain(..due).map(later).collect();
-        let counted = Class::EVENTS.into_iter().filter(|_| now >= self.next_count);
+        let counted = Topic::EVENTS.into_iter().filter(|_| now >= self.next_count);
         let counts: Vec<_> =
             counted.filter_map(|of| Some((of, self.allowances[of as usize].left_out.take()?))).collect();
         for (of, count) in counts {
@@ -530,13 +530,13 @@ impl Recorder {
 
     /// Counts as left out the entries that the history had no room for.
     pub fn take_back(&mut self, batch: Vec<Draft>) {
-        for Draft { class, time, subject, .. } in batch {
+        for Draft { topic, time, subject, .. } in batch {
             if let Subject::Complete(entry::Event::LeftOut { count, lasted_s, .. }) = subject {
                 let lasted = SignedDuration::from_secs_f64(lasted_s.unwrap_or(0.0));
-                self.leave_out(class, time, count);
-                self.leave_out(class, time.checked_add(lasted).unwrap_or(time), 0);
+                self.leave_out(topic, time, count);
+                self.leave_out(topic, time.checked_add(lasted).unwrap_or(time), 0);
             } else {
-                self.leave_out(class, time, 1);
+                self.leave_out(topic, time, 1);
             }
         }
     }
