@@ -220,7 +220,7 @@ fn a_lost_lan_is_not_reached_by_a_wider_route_to_the_default_gateway() {
     world.run(2, "ip route add 10.0.0.0/8 via 192.0.2.2 && ip route add fd60::/16 via 2001:db8::2");
     world.until("the gateway serves the LAN", || world.is_served_by(1, "node2"));
     world.neap(2, "reload");
-    let stopped = || world.run(2, "nft list counter inet neap_daemon stopped").contains("packets 2 ");
+    let stopped = || world.run(2, "nft list chain inet neap_daemon stop").contains("packets 2 ");
     // Only the kernel thread would hear of the loss, and it waits for the file that a reload reads.
     world.run(2, &format!("rm {0:?} && mkfifo {0:?}", world.path(2, "toml")));
     world.signal(2, Signal::SIGHUP);

@@ -7,7 +7,8 @@ use netfilter_core::{
     NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NlasIterator,
 };
 use netlink_packet_netfilter::nftables::{
-    ChainMessage, GenMessage, NfTablesMessage as Request, SetAttribute, SetMessage,
+    ChainMessage, GenMessage, NfTablesMessage as Request, RuleAttribute, RuleMessage, SetAttribute,
+    SetMessage,
 };
 use netlink_packet_netfilter::none::ControlMessage;
 use netlink_packet_netfilter::{
@@ -16,7 +17,7 @@ use netlink_packet_netfilter::{
 use netlink_sys::{Socket, SocketAddr};
 use nix::sys::socket::{getsockopt, setsockopt, sockopt};
 
-use super::table::{self, NAME, Names, Table};
+use super::table::{Counts, NAME, Names, Table};
 
 /// A transaction must fit the socket's buffer. This is enough for some 400,000 ranges.
 const SEND_BUFFER: usize = 32 << 20;
@@ -75,14 +76,15 @@ impl Firewall {
         }
         let before = self.read_generation()?;
         self.listen();
+        let counts = self.counts().unwrap_or_default();
         let requests = match (self.written.take(), table.chains.is_empty()) {
-            (Some(old), false) if !old.chains.is_empty() => table.changes_from(&old),
-            (_, false) => table.replacement(&self.read_names()?, &[]),
+            (Some(old), false) if !old.chains.is_empty() => table.changes_from(&old, &counts),
+            (_, false) => table.replacement(&self.read_names()?, &[], &counts),
             (_, true) if self.read_names()?.chains.is_empty() => Vec::new(),
             (_, true) => Table::deletion(),
         };
         // Another program may have put something in the table that cannot be changed in place.
-        let afresh = || [Table::deletion(), table.replacement(&Names::default(), &[])].concat();
+        let afresh = || [Table::deletion(), table.replacement(&Names::default(), &[], &counts)].concat();
         let transactions = self.commit(requests).or_else(|_| self.commit(afresh()))?;
         let is_intact = match self.read_notices() {
             Heard::Nothing => true,
@@ -112,14 +114,11 @@ impl Firewall {
         }
     }
 
-    /// The packets in one of the table's counters.
-    pub fn packets(&mut self, counter: &str) -> io::Result<u64> {
-        let mut packets = 0;
-        self.ask(encode(Request::GetObject(table::counter(counter)), NLM_F_ACK), |answer| {
-            let count = answer.attribute(4).and_then(|counts| attribute(counts, 2)?.try_into().ok());
-            packets = count.map_or(packets, u64::from_be_bytes);
-        })?;
-        Ok(packets)
+    pub(super) fn counts(&mut self) -> io::Result<Counts> {
+        let mut counts = Counts::new();
+        let rules = Request::GetRule(RuleMessage { attributes: vec![RuleAttribute::Table(NAME.into())] });
+        self.ask(encode(rules, NLM_F_DUMP), |rule| counts.extend(rule.text(2).zip(rule.count())))?;
+        Ok(counts)
     }
 
     fn read_generation(&mut self) -> io::Result<u32> {
@@ -252,6 +251,15 @@ impl Frame<'_> {
 
     fn text(&self, kind: u16) -> Option<String> {
         Some(String::from_utf8_lossy(self.attribute(kind)?.strip_suffix(&[0])?).into_owned())
+    }
+
+    /// The packets and bytes in a rule's counter.
+    fn count(&self) -> Option<[u64; 2]> {
+        let mut expressions = NlasIterator::new(self.attribute(4)?).map_while(Result::ok);
+        let counter = expressions.find(|it| attribute(it.value(), 1) == Some(b"counter\0"))?;
+        let read =
+            |kind| attribute(attribute(counter.value(), 2)?, kind)?.try_into().ok().map(u64::from_be_bytes);
+        Some([read(2)?, read(1)?])
     }
 
     /// Every kind of object has its table's name as its first attribute.

@@ -128,7 +128,15 @@ fn other(name: &str, numbers: &[(u16, u32)], more: impl IntoIterator<Item = Defa
     Expressions::Other { expression_type: name.into(), attributes: numbers.chain(more).collect() }
 }
 
-pub(super) fn text(kind: u16, text: &str) -> DefaultNla {
+fn counter([packets, bytes]: [u64; 2]) -> Expressions {
+    other(
+        "counter",
+        &[],
+        [(2, packets), (1, bytes)].map(|(kind, it)| DefaultNla::new(kind, it.to_be_bytes().into())),
+    )
+}
+
+fn text(kind: u16, text: &str) -> DefaultNla {
     DefaultNla::new(kind, [text.as_bytes(), &[0]].concat())
 }
 
@@ -313,9 +321,15 @@ impl Rule {
         self.then(Expressions::Immediate(value)).then(Expressions::Payload(store))
     }
 
-    /// Adds the packet to one of the table's counters.
-    pub fn count(self, counter: &str) -> Self {
-        self.then(other("objref", &[(1, super::table::COUNTER)], [text(2, counter)]))
+    /// Counts the packet. A chain may have one such rule. The counter has no name, which would be listed among the operator's.
+    pub fn count(self) -> Self {
+        self.then(counter([0, 0]))
+    }
+
+    /// The rule's expressions, with these packets and bytes in its counter.
+    pub(super) fn counting_from(&self, count: [u64; 2]) -> impl Iterator<Item = Expressions> {
+        let unused = counter([0, 0]);
+        self.0.iter().map(move |it| if *it == unused { counter(count) } else { it.clone() })
     }
 
     pub fn accept(self) -> Self {

@@ -1,21 +1,23 @@
 //! The table as a value, and the requests that turn one such value into another.
 
-use netfilter_core::DefaultNla;
+use std::collections::BTreeMap;
+
 use netlink_packet_netfilter::nftables::{
     self as nft, ChainAttribute, ChainMessage, HookNumber, InetHookNumber, NfTablesMessage as Request,
     RuleAttribute, RuleMessage, SetAttribute, SetElementList, SetElementMessage, SetMessage, TableAttribute,
     TableFlags, TableMessage,
 };
 
-use super::rule::{Rule, text};
+use super::rule::Rule;
 use super::set::{Element, Set};
 
 /// An operator may well have called a table `neap`.
 pub const NAME: &str = "neap_daemon";
-/// `NFT_OBJECT_COUNTER`.
-pub(super) const COUNTER: u32 = 1;
 /// A list of elements has a length of 16 bits, and the largest element takes 120 bytes.
 const ELEMENTS_PER_REQUEST: usize = 256;
+
+/// The packets and bytes that each chain has counted.
+pub(super) type Counts = BTreeMap<String, [u64; 2]>;
 
 /// Where the kernel calls a chain.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -64,12 +66,13 @@ impl Chain {
         Request::NewChain(ChainMessage { attributes })
     }
 
-    fn additions(&self) -> impl Iterator<Item = Request> {
-        self.rules.iter().map(|rule| {
+    fn additions(&self, counts: &Counts) -> impl Iterator<Item = Request> {
+        let count = counts.get(&self.name).copied().unwrap_or_default();
+        self.rules.iter().map(move |rule| {
             let attributes = vec![
                 RuleAttribute::Table(NAME.into()),
                 RuleAttribute::Chain(self.name.clone()),
-                RuleAttribute::Expressions(rule.0.iter().cloned().map(Into::into).collect()),
+                RuleAttribute::Expressions(rule.counting_from(count).map(Into::into).collect()),
             ];
             Request::NewRule(RuleMessage { attributes })
         })
@@ -82,7 +85,6 @@ pub struct Table {
     pub chains: Vec<Chain>,
     /// A change too large for one transaction changes these in their order.
     pub sets: Vec<Set>,
-    pub counters: Vec<String>,
 }
 
 /// The names of what the kernel's table has in it.
@@ -102,7 +104,6 @@ impl Table {
         assert!(!ours.chains.iter().any(|it| theirs.chains.contains(it)), "two chains have one name");
         self.chains.extend(other.chains);
         self.sets.extend(other.sets);
-        self.counters.extend(other.counters);
         self
     }
 
@@ -122,7 +123,7 @@ impl Table {
     /// The requests that turn a table with these names into this one. `known` are its sets whose members are known.
     ///
     /// Chains that stay are refilled and not replaced, so every packet meets either the old rules or the new.
-    pub(super) fn replacement(&self, present: &Names, known: &[Set]) -> Vec<Request> {
+    pub(super) fn replacement(&self, present: &Names, known: &[Set], counts: &Counts) -> Vec<Request> {
         let attributes = vec![TableAttribute::Name(NAME.into()), TableAttribute::Flags(TableFlags::empty())];
         let all_rules = RuleMessage { attributes: vec![RuleAttribute::Table(NAME.into())] };
         let mut requests =
@@ -138,28 +139,24 @@ impl Table {
             let attributes = vec![ChainAttribute::Table(NAME.into()), ChainAttribute::Name(name.clone())];
             requests.push(Request::DeleteChain(ChainMessage { attributes }));
         }
-        let no_count = || DefaultNla::new(4 | netfilter_core::NLA_F_NESTED, Vec::new());
-        requests.extend(
-            self.counters.iter().map(|name| Request::NewObject([counter(name), vec![no_count()]].concat())),
-        );
         for set in self.sets.iter().filter(|it| !is_kept(&it.name)) {
             let attributes = [vec![SetAttribute::Table(NAME.into())], set.definition()].concat();
             requests.push(Request::NewSet(SetMessage { attributes }));
         }
         requests.extend(self.chains.iter().map(Chain::creation));
-        requests.extend(self.chains.iter().flat_map(Chain::additions));
+        requests.extend(self.chains.iter().flat_map(|it| it.additions(counts)));
         requests.extend(self.member_changes(known));
         requests
     }
 
     /// The requests that turn `old` into this table.
-    pub(super) fn changes_from(&self, old: &Self) -> Vec<Request> {
+    pub(super) fn changes_from(&self, old: &Self, counts: &Counts) -> Vec<Request> {
         let has_same_sets = self.sets.len() == old.sets.len()
             && self.sets.iter().zip(&old.sets).all(|(new, old)| new.is_like(old));
-        if has_same_sets && (&self.chains, &self.counters) == (&old.chains, &old.counters) {
+        if has_same_sets && self.chains == old.chains {
             self.member_changes(&old.sets)
         } else {
-            self.replacement(&old.names(), &old.sets)
+            self.replacement(&old.names(), &old.sets, counts)
         }
     }
 
@@ -173,11 +170,6 @@ impl Table {
         }
         requests
     }
-}
-
-/// The attributes that name a counter: its table, its name and its type.
-pub(super) fn counter(name: &str) -> Vec<DefaultNla> {
-    vec![text(1, NAME), text(2, name), DefaultNla::new(3, COUNTER.to_be_bytes().into())]
 }
 
 fn lists<'a>(set: &Set, elements: impl Iterator<Item = &'a Element>) -> Vec<SetElementMessage> {

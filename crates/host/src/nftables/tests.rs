@@ -42,12 +42,10 @@ fn net(text: &str) -> IpNet {
 }
 
 fn refusing(prefixes: impl IntoIterator<Item = IpNet>) -> Table {
-    let rule =
-        Rule::new().version(Version::V4).within(&[Field::Daddr(Version::V4)], "far").count("refused").drop();
+    let rule = Rule::new().version(Version::V4).within(&[Field::Daddr(Version::V4)], "far").count().drop();
     Table {
         chains: vec![Chain::base("out", Hook::Postrouting, 0, [rule])],
         sets: vec![Set::prefixes("far", Version::V4, prefixes)],
-        counters: vec!["refused".into()],
     }
 }
 
@@ -89,7 +87,6 @@ fn every_kind_of_rule_and_set_prints_as_text_that_loads_again() {
             Set::interfaces("names", ["wg0"]),
             Set::recent("seen", v4, Duration::from_secs(1), 16),
         ],
-        counters: Vec::new(),
     };
     let prefixes = ["10.0.0.0/9", "10.128.0.0/9", "10.1.0.0/16", "240.0.0.0/4", "fd00::/8"];
     Firewall::open().unwrap().write(&table.merged(refusing(prefixes.map(net)))).unwrap();
@@ -154,7 +151,9 @@ fn a_large_set_is_written_and_changed_and_its_counter_goes_on() {
     assert_eq!([2, 3, 4, 6, 99_998, 99_999].map(is_refused), [true, false, true, true, true, false]);
     firewall.write(&refusing((1..50_000).map(|n| host(if n == 3 { 3 } else { 2 * n })))).unwrap();
     assert_eq!([2, 3, 4, 5, 6, 8].map(is_refused), [true, true, true, false, false, true]);
-    assert_eq!(firewall.packets("refused").unwrap(), 8);
+    Firewall::open().unwrap().write(&refusing([host(1)])).unwrap();
+    assert_eq!(firewall.counts().unwrap()["out"][0], 8);
+    assert!(!sh("nft list counters").contains("counter"));
 }
 
 #[test]

@@ -50,8 +50,10 @@ impl Writer {
         self.parts.get(part)?.1.as_deref()
     }
 
-    pub fn packets(&mut self, counter: &str) -> Option<u64> {
-        self.firewall.as_mut()?.packets(counter).ok()
+    /// The packets that these chains have counted.
+    pub fn packets(&mut self, chains: &[&str]) -> Option<u64> {
+        let counts = self.firewall.as_mut()?.counts().ok()?;
+        Some(chains.iter().filter_map(|&it| counts.get(it)).map(|it| it[0]).sum())
     }
 
     /// Writes the parts if they have changed, or if a repair is due. The most important comes first.

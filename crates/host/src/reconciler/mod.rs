@@ -510,7 +510,7 @@ impl Reconciler {
         if !std::mem::take(&mut self.stale.memory) {
             return;
         }
-        self.faults.seal_drops = self.nftables.packets(seal::STOPPED).unwrap_or(self.faults.seal_drops);
+        self.faults.seal_drops = self.nftables.packets(&seal::STOPS).unwrap_or(self.faults.seal_drops);
         if self.routes.backlog() == 0 {
             let (memory, is_main) = (&mut self.memory, self.config.table == MAIN_TABLE);
             memory.backed = self.backing.prefixes().copied().collect();

@@ -25,7 +25,6 @@ use netlink_packet_route::RouteNetlinkMessage as Message;
 use self::host_routes::HostRoutes;
 use self::policy::HostRoute;
 pub use self::policy::Overlay;
-pub use self::table::STOPPED;
 use super::interfaces::Interfaces;
 use super::mirror::Route;
 use super::netlink::Netlink;
@@ -34,6 +33,8 @@ use super::prefix::outwards;
 use super::routes::{Routes, Standing};
 use crate::memory::{Memory, OwnWays, Way};
 
+/// The chains that count what the seal drops.
+pub const STOPS: [&str; 1] = [table::STOP];
 const DAY_S: u64 = 24 * 3600;
 /// A seal that no daemon has renewed for this many days stops dropping packets, and leaves that to the guard routes.
 /// Otherwise a copy in a saved firewall would outlast the package for ever.

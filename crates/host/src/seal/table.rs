@@ -21,7 +21,7 @@
 //!     goto stop
 //! }
 //! chain stop {
-//!     meta time < LAPSE counter name "stopped" drop
+//!     meta time < LAPSE counter drop
 //! }
 //! ```
 
@@ -35,12 +35,10 @@ use crate::memory::OwnWays;
 use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
 use crate::prefix::without;
 
-/// The counter of the packets that the seal has dropped.
-pub const STOPPED: &str = "stopped";
 /// Only the confirmation of tracked connections comes later.
 const PRIORITY: i32 = i32::MAX - 1;
 const OWN_WAYS: &str = "own_ways";
-const STOP: &str = "stop";
+pub const STOP: &str = "stop";
 /// How long an address counts as a neighbour after it was a packet's next hop, and how many may at once.
 const NEIGHBOURS: (Duration, u32) = (Duration::from_millis(100), 65_536);
 const LOCAL: u32 = libc::RTN_LOCAL as u32;
@@ -91,11 +89,10 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, lapse: u64) -> Tab
         chains: vec![
             Chain::base("seal", Hook::Postrouting, PRIORITY, entry),
             Chain::new(OWN_WAYS, rules),
-            Chain::new(STOP, [Rule::new().before(lapse).count(STOPPED).drop()]),
+            Chain::new(STOP, [Rule::new().before(lapse).count().drop()]),
         ],
         // A way must be there before the prefix that it is an exception to.
         sets: sets.into_iter().chain(destinations).collect(),
-        counters: vec![STOPPED.into()],
     }
 }
 

@@ -18,8 +18,6 @@ const OUTSIDE: u8 = 79;
 /// A connection that began while no rule used labels has no room for one. If its answers may go astray, it gets this bit
 /// of its conntrack mark in place of [`OUTSIDE`]. No other does, since firewalls often copy or compare that mark whole.
 const UNLABELLED: u32 = 1 << 30;
-/// The counter of the packets that fail the strict filter.
-const SPOOFED: &str = "spoofed";
 const STATUS_DNAT: u32 = 1 << 5;
 const REPLY: u8 = 1;
 const UDP: u8 = libc::IPPROTO_UDP as u8;
@@ -95,7 +93,6 @@ impl Marking<'_> {
         }
         if !self.loosened.is_empty() {
             table.sets.push(Set::interfaces("strict", self.loosened.iter().map(|it| it.0)));
-            table.counters.push(SPOOFED.into());
             table.chains.extend(strict_filter(self.loosened.iter().filter_map(|it| it.1).collect()));
         }
         table
@@ -221,7 +218,7 @@ impl Marking<'_> {
 fn strict_filter(macs: BTreeSet<[u8; 6]>) -> [Chain; 4] {
     let Marks { mask, value } = Marks::DIRECT;
     let (passes, refusal) =
-        (|rule: Rule| rule.differs(Field::MarkedReversePath, 0_u32), Rule::new().count(SPOOFED).drop());
+        (|rule: Rule| rule.differs(Field::MarkedReversePath, 0_u32), Rule::new().count().drop());
     let checks = [
         Rule::new().is(Field::CtDirection, REPLY).accept(),
         Rule::new().differs(Field::ReversePath, 0_u32).accept(),
