@@ -69,13 +69,14 @@ fn start_after_loss<'a>(parts: &Parts<'a>, begins: Timestamp, ends: Timestamp) -
 }
 
 /// Each gap continues a sentence that begins with the node's name. `tunnels` are those of the next hops, by today's
-/// names, unless they are a guess.
+/// names, unless they are a guess. `is_watched` says that readings cover all of the time.
 pub(super) fn gaps(
     parts: &Parts<'_>,
     question: &Recall,
     present: &Present,
     whole_from: Timestamp,
     tunnels: Option<&BTreeSet<Option<&str>>>,
+    is_watched: bool,
 ) -> Vec<String> {
     // A question without a beginning is about as much as is known.
     let [begins, ends] =
@@ -106,8 +107,8 @@ pub(super) fn gaps(
         }
         return gaps;
     }
-    // A daemon that is killed leaves no entry, so only one from later in the same run shows that it lived.
-    if let Some(start) = parts.after.first().filter(|it| is_start(it)) {
+    // A daemon that is killed leaves no entry, so only readings or a later entry of that run show that it lived.
+    if let Some(start) = parts.after.first().filter(|it| is_start(it) && !is_watched) {
         gaps.push(format!(
             "may not have been running, as it has no entry from then until it started at {}",
             utc(start.time)

@@ -225,9 +225,12 @@ pub(super) fn recall(
         BTreeSet::from_iter(paths.iter().map(|it| it.likeliest().clone())).into_iter().collect()
     };
     let is_ingress = matches!(question.traffic, Traffic::Entering(_));
-    let mut gaps = gaps(&parts, question, present, whole_from, is_way_sure.then_some(&tunnels));
+    let unwatched = unwatched(&readings, question);
+    let is_watched = unwatched.is_none()
+        && readings.iter().any(|it| question.until.is_some_and(|end| (it.time..=it.end()).contains(&end)));
+    let mut gaps = gaps(&parts, question, present, whole_from, is_way_sure.then_some(&tunnels), is_watched);
     let readings = span_of_readings(question, present).map(|_| {
-        gaps.extend(unwatched(&readings, question));
+        gaps.extend(unwatched);
         worst(readings.iter().filter(|it| it.tunnel.is_none() || is_crossed(it)))
     });
     if !question.readings && readings.iter().flatten().any(|it| it.event.is_trouble()) {
@@ -329,7 +332,8 @@ mod tests {
 
     /// What the node says about the seconds from 110 to 120, if its history is whole from the given second on.
     fn asked(more: &[Entry], whole_from: i64) -> Recalled {
-        let watched = host_reading(1, 999.0, HostReading::default());
+        let stop = more.iter().find(|it| it.event == Event::Stopped && it.time < at(110));
+        let watched = host_reading(1, if stop.is_some() { 104.0 } else { 999.0 }, HostReading::default());
         let mut entries = [&[start(0), watched], &history()[..], more].concat();
         entries.sort_by_key(|it| it.time);
         let (since, until) = (Some(at(110)), Some(at(120)));
@@ -359,8 +363,7 @@ mod tests {
             (vec![], 110, ""),
             (vec![], 111, "no history from before"),
             (vec![own(130, Event::Stopped), started(131)], 0, ""),
-            (vec![own(105, Event::Stopped), started(131)], 0, "been running"),
-            (vec![started(131)], 0, "been running"),
+            (vec![started(131)], 0, "may have lost"),
             (vec![started(105), own(130, Event::Stopped), started(131)], 0, "which way"),
             (vec![started(210)], 0, ""),
             (vec![left_out(105, Topic::Overloads)], 0, "left out"),
@@ -377,6 +380,13 @@ mod tests {
                 "{more:?} {gaps:?}"
             );
         }
+    }
+
+    #[test]
+    fn only_a_daemon_without_readings_of_the_time_may_not_have_been_running() {
+        let stop = Entry { node: None, ..entry(105, None, Event::Stopped) };
+        let is_doubted = |more: &[Entry]| asked(more, 0).gaps.concat().contains("been running");
+        assert_eq!([is_doubted(&[stop, start(131)]), is_doubted(&[start(131)])], [true, false]);
     }
 
     #[test]
