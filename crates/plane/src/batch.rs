@@ -324,9 +324,11 @@ impl Filler<'_> {
         // Masquerading gives other machines' datagrams our addresses and ports, so those alone prove nothing.
         packet.udp_source_port().is_some_and(|port| self.plane.seals_from(port))
             && self.snapshot.tunnels.endpoints.contains(&packet.destination())
-            && packet.udp_payload().is_some_and(secure::is_message)
             && (self.plane.host_addresses.load().contains(&packet.source())
                 || !is_routable(packet.source().into()))
+            && packet
+                .udp_payload()
+                .is_some_and(|it| self.snapshot.tunnels.have_made(it, packet.destination()))
     }
 
     pub fn take_plain(&mut self, message: Received<'_>, switch: &mut Switch) {

@@ -123,6 +123,14 @@ impl Tunnels {
         links.find(|&link| table.port(link).is_some_and(|port| port.neighbour == neighbour))
     }
 
+    /// Whether one of the sessions has made this message, which is on its way to that address.
+    pub(crate) fn have_made(&self, message: &[u8], to: IpAddr) -> bool {
+        self.by_link.iter().flatten().any(|tunnel| {
+            let is_for_peer = tunnel.far_end.is_some_and(|it| it.remote.ip().to_canonical() == to);
+            tunnel.session.as_ref().is_some_and(|it| it.has_made(message, is_for_peer))
+        })
+    }
+
     /// Whether a handshake message is worth the control thread's time.
     pub(crate) fn expects(&self, message: &Handshake) -> bool {
         let session = |link| self.get(link)?.session.as_deref();

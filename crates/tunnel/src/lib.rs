@@ -23,6 +23,6 @@ pub use self::handshake::{Handshake, HandshakeGuard, MacFilter, Vetted};
 pub use self::locator::{Locator, Verdict};
 pub use self::parallel::{Parallel, SCOUT};
 pub use self::session::{
-    Lease, MOST_OVERHEAD, MainLease, Opener, Refused, SEAL, Session, begin_frame, end_frame, frame,
-    is_message, link_of, room,
+    Lease, MOST_OVERHEAD, MainLease, Opener, Refused, SEAL, Session, begin_frame, end_frame, frame, link_of,
+    room,
 };

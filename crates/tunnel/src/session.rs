@@ -78,9 +78,9 @@ impl Index {
     }
 }
 
-/// Whether these bytes begin as a WireGuard message does.
-pub fn is_message(bytes: &[u8]) -> bool {
-    matches!(bytes, [1..=4, 0, 0, 0, ..])
+/// The sender's index in a handshake, and the receiver's in any other message.
+fn first_index(message: &[u8]) -> Option<Index> {
+    Some(Index::of_keys(u32::from_le_bytes(*message.get(4..)?.first_chunk()?)))
 }
 
 /// The link that a message claims to be for.
@@ -122,6 +122,8 @@ pub struct Session {
     pub(super) inbound: ArcSwap<Vec<Lane>>,
     /// WireGuard's index of the keys that opened the main tunnel's latest message.
     pub(super) opened_with: AtomicU32,
+    /// The peer's index in the latest message that the main tunnel sealed.
+    sealed_for: AtomicU32,
     turn: AtomicUsize,
     /// Held from sealing with the main tunnel to sending. Its own lock would hold up what arrives as well.
     sending: Mutex<()>,
@@ -146,7 +148,16 @@ pub struct MainLease<'a> {
 impl MainLease<'_> {
     /// As [`Lease::seal`].
     pub fn seal(&mut self, messages: &mut [u8], stride: usize) -> bool {
-        self.session.mains.load().first().is_some_and(|main| seal(&mut main.tunnel.lock(), messages, stride))
+        let is_sealed = self
+            .session
+            .mains
+            .load()
+            .first()
+            .is_some_and(|main| seal(&mut main.tunnel.lock(), messages, stride));
+        if is_sealed && let Some(index) = first_index(messages) {
+            self.session.sealed_for.store(index.0, Relaxed);
+        }
+        is_sealed
     }
 }
 
@@ -209,6 +220,23 @@ impl Session {
         (0..lanes.len())
             .find_map(|step| lanes[turn.wrapping_add(step) % lanes.len()].tunnel.try_lock_arc())
             .map(Lease)
+    }
+
+    /// Whether the message is this session's, by its index. A lane's index says only which of the peer's links it is for,
+    /// so it counts only if the message `is_for_peer`.
+    pub fn has_made(&self, message: &[u8], is_for_peer: bool) -> bool {
+        let (Some(index), theirs) = (first_index(message), Index(self.sealed_for.load(Relaxed))) else {
+            return false;
+        };
+        match message {
+            [1 | 2, 0, 0, 0, ..] => [&self.mains, &self.outbound, &self.inbound]
+                .iter()
+                .any(|all| all.load().iter().any(|it| it.index == index)),
+            [4, 0, 0, 0, ..] => {
+                index == theirs || is_for_peer && index.link() == theirs.link() && index.0 & Index::LANE != 0
+            }
+            _ => false,
+        }
     }
 
     /// Waits for the main tunnel.

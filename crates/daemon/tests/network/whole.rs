@@ -66,9 +66,8 @@ fn another_machines_tunnel_to_our_peer_is_not_taken_for_our_own() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a masqueraded tunnel looks like our own")]
 fn nor_is_it_when_it_is_masqueraded_to_our_address_and_port() {
-    assert!(!is_taken_for_our_own("10.9.0.1:6328"), "known issue: a masqueraded tunnel looks like our own");
+    assert!(!is_taken_for_our_own("10.9.0.1:6328"));
 }
 
 #[test]
