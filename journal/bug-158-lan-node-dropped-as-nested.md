@@ -13,3 +13,5 @@ Fixed. Found by the check of the host's side, by a Claude model that had not wri
 **Cost.** A nested message from an address that the host got a moment ago is not caught until the daemon has heard of that address.
 
 **Test.** `another_machines_tunnel_to_our_peer_is_not_taken_for_our_own`, which failed before.
+
+**Since then:** see [sealing an exit's traffic](sealing-exits.md).

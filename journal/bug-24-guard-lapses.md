@@ -27,3 +27,5 @@ Storing the owners is what `state_dir` does, and the packaged configuration sets
 
 **Tried: the owners in the kernel.** A prototype kept a route for each prefix and owner in a table that no rule looks in, wrote it every 5 s, and started from it. On real daemons it lifted the guard in the first history and kept it in the second. But it lifted it wrongly, so that traffic took the default route, when the standby had begun to announce a second before the kill.
 Writing at each change should narrow that gap, and has not been tried. It also costs a route for each prefix, which blocks of hosts exist to avoid. It was not kept, as today's error only refuses traffic.
+
+**Since then:** see [sealing an exit's traffic](sealing-exits.md).

@@ -79,3 +79,5 @@ With the last rule made to drop nothing, all 13 tests that expect a drop failed.
 ## A script that lists every counter
 
 The seal counts its drops in a named counter, since that outlasts a rewriting of the rules. A script that takes the first entry of `nft list counters` for its own now reads the seal's. The script of bug 301 does so, and then reports all lost; with `table ip t` added it passes.
+
+**Since then:** see [sealing an exit's traffic](sealing-exits.md).

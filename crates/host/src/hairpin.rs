@@ -61,7 +61,7 @@ pub fn table(left: &[(IpNet, Router)], routes: &[(IpNet, Option<Router>)]) -> Ta
     let chains = [("to_routers", Hook::Postrouting, limiting), ("hairpin", Hook::Prerouting, marking)];
     let chains = chains.into_iter().filter(|it| !it.2.is_empty());
     let chains = chains.map(|(name, hook, rules)| Chain::base(name, hook, PRIORITY, rules)).collect();
-    Table { chains, sets, ..Table::default() }
+    Table { chains, sets }
 }
 
 /// The router's own address, and all that the host would send to it.

@@ -245,6 +245,10 @@ impl Interfaces {
             }
         }
         let (Some(entry), Some(network)) = (self.all.get_mut(&message.header.index), network) else { return };
+        // The sink only borrows an address of the TUN device's.
+        if entry.group == DEVICE_GROUP && !entry.is_tun {
+            return;
+        }
         let key = (local.unwrap_or(network.addr()), network.trunc());
         match present && flags.contains(AddressFlags::NoPrefixRoute) {
             true => entry.without_route.insert(key.0),

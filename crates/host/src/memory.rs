@@ -17,6 +17,8 @@ pub struct Memory {
     pub covered: BTreeMap<IpNet, u8>,
     /// The destinations for which the host's rules have looked in a `table` of the operator's.
     pub in_use: BTreeSet<IpNet>,
+    /// The destinations of the sockets that may have connected while an exit's rules were gone.
+    pub doubted: BTreeSet<IpAddr>,
     /// The prefixes inside this node's own networks that the machines there reach by way of this host.
     pub returning: BTreeSet<IpNet>,
     /// The best way that the host has had to each network in `announce`.

@@ -335,6 +335,9 @@ fn a_port_that_is_published_from_the_overlays_address_answers_while_the_exit_is_
 
 const ON_LO: &str = "announce = ['10.53.0.53', 'fd53::53']";
 const SSH_ON_LO: [&str; 2] = ["10.53.0.53:22", "[fd53::53]:22"];
+/// The manual gives these for a host without nftables.
+const SSH_RULES: &str = "ip rule add from 10.53.0.53 ipproto tcp sport 22 lookup main
+    ip -6 rule add from fd53::53 ipproto tcp sport 22 lookup main";
 
 /// A client with an announced address on `lo`, which its provider has a route to.
 fn managed(lines: &str) -> (World, [Process; 2]) {
@@ -358,7 +361,9 @@ fn ssh_answers_from_outside_with_any_table_even_after_a_flush_while_no_daemon_ru
         world.crash(1);
         world.way_once_dead(1, "fd00:9::3");
         world.run(1, "nft flush ruleset");
-        until_answered(&world, &[SSH, SSH_ON_LO].concat());
+        until_answered(&world, &SSH);
+        world.run(1, SSH_RULES);
+        until_answered(&world, &SSH_ON_LO);
         assert_eq!(SERVERS.map(|it| world.way(1, it)), ["refused"; 2]);
     }
 }
@@ -377,7 +382,9 @@ fn a_client_that_cannot_write_its_nftables_table_uses_the_exit_and_answers_ssh()
     world.until("the table is taken", || world.run(1, "nft list ruleset").contains("owner"));
     world.start(1);
     world.browses_by_the_exit();
-    until_answered(&world, &[SSH, SSH_ON_LO].concat());
+    until_answered(&world, &SSH);
+    world.run(1, SSH_RULES);
+    until_answered(&world, &SSH_ON_LO);
     assert!(world.read(1, "log").contains("cannot write nftables table"));
 }
 
@@ -396,14 +403,12 @@ fn an_announced_address_answers_each_caller_by_the_way_that_it_came() {
         world.firewall(2, "prerouting", "iifname to1 tcp sport 22 counter");
         until_answered(&world, &["30.0.3.9:22", "[2b00:3::9]:22"]);
         assert_eq!(world.counted(2), [0], "answers to the exit's callers took the uplink");
-        // This is firewalld's reverse-path filter. On some kernels it cannot look past the exit in an operator's table.
-        if lines.is_empty() {
-            world.firewall(
-                1,
-                "prerouting",
-                "meta nfproto ipv6 meta l4proto udp fib saddr . mark . iif oif missing drop",
-            );
-        }
+        // This is firewalld's reverse-path filter.
+        world.firewall(
+            1,
+            "prerouting",
+            "meta nfproto ipv6 meta l4proto udp fib saddr . mark . iif oif missing drop",
+        );
         let flows = [flow(&world, "20.0.0.2", "10.53.0.53"), flow(&world, "2a00::1", "fd53::53")];
         flows.iter().for_each(|it| world.until(&format!("{it:?} is answered {lines}"), || is_echoed(it, 1)));
         lose_the_exit(&world);

@@ -12,13 +12,13 @@ use crate::exits::{SERVERS, network};
 use crate::{World, together};
 
 /// The client's addresses outside the overlay, and inside it.
-const OUTSIDE: [&str; 2] = ["30.0.1.9", "2b00:1::9"];
+pub const OUTSIDE: [&str; 2] = ["30.0.1.9", "2b00:1::9"];
 const INSIDE: [&str; 2] = ["10.9.0.1", "fd00:9::1"];
-const ANY: [&str; 2] = ["0.0.0.0", "::"];
+pub const ANY: [&str; 2] = ["0.0.0.0", "::"];
 
 impl World {
     /// Has node 1 call from a socket that may be bound first, and says which interface the packet is seen on.
-    fn connects(&self, kind: Type, bound: Option<(&str, u16)>, to: &str) -> &'static str {
+    pub fn connects(&self, kind: Type, bound: Option<(&str, u16)>, to: &str) -> &'static str {
         static PORT: AtomicU16 = AtomicU16::new(10000);
         let to = SocketAddr::new(to.parse().unwrap(), PORT.fetch_add(1, Ordering::Relaxed));
         self.sends(kind, 0, to, |socket| {
@@ -30,7 +30,7 @@ impl World {
     }
 
     /// The same for any protocol, and a socket that `prepare` is given first.
-    fn sends(
+    pub fn sends(
         &self,
         kind: Type,
         protocol: i32,
@@ -145,7 +145,9 @@ fn the_sink_comes_back_when_it_is_disturbed_and_goes_with_the_exit() {
         "-6 route flush dev neap-sink table 6328",
     ] {
         world.run(1, &format!("ip {command}"));
-        world.until(command, || world.attempt(1, "ip route get 2a00::1 | grep 'src fe80::78'").is_ok());
+        world.until(command, || {
+            world.attempt(1, "ip route get 2a00::1 | grep 'neap-sink.* src fd00:9::1 '").is_ok()
+        });
         assert_eq!(world.connects(Type::STREAM, Some(("::", 0)), SERVERS[1]), "refused");
     }
     world.reload(1, &world.read(1, "toml").replace("accept =", "# ")).unwrap();
@@ -445,7 +447,7 @@ fn so_does_a_program_that_calls_from_the_port_that_it_listens_on() {
         world.browses_by_the_exit();
         let _listener = world.serve(1, 4001, "exec socat TCP6-LISTEN:4001,reuseport -");
         let _server = world.serve(2, 80, "exec socat TCP6-LISTEN:80,fork SYSTEM:'echo welcome'");
-        world.firewall(2, "input", "iifname to1 tcp dport 80 counter");
+        world.firewall(2, "input", "iifname to1 tcp dport 80-81 counter");
         world.neap(1, "reload");
         for call in ["20.0.0.1:80,bind=10.53.0.53", "[2a00::1]:80,bind=[fd53::53]"] {
             assert_eq!(
@@ -453,12 +455,19 @@ fn so_does_a_program_that_calls_from_the_port_that_it_listens_on() {
                 "welcome\n"
             );
         }
+        world.pause(1);
+        world.run(1, "nft flush ruleset");
+        for call in ["20.0.0.1:80,bind=10.53.0.53", "[2a00::1]:80,bind=[fd53::53]"] {
+            let call = call.replace(":80", ":81");
+            world
+                .attempt(1, &format!("socat -u TCP:{call}:4001,reuseport,connect-timeout=0.2 -"))
+                .unwrap_err();
+        }
         assert_eq!(world.counted(2), [0], "the calls took the uplink");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: the socket keeps the sink's source")]
 fn an_ipv6_udp_socket_that_connects_while_the_exit_is_lost_fails_at_once_or_works_later() {
     let _together = together();
     let world = network("", "30.0.3.9");
@@ -469,5 +478,5 @@ fn an_ipv6_udp_socket_that_connects_while_the_exit_is_lost_fails_at_once_or_work
     let is_connected = socket.connect((SERVERS[1], 9)).is_ok();
     world.run(3, "ip route add default via 2b00:3::2");
     world.browses_by_the_exit();
-    assert!(!is_connected || socket.send(b"x").is_ok(), "known issue: the socket keeps the sink's source");
+    assert!(!is_connected || socket.send(b"x").is_ok(), "the socket keeps the sink's source");
 }

@@ -7,6 +7,7 @@ mod changing;
 mod claims;
 mod delay;
 mod draining;
+mod exit_seal;
 mod exit_table;
 mod exits;
 mod fitting_in;

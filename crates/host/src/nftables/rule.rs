@@ -2,7 +2,8 @@
 
 use std::net::IpAddr;
 
-use netfilter_core::DefaultNla;
+use ipnet::IpNet;
+use netfilter_core::{DefaultNla, Emitable, NLA_F_NESTED};
 use netlink_packet_netfilter::nftables::{
     Bitwise, ChecksumType, Cmp, DataAttribute, Expressions, Immediate, Lookup, Meta, MetaKey, Operator,
     Payload, Register, Verdict, VerdictAttribute,
@@ -49,10 +50,15 @@ pub enum Field {
     Daddr(Version),
     /// `u8`.
     HopLimit(Version),
+    /// The bytes that hold the DSCP.
+    TrafficClass(Version),
     /// The gateway of the packet's route, or its destination if the route has none.
     NextHop(Version),
     /// Two bytes in network order.
     Dport,
+    Sport,
+    /// `u32`: the source realm of an IPv4 route in the upper half, and its destination realm in the lower.
+    Realms,
     /// `u8`.
     IcmpType,
     /// Two bytes. A packet that has no link-layer header yet fails any test of it.
@@ -67,6 +73,8 @@ pub enum Field {
     /// `u32`, one of `RTN_`.
     FibSaddrType,
     FibDaddrType,
+    /// The same, for a lookup with the packet's mark. Only IPv6 follows the policy rules for it.
+    MarkedFibDaddrType,
     /// `u32`.
     FibDaddrOif,
     FibDaddrOifName,
@@ -76,6 +84,8 @@ pub enum Field {
     MarkedReversePath,
     /// `u8`: whether IPsec has opened the packet.
     Ipsec,
+    /// `u8`: whether IPsec is about to wrap the packet. A kernel without IPsec refuses it.
+    ForIpsec,
     /// `u8`.
     TcpFlags,
     /// 128 bits. It turns connection tracking on.
@@ -128,6 +138,12 @@ fn other(name: &str, numbers: &[(u16, u32)], more: impl IntoIterator<Item = Defa
     Expressions::Other { expression_type: name.into(), attributes: numbers.chain(more).collect() }
 }
 
+pub(super) fn nested(kind: u16, inner: &DefaultNla) -> DefaultNla {
+    let mut bytes = vec![0; inner.buffer_len()];
+    inner.emit(&mut bytes);
+    DefaultNla::new(kind | NLA_F_NESTED, bytes)
+}
+
 fn counter([packets, bytes]: [u64; 2]) -> Expressions {
     other(
         "counter",
@@ -172,8 +188,15 @@ impl Field {
                 payload(libc::NFT_PAYLOAD_NETWORK_HEADER, version.pick((16, 4), (24, 16)))
             }
             Self::HopLimit(version) => payload(libc::NFT_PAYLOAD_NETWORK_HEADER, (version.pick(8, 7), 1)),
+            Self::TrafficClass(version) => {
+                payload(libc::NFT_PAYLOAD_NETWORK_HEADER, version.pick((1, 1), (0, 2)))
+            }
             Self::NextHop(version) => other("rt", &[(1, number), (2, version.pick(1, 2))], []),
             Self::Dport => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (2, 2)),
+            Self::Sport => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (0, 2)),
+            Self::Realms => other("meta", &[(1, number), (2, libc::NFT_META_RTCLASSID as u32)], []),
+            Self::MarkedFibDaddrType => fib(daddr | mark, address_type),
+            Self::ForIpsec => other("rt", &[(1, number), (2, 4)], []),
             Self::IcmpType => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (0, 1)),
             Self::EtherDaddr => payload(libc::NFT_PAYLOAD_LL_HEADER, (0, 6)),
             Self::EtherType => payload(libc::NFT_PAYLOAD_LL_HEADER, (12, 2)),
@@ -230,6 +253,47 @@ impl Rule {
         self.then(field.load(0)).compare(Operator::GreaterThan, value)
     }
 
+    /// The bounds are in network order, and are included.
+    pub fn between<T: Value>(self, field: Field, first: T, last: T) -> Self {
+        self.then(field.load(0)).range(first, last)
+    }
+
+    pub fn in_prefix(self, field: Field, prefix: IpNet) -> Self {
+        self.between(field, prefix.network(), prefix.broadcast())
+    }
+
+    /// The packet's socket belongs to a user whose id is in this range.
+    pub fn sent_by(self, first: u32, last: u32) -> Self {
+        let load = other("meta", &[(1, libc::NFT_REG_1 as u32), (2, libc::NFT_META_SKUID as u32)], []);
+        self.then(load).in_network_order(4).range(first.to_be_bytes(), last.to_be_bytes())
+    }
+
+    pub fn dscp(self, version: Version, dscp: u8) -> Self {
+        let bits = |it: u8| (u16::from(it) << 6).to_be_bytes();
+        let load = self.then(Field::TrafficClass(version).load(0));
+        match version {
+            Version::V4 => load.masked(0xfc_u8, 0).compare(Operator::Equal, dscp << 2),
+            Version::V6 => load.masked(bits(0x3f), bits(0)).compare(Operator::Equal, bits(dscp)),
+        }
+    }
+
+    pub fn and(mut self, other: Self) -> Self {
+        self.0.extend(other.0);
+        self
+    }
+
+    /// Turns the last condition round. It must be one of equality or of a range.
+    pub fn negated(mut self) -> Self {
+        match self.0.last_mut() {
+            Some(Expressions::Cmp(parts)) => parts[1] = Cmp::Op(Operator::NotEqual),
+            Some(Expressions::Other { attributes, .. }) => {
+                attributes[1] = DefaultNla::new(2, (libc::NFT_RANGE_NEQ as u32).to_be_bytes().into())
+            }
+            last => unreachable!("{last:?} is no condition"),
+        }
+        self
+    }
+
     /// `field & mask == value`.
     pub fn bits(self, field: Field, mask: u32, value: u32) -> Self {
         self.then(field.load(0)).masked(mask, 0).compare(Operator::Equal, value)
@@ -243,6 +307,12 @@ impl Rule {
     /// The packet's connection has this label.
     pub fn labelled(self, label: u8) -> Self {
         self.then(Field::CtLabels.load(0)).masked(1_u128 << label, 0).compare(Operator::NotEqual, 0_u128)
+    }
+
+    pub fn unlabelled(self, label: u8) -> Self {
+        self.then(Field::CtLabels.load(0))
+            .masked(1_u128 << label, 0)
+            .compare(Operator::NotEqual, 1_u128 << label)
     }
 
     /// Gives the packet's connection this label. It does nothing if the connection has no room for labels.
@@ -277,13 +347,8 @@ impl Rule {
     pub fn before(self, seconds: u64) -> Self {
         let load =
             Expressions::Meta(vec![Meta::Key(MetaKey::TimeNs), Meta::DestinationRegister(Register::Reg1)]);
-        let register = libc::NFT_REG_1 as u32;
-        let to_network_order =
-            [(1, register), (2, register), (3, libc::NFT_BYTEORDER_HTON as u32), (4, 8), (5, 8)];
         let nanoseconds = seconds.saturating_mul(1_000_000_000).to_be_bytes();
-        self.then(load)
-            .then(other("byteorder", &to_network_order, []))
-            .compare(Operator::LessThan, nanoseconds)
+        self.then(load).in_network_order(8).compare(Operator::LessThan, nanoseconds)
     }
 
     /// Puts the fields into a set made by [`Set::recent`](super::Set::recent). The rule ends here if that is full.
@@ -367,6 +432,19 @@ impl Rule {
     fn compare(self, operator: Operator, value: impl Value) -> Self {
         let value = Cmp::Data(DataAttribute::Value(value.encoded()));
         self.then(Expressions::Cmp(vec![Cmp::SourceRegister(Register::Reg1), Cmp::Op(operator), value]))
+    }
+
+    fn range<T: Value>(self, first: T, last: T) -> Self {
+        let bounds =
+            [(3, first), (4, last)].map(|(kind, it)| nested(kind, &DefaultNla::new(1, it.encoded())));
+        self.then(other("range", &[(1, libc::NFT_REG_1 as u32), (2, libc::NFT_RANGE_EQ as u32)], bounds))
+    }
+
+    fn in_network_order(self, bytes: u32) -> Self {
+        let register = libc::NFT_REG_1 as u32;
+        let numbers =
+            [(1, register), (2, register), (3, libc::NFT_BYTEORDER_HTON as u32), (4, bytes), (5, bytes)];
+        self.then(other("byteorder", &numbers, []))
     }
 
     fn masked<T: Value>(self, mask: T, flipped: T) -> Self {

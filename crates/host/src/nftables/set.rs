@@ -5,13 +5,13 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use netfilter_core::{DefaultNla, Emitable, NLA_F_NESTED};
+use netfilter_core::DefaultNla;
 use netlink_packet_netfilter::nftables::{
     DataAttribute, ListAttribute, SetAttribute, SetDescription, SetElementAttribute, SetElementFlags,
     SetFlags,
 };
 
-use super::rule::{Value, Version};
+use super::rule::{Value, Version, nested};
 
 /// The first and the last key of a range. They are equal in a set without ranges.
 pub(super) type Element = (Vec<u8>, Vec<u8>);
@@ -171,12 +171,6 @@ impl Set {
         };
         elements.into_iter().map(ListAttribute::Element).collect()
     }
-}
-
-fn nested(kind: u16, inner: &DefaultNla) -> DefaultNla {
-    let mut bytes = vec![0; inner.buffer_len()];
-    inner.emit(&mut bytes);
-    DefaultNla::new(kind | NLA_F_NESTED, bytes)
 }
 
 /// The next address, unless this is the last of all.

@@ -411,9 +411,10 @@ impl Reconciler {
         }
         let has_new_tables = has_new_fence && self.fence.tables() != self.steering.rules.intent.fenced;
         if std::mem::take(&mut self.stale.rules) || has_new_tables || now >= self.steering.due() {
-            let Self { config, interfaces, routes, .. } = self;
-            let facts = steering::Facts { config, interfaces, routes, device: self.device.index };
-            self.steering.mend(now, &mut self.requests, facts, self.fence.tables())?;
+            while !self.mend_steering(now)? {
+                self.write_nftables(now, true)?;
+                self.stale.memory = true;
+            }
             let is_unused = self.config.table != MAIN_TABLE && !self.steering.rules.consult_table();
             self.faults.unused_table = is_unused.then_some(self.config.table);
             self.stale.fence = true;
@@ -442,6 +443,12 @@ impl Reconciler {
         Ok(())
     }
 
+    fn mend_steering(&mut self, now: Time) -> io::Result<bool> {
+        let Self { config, interfaces, routes, .. } = self;
+        let facts = steering::Facts { config, interfaces, routes, device: self.device.index };
+        self.steering.mend(now, &mut self.requests, facts, self.fence.tables())
+    }
+
     /// The parts of this node's networks that have no carrier here, and that another node serves.
     fn diverted(&self) -> BTreeSet<IpNet> {
         let is_in_use = self.config.table == MAIN_TABLE || self.steering.rules.consult_table();
@@ -464,6 +471,7 @@ impl Reconciler {
     }
 
     fn write_nftables(&mut self, now: Time, at_once: bool) -> io::Result<()> {
+        self.seal.set_exit(self.steering.exit_traffic(&self.config, &self.expected.in_use));
         if at_once || now >= self.seal.due() {
             let Self { config, routes, backing, subnets, .. } = self;
             let in_use = &self.steering.rules.in_use(config) | &self.expected.in_use;
@@ -487,9 +495,13 @@ impl Reconciler {
                 &self.hairpins,
                 "the machines beside a router cannot reach a lost prefix that is left to that router",
             ),
+            (
+                &self.seal.exit_table,
+                "only rules and routes keep the exit's traffic off the host's default route",
+            ),
         ];
         self.nftables.write(now, &parts);
-        self.faults.unsealed = self.nftables.fault(0).map(Into::into);
+        self.faults.unsealed = self.nftables.fault(0).or(self.nftables.fault(3)).map(Into::into);
         self.steering.adjust_filters(&mut self.requests, self.nftables.fault(1).is_none());
         Ok(())
     }
@@ -515,6 +527,7 @@ impl Reconciler {
             let (memory, is_main) = (&mut self.memory, self.config.table == MAIN_TABLE);
             memory.backed = self.backing.prefixes().copied().collect();
             memory.returning.clone_from(&self.routes.returning);
+            memory.doubted.clone_from(&self.steering.doubted);
             memory.own_ways.clone_from(&self.seal.ways);
             memory.covered.clone_from(&self.surroundings.covered);
             memory.in_use = if is_main { BTreeSet::new() } else { self.steering.rules.in_use(&self.config) };

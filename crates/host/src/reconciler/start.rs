@@ -124,7 +124,10 @@ impl Reconciler {
             surroundings: Default::default(),
             neighbours: Default::default(),
             bypass: Default::default(),
-            steering: Steering::new(routes.guards().next().is_some() || !device.exists()),
+            steering: Steering::new(
+                routes.guards().next().is_some() || !device.exists(),
+                inheritance.memory.doubted.clone(),
+            ),
             seal: Default::default(),
             hairpins: Default::default(),
             nftables: Default::default(),

@@ -14,7 +14,7 @@ use neap_config::{Config, MAIN_TABLE};
 use neap_packet::longest_default;
 use netlink_packet_route::AddressFamily;
 
-use super::message::{COPIES, Found, LATE, Marks, PRIORITY, Rule};
+use super::message::{ANY_PORT, COPIES, Found, LATE, Marks, PRIORITY, Rule};
 
 /// The place before the operator's first plain rule for `table`.
 pub struct Early<'a> {
@@ -51,18 +51,45 @@ impl<'a> Early<'a> {
 
     /// The rules that treat what meets these conditions as the host's own rules would, if `table` had no default route.
     /// A jump can only go forwards, so they end in a copy of those rules.
-    pub fn without_exit(&self, family: AddressFamily, conditions: impl Iterator<Item = Rule>) -> Vec<Rule> {
+    pub fn without_exit(
+        &self,
+        family: AddressFamily,
+        cover: &[IpNet],
+        conditions: impl Iterator<Item = Rule>,
+    ) -> Vec<Rule> {
         let shifted = |priority: u32| COPIES.saturating_add(priority);
         let copy = |it: &Found| {
             let default =
                 (it.rule.table == self.config.table).then(|| longest_default(family == AddressFamily::Inet));
             let longer_than = it.rule.longer_than.max(default);
-            Rule { jump: it.rule.jump.map(shifted), longer_than, ..it.rule.clone() }.at(shifted(it.priority))
+            // No tunnel's datagram comes here, so the copy need not spare them.
+            let rule = if is_plain(it) {
+                Rule { is_inverted: false, marks: Marks::default(), ..it.rule.clone() }
+            } else {
+                it.rule.clone()
+            };
+            Rule { jump: it.rule.jump.map(shifted), longer_than, ..rule }.at(shifted(it.priority))
         };
         let jumps = conditions.map(|rule| Rule { jump: Some(shifted(self.priority + 1)), ..rule });
         // A tunnel's datagram that no rule has a route for must not run on into the copies.
         let end = Rule::refuse().only(Marks::TUNNELS).at(COPIES - 1);
-        jumps.chain([end]).chain(self.behind.iter().filter(|it| !it.ours).map(copy)).collect()
+        // On some kernels an IPv6 reverse-path filter ignores `longer_than`, and would find the exit. It asks without ports,
+        // so such a lookup tries `table` only for the `cover` of the overlay's prefixes.
+        let narrowed = |rule: Rule| {
+            if family == AddressFamily::Inet
+                || rule.table != self.config.table
+                || rule.is_selective()
+                || rule.to.is_some()
+            {
+                return vec![rule];
+            }
+            let covered = cover.iter().map(|&to| Rule { to: Some(to), ..rule.clone() });
+            covered.chain([Rule { destination_ports: ANY_PORT, ..rule.clone() }]).collect()
+        };
+        jumps
+            .chain([end])
+            .chain(self.behind.iter().filter(|it| !it.ours).map(copy).flat_map(narrowed))
+            .collect()
     }
 
     /// The host's other tables, in the order in which it looks there.

@@ -5,6 +5,7 @@ use std::io;
 use ipnet::IpNet;
 use neap_packet::longest_default;
 use neap_sys::udp::MARK;
+use netlink_packet_route::route::RouteRealm;
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 
@@ -19,6 +20,11 @@ pub const LATE: u32 = 2_000_000_000;
 
 /// The same, for the copies of the host's rules. Each copy has this priority plus that of its original.
 pub const COPIES: u32 = 2_100_000_000;
+/// The same, for the copy that [the gate](super::gate) jumps to.
+pub const GATED: u32 = 2_140_000_000;
+
+/// The kernel takes no range that has 0 or 65535. A lookup without ports is outside this one.
+pub const ANY_PORT: Option<(u16, u16)> = Some((1, u16::MAX - 1));
 
 /// The firewall marks that a rule is for: those whose masked bits have this value. The default is all of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,6 +45,9 @@ impl Marks {
     pub const INSIDE: Self = Self::ours(MARK - 1);
     /// A packet for a lost prefix that has not been to the router yet: see [`crate::hairpin`].
     pub const HAIRPIN: Self = Self::ours(MARK + 2);
+    /// The seal's two questions to [the gate](super::gate). No packet keeps these.
+    pub const GATE_PROBE: Self = Self::ours(MARK + 3);
+    pub const ROUTE_PROBE: Self = Self::ours(MARK + 4);
     /// [`Self::TUNNELS`] and [`Self::OUTSIDE`], which differ only in their last bit.
     pub const DIRECT: Self = Self { value: MARK, mask: Self::MASK - 1 };
 
@@ -71,6 +80,7 @@ pub struct Rule {
     /// Only routes that are longer than this count.
     pub longer_than: Option<u8>,
     pub tos: u8,
+    pub realm: Option<RouteRealm>,
     /// What only other programs' rules say, and what a newer kernel adds to ours when it lists them.
     pub more: Vec<RuleAttribute>,
 }
@@ -118,8 +128,13 @@ impl Rule {
 
     /// Whether it looks at more than the destination.
     pub fn is_selective(&self) -> bool {
-        let Self { priority, table, jump, action, to, longer_than, .. } = *self;
-        *self != Self { priority, table, jump, action, to, longer_than, ..Self::default() }
+        let Self { priority, table, jump, action, to, longer_than, realm, .. } = *self;
+        *self != Self { priority, table, jump, action, to, longer_than, realm, ..Self::default() }
+    }
+
+    /// Whether it looks at the source, or at the interface that a socket is bound to.
+    pub fn follows_source(&self) -> bool {
+        self.from.is_some() || self.more.iter().any(|it| matches!(it, RuleAttribute::OifName(_)))
     }
 }
 
@@ -171,6 +186,8 @@ pub fn read(message: &RuleMessage) -> Found {
             RuleAttribute::DestinationPortRange(ref it) => rule.destination_ports = Some((it.start, it.end)),
             RuleAttribute::FwMask(mask) => rule.marks.mask = mask,
             RuleAttribute::FwMark(value) => rule.marks.value = value,
+            RuleAttribute::Realm(realm) => rule.realm = Some(realm),
+            ref other if is_full_port_mask(other) => {}
             ref other => rule.more.push(other.clone()),
         }
     }
@@ -182,6 +199,14 @@ pub fn read(message: &RuleMessage) -> Found {
         || rule.marks.value == Marks::OUTSIDE.value
         || (rule.from_device.is_some() || rule.to.is_some()) && rule.longer_than.is_some();
     found
+}
+
+/// Newer kernels list a single port with a mask of all its bits.
+fn is_full_port_mask(attribute: &RuleAttribute) -> bool {
+    matches!(
+        attribute,
+        RuleAttribute::SourcePortMask(u16::MAX) | RuleAttribute::DestinationPortMask(u16::MAX)
+    )
 }
 
 pub fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
@@ -199,6 +224,7 @@ pub fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
         Some(RuleAttribute::Protocol(PROTOCOL.into())),
         (rule.table != 0).then_some(RuleAttribute::Table(rule.table)),
         rule.jump.map(RuleAttribute::Goto),
+        rule.realm.map(RuleAttribute::Realm),
         rule.from_device.clone().map(RuleAttribute::IifName),
         rule.from.map(|from| RuleAttribute::Source(from.addr())),
         rule.protocol.map(RuleAttribute::IpProtocol),

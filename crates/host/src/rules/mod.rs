@@ -6,13 +6,16 @@
 //! another daemon's routes.
 //!
 //! The rest stand [just before that rule](early), or [before an operator's rule for an IPv6 source](sources).
+//! On an exit's client a [gate] leads to a copy of them all.
 //!
 //! [`plan`] decides which rules there should be. This file reads the kernel's, and replaces them.
 
 mod early;
+mod gate;
 mod intent;
 mod message;
 mod plan;
+mod selectors;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -29,12 +32,15 @@ use neap_packet::is_default;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use self::early::Early;
+pub use self::gate::REALM;
 pub use self::intent::Intent;
 pub use self::message::Marks;
-use self::message::{Found, PRIORITY, Rule, dump, write};
+use self::message::{Found, GATED, PRIORITY, Rule, dump, write};
+pub use self::selectors::Selector;
 pub use self::sources::cover;
 use super::mirror::LOCAL_TABLE;
 use super::netlink::Netlink;
+use super::nftables::Version;
 use super::route_message::FAMILIES;
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
@@ -54,6 +60,7 @@ struct Family {
     by_source: bool,
     /// What the rules that are not ours ask of a mark.
     marks: BTreeSet<Marks>,
+    selectors: Vec<Selector>,
 }
 
 /// All our rules of one IP version, and those that are to take their place.
@@ -106,14 +113,18 @@ impl Rules {
         families.flat_map(|(family, all)| family.stand_ins.iter().map(move |to| to.unwrap_or(all))).collect()
     }
 
-    pub fn has_foreign_ipv6_source_rule(&self) -> bool {
+    pub fn needs_cover(&self) -> bool {
         let [_, ipv6] = &self.families;
-        ipv6.by_source
+        ipv6.by_source || ipv6.consulted == Some(true) && self.intent.exit.serves(AddressFamily::Inet6)
     }
 
     /// What other programs' rules ask of a mark, for IPv4 and for IPv6.
     pub fn foreign_marks(&self) -> [BTreeSet<Marks>; 2] {
         self.families.each_ref().map(|it| it.marks.clone())
+    }
+
+    pub fn selectors(&self) -> impl Iterator<Item = &Selector> {
+        self.families.iter().flat_map(|it| &it.selectors)
     }
 
     /// Whether a rule looks in the configured table, and none of a family has been lost.
@@ -134,7 +145,7 @@ impl Rules {
         for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
             state.follow(family, config.table, found);
         }
-        self.intent.cover = if self.has_foreign_ipv6_source_rule() { cover(guards) } else { Vec::new() };
+        self.intent.cover = if self.needs_cover() { cover(guards) } else { Vec::new() };
         let early = found.iter().filter_map(|found| Early::find(config, found));
         self.passage_tables = early.flat_map(|it| it.tables()).collect();
         let mut changes = Vec::new();
@@ -151,14 +162,25 @@ impl Rules {
         Ok(changes)
     }
 
-    pub fn apply(&mut self, netlink: &mut Netlink, changes: Vec<Replacement>) -> io::Result<()> {
-        for Replacement { family, ours, wanted } in changes {
+    /// Returns false if another program has deleted the gate since [`Self::plan`].
+    pub fn apply(&mut self, netlink: &mut Netlink, changes: Vec<Replacement>) -> io::Result<bool> {
+        let mut had_gate = true;
+        for Replacement { family, mut ours, mut wanted } in changes {
+            // A gate must never lead to half a copy.
+            for rules in [&mut ours, &mut wanted] {
+                rules.sort_by_key(|it| it.priority < Some(GATED));
+            }
             // The new ones go behind the old, which then go from the last to the first. So at each moment a packet is
             // treated as by all the old or all the new. A deletion takes the first rule that has all that it names, so
             // no rule may stand behind one that only adds a condition to it.
             let failure =
                 netlink.change_all(wanted.iter().map(|rule| Message::NewRule(write(family, rule))))?;
-            netlink.change_all(ours.iter().rev().map(|rule| Message::DelRule(write(family, rule))))?;
+            let is_gate = |rule: &Rule| rule.jump == Some(GATED);
+            for run in ours.chunk_by(|a, b| is_gate(a) == is_gate(b)).rev() {
+                let missing =
+                    netlink.change_all(run.iter().rev().map(|rule| Message::DelRule(write(family, rule))))?;
+                had_gate &= missing.is_none() || !is_gate(&run[0]);
+            }
             let failure = failure.filter(|error| {
                 family == AddressFamily::Inet || error.raw_os_error() != Some(libc::EAFNOSUPPORT)
             });
@@ -166,7 +188,7 @@ impl Rules {
                 tracing::error!("overlay traffic may take the default route: cannot add a rule: {error}");
             }
         }
-        Ok(())
+        Ok(had_gate)
     }
 }
 
@@ -181,6 +203,8 @@ fn are_in_place(wanted: &[Rule], found: &[Found]) -> bool {
 impl Family {
     fn follow(&mut self, family: AddressFamily, table: u32, found: &[Found]) {
         let theirs = || found.iter().filter(|it| !it.ours).map(|it| &it.rule);
+        let version = if family == AddressFamily::Inet { Version::V4 } else { Version::V6 };
+        self.selectors = selectors::read(version, table, found);
         self.by_source = theirs().any(|it| it.from.is_some());
         self.marks = theirs().map(|it| it.marks).filter(|it| it.mask != 0).collect();
         if table == MAIN_TABLE {
@@ -212,6 +236,11 @@ impl Family {
             self.consulted = Some(consulted);
         }
     }
+}
+
+/// Whether the kernel's rules lead a socket that has no source to the exit's own table.
+pub fn lead_to_exit(netlink: &mut Netlink, version: Version) -> io::Result<bool> {
+    Ok(gate::holds(&dump(netlink, version.pick(FAMILIES[0], FAMILIES[1]))?))
 }
 
 /// The tables in which the host may look for what comes out of the overlay.

@@ -9,9 +9,10 @@ use netlink_packet_route::{AddressFamily, IpProtocol};
 use super::early::Early;
 use super::intent::Intent;
 use super::message::{Found, Marks, Rule};
-use super::sources;
 use super::to_exit::ToExit;
+use super::{gate, sources};
 use crate::netlink;
+use crate::prefix::without;
 use crate::tables;
 
 impl Intent {
@@ -40,6 +41,17 @@ impl Intent {
         }
         rules.extend(bypass);
         rules.extend(self.last(family, config, stand_ins, to_exit.as_ref()));
+        if config.table == MAIN_TABLE && self.exit.routes().any(|it| of_family(&it)) {
+            let all = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
+            let unserved = without(&all.into(), &self.exit.routes().collect());
+            let holes = self.exit.holes.iter().map(|it| it.1).chain(unserved);
+            gate::add(
+                &mut rules,
+                family,
+                IpNet::aggregate(&holes.filter(of_family).collect()).into_iter(),
+                found,
+            );
+        }
         rules.sort_by_key(|rule| (rule.priority.is_none(), rule.priority));
         rules
     }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use netlink_packet_route::IpProtocol;
+use netlink_packet_route::rule::RuleAction;
 
 use super::message::{COPIES, read};
 use super::*;
@@ -104,7 +105,7 @@ impl Host {
                 && has(rule.source_ports, packet.source_port)
                 && has(rule.destination_ports, 443)
                 && packet.mark & rule.marks.mask == rule.marks.value;
-            if *priority < next || matches == rule.is_inverted {
+            if *priority < next || matches == rule.is_inverted || rule.action == Some(RuleAction::Nop) {
                 continue;
             } else if rule.action.is_some() {
                 return "refused";

@@ -10,12 +10,9 @@ use netlink_packet_route::{AddressFamily, IpProtocol};
 
 use super::early::Early;
 use super::intent::Intent;
-use super::message::{Marks, PRIORITY, Rule};
+use super::message::{ANY_PORT, Marks, PRIORITY, Rule};
 use crate::netlink;
 use crate::tables;
-
-/// The kernel takes no range that has 0 or 65535. A lookup without ports is outside this one.
-pub const ANY_PORT: Option<(u16, u16)> = Some((1, u16::MAX - 1));
 
 /// The rules of one IP version.
 pub struct ToExit<'a> {
@@ -82,7 +79,11 @@ impl<'a> ToExit<'a> {
         let mut rules: Vec<_> = self.refusal().chain(early.jumps(tunnels)).collect();
         if self.intent.exit.routes().any(|it| netlink::family(it) == self.family) {
             let services = self.services().map(|it| it.only(Marks::NONE));
-            rules.extend(early.without_exit(self.family, marked(Marks::OUTSIDE).chain(services)));
+            rules.extend(early.without_exit(
+                self.family,
+                &self.intent.cover,
+                marked(Marks::OUTSIDE).chain(services),
+            ));
         }
         rules
     }

@@ -4,6 +4,7 @@
 //! The guard routes say the same to the kernel's routing, and give senders an error. But a rule, a source address or a
 //! lost route can lead a packet past them, and nothing leads past the seal. Either one holds without the other.
 
+mod exit;
 mod host_routes;
 mod policy;
 mod table;
@@ -22,6 +23,7 @@ use neap_packet::is_default;
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
+pub use self::exit::ExitTraffic;
 use self::host_routes::HostRoutes;
 use self::policy::HostRoute;
 pub use self::policy::Overlay;
@@ -34,7 +36,7 @@ use super::routes::{Routes, Standing};
 use crate::memory::{Memory, OwnWays, Way};
 
 /// The chains that count what the seal drops.
-pub const STOPS: [&str; 1] = [table::STOP];
+pub const STOPS: [&str; 2] = [table::STOP, exit::STOP];
 const DAY_S: u64 = 24 * 3600;
 /// A seal that no daemon has renewed for this many days stops dropping packets, and leaves that to the guard routes.
 /// Otherwise a copy in a saved firewall would outlast the package for ever.
@@ -49,6 +51,9 @@ pub struct Seal {
     host_routes: HostRoutes,
     pub ways: OwnWays,
     pub table: Table,
+    exit: ExitTraffic,
+    /// It needs more of the kernel than [`Self::table`], and so is written as a part of its own.
+    pub exit_table: Table,
     is_current: bool,
     lapse: u64,
     next_review: Time,
@@ -110,6 +115,13 @@ impl Seal {
         self.is_current = false;
     }
 
+    /// A change is due at once, as it goes with a change of the rules.
+    pub fn set_exit(&mut self, exit: ExitTraffic) {
+        if std::mem::replace(&mut self.exit, exit) != self.exit {
+            (self.is_current, self.next_review, self.next_busy_review) = (false, Time(0), Time(0));
+        }
+    }
+
     /// Says that routes may have changed without notice.
     pub fn doubt_routes(&mut self) {
         self.host_routes.invalidate();
@@ -141,7 +153,8 @@ impl Seal {
         let (mut began, overlay) = (sys::thread_time(), overlay());
         let mut spent = sys::thread_time() - began;
         let tables = [MAIN_TABLE, config.table].into_iter().chain(config.announce_table).collect();
-        self.host_routes.refresh(now, netlink, overlay.prefixes(), tables)?;
+        let internet = self.exit.destinations.iter().filter_map(|&it| outwards(it).last());
+        self.host_routes.refresh(now, netlink, overlay.prefixes().chain(internet), tables)?;
         began = sys::thread_time();
         self.host_routes.look_up(
             now,
@@ -163,7 +176,11 @@ impl Seal {
         self.ways.addresses = addresses.filter(IpAddr::is_ipv4).collect();
         self.ways.extend(expected);
         self.lapse = lapse();
-        self.table = table::table(&config.device, &overlay, &self.ways, self.lapse);
+        let has_ipsec = std::path::Path::new("/proc/sys/net/ipv4/xfrm4_gc_thresh").exists();
+        self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec, self.lapse);
+        let routes = self.host_routes.routes().take_while(|_| !self.exit.destinations.is_empty());
+        let routes = routes.filter_map(|it| Some((it.table, it.prefix, interfaces.name(it.interface?)?)));
+        self.exit_table = self.exit.table(&config.device, &Vec::from_iter(routes), &self.ways, self.lapse);
         spent = spent + (sys::thread_time() - began);
         self.is_current = true;
         (self.next_review, self.next_busy_review) =

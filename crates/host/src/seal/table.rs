@@ -13,6 +13,7 @@
 //!     ip daddr . oifname @links4 rt ip nexthop . oifname @links4 accept
 //!     ip daddr . oifname . rt ip nexthop @routers4 accept
 //!     ip daddr . oifname @routed4 rt ip nexthop . oifname != @gateways4 accept
+//!     rt ipsec exists ip daddr @own4 accept
 //!     fib daddr type local rt ip nexthop . oifname != @gateways4 accept
 //!     ... loopback, the device's group, @exempt, neighbour discovery, and frames that are only bridged
 //!     oifname @uplinks ip saddr @uplink_addresses4 goto stop
@@ -41,15 +42,15 @@ const OWN_WAYS: &str = "own_ways";
 pub const STOP: &str = "stop";
 /// How long an address counts as a neighbour after it was a packet's next hop, and how many may at once.
 const NEIGHBOURS: (Duration, u32) = (Duration::from_millis(100), 65_536);
-const LOCAL: u32 = libc::RTN_LOCAL as u32;
+pub const LOCAL: u32 = libc::RTN_LOCAL as u32;
 const NEIGHBOUR_DISCOVERY: [u8; 2] = [135, 136];
 
-fn name(set: &str, version: Version) -> String {
+pub fn name(set: &str, version: Version) -> String {
     format!("{set}{}", version.pick(4, 6))
 }
 
 /// `lapse` is when the seal stops dropping anything, in seconds since 1970. A set without members costs no rule.
-pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, lapse: u64) -> Table {
+pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool, lapse: u64) -> Table {
     let mut entry = vec![
         Rule::new().is(Field::OifName, device).accept(),
         Rule::new()
@@ -81,9 +82,9 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, lapse: u64) -> Tab
         return Table::default();
     }
     let (mut rules, mut sets) = (Vec::new(), Vec::new());
-    Version::BOTH.into_iter().for_each(|version| known_ways(ways, version, &mut rules, &mut sets));
-    exemptions(ways, &mut rules, &mut sets);
-    new_lans(ways, &mut rules, &mut sets);
+    Version::BOTH.into_iter().for_each(|version| known_ways(ways, version, has_ipsec, &mut rules, &mut sets));
+    exemptions("", ways, &mut rules, &mut sets);
+    new_lans(("", STOP), ways, &mut rules, &mut sets);
     rules.push(Rule::new().goto(STOP));
     Table {
         chains: vec![
@@ -97,11 +98,11 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, lapse: u64) -> Tab
 }
 
 /// The next hop counts as well as the interface, since a network's router and the default gateway may share one.
-fn known_ways(ways: &OwnWays, version: Version, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
+fn known_ways(ways: &OwnWays, version: Version, has_ipsec: bool, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
     let (destination, next_hop) =
         ([Field::Daddr(version), Field::OifName], [Field::NextHop(version), Field::OifName]);
-    let [links, routers, routed, gateways] =
-        ["links", "routers", "routed", "gateways"].map(|it| name(it, version));
+    let [links, routers, routed, gateways, own] =
+        ["links", "routers", "routed", "gateways", "own"].map(|it| name(it, version));
     let direct = ways.routes.iter().filter(|it| it.gateway.is_none()).map(|it| (it.network, &*it.interface));
     let indirect = ways.routes.iter().filter_map(|it| Some((it.network, &*it.interface, it.gateway?)));
     let by_default_gateway = indirect.clone().filter(|it| ways.gateways.contains(&(it.1.into(), it.2)));
@@ -120,6 +121,11 @@ fn known_ways(ways: &OwnWays, version: Version, rules: &mut Vec<Rule>, sets: &mu
             Set::networks(&routed, version, indirect.map(|it| (it.0, it.1))),
             rule().within(&destination, &routed).outside(&next_hop, &gateways),
         ),
+        // IPsec's policy chooses the interface, whichever the network's route names.
+        (
+            Set::prefixes(&own, version, ways.routes.iter().map(|it| it.network).filter(|_| has_ipsec)),
+            rule().is(Field::ForIpsec, 1_u8).within(&destination[..1], &own),
+        ),
     ] {
         if !set.is_empty() {
             sets.push(set);
@@ -131,15 +137,17 @@ fn known_ways(ways: &OwnWays, version: Version, rules: &mut Vec<Rule>, sets: &mu
     rules.push(rule().is(Field::FibDaddrType, LOCAL).outside(&next_hop, &gateways).accept());
 }
 
-fn exemptions(ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
-    sets.push(Set::interfaces("exempt", ways.exempt.iter().map(String::as_str)));
+/// The names of the sets begin with `scope`.
+pub fn exemptions(scope: &str, ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
+    let exempt = format!("{scope}exempt");
+    sets.push(Set::interfaces(&exempt, ways.exempt.iter().map(String::as_str)));
     let icmpv6 = Rule::new().version(Version::V6).is(Field::L4Proto, libc::IPPROTO_ICMPV6 as u8);
     let bridged = Rule::new().is(Field::Iif, 0u32).is(Field::OifKind, "bridge");
     let others = [
         Rule::new().is(Field::OifType, libc::ARPHRD_LOOPBACK),
         // The TUN device keeps its group under any name.
         Rule::new().is(Field::OifGroup, DEVICE_GROUP),
-        Rule::new().within(&[Field::OifName], "exempt"),
+        Rule::new().within(&[Field::OifName], &exempt),
         // With `br_netfilter`, this hook also sees the frames that the host only bridges between its guests.
         bridged.differs(Field::FibSaddrType, LOCAL).differs(Field::EtherType, 0u16),
     ];
@@ -149,20 +157,22 @@ fn exemptions(ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
 
 /// A LAN that no daemon has seen yet is reached too: the packet goes straight to its destination, which must answer for
 /// that very address. No rule can compare two fields, so the next hop is put in a set and the destination is looked up there.
-fn new_lans(ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
-    for (name, interfaces) in [("uplinks", &ways.uplinks), ("direct_uplinks", &ways.direct_uplinks)] {
+pub fn new_lans((scope, stop): (&str, &str), ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
+    let [uplinks, direct_uplinks, addresses, neighbours] =
+        ["uplinks", "direct_uplinks", "uplink_addresses4", "neighbours"].map(|it| format!("{scope}{it}"));
+    for (name, interfaces) in [(&uplinks, &ways.uplinks), (&direct_uplinks, &ways.direct_uplinks)] {
         sets.push(Set::interfaces(name, interfaces.iter().map(String::as_str)));
     }
     // An IPv4 socket that is bound to an uplink takes a refused address to be on that link, and some gateways answer for
     // any address. A new LAN there comes with a new source.
-    sets.push(Set::prefixes("uplink_addresses4", Version::V4, ways.addresses.iter().map(|&it| it.into())));
-    let on_uplink = Rule::new().within(&[Field::OifName], "uplinks").version(Version::V4);
-    rules.push(on_uplink.within(&[Field::Saddr(Version::V4)], "uplink_addresses4").goto(STOP));
+    sets.push(Set::prefixes(&addresses, Version::V4, ways.addresses.iter().map(|&it| it.into())));
+    let on_uplink = Rule::new().within(&[Field::OifName], &uplinks).version(Version::V4);
+    rules.push(on_uplink.within(&[Field::Saddr(Version::V4)], &addresses).goto(stop));
     for version in Version::BOTH {
-        let name = name("neighbours", version);
+        let name = name(&neighbours, version);
         sets.push(Set::recent(&name, version, NEIGHBOURS.0, NEIGHBOURS.1));
         let on_lan =
-            Rule::new().is(Field::OifType, libc::ARPHRD_ETHER).outside(&[Field::OifName], "direct_uplinks");
+            Rule::new().is(Field::OifType, libc::ARPHRD_ETHER).outside(&[Field::OifName], &direct_uplinks);
         let seen = on_lan.version(version).remember(&[Field::NextHop(version), Field::OifName], &name);
         rules.push(seen.within(&[Field::Daddr(version), Field::OifName], &name).accept());
     }

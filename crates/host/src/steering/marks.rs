@@ -47,6 +47,11 @@ pub struct Marking<'a> {
     pub loosened: Vec<(&'a str, Option<[u8; 6]>)>,
 }
 
+/// The condition of an answer to a caller from outside the overlay.
+pub fn answer() -> Rule {
+    Rule::new().is(Field::CtDirection, REPLY).labelled(OUTSIDE).unlabelled(INSIDE)
+}
+
 fn mark(rule: Rule, marks: Marks) -> Rule {
     rule.set_bits(Field::Mark, marks.mask, marks.value).accept()
 }

@@ -12,6 +12,7 @@ mod labels;
 mod marks;
 mod services;
 mod sink;
+mod strays;
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
@@ -29,13 +30,17 @@ use self::sink::{Places, Sink};
 use super::exit::Exit;
 use super::interfaces::Interfaces;
 use super::netlink::Netlink;
-use super::nftables::Table;
+use super::nftables::{Table, Version};
+use super::prefix::without;
 use super::routes::Routes;
 use super::rules::{self, Rules};
+use super::seal::ExitTraffic;
 use crate::tables;
 
 /// No notice tells of a new listening socket, of connection tracking or of a filter's settings.
 const LOOK_EVERY: Span = Span::secs(5);
+/// A packet that was routed while the rules were gone can reach the seal after they are back, if its sender was preempted.
+const GAP_LINGERS: Span = Span::millis(500);
 
 /// What steering needs to know of the node and its host.
 #[derive(Clone, Copy)]
@@ -68,6 +73,13 @@ pub struct Steering {
     pub rules: Rules,
     sink: Sink,
     is_tracking: bool,
+    /// The exit's default routes at the last [`Self::mend`]. Before the first, any exit is the last run's.
+    mended: Option<Vec<IpNet>>,
+    /// The default routes whose rules or sink have been found missing, and until when no proof counts for them.
+    gaps: BTreeSet<IpNet>,
+    gaps_end: Time,
+    /// The destinations of the [`strays`].
+    pub doubted: BTreeSet<IpAddr>,
     /// `None` if an earlier run may have adjusted any interface.
     adjustments: Option<Vec<Adjustment>>,
     table: Table,
@@ -80,8 +92,8 @@ pub struct Steering {
 
 impl Steering {
     /// Only a run that has left guards in the kernel can have left settings there too.
-    pub fn new(has_guards: bool) -> Self {
-        Self { adjustments: (!has_guards).then(Vec::new), ..Self::default() }
+    pub fn new(has_guards: bool, doubted: BTreeSet<IpAddr>) -> Self {
+        Self { adjustments: (!has_guards).then(Vec::new), doubted, ..Self::default() }
     }
 
     pub fn exit(&self) -> &Exit {
@@ -91,6 +103,63 @@ impl Steering {
     /// Steering's part of the nftables table, as of the last [`Self::mend`].
     pub fn table(&self) -> &Table {
         &self.table
+    }
+
+    /// What the seal must know of the exit. `expected` are destinations for which the host will use the configured table.
+    pub fn exit_traffic(&self, config: &Config, expected: &BTreeSet<IpNet>) -> ExitTraffic {
+        let exit = self.exit();
+        let holes = BTreeSet::from_iter(exit.holes.iter().map(|it| it.1));
+        let routes =
+            BTreeSet::from_iter(exit.routes().filter(|it| !holes.iter().any(|hole| hole.contains(it))));
+        if routes.is_empty() {
+            return ExitTraffic::default();
+        }
+        ExitTraffic {
+            table: config.table,
+            destinations: without(&routes, &holes),
+            in_use: &self.rules.in_use(config) | expected,
+            selectors: self.rules.selectors().cloned().collect(),
+            inside: config.addresses.iter().map(IpNet::addr).chain(exit.announced.iter().copied()).collect(),
+            answer: self.is_tracking.then(marks::answer),
+            doubted: self.doubted.iter().map(|&it| it.into()).chain(self.gaps.iter().copied()).collect(),
+        }
+    }
+
+    /// Says whether a socket may have got the uplink's address for want of the rules or the sink. It tells of each gap once.
+    fn find_gaps(&mut self, netlink: &mut Netlink, config: &Config) -> io::Result<bool> {
+        let known = self.gaps.len();
+        let was_in_force = |it: &IpNet| {
+            config.table == MAIN_TABLE && self.mended.as_ref().is_none_or(|all| all.contains(it))
+        };
+        for route in Vec::from_iter(self.exit().routes().filter(was_in_force)) {
+            let version = Version::of(route.addr());
+            // A host without an address of that version may not have its rules at all.
+            if self.exit().addresses.iter().any(|&it| Version::of(it) == version)
+                && (!rules::lead_to_exit(netlink, version)?
+                    || version == Version::V6 && self.sink.has_lost(netlink, (tables::EXIT, route))?)
+            {
+                self.gaps.insert(route);
+                self.gaps_end = Time::NEVER;
+            }
+        }
+        Ok(self.gaps.len() > known)
+    }
+
+    /// Adds the sockets of the gaps that have just been closed, and forgets those that are gone.
+    fn follow_strays(&mut self, now: Time) {
+        // At a boot there is only one mend.
+        self.gaps_end = self.gaps_end.min(if self.mends == 0 { now } else { now + GAP_LINGERS });
+        if now < self.gaps_end {
+            self.next_look = Some(self.gaps_end);
+            return;
+        }
+        let gaps = std::mem::take(&mut self.gaps);
+        let before = std::mem::take(&mut self.doubted);
+        let versions =
+            BTreeSet::from_iter(gaps.iter().map(IpNet::addr).chain(before.iter().copied()).map(Version::of));
+        let found = versions.into_iter().flat_map(|it| strays::destinations(it, &self.exit().addresses));
+        self.doubted =
+            found.filter(|it| before.contains(it) || gaps.iter().any(|gap| gap.contains(it))).collect();
     }
 
     /// When to call [`Self::mend`].
@@ -117,7 +186,7 @@ impl Steering {
     pub fn follow(&mut self, facts: Facts, endpoints: &BTreeSet<IpAddr>) -> bool {
         let Facts { config, interfaces, routes, device } = facts;
         let exit = Exit::new(routes, config, interfaces, device, endpoints);
-        let has_new_cover = self.rules.has_foreign_ipv6_source_rule()
+        let has_new_cover = self.rules.needs_cover()
             && routes.backlog() > 0
             && rules::cover(facts.guards()) != self.rules.intent.cover;
         std::mem::replace(&mut self.rules.intent.exit, exit) != *self.exit() || has_new_cover
@@ -131,7 +200,7 @@ impl Steering {
         facts: Facts,
         fenced: BTreeSet<u32>,
     ) -> io::Result<()> {
-        self.follow_tracking();
+        self.follow_tracking(facts.config);
         self.rules.intent.fenced = fenced;
         self.rules.plan(now, netlink, facts.config, facts.guards())?;
         self.plan_marks(facts);
@@ -139,24 +208,32 @@ impl Steering {
     }
 
     /// Makes the sink and the rules right. Then write [`Self::table`], and call [`Self::adjust_filters`].
+    ///
+    /// Returns false if it has stopped at a gap. Then write the seal for [`Self::exit_traffic`], and call it again.
     pub fn mend(
         &mut self,
         now: Time,
         netlink: &mut Netlink,
         facts: Facts,
         fenced: BTreeSet<u32>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         let config = facts.config;
+        if self.find_gaps(netlink, config)? {
+            return Ok(false);
+        }
         let has_exit = self.exit().routes().next().is_some();
         self.next_look = has_exit.then_some(now + LOOK_EVERY);
-        self.follow_tracking();
+        self.follow_tracking(config);
         let places = sink_routes(self.exit(), config.table, self.is_tracking);
-        self.sink.raise(netlink, &places)?;
+        self.sink.raise(netlink, &places, facts.routes.source(IpNet::V6(Default::default())))?;
         let intent = &mut self.rules.intent;
         intent.fenced = fenced;
         intent.sink_sources = if places.is_empty() { Vec::new() } else { self.sink.sources() };
         let has_ipv6_sink = intent.sink_sources.iter().any(IpAddr::is_ipv6);
-        match services::read(&without_own_rule(&intent.exit, config.table, has_ipv6_sink)) {
+        let mut serving = without_own_rule(&intent.exit, config.table, has_ipv6_sink);
+        // A call from an announced address belongs to the overlay, and no rule can tell it from an answer.
+        serving.retain(|it| !intent.exit.announced.contains(it));
+        match services::read(&serving) {
             Ok(services) => intent.services = services,
             Err(_) if std::mem::replace(&mut self.has_missed_services, true) => {}
             Err(error) => tracing::warn!(
@@ -164,7 +241,16 @@ impl Steering {
             ),
         }
         let changes = self.rules.plan(now, netlink, config, facts.guards())?;
-        self.rules.apply(netlink, changes)?;
+        // The other program may still be deleting.
+        if !changes.is_empty() && self.find_gaps(netlink, config)? {
+            return Ok(false);
+        }
+        if !self.rules.apply(netlink, changes)? {
+            self.gaps.extend(self.mended.iter().flatten());
+            self.gaps_end = Time::NEVER;
+        }
+        self.mended = Some(self.exit().routes().collect());
+        self.follow_strays(now);
         if places.is_empty() {
             self.sink.remove(netlink)?;
         }
@@ -176,7 +262,7 @@ impl Steering {
             _ => {}
         }
         self.plan_marks(facts);
-        Ok(())
+        Ok(true)
     }
 
     /// A filter is loosened only while nftables does its work.
@@ -196,10 +282,13 @@ impl Steering {
         }
     }
 
-    /// A host that does not track connections has no DNAT either. Only an announced address is worth turning it on for.
-    fn follow_tracking(&mut self) {
+    /// A host that does not track connections has no DNAT either. It is turned on only for answers that nothing else
+    /// can tell: those of an announced address, and those that a rule for a source leads past the operator's table.
+    fn follow_tracking(&mut self, config: &Config) {
         let exit = self.exit();
-        let is_needed = exit.announced.iter().any(|&it| exit.covers(it));
+        let is_needed = exit.announced.iter().any(|&it| exit.covers(it))
+            || config.table != MAIN_TABLE
+                && self.rules.selectors().any(|it| it.follows_source && it.table != config.table);
         let has_exit = exit.routes().next().is_some();
         self.is_tracking = has_exit && (self.is_tracking || is_needed || has_tracked_connections());
     }

@@ -12,6 +12,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
 use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::address::AddressAttribute;
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 
@@ -25,7 +26,8 @@ pub const NAME: &str = "neap-sink";
 const METRIC: u32 = 1_000_000_000;
 /// A socket sizes its answers by this route, whichever they take in the end. Every path carries this much.
 const MTU: u32 = 1280;
-/// The routes' sources. No packet can leave the host from these, and the kernel picks them for no other route.
+/// The routes' sources, but for IPv6 on a node that has such an address. No packet can leave the host from these, and
+/// the kernel picks them for no other route.
 const SOURCES: [IpAddr; 2] =
     [IpAddr::V4(Ipv4Addr::new(127, 0, 0, 78)), IpAddr::V6(Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0, 0x78))];
 /// Each of these drops what it is given and has a carrier. The first that the kernel has will do.
@@ -41,6 +43,7 @@ pub struct Sink {
     wanted: Option<Places>,
     /// Those of them that the kernel took.
     present: Places,
+    own: Option<IpAddr>,
     has_failed: bool,
 }
 
@@ -70,9 +73,19 @@ impl Sink {
         SOURCES.into_iter().filter(|&it| self.present.iter().any(|place| source(place.1) == it)).collect()
     }
 
-    /// Makes the device if it is needed, and gives it these routes and no others.
-    pub fn raise(&mut self, netlink: &mut Netlink, wanted: &Places) -> io::Result<()> {
-        if wanted.is_empty() || self.wanted.as_ref() == Some(wanted) && self.present == *wanted {
+    /// Whether this route is missing, though the kernel has not refused it.
+    pub fn has_lost(&self, netlink: &mut Netlink, place: (u32, IpNet)) -> io::Result<bool> {
+        if self.has_failed && !self.present.contains(&place) {
+            return Ok(false);
+        }
+        find(netlink).map_or(Ok(true), |index| Ok(!read(netlink, index)?.contains(&place)))
+    }
+
+    /// Makes the device if it is needed, and gives it these routes and no others. `own` is the node's IPv6 source.
+    pub fn raise(&mut self, netlink: &mut Netlink, wanted: &Places, own: Option<IpAddr>) -> io::Result<()> {
+        if wanted.is_empty()
+            || self.wanted.as_ref() == Some(wanted) && self.present == *wanted && self.own == own
+        {
             return Ok(());
         }
         self.present.clear();
@@ -84,26 +97,30 @@ impl Sink {
         };
         // A host without IPv6 refuses the address and its routes, and has no use for either.
         let has_ipv6 = netlink.add_unrouted_address(index, SOURCES[1].into(), false).is_ok();
+        // An IPv6 socket connects by this route and keeps its source, so that must be the one that works by the exit.
+        // The device has that address too, or the route would lose its source when the TUN device goes down.
+        self.own = own;
+        let own = own.filter(|&it| netlink.add_unrouted_address(index, it.into(), true).is_ok());
         netlink.change_all([Message::DelRoute(multicast_route(index))])?;
         for &place in wanted.iter().filter(|it| has_ipv6 || it.1.addr().is_ipv4()) {
             let mut route = route(index, place);
-            route.attributes.push(RouteAttribute::PrefSource(source(place.1).into()));
+            let source = own.filter(|_| place.1.addr().is_ipv6()).unwrap_or(source(place.1));
+            route.attributes.push(RouteAttribute::PrefSource(source.into()));
             match netlink.change_one(Message::NewRoute(route)) {
                 Ok(()) => _ = self.present.insert(place),
                 Err(error) => failure = Some(error),
             }
         }
-        let mut others = Vec::new();
-        for family in FAMILIES {
-            let mut request = ours(family);
-            request.attributes.push(RouteAttribute::Oif(index));
-            netlink.dump(Message::GetRoute(request), |message| {
-                if let Message::NewRoute(found) = message {
-                    others.extend(recognise(&found).filter(|it| !wanted.contains(it)));
-                }
-            })?;
-        }
+        let others = &read(netlink, index)? - wanted;
         netlink.change_all(others.into_iter().map(|place| Message::DelRoute(route(index, place))))?;
+        let mut former = Vec::new();
+        netlink.dump(Message::GetAddress(Default::default()), |message| {
+            let is_former = |it: &AddressAttribute| matches!(*it, AddressAttribute::Address(it) if Some(it) != own && neap_packet::is_routable(it.into()));
+            if let Message::NewAddress(it) = message && it.header.index == index && it.attributes.iter().any(is_former) {
+                former.push(Message::DelAddress(it));
+            }
+        })?;
+        netlink.change_all(former)?;
         self.wanted = Some(wanted.clone());
         self.complain(failure);
         Ok(())
@@ -131,6 +148,20 @@ impl Sink {
             );
         }
     }
+}
+
+fn read(netlink: &mut Netlink, index: u32) -> io::Result<Places> {
+    let mut places = Places::new();
+    for family in FAMILIES {
+        let mut request = ours(family);
+        request.attributes.push(RouteAttribute::Oif(index));
+        netlink.dump(Message::GetRoute(request), |message| {
+            if let Message::NewRoute(found) = message {
+                places.extend(recognise(&found));
+            }
+        })?;
+    }
+    Ok(places)
 }
 
 /// The device's index, if there is one of that name and it is ours.

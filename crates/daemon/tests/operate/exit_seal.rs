@@ -1,0 +1,159 @@
+//! An exit's traffic stays off the uplink when another program deletes the rules or the routes.
+
+use std::net::{SocketAddr, UdpSocket};
+
+use nix::sys::signal::Signal;
+use socket2::{Domain, Socket, Type};
+
+use crate::exit_table::{ANY, OUTSIDE};
+use crate::exits::{SERVERS, network};
+use crate::{World, together};
+
+const FLUSH_RULES: &str = "for v in -4 -6; do ip $v rule flush protocol 78; done";
+const FLUSH_ROUTES: &str = "for v in -4 -6; do ip $v route flush proto 78 table all; done";
+const SECOND_TABLE: &str =
+    "ip route add default via 30.0.1.2 table 9 && ip route add default via 2b00:1::2 table 9";
+const SOURCE_RULES: &str = "ip rule add from 30.0.1.9 lookup 9 && ip -6 rule add from 2b00:1::9 lookup 9";
+
+fn client(table: &str) -> World {
+    let world = network(table, "30.0.3.9");
+    world.run(1, SECOND_TABLE);
+    if !table.is_empty() {
+        world.run(1, "for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
+    }
+    world.browses_by_the_exit();
+    world
+}
+
+fn check_deletions(table: &str, rules: &str) {
+    let _together = together();
+    let world = client(table);
+    let _ssh = world.serve(1, 22, "exec socat TCP6-LISTEN:22,fork SYSTEM:'echo welcome'");
+    world.run(1, rules);
+    let flush_lookups = "for v in -4 -6; do ip $v rule flush table 6328; done; ip link set neap0 down";
+    for deletion in
+        [FLUSH_RULES, FLUSH_ROUTES, flush_lookups, "ip link set neap0 down; ip link delete neap-sink"]
+    {
+        world.neap(1, "reload");
+        world.pause(1);
+        world.run(1, deletion);
+        for (server, any) in SERVERS.into_iter().zip(ANY) {
+            for (kind, bound) in [(Type::DGRAM, None), (Type::STREAM, Some((any, 0)))] {
+                assert_ne!(
+                    world.connects(kind, bound, server),
+                    "default",
+                    "{kind:?} to {server}: {deletion}"
+                );
+            }
+        }
+        for call in ["30.0.1.9:22,bind=20.0.0.2", "[2b00:1::9]:22,bind=[2b00:3::2]"] {
+            assert_eq!(world.run(2, &format!("socat -u TCP:{call},connect-timeout=20 -")), "welcome\n");
+        }
+        world.signal(1, Signal::SIGCONT);
+        world.browses_by_the_exit();
+    }
+}
+
+#[test]
+fn no_deletion_lets_a_call_out_or_locks_ssh_out() {
+    check_deletions("", "true");
+}
+
+#[test]
+fn nor_does_one_beside_a_rule_for_the_uplinks_address() {
+    check_deletions("", SOURCE_RULES);
+}
+
+#[test]
+fn nor_does_one_with_a_table_of_the_operators() {
+    check_deletions("table = 78", SOURCE_RULES);
+}
+
+#[test]
+fn a_socket_that_connects_while_the_rules_are_gone_stays_refused_until_it_is_closed() {
+    let _together = together();
+    let mut world = client("");
+    world.firewall(2, "input", "iifname to1 meta l4proto { tcp, udp } th dport 9 counter");
+    world.crash(1);
+    world.run(1, FLUSH_RULES);
+    let (udp, tcp) = world.within(1, || {
+        let udp = UdpSocket::bind("0.0.0.0:0").unwrap();
+        udp.connect((SERVERS[0], 9)).unwrap();
+        let call = |server: &str| {
+            let to = SocketAddr::new(server.parse().unwrap(), 9);
+            let socket = Socket::new(Domain::for_address(to), Type::STREAM.nonblocking(), None).unwrap();
+            socket.connect(&to.into()).unwrap_err();
+            socket
+        };
+        (udp, SERVERS.map(call))
+    });
+    world.start(1);
+    world.until("the exit is back", || SERVERS.map(|it| world.way(1, it)) == ["overlay"; 2]);
+    world.firewall(
+        1,
+        "output",
+        "ip daddr 20.0.0.1 tcp dport 9 counter; ip6 daddr 2a00::1 tcp dport 9 counter",
+    );
+    world.until("both calls are tried again", || !world.counted(1).contains(&0));
+    udp.send(b"x").unwrap_err();
+    world.until("that is saved", || world.read(1, "state/state.json").contains(SERVERS[0]));
+    world.crash_and_start(1);
+    udp.send(b"x").unwrap_err();
+    assert_eq!(world.counted(2), [0]);
+    drop((udp, tcp));
+    world.neap(1, "reload");
+    assert_eq!(world.connects(Type::DGRAM, Some((OUTSIDE[0], 0)), SERVERS[0]), "default");
+}
+
+#[test]
+fn the_operators_rules_lead_past_the_exit_and_load_from_a_saved_firewall() {
+    let _together = together();
+    for table in ["", "table = 78"] {
+        let world = client(table);
+        world.run(1, SOURCE_RULES);
+        for rule in [
+            "fwmark 5 lookup main",
+            "ipproto udp dport 53 lookup 9",
+            "uidrange 0-0 sport 700-799 lookup 9",
+            "tos 0x10 lookup 9",
+            "not fwmark 0/0x100 lookup 9",
+        ] {
+            world.run(1, &format!("ip rule add {rule} && ip -6 rule add {rule}"));
+        }
+        world.neap(1, "reload");
+        world.pause(1);
+        for reload in ["true", "{ echo flush ruleset; nft list ruleset; } | nft -f -"] {
+            world.run(1, reload);
+            for (version, server) in SERVERS.into_iter().enumerate() {
+                let to = |port| SocketAddr::new(server.parse().unwrap(), port);
+                let marked =
+                    |mark, port| world.sends(Type::DGRAM, 0, to(port), |it| it.set_mark(mark).unwrap());
+                let from = |address, port| world.connects(Type::DGRAM, Some((address, port)), server);
+                assert_eq!(
+                    [marked(5, 9), marked(0x100, 9), marked(0, 53), from(ANY[version], 750)],
+                    ["default"; 4]
+                );
+                assert_eq!([marked(6, 9), from(ANY[version], 800)], ["overlay"; 2]);
+                assert_eq!(
+                    from(OUTSIDE[version], 0),
+                    if table.is_empty() { "default" } else { "refused" },
+                    "{server} after {reload}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_bound_call_keeps_its_mark() {
+    let _together = together();
+    let world = client("");
+    world.firewall(1, "postrouting", "tcp dport 9 meta mark != 0x1a5 drop");
+    for (from, server) in OUTSIDE.into_iter().zip(SERVERS) {
+        let way = world.sends(Type::STREAM, 0, SocketAddr::new(server.parse().unwrap(), 9), |socket| {
+            socket.set_mark(0x1a5).unwrap();
+            socket.bind(&SocketAddr::new(from.parse().unwrap(), 0).into()).unwrap();
+        });
+        assert_eq!(way, "default");
+    }
+}

@@ -1,0 +1,94 @@
+//! Makes the rules of an exit's client fail closed, whichever of them or of the exit's routes another program deletes.
+//!
+//! One rule, the gate, jumps to a copy of the rules behind it. That copy stands behind the main table's rule, so a lookup
+//! that nothing there answers fails, and never takes the host's default route. Without the gate a lookup does take that
+//! route, but lacks the proof that the copy gives, and [the seal](crate::seal) drops the packet.
+//!
+//! For IPv4 the proof is a realm. IPv6 has none, so the seal asks the rules itself, with two marks of its own.
+
+use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
+use netlink_packet_route::AddressFamily;
+use netlink_packet_route::route::RouteRealm;
+use netlink_packet_route::rule::RuleAction;
+
+use super::message::{Found, GATED, Marks, PRIORITY, Rule};
+use crate::tables;
+
+/// The source realm of an IPv4 route that was found behind the gate.
+pub const REALM: u16 = 78;
+/// The priority of the copy of our first rule at [`PRIORITY`]. Each later one has its own, so no deletion takes another.
+const OURS: u32 = GATED + PRIORITY + 1;
+/// The priority of the copy of our last rule, which looks in the exit's table.
+const TO_EXIT: u32 = GATED + 1_000_000;
+
+/// Adds the gate and the copy to our `rules`. `holes` are the networks that are left to the host's own routes.
+pub fn add(
+    rules: &mut Vec<Rule>,
+    family: AddressFamily,
+    holes: impl Iterator<Item = IpNet>,
+    found: &[Found],
+) {
+    let theirs = || found.iter().filter(|it| !it.ours && it.priority > 0);
+    let needs_proof = theirs().find(|it| it.rule.follows_source());
+    let mut first = needs_proof.map_or(PRIORITY + 1, |it| it.priority.min(PRIORITY + 1));
+    // No jump may lead over the gate. And the kernel caches a route with the realm of its first lookup, so all lookups in
+    // a table must pass the gate if any does.
+    for Found { rule, priority, .. } in theirs().rev() {
+        let shares_table = |it: &Found| it.priority >= first && it.rule.table == rule.table;
+        if rule.jump >= Some(first) || rule.table != 0 && theirs().any(shares_table) {
+            first = first.min(*priority);
+        }
+    }
+    let gate = first - 1;
+
+    let mut copy = match family {
+        AddressFamily::Inet6 => vec![
+            Rule { action: Some(RuleAction::Prohibit), ..Rule::default() }.only(Marks::GATE_PROBE).at(GATED),
+            Rule::jump(TO_EXIT).only(Marks::ROUTE_PROBE).at(GATED),
+            Rule::refuse().only(Marks::ROUTE_PROBE).at(GATED + 1),
+        ],
+        _ => vec![Rule { action: Some(RuleAction::Nop), ..Rule::default() }.at(GATED)],
+    };
+
+    let between = theirs().filter(|it| (gate + 1..=PRIORITY).contains(&it.priority)).map(|it| &it.rule);
+    let has_last = theirs().any(|it| it.priority == PRIORITY);
+    let moved = |rule: &Rule| match rule.jump {
+        Some(target) if target > PRIORITY => Rule { jump: None, table: MAIN_TABLE, ..rule.clone() },
+        Some(PRIORITY) if !has_last => Rule { jump: Some(OURS), ..rule.clone() },
+        target => Rule { jump: target.map(|it| GATED + it), ..rule.clone() },
+    };
+    let early = between.chain(rules.iter().filter(|it| it.priority >= Some(gate)));
+    copy.extend(early.map(|it| moved(it).at(GATED + it.priority.unwrap_or(PRIORITY))));
+
+    let behind = theirs().filter(|it| it.priority > PRIORITY).map(|it| &it.rule);
+    let behind = behind.filter(|it| it.table != 0 && !it.is_inverted);
+    let direct = behind.clone().filter(|it| it.marks.mask == 0).map(|it| it.clone().only(Marks::DIRECT));
+    let holes = holes.flat_map(|to| {
+        behind
+            .clone()
+            .filter(|it| it.to.is_none())
+            .map(move |it| Rule { to: Some(to).filter(|it| it.prefix_len() > 0), ..it.clone() })
+    });
+    let mut last = Vec::from_iter(rules.iter().filter(|it| it.priority.is_none()).map(moved));
+    let rest = last.pop().into_iter().chain(direct).chain(holes).zip(TO_EXIT..);
+    copy.extend(last.into_iter().zip(OURS..).chain(rest).map(|(rule, priority)| rule.at(priority)));
+
+    for rule in
+        copy.iter_mut().filter(|it| family == AddressFamily::Inet && ![0, tables::EXIT].contains(&it.table))
+    {
+        rule.realm = Some(RouteRealm::new(REALM, rule.realm.map_or(0, |it| it.destination)));
+    }
+    rules.insert(0, Rule::jump(GATED).at(gate));
+    rules.extend(copy);
+}
+
+/// Whether these rules keep a socket that has no source from getting the uplink's. Those of 0.3.0 have no gate.
+pub fn holds(found: &[Found]) -> bool {
+    let ours = || found.iter().filter(|it| it.ours);
+    let has_exit_at = |priority| ours().any(|it| it.priority == priority && it.rule.is_inverted);
+    match ours().any(|it| it.priority >= GATED) {
+        true => ours().any(|it| it.rule.jump == Some(GATED)) && has_exit_at(TO_EXIT),
+        false => has_exit_at(PRIORITY),
+    }
+}
