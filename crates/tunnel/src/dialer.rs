@@ -14,7 +14,7 @@ use boringtun::noise::TunnResult;
 use boringtun::noise::errors::WireGuardError;
 use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Span, Time};
-use neap_sys::udp::Path;
+use neap_packet::path::Path;
 
 use super::duplicate::Duplicate;
 use super::handshake::{Budget, Handshake, HandshakeGuard, Identity, LONGEST, Vetted};

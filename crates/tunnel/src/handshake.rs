@@ -14,7 +14,7 @@ use boringtun::noise::{Packet, Tunn, TunnResult};
 use neap_config::keys::{PrivateKey, PublicKey};
 use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
-use neap_sys::udp::Path;
+use neap_packet::path::Path;
 
 use super::session::{Index, Refused, Session};
 
@@ -234,7 +234,7 @@ mod tests {
         stranger.tunnel(guard.key.public, Index(0)).format_handshake_initiation(junk, true);
         let from = |nth: u64| {
             let remote = std::net::SocketAddrV6::new(Ipv6Addr::from_bits(u128::from(nth) << 64), 7, 0, 0);
-            Handshake::parse(Path::to(remote, neap_sys::udp::LISTENING), junk).unwrap()
+            Handshake::parse(Path::to(remote, neap_packet::path::LISTENING), junk).unwrap()
         };
         let (mut spent, mut to_strangers, mut to_peer) = (Budget::new(0, Span::secs(1)), 0, 0);
         for nth in 0..20_000 {

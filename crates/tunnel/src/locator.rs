@@ -15,7 +15,7 @@ use std::num::NonZero;
 
 use neap_config::{Bind, Endpoint};
 use neap_core::{Span, Time};
-use neap_sys::udp::{LISTENING, Path, mapped};
+use neap_packet::path::{LISTENING, Path, mapped};
 
 use super::lookup::Lookup;
 use super::parallel::{Parallel, SCOUT, Scouting, Seat, is_same_family, unlikeness, usual_source};

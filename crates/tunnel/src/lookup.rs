@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 
 use neap_config::Endpoint;
-use neap_sys::udp::mapped;
+use neap_packet::path::mapped;
 use parking_lot::Mutex;
 
 /// For each queue. With three name servers, both together take 384 of the usual 1,024 descriptors.

@@ -8,7 +8,7 @@ use std::net::{Ipv6Addr, SocketAddrV6};
 
 use neap_core::{Span, Time};
 use neap_packet::kind::SIZE_PROBE;
-use neap_sys::udp::{LISTENING, Path};
+use neap_packet::path::{LISTENING, Path};
 
 use super::Locator;
 

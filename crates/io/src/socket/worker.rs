@@ -13,10 +13,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use neap_core::{OVERRUN_TOLD_FOR, Span, Time, Waited};
+use neap_packet::path::PLAIN;
 use neap_plane::reorder::{Contents, Flows, ReorderBuffer, Ticket};
 use neap_plane::{Forwarder, Plane, UnderWay, Unsent, bump};
 use neap_sys as sys;
-use neap_sys::udp::{BATCH, PLAIN, QUEUES, Received, Receiver};
+use neap_sys::udp::{BATCH, QUEUES, Received, Receiver};
 use neap_tunnel::CounterSpan;
 use nix::errno::Errno;
 use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};

@@ -16,13 +16,13 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::OnceLock;
 
+use neap_packet::path::Path;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockFilter, SockRef, Type};
 
 pub use self::batch::{BATCH, Received, Receiver, SLOT, Sender};
 pub use self::route::{Route, route};
-pub use neap_packet::path::{LISTENING, PLAIN, Path, SPARES, mapped, unmapped};
 
 /// The kernel doubles these, and uses the memory only while packets wait.
 /// Data is shed at half the receive buffer, which must be more than one TCP flow's 4 MiB window takes up.
@@ -239,7 +239,7 @@ impl Socket {
 
 #[cfg(test)]
 mod tests {
-    use neap_packet::path::Run;
+    use neap_packet::path::{Run, mapped};
 
     use super::*;
 

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use neap_config::keys::PrivateKey;
 use neap_core::Span;
-use neap_sys::udp::Path;
+use neap_packet::path::Path;
 use rand::RngExt;
 
 use super::REPAIR;

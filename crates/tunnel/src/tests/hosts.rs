@@ -7,7 +7,7 @@ use neap_config::keys::{PrivateKey, PublicKey};
 use neap_config::{Bind, Endpoint};
 use neap_core::{LinkId, Span, Time};
 use neap_packet::kind::{LANE_ANSWER, LANE_OFFER, SIZE_ANSWER, SIZE_PROBE};
-use neap_sys::udp::{LISTENING, Path, SPARES};
+use neap_packet::path::{LISTENING, Path, SPARES};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 

@@ -6,7 +6,7 @@ use std::net::{Ipv6Addr, SocketAddrV6};
 use neap_config::Endpoint;
 use neap_config::keys::{PrivateKey, PublicKey};
 use neap_core::{LinkId, Span, Time};
-use neap_sys::udp::{self, LISTENING};
+use neap_packet::path::{self, LISTENING};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -66,7 +66,7 @@ fn address(end: usize) -> SocketAddrV6 {
 
 impl End {
     /// Takes a stranger's initiations until no more are looked at.
-    fn flood(&mut self, now: Time, from: udp::Path) {
+    fn flood(&mut self, now: Time, from: path::Path) {
         let (stranger, junk) = (HandshakeGuard::new(PrivateKey::new([9; 32])), &mut [0; 148]);
         stranger.tunnel(self.guard.key.public, Index(0)).format_handshake_initiation(junk, true);
         let junk = Handshake::parse(from, junk).unwrap();
@@ -174,7 +174,7 @@ impl Pair {
 
     fn receive(&mut self, at: usize, message: &[u8]) {
         let (now, end, mut sent, mut keys) = (self.now, &mut self.ends[at], Vec::new(), None);
-        let from = udp::Path::to(address(1 - at), LISTENING);
+        let from = path::Path::to(address(1 - at), LISTENING);
         let transmit = &mut |message: &[u8], _| sent.push(message.to_vec());
         let found = match Handshake::parse(from, message) {
             Some(message) => {
