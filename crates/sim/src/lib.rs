@@ -13,6 +13,7 @@ mod event_queue;
 mod fleet;
 mod fluid;
 mod gate;
+mod handover;
 mod host;
 mod laws;
 mod meters;

@@ -9,6 +9,7 @@ use neap_scenario::{DirIx, Nanos, NodeIx, Throttle};
 use crate::clock::Clock;
 use crate::counts::{LinkCounts, Tally};
 use crate::gate::Gate;
+use crate::handover::Handover;
 use crate::host::Seat;
 use crate::narrow::Narrow;
 use crate::wire::Wire;
@@ -22,6 +23,7 @@ pub struct Node {
     pub router: Option<Box<Router>>,
     pub paused: bool,
     pub leaving: bool,
+    pub handover: Handover,
     pub slices: Slices,
     /// The start of the slice for which a turn has been put off.
     pub put_off_to: Nanos,

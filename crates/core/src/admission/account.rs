@@ -6,7 +6,7 @@
 use super::ledger::{Key, Ledger};
 use super::room::{BRIM, FILL, FULL, OVERFLOWING};
 use crate::wire::{Elasticity, Hop};
-use crate::{Rate, Span, Time, Unyielding, Usage};
+use crate::{NodeId, Rate, Span, Time, Unyielding, Usage};
 
 /// The time over which the firm load is averaged, so that a chance burst does not make a queue full.
 const SMOOTHING: Span = Span::millis(600);
@@ -98,6 +98,7 @@ impl Account {
             (self.bulk, self.bulk_flows, self.bulk_peaked) = (usage.bulk, usage.bulk_flows.round(), now);
         }
         (self.usage, self.observed) = (usage, now);
+        self.releases.raise(self.firm);
         // Once the releases are dropped from the ledger, the load that left must not linger in the smoothed mean.
         if self.releases.is_carried_out(now) {
             (self.firm, self.releases) = (self.firm.min(usage.offered - usage.bulk), Ledger::default());
@@ -177,6 +178,10 @@ impl Account {
         ![&self.grants, &self.bulk_grants, &self.releases, &self.bulk_releases].iter().any(|it| it.is_full())
     }
 
+    pub fn has_granted_to_others(&self, ingress: NodeId) -> bool {
+        self.grants.ingresses().any(|it| it != ingress)
+    }
+
     pub fn grant(&mut self, now: Time, key: Key, elasticity: Elasticity, rate: Rate) {
         match elasticity {
             Elasticity::Bulk => self.bulk_grants.enter(now, key, self.bulk_flows, 1.0),
@@ -247,6 +252,16 @@ mod tests {
             account.excess().round()
         });
         assert_eq!(excess, [0.0, 30.0]);
+    }
+
+    #[test]
+    fn load_that_comes_while_a_release_is_awaited_is_excess_at_once() {
+        let usage = |offered| Usage { capacity: 100.0, measured: true, offered, ..Usage::default() };
+        let mut account = Account::new(Time(0), usage(120.0));
+        account.release(Time(0), (NodeId(1), 0), (33.0, 0));
+        assert_eq!(account.excess(), 0.0);
+        account.observe(Time(100_000), usage(170.0));
+        assert_eq!(account.excess().round(), 50.0);
     }
 
     #[test]

@@ -55,6 +55,15 @@ impl Ledger {
         self.outcomes().fold(load, f64::min)
     }
 
+    /// Raises each entry's starting load to `load`, since other traffic may have come while the falls were awaited.
+    pub fn raise(&mut self, load: Rate) {
+        self.0.iter_mut().for_each(|entry| entry.before = entry.before.max(load));
+    }
+
+    pub fn ingresses(&self) -> impl Iterator<Item = NodeId> {
+        self.0.iter().map(|entry| entry.key.0)
+    }
+
     pub fn is_full(&self) -> bool {
         self.0.len() >= MOST_ENTRIES
     }

@@ -135,7 +135,13 @@ impl Admission {
         let hop = self.describe(node, link);
         let in_doubt = !hop.measured || queues.iter().any(|(_, usage, _)| usage.left.is_some());
         let mut grant = granted(&hop, claim);
-        if in_doubt && claim.hasty && hop.cost.is_finite() {
+        // If every ingress could bet on an unmeasured tunnel, they would all move there as a herd.
+        let is_bet_on = !hop.measured
+            && hop.room(claim.elasticity, hop.ceiling(true, 0.0, 0.0)) < 0.0
+            && queues.iter().any(|(queue, ..)| {
+                self.accounts.get(queue).is_some_and(|it| it.has_granted_to_others(probe.ingress))
+            });
+        if in_doubt && claim.hasty && !is_bet_on && hop.cost.is_finite() {
             let measured =
                 queues.iter().filter(|(_, usage, _)| usage.measured).map(|(_, usage, _)| usage.capacity);
             let capacity = measured.fold(Rate::INFINITY, Rate::min);

@@ -185,10 +185,14 @@ impl Shedding {
     /// queue as it will be once the flows already released have left.
     pub fn hold_auction(&mut self, node: &mut Node<'_>, account: &mut Account, hop: &Hop) {
         let (now, Some(round)) = (node.now, &mut self.round) else { return };
-        let cut_short = hop.is_overflowing() && round.closes - now <= ROUND - ROUND_IN_OVERFLOW;
-        let last = round.awaited.is_empty() || now >= round.closes || cut_short;
+        // Traffic is lost until the released flows have really left.
+        let losing = hop.is_overflowing() || account.describe(*hop).is_overflowing();
+        let cut_short = losing && round.closes - now <= ROUND - ROUND_IN_OVERFLOW;
+        // A sender heeds no other tunnel while its offer is open, so a round ends once it has released enough.
+        let last =
+            round.awaited.is_empty() || now >= round.closes || cut_short || round.relieved && !hop.full;
         round.next_auction = round.closes.min(now + EARLY_EVERY);
-        if !last && !hop.is_overflowing() {
+        if !last && !losing {
             return;
         }
         let answered = std::mem::take(&mut round.answered);

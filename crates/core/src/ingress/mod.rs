@@ -104,18 +104,22 @@ pub(crate) struct Ingress {
 
 /// Looks for a tunnel that has just come back, on the shortest path that is shorter than `under` and that `admits`
 /// accepts. If there is one, it returns the time in which that happened, and moves `seen` past it.
+///
+/// The end of a shunning may come long after any change of topology. Only an `urgent` move is worth that risk of a flap.
 fn fresh_mends(
     node: &Node<'_>,
     cx: &mut Context,
     route: &Route,
     (seen, under): (&mut Time, Metric),
+    urgent: bool,
     admits: impl Fn(&Step) -> bool,
 ) -> Option<Range<Time>> {
     let ago = |span: Span| Time(node.now.0.saturating_sub(span.0));
     let during = ago(MEND_IS_NEWS.end).max(*seen)..ago(MEND_IS_NEWS.start);
     let graph = cx.map.has_mended(during.start).then(|| cx.map.graph(node, FRESH_MAP))?;
     let way = graph.shortest(route.dest, under, |step| admits(step).then_some(step.cost))?;
-    cx.map.has_mended_on(&during, &way).then(|| {
+    let is_back = if urgent { Map::has_mended_on } else { Map::has_returned_on };
+    is_back(&cx.map, &during, &way).then(|| {
         *seen = during.end;
         during
     })
@@ -152,7 +156,7 @@ impl Entry {
         // It may also leave the overflow for a tunnel that has just come back.
         if negotiation.is_none() && route.is_held_on(node, &hop) {
             let rate = node.flows(route.dest).last().map_or(0.0, |lightest| lightest.rate);
-            let mended = fresh_mends(node, cx, route, (mends_seen, Metric::INFINITE), |step| {
+            let mended = fresh_mends(node, cx, route, (mends_seen, Metric::INFINITE), true, |step| {
                 step.tunnel != tunnel && route.may_have_room(step.tunnel, rate)
             });
             *negotiation = mended.map(|during| Negotiation::after_mend(node, cx, route, during));
@@ -191,14 +195,17 @@ impl Entry {
             if review && held == Span::ZERO && rested && !is_worth_waiting(node, cx, route.dest) {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }
-            // A route on hold may move onto a tunnel that has just come back, since that is a change of
-            // topology. Only an urgently slow flow does so: a small gain is not worth the risk of a flap.
+            // A route on hold may move onto a tunnel that has just come back, since that is a change of topology.
             let slow = flows.iter().rfind(|flow| route.length_of(node, flow.path) == slowest);
-            if let Some(flow) = slow.filter(|_| review && urgent && held > Span::ZERO)
-                && let Some(during) =
-                    fresh_mends(node, cx, route, (&mut self.mends_seen, worth_taking(slowest)), |step| {
-                        route.may_have_room(step.tunnel, flow.rate)
-                    })
+            if let Some(flow) = slow.filter(|_| review && held > Span::ZERO)
+                && let Some(during) = fresh_mends(
+                    node,
+                    cx,
+                    route,
+                    (&mut self.mends_seen, worth_taking(slowest)),
+                    urgent,
+                    |step| route.may_have_room(step.tunnel, flow.rate),
+                )
             {
                 self.negotiation = Some(Negotiation::after_mend(node, cx, route, during));
             }

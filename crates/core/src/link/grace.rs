@@ -14,7 +14,7 @@
 //!
 //! A hub, a node with very many links, cannot wait for its first stall either. All its neighbours would give
 //! up on it together, and it would owe each of them a table. So it always asks for some grace. It says
-//! that this is only a *precaution*, which puts off giving up a link, but not taking traffic round it.
+//! that this is only a *precaution*, which puts off the end of a link's epoch, but not the repair of the traffic on it.
 
 use super::liveness::TICK;
 use crate::{Span, Time};

@@ -324,13 +324,14 @@ impl Liveness {
         let outlived = unremarkable.max(self.usual_lull(now) * TIMES_LULL).min(LONGEST_SPIKE);
         let outlived = outlived.max((self.bursts[1] * TIMES_BURST).min(LONGEST_BURST));
         let put_off = self.grace - self.grace_before_suspicion();
-        let outlived = if put_off > Span::ZERO { outlived.max(put_off + LEAST_PATIENCE) } else { outlived };
+        let outlived =
+            if put_off > Span::ZERO && !beats { outlived.max(put_off + LEAST_PATIENCE) } else { outlived };
         if (silence >= self.patience || answers_overdue && !beats) && self.overdue >= outlived {
             self.deaf_since.get_or_insert(now);
             self.suspended_at.get_or_insert(now);
             (self.pings_owed, self.deaf_at) = (0, now);
         }
-        self.deaf_since.is_none_or(|since| now - since < REPRIEVE)
+        self.deaf_since.is_none_or(|since| now - since < if beats { REPRIEVE + put_off } else { REPRIEVE })
     }
 }
 

@@ -34,6 +34,8 @@ const CORRECTION_GAP: Span = Span::millis(50);
 pub(crate) const FRESH_MAP: Span = Span::millis(300);
 /// How far out of date the graph may be for any other search. Building it is costly in a large network.
 pub(crate) const RECENT_MAP: Span = Span::secs(4);
+/// A sound tunnel that has come up is found usable within this time.
+const TESTED_WITHIN: Span = Span::secs(2);
 /// The most tunnels kept for one origin, which is as many as a daemon can be configured with.
 const MOST_EACH: usize = 4096;
 /// The most tunnels kept for all origins together. It bounds the memory that other nodes can fill.
@@ -44,8 +46,10 @@ struct Origin {
     list: Option<Arc<[Adjacency]>>,
     /// The link on which we have subscribed to the list.
     source: Option<LinkId>,
-    /// When its list last gained a usable tunnel.
+    /// When its list last gained a tunnel, or one became usable.
     mended: Time,
+    /// That tunnel had just come up, and had not merely ceased to be shunned.
+    is_return: bool,
 }
 
 #[derive(Clone, Default)]
@@ -161,6 +165,13 @@ impl Map {
         })
     }
 
+    /// Whether some node on the path had a tunnel come up `during` that time.
+    pub fn has_returned_on(&self, during: &Range<Time>, path: &[Step]) -> bool {
+        path.iter()
+            .filter_map(|step| self.origins.get(&step.tunnel.owner))
+            .any(|it| it.is_return && during.contains(&it.mended))
+    }
+
     /// The map laid out for searching, as it was at most `staleness` ago. Rebuilding it takes a look at every tunnel.
     pub fn graph(&mut self, node: &Node<'_>, staleness: Span) -> Arc<Graph> {
         self.graph.take_if(|(_, built)| self.changed && node.now - *built > staleness);
@@ -202,10 +213,14 @@ impl Map {
             let known = |new: &Adjacency| {
                 origin.list.iter().flat_map(|it| it.iter()).filter(usable).any(|it| it.link == new.link)
             };
-            if !list.iter().flat_map(|it| it.iter()).filter(usable).all(known) {
+            let [old, new] = [&origin.list, &list].map(|it| it.as_deref().unwrap_or_default());
+            let has_appeared =
+                new.iter().any(|it| old.binary_search_by_key(&it.link, |old| old.link).is_err());
+            if has_appeared || !new.iter().filter(usable).all(known) {
+                origin.is_return =
+                    has_appeared || origin.is_return && self.tended - origin.mended < TESTED_WITHIN;
                 (origin.mended, self.mended) = (self.tended, self.tended);
             }
-            let [old, new] = [&origin.list, &list].map(|it| it.as_deref().unwrap_or_default());
             self.depth.outdated |= !is_alike(old, new, correction);
             self.adjacencies += list.as_ref().map_or(0, |it| it.len());
             self.adjacencies -= std::mem::replace(&mut origin.list, list).map_or(0, |it| it.len());

@@ -28,6 +28,7 @@ pub use self::threads::Seat;
 use crate::describe::Interests;
 use crate::event_queue::EventQueue;
 use crate::gate::Gate;
+use crate::handover;
 use crate::meters::Meters;
 use crate::node::{Arriving, Control, Inbound, Node, Place};
 use crate::readings::Readings;
@@ -300,6 +301,9 @@ impl Group {
                 Event::Detour { dest, ref left, ref joined, .. } => {
                     changes.detours.push((node_ix(dest), [left.clone(), joined.clone()]))
                 }
+                Event::Record(origin) => {
+                    handover::hear_record(router, origin, node.links.len(), node.clock.read(now))
+                }
                 Event::LinkDown { link, reason: DownReason::Silent | DownReason::Unacknowledged, .. }
                 | Event::Link { link, condition: Condition::Suspended } => {
                     self.notes.push((now, Note::DeclaredDead(node.links[link.index()].dir as DirIx)));
@@ -420,10 +424,9 @@ fn receive_and_advance(now: Nanos, node: &mut Node, meters: &Meters, notes: &mut
         }
     }
     let Some(router) = &mut node.router else { return };
-    router.advance(
-        local,
-        &Readings { now, local, node: node.at, links: &node.links, waited: node.waited, meters },
-    );
+    let readings = Readings { now, local, node: node.at, links: &node.links, waited: node.waited, meters };
+    router.advance(local, &readings);
+    node.handover.tend(router, node.leaving, (now, local), &readings);
 
     let port = |link: usize| router.table().port(LinkId(link as u16));
     if let Some((gate, before)) = resumed

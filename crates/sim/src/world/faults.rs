@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::World;
 use crate::node::Slices;
+use crate::{handover, node_id};
 
 /// The directions that ever change with no event. They have random numbers of their own, and hold still until time 0,
 /// so that every law meets the same changes.
@@ -59,7 +60,7 @@ impl World<'_, '_> {
             Action::Stop { node: at } => {
                 let node = &mut self.fleet[at];
                 if let Some(router) = &mut node.router {
-                    router.leave(node.clock.read(now));
+                    handover::begin_stop(router, node_id(at), node.clock.read(now));
                     node.leaving = true;
                 }
                 self.with_node(at, |group, index, env| group.run_node(now, index, env));

@@ -2,6 +2,7 @@
 
 mod beliefs;
 mod checkpoint;
+mod crowds;
 mod false_failures;
 mod faults;
 mod health;

@@ -74,3 +74,13 @@ fn a_node_that_is_asked_for_a_way_round_takes_none_that_leads_back_through_the_o
     let outage = longest_outage(&tunnels, &[("a", "z")], &[("a", "z")]);
     assert!((0.06..0.2).contains(&outage), "{outage} s");
 }
+
+/// The way round is so long that no route takes it on a mere suspicion.
+#[test]
+fn a_dead_hub_s_busy_links_are_suspended_as_soon_as_any_other_node_s() {
+    let spokes = (0..270).map(|spoke| tunnel(&format!("s{spoke}"), "hub", 5));
+    let tunnels = spokes.chain([tunnel("s0", "s1", 40)]).collect();
+    let events = json!([{"at_s": 12, "do": "kill", "node": "hub"}]);
+    let report = run(&scenario(14, tunnels, json!([flow("s0", "s1", 5.0)]), events));
+    assert!(report.outage_s.all.count == 1 && report.outage_s.all.max < 0.3, "{report}");
+}

@@ -28,8 +28,9 @@ const RECOVERING: Metric = Metric(200_000);
 const RECOVERS_WITHIN: Span = Span::secs(5);
 /// A search that has found little room in less than this time has had no time to hear of any more.
 const LOOKS_AGAIN_WITHIN: Span = Span::secs(1);
-/// The time allowed for the nodes along a path to handle a claim, beyond one and a half round trips.
-const HANDLED_WITHIN: Span = Span::millis(200);
+/// The time allowed for the nodes along a path to handle a claim, beyond one and a half round trips. One of them
+/// may have to measure its tunnel first.
+const HANDLED_WITHIN: Span = Span::millis(800);
 /// The flows move at most this long after the first grant is heard. The other 0.7 s of the grant's life are
 /// for the grant to travel home and the traffic to reach the tunnel.
 pub(super) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
@@ -87,7 +88,7 @@ impl Claims {
         self.secured.iter().flat_map(|(_, hops)| hops).map(|hop| hop.window).max().unwrap_or_default()
     }
 
-    /// When hasty claims that were sent `now` count as lost. No owner keeps them waiting.
+    /// When hasty claims that were sent `now` count as lost.
     pub fn answered_by(&self, now: Time) -> Time {
         let longest = self.awaited.values().map(|moves| length(&moves[0].to).plain()).max();
         longest.filter(|_| self.hasty).map_or(Time::NEVER, |it| now + Span(it.0.into()) * 3 + HANDLED_WITHIN)

@@ -41,9 +41,11 @@ const SURVEY_KEEPS: Span = Span::millis(500);
 /// The time allowed for a second negotiation. A negotiation may be hasty only if the route stays excused from
 /// its hold for this long, so that a mistake can be put right.
 const CORRECTED_WITHIN: Span = Span::secs(3);
-/// After its first release, a hasty negotiation waits only this long for the other tunnels' releases, because
-/// traffic is being lost meanwhile.
-const OTHER_RELEASES_WITHIN: Span = Span::millis(50);
+/// After its first release, a negotiation waits this long for the other tunnels' releases. That is the length of a
+/// round on a tunnel that overflows.
+const OTHER_RELEASES_WITHIN: Span = Span::millis(400);
+/// A hasty one waits less, since it can move again.
+const OTHER_RELEASES_IN_HASTE: Span = Span::millis(50);
 /// A flow that is younger than this has sent too little to be judged by, and is not moved.
 const LEAST_AGE: Span = Span::millis(10);
 /// The most rounds of queries before the offers are made. Each round costs a round trip.
@@ -222,8 +224,9 @@ impl Negotiation {
     /// Takes an owner's answer to an offer. Returns false if no offer to that tunnel is open.
     pub fn hear_release(&mut self, now: Time, tunnel: Tunnel, release: Release) -> bool {
         let offering = self.stage == Stage::Offering;
-        if offering && self.hasty && release.rate > 0.0 {
-            self.timeout = self.timeout.min(now + OTHER_RELEASES_WITHIN);
+        if offering && release.rate > 0.0 {
+            let wait = if self.hasty { OTHER_RELEASES_IN_HASTE } else { OTHER_RELEASES_WITHIN };
+            self.timeout = self.timeout.min(now + wait);
         }
         offering && self.offers.hear(tunnel, release)
     }
@@ -342,8 +345,11 @@ impl Negotiation {
             return true;
         } else {
             let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
-            let is_loose = self.claims.loose && self.offers.is_short(relief);
-            let is_partial = gathers && self.offers.leaves_overflow(&cx.probes.reports, relief);
+            let is_short = self.offers.is_short(relief);
+            let is_loose = self.claims.loose && is_short;
+            // A minor sender that has room for all that was released has done its part. Others do the rest.
+            let is_needed = is_short || self.offers.is_major_sender(&cx.probes.reports);
+            let is_partial = gathers && is_needed && self.offers.leaves_overflow(&cx.probes.reports, relief);
             let is_slight = self.offers.leaves_overflow(&cx.probes.reports, |it| 2.0 * relief(it));
             if !is_loose && is_partial && self.claims.linger(node.now, is_slight) {
                 return true;

@@ -42,6 +42,8 @@ struct Sent {
     flows: Vec<(FlowId, f64)>,
     /// The growth that the offer told of, if the route is on hold.
     growth: Rate,
+    /// All that the route sends into the tunnel.
+    sending: Rate,
     release: Option<Release>,
 }
 
@@ -123,7 +125,10 @@ impl Offers {
             if !offer.lots.is_empty() {
                 let flows = moves.map(|it| (it.flow.id, it.value)).collect();
                 let growth = offer.growth.map_or(0.0, |it| it.rate);
-                self.sent.insert(tunnel, Sent { bulk: offer.bulk, flows, growth, release: None });
+                self.sent.insert(
+                    tunnel,
+                    Sent { bulk: offer.bulk, flows, growth, sending: offer.sending, release: None },
+                );
             }
             if !offer.lots.is_empty() || self.asked_by.contains(&tunnel) {
                 node.notify(tunnel.owner, Body::Offer(offer));
@@ -158,6 +163,12 @@ impl Offers {
         let after = |tunnel| reports.get(tunnel).map(|hop| Hop { firm: hop.firm - relief(tunnel), ..*hop });
         self.released()
             .any(|(tunnel, sent, _)| !sent.bulk && after(tunnel).is_none_or(|it| it.is_overflowing()))
+    }
+
+    /// Whether the route sends so much into some tunnel that the others' leaving may not end its overflow.
+    pub fn is_major_sender(&self, reports: &Reports) -> bool {
+        self.released()
+            .any(|(tunnel, sent, _)| reports.get(tunnel).is_none_or(|hop| sent.sending > hop.capacity / 2.0))
     }
 
     /// Whether some tunnel's `relief`, the load that is sure to leave it, falls short of the firm load that

@@ -1,0 +1,32 @@
+# Relief among many small senders
+
+**Problem.** In the worlds of servers behind gateways, a full trunk has some 500 routes on it, and none matters by itself. The rules of
+relief were tuned on small networks, where one route fills a tunnel. With 1,000 nodes a site's death lost traffic for four seconds, and p99
+excess stayed at 10 ms for 45 s after the site was back, against an ideal of 2.2.
+
+All figures are from the simulator, with servers marked `transit = false`. *Lost* is the sum of each second's percentage after the largest
+site dies, in a run cut down to that death at 12 s and its return at 26 s. Three figures are three seeds of 300 nodes.
+
+## What a log of every step showed
+
+| cause | cure | its gain alone |
+|---|---|---|
+| A route with one move waits 1.8 s for more room if its own relief leaves the tunnel overflowing. For a small sender that is always so | it waits only if it is short of what was released, or sends half the capacity | lost 6.4, 6.0, 2.5 to 4.1, 4.5, 1.2. p99 while the site is dead 4.0, 8.0, 1.3 ms to 1.7, 2.1, 1.3 |
+| The ledger of releases hid load that came after them, for 1.5 s | raise each entry's starting load | on top of the first: 3.7, 3.7, 1.1 |
+| A round went on waiting for silent senders after it had released enough, and its other senders heeded no other tunnel | end it then | 3.8, 4.0, 1.2 |
+| A round took the overflow for over as soon as enough was released | judge by the present load | 3.8, 4.0, 1.1 |
+| A released route waited up to 3 s for another tunnel's answer | 0.4 s | 4.1, 4.4, 1.1 |
+| These four together | | 3.7, 3.4, 1.1. With 1,000 nodes 11.6 to 9.2 |
+| A hasty claim was granted anything on an unmeasured tunnel, so 1,400 Mbit/s moved from one trunk of 400 to the next | once others have bet twice the known rate, a claim waits for the train | 1,000 nodes, two seeds: 9.2, 7.5 to 8.5, 7.1. With a longer wait at the ingress 8.2, 6.9 |
+| Only flows 1.8 times too slow returned to a mended tunnel during their hold | all do | whole runs, last minute's p99: 2.99, 3.73, 1.31 ms to 1.73, 2.65, 0.99 |
+| A gateway with over 64 links asks for grace, which put off the suspension of its busy links | it puts off only the end of the epoch, which is what costs tables | 1,000 nodes: outage p50 0.34 s to 0.25, p99 0.83 to 0.64 |
+
+## What it costs
+On 3,000 seeds of the search 93 networks failed before. With the first cure and the return for all it was 99, and flapping ones rose from 13 to 16:
+the end of a shunning passed for a mend, long after any event. Only urgent flows take that risk now, and all the cures together gave 97, of which 13 flap.
+That is no gain on small harsh networks, and may be a slight loss.
+
+## A wrong guess
+Each orderly restart of a server dropped the detours to it, and overflowed a trunk. We first widened the rule by which detours await their
+destination, to no effect. The simulator simply did not restart as the daemon does: no record said that the node was stopping, no neighbour expected it back,
+and no detours were handed over. It now does all three.
