@@ -16,6 +16,10 @@ use crate::wire::{Adjacency, MAX_HOPS};
 use crate::{Metric, NodeId, Span, Time};
 
 const REVIEW_GAP: Span = Span::secs(2);
+/// A network that had no long paths is searched later by this much for each node, up to [`LONGEST_WAIT`]. Most of an
+/// event's news has then come, and the nodes of a large fleet do not all search while they repair their routes.
+const WAIT_PER_NODE: Span = Span::millis(5);
+const LONGEST_WAIT: Span = Span::secs(5);
 /// Small corrections of costs add up, so a network with long paths is looked at again after this time.
 const REVIEW_AGAIN: Span = Span::secs(30);
 /// Each destination takes two searches of the map. One call does so few that they cross about this many tunnels.
@@ -26,6 +30,8 @@ pub(super) struct Depth {
     /// The lists have changed by more than a correction.
     pub outdated: bool,
     next_review: Time,
+    /// That time includes the wait for more news.
+    has_waited: bool,
     next_repeat: Option<Time>,
     /// The destinations that the present review has yet to look at.
     pending: Vec<NodeId>,
@@ -86,11 +92,16 @@ impl Depth {
             list.iter().filter(|it| it.cost < FAILED).map(|it| (it.to, it.cost))
         };
         if self.pending.is_empty() {
+            if self.outdated && self.next_repeat.is_none() && !std::mem::replace(&mut self.has_waited, true) {
+                let wait = (WAIT_PER_NODE * nodes.len() as u64).min(LONGEST_WAIT);
+                self.next_review = self.next_review.max(now + wait / 2 + super::share_of(wait / 2, me));
+            }
             if now < self.next_review || !self.outdated && self.next_repeat.is_none_or(|due| now < due) {
                 return;
             }
             (self.outdated, self.next_review) = (false, now + REVIEW_GAP);
             self.pending = if nodes.len() > MAX_HOPS { in_doubt(me, from) } else { Vec::new() };
+            self.has_waited = false;
             self.next_repeat = (!self.pending.is_empty()).then_some(now + REVIEW_AGAIN);
             self.allowed.retain(|dest, _| self.pending.binary_search(dest).is_ok());
         }

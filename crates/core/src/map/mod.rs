@@ -80,6 +80,10 @@ pub(crate) struct Map {
     graph: Option<(Arc<Graph>, Time)>,
     /// A list has changed since the graph was built.
     changed: bool,
+    /// Some such change was more than a [`correction`].
+    reshaped: bool,
+    /// The same lists again, in a form that is cheap to copy.
+    shared: MapSnapshot,
     reach: reach::Reach,
     depth: depth::Depth,
     /// The result of [`Self::mute_nodes`], until a list changes.
@@ -117,9 +121,14 @@ fn correction(cost: Metric) -> u32 {
 /// How long this node's list stands before a correction. It is between a half and one and a half times the
 /// mean, depending on the id, so that nodes that started together do not all correct at once.
 fn correction_gap(me: NodeId, nodes: usize) -> Span {
+    let mean = CORRECTION_GAP * nodes as u64;
+    mean / 2 + share_of(mean, me)
+}
+
+/// A part of the span that differs from one node to the next.
+fn share_of(span: Span, node: NodeId) -> Span {
     // Multiples of the golden ratio spread any run of ids evenly.
-    let share = 0x8000 + u64::from(me.0.wrapping_mul(0x9e37));
-    CORRECTION_GAP * nodes as u64 * share / 0x1_0000
+    span * node.0.wrapping_mul(0x9e37).into() / 0x1_0000
 }
 
 /// Whether the two lists have the same tunnels, at costs that differ by no more than `slack`.
@@ -174,7 +183,11 @@ impl Map {
 
     /// The map laid out for searching, as it was at most `staleness` ago. Rebuilding it takes a look at every tunnel.
     pub fn graph(&mut self, node: &Node<'_>, staleness: Span) -> Arc<Graph> {
+        // In a large network some cost is always being corrected. That has waited far longer at its origin.
+        let for_corrections = CORRECTION_GAP * self.origins.len() as u64 / 3;
+        let staleness = if self.reshaped { staleness } else { staleness.max(for_corrections) };
         self.graph.take_if(|(_, built)| self.changed && node.now - *built > staleness);
+        self.reshaped &= self.graph.is_some();
         self.changed &= self.graph.is_some();
         let lay_out = || {
             self.laid_out += self.adjacencies;
@@ -209,6 +222,9 @@ impl Map {
             if holes(&list) > holes(&origin.list) {
                 self.hole_found = self.tended;
             }
+            self.shared.set(node, list.clone());
+            self.reshaped |=
+                origin.list.as_ref().zip(list.as_ref()).is_none_or(|(a, b)| !is_alike(a, b, correction));
             let usable = |it: &&Adjacency| it.cost < SHUNNED;
             let known = |new: &Adjacency| {
                 origin.list.iter().flat_map(|it| it.iter()).filter(usable).any(|it| it.link == new.link)

@@ -7,6 +7,9 @@
 //! node that has *fallen silent*: two of its neighbours have dropped it from their lists, and it has issued no list
 //! since. A live node would have dropped them too. One neighbour is not enough, because the lists of a failed
 //! tunnel's two ends seldom arrive together, and every such failure would put a live node in doubt.
+//!
+//! A search of the whole map is costly, so it is repeated only if a tunnel that the last one took has gone, or a
+//! silence has begun or ended. A new tunnel only extends it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +30,12 @@ struct Dropped {
 pub(super) struct Reach {
     /// The ids of the nodes that the last search reached.
     reached: SlotSet,
+    /// By id, the node from whose list the search took each one. This node stands for itself.
+    found_by: Vec<Option<NodeId>>,
+    /// The ids of nodes that were found, and have since listed one that was not.
+    grown: SlotSet,
+    /// The nodes that count as reached only because the vector has news of a way to them.
+    revived: Vec<NodeId>,
     /// Something has changed since then that may change what is reached.
     outdated: bool,
     dropped: BTreeMap<NodeId, Dropped>,
@@ -45,12 +54,22 @@ impl Reach {
         (origin, new): (NodeId, Option<&[Adjacency]>),
         list: impl Fn(NodeId) -> Option<&'a [Adjacency]>,
     ) -> bool {
-        self.outdated |= new.is_some() && self.dropped.remove(&origin).is_some();
+        if new.is_some() {
+            self.end_silence(origin);
+        }
         let old = list(origin);
         if neighbours(old.unwrap_or_default()).eq(neighbours(new.unwrap_or_default())) {
             return false;
         }
-        self.outdated = true;
+        let stays = |node| neighbours(new.unwrap_or_default()).any(|it| it == node);
+        self.outdated |= self.found_by.is_empty()
+            || self.finder(origin) == Some(origin)
+            || neighbours(old.unwrap_or_default()).any(|it| self.finder(it) == Some(origin) && !stays(it));
+        if self.finder(origin).is_some()
+            && neighbours(new.unwrap_or_default()).any(|it| self.finder(it).is_none())
+        {
+            self.grown.insert(origin.0.into());
+        }
         // A node that has closed its restart gate lists nothing, which says nothing of its neighbours.
         let Some((old, new)) = old.zip(new).filter(|(_, new)| !new.is_empty()) else { return false };
         let [old, new] = [old, new].map(|list| neighbours(list).collect::<BTreeSet<_>>());
@@ -59,12 +78,20 @@ impl Reach {
                 let until = now + DOUBTED_FOR;
                 let entry =
                     self.dropped.entry(node).or_insert(Dropped { first_by: origin, silent: false, until });
-                entry.silent |= entry.first_by != origin;
+                self.outdated |= entry.first_by != origin && !std::mem::replace(&mut entry.silent, true);
             }
         }
         // A neighbour that has a new tunnel to a node has just heard from it.
-        new.difference(&old).for_each(|node| _ = self.dropped.remove(node));
+        new.difference(&old).for_each(|&node| self.end_silence(node));
         !old.is_subset(&new)
+    }
+
+    fn end_silence(&mut self, node: NodeId) {
+        self.outdated |= self.dropped.remove(&node).is_some_and(|it| it.silent);
+    }
+
+    fn finder(&self, node: NodeId) -> Option<NodeId> {
+        *self.found_by.get(usize::from(node.0))?
     }
 
     pub fn is_silent(&self, node: NodeId) -> bool {
@@ -81,37 +108,81 @@ impl Reach {
         routes: &mut Routes,
         list: impl Fn(NodeId) -> Option<&'a [Adjacency]>,
     ) {
-        self.outdated |= self.dropped.extract_if(.., |_, it| it.until <= now).count() > 0;
-        if !std::mem::take(&mut self.outdated) {
+        self.outdated |=
+            self.dropped.extract_if(.., |_, it| it.until <= now).filter(|it| it.1.silent).count() > 0;
+        self.outdated |=
+            self.revived.iter().any(|&it| self.finder(it).is_none() && !routes.is_revived(now, it));
+        if !self.outdated && self.grown.is_empty() {
             return;
         }
-        let mut silent = SlotSet::default();
-        self.dropped.iter().filter(|it| it.1.silent).for_each(|it| silent.insert(it.0.0.into()));
-        let mut before = std::mem::take(&mut self.reached);
-        self.reached.insert(routes.me().0.into());
-        before.remove(routes.me().0.into());
-        // Our own list may be behind our links. We hear a neighbour ourselves, whatever others say of it.
-        let mut ahead: Vec<_> = routes.adjacencies().map(|it| it.to).collect();
-        ahead.iter().for_each(|node| _ = silent.remove(node.0.into()));
-        while let Some(node) = ahead.pop() {
-            if !self.reached.contains(node.0.into()) && !silent.contains(node.0.into()) {
-                self.reached.insert(node.0.into());
-                let onward = list(node).unwrap_or_default();
-                routes.counters.tunnels_searched += onward.len() as u64;
-                ahead.extend(neighbours(onward).filter(|it| !self.reached.contains(it.0.into())));
-                if !before.remove(node.0.into()) {
+        let (mut before, mut ahead) = (SlotSet::default(), Vec::new());
+        if std::mem::take(&mut self.outdated) {
+            let me = routes.me();
+            before = std::mem::take(&mut self.reached);
+            (self.found_by, self.grown, self.revived) = Default::default();
+            // Our own list may be behind our links. We hear a neighbour ourselves, whatever others say of it.
+            ahead.extend(routes.adjacencies().map(|it| it.to).chain([me]).map(|node| (node, me)));
+        }
+        loop {
+            for (node, finder) in ahead.drain(..) {
+                let id = usize::from(node.0);
+                self.found_by.resize(self.found_by.len().max(id + 1), None);
+                self.found_by[id] = Some(finder);
+                if !before.remove(id) && !self.reached.contains(id) {
                     routes.end_doubt(node);
                 }
+                self.reached.insert(id);
+                if node != finder {
+                    self.grown.insert(id);
+                }
             }
+            let Some(from) = self.grown.pop().map(|id| NodeId(id as u16)) else { break };
+            let is_new = |node: &NodeId| self.finder(*node).is_none() && !self.is_silent(*node);
+            ahead.extend(neighbours(list(from).unwrap_or_default()).filter(is_new).map(|node| (node, from)));
         }
         while let Some(id) = before.pop() {
             if routes.is_revived(now, NodeId(id as u16)) {
-                // It is looked for again at the next review.
                 self.reached.insert(id);
-                self.outdated = true;
+                self.revived.push(NodeId(id as u16));
             } else {
                 routes.doubt(now, NodeId(id as u16));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::{EpochTag, Law, LinkId, Metric, Port, Span};
+
+    #[test]
+    fn extending_the_last_search_reaches_what_a_new_one_would() {
+        let (mut rng, mut routes) =
+            (rand_chacha::ChaCha8Rng::seed_from_u64(1), Routes::new(NodeId(1), Law::NEAP));
+        let (tag, capabilities) = (EpochTag(1), Default::default());
+        routes.widen();
+        let port = Port { neighbour: NodeId(2), inbound: tag, outbound: tag, capabilities };
+        routes.link_up(Time(0), LinkId(0), port, Metric(1), Metric(1));
+        let (mut reach, mut lists, mut searches) = (Reach::default(), BTreeMap::<_, Vec<_>>::new(), 0);
+        for now in (0..5000).map(|second| Time(0) + Span::secs(second)) {
+            let origin = NodeId(rng.random_range(2..20));
+            let tunnel = |to| Adjacency { link: LinkId(to), to: NodeId(to), cost: Metric(1), fits: None };
+            let new: Vec<_> = (1..20).filter(|_| rng.random_bool(0.15)).map(tunnel).collect();
+            reach.note_list(now, (origin, Some(&new)), |node| lists.get(&node).map(Vec::as_slice));
+            lists.insert(origin, new);
+            if rng.random_bool(0.7) {
+                searches += usize::from(reach.outdated);
+                let mut afresh = Reach { outdated: true, ..reach.clone() };
+                let [extended, whole] = [&mut reach, &mut afresh].map(|it| {
+                    it.review(now, &mut routes, |node| lists.get(&node).map(Vec::as_slice));
+                    Vec::from_iter((1..20).filter(|&id| it.reached.contains(id)))
+                });
+                assert_eq!(extended, whole, "at {now:?}");
+            }
+        }
+        assert!(searches < 2500, "{searches}");
     }
 }

@@ -8,8 +8,16 @@ use crate::link::LAST_RESORT;
 use crate::wire::{Adjacency, MAX_HOPS};
 use crate::{Metric, NodeId};
 
-/// Every other node's list of tunnels. It shares the lists with the map, so it costs only a pointer for each node.
-pub struct MapSnapshot(Vec<(NodeId, Arc<[Adjacency]>)>);
+/// The lists of this many ids in a row are shared as one.
+const PAGE: usize = 32;
+type Page = [Option<Arc<[Adjacency]>>; PAGE];
+
+/// Every other node's list of tunnels. It shares them with the map page by page, so taking one costs little.
+#[derive(Clone, Default)]
+pub struct MapSnapshot {
+    pages: Vec<Option<Arc<Page>>>,
+    tunnels: usize,
+}
 
 /// The shortest paths from one neighbour that do not come back through this node.
 pub struct OnwardPaths {
@@ -20,35 +28,45 @@ pub struct OnwardPaths {
 
 impl Map {
     pub fn snapshot(&self, me: NodeId) -> MapSnapshot {
-        let others = self.origins.iter().filter(|(node, _)| **node != me);
-        MapSnapshot(others.filter_map(|(&node, origin)| Some((node, origin.list.clone()?))).collect())
+        let mut others = self.shared.clone();
+        others.set(me, None);
+        others
     }
 }
 
 impl MapSnapshot {
+    pub(super) fn set(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>) {
+        let id = usize::from(node.0);
+        self.tunnels = self.tunnels + list.as_ref().map_or(0, |it| it.len()) - self.list(node).len();
+        self.pages.resize(self.pages.len().max(id / PAGE + 1), None);
+        Arc::make_mut(self.pages[id / PAGE].get_or_insert_default())[id % PAGE] = list;
+    }
+
+    fn list(&self, node: NodeId) -> &[Adjacency] {
+        let id = usize::from(node.0);
+        self.pages.get(id / PAGE).and_then(|page| page.as_ref()?[id % PAGE].as_deref()).unwrap_or_default()
+    }
+
     /// The work of [`Self::paths_from`], counted in tunnels. Its tables by node count too, as ids may be sparse.
     pub fn search_size(&self) -> usize {
-        let ids = self.0.last().map_or(0, |(node, _)| usize::from(node.0));
-        self.0.iter().map(|(_, list)| list.len()).sum::<usize>() + ids / 16
+        self.tunnels + self.pages.len() * PAGE / 16
     }
 
     /// Works out the shortest paths from a neighbour to all nodes. This takes a look at every tunnel.
     pub fn paths_from(&self, neighbour: NodeId) -> OnwardPaths {
-        let mut lists = vec![&[][..]; self.0.last().map_or(0, |(node, _)| usize::from(node.0) + 1)];
-        self.0.iter().for_each(|(node, list)| lists[usize::from(node.0)] = list);
         let tunnels = |node: NodeId| {
-            let list = lists.get(usize::from(node.0)).copied().unwrap_or_default();
-            list.iter().filter(|it| it.cost < LAST_RESORT).map(|it| (it.to, it.cost))
+            self.list(node).iter().filter(|it| it.cost < LAST_RESORT).map(|it| (it.to, it.cost))
         };
         let tree = dijkstra(neighbour, tunnels);
         let mut paths = OnwardPaths { rivals: vec![Metric::INFINITE; tree.len()], tree };
         let mut turning_back = Vec::new();
-        for from in self.0.iter().map(|it| it.0) {
+        for from in (0..paths.tree.len()).map(|id| NodeId(id as u16)) {
             let Some(length) = paths.length(from) else { continue };
             for (to, cost) in tunnels(from) {
                 let branch = paths.tree[usize::from(to.0)];
                 let longer = Metric((length + cost).0.saturating_sub(branch.length.0));
-                if paths.backwards(from).any(|it| it == to) {
+                let may_lead_there = |node: &NodeId| paths.tree[usize::from(node.0)].length >= branch.length;
+                if paths.backwards(from).take_while(may_lead_there).any(|it| it == to) {
                     turning_back.push((from, to, longer));
                 } else if branch.previous != Some(from) {
                     paths.note_rival(to, longer);
