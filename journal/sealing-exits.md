@@ -40,3 +40,9 @@ An operator's `table` has no gate, since its holes would take a rule for each pe
 ## Cost
 
 A client with one outside address of each version has 46 rules, where it had 12. The time for each packet was not measured. Packets that take the exit and the tunnels' datagrams leave the new chain at its first two rules. From reading the kernel, a realm keeps it from caching the routes of what the host forwards.
+
+## Evidence and limits
+
+Six new or stricter tests of real daemons fail on a build from before the change. The flushes, the lost sink and IPsec also ran on Debian's Linux 6.1.
+
+One race is known from reading, and was never seen. If the gate is deleted between the daemon's last look and its own rewriting of the rules, it learns that only when its deletion fails. A socket that connected in that moment can send until the seal is written, in the same turn.
