@@ -30,3 +30,10 @@ That is no gain on small harsh networks, and may be a slight loss.
 Each orderly restart of a server dropped the detours to it, and overflowed a trunk. We first widened the rule by which detours await their
 destination, to no effect. The simulator simply did not restart as the daemon does: no record said that the node was stopping, no neighbour expected it back,
 and no detours were handed over. It now does all three.
+
+## Together
+With 1,000 nodes and the whole run: last minute's p99 5.95 ms to 2.90, loss 0.176% to 0.129, outage p99 0.76 s to 0.43. The search's 3,000 seeds then had 94 failures, 12 of them flaps.
+
+## The peak of control traffic
+The mean node sends 760 to 830 kB in the first second, when all the load meets tunnels that nobody has measured, and at most 175 kB in any later one. It is nearly all trains.
+We spread those that only the load calls for over 5 s. The peak did not fall (790 to 870 kB), probably because the first queries for room ask nearly every link anyway. It was not kept.
