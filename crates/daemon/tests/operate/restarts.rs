@@ -16,7 +16,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 use crate::delay::enlarge;
-use crate::{SQUARE, World, alone, exits, together};
+use crate::{NEAP, SQUARE, World, alone, exits, together};
 
 #[derive(Default)]
 struct Tally {
@@ -155,6 +155,35 @@ fn a_restart_that_takes_over_two_seconds_loses_nothing_and_keeps_the_order() {
     for stream in &streams {
         assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name);
         assert_eq!(stream.tally.overtaken.load(Relaxed), 0, "overtaken {}", stream.name);
+    }
+}
+
+/// `NEAP_OLD` names the program of another release. Without that, it is a copy of this one.
+#[test]
+fn a_restart_into_another_program_and_back_loses_no_packet_and_no_drain() {
+    let _alone = alone();
+    let mut world = World::new(3, &[(1, 2)]);
+    world.plug(1, 2);
+    let _line = world.plug_delayed(3, 1, 10);
+    world.keep_state(1);
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    let (program, other) = (std::env::var("NEAP_OLD").unwrap_or(NEAP.into()), world.path(1, "other"));
+    world.run(1, &format!("cp {program:?} {other:?}"));
+    world.neap(1, "drain --force --wait 0 to2");
+    let streams: Vec<_> = [2, 3].into_iter().flat_map(|other| streams(&world, 1, other)).collect();
+    for prelude in [format!("shift; set -- {other:?} \"$@\""), String::new()] {
+        fs::write(world.path(1, "prelude"), &prelude).unwrap();
+        // The packets that wait for node 2 can only reach the next daemon in the handover.
+        world.signal(2, Signal::SIGTERM);
+        thread::sleep(Duration::from_millis(500));
+        restart(&mut world, 1);
+        assert!(world.reap(2));
+        world.start(2);
+        streams
+            .iter()
+            .for_each(|stream| assert_eq!(stream.lost(&world), [0; 0], "{} {prelude}", stream.name));
+        assert!(world.peers(1)[0].drained_here, "{prelude}");
     }
 }
 
