@@ -90,3 +90,31 @@ impl Handover {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// A keeper outlives an upgrade, so this is what passes between releases in both directions.
+    #[test]
+    fn the_format_is_that_of_the_last_release() {
+        let released = json!({
+            "written_us": 7, "unread_since_us": 5,
+            "calls": [{"remote": "[fd00::1]:6328", "local": "fd00::2", "device": 3, "initiation": [1, 2]}],
+            "narrow": {"lon": [1200, 1300]}, "mtu_limits": {"lon": 1280}, "barred": {"lon": [2]}, "lossy": {"lon": 0.25},
+            "last_resorts": [4], "restarting": [5], "packets": [[6, "RQ=="]], "relayed": [[6, "gA=="]],
+            "detours": {"2": [["lon", {"link": 1, "neighbour": 3, "onward": [[0, 2, 90]], "flows": [9], "is_detour": true}]]},
+        });
+        let encoded = Handover::parse(format!("{released}\nmemento\n").as_bytes()).unwrap().encode();
+        let (line, memento) = str::from_utf8(&encoded).unwrap().split_once('\n').unwrap();
+        let written: Value = serde_json::from_str(line).unwrap();
+        released
+            .as_object()
+            .unwrap()
+            .iter()
+            .for_each(|(key, value)| assert_eq!(written[key], *value, "{key}"));
+        assert_eq!(memento, "memento\n");
+    }
+}

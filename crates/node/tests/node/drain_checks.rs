@@ -70,6 +70,7 @@ fn a_tunnels_drain_counts_the_traffic_that_comes_the_other_way() {
     start_with_traffic(&mut network, 4, 1);
     let refusal = network.refused(1, "drain to2", words);
     assert!((5.0..9.0).contains(&figure(&refusal, words)), "{refusal}");
+    assert!(refusal.contains("Nothing has changed"), "{refusal}");
 }
 
 #[test]
@@ -82,10 +83,13 @@ fn a_drain_that_meets_a_policer_is_undone() {
 
 #[test]
 fn a_line_that_has_slowed_since_it_was_measured_is_measured_again() {
-    let mut network = loaded_ring(|network| narrow(network, 3, 5, 40.0));
-    network.neap(2, "drain --check");
-    narrow(&mut network, 3, 5, 4.0);
-    network.refused(2, "drain --check", SHORT);
+    for command in ["drain --check", "drain"] {
+        let mut network = loaded_ring(|network| narrow(network, 3, 5, 40.0));
+        network.neap(2, "drain --check");
+        narrow(&mut network, 3, 5, 4.0);
+        network.refused(2, command, SHORT);
+        assert!(!network[2].change_log.contains("drain"));
+    }
 }
 
 #[test]

@@ -111,7 +111,10 @@ impl Client {
         let until = state.now + Span(longest.as_micros() as u64);
         state.new_waits.push(Wait { node: self.node, request, client: None, until, wake });
         drop((state, Running(&self.threads)));
-        woken.recv().expect("the network outlasts its commands")
+        woken.recv().unwrap_or_else(|_| {
+            self.threads.state.lock().running += 1;
+            panic!("the test has ended before its command")
+        })
     }
 }
 
