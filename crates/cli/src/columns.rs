@@ -29,3 +29,16 @@ pub fn millis(ms: Option<f64>) -> String {
 pub fn mbit(mbit: Option<f64>) -> String {
     or_dash(mbit.map(|mbit| format!("{mbit:.1} Mbit/s")))
 }
+
+pub fn age(seconds: f64) -> String {
+    match seconds as u64 {
+        s @ ..60 => format!("{s}s"),
+        s @ ..3600 => format!("{}m {:02}s", s / 60, s % 60),
+        s @ ..86400 => format!("{}h {:02}m", s / 3600, s / 60 % 60),
+        s => format!("{}d {:02}h", s / 86400, s / 3600 % 24),
+    }
+}
+
+pub fn host_delay(ms: f64) -> Option<String> {
+    (ms > 0.0).then(|| format!("packets wait {} for a processor", millis(Some(ms))))
+}

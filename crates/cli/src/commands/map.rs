@@ -7,7 +7,7 @@ use anyhow::Context;
 use neap_api::control::Request;
 
 use crate::io::{Query, print, warn};
-use crate::map::{self, Exported, FleetMap, Trouble, survey};
+use crate::map::{self, Exported, FleetMap, Trouble, questions};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,7 +43,7 @@ fn write(file: &Path, text: &str) -> anyhow::Result<()> {
 pub fn map(args: &Args) -> anyhow::Result<()> {
     let mut fleet: FleetMap = match args.local {
         true => args.query.socket.ask(&Request::Map { local: true, flows: false })?,
-        false => survey::census(&args.query.socket.socket, args.scenario.is_some())?,
+        false => questions::census(&args.query.socket.socket, args.scenario.is_some())?,
     };
     if let Some(file) = &args.page {
         write(file, &map::page(&fleet))?;

@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::columns::{mbit, table};
 use crate::io::{Query, print};
-use crate::map::{self, FleetMap, Guess, Tunnel, survey};
+use crate::map::{self, FleetMap, Guess, Tunnel, questions, survey};
 
 /// A sweep that is run again meets a little more or less traffic.
 const MARGIN: f64 = 1.25;
@@ -99,8 +99,8 @@ fn choose<'a>(args: &Args, fleet: &'a FleetMap) -> anyhow::Result<Vec<(&'a Tunne
 
 pub fn measure(args: &Args) -> anyhow::Result<()> {
     let socket = &args.query.socket.socket;
-    let fleet = survey::census(socket, false)?;
-    let results = survey::measure(socket, &choose(args, &fleet)?);
+    let fleet = questions::census(socket, false)?;
+    let results = questions::measure(socket, &choose(args, &fleet)?);
     let text = if args.query.json {
         let row = |(it, result): &(&Tunnel, Result<Measured, _>)| {
             let (found, error) = (result.as_ref().ok(), result.as_ref().err().map(ToString::to_string));

@@ -3,13 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use neap_api::map::{FleetMap, NodeState, Tunnel};
 use neap_api::text::Plain;
 use neap_scenario::file::{
     FlowEntry, FlowKind, MAX_FLOWS, MAX_PARALLEL, NodeEntry, ScenarioFile, TunnelEntry,
 };
 use serde::{Deserialize, Serialize};
-
-use super::{FleetMap, NodeState, Tunnel};
 
 const DURATION_S: f64 = 120.0;
 /// The guess when no tunnel at all has been measured.

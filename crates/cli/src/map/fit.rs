@@ -6,8 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
+use neap_api::map::{FleetMap, NodeState, Tunnel};
+
 use super::export::LEAST_BULK_MBIT;
-use super::{FleetMap, NodeState, Tunnel};
 
 /// Traffic that has nowhere else to go is granted this share of a tunnel's capacity.
 pub(super) const FILL: f64 = 0.96;

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use ipnet::IpNet;
 use neap_api::control::errand::{self, Errand, Heir};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route};
+use neap_api::map::{FleetMap, NodeState, Tunnel};
 use neap_packet::is_default;
 
 use super::fit::{Demand, Drain, Fit, Shortage, TAKEN, fit};
 use super::shared::{Choice, MOST_ASKED, passing, replies};
-use super::{FleetMap, NodeState, Tunnel};
 
 #[derive(Default)]
 pub(super) struct Later {

@@ -5,6 +5,7 @@ pub mod fit;
 mod later;
 mod layout;
 mod page;
+pub mod questions;
 mod rehearsals;
 pub mod shared;
 pub mod survey;

@@ -6,10 +6,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use maud::{Markup, PreEscaped, html};
+use neap_api::map::{FleetMap, Node, NodeState, Trouble, Tunnel};
 use neap_api::text::Plain;
 
+use super::layout;
 use super::table::{NODE_HEADINGS, TUNNEL_HEADINGS, node_row, tunnel_row};
-use super::{FleetMap, Node, NodeState, Trouble, Tunnel, layout};
 
 /// A site's box, and the cell of the grid that it sits in.
 const BOX: (usize, usize) = (96, 58);

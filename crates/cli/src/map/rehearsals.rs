@@ -11,7 +11,7 @@ use neap_api::map::{FleetMap, Tunnel};
 use neap_core::REHEARSED_FOR;
 
 use super::fit::FILL;
-use super::survey::{Key, MOST_LISTED, key, one_at_each_sender};
+use super::questions::{Key, MOST_LISTED, key, one_at_each_sender};
 
 /// So many of the tunnels that would gain the most are tried, as a node tries one at a time.
 const MOST: usize = 8;

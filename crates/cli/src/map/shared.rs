@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use ipnet::IpNet;
 use neap_api::control::errand::{self, Errand, Heir, Replies};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
+use neap_api::map::FleetMap;
 use neap_packet::is_default;
 
-use super::FleetMap;
 use super::fit::{Demand, Distances, Drain, NOISE_MS};
-use super::survey::{MOST_LISTED, census, name};
+use super::questions::{MOST_LISTED, census, name};
 use crate::columns::mbit;
 
 /// So many of the nodes with the most traffic to and from the drained one are asked.

@@ -1,41 +1,34 @@
-//! A client's questions about the fleet's room: it takes censuses, and has tunnels measured where they say too little.
+//! A drain's check: it takes censuses, and has tunnels measured where they say too little.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use neap_api::control::errand::{self, Errand, Measured, Senders};
+use neap_api::control::errand::{self, Errand, Senders};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Status};
-use neap_api::text::Plain;
+use neap_api::map::{FleetMap, NodeState, Tunnel};
 
 use super::fit::{Demand, Drain, Fit, Shortage};
 use super::later::Later;
+use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, measure, name};
 use super::rehearsals::Rehearsals;
 use super::shared::{Handover, Shared, handover};
 use super::watch::Watch;
-use super::{FleetMap, NodeState, Tunnel};
 use crate::columns::mbit;
 
-/// A census ends within 10 s, and may have to wait for two others.
-const CENSUS_TIMEOUT: Duration = Duration::from_secs(35);
 /// Each round measures the paths that the one before has left as the best hope.
 const MOST_ROUNDS: usize = 8;
 /// A tunnel is measured this far beyond what it needs, as the traffic is read anew afterwards.
 const MARGIN: f64 = 1.2;
 /// A line may have slowed since it was last measured. So many of those that would gain the most are measured again.
 const MOST_REMEASURED: usize = 32;
-/// So many of the heaviest senders stand for all, at this node and at another, whose answer must be short.
+/// So many of the heaviest senders stand for all at this node.
 const OWN_SENDERS: usize = 2000;
-pub(super) const FAR_SENDERS: usize = 400;
 /// Traffic that has just changed its path counts on both for about this long. So a shortage stands only once two looks
 /// that far apart agree on its load, within this share.
 const RATES_LAG: Duration = Duration::from_secs(1);
 const AGREE: f64 = 0.1;
-pub(super) const MOST_LISTED: usize = 10;
 const LATER: &str = "That includes traffic which would go over to another node of its prefix later, as that is then the \
                      nearest, or as its present one is drained and will stop.";
-
-/// A tunnel's sender and link.
-pub(super) type Key = (u16, Option<u16>);
 
 #[derive(Default)]
 pub struct Verdict {
@@ -51,44 +44,6 @@ pub struct Verdict {
     pub watch: Option<Watch>,
     /// The prefixes that the node gives up, whose traffic must not come back.
     pub shared: Shared,
-}
-
-pub(super) fn key(tunnel: &Tunnel) -> Key {
-    (tunnel.from_id, tunnel.link)
-}
-
-pub fn census(daemon: &dyn Daemon, flows: bool) -> Result<FleetMap, Error> {
-    control::ask(daemon, &Request::Map { local: false, flows }, CENSUS_TIMEOUT)
-}
-
-/// Has each tunnel measured up to its rate. A node does one at a time.
-pub fn measure<'a>(
-    daemon: &dyn Daemon,
-    wanted: &[(&'a Tunnel, f64)],
-) -> Vec<(&'a Tunnel, Result<Measured, Error>)> {
-    one_at_each_sender(daemon, wanted, |from, link, up_to_mbit| {
-        errand::ask(daemon, Some(from), Errand::Measure { link, up_to_mbit })
-    })
-}
-
-/// Calls `test` with each tunnel's sender, link and rate. Different senders' tunnels are tested at the same time.
-pub(super) fn one_at_each_sender<'a, T: Send>(
-    daemon: &dyn Daemon,
-    wanted: &[(&'a Tunnel, f64)],
-    test: impl Fn(u16, u16, f64) -> Result<T, Error> + Sync,
-) -> Vec<(&'a Tunnel, Result<T, Error>)> {
-    let mut by_sender = BTreeMap::<_, Vec<_>>::new();
-    wanted.iter().for_each(|it| by_sender.entry(it.0.from_id).or_default().push(*it));
-    let one = |&(tunnel, mbit): &(&'a Tunnel, f64)| {
-        let link =
-            tunnel.link.ok_or_else(|| Error::Refused("its sender has not said which link it is".into()));
-        (tunnel, link.and_then(|link| test(tunnel.from_id, link, mbit)))
-    };
-    let senders: Vec<_> = by_sender.into_values().collect();
-    errand::for_each(daemon, &senders, |tunnels| Vec::from_iter(tunnels.iter().map(one)))
-        .into_iter()
-        .flatten()
-        .collect()
 }
 
 /// The places in the map of both directions of the tunnels that this node's peer, or neighbour, of that name stands for.
@@ -244,11 +199,6 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
         found.extend(exact.filter(|it| it.1.measured).map(|(key, it)| (key, it.capacity_mbit)));
     }
     unreachable!("all is settled in the last round")
-}
-
-pub(super) fn name(map: &FleetMap, id: u16) -> String {
-    let node = map.nodes.iter().find(|it| it.id == id);
-    node.map_or_else(|| format!("node {id}"), |it| Plain(&it.name).to_string())
 }
 
 fn obstacles(map: &FleetMap, fit: &Fit) -> Vec<String> {

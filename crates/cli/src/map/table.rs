@@ -1,6 +1,7 @@
 //! The map's rows in words, which the terminal and the page share.
 
-use super::{FleetMap, Node, NodeState, Trouble, Tunnel};
+use neap_api::map::{FleetMap, Node, NodeState, Trouble, Tunnel};
+
 use crate::columns::{mbit, millis, or_dash, table};
 
 pub(super) const NODE_HEADINGS: [&str; 5] = ["NODE", ">ID", "SITE", ">METRIC", "STATE"];

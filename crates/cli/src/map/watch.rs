@@ -7,10 +7,10 @@ use std::time::Duration;
 use ipnet::IpNet;
 use neap_api::control::errand::{self, Errand, Senders};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
+use neap_api::map::{FleetMap, Tunnel};
 
 use super::fit::{Demand, Drain, TAKEN, would_return};
-use super::survey::{FAR_SENDERS, Key, MOST_LISTED, census, key};
-use super::{FleetMap, Tunnel};
+use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key};
 use crate::columns::mbit;
 
 /// A tunnel that has taken traffic is harmed if it then loses this much more.

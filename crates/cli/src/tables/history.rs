@@ -9,8 +9,7 @@ use neap_api::control::reading::{HostReading, TunnelReading};
 use neap_api::text::{self, Plain};
 use neap_core::Cause;
 
-use super::{age, host_delay};
-use crate::columns::{mbit, millis, or_dash, table};
+use crate::columns::{age, host_delay, mbit, millis, or_dash, table};
 use crate::history::journey::{Journey, Sighting};
 
 const NOTHING: &str = "Nothing in the history matches.";

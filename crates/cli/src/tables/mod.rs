@@ -14,23 +14,10 @@ use neap_core::{Condition, Standing};
 
 pub use self::flows::flows;
 pub use self::history::{history, journey};
-use crate::columns::{mbit, millis, or_dash, table};
+use crate::columns::{age, host_delay, mbit, millis, or_dash, table};
 
 fn joined(items: impl IntoIterator<Item = String>) -> String {
     or_dash(Some(items.into_iter().collect::<Vec<_>>().join(", ")))
-}
-
-fn age(seconds: f64) -> String {
-    match seconds as u64 {
-        s @ ..60 => format!("{s}s"),
-        s @ ..3600 => format!("{}m {:02}s", s / 60, s % 60),
-        s @ ..86400 => format!("{}h {:02}m", s / 3600, s / 60 % 60),
-        s => format!("{}d {:02}h", s / 86400, s / 3600 % 24),
-    }
-}
-
-fn host_delay(ms: f64) -> Option<String> {
-    (ms > 0.0).then(|| format!("packets wait {} for a processor", millis(Some(ms))))
 }
 
 pub fn status(status: &Status) -> String {

@@ -14,7 +14,7 @@ use neap_api::control::DEFAULT_TIMEOUT;
 use nix::poll::{PollFd, PollFlags, poll};
 use socket2::Socket;
 
-use super::Daemon;
+use super::daemon::Daemon;
 
 /// The most that wait to send their request, and the most that are being answered.
 const MAX_CLIENTS: usize = 64;

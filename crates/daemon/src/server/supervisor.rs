@@ -14,7 +14,7 @@ use neap_core::Time;
 use neap_plane::Plane;
 use neap_sys as sys;
 
-use super::Daemon;
+use super::daemon::Daemon;
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 

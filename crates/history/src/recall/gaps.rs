@@ -6,7 +6,7 @@ use jiff::{SignedDuration, Timestamp};
 use neap_api::control::errand::{Recall, Traffic};
 use neap_api::control::history::{Entry, Event, Topic};
 
-use super::{Parts, Present, USUAL_AFTER, is_start, route};
+use super::parts::{Parts, Present, USUAL_AFTER, is_start, route};
 
 /// One count of entries that were left out covers ten seconds, and a lasting overload is noted again after a minute.
 const LEFT_OUT_HIDES: SignedDuration = SignedDuration::from_secs(70);

@@ -2,6 +2,7 @@
 
 mod gaps;
 mod names;
+mod parts;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,49 +12,17 @@ use neap_api::control::history::{Entry, Event, Path};
 
 use self::gaps::{gaps, unwatched};
 use self::names::Names;
+pub use self::parts::Present;
+use self::parts::{Parts, USUAL_AFTER, is_start, route};
 use super::readings::worst;
 use super::servers::Keepers;
 
 /// Clocks that seem to differ by less than this agree. The difference is then mostly the question's time on its way.
 pub(super) const SAME_CLOCK: SignedDuration = SignedDuration::from_secs(2);
-/// After this long, a longer delay, a smaller capacity or another path is the usual one, and explains nothing.
-const USUAL_AFTER: SignedDuration = SignedDuration::from_hours(24);
 /// No entry says that a detour's flows have ended, so one that was last joined this long ago is taken to be over.
 const DETOUR_LASTS: SignedDuration = SignedDuration::from_mins(10);
 /// The nodes that keep an address's connections are noted once a second, or a little later on a busy host.
 const KEEPERS_LAG: SignedDuration = SignedDuration::from_secs(2);
-
-/// The node's clock and its ways to the destination, when the question came.
-#[derive(Default)]
-pub struct Present {
-    pub time: Timestamp,
-    pub next_hop: Option<Path>,
-    pub detours: Vec<Path>,
-    /// The traffic's way has changed so lately that no entry tells of it yet.
-    pub has_just_changed: bool,
-    /// The spells for which no node is known to have served the address that is asked about.
-    pub unserved: Vec<[Timestamp; 2]>,
-    pub keepers: Keepers,
-    /// The counts of entries that were left out, which have not been written yet.
-    pub left_out: Vec<Entry>,
-}
-
-/// The entries before, in and after the time that is asked about, each the earliest first.
-struct Parts<'a> {
-    before: &'a [Entry],
-    during: &'a [Entry],
-    after: &'a [Entry],
-    since: Timestamp,
-    names: Names<'a>,
-}
-
-fn is_start(entry: &Entry) -> bool {
-    matches!(entry.event, Event::Started { .. })
-}
-
-fn route(entry: &Entry) -> Option<[&Option<Path>; 2]> {
-    if let Event::Route { from, to, .. } = &entry.event { Some([from, to]) } else { None }
-}
 
 /// Whether the entry could bear on the traffic at all, which saves holding the others.
 pub(super) fn may_bear_on(traffic: &Traffic, entry: &Entry) -> bool {

@@ -96,8 +96,6 @@ pub struct Machine {
     pub has_lost_its_networks: bool,
     pub disk: Disk,
     pub change_log: String,
-    /// The turns that all its daemons have taken.
-    pub turns: usize,
     pub io: Arc<Memory>,
     pub answers: BTreeMap<ClientId, Answer>,
     /// The kernel's routes for the overlay's prefixes, and until when each leads into the device. After that it is a guard.
@@ -121,7 +119,6 @@ impl Machine {
             has_lost_its_networks: false,
             disk: Disk::default(),
             change_log: String::new(),
-            turns: 0,
             io: Memory::new(),
             answers: BTreeMap::new(),
             routes: BTreeMap::new(),
@@ -240,7 +237,6 @@ impl Machine {
         if !inbox.is_urgent.swap(false, Relaxed) && now.time < node.deadline() {
             return;
         }
-        self.turns += 1;
         if self.disk.work(now.time) {
             node.handle(now, Input::Saved);
         }
