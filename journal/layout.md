@@ -18,7 +18,7 @@ No circle came from the design. Each came from a small thing that lay above one 
 The first guess was that `inbox` had to be split in two, as it carries both control packets and operators' requests. That would have cost a second wait in the control loop, and broken no circle.
 One real knot showed only at run time: the kernel thread waited on a cell that the control thread filled with the forwarding plane. It is now handed the plane.
 
-What is left are parents whose `impl` is spread over child files, as `Routes`, `Router`, `Node` and `World` are. Undoing those would make their fields public, so they stay.
+What is left are parents whose `impl` is spread over child files, as `Routes`, `Router`, `Node` and `World` are. Undoing those would make their fields public, so they stay. `Node` has since been [split into parts](node-without-io.md).
 
 ## Rival laws
 The rivals' own code was already in the simulator, but the core had a boxed cost rule on every link and three branches for other ways to repair.
