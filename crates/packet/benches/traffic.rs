@@ -1,4 +1,4 @@
-//! What the table of flows and senders costs a packet, and the control thread: `cargo bench --bench traffic`.
+//! What classes and the table of flows and senders cost a packet, and the control thread: `cargo bench --bench traffic`.
 
 #[allow(dead_code)]
 #[path = "../tests/common/mod.rs"]
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use neap_core::{Detours, LinkId, NodeId, PathId, Priority, Time};
-use neap_packet::{Dissection, IpPacket, Recorder, Traffic};
+use neap_packet::{Class, Dissection, IpPacket, Match, Recorder, Traffic};
 
 const PACKETS: usize = 4_000_000;
 const BATCH: usize = 64;
@@ -33,13 +33,29 @@ fn send(traffic: &Arc<Traffic>, flows: usize, detours: Option<&Detours>) -> f64 
     start.elapsed().as_secs_f64() * 1e9 / PACKETS as f64
 }
 
+/// A thousand classes, each with ports and a prefix of its own.
+fn classes() -> Vec<Class> {
+    let class = |nth: u16| {
+        let ports = Some(vec![1000 + 20 * nth..=1009 + 20 * nth]);
+        let from = Some(vec![format!("10.{}.{}.0/24", nth / 100, nth % 100 * 2).parse().unwrap()]);
+        let matches = vec![Match { ports, to: from.clone(), from, ..Match::default() }];
+        Class { name: nth.to_string(), matches, priority: Priority::High }
+    };
+    (0..1000).map(class).collect()
+}
+
 fn main() {
     let detours =
         Detours { paths: vec![(PathId(1), vec![LinkId(1)])], newborn: PathId(1), ..Detours::default() };
-    println!("{:>8} {:>8} {:>10} {:>13} {:>9}", "flows", "threads", "ns/packet", "with detours", "sweep ms");
+    println!(
+        "{:>8} {:>8} {:>10} {:>13} {:>13} {:>9}",
+        "flows", "threads", "ns/packet", "with detours", "with classes", "sweep ms"
+    );
     for (flows, threads) in [1, 100, 40_000, PACKETS].into_iter().flat_map(|flows| [(flows, 1), (flows, 4)]) {
-        let [(plain, sweep), (detoured, _)] = [None, Some(&detours)].map(|detours| {
-            let traffic = Arc::default();
+        let cases = [(None, vec![]), (Some(&detours), vec![]), (None, classes())];
+        let [(plain, sweep), (detoured, _), (classified, _)] = cases.map(|(detours, classes)| {
+            let traffic = Arc::new(Traffic::default());
+            traffic.classes.configure(&classes);
             let cost = std::thread::scope(|scope| {
                 let all: Vec<_> =
                     (0..threads).map(|_| scope.spawn(|| send(&traffic, flows, detours))).collect();
@@ -49,6 +65,6 @@ fn main() {
             traffic.sweep(Time(PACKETS as u64));
             (cost, start.elapsed().as_secs_f64() * 1e3)
         });
-        println!("{flows:>8} {threads:>8} {plain:>10.1} {detoured:>13.1} {sweep:>9.2}");
+        println!("{flows:>8} {threads:>8} {plain:>10.1} {detoured:>13.1} {classified:>13.1} {sweep:>9.2}");
     }
 }
