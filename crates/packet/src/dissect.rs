@@ -85,6 +85,7 @@ impl<'a> Dissection<'a> {
     }
 
     /// The IP packet in a datagram of VXLAN (RFC 7348, 5) or Geneve (RFC 8926, 3), if it holds one.
+    #[inline(always)]
     fn unwrapped(&self, port: u16) -> Option<Self> {
         let (&[first, _, high, low, v0, v1, v2, _], rest) =
             self.transport.bytes.get(UDP_HEADER..)?.split_first_chunk()?;
@@ -137,7 +138,7 @@ impl<'a> Dissection<'a> {
     pub fn headers(&self) -> FlowHeaders {
         let wrapper =
             |(vni, port)| Wrapper { vni, addresses: [self.outer.source(), self.outer.destination()], port };
-        FlowHeaders { tuple: self.inner.five_tuple(), wrapper: self.wrapper.map(wrapper) }
+        FlowHeaders { tuple: self.inner.five_tuple_with(&self.transport), wrapper: self.wrapper.map(wrapper) }
     }
 
     /// The wrapper's if that is marked, and otherwise the inner packet's. Linux leaves a wrapper unmarked by default.

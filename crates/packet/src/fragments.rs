@@ -40,7 +40,8 @@ impl Fragments {
     /// A packet inside VXLAN or Geneve may be a fragment at both `levels`, of which the inner comes first.
     #[inline]
     pub fn share(&self, levels: [Option<Fragment>; 2], own: u32) -> u32 {
-        levels.into_iter().flatten().fold(own, |own, fragment| self.share_one(fragment, own))
+        let own = levels[0].map_or(own, |inner| self.share_one(inner, own));
+        levels[1].map_or(own, |outer| self.share_one(outer, own))
     }
 
     fn share_one(&self, Fragment { keys, is_first }: Fragment, own: u32) -> u32 {

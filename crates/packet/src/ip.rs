@@ -219,7 +219,12 @@ impl<B: Deref<Target = [u8]>> Ip<B> {
     }
 
     pub fn five_tuple(&self) -> FiveTuple {
-        let word = self.transport().protocol_and_ports();
+        self.five_tuple_with(&self.transport())
+    }
+
+    #[inline]
+    pub(crate) fn five_tuple_with(&self, transport: &Transport<'_>) -> FiveTuple {
+        let word = transport.protocol_and_ports();
         FiveTuple {
             protocol: (word >> 32) as u8,
             addresses: [self.source(), self.destination()],
@@ -271,6 +276,7 @@ impl<B: Deref<Target = [u8]>> Ip<B> {
     }
 
     /// A hash of the addresses and `flow`.
+    #[inline]
     pub(crate) fn hash_with(&self, flow: u64) -> u64 {
         let addresses = if self.is_v4() { &self.0[12..V4_HEADER] } else { &self.0[8..V6_HEADER] };
         let words = addresses.as_chunks().0.iter().map(|&word| u64::from_be_bytes(word));

@@ -153,20 +153,32 @@ impl FlowQueue {
 
     /// The slot of the next packet to send, and the turn in which it goes.
     fn next(&mut self, now: Time, rate: Rate) -> Option<((Priority, Turn), usize)> {
+        let alone = (Priority::Normal, Turn::All);
+        if !self.tins.high.is_active() && !self.tins.low.is_active() {
+            return Some((alone, self.take_turn(now, rate, alone, self.bulk_flows > 0.0)?));
+        }
         let is_contested =
             self.bulk_flows > 0.0 || self.tins.values().filter(|tin| !tin.is_empty()).count() > 1;
-        TURNS.into_iter().find_map(|turn @ (priority, part)| {
-            let tin = &mut self.tins[priority];
-            if !tin.is_active() || !self.shares.allows(rate, turn) {
-                return None;
-            }
-            let fits = self.shares.firm_fits(rate, priority);
-            let slot = match if fits { tin.next_light(now, rate, is_contested) } else { None } {
-                None if part != Turn::Firm => tin.next_in_turn(now, rate, fits && is_contested),
-                light => light,
-            };
-            Some((turn, slot?))
+        TURNS.into_iter().find_map(|turn| {
+            let is_due = self.tins[turn.0].is_active() && self.shares.allows(rate, turn);
+            Some((turn, is_due.then(|| self.take_turn(now, rate, turn, is_contested))??))
         })
+    }
+
+    /// `is_contested` says that there is bulk, or another priority, for firm traffic to pass.
+    #[inline]
+    fn take_turn(
+        &mut self,
+        now: Time,
+        rate: Rate,
+        (priority, turn): (Priority, Turn),
+        is_contested: bool,
+    ) -> Option<usize> {
+        let (tin, fits) = (&mut self.tins[priority], self.shares.firm_fits(rate, priority));
+        match if fits { tin.next_light(now, rate, is_contested) } else { None } {
+            None if turn != Turn::Firm => tin.next_in_turn(now, rate, fits && is_contested),
+            light => light,
+        }
     }
 
     /// Counts the bulk flows, each by its weight: one large flow and one tiny one are little more than one.

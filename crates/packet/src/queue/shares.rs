@@ -10,7 +10,6 @@ use super::policy::{FITS, SHARES, Turn, rival};
 const OVERFILLS: Span = Span::millis(20);
 /// A priority that has been under its share may save up this much of it, so that a frame of video leaves in one go.
 const SAVINGS: Span = Span::millis(5);
-const PRIORITIES: [Priority; 3] = [Priority::High, Priority::Normal, Priority::Low];
 
 #[derive(Default)]
 struct Share {
@@ -28,16 +27,24 @@ pub(super) struct Shares {
     shares: ByPriority<Share>,
     /// When the last packet was offered.
     offered: Time,
+    /// Some packet has had a priority other than normal. Until then the others need no measuring.
+    is_mixed: bool,
 }
 
 impl Shares {
+    fn measured(&self) -> &'static [Priority] {
+        if self.is_mixed { &[Priority::High, Priority::Normal, Priority::Low] } else { &[Priority::Normal] }
+    }
+
+    #[inline]
     pub fn offered(&mut self, now: Time, rate: Rate, priority: Priority, size: usize, is_bulk: bool) {
+        self.is_mixed |= priority != Priority::Normal;
         let drained = FITS * rate * (now - std::mem::replace(&mut self.offered, now)).as_secs();
         let most = 2.0 * rate * OVERFILLS.as_secs();
         let follow = |surplus: &mut f64, drained: f64, counts| {
             *surplus = ((*surplus - drained).max(0.0) + if counts { size as f64 } else { 0.0 }).min(most);
         };
-        for own in PRIORITIES {
+        for &own in self.measured() {
             let (share, part) = (&mut self.shares[own], rival(own, priority));
             follow(&mut share.surplus, SHARES[own] * drained, own == priority && !is_bulk);
             let is_rival = part == Some(Turn::All) || part == Some(Turn::Firm) && !is_bulk;
@@ -46,8 +53,9 @@ impl Shares {
     }
 
     /// Shares are earned by the bytes that leave and not by time, so they hold however late the queue is served.
+    #[inline]
     pub fn sent(&mut self, rate: Rate, (priority, turn): (Priority, Turn), size: usize) {
-        for own in PRIORITIES {
+        for &own in self.measured() {
             let (share, size) = (&mut self.shares[own], size as f64);
             if turn == Turn::Share && rival(own, priority) == Some(Turn::Share) {
                 share.joint_surplus += size;

@@ -55,6 +55,7 @@ impl Tin {
 
     /// Counts a packet, given `all` the bytes that the whole queue was lately offered. Returns the sender that it is
     /// filed under, and whether it is bulk.
+    #[inline]
     pub fn note(&mut self, offer: Offer, all: u64) -> (NodeId, bool) {
         let Offer { mut ingress, id, .. } = offer;
         if self.subqueues >= MOST_SUBQUEUES
@@ -67,6 +68,7 @@ impl Tin {
     }
 
     /// Takes a packet that has just been noted under `ingress`.
+    #[inline]
     pub fn push(&mut self, now: Time, rate: Rate, ingress: NodeId, offer: Offer, datagram: &mut Vec<u8>) {
         let (id, size) = (offer.id, self.store.size_of(offer.length));
         let sender = self.senders.get_mut(&ingress).expect("it was just noted");

@@ -53,15 +53,16 @@ struct Run<K, L> {
     is_apart: bool,
 }
 
-/// `L` says what the key stands for.
+/// `L` says what the key stands for. That comes last, to keep what each packet touches close together.
+#[repr(C)]
 pub struct Entry<L> {
-    pub label: L,
     pub began: Time,
     meter: RateMeter,
-    path: AtomicU16,
-    elastic: AtomicBool,
     class: AtomicU32,
+    path: AtomicU16,
     largest: AtomicU16,
+    elastic: AtomicBool,
+    pub label: L,
 }
 
 impl<L> Entry<L> {
@@ -119,11 +120,11 @@ impl<K: Key, L: Copy> RateTable<K, L> {
     }
 
     /// Says whether the key has an entry of its own. `draw` differs from one call to the next.
-    fn record(&self, run: Run<K, L>, draw: u64) -> bool {
+    fn record(&self, run: &Run<K, L>, draw: u64) -> bool {
         let entries = self.entries.pin();
         let entry = match entries.get(&run.key) {
             Some(entry) => entry,
-            None if self.admits(&run, draw) => {
+            None if self.admits(run, draw) => {
                 let meter = RateMeter::new(run.at, run.count);
                 let entry = Entry {
                     label: run.label,
@@ -145,8 +146,8 @@ impl<K: Key, L: Copy> RateTable<K, L> {
             None => {
                 // Many flows together do not slow down as one elastic flow would, and are of no one class.
                 let as_bucket =
-                    |key| Run { key, elastic: false, class: ClassId::default(), is_apart: true, ..run };
-                run.key.bucket().map(|bucket| self.record(as_bucket(bucket), draw));
+                    |key| Run { key, elastic: false, class: ClassId::default(), is_apart: true, ..*run };
+                run.key.bucket().map(|bucket| self.record(&as_bucket(bucket), draw));
                 return false;
             }
         };
@@ -288,6 +289,7 @@ impl<K: Key, L: Copy> Writer<K, L> {
 
     /// `is_apart` says that the path was not chosen by the key's bucket. `describe` gives the label, whether the
     /// packet is elastic, and its class.
+    #[inline]
     pub fn count(
         &mut self,
         at: Time,
@@ -310,11 +312,12 @@ impl<K: Key, L: Copy> Writer<K, L> {
     }
 
     fn end_run(&mut self) {
-        if let Some(run) = self.run.take()
+        if let Some(run) = &self.run
             && !self.table.record(run, self.overflows)
         {
             self.overflows += run.count.packets;
         }
+        self.run = None;
     }
 
     pub fn flush(&mut self) {
