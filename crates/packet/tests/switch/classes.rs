@@ -13,6 +13,8 @@ use proptest::sample::select;
 const TCP: u8 = 6;
 const UDP: u8 = 17;
 const GRE: u8 = 47;
+const ESP: u8 = 50;
+const SCTP: u8 = 132;
 const EF: u8 = 46;
 const V4: [&str; 2] = ["10.0.0.1", "10.0.0.2"];
 const V6: [&str; 2] = ["fd00::1", "fd00::2"];
@@ -222,12 +224,12 @@ proptest! {
         let hosts = ["10.0.0.0", "10.0.0.1", "10.0.0.2"];
         for addresses in hosts.into_iter().flat_map(|from| hosts.map(|to| [from, to])).chain([V6]) {
             let [from, to] = addresses.map(|it| it.parse::<IpAddr>().unwrap());
-            for (protocol, dscp) in [TCP, UDP, GRE, 132].into_iter().flat_map(|it| [(it, 0), (it, EF)]) {
+            for (protocol, dscp) in [TCP, UDP, SCTP, GRE, ESP].into_iter().flat_map(|it| [(it, 0), (it, EF)]) {
                 for ports in [[1, 1], [2, 2], [3, 3], [1, 3], [3, 2]] {
                     let holds = |it: &Match| {
                         it.protocols.as_ref().is_none_or(|it| it.contains(&(protocol..=protocol)))
                             && it.ports.as_ref().is_none_or(|it| {
-                                protocol != GRE && it.iter().any(|it| ports.iter().any(|port| it.contains(port)))
+                                ![GRE, ESP].contains(&protocol) && it.iter().any(|it| ports.iter().any(|port| it.contains(port)))
                             })
                             && (it.dscps.is_none() || dscp == EF)
                             && it.from.as_ref().is_none_or(|it| it.iter().any(|it| it.contains(&from)))
