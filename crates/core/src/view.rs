@@ -131,6 +131,9 @@ pub struct Counters {
     /// The tunnels that searches of the whole map have looked at.
     #[serde(default)]
     pub tunnels_searched: u64,
+    /// How often this gateway has begun to announce a group's leaves one by one.
+    #[serde(default)]
+    pub groups_opened: u64,
     pub requests_sent: u64,
     pub seqno_rises: u64,
     /// Claims, which ask for room along a path, that this node has sent.

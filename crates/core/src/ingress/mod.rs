@@ -274,6 +274,7 @@ impl Ingress {
             mends_seen: Time(0),
             due: Time::NEVER,
         };
+        self.cx.map.want(node.now, node.routes, dest);
         let entry = self.entries.entry(dest).or_insert_with(new);
         self.timers.remove(&(entry.due, dest));
         entry.route.note_use(node);

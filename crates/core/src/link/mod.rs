@@ -309,7 +309,7 @@ impl Link {
     pub fn transmit(
         &mut self,
         now: Time,
-        (me, Asked { grace, is_precaution }): (NodeId, Asked),
+        (me, capabilities, Asked { grace, is_precaution }): (NodeId, Capabilities, Asked),
         (id, meter): (LinkId, &impl Meter),
         (awaited, messages): (bool, impl FnOnce() -> Messages),
         allowances: &mut Allowances,
@@ -325,12 +325,8 @@ impl Link {
             epoch.control_sent += 1;
             return Written::Padding;
         }
-        let greeting = Some(Greeting {
-            node: me,
-            nonce: self.nonce,
-            echo: self.neighbour_nonce,
-            capabilities: Capabilities::OURS,
-        });
+        let greeting =
+            Some(Greeting { node: me, nonce: self.nonce, echo: self.neighbour_nonce, capabilities });
         let urgent = self.capacity.wants_hello(now);
         // Only some hellos usually carry the virtual clock. All do on a resting link, which has few hellos,
         // and on a full one, where few of them meet no queue.

@@ -77,7 +77,13 @@ impl Hops {
 }
 
 impl Depth {
-    /// A network of no more `nodes` than a packet may visit is not searched.
+    /// Whether the last review found paths that may be too long.
+    pub fn has_long_paths(&self) -> bool {
+        self.next_repeat.is_some()
+    }
+
+    /// A network of no more `nodes` than a packet may visit is not searched. Nor does a member of a group search,
+    /// since its gateways are neighbours and do that for it.
     pub fn review<'a>(
         &mut self,
         now: Time,
@@ -100,7 +106,8 @@ impl Depth {
                 return;
             }
             (self.outdated, self.next_review) = (false, now + REVIEW_GAP);
-            self.pending = if nodes.len() > MAX_HOPS { in_doubt(me, from) } else { Vec::new() };
+            self.pending =
+                if nodes.len() > MAX_HOPS && !routes.is_in_group() { in_doubt(me, from) } else { Vec::new() };
             self.has_waited = false;
             self.next_repeat = (!self.pending.is_empty()).then_some(now + REVIEW_AGAIN);
             self.allowed.retain(|dest, _| self.pending.binary_search(dest).is_ok());

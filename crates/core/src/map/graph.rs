@@ -39,6 +39,7 @@ pub(crate) fn last_resort_limit(length: Metric) -> Metric {
 }
 
 /// Nodes are indexed by their ids. Tunnels that have failed are left out.
+#[derive(Clone)]
 pub(crate) struct Graph {
     me: NodeId,
     /// All tunnels, ordered by the node that they lead to.
@@ -49,6 +50,8 @@ pub(crate) struct Graph {
     distances: Vec<Metric>,
     /// The same once no tunnel is shunned any more. It is empty if none is now.
     unshunned: Vec<Metric>,
+    /// For each member of a group that is in the map, all the tunnels that lead to it.
+    members: BTreeMap<NodeId, Vec<Step>>,
     /// The tunnels that drop large packets, with the largest that each carries.
     pub holes: BTreeMap<Tunnel, u16>,
 }
@@ -135,12 +138,52 @@ impl Graph {
         };
         let shuns = steps.iter().any(|it| it.cost.without_shunning() != it.cost);
         let unshunned = if shuns { distances(Metric::without_shunning) } else { Vec::new() };
-        Self { me, steps, starts, distances: distances(|cost| cost), unshunned, holes }
+        Self {
+            me,
+            steps,
+            starts,
+            distances: distances(|cost| cost),
+            unshunned,
+            members: BTreeMap::new(),
+            holes,
+        }
+    }
+
+    /// Replaces the members of groups, each given with its inward tunnels. No path leads through a member, so
+    /// nothing needs to be searched again.
+    pub fn set_members<'a>(&mut self, members: impl Iterator<Item = (NodeId, &'a [Adjacency])>) {
+        for (to, steps) in std::mem::take(&mut self.members) {
+            steps[self.steps_to(to).len()..].iter().for_each(|it| _ = self.holes.remove(&it.tunnel));
+        }
+        for (to, inward) in members {
+            let mut steps = self.steps_to(to).to_vec();
+            for &Adjacency { link, to: owner, cost, fits } in inward {
+                let tunnel = Tunnel { owner, link };
+                if cost < FAILED
+                    && index(owner) < self.distances.len()
+                    && steps.iter().all(|it| it.tunnel != tunnel)
+                {
+                    self.holes.extend(fits.map(|fits| (tunnel, fits)));
+                    steps.push(Step { tunnel, to, cost });
+                }
+            }
+            self.members.insert(to, steps);
+        }
+    }
+
+    /// Reads a node's distance from those of the relays. `cost` is what they count a tunnel's cost for.
+    fn distance_in(&self, distances: &[Metric], dest: NodeId, cost: fn(Metric) -> Metric) -> Metric {
+        let distance = match self.members.get(&dest) {
+            Some(steps) => steps.iter().map(|it| distances[index(it.tunnel.owner)] + cost(it.cost)).min(),
+            None => distances.get(index(dest)).copied(),
+        };
+        distance.unwrap_or(Metric::INFINITE)
     }
 
     /// What [`Self::distance`] will be when the terms of the tunnels that are now shunned have ended.
     pub fn distance_unshunned(&self, dest: NodeId) -> Metric {
-        self.unshunned.get(index(dest)).copied().unwrap_or(self.distance(dest))
+        let distances = if self.unshunned.is_empty() { &self.distances } else { &self.unshunned };
+        self.distance_in(distances, dest, Metric::without_shunning)
     }
 
     /// The length of the shortest path from each node to this one, by id.
@@ -151,10 +194,13 @@ impl Graph {
 
     /// The length of the shortest path, whatever its load.
     pub fn distance(&self, dest: NodeId) -> Metric {
-        self.distances.get(index(dest)).copied().unwrap_or(Metric::INFINITE)
+        self.distance_in(&self.distances, dest, |cost| cost)
     }
 
     fn steps_to(&self, node: NodeId) -> &[Step] {
+        if let Some(steps) = self.members.get(&node) {
+            return steps;
+        }
         let run = self.starts.get(index(node)..index(node) + 2);
         run.map_or(&[], |run| &self.steps[run[0] as usize..run[1] as usize])
     }
@@ -180,7 +226,8 @@ impl Graph {
             return None;
         }
         // For each node reached: the cost from there to `dest`, and the first step on that way.
-        let mut onward: Vec<(Metric, Option<Step>)> = vec![(Metric::INFINITE, None); self.distances.len()];
+        let mut onward: Vec<(Metric, Option<Step>)> =
+            vec![(Metric::INFINITE, None); self.distances.len().max(index(dest) + 1)];
         onward[index(dest)].0 = Metric::ZERO;
         let mut heap = BinaryHeap::from([Reverse((self.distance(dest), dest))]);
         while let Some(Reverse((estimate, node))) = heap.pop() {
@@ -194,7 +241,7 @@ impl Graph {
                 continue;
             }
             for step in self.steps_to(node) {
-                let (from, before) = (step.tunnel.owner, self.distance(step.tunnel.owner));
+                let (from, before) = (step.tunnel.owner, self.distances[index(step.tunnel.owner)]);
                 let helps =
                     |cost: &Metric| rest + *cost < onward[index(from)].0 && before + *cost + rest < under;
                 if let Some(cost) = Some(step.cost).filter(helps).and_then(|_| cost(step)).filter(helps) {

@@ -7,6 +7,7 @@
 
 mod depth;
 mod graph;
+mod groups;
 mod mute;
 mod reach;
 mod snapshot;
@@ -21,7 +22,7 @@ pub use self::snapshot::{MapSnapshot, OnwardPaths};
 use crate::link::{FAILED, SHUNNED};
 use crate::node::Node;
 use crate::routes::{Routes, SlotSet};
-use crate::wire::{Adjacency, MAX_HOPS, MapPart, Message};
+use crate::wire::{Adjacency, Annex, MAX_HOPS, MapPart, Message};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// The least time between two versions of our own list. One that has lost a tunnel waits at most for the next round
@@ -44,6 +45,8 @@ const MOST_IN_ALL: usize = 1 << 20;
 #[derive(Clone, Default)]
 struct Origin {
     list: Option<Arc<[Adjacency]>>,
+    /// The origin is a member of a group, so its list is held only on demand, and is no part of any other path.
+    is_member: bool,
     /// The link on which we have subscribed to the list.
     source: Option<LinkId>,
     /// When its list last gained a tunnel, or one became usable.
@@ -65,6 +68,8 @@ struct Neighbour {
 #[derive(Clone, Default)]
 pub(crate) struct Map {
     origins: BTreeMap<NodeId, Origin>,
+    /// The annexes of the lists that have one.
+    annexes: BTreeMap<NodeId, Annex>,
     neighbours: BTreeMap<LinkId, Neighbour>,
     /// Origins whose subscription may be at the wrong neighbour.
     unsure: BTreeSet<NodeId>,
@@ -96,14 +101,28 @@ pub(crate) struct Map {
     tended: Time,
     /// The tunnels in the graphs that have been built since then.
     laid_out: usize,
+    /// A member's list has changed since the graph was given those.
+    members_changed: bool,
+    /// Each group with each of its gateways, and whether that gateway finds it divided.
+    gateways: BTreeMap<(NodeId, NodeId), bool>,
+    /// How many lists say that a route to every leaf is needed.
+    in_need: usize,
+    /// The members whose lists this node wants for itself, and until when.
+    wanted: BTreeMap<NodeId, Time>,
+    next_reading: Time,
+    /// The ids of the origins that some neighbour may be subscribed to.
+    asked: SlotSet,
 }
 
 /// A hash of a list (FNV-1a), which is zero only if there is no list. A subscriber sends it, so that it is
 /// not sent a list that it already has.
-fn digest(list: Option<&[Adjacency]>) -> u32 {
+fn digest(list: Option<&[Adjacency]>, annex: &Annex) -> u32 {
     let Some(list) = list else { return 0 };
-    let words =
-        list.iter().flat_map(|it| [it.link.0.into(), it.to.0.into(), it.cost.0, it.fits.unwrap_or(0).into()]);
+    let tunnels = list.iter().chain(&annex.inward);
+    let words = tunnels
+        .flat_map(|it| [it.link.0.into(), it.to.0.into(), it.cost.0, it.fits.unwrap_or(0).into()])
+        .chain(annex.groups.iter().flat_map(|&(group, is_divided)| [group.0.into(), is_divided.into()]))
+        .chain(annex.needs_all_routes.then_some(1));
     words.fold(0x811c_9dc5_u32, |hash, word| (hash ^ word).wrapping_mul(0x0100_0193)).max(1)
 }
 
@@ -144,17 +163,26 @@ fn surcharge(routes: &Routes) -> Metric {
     if routes.never_transit { FAILED } else { Metric::ZERO }
 }
 
-/// The messages that carry a list.
-fn parts(node: NodeId, list: &[Adjacency]) -> impl Iterator<Item = Message> {
-    (0..list.len().max(1)).step_by(MAX_HOPS).map(move |start| {
-        let adjacencies = list[start..list.len().min(start + MAX_HOPS)].to_vec();
-        Message::Map(MapPart { node, first: start == 0, last: start + MAX_HOPS >= list.len(), adjacencies })
+static NO_ANNEX: Annex = Annex { needs_all_routes: false, groups: Vec::new(), inward: Vec::new() };
+
+/// The messages that carry a list. An annex has the last to itself, so that it always fits.
+fn parts(node: NodeId, list: &[Adjacency], annex: Option<&Annex>) -> impl Iterator<Item = Message> {
+    let count = (list.len().div_ceil(MAX_HOPS) + usize::from(annex.is_some())).max(1);
+    (0..count).map(move |nth| {
+        let (first, last) = (nth == 0, nth + 1 == count);
+        let adjacencies = list.chunks(MAX_HOPS).nth(nth).unwrap_or_default().to_vec();
+        let annex = annex.filter(|_| last).cloned().unwrap_or_default();
+        Message::Map(MapPart { node, first, last, adjacencies, annex })
     })
 }
 
 impl Map {
     pub fn list(&self, node: NodeId) -> Option<&[Adjacency]> {
         self.origins.get(&node)?.list.as_deref()
+    }
+
+    fn annex(&self, node: NodeId) -> &Annex {
+        self.annexes.get(&node).unwrap_or(&NO_ANNEX)
     }
 
     /// Whether two of the node's neighbours have dropped it, and no word of it has come since.
@@ -169,16 +197,18 @@ impl Map {
 
     /// Whether some node on the path had a tunnel become usable `during` that time.
     pub fn has_mended_on(&self, during: &Range<Time>, path: &[Step]) -> bool {
-        path.iter().any(|step| {
-            self.origins.get(&step.tunnel.owner).is_some_and(|origin| during.contains(&origin.mended))
-        })
+        self.origins_on(path).any(|origin| during.contains(&origin.mended))
+    }
+
+    /// The origins whose lists tell of the path's tunnels. Those to a member of a group are in the member's list.
+    fn origins_on(&self, path: &[Step]) -> impl Iterator<Item = &Origin> {
+        let member = path.last().and_then(|step| self.origins.get(&step.to)).filter(|it| it.is_member);
+        path.iter().filter_map(|step| self.origins.get(&step.tunnel.owner)).chain(member)
     }
 
     /// Whether some node on the path had a tunnel come up `during` that time.
     pub fn has_returned_on(&self, during: &Range<Time>, path: &[Step]) -> bool {
-        path.iter()
-            .filter_map(|step| self.origins.get(&step.tunnel.owner))
-            .any(|it| it.is_return && during.contains(&it.mended))
+        self.origins_on(path).any(|it| it.is_return && during.contains(&it.mended))
     }
 
     /// The map laid out for searching, as it was at most `staleness` ago. Rebuilding it takes a look at every tunnel.
@@ -195,12 +225,18 @@ impl Map {
             let own = self.origins.get(&me).and_then(|it| it.list.as_deref()).unwrap_or_default().iter();
             let own: Vec<_> =
                 own.map(|it| Adjacency { cost: it.cost - surcharge(node.routes), ..*it }).collect();
-            let lists = self.origins.iter().filter_map(|(&id, origin)| {
+            self.members_changed = node.routes.knows_groups();
+            let lists = self.origins.iter().filter(|it| !it.1.is_member).filter_map(|(&id, origin)| {
                 Some((id, if id == me { &own } else { origin.list.as_deref()? }))
             });
             (Arc::new(Graph::new(me, lists)), node.now)
         };
-        Arc::clone(&self.graph.get_or_insert_with(lay_out).0)
+        let (graph, _) = self.graph.get_or_insert_with(lay_out);
+        if std::mem::take(&mut self.members_changed) {
+            let inward = |&id| Some((id, &self.annexes.get(&id)?.inward[..]));
+            Arc::make_mut(graph).set_members(self.wanted.keys().filter_map(inward));
+        }
+        Arc::clone(graph)
     }
 
     /// The nodes from which next to no data can reach this one.
@@ -209,13 +245,24 @@ impl Map {
         Arc::clone(self.mute.get_or_insert_with(|| mute::mute_nodes(me, lists).into()))
     }
 
-    fn set_list(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>) {
-        if self.list(node) != list.as_deref() {
+    fn set_list(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>, annex: Annex) {
+        if self.list(node) != list.as_deref() || *self.annex(node) != annex {
+            let origin = self.origins.entry(node).or_default();
+            let (is_member, is_first, old_annex) =
+                (origin.is_member, origin.list.is_none(), self.annexes.remove(&node));
+            self.index_annex(node, old_annex.as_ref().unwrap_or(&NO_ANNEX), &annex);
             let known = |node| self.origins.get(&node)?.list.as_deref();
-            if self.reach.note_list(self.tended, (node, list.as_deref()), known) {
+            // Some node is waiting for a member's first list.
+            let is_pressing = if is_member {
+                is_first
+            } else {
+                self.reach.note_list(self.tended, (node, list.as_deref()), known)
+            };
+            if is_pressing {
                 self.pressing.insert(node.0.into());
             }
             let origin = self.origins.entry(node).or_default();
+            self.annexes.extend((annex != NO_ANNEX).then_some((node, annex)));
             let holes = |list: &Option<Arc<[Adjacency]>>| {
                 list.iter().flat_map(|it| it.iter()).filter(|it| it.fits.is_some()).count()
             };
@@ -223,8 +270,8 @@ impl Map {
                 self.hole_found = self.tended;
             }
             self.shared.set(node, list.clone());
-            self.reshaped |=
-                origin.list.as_ref().zip(list.as_ref()).is_none_or(|(a, b)| !is_alike(a, b, correction));
+            self.reshaped |= !is_member
+                && origin.list.as_ref().zip(list.as_ref()).is_none_or(|(a, b)| !is_alike(a, b, correction));
             let usable = |it: &&Adjacency| it.cost < SHUNNED;
             let known = |new: &Adjacency| {
                 origin.list.iter().flat_map(|it| it.iter()).filter(usable).any(|it| it.link == new.link)
@@ -232,15 +279,17 @@ impl Map {
             let [old, new] = [&origin.list, &list].map(|it| it.as_deref().unwrap_or_default());
             let has_appeared =
                 new.iter().any(|it| old.binary_search_by_key(&it.link, |old| old.link).is_err());
-            if has_appeared || !new.iter().filter(usable).all(known) {
+            // A member's first list may only just have been asked for.
+            if (has_appeared || !new.iter().filter(usable).all(known)) && !(is_member && is_first) {
                 origin.is_return =
                     has_appeared || origin.is_return && self.tended - origin.mended < TESTED_WITHIN;
                 (origin.mended, self.mended) = (self.tended, self.tended);
             }
-            self.depth.outdated |= !is_alike(old, new, correction);
+            self.depth.outdated |= !is_member && !is_alike(old, new, correction);
             self.adjacencies += list.as_ref().map_or(0, |it| it.len());
             self.adjacencies -= std::mem::replace(&mut origin.list, list).map_or(0, |it| it.len());
-            (self.changed, self.mute) = (true, None);
+            *if is_member { &mut self.members_changed } else { &mut self.changed } = true;
+            self.mute = None;
             for neighbour in self.neighbours.values_mut().filter(|it| it.subscribed.contains(node.0.into())) {
                 neighbour.owed.insert(node.0.into());
             }
@@ -270,15 +319,17 @@ impl Map {
             }
         }
         let list = |node| self.origins.get(&node)?.list.as_deref();
-        self.reach.review(now, routes, list);
+        self.reach.review(now, routes, list, self.gateways.keys().copied());
         self.depth.review(now, routes, self.origins.keys().copied(), list);
+        self.review_groups(now, routes);
         for (&link, neighbour) in &mut self.neighbours {
             while routes.has_leisure(link)
                 && let Some(id) = neighbour.owed.pop()
             {
                 let node = NodeId(id as u16);
                 let Some(list) = self.origins.get(&node).and_then(|it| it.list.as_ref()) else { continue };
-                parts(node, list).for_each(|part| routes.post_with_hello(link, part));
+                parts(node, list, self.annexes.get(&node))
+                    .for_each(|part| routes.post_with_hello(link, part));
             }
         }
     }
@@ -293,14 +344,16 @@ impl Map {
         }
         // Without a silent node, the review waits for the hellos. A tunnel that was down for a moment is back by then.
         if losses.next_hop && self.reach.knows_of_silence() {
-            self.reach.review(now, routes, |node| self.origins.get(&node)?.list.as_deref());
+            let list = |node| self.origins.get(&node)?.list.as_deref();
+            self.reach.review(now, routes, list, self.gateways.keys().copied());
         }
         while let Some(id) = self.pressing.pop() {
             let node = NodeId(id as u16);
             let Some(list) = self.origins.get(&node).and_then(|it| it.list.as_ref()) else { continue };
             for (&link, neighbour) in &mut self.neighbours {
                 if routes.has_leisure(link) && neighbour.owed.remove(id) {
-                    parts(node, list).for_each(|part| routes.post_with_hello(link, part));
+                    parts(node, list, self.annexes.get(&node))
+                        .for_each(|part| routes.post_with_hello(link, part));
                     routes.hasten(now, link);
                 }
             }
@@ -309,14 +362,18 @@ impl Map {
 
     /// Makes a new version of our own list, if one is due.
     fn issue(&mut self, now: Time, routes: &Routes) {
-        let own =
-            routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit).take(MOST_EACH);
+        let own = routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit);
+        let own = own.filter(|it| !routes.covers_neighbour(it.to)).take(MOST_EACH);
         let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
         let listed = self.list(routes.me()).unwrap_or_default();
         let may_correct = now - self.issued >= correction_gap(routes.me(), self.origins.len());
+        let (annex, told) = (groups::own_annex(now, routes), self.annex(routes.me()));
+        let is_regrouped = (&annex.groups, annex.needs_all_routes) != (&told.groups, told.needs_all_routes);
         let has_lost = own.len() < listed.len();
         let is_due = has_lost || now >= self.next_issue;
-        if is_due && !is_alike(listed, &own, if may_correct { noise } else { correction }) {
+        let slack = if may_correct { noise } else { correction };
+        let is_same = is_alike(listed, &own, slack) && is_alike(&told.inward, &annex.inward, slack);
+        if is_regrouped || is_due && !is_same {
             // A list that has lost a tunnel, or was empty, may be followed at once by the next. A tunnel that
             // has just come back is needed by whatever traffic overflowed without it.
             if listed.is_empty() || own.is_empty() {
@@ -325,20 +382,38 @@ impl Map {
                 self.next_issue = now + LIST_GAP;
             }
             self.issued = now;
-            self.set_list(routes.me(), Some(own.into()));
+            self.set_list(routes.me(), Some(own.into()), annex);
         }
     }
 
-    /// Moves the subscription for `node` to the next hop, or forgets the origin if it has no route. Returns
-    /// false if the link is too busy, and it must be tried again.
+    /// Moves the subscription for `node` to the next hop, or forgets the origin if it has no route or is a member
+    /// that nobody wants. Returns false if the link is too busy, and it must be tried again.
     fn subscribe(&mut self, routes: &mut Routes, node: NodeId) -> bool {
-        let Some(link) = routes.table.next_hop(node) else {
-            self.set_list(node, None);
+        let (is_member, id) = (routes.is_member(node), node.0.into());
+        if is_member
+            && self.asked.contains(id)
+            && !self.neighbours.values().any(|it| it.subscribed.contains(id))
+        {
+            self.asked.remove(id);
+        }
+        let is_wanted = !is_member || self.asked.contains(id) || self.wanted.contains_key(&node);
+        let next_hop = routes.table.next_hop(node).filter(|_| is_wanted);
+        // The old source would otherwise go on fetching a member's list for us.
+        let old = is_member.then(|| self.origins.get_mut(&node)?.source.take_if(|it| Some(*it) != next_hop));
+        if let Some(old) = old.flatten() {
+            routes.post_with_hello(old, Message::Subscribe { node, digest: None });
+        }
+        let Some(link) = next_hop else {
+            self.set_list(node, None, Annex::default());
             self.origins.remove(&node);
             return true;
         };
-        let digest = digest(self.list(node));
-        let source = &mut self.origins.entry(node).or_default().source;
+        let digest = digest(self.list(node), self.annex(node));
+        let origin = self.origins.entry(node).or_default();
+        if std::mem::replace(&mut origin.is_member, is_member) != is_member && origin.list.is_some() {
+            (self.changed, self.reshaped) = (true, true);
+        }
+        let source = &mut origin.source;
         if *source != Some(link) && routes.has_leisure(link) {
             *source = Some(link);
             routes.post_with_hello(link, Message::Subscribe { node, digest: Some(digest) });
@@ -347,8 +422,15 @@ impl Map {
     }
 
     /// Takes a neighbour's subscription. `theirs` is the digest of the list that it has, or `None` if it cancels.
-    pub fn hear_subscription(&mut self, link: LinkId, node: NodeId, theirs: Option<u32>) {
-        let (ours, id) = (digest(self.list(node)), node.0.into());
+    pub fn hear_subscription(
+        &mut self,
+        now: Time,
+        routes: &mut Routes,
+        link: LinkId,
+        node: NodeId,
+        theirs: Option<u32>,
+    ) {
+        let (ours, id) = (digest(self.list(node), self.annex(node)), node.0.into());
         let neighbour = self.neighbours.entry(link).or_default();
         neighbour.subscribed.remove(id);
         neighbour.owed.remove(id);
@@ -357,12 +439,19 @@ impl Map {
             if theirs != ours {
                 neighbour.owed.insert(id);
             }
+            self.asked.insert(id);
+        }
+        if node == routes.me() && routes.is_in_group() {
+            self.pressing.insert(id);
+        } else if node != routes.me() && routes.is_member(node) {
+            self.pressing.insert(id);
+            self.subscribe_promptly(now, routes, node);
         }
     }
 
     pub fn hear_part(&mut self, routes: &mut Routes, link: LinkId, part: MapPart) {
-        let MapPart { node, first, last, adjacencies } = part;
-        routes.counters.tunnels_heard += adjacencies.len() as u64;
+        let MapPart { node, first, last, adjacencies, annex } = part;
+        routes.counters.tunnels_heard += (adjacencies.len() + annex.inward.len()) as u64;
         let partial = &mut self.neighbours.entry(link).or_default().partial;
         let start = if first { Some((node, Vec::new())) } else { partial.take() };
         let Some((_, mut list)) = start.filter(|(origin, _)| *origin == node) else {
@@ -374,7 +463,7 @@ impl Map {
         } else if !last {
             *partial = Some((node, list));
         } else if self.origins.get(&node).is_some_and(|origin| origin.source == Some(link)) {
-            self.set_list(node, Some(list.into()));
+            self.set_list(node, Some(list.into()), annex);
         } else if routes.has_leisure(link) {
             routes.post_with_hello(link, Message::Subscribe { node, digest: None });
         }

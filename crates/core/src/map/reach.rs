@@ -37,7 +37,9 @@ pub(super) struct Reach {
     /// The nodes that count as reached only because the vector has news of a way to them.
     revived: Vec<NodeId>,
     /// Something has changed since then that may change what is reached.
-    outdated: bool,
+    pub outdated: bool,
+    /// The groups that have a gateway among those nodes.
+    groups: BTreeSet<NodeId>,
     dropped: BTreeMap<NodeId, Dropped>,
 }
 
@@ -98,21 +100,28 @@ impl Reach {
         self.dropped.get(&node).is_some_and(|it| it.silent)
     }
 
+    pub fn has_reached(&self, node: NodeId) -> bool {
+        self.reached.contains(node.0.into())
+    }
+
     pub fn knows_of_silence(&self) -> bool {
         self.dropped.values().any(|it| it.silent)
     }
 
+    /// `gateways` has each group with each of its gateways.
     pub fn review<'a>(
         &mut self,
         now: Time,
         routes: &mut Routes,
         list: impl Fn(NodeId) -> Option<&'a [Adjacency]>,
+        gateways: impl Iterator<Item = (NodeId, NodeId)>,
     ) {
         self.outdated |=
             self.dropped.extract_if(.., |_, it| it.until <= now).filter(|it| it.1.silent).count() > 0;
         self.outdated |=
             self.revived.iter().any(|&it| self.finder(it).is_none() && !routes.is_revived(now, it));
-        if !self.outdated && self.grown.is_empty() {
+        // A member of a group has only its gateways to try, and they doubt for it.
+        if !self.outdated && self.grown.is_empty() || routes.is_in_group() {
             return;
         }
         let (mut before, mut ahead) = (SlotSet::default(), Vec::new());
@@ -148,6 +157,11 @@ impl Reach {
                 routes.doubt(now, NodeId(id as u16));
             }
         }
+        let groups = gateways.filter(|it| self.has_reached(it.1)).map(|it| it.0).collect();
+        for &group in self.groups.symmetric_difference(&groups) {
+            routes.set_group_doubt(now, group, !groups.contains(&group));
+        }
+        self.groups = groups;
     }
 }
 
@@ -177,7 +191,7 @@ mod tests {
                 searches += usize::from(reach.outdated);
                 let mut afresh = Reach { outdated: true, ..reach.clone() };
                 let [extended, whole] = [&mut reach, &mut afresh].map(|it| {
-                    it.review(now, &mut routes, |node| lists.get(&node).map(Vec::as_slice));
+                    it.review(now, &mut routes, |node| lists.get(&node).map(Vec::as_slice), [].into_iter());
                     Vec::from_iter((1..20).filter(|&id| it.reached.contains(id)))
                 });
                 assert_eq!(extended, whole, "at {now:?}");

@@ -142,7 +142,7 @@ mod tests {
                 cost: Metric(cost),
                 fits: None,
             });
-            map.set_list(NodeId(node), Some(list.into()));
+            map.set_list(NodeId(node), Some(list.into()), <_>::default());
         }
         let paths = map.snapshot(NodeId(1)).paths_from(NodeId(2));
         assert_eq!(paths.to(NodeId(4), Metric(12_100)), Some(vec![NodeId(3), NodeId(4)]));
@@ -164,7 +164,7 @@ mod tests {
         for (node, list) in
             [(2, [(3, 5_000), (4, 5_200)]), (3, [(2, 5_000), (5, 5_000)]), (4, [(2, 5_200), (5, 5_000)])]
         {
-            map.set_list(NodeId(node), Some(list.iter().map(adjacency).collect()));
+            map.set_list(NodeId(node), Some(list.iter().map(adjacency).collect()), <_>::default());
         }
         let paths = map.snapshot(NodeId(1)).paths_from(NodeId(2));
         let by_3 = Some(vec![NodeId(3), NodeId(5)]);
@@ -185,7 +185,7 @@ mod tests {
                 let cost = Metric([100, 300, 5_000, 5_100, 20_000][rng.random_range(0..5)]);
                 let tunnel = Adjacency { link: LinkId(to), to: NodeId(to), cost, fits: None };
                 lists[usize::from(from)].extend((from != to && rng.random_bool(0.4)).then_some(tunnel));
-                map.set_list(NodeId(from), Some(lists[usize::from(from)].clone().into()));
+                map.set_list(NodeId(from), Some(lists[usize::from(from)].clone().into()), <_>::default());
             }
             let paths = map.snapshot(NodeId(1)).paths_from(NodeId(2));
             let Some(length) = paths.length(NodeId(7)) else { continue };

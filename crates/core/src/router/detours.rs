@@ -26,6 +26,7 @@ impl Traffic {
         self.admission.tick(node);
         if hello {
             self.admission.forget_watchers(node.now);
+            self.ingress.cx.map.want_destinations(node);
             self.ingress.cx.map.tend(node.now, node.routes);
             self.ingress.tick(node);
             node.routes.flush(node.now);
@@ -108,14 +109,18 @@ impl Router {
         let graph = skewed.then(|| traffic.ingress.cx.map.graph(&node, RECENT_MAP));
         let ways = graph.map(|graph| (graph.distances_back(), graph));
         move |dest| {
+            // The map may lack a member of a group. One of its gateways is so near that it will do.
+            let map = &self.traffic.ingress.cx.map;
+            let place =
+                self.routes.followed_group(dest).and_then(|it| map.gateways(it).next()).unwrap_or(dest);
             let trip = ways
                 .as_ref()
-                .and_then(|(back, graph)| Some((graph.distance(dest), *back.get(usize::from(dest.0))?)));
+                .and_then(|(back, graph)| Some((graph.distance(place), *back.get(usize::from(place.0))?)));
             let skew = trip
                 .filter(|&(out, back)| (out + back).is_finite())
                 .map(|(out, back)| (i64::from(back.plain().0) - i64::from(out.plain().0)) / 2);
             let metric = self.metric(dest).skewed(skew.unwrap_or(0) as i32);
-            if mute.contains(&dest) && metric < DARK { metric + DARK + FAILED } else { metric }
+            if mute.contains(&place) && metric < DARK { metric + DARK + FAILED } else { metric }
         }
     }
 

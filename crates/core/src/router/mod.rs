@@ -220,6 +220,7 @@ impl Router {
     pub fn set_drained(&mut self, now: Time, drained: bool) {
         let drained = drained || self.leaving.is_some();
         if std::mem::replace(&mut self.drained, drained) != drained {
+            self.routes.drain_penalty = self.drain_penalty();
             for link in self.link_ids() {
                 self.routes.open_window(now, link);
                 self.refresh_cost(now, link);
@@ -337,7 +338,7 @@ impl Router {
         if now < self.send_due {
             return None;
         }
-        let me = (self.routes.me(), self.asked_grace(now));
+        let me = (self.routes.me(), self.routes.capabilities(), self.asked_grace(now));
         let Self { links, routes, census, rotation, allowances, .. } = self;
         self.send_due = loop {
             let id = match rotation.turn(now, links.len()) {
@@ -377,6 +378,10 @@ impl Router {
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
+        if self.routes.events.is_empty() {
+            // The start brings two events for each node in the network.
+            self.routes.events.shrink_to(64);
+        }
         self.routes.events.pop_front()
     }
 

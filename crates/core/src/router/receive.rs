@@ -155,13 +155,20 @@ impl Router {
                     self.check_on(now, request.dest);
                 }
             }
+            Message::Scoped(scope, update) => routes.hear_scoped(now, id, written, Some(scope), update),
+            Message::GroupRequest(request) => routes.hear_group_request(now, id, request),
+            Message::Attachment(attachment) => routes.hear_attachment(now, id, attachment),
+            Message::WantMembers(want) => routes.hear_want_members(now, id, want),
+            Message::Members(members) => routes.hear_members(now, id, members),
             Message::WantRecord(node) => routes.hear_want(now, id, node),
             Message::Record(part) => {
                 traffic.ingress.note_record(now, routes, part.node);
                 routes.hear_record(now, id, part);
             }
             Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),
-            Message::Subscribe { node, digest } => traffic.ingress.cx.map.hear_subscription(id, node, digest),
+            Message::Subscribe { node, digest } => {
+                traffic.ingress.cx.map.hear_subscription(now, routes, id, node, digest)
+            }
             Message::Map(part) => traffic.ingress.cx.map.hear_part(routes, id, part),
             Message::Probe(_) | Message::Notice(_) => scratch.inbox.push_back((Some(id), message)),
             Message::Census(message) => self.census.hear(now, routes, *message),

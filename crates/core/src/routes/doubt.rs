@@ -29,16 +29,30 @@ pub(super) struct Doubt {
 }
 
 impl Routes {
-    /// Takes the map's word that no tunnel leads to `dest` any more.
+    /// Takes the map's word that no tunnel leads to `dest` any more. The map shows none to a member of a group anyway.
     pub fn doubt(&mut self, now: Time, dest: NodeId) {
-        if let Some(slot) = self.slot(dest) {
+        self.doubt_at(now, self.slot(dest).filter(|_| !self.is_member(dest)));
+    }
+
+    /// Takes the map's word that it shows a way to some gateway of the group, or to none.
+    pub fn set_group_doubt(&mut self, now: Time, group: NodeId, doubted: bool) {
+        let slot = self.group_slot(group);
+        if doubted { self.doubt_at(now, slot) } else { self.end_doubt_at(slot) }
+    }
+
+    fn doubt_at(&mut self, now: Time, slot: Option<Slot>) {
+        if let Some(slot) = slot {
             self.doubts.insert(slot, Doubt { until: now + DOUBTED_FOR, seqno: self.newest_seqno(slot) });
         }
     }
 
     /// Takes the map's word that there is a way to `dest`.
     pub fn end_doubt(&mut self, dest: NodeId) {
-        if let Some(slot) = self.slot(dest).filter(|slot| self.doubts.contains_key(slot)) {
+        self.end_doubt_at(self.slot(dest));
+    }
+
+    fn end_doubt_at(&mut self, slot: Option<Slot>) {
+        if let Some(slot) = slot.filter(|slot| self.doubts.contains_key(slot)) {
             self.doubts.remove(&slot);
             self.touch(slot);
         }
@@ -48,7 +62,7 @@ impl Routes {
     pub(super) fn revive(&mut self, now: Time, slot: Slot, until: Time) {
         if now < until {
             self.dests[slot].revived_until = until;
-            self.end_doubt(self.dests[slot].id);
+            self.end_doubt_at(Some(slot));
         }
     }
 
@@ -72,7 +86,8 @@ impl Routes {
     /// Retracts a destination that is in doubt. Only a neighbour whose label is above ours can be using our route.
     /// The others doubt it too or soon will, so they are told with the next hello.
     pub(super) fn retract_doubted(&mut self, now: Time, slot: Slot) {
-        let (row, label) = (&self.heard[slot * self.peers.len()..], self.dests[slot].label);
+        let (row, label) =
+            (&self.heard[self.dests[slot].row as usize * self.peers.len()..], self.dests[slot].label);
         for (peer, heard) in self.peers.iter_mut().zip(row).filter(|it| self.table.transit && it.0.is_up()) {
             // A neighbour that announces no route has the highest label. It may be one that is never transit.
             let may_use = heard.label > label;

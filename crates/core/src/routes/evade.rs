@@ -46,7 +46,7 @@ impl Routes {
     }
 
     pub fn distrusts(&self, dest: NodeId, link: LinkId) -> bool {
-        self.slot(dest).is_some_and(|slot| self.avoids(slot, link))
+        self.way(dest).is_some_and(|slot| self.avoids(slot, link))
     }
 
     pub(super) fn is_evading(&self, slot: Slot) -> bool {
@@ -56,7 +56,7 @@ impl Routes {
     /// For how much longer flows that follow the vector to `dest` may leave a full tunnel in spite of their
     /// hold.
     pub fn spill_window(&self, now: Time, dest: NodeId) -> Span {
-        let evaded = self.slot(dest).and_then(|slot| self.evaded.get(&slot));
+        let evaded = self.way(dest).and_then(|slot| self.evaded.get(&slot));
         self.window(now, dest).max(evaded.map_or(Span::ZERO, |&until| until - now))
     }
 
@@ -83,7 +83,7 @@ impl Routes {
     /// Takes the news that a suspect link carries traffic for `dest`. If it is the next hop, the route tries
     /// to leave it.
     pub fn endanger(&mut self, dest: NodeId, link: LinkId) {
-        self.slot(dest).into_iter().for_each(|slot| self.start_evading(slot, link, Time::NEVER));
+        self.way(dest).into_iter().for_each(|slot| self.start_evading(slot, link, Time::NEVER));
     }
 
     /// Takes a neighbour's own request for a repair. If that neighbour is our next hop, it has no path that
@@ -95,7 +95,7 @@ impl Routes {
     }
 
     fn start_evading(&mut self, slot: Slot, link: LinkId, until: Time) {
-        if self.table.next_hop(self.dests[slot].id) == Some(link) {
+        if self.dests[slot].next_hop == Some(link) {
             self.evading.entry((slot, link)).or_insert(until);
             // The way round may be a resting link, and the same failure may have cut it.
             self.alarmed = true;
@@ -110,7 +110,8 @@ impl Routes {
             if let Some(until) = window {
                 self.dests[slot].settle_until = self.dests[slot].settle_until.max(until);
                 self.dests[slot].left = None;
-                self.end_hold(self.dests[slot].id);
+                self.dests[slot].hold_until = Time(0);
+                self.free_followers(slot);
             }
             self.touch(slot);
         }
@@ -152,24 +153,23 @@ impl Routes {
     /// If the route is to avoid its next hop, moves it to a feasible way round, or else asks neighbours to
     /// become one. Returns whether the route has moved.
     pub(super) fn evade(&mut self, now: Time, slot: Slot) -> bool {
-        let dest = self.dests[slot].id;
         let evaded = |link: &LinkId| self.evading.contains_key(&(slot, *link));
-        let Some(link) = self.table.next_hop(dest).filter(evaded) else { return false };
+        let Some(link) = self.dests[slot].next_hop.filter(evaded) else { return false };
         let present = self.row(slot)[link.index()].metric + self.cost(link);
         let is_way = |it: &Candidate| !self.avoids(slot, it.link) && it.metric <= longest_way_round(present);
         let ways: Vec<_> = self.candidates_at(slot).filter(is_way).collect();
         if let Some(way) = self.likeliest(slot, link, &ways) {
-            let left = self.switch(now, dest, way.link);
+            let left = self.switch_at(now, slot, way.link);
             if left {
                 self.evaded.insert(slot, now + SETTLING);
                 self.warn(now, link, way.link);
             }
             return left;
         }
-        let best = ways.iter().min().filter(|_| self.held_for(now, dest) == Span::ZERO).map(|way| way.metric);
+        let best = ways.iter().min().filter(|_| self.held_at(now, slot) == Span::ZERO).map(|way| way.metric);
         for way in ways.iter().filter(|way| best.is_some_and(|best| could_contend(way.metric, best))) {
             if !self.asked.contains_key(&(slot, way.link)) {
-                self.ask_to_use(now, dest, way.link, Urgency::Rescue);
+                self.ask_to_use_at(now, slot, way.link, Urgency::Rescue);
             }
         }
         false

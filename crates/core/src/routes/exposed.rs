@@ -1,14 +1,18 @@
 //! The routing layer by itself, for the model check. Destinations are independent of each other, so the check
-//! follows only one.
+//! follows only one, and its group if it is a leaf.
 
 use std::hash::{Hash, Hasher};
 
 use super::{Routes, Urgency};
-use crate::wire::Message;
-use crate::{EpochTag, Law, LinkId, Metric, NodeId, Port, Span, Table, Time};
+use crate::wire::{Message, Scope, Update};
+use crate::{EpochTag, Label, Law, LinkId, Metric, NodeId, Port, Span, Table, Time};
 
 /// The number of steps of the sweep that it takes to forget a lost route's label.
 const LONG_SWEEP: usize = 200;
+/// The group that a destination which is a leaf belongs to.
+const GROUP: NodeId = NodeId(50);
+/// Another member of that group.
+const SIBLING: NodeId = NodeId(51);
 
 /// Something that the rest of a router does to its routing layer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -39,6 +43,12 @@ pub enum Input {
     Wait {
         acknowledged: bool,
     },
+    /// A gateway opens the group (true) or closes it (false), whatever the others do.
+    Open(bool),
+    /// Enough time passes for the timers of the groups to end. `acknowledged` is as for [`Self::Wait`].
+    Tend {
+        acknowledged: bool,
+    },
 }
 
 /// One node's routes. Its restart gate is open and it has no hold. Both only add behaviours, so what the
@@ -62,6 +72,32 @@ impl RoutingLayer {
         Self { routes, dest, now }
     }
 
+    /// Makes this node, which is the destination, a leaf in a group.
+    pub fn join_group(&mut self) {
+        (self.routes.never_transit, self.routes.table.transit) = (true, false);
+        self.routes.groups.next_join = Time::NEVER;
+    }
+
+    /// Gives this node another member of the group that never fails, so that it is always one of the group's gateways.
+    pub fn add_sibling(&mut self) {
+        let link = LinkId(self.routes.peers.len() as u16);
+        self.routes.widen();
+        self.apply(&Input::Up { link, neighbour: SIBLING, cost: Metric(100) });
+        let (metric, label, settle) = (Metric::ZERO, Label::new(0, 0), Span::ZERO);
+        let update = Update { dest: SIBLING, metric, label, settle, after_failure: false, edition: None };
+        self.routes.hear_scoped(self.now, link, self.now, Some(Scope::Member(GROUP)), update);
+        self.apply(&Input::Send(link));
+    }
+
+    /// Has a route follow the group's without waiting for its retraction's acknowledgement.
+    pub fn follow_hastily(&mut self) {
+        self.routes.follow_hastily = true;
+    }
+
+    pub fn follows_group(&self) -> bool {
+        self.routes.followed_group(self.dest).is_some()
+    }
+
     /// Applies the input, and returns the messages about the destination that the node sends as a result.
     pub fn apply(&mut self, input: &Input) -> Vec<Message> {
         let (routes, dest, now) = (&mut self.routes, self.dest, self.now);
@@ -75,6 +111,7 @@ impl RoutingLayer {
                     capabilities: crate::Capabilities::OURS,
                 };
                 routes.link_up(now, link, port, cost, cost);
+                routes.dests[0].scope = routes.never_transit.then_some(Scope::Member(GROUP));
                 // There are no settling windows here, so no link that comes up ends a doubt.
                 routes.peers[link.index()].mended_until = Time(0);
             }
@@ -85,7 +122,13 @@ impl RoutingLayer {
                     match message {
                         Message::Update(update) => routes.hear(now, link, now, update),
                         Message::Request(request) => routes.hear_request(now, link, request),
-                        _ => unreachable!("only updates and requests are sent"),
+                        Message::Scoped(scope, update) => {
+                            routes.hear_scoped(now, link, now, Some(scope), update)
+                        }
+                        Message::GroupRequest(request) => routes.hear_group_request(now, link, request),
+                        Message::WantMembers(want) => routes.hear_want_members(now, link, want),
+                        Message::Members(members) => routes.hear_members(now, link, members),
+                        _ => unreachable!("no other message is sent"),
                     }
                 }
             }
@@ -95,11 +138,12 @@ impl RoutingLayer {
                 // The destination ignores updates about itself.
                 let heeded = routes.table.port(link).is_some_and(|port| port.neighbour != dest);
                 messages.retain_mut(|message| match message {
-                    Message::Update(update) => {
+                    Message::Update(update) | Message::Scoped(_, update) => {
                         update.settle = Span::ZERO;
-                        update.dest == dest && heeded
+                        [dest, GROUP].contains(&update.dest) && heeded
                     }
-                    other => matches!(other, Message::Request(_)),
+                    Message::Request(_) | Message::GroupRequest(_) => true,
+                    other => matches!(other, Message::WantMembers(_) | Message::Members(_)),
                 });
             }
             Input::Cost(link, cost) => {
@@ -128,8 +172,29 @@ impl RoutingLayer {
                     routes.sweep(self.now, if acknowledged { self.now } else { Time(0) });
                 }
             }
+            Input::Open(open) => {
+                routes.review_group(now, GROUP, false, open);
+                for until in routes.groups.served.values_mut().filter_map(|it| it.open_until.as_mut()) {
+                    *until = if open { Time::NEVER } else { now };
+                }
+                routes.age_gateways(now);
+            }
+            Input::Tend { acknowledged } => {
+                for _ in 0..2 {
+                    self.now += Span::secs(20);
+                    routes.tend_groups(self.now, if acknowledged { self.now } else { Time(0) });
+                    routes.age_requests(self.now);
+                    routes.choose(self.now);
+                }
+            }
         }
         routes.choose(self.now);
+        // The sibling is no node of the check, so what is for it is thrown away.
+        let last = LinkId(routes.peers.len() as u16 - 1);
+        if routes.table.port(last).is_some_and(|port| port.neighbour == SIBLING) {
+            routes.peers[last.index()].outbox.promote_asides();
+            routes.take_messages(self.now, last);
+        }
         routes.events.clear();
         routes.restless.clear();
         messages
@@ -148,7 +213,13 @@ impl RoutingLayer {
 
     pub fn has_messages(&self, link: LinkId) -> bool {
         let outbox = &self.routes.peers[link.index()].outbox;
-        !outbox.requests.is_empty() || self.routes.slot(self.dest).is_some_and(|slot| outbox.is_marked(slot))
+        !outbox.requests.is_empty()
+            || !outbox.subscriptions.is_empty()
+            || self.slots().any(|slot| outbox.is_marked(slot))
+    }
+
+    fn slots(&self) -> impl Iterator<Item = usize> {
+        self.routes.slot(self.dest).into_iter().chain(self.routes.group_slot(GROUP))
     }
 
     /// Whether the neighbour on the link announces the destination.
@@ -162,22 +233,34 @@ impl RoutingLayer {
 impl Hash for RoutingLayer {
     fn hash<H: Hasher>(&self, state: &mut H) {
         let routes = &self.routes;
-        let slot = routes.slot(self.dest).expect("it was added at the start");
-        let dest = &routes.dests[slot];
-        (routes.me(), routes.table.next_hop(self.dest), routes.row(slot), &routes.starved).hash(state);
-        (dest.metric, dest.announced, dest.label, dest.retracted_by == Time::NEVER).hash(state);
-        for peer in &routes.peers {
-            (peer.in_epoch, peer.suspect, peer.cost, peer.outbox.is_marked(slot), &peer.outbox.requests)
+        (routes.me(), &routes.starved).hash(state);
+        for slot in self.slots() {
+            let dest = &routes.dests[slot];
+            (dest.next_hop, routes.row(slot), dest.scope, dest.member).hash(state);
+            (dest.metric, dest.announced, dest.label, routes.retracted_by.contains_key(&slot)).hash(state);
+            routes.peers.iter().for_each(|peer| peer.outbox.is_marked(slot).hash(state));
+            (routes.doubts.get(&slot).map(|it| it.seqno), routes.groups.surplus.contains_key(&slot))
                 .hash(state);
+            routes.pending.get(&slot).map(|it| (it.bound, it.urgency, it.relays, &it.links)).hash(state);
         }
+        for peer in &routes.peers {
+            (peer.in_epoch, peer.suspect, peer.cost, &peer.outbox.requests, &peer.scopes).hash(state);
+            let subscriptions = &peer.outbox.subscriptions;
+            (&subscriptions.unsent, &subscriptions.tickets, &subscriptions.owed).hash(state);
+        }
+        routes.groups.all.get(&GROUP).map(|it| (&it.members, it.known, it.ticket, it.originated)).hash(state);
+        routes
+            .groups
+            .served
+            .get(&GROUP)
+            .map(|it| (&it.leaves, it.open_until.is_some(), it.lingers_until.is_some()))
+            .hash(state);
         routes
             .evading
             .iter()
             .map(|(key, until)| (key, *until == Time::NEVER))
             .collect::<Vec<_>>()
             .hash(state);
-        routes.doubts.get(&slot).map(|it| it.seqno).hash(state);
-        routes.pending.get(&slot).map(|it| (it.bound, it.urgency, it.relays, &it.links)).hash(state);
         routes.asked.iter().map(|(key, (bound, _))| (key, bound)).collect::<Vec<_>>().hash(state);
     }
 }

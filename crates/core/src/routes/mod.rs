@@ -13,6 +13,7 @@ mod doubt;
 mod evade;
 #[cfg(feature = "sabotage")]
 pub mod exposed;
+mod groups;
 mod memento;
 mod message_queue;
 mod outbox;
@@ -30,12 +31,14 @@ pub(crate) use doubt::DOUBTED_FOR;
 pub(crate) use outbox::{SlotSet, Urgency};
 pub(crate) use select::{margin, spans_last_resort};
 
+use self::groups::{Group, Groups, Membership};
 use self::outbox::Outbox;
 use self::request::Pending;
 use crate::link::hole_penalty;
-use crate::wire::{Adjacency, RecordPart, Update};
+use crate::wire::{Adjacency, Attachment, RecordPart, Scope, Update};
 use crate::{
-    Counters, Detours, Edition, Event, Label, Law, LinkId, Metric, NodeId, Port, Record, Span, Table, Time,
+    Capabilities, Counters, Detours, Edition, Event, Label, Law, LinkId, Metric, NodeId, Port, Record, Span,
+    Table, Time,
 };
 
 /// The length of a settling window: how long after a change of topology routes may change in spite of their
@@ -66,6 +69,12 @@ impl Heard {
 #[derive(Clone, Debug)]
 struct Dest {
     id: NodeId,
+    /// The scope of this node's announcement, which also tells a group from a node.
+    scope: Option<Scope>,
+    member: Membership,
+    next_hop: Option<LinkId>,
+    /// Its row of [`Routes::heard`]. Row 0 is empty, and is shared by all that no neighbour has announced.
+    row: u32,
     /// The destination is in [`Routes::touched`], and so waits for its next hop to be chosen again.
     touched: bool,
     /// The next hop's metric plus the cost of the link to it.
@@ -96,14 +105,10 @@ struct Dest {
     worsened: Time,
     /// How many times the sweep has visited the destination since its route was lost.
     sweeps_lost: u8,
-    /// When the sweep first found that the route's retraction had been sent to every neighbour.
-    retracted_by: Time,
     /// The edition of the destination's record that this node announces, which is the one that the next hop
     /// announces. The record itself may still be on its way.
     edition: Edition,
     record: Option<(Edition, Arc<Record>)>,
-    /// The link on which the record has been asked for, and the edition that is expected.
-    fetching: Option<(LinkId, Edition)>,
     /// Some neighbour has asked for the record, and is sent it as soon as this node has the current edition.
     record_wanted: bool,
 }
@@ -118,6 +123,10 @@ impl Dest {
     fn new(id: NodeId) -> Self {
         Self {
             id,
+            scope: None,
+            member: Membership::default(),
+            next_hop: None,
+            row: 0,
             touched: false,
             metric: Metric::INFINITE,
             announced: Metric::INFINITE,
@@ -132,12 +141,14 @@ impl Dest {
             changed: Time(0),
             worsened: Time(0),
             sweeps_lost: 0,
-            retracted_by: Time::NEVER,
             edition: Edition::UNKNOWN,
             record: None,
-            fetching: None,
             record_wanted: false,
         }
+    }
+
+    fn is_group(&self) -> bool {
+        self.scope == Some(Scope::Group)
     }
 }
 
@@ -163,6 +174,12 @@ struct Peer {
     /// The editions that the neighbour last named for destinations that this node has since forgotten. The
     /// neighbour names an edition only once in an epoch, and may not have forgotten the destination.
     former_editions: BTreeMap<NodeId, Edition>,
+    /// The leaves that the neighbour announces as members of a group, with that group.
+    scopes: BTreeMap<Slot, NodeId>,
+    /// Between a gateway and a leaf, what the gateway last said of the tunnel.
+    attachment: Option<Attachment>,
+    /// This leaf holds its table back until the neighbour has proposed a group.
+    awaits_proposal: bool,
 }
 
 impl Peer {
@@ -178,6 +195,9 @@ impl Peer {
             outbox: Outbox::new(),
             partial: None,
             former_editions: BTreeMap::new(),
+            scopes: BTreeMap::new(),
+            attachment: None,
+            awaits_proposal: false,
         }
     }
 
@@ -200,6 +220,8 @@ pub(crate) struct Routes {
     pub law: Law,
     /// This node is configured never to relay, so its restart gate never opens.
     pub never_transit: bool,
+    /// What this node's own drain adds to the cost of each of its links.
+    pub drain_penalty: Metric,
     pub table: Table,
     pub table_version: u64,
     pub events: VecDeque<Event>,
@@ -215,12 +237,14 @@ pub(crate) struct Routes {
     pub alarmed: bool,
     pub losses: Losses,
     /// Each destination's slot, indexed by node id. Zero means that the node is not known.
-    slots: Vec<u16>,
+    slots: Vec<u32>,
     dests: Vec<Dest>,
     free_slots: Vec<Slot>,
     peers: Vec<Peer>,
-    /// What the neighbours announce, as a matrix with a row for each slot and a column for each link.
+    /// What the neighbours announce, as a matrix with a column for each link. See [`Dest::row`].
     heard: Vec<Heard>,
+    rows: usize,
+    groups: Groups,
     /// Destinations whose next hop is to be chosen again at the next [`Self::choose`].
     touched: Vec<Slot>,
     /// Destinations that some neighbour announces, but for which no neighbour is feasible.
@@ -240,6 +264,10 @@ pub(crate) struct Routes {
     /// The bound of the last request that this node sent for each destination on each link, and when it sent
     /// it.
     asked: BTreeMap<(Slot, LinkId), (Label, Time)>,
+    /// For each route that is not announced, when its retraction was first found to have been sent to every neighbour.
+    retracted_by: BTreeMap<Slot, Time>,
+    /// The link on which each awaited record has been asked for, and the edition that is expected.
+    fetching: BTreeMap<Slot, (LinkId, Edition)>,
     sweep: sweep::Sweep,
     /// The number of prefixes in all the other nodes' records.
     foreign_prefixes: usize,
@@ -248,6 +276,8 @@ pub(crate) struct Routes {
     pub ignore_feasibility: bool,
     #[cfg(feature = "sabotage")]
     pub never_ask: bool,
+    #[cfg(feature = "sabotage")]
+    pub follow_hastily: bool,
 }
 
 impl Routes {
@@ -257,6 +287,7 @@ impl Routes {
         Self {
             law,
             never_transit: false,
+            drain_penalty: Metric::ZERO,
             table: Table::new(me),
             table_version: 0,
             events: VecDeque::new(),
@@ -271,6 +302,8 @@ impl Routes {
             free_slots: Vec::new(),
             peers: Vec::new(),
             heard: Vec::new(),
+            rows: 1,
+            groups: Groups::default(),
             touched: Vec::new(),
             starved: BTreeSet::new(),
             evading: BTreeMap::new(),
@@ -279,6 +312,8 @@ impl Routes {
             too_far: BTreeSet::new(),
             pending: BTreeMap::new(),
             asked: BTreeMap::new(),
+            retracted_by: BTreeMap::new(),
+            fetching: BTreeMap::new(),
             sweep: sweep::Sweep::default(),
             foreign_prefixes: 0,
             recalled: memento::Recalled::default(),
@@ -286,6 +321,8 @@ impl Routes {
             ignore_feasibility: false,
             #[cfg(feature = "sabotage")]
             never_ask: false,
+            #[cfg(feature = "sabotage")]
+            follow_hastily: false,
         }
     }
 
@@ -293,25 +330,44 @@ impl Routes {
         self.table.me()
     }
 
+    /// What this node says of itself in its greetings.
+    pub fn capabilities(&self) -> Capabilities {
+        Capabilities(Capabilities::OURS.0 | if self.never_transit { Capabilities::LEAF.0 } else { 0 })
+    }
+
     fn slot(&self, id: NodeId) -> Option<Slot> {
         match self.slots.get(usize::from(id.0)) {
-            Some(&slot) if slot != 0 => Some(slot.into()),
+            Some(&slot) if slot != 0 => Some(slot as Slot),
             _ => (id == self.me()).then_some(0),
         }
     }
 
+    fn add_slot(&mut self, id: NodeId) -> Slot {
+        let slot = self.free_slots.pop().unwrap_or(self.dests.len());
+        self.dests.resize(self.dests.len().max(slot + 1), Dest::new(id));
+        let Dest { touched, row, .. } = self.dests[slot];
+        self.dests[slot] = Dest { touched, row, ..Dest::new(id) };
+        slot
+    }
+
     fn add_dest(&mut self, id: NodeId) -> Slot {
-        let (index, slot) = (usize::from(id.0), self.free_slots.pop().unwrap_or(self.dests.len()));
+        let (index, slot) = (usize::from(id.0), self.add_slot(id));
         if self.slots.len() <= index {
             self.slots.resize(index + 1, 0);
         }
-        self.slots[index] = slot as u16;
-        self.dests.resize(self.dests.len().max(slot + 1), Dest::new(id));
-        self.dests[slot] = Dest { touched: self.dests[slot].touched, ..Dest::new(id) };
-        self.heard.resize(self.dests.len() * self.peers.len(), Heard::NOTHING);
-        for (heard, peer) in self.heard[slot * self.peers.len()..].iter_mut().zip(&mut self.peers) {
-            heard.edition = peer.former_editions.remove(&id).unwrap_or(Edition::UNKNOWN);
+        self.slots[index] = slot as u32;
+        for link in (0..self.peers.len()).map(|index| LinkId(index as u16)) {
+            if let Some(edition) = self.peers[link.index()].former_editions.remove(&id) {
+                self.heard_mut(slot, link).edition = edition;
+            }
         }
+        slot
+    }
+
+    fn add_group(&mut self, id: NodeId) -> Slot {
+        let (slot, mut group) = (self.add_slot(id), Group::default());
+        (self.dests[slot].scope, group.slot) = (Some(Scope::Group), slot);
+        self.groups.all.insert(id, group);
         slot
     }
 
@@ -320,40 +376,62 @@ impl Routes {
     fn remove_dest(&mut self, slot: Slot) {
         let announced = self.row(slot).iter().any(|heard| heard.metric.is_finite());
         let asked = self.pending.contains_key(&slot) || self.asked.keys().any(|key| key.0 == slot);
+        let dest = &self.dests[slot];
+        let is_in_groups =
+            dest.member.listings > 0 || dest.is_group() && self.groups.served.contains_key(&dest.id);
         if announced
             || asked
+            || is_in_groups
             || self.dests[slot].touched
             || self.peers.iter().any(|peer| peer.outbox.is_marked(slot))
         {
             return;
         }
         for link in (0..self.peers.len()).map(|index| LinkId(index as u16)) {
-            let edition = std::mem::replace(self.heard_mut(slot, link), Heard::NOTHING).edition;
+            let edition = self.take_heard(slot, link).edition;
             let peer = &mut self.peers[link.index()];
             if edition != Edition::UNKNOWN {
                 peer.former_editions.insert(self.dests[slot].id, edition);
             }
             peer.outbox.forget(slot);
         }
-        self.slots[usize::from(self.dests[slot].id.0)] = 0;
+        let Dest { id, row, .. } = self.dests[slot];
+        match self.dests[slot].is_group() {
+            true => drop(self.groups.all.remove(&id)),
+            false => self.slots[usize::from(id.0)] = 0,
+        }
         self.doubts.remove(&slot);
-        self.dests[slot] = Dest::new(VACANT);
+        self.retracted_by.remove(&slot);
+        self.dests[slot] = Dest { row, ..Dest::new(VACANT) };
         self.free_slots.push(slot);
     }
 
     fn row(&self, slot: Slot) -> &[Heard] {
-        &self.heard[slot * self.peers.len()..][..self.peers.len()]
+        &self.heard[self.dests[slot].row as usize * self.peers.len()..][..self.peers.len()]
+    }
+
+    fn has_row(&self, slot: Slot) -> bool {
+        self.dests[slot].row != 0
+    }
+
+    fn take_heard(&mut self, slot: Slot, link: LinkId) -> Heard {
+        let at = self.dests[slot].row as usize * self.peers.len() + link.index();
+        std::mem::replace(&mut self.heard[at], Heard::NOTHING)
     }
 
     fn heard_mut(&mut self, slot: Slot, link: LinkId) -> &mut Heard {
-        &mut self.heard[slot * self.peers.len() + link.index()]
+        if !self.has_row(slot) {
+            self.dests[slot].row = self.rows as u32;
+            self.rows += 1;
+            self.heard.resize(self.rows * self.peers.len(), Heard::NOTHING);
+        }
+        &mut self.heard[self.dests[slot].row as usize * self.peers.len() + link.index()]
     }
 
     /// Makes room in the arrays for one more link.
     pub fn widen(&mut self) {
-        let rows =
-            (0..self.dests.len()).flat_map(|slot| self.row(slot).iter().copied().chain([Heard::NOTHING]));
-        self.heard = rows.collect();
+        let rows = (0..self.rows).map(|row| &self.heard[row * self.peers.len()..][..self.peers.len()]);
+        self.heard = rows.flat_map(|row| row.iter().copied().chain([Heard::NOTHING])).collect();
         self.peers.push(Peer::down());
         self.table.ports.push(None);
     }
@@ -365,7 +443,14 @@ impl Routes {
         (peer.in_epoch, peer.cost, peer.settle_until) = (true, cost, now + SETTLING);
         peer.mended_until = peer.settle_until;
         peer.outbox.distance = Span(distance.0.into());
-        peer.outbox.owes_end_of_table = true;
+        match self.attach(now, link, port) {
+            true => self.peers[link.index()].awaits_proposal = true,
+            false => self.send_first_table(now, link),
+        }
+    }
+
+    fn send_first_table(&mut self, now: Time, link: LinkId) {
+        self.peers[link.index()].outbox.owes_end_of_table = true;
         self.send_table(now, link);
     }
 
@@ -396,9 +481,9 @@ impl Routes {
         self.peers[link.index()] = Peer { settle_until: since + SETTLING, suspect, ..Peer::down() };
         self.set_suspect(link, false);
         self.asked.retain(|&(_, asked_of), _| asked_of != link);
+        self.fetching.retain(|_, (from, _)| *from != link);
         for slot in 1..self.dests.len() {
-            self.dests[slot].fetching.take_if(|(from, _)| *from == link);
-            if std::mem::replace(self.heard_mut(slot, link), Heard::NOTHING).metric.is_finite() {
+            if self.take_heard(slot, link).metric.is_finite() {
                 self.reconsider(slot, link, [Time(0); 2], false);
             }
         }
@@ -456,13 +541,37 @@ impl Routes {
 
     /// Takes a neighbour's update, which it wrote no earlier than `written`.
     pub fn hear(&mut self, now: Time, link: LinkId, written: Time, update: Update) {
+        self.hear_scoped(now, link, written, None, update);
+    }
+
+    /// The same for an update that may be about a group, or about a member of one.
+    pub fn hear_scoped(
+        &mut self,
+        now: Time,
+        link: LinkId,
+        written: Time,
+        scope: Option<Scope>,
+        update: Update,
+    ) {
         self.counters.updates_heard += 1;
-        let slot = match self.slot(update.dest) {
+        let is_group = scope == Some(Scope::Group);
+        let slot = match if is_group { self.group_slot(update.dest) } else { self.slot(update.dest) } {
             Some(0) => return,
             Some(slot) => slot,
-            None if update.metric.is_finite() => self.add_dest(update.dest),
-            None => return,
+            None if !update.metric.is_finite() => return,
+            None if is_group => self.add_group(update.dest),
+            None => self.add_dest(update.dest),
         };
+        let scopes = &mut self.peers[link.index()].scopes;
+        let is_rescoped = match scope {
+            Some(Scope::Member(group)) if update.metric.is_finite() => {
+                scopes.insert(slot, group) != Some(group)
+            }
+            _ => scopes.remove(&slot).is_some(),
+        };
+        if is_rescoped {
+            self.touch(slot);
+        }
         let heard = self.heard_mut(slot, link);
         let improved = update.metric < heard.metric;
         let is_setback = update.metric > heard.metric && update.settle > Span::ZERO;
@@ -470,7 +579,7 @@ impl Routes {
         *heard = Heard {
             label: update.label,
             metric: update.metric,
-            edition: update.edition.unwrap_or(heard.edition),
+            edition: update.edition.filter(|_| !is_group).unwrap_or(heard.edition),
         };
         let outbox = &mut self.peers[link.index()].outbox;
         if outbox.is_aside(slot)
@@ -505,11 +614,17 @@ impl Routes {
         [settle_until, mended_until]: [Time; 2],
         improved: bool,
     ) {
+        if self.dests[slot].member.follows {
+            if self.is_neighbour(slot, link) {
+                self.touch(slot);
+            }
+            return;
+        }
         let peer = &self.peers[link.index()];
         let (metric, until) = (self.metric_by(slot, link), peer.mended_until.max(mended_until));
         self.settling_until = self.settling_until.max(peer.settle_until).max(settle_until);
         let dest = &mut self.dests[slot];
-        if !dest.metric.is_finite() || self.table.next_hop(dest.id) == Some(link) {
+        if !dest.metric.is_finite() || dest.next_hop == Some(link) {
             dest.settle_until = dest.settle_until.max(peer.settle_until).max(settle_until);
             dest.mended_until = dest.mended_until.max(until);
             self.losses.next_hop |= dest.metric.is_finite() && !metric.is_finite();
@@ -603,6 +718,6 @@ impl Routes {
     }
 
     pub fn metric(&self, dest: NodeId) -> Metric {
-        self.slot(dest).map_or(Metric::INFINITE, |slot| self.dests[slot].metric)
+        self.way(dest).map_or(Metric::INFINITE, |slot| self.dests[slot].metric)
     }
 }

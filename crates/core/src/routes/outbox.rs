@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use super::groups::Subscriptions;
 use super::message_queue::MessageQueue;
 use super::{Routes, SAME_NEWS, Slot};
 use crate::link::HELLO_INTERVAL;
 use crate::wire::{MAX_SEGMENT, Message, Request, Update};
-use crate::{LinkId, Metric, NodeId, Span, Time};
+use crate::{Capabilities, LinkId, Metric, NodeId, Span, Time};
 
 /// The map queues no more messages on a link once this many wait for a hello. The rest wait in the map
 /// itself, where a newer list replaces the older.
@@ -122,7 +123,11 @@ pub(super) struct Outbox {
     asides_due: Time,
     /// Destinations whose next update must name the edition of their record.
     pub editions: SlotSet,
-    pub requests: BTreeMap<NodeId, Request>,
+    /// Requests by their destination, with whether that is a group.
+    pub requests: BTreeMap<(bool, NodeId), Request>,
+    pub subscriptions: Subscriptions,
+    /// This leaf does not name its group, since the neighbour is too far away to be one of its gateways.
+    pub hides_group: bool,
     /// Records to ask the neighbour for.
     pub wanted_records: SlotSet,
     /// Records that the neighbour has asked for, and that this node does not have yet.
@@ -154,6 +159,8 @@ impl Outbox {
             asides_due: Time::NEVER,
             editions: SlotSet::default(),
             requests: BTreeMap::new(),
+            subscriptions: Subscriptions::default(),
+            hides_group: false,
             wanted_records: SlotSet::default(),
             promised_records: SlotSet::default(),
             owed_records: SlotSet::default(),
@@ -312,36 +319,45 @@ impl Routes {
     /// Takes one segment's worth of messages from the link's outbox, repairs first.
     pub fn take_messages(&mut self, now: Time, link: LinkId) -> Vec<u8> {
         let mut out = Vec::new();
-        let Self { peers, dests, .. } = self;
+        let knows_groups = self.table.port(link).is_some_and(|it| it.capabilities.has(Capabilities::GROUPS));
+        let Self { peers, dests, groups, .. } = self;
         let outbox = &mut peers[link.index()].outbox;
         if outbox.due == Time::NEVER && outbox.news.is_empty() && outbox.leisurely.is_empty() {
             return out;
         }
-        let surcharge = outbox.surcharge;
+        let (surcharge, hides_group) = (outbox.surcharge, outbox.hides_group);
         let updates = |out: &mut Vec<u8>, limit, slots: &mut SlotSet, editions: &mut SlotSet| {
             Update::encode_run(out, limit, || {
-                let slot = slots.pop()?;
+                let slot =
+                    std::iter::from_fn(|| slots.pop()).find(|&it| knows_groups || !dests[it].is_group())?;
                 let dest = &dests[slot];
                 let edition =
                     (dest.announced != Metric::INFINITE && editions.remove(slot)).then_some(dest.edition);
                 let (metric, label, settle) =
                     (dest.announced + surcharge, dest.label, dest.settle_until - now);
                 let after_failure = now.max(dest.mended_until + SAME_NEWS) < dest.settle_until;
-                Some(Update { dest: dest.id, metric, label, settle, after_failure, edition })
+                let scope = dest.scope.filter(|_| knows_groups && !hides_group);
+                Some((scope, Update { dest: dest.id, metric, label, settle, after_failure, edition }))
             });
         };
         let limit = if outbox.requests.is_empty() { MAX_SEGMENT } else { MAX_SEGMENT / 2 };
         updates(&mut out, limit, &mut outbox.repairs, &mut outbox.editions);
         outbox.has_last_word &= !outbox.repairs.is_empty();
         while out.len() + REQUEST_LEN <= MAX_SEGMENT {
-            let Some((_, request)) = outbox.requests.pop_first() else { break };
-            Message::Request(request).encode(&mut out);
+            match outbox.requests.pop_first() {
+                Some(((true, _), request)) => Message::GroupRequest(request).encode(&mut out),
+                Some((_, request)) => Message::Request(request).encode(&mut out),
+                None => break,
+            }
         }
         outbox.loose.fill(&mut out);
         updates(&mut out, MAX_SEGMENT, &mut outbox.news, &mut outbox.editions);
         let table_sent = outbox.repairs.is_empty() && outbox.news.is_empty();
         if table_sent && out.len() + 2 <= MAX_SEGMENT && std::mem::take(&mut outbox.owes_end_of_table) {
             Message::EndOfTable.encode(&mut out);
+        }
+        if table_sent {
+            outbox.subscriptions.fill(&groups.all, &mut out);
         }
         while out.len() + REQUEST_LEN <= MAX_SEGMENT {
             let Some(slot) = outbox.wanted_records.pop() else { break };
@@ -357,7 +373,9 @@ impl Routes {
         }
         outbox.leisurely.fill(&mut out);
         let queues = [&outbox.loose, &outbox.record_parts, &outbox.leisurely];
-        let queues_empty = outbox.requests.is_empty() && queues.iter().all(|queue| queue.is_empty());
+        let queues_empty = outbox.requests.is_empty()
+            && outbox.subscriptions.is_empty()
+            && queues.iter().all(|queue| queue.is_empty());
         if table_sent && queues_empty && outbox.wanted_records.is_empty() && !outbox.owes_end_of_table {
             (outbox.due, outbox.urgent) = (Time::NEVER, false);
         }

@@ -81,9 +81,9 @@ impl Routes {
         }
     }
 
-    pub(super) fn fetch_record(&mut self, now: Time, slot: Slot) {
-        let Some(link) = self.table.next_hop(self.dests[slot].id) else { return };
-        let edition = self.row(slot)[link.index()].edition;
+    /// Asks the next hop for that edition of the record, unless this node has it or has asked.
+    pub(super) fn fetch_record(&mut self, now: Time, slot: Slot, edition: Edition) {
+        let Some(link) = self.dests[slot].next_hop else { return };
         if edition == Edition::UNKNOWN {
             return;
         }
@@ -91,11 +91,10 @@ impl Routes {
             self.adopt_edition(now, slot, edition);
         }
         self.use_recalled_record(slot);
-        let dest = &mut self.dests[slot];
-        if dest.has_current_record() {
-            dest.fetching = None;
+        if self.dests[slot].has_current_record() {
+            self.fetching.remove(&slot);
             self.pass_record_on(now, slot);
-        } else if dest.fetching.replace((link, edition)) != Some((link, edition)) {
+        } else if self.fetching.insert(slot, (link, edition)) != Some((link, edition)) {
             let outbox = &mut self.peers[link.index()].outbox;
             outbox.wanted_records.insert(slot);
             outbox.expedite(now, Urgency::Answer);
@@ -159,7 +158,7 @@ impl Routes {
         // than once in a round trip would never arrive.
         let asked = |&slot: &Slot| {
             let dest = &self.dests[slot];
-            let is_answer = dest.fetching.is_some_and(|(from, _)| from == link);
+            let is_answer = self.fetching.get(&slot).is_some_and(|&(from, _)| from == link);
             !dest.has_current_record() && (dest.edition == whole.edition || is_answer)
         };
         let Some(slot) = self.slot(whole.node).filter(asked) else { return };
@@ -168,7 +167,9 @@ impl Routes {
             self.counters.nonsense += 1;
             return;
         }
-        self.dests[slot].fetching.take_if(|(_, expected)| *expected == edition);
+        if self.fetching.get(&slot).is_some_and(|&(_, expected)| expected == edition) {
+            self.fetching.remove(&slot);
+        }
         self.replace_record(slot, Some((edition, record)));
         self.pass_record_on(now, slot);
     }

@@ -42,7 +42,10 @@ pub(super) struct Pending {
 impl Routes {
     /// Asks the link's neighbour to make its route to `dest` feasible for this node, unless it already is.
     pub fn ask_to_use(&mut self, now: Time, dest: NodeId, link: LinkId, urgency: Urgency) {
-        let Some(slot) = self.slot(dest) else { return };
+        self.way(dest).into_iter().for_each(|slot| self.ask_to_use_at(now, slot, link, urgency));
+    }
+
+    pub(super) fn ask_to_use_at(&mut self, now: Time, slot: Slot, link: LinkId, urgency: Urgency) {
         let own = self.label_to_beat(slot);
         if self.row(slot)[link.index()].label < own {
             return;
@@ -78,21 +81,32 @@ impl Routes {
         self.counters.requests_sent += 1;
         let outbox = &mut self.peers[link.index()].outbox;
         let dest = self.dests[slot].id;
-        outbox.requests.insert(dest, Request { dest, bound, repair: urgency == Urgency::Rescue, relays });
+        outbox.requests.insert(
+            (self.dests[slot].is_group(), dest),
+            Request { dest, bound, repair: urgency == Urgency::Rescue, relays },
+        );
         outbox.expedite(now, urgency);
     }
 
     pub fn hear_request(&mut self, now: Time, link: LinkId, request: Request) {
-        let Request { dest, bound, repair, relays } = request;
+        self.hear_request_at(now, link, self.slot(request.dest), request);
+    }
+
+    pub fn hear_group_request(&mut self, now: Time, link: LinkId, request: Request) {
+        self.hear_request_at(now, link, self.group_slot(request.dest), request);
+    }
+
+    fn hear_request_at(&mut self, now: Time, link: LinkId, slot: Option<Slot>, request: Request) {
+        let Request { bound, repair, relays, .. } = request;
         let urgency = if repair { Urgency::Rescue } else { Urgency::Answer };
         // A bound with the last seqno and rank 0 has no label under it, so nobody could ever answer such a
         // request.
-        let Some((slot, origin_label)) = self.slot(dest).zip(bound.origin_under()) else {
+        let Some((slot, origin_label)) = slot.zip(bound.origin_under()) else {
             self.counters.nonsense += 1;
             return;
         };
-        if slot == 0 && origin_label < self.dests[0].label {
-            self.dests[0].label = origin_label;
+        if self.is_origin(slot) && origin_label < self.dests[slot].label {
+            self.dests[slot].label = origin_label;
             self.counters.seqno_rises += 1;
         }
         if slot != 0 && !self.table.transit {
@@ -128,7 +142,7 @@ impl Routes {
     pub(super) fn serve(&mut self, now: Time, slot: Slot, natural: Label) {
         let Some(&Pending { bound, urgency, relays, .. }) = self.pending.get(&slot) else { return };
         let needed = bound.just_under();
-        let next_hop = self.table.next_hop(self.dests[slot].id);
+        let next_hop = self.dests[slot].next_hop;
         if let Some(link) = next_hop.filter(|link| self.row(slot)[link.index()].label >= needed) {
             let next_seqno =
                 Some(Label::new(bound.seqno(), 0)).filter(|label| label.origin_under().is_some());

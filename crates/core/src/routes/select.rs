@@ -49,11 +49,11 @@ impl Routes {
     fn candidate_at(&self, slot: Slot, link: LinkId) -> Option<Candidate> {
         let heard = self.row(slot).get(link.index())?;
         let metric = self.metric_by(slot, link);
-        let in_use = self.table.next_hop(self.dests[slot].id) == Some(link);
+        let in_use = self.dests[slot].next_hop == Some(link);
         let feasible = heard.label < if in_use { self.dests[slot].label } else { self.label_to_beat(slot) };
         #[cfg(feature = "sabotage")]
         let feasible = feasible || self.ignore_feasibility;
-        metric.is_finite().then_some(Candidate { metric, link, feasible })
+        (metric.is_finite() && self.is_in_scope(slot, link)).then_some(Candidate { metric, link, feasible })
     }
 
     pub(super) fn candidates_at(&self, slot: Slot) -> impl Iterator<Item = Candidate> {
@@ -61,14 +61,20 @@ impl Routes {
     }
 
     pub fn candidates(&self, dest: NodeId) -> impl Iterator<Item = Candidate> {
-        self.slot(dest).into_iter().flat_map(|slot| self.candidates_at(slot))
+        self.way(dest).into_iter().flat_map(|slot| self.candidates_at(slot))
     }
 
     /// The best route to `dest` and its gain over the one in use, if that gain is more than noise. Links that
     /// the route avoids are left out, but unfeasible neighbours are not. A destination that is in doubt has no
     /// better route.
     pub fn better(&self, dest: NodeId) -> Option<(Candidate, Metric)> {
-        let slot = self.slot(dest).filter(|slot| !self.doubts.contains_key(slot))?;
+        self.better_at(self.way(dest)?)
+    }
+
+    fn better_at(&self, slot: Slot) -> Option<(Candidate, Metric)> {
+        if self.doubts.contains_key(&slot) {
+            return None;
+        }
         let best = self.candidates_at(slot).filter(|it| !self.avoids(slot, it.link)).min()?;
         let present = self.dests[slot].metric;
         (present.is_finite() && best.metric + least_gain(best.metric) < present)
@@ -77,12 +83,13 @@ impl Routes {
 
     /// What is left of the destination's settling window.
     pub fn window(&self, now: Time, dest: NodeId) -> Span {
-        self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].settle_until - now)
+        let slots = self.slot(dest).into_iter().chain(self.way(dest));
+        slots.map(|slot| self.dests[slot].settle_until - now).max().unwrap_or_default()
     }
 
     /// When the route's metric last rose by more than noise.
     pub fn worsened(&self, dest: NodeId) -> Time {
-        self.slot(dest).map_or(Time(0), |slot| self.dests[slot].worsened)
+        self.way(dest).map_or(Time(0), |slot| self.dests[slot].worsened)
     }
 
     /// What is left of the route's hold, even if a settling window lets the route change meanwhile.
@@ -93,16 +100,19 @@ impl Routes {
     /// Whether the next hop may change regardless of the hold, and without starting one. It may in the
     /// route's settling window, or if the best link has invited the route.
     pub fn may_settle(&self, now: Time, dest: NodeId) -> bool {
-        let Some(slot) = self.slot(dest) else { return false };
+        self.way(dest).is_some_and(|slot| self.may_settle_at(now, slot))
+    }
+
+    fn may_settle_at(&self, now: Time, slot: Slot) -> bool {
         let Dest { settle_until, invited_until, inviters, .. } = self.dests[slot];
         now < settle_until
             || now + STALE < invited_until
-                && self.better(dest).is_some_and(|(best, _)| inviters & bit(best.link) != 0)
+                && self.better_at(slot).is_some_and(|(best, _)| inviters & bit(best.link) != 0)
     }
 
     /// Whether the path in use has a hole or loses over half, and another path does not.
-    fn is_dark(&self, dest: NodeId) -> bool {
-        self.metric(dest) > FAILED && self.better(dest).is_some_and(|(_, gain)| gain > FAILED)
+    fn is_dark(&self, slot: Slot) -> bool {
+        self.dests[slot].metric > FAILED && self.better_at(slot).is_some_and(|(_, gain)| gain > FAILED)
     }
 
     /// Whether the route left this link less than a hold ago, so that none of its flows may be sent back
@@ -110,7 +120,7 @@ impl Routes {
     /// A route that went round a suspect link asked for no room, so flows that `spill` may return to that one.
     pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId, spill: bool) -> bool {
         let is_excused = |slot| spill && self.evaded.contains_key(&slot);
-        self.slot(dest).is_some_and(|slot| self.dests[slot].left == Some(link) && !is_excused(slot))
+        self.way(dest).is_some_and(|slot| self.dests[slot].left == Some(link) && !is_excused(slot))
             && now - self.changed(dest) < self.law.hold
             && self.metric(dest) < FAILED
             && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
@@ -118,7 +128,15 @@ impl Routes {
 
     /// For how much longer the hold forbids another next hop. It is zero while the hold yields.
     pub fn held_for(&self, now: Time, dest: NodeId) -> Span {
-        if self.may_settle(now, dest) || self.is_dark(dest) { Span::ZERO } else { self.hold_left(now, dest) }
+        self.way(dest).map_or(Span::ZERO, |slot| self.held_at(now, slot))
+    }
+
+    pub(super) fn held_at(&self, now: Time, slot: Slot) -> Span {
+        if self.may_settle_at(now, slot) || self.is_dark(slot) {
+            Span::ZERO
+        } else {
+            self.dests[slot].hold_until - now
+        }
     }
 
     /// Starts the route's hold, unless one is running. Returns whether it did, and so whether the route may
@@ -131,9 +149,9 @@ impl Routes {
         free
     }
 
-    /// Starts a whole hold from now, even if one is running.
+    /// Starts a whole hold from now, even if one is running. It also binds a group's route that this one follows.
     pub fn restart_hold(&mut self, now: Time, dest: NodeId) {
-        if let Some(slot) = self.slot(dest) {
+        for slot in self.slot(dest).into_iter().chain(self.way(dest)) {
             self.dests[slot].hold_until = now + self.law.hold;
         }
     }
@@ -149,15 +167,18 @@ impl Routes {
     /// Moves the route from a next hop that still works to `link`, and returns whether it did. Every such
     /// move goes through here, so the hold and feasibility always apply.
     pub fn switch(&mut self, now: Time, dest: NodeId, link: LinkId) -> bool {
-        let Some(slot) = self.slot(dest) else { return false };
+        self.way(dest).is_some_and(|slot| self.switch_at(now, slot, link))
+    }
+
+    pub(super) fn switch_at(&mut self, now: Time, slot: Slot, link: LinkId) -> bool {
         let feasible = self.candidate_at(slot, link).is_some_and(|candidate| candidate.feasible);
-        let (settling, old) = (self.may_settle(now, dest), self.table.next_hop(dest));
-        if !feasible || old == Some(link) || self.held_for(now, dest) > Span::ZERO {
+        let (settling, old) = (self.may_settle_at(now, slot), self.dests[slot].next_hop);
+        if !feasible || old == Some(link) || self.is_origin(slot) || self.held_at(now, slot) > Span::ZERO {
             return false;
         }
         if !settling {
-            self.restart_hold(now, dest);
-            if self.is_dark(dest) {
+            self.dests[slot].hold_until = now + self.law.hold;
+            if self.is_dark(slot) {
                 self.evaded.insert(slot, now + SETTLING);
             }
         }
@@ -167,14 +188,18 @@ impl Routes {
         true
     }
 
-    fn install(&mut self, now: Time, slot: Slot, link: Option<LinkId>, cause: Cause) {
+    pub(super) fn install(&mut self, now: Time, slot: Slot, link: Option<LinkId>, cause: Cause) {
         let Dest { id: dest, settle_until, invited_until, mended_until, .. } = self.dests[slot];
         if cause != Cause::Better {
             self.dests[slot].settle_until = settle_until.max(invited_until);
             self.dests[slot].mended_until = mended_until.max(invited_until);
-            self.end_hold(dest);
+            self.dests[slot].hold_until = Time(0);
         }
-        (self.dests[slot].changed, self.dests[slot].left) = (now, None);
+        (self.dests[slot].changed, self.dests[slot].left, self.dests[slot].next_hop) = (now, None, link);
+        if self.dests[slot].is_group() {
+            self.subscribe(now, dest, link);
+            return self.lead_members(now, dest, cause);
+        }
         self.table.set_next_hop(dest, link);
         self.table_version += 1;
         self.rerouted.insert(dest.0.into());
@@ -184,12 +209,27 @@ impl Routes {
     /// Brings one destination up to date: repairs its route, announces any change, and answers or sends
     /// requests.
     pub(super) fn select(&mut self, now: Time, slot: Slot) {
-        let id = self.dests[slot].id;
+        let is_done = match self.dests[slot].is_group() {
+            true => self.originate(now, slot),
+            false => self.follow(now, slot, Cause::Repair),
+        };
+        if !is_done {
+            self.select_own(now, slot);
+        }
+    }
+
+    /// Whether the route ends at this node.
+    pub(super) fn is_origin(&self, slot: Slot) -> bool {
+        slot == 0 || self.dests[slot].is_group() && self.originates(self.dests[slot].id)
+    }
+
+    /// Does the work of [`Self::select`] for a route that is chosen among the neighbours' announcements.
+    pub(super) fn select_own(&mut self, now: Time, slot: Slot) {
         self.repair(now, slot);
         if self.evade(now, slot) {
             return;
         }
-        let next_hop = self.table.next_hop(id);
+        let next_hop = self.dests[slot].next_hop;
         let (metric, natural) = next_hop.map_or((Metric::INFINITE, Label::UNSET), |link| {
             let (heard, peer) = (self.row(slot)[link.index()], &self.peers[link.index()]);
             (self.metric_by(slot, link), heard.label.behind(peer.outbox.distance.into()))
@@ -201,16 +241,15 @@ impl Routes {
         dest.metric = metric;
         self.publish(now, slot, natural);
 
+        let mut is_restless = false;
         match self.candidates_at(slot).min() {
             Some(best) if next_hop.is_none() => {
                 self.starved.insert(slot);
-                self.ask_to_use(now, id, best.link, Urgency::Rescue);
+                self.ask_to_use_at(now, slot, best.link, Urgency::Rescue);
             }
             best => {
                 self.starved.remove(&slot);
-                if best.is_some_and(|best| best.metric + least_gain(best.metric) < metric) {
-                    self.restless.push(id);
-                }
+                is_restless = best.is_some_and(|best| best.metric + least_gain(best.metric) < metric);
             }
         }
         if let Some(link) = next_hop {
@@ -219,13 +258,28 @@ impl Routes {
             if !self.evading.contains_key(&(slot, link)) {
                 self.serve(now, slot, natural);
             }
-            self.fetch_record(now, slot);
+            self.fetch_record(now, slot, self.row(slot)[link.index()].edition);
+        }
+        self.serve_in_group(now, slot);
+        if is_restless {
+            self.report_restless(now, slot);
+        }
+    }
+
+    /// A group's route that no node's follows carries no traffic, so it moves without asking for room.
+    fn report_restless(&mut self, now: Time, slot: Slot) {
+        if let Some(node) = self.representative(slot) {
+            self.restless.push(node);
+        } else if let Some((best, _)) = self.better_at(slot).filter(|_| self.held_at(now, slot) == Span::ZERO)
+            && !self.switch_at(now, slot, best.link)
+        {
+            self.ask_to_use_at(now, slot, best.link, Urgency::Answer);
         }
     }
 
     /// If the next hop is gone or no longer feasible, replaces it with the best feasible one, or with none.
     fn repair(&mut self, now: Time, slot: Slot) {
-        let next_hop = self.table.next_hop(self.dests[slot].id);
+        let next_hop = self.dests[slot].next_hop;
         if next_hop.and_then(|link| self.candidate_at(slot, link)).is_some_and(|it| it.feasible) {
             return;
         }
@@ -254,7 +308,7 @@ impl Routes {
 
     /// Queues updates for the neighbours if the metric has changed enough. `natural` is the next hop's label
     /// plus the link's distance.
-    fn publish(&mut self, now: Time, slot: Slot, natural: Label) {
+    pub(super) fn publish(&mut self, now: Time, slot: Slot, natural: Label) {
         if self.is_evading(slot)
             && self.dests[slot].metric.is_finite()
             && self.dests[slot].announced.is_finite()
@@ -262,6 +316,12 @@ impl Routes {
             return;
         }
         let dest = &mut self.dests[slot];
+        if dest.member.retiring
+            || dest.is_group() && !self.groups.all[&dest.id].known && dest.metric.is_finite()
+        {
+            return;
+        }
+        dest.member.offered |= dest.metric.is_finite() && !self.never_transit;
         let change = dest.metric.0.abs_diff(dest.announced.0);
         let lost_or_found = dest.metric.is_finite() != dest.announced.is_finite();
         if change <= dead_band(dest.metric.min(dest.announced)) && !lost_or_found {
@@ -269,13 +329,14 @@ impl Routes {
         }
         let (shorter, rise) = (dest.metric.min(dest.announced), dest.metric - dest.announced);
         (dest.announced, dest.label) = (dest.metric, dest.label.min(natural));
-        (dest.sweeps_lost, dest.retracted_by) = (0, Time::NEVER);
+        dest.sweeps_lost = 0;
+        self.retracted_by.remove(&slot);
         if !dest.metric.is_finite() && self.doubts.contains_key(&slot) {
             self.retract_doubted(now, slot);
         } else if spans_last_resort(Metric(change)) {
             self.tell_all(now, slot, Urgency::Repair);
         } else if self.table.transit {
-            let row = &self.heard[slot * self.peers.len()..];
+            let row = &self.heard[self.dests[slot].row as usize * self.peers.len()..];
             for (peer, heard) in self.peers.iter_mut().zip(row).filter(|(peer, _)| peer.is_up()) {
                 // The neighbour's own route may be rising by as much, and our old metric would then attract it.
                 if could_contend(shorter + peer.outbox.way_back(), heard.metric + rise) {

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Routes, Slot, VACANT};
+use super::{Routes, Slot, Urgency, VACANT};
 use crate::wire::{MAX_HOPS, Message};
 use crate::{Edition, Event, Label, LinkId, NodeId, Span, Time};
 
@@ -39,14 +39,20 @@ impl Routes {
         }
         self.age_requests(now);
         self.age_doubts(now);
+        self.tend_groups(now, acknowledged);
         self.sweep.step = (self.sweep.step + 1) % STEPS;
         for slot in (1 + self.sweep.step..self.dests.len()).step_by(STEPS) {
-            if self.dests[slot].announced.is_finite() {
+            if self.dests[slot].announced.is_finite() || self.dests[slot].next_hop.is_some() {
                 self.look_for_twin(now, slot);
                 // A record that is still awaited is asked for again. The neighbour may have sent another
                 // edition than the one expected, if its own changed and then changed back.
-                if self.dests[slot].fetching.take().is_some() {
+                if self.fetching.remove(&slot).is_some() || self.dests[slot].is_group() {
                     self.touch(slot);
+                }
+                // A label that was lowered on request is known only to those that asked. Two routes that wait to be
+                // retired could each take the other for its user.
+                if self.groups.surplus.contains_key(&slot) && self.dests[slot].announced.is_finite() {
+                    self.tell_all(now, slot, Urgency::News);
                 }
             } else if self.dests[slot].id != VACANT {
                 self.forget(now, slot, acknowledged);
@@ -55,20 +61,21 @@ impl Routes {
     }
 
     /// Whether every neighbour has acknowledged that the lost route is gone.
-    fn is_retracted(&mut self, now: Time, slot: Slot, acknowledged: Time) -> bool {
-        let dest = &mut self.dests[slot];
+    pub(super) fn is_retracted(&mut self, now: Time, slot: Slot, acknowledged: Time) -> bool {
         if !self.peers.iter().any(|peer| peer.outbox.is_marked(slot)) {
-            dest.retracted_by = dest.retracted_by.min(now);
+            self.retracted_by.entry(slot).or_insert(now);
         }
-        dest.retracted_by < acknowledged
+        self.retracted_by.get(&slot).is_some_and(|&sent| sent < acknowledged)
     }
 
     fn forget(&mut self, now: Time, slot: Slot, acknowledged: Time) {
         let retracted = self.is_retracted(now, slot, acknowledged);
         let dest = &mut self.dests[slot];
+        dest.member.offered &= !retracted;
         dest.sweeps_lost = dest.sweeps_lost.saturating_add(1);
         if dest.sweeps_lost == FORGET_RECORD {
-            (dest.edition, dest.fetching) = (Edition::UNKNOWN, None);
+            dest.edition = Edition::UNKNOWN;
+            self.fetching.remove(&slot);
             self.replace_record(slot, None);
         } else if dest.sweeps_lost > FORGET_LABEL && retracted && dest.label != Label::UNSET {
             dest.label = Label::UNSET;

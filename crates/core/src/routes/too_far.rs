@@ -21,6 +21,10 @@ impl Routes {
     /// The metric of the route by way of the link.
     pub(super) fn metric_by(&self, slot: Slot, link: LinkId) -> Metric {
         let metric = self.row(slot)[link.index()].metric + self.peers[link.index()].cost;
-        if self.too_far.contains(&(self.dests[slot].id, link)) { metric + DARK } else { metric }
+        if self.too_far.contains(&(self.dests[slot].id, link)) && !self.dests[slot].is_group() {
+            metric + DARK
+        } else {
+            metric
+        }
     }
 }

@@ -6,6 +6,7 @@ use ipnet::IpNet;
 
 use super::census::Census;
 use super::codec::{Decoded, Malformed, Reader, Writer};
+use super::group::{Attachment, Members, WantMembers};
 use super::map::MapPart;
 use super::notice::Notice;
 use super::probe::Probe;
@@ -25,6 +26,11 @@ const PROBE: u8 = 18;
 const NOTICE: u8 = 19;
 const CENSUS: u8 = 24;
 const ERRAND: u8 = 28;
+const SCOPED_UPDATES: u8 = 32;
+const GROUP_REQUEST: u8 = 33;
+const ATTACHMENT: u8 = 34;
+const WANT_MEMBERS: u8 = 35;
+const MEMBERS: u8 = 36;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Message {
@@ -50,6 +56,21 @@ pub enum Message {
     Probe(Box<Probe>),
     Notice(Box<Notice>),
     Census(Box<Census>),
+    Scoped(Scope, Update),
+    /// A request whose destination is a group.
+    GroupRequest(Request),
+    Attachment(Attachment),
+    WantMembers(WantMembers),
+    Members(Members),
+}
+
+/// What an update has to do with a group of leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Scope {
+    /// The destination is the group with that number, and no node.
+    Group,
+    /// The destination is a member of this group, so the route is only for the group's gateways and for leaves.
+    Member(NodeId),
 }
 
 /// Bounds on the rate that a link can carry, judged by how fast a train and the data among its packets arrived.
@@ -145,18 +166,48 @@ impl Update {
         })
     }
 
-    /// Writes updates from `next` as one item, until it has no more or `out` could pass `most` bytes.
-    pub fn encode_run(out: &mut Vec<u8>, most: usize, mut next: impl FnMut() -> Option<Update>) {
-        let start = out.len();
+    fn encode_scoped(&self, scope: Scope, out: &mut Vec<u8>) {
+        out.node(if let Scope::Member(group) = scope { group } else { NodeId(0) });
+        self.encode(out);
+    }
+
+    /// Writes updates from `next`, until it has no more or `out` could pass `most` bytes. Those with a scope make
+    /// one item, and those without another.
+    pub fn encode_run(
+        out: &mut Vec<u8>,
+        most: usize,
+        mut next: impl FnMut() -> Option<(Option<Scope>, Update)>,
+    ) {
+        let (start, mut scoped) = (out.len(), Vec::new());
         out.item(UPDATES, |out| {
-            while out.len() + Self::MAX_LEN < most {
-                let Some(update) = next() else { break };
-                update.encode(out);
+            // A scope takes two bytes, and the header of the second item three.
+            while out.len() + scoped.len() + Self::MAX_LEN + 5 < most {
+                match next() {
+                    Some((Some(scope), update)) => update.encode_scoped(scope, &mut scoped),
+                    Some((None, update)) => update.encode(out),
+                    None => break,
+                }
             }
         });
         if out.len() == start + 2 {
             out.truncate(start);
         }
+        if !scoped.is_empty() {
+            out.item(SCOPED_UPDATES, |out| out.extend(scoped));
+        }
+    }
+}
+
+impl Request {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.node(self.dest);
+        out.label(self.bound);
+        out.push(self.relays.min(127) << 1 | u8::from(self.repair));
+    }
+
+    fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
+        let (dest, bound, flags) = (body.node()?, body.label()?, body.u8()?);
+        Ok(Self { dest, bound, repair: flags & 1 != 0, relays: flags >> 1 })
     }
 }
 
@@ -269,11 +320,12 @@ impl Message {
         match self {
             Self::Update(update) => out.item(UPDATES, |out| update.encode(out)),
             Self::EndOfTable => out.item(END_OF_TABLE, |_| {}),
-            Self::Request(request) => out.item(REQUEST, |out| {
-                out.node(request.dest);
-                out.label(request.bound);
-                out.push(request.relays.min(127) << 1 | u8::from(request.repair));
-            }),
+            Self::Request(request) => out.item(REQUEST, |out| request.encode(out)),
+            Self::Scoped(scope, update) => out.item(SCOPED_UPDATES, |out| update.encode_scoped(*scope, out)),
+            Self::GroupRequest(request) => out.item(GROUP_REQUEST, |out| request.encode(out)),
+            Self::Attachment(attachment) => out.item(ATTACHMENT, |out| attachment.encode(out)),
+            Self::WantMembers(want) => out.item(WANT_MEMBERS, |out| want.encode(out)),
+            Self::Members(members) => out.item(MEMBERS, |out| members.encode(out)),
             Self::WantRecord(node) => out.item(WANT_RECORD, |out| out.node(*node)),
             Self::Record(part) => out.item(RECORD, |out| part.encode(out)),
             Self::Clash { dest, hops } => out.item(CLASH, |out| {
@@ -309,15 +361,20 @@ impl Message {
                     }
                 }
                 END_OF_TABLE => into.push(Self::EndOfTable),
-                REQUEST => {
-                    let (dest, bound, flags) = (body.node()?, body.label()?, body.u8()?);
-                    into.push(Self::Request(Request {
-                        dest,
-                        bound,
-                        repair: flags & 1 != 0,
-                        relays: flags >> 1,
-                    }));
+                REQUEST => into.push(Self::Request(Request::decode(&mut body)?)),
+                SCOPED_UPDATES => {
+                    while !body.is_empty() {
+                        let scope = match u16::from_be_bytes(body.array()?) {
+                            0 => Scope::Group,
+                            group => Scope::Member(NodeId(group)),
+                        };
+                        into.push(Self::Scoped(scope, Update::decode(&mut body)?));
+                    }
                 }
+                GROUP_REQUEST => into.push(Self::GroupRequest(Request::decode(&mut body)?)),
+                ATTACHMENT => into.push(Self::Attachment(Attachment::decode(&mut body)?)),
+                WANT_MEMBERS => into.push(Self::WantMembers(WantMembers::decode(&mut body)?)),
+                MEMBERS => into.push(Self::Members(Members::decode(&mut body)?)),
                 WANT_RECORD => into.push(Self::WantRecord(body.node()?)),
                 RECORD => into.push(Self::Record(RecordPart::decode(&mut body)?)),
                 CLASH => into.push(Self::Clash { dest: body.node()?, hops: body.u8()? }),

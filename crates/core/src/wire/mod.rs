@@ -5,6 +5,7 @@ mod census;
 mod clock;
 mod codec;
 mod fields;
+mod group;
 mod map;
 mod message;
 mod notice;
@@ -20,8 +21,9 @@ pub use census::{
 pub use clock::{ClockState, Era};
 pub use codec::Malformed;
 pub use fields::MAX_HOPS;
-pub use map::{Adjacency, MapPart};
-pub use message::{Message, Reach, RecordPart, Request, Update};
+pub use group::{Attachment, Members, WantMembers};
+pub use map::{Adjacency, Annex, MapPart};
+pub use message::{Message, Reach, RecordPart, Request, Scope, Update};
 pub use notice::{Body, Growth, Lot, Notice, Offer, Release};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
 pub use padding::Padding;
@@ -54,7 +56,9 @@ pub fn announced(datagram: &[u8]) -> Announced {
         return Announced::default();
     }
     let routes = messages.iter().filter_map(|message| match message {
-        Message::Update(update) if update.metric.is_finite() => Some(update.dest),
+        Message::Update(update) | Message::Scoped(_, update) if update.metric.is_finite() => {
+            Some(update.dest)
+        }
         _ => None,
     });
     Announced { routes: routes.collect(), end_of_table: messages.contains(&Message::EndOfTable) }

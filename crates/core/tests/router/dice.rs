@@ -4,10 +4,10 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::wire::{
-    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo, Elasticity, Era,
-    FlowGroup, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Message, NodeFacts, Notice, Offer, Packet,
-    Parallel, Probe, Purpose, Reach, RecordPart, Release, Request, TunnelFacts, TunnelReading, TunnelState,
-    Update,
+    Ack, Adjacency, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
+    Elasticity, Era, FlowGroup, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members, Message, NodeFacts,
+    Notice, Offer, Packet, Parallel, Probe, Purpose, Reach, RecordPart, Release, Request, Scope, TunnelFacts,
+    TunnelReading, TunnelState, Update, WantMembers,
 };
 use neap_core::{Condition, Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Priority, Rate, Roles, Span};
 use rand::{RngExt, SeedableRng};
@@ -176,7 +176,35 @@ impl Dice {
             fits: it.maybe(Self::u16),
         };
         let adjacencies = self.list(MAX_HOPS, adjacency);
-        MapPart { node: self.node(), first: self.flag(), last: self.flag(), adjacencies }
+        let mut part = MapPart {
+            node: self.node(),
+            first: self.flag(),
+            last: self.flag(),
+            adjacencies,
+            annex: Annex::default(),
+        };
+        if self.below(4) == 0 {
+            let groups = (0..self.below(4)).map(|_| (self.node(), self.flag())).collect();
+            part.annex = Annex {
+                needs_all_routes: self.flag(),
+                groups,
+                inward: std::mem::take(&mut part.adjacencies),
+            };
+        }
+        part
+    }
+
+    pub fn members(&mut self) -> Members {
+        let leaves =
+            (0..self.up_to(Members::MOST as u64)).map(|_| (self.node(), self.maybe(|it| Edition(it.u32()))));
+        let leaves = leaves.collect();
+        Members {
+            group: self.node(),
+            ticket: self.up_to(255) as u8,
+            first: self.flag(),
+            last: self.flag(),
+            leaves,
+        }
     }
 
     fn prefix(&mut self) -> IpNet {
@@ -268,6 +296,25 @@ impl Dice {
     }
 
     pub fn message(&mut self) -> Message {
+        match (self.message_without_groups(), self.below(6)) {
+            (Message::Update(update), 0) => Message::Scoped(Scope::Group, update),
+            (Message::Update(update), 1) => Message::Scoped(Scope::Member(self.node()), update),
+            (Message::Request(request), 0) => Message::GroupRequest(request),
+            (Message::WantRecord(group), 0 | 1) => {
+                let digest = self.maybe(|it| it.up_to(u64::MAX));
+                Message::WantMembers(WantMembers { group, ticket: self.up_to(255) as u8, digest })
+            }
+            (Message::Record(_), 0 | 1) => Message::Members(self.members()),
+            (Message::EndOfTable, 0 | 1) => {
+                let tunnel =
+                    Adjacency { link: self.link(), to: self.node(), cost: Metric(self.u32()), fits: None };
+                Message::Attachment(Attachment { group: self.node(), sound: self.flag(), tunnel })
+            }
+            (message, _) => message,
+        }
+    }
+
+    fn message_without_groups(&mut self) -> Message {
         match self.below(18) {
             0..=2 => {
                 let metric = Metric(self.u32());

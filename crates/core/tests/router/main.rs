@@ -9,6 +9,7 @@ mod directions;
 mod duplicates;
 mod errands;
 mod gate;
+mod groups;
 mod links;
 mod moves;
 mod net;

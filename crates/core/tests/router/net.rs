@@ -28,6 +28,8 @@ pub struct Tunnel {
     clockless: bool,
     /// Probes and notices are taken out of what it carries.
     pub loses_probes: bool,
+    /// Greetings lose their capabilities, as if they came from version 0.3.0.
+    pub hides_capabilities: bool,
     pub tap: Vec<Vec<u8>>,
     pub data_sent: Count,
     pub data_received: Count,
@@ -98,6 +100,8 @@ pub struct Net {
     pub busy: bool,
     flights: BTreeMap<Time, Vec<(End, Vec<u8>)>>,
     starts: u64,
+    /// The nodes that start as leaves.
+    pub leaves: Vec<usize>,
 }
 
 pub fn id(node: usize) -> NodeId {
@@ -115,6 +119,14 @@ fn without_clock(datagram: &[u8]) -> Vec<u8> {
     if let Some(hello) = &mut packet.hello {
         hello.clock = None;
     }
+    packet.encode(&mut out);
+    out
+}
+
+fn without_capabilities(datagram: Vec<u8>) -> Vec<u8> {
+    let (Ok(mut packet), mut out) = (Packet::decode(&datagram), Vec::new()) else { return datagram };
+    let Some(greeting) = &mut packet.greeting else { return datagram };
+    greeting.capabilities = neap_core::Capabilities::NONE;
     packet.encode(&mut out);
     out
 }
@@ -145,7 +157,14 @@ impl Net {
     }
 
     pub fn starting_at(now: Time, tunnels: &[(usize, usize, u64)]) -> Self {
-        let mut net = Self { now, nodes: Vec::new(), busy: false, flights: BTreeMap::new(), starts: 0 };
+        let mut net = Self {
+            now,
+            nodes: Vec::new(),
+            busy: false,
+            flights: BTreeMap::new(),
+            starts: 0,
+            leaves: Vec::new(),
+        };
         for _ in 0..=tunnels.iter().map(|&(a, b, _)| a.max(b)).max().unwrap_or(0) {
             net.add_node();
         }
@@ -178,7 +197,11 @@ impl Net {
 
     fn start(&mut self, node: usize, id: NodeId) -> Router {
         self.starts += 1;
-        Router::new(id, record(node as u16, 1), self.starts, self.now)
+        let mut router = Router::new(id, record(node as u16, 1), self.starts, self.now);
+        if self.leaves.contains(&node) {
+            router.refuse_transit();
+        }
+        router
     }
 
     pub fn restart(&mut self, node: usize, id: NodeId) {
@@ -305,6 +328,9 @@ impl Net {
                 tunnel.count_control(&datagram);
                 if tunnel.clockless {
                     datagram = without_clock(&datagram);
+                }
+                if tunnel.hides_capabilities {
+                    datagram = without_capabilities(datagram);
                 }
                 if tunnel.loses_probes {
                     datagram = without_probes(datagram);

@@ -2,8 +2,8 @@
 //! unbounded memory, and leaves no lasting harm.
 
 use neap_core::wire::{
-    Adjacency, Body, Claim, Elasticity, Greeting, Hop, Lot, MAX_HOPS, MAX_SEGMENT, MapPart, Message, Notice,
-    Offer, Packet, Probe, Purpose, Reach, RecordPart, Release, Request, Segment,
+    Adjacency, Body, Claim, Elasticity, Greeting, Hop, Lot, MAX_HOPS, MAX_SEGMENT, MapPart, Members, Message,
+    Notice, Offer, Packet, Probe, Purpose, Reach, RecordPart, Release, Request, Segment, WantMembers,
 };
 use neap_core::{Edition, Label, LinkId, MAX_PREFIXES, Metric, NodeId, Priority, Span};
 
@@ -44,6 +44,9 @@ fn false_answers(dice: &mut Dice, question: Message) -> Vec<Message> {
     match question {
         Message::Subscribe { node, .. } => {
             vec![Message::Map(MapPart { node, first: true, last: true, ..dice.map_part() })]
+        }
+        Message::WantMembers(WantMembers { group, ticket, .. }) => {
+            vec![Message::Members(Members { group, ticket, first: true, last: true, ..dice.members() })]
         }
         Message::Probe(mut probe) if probe.hops.len() < MAX_HOPS => {
             probe.hops.push(Hop { to: probe.dest, ..dice.hop() });
@@ -317,7 +320,10 @@ fn a_flood_of_subscriptions_and_endless_lists_is_absorbed() {
         let (first, last) = (count % 100 == 0, count % 300 == 50);
         puppet.say(
             net,
-            [update(PUPPET.0, 0), Message::Map(MapPart { node: PUPPET, first, last, adjacencies })],
+            [
+                update(PUPPET.0, 0),
+                Message::Map(MapPart { node: PUPPET, first, last, adjacencies, annex: <_>::default() }),
+            ],
         );
     });
 }

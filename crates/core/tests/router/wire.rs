@@ -1,10 +1,11 @@
 //! Pins the wire format with literal bytes, round trips and random input.
 
 use neap_core::wire::{
-    Ack, Adjacency, Body, Capabilities, Car, Census, CensusBody, Claim, ClockState, Detail, Echo, Elasticity,
-    Era, FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Message,
-    NodeFacts, Notice, Offer, Packet, Padding, Parallel, Probe, Purpose, Reach, RecordPart, Release, Request,
-    Segment, TunnelFacts, TunnelReading, TunnelState, Update,
+    Ack, Adjacency, Annex, Attachment, Body, Capabilities, Car, Census, CensusBody, Claim, ClockState,
+    Detail, Echo, Elasticity, Era, FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT,
+    Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding, Parallel, Probe,
+    Purpose, Reach, RecordPart, Release, Request, Scope, Segment, TunnelFacts, TunnelReading, TunnelState,
+    Update, WantMembers,
 };
 use neap_core::{
     Condition, Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Priority,
@@ -198,8 +199,33 @@ fn messages() -> Vec<(Message, &'static str)> {
         lots,
         ..refusal
     };
-    let map = |first, last, adjacencies| Message::Map(MapPart { node: NODE, first, last, adjacencies });
+    let map = |first, last, adjacencies| {
+        Message::Map(MapPart { node: NODE, first, last, adjacencies, annex: Annex::default() })
+    };
+    let (group, tunnel) = (NodeId(7), Adjacency { link, to: NodeId(8), cost: Metric(100), fits: None });
+    let annex = Annex { needs_all_routes: true, groups: vec![(group, true)], inward: vec![tunnel] };
+    let leaves = vec![(NODE, Some(Edition(9))), (NodeId(8), None)];
     vec![
+        (Message::Scoped(Scope::Group, UPDATE), "20 07 0000 0102 9403 0a"),
+        (Message::Scoped(Scope::Member(group), UPDATE), "20 07 0007 0102 9403 0a"),
+        (
+            Message::GroupRequest(Request { dest: group, bound: Label::new(3, 5), repair: true, relays: 2 }),
+            "21 05 0007 0b 03 05",
+        ),
+        (Message::Attachment(Attachment { group, sound: true, tunnel }), "22 07 0007 01 06 0008 64"),
+        (
+            Message::WantMembers(WantMembers { group, ticket: 5, digest: Some(6) }),
+            "23 0c 0007 05 01 0000000000000006",
+        ),
+        (Message::WantMembers(WantMembers { group, ticket: 5, digest: None }), "23 04 0007 05 00"),
+        (
+            Message::Members(Members { group, ticket: 5, first: false, last: true, leaves }),
+            "24 0b 0007 05 02 02 0102 0a 0008 00",
+        ),
+        (
+            Message::Map(MapPart { node: NODE, first: false, last: true, adjacencies: Vec::new(), annex }),
+            "11 0e 0102 06 00 01 01 0007 01 01 06 0008 64",
+        ),
         (Message::Update(UPDATE), "01 05 0102 9403 0a"),
         (Message::Update(full), "01 0b 0102 9703 0b 03 02 00000009"),
         (
@@ -310,7 +336,7 @@ fn messages_have_these_bytes() {
 
 #[test]
 fn updates_share_one_item() {
-    let (mut out, mut updates) = (Vec::new(), [UPDATE; 2].into_iter());
+    let (mut out, mut updates) = (Vec::new(), [(None, UPDATE); 2].into_iter());
     Update::encode_run(&mut out, MAX_SEGMENT, || updates.next());
     assert_eq!(out, hex("01 0a 0102 9403 0a 0102 9403 0a"));
     assert_eq!(decode(&out), Ok(vec![Message::Update(UPDATE); 2]));
@@ -335,7 +361,7 @@ fn what_a_later_version_adds_is_skipped() {
     let unknown_kinds = hex("12 07 7e 0009 0102 07 ff 13 07 0009 0102 40 7e ff");
     for (message, text) in messages() {
         assert_eq!(decode(&[&unknown[..], &unknown_kinds, &hex(text)].concat()), Ok(vec![message.clone()]));
-        if !matches!(message, Message::Update(_)) {
+        if !matches!(message, Message::Update(_) | Message::Scoped(..)) {
             assert_eq!(decode(&with_new_field(hex(text), 1)), Ok(vec![message]));
         }
     }
@@ -383,9 +409,11 @@ fn the_longest_messages_fit_a_segment() {
     };
     assert!(segment_bytes(&[Message::Update(update)]).len() - 2 <= Update::MAX_LEN);
     for limit in MAX_SEGMENT - Update::MAX_LEN..=MAX_SEGMENT {
-        let mut out = Vec::new();
-        Update::encode_run(&mut out, limit, || Some(update));
-        assert!((limit - 2 * Update::MAX_LEN..=limit).contains(&out.len()));
+        for scopes in [[None; 2], [None, Some(Scope::Group)], [Some(Scope::Member(NODE)); 2]] {
+            let (mut out, mut scopes) = (Vec::new(), scopes.into_iter().cycle());
+            Update::encode_run(&mut out, limit, || Some((scopes.next()?, update)));
+            assert!((limit - 2 * Update::MAX_LEN..=limit).contains(&out.len()));
+        }
     }
 
     let (name, prefixes) = ("n".repeat(MAX_NAME), vec!["fd00::1/128".parse().unwrap(); RecordPart::PREFIXES]);
@@ -414,7 +442,8 @@ fn the_longest_messages_fit_a_segment() {
     // A probe grows on its way, and `a_probe_that_outgrows_a_segment_blocks_nothing` covers that.
     let (link, cost) = (LinkId(u16::MAX), Metric::INFINITE);
     let adjacencies = vec![Adjacency { link, to: NODE, cost, fits: Some(u16::MAX) }; MAX_HOPS];
-    let map = Message::Map(MapPart { node: NODE, first: true, last: true, adjacencies });
+    let map =
+        Message::Map(MapPart { node: NODE, first: true, last: true, adjacencies, annex: Annex::default() });
     let lots = vec![Lot { rate: 1.0, flows: u16::MAX, value: 1.0, priority: Priority::Low }; MAX_HOPS];
     let offer = Offer {
         link,

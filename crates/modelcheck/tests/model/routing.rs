@@ -30,12 +30,26 @@ pub const DIAMOND: Graph = &[(0, 1, 100), (0, 2, 400), (1, 2, 100), (1, 3, 100),
 pub const RING: Graph = &[(0, 1, 100), (1, 2, 100), (2, 3, 100), (3, 4, 100), (0, 4, 600)];
 /// Long enough for a request to be relayed until it goes on to the origin.
 const LONG_RING: Graph = &[(0, 1, 100), (1, 2, 100), (2, 3, 100), (3, 4, 100), (4, 5, 100), (0, 5, 600)];
+const PATH: Graph = &[(0, 1, 100), (1, 2, 100), (2, 3, 100)];
+/// The destination has two gateways, which are not each other's neighbours.
+const SQUARE: Graph = &[(0, 1, 100), (0, 2, 100), (1, 3, 100), (2, 3, 300)];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
     NoFeasibility,
     /// Labels are forgotten without waiting for the retraction's acknowledgement.
     HastyForgetting,
+    /// A route follows its group's without waiting for the retraction's acknowledgement.
+    HastyFollowing,
+}
+
+/// The state in which the destination's group begins, if the destination is a leaf.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Group {
+    /// Only the gateways have routes of their own to the leaf.
+    Closed,
+    /// Every node still has one, and the gateways have just closed the group.
+    Closing,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,6 +65,9 @@ struct Bounds {
     lazy: bool,
     /// Whether the moves include doubting the destination, whatever has become of it.
     doubts: bool,
+    group: Option<Group>,
+    /// Whether the leaf's gateways have other members, for which they go on announcing the group.
+    siblings: bool,
     flaw: Option<Flaw>,
 }
 
@@ -107,13 +124,26 @@ impl Network {
         for node in 0..=ends.iter().map(|end| end.node).max().unwrap() {
             let links: Vec<_> = ends.iter().filter(|end| end.node == node).map(|end| end.link).collect();
             let careless = bounds.flaw == Some(Flaw::NoFeasibility);
-            fresh.push(layers.number(RoutingLayer::new(id(node), id(0), links.len(), careless)));
+            let mut layer = RoutingLayer::new(id(node), id(0), links.len(), careless);
+            let is_gateway =
+                bounds.group.is_some() && bounds.graph.iter().any(|it| (it.0, it.1) == (0, node));
+            if node == 0 && bounds.group.is_some() {
+                layer.join_group();
+            }
+            if is_gateway && bounds.siblings {
+                layer.add_sibling();
+            }
+            if bounds.flaw == Some(Flaw::HastyFollowing) {
+                layer.follow_hastily();
+            }
+            fresh.push(layers.number(layer));
             let switches = links.iter().map(|&link| Input::Switch(link));
             options.push(
                 switches
                     .chain(links.iter().map(|&link| Input::Ask(link)))
                     .chain(links.iter().flat_map(|&l| [Input::Suspect(l, true), Input::Suspect(l, false)]))
                     .chain([Input::Expire])
+                    .chain([true, false].map(Input::Open).into_iter().filter(|_| is_gateway))
                     .chain(bounds.doubts.then_some(Input::Doubt))
                     .collect(),
             );
@@ -235,15 +265,17 @@ impl Network {
         for segment in self.ends_of(node).flat_map(|end| state.inbound[end ^ 1]) {
             Message::decode_all(&self.segments[segment.into()], &mut messages).unwrap();
         }
-        messages.iter().any(|message| matches!(message, Message::Update(_)))
+        messages.iter().any(|message| matches!(message, Message::Update(_) | Message::Scoped(..)))
     }
 
     fn moves(&mut self, state: State, steps: &mut Vec<(Action, State)>) {
         for node in 1..self.fresh.len() {
             let acknowledged =
                 self.bounds.flaw == Some(Flaw::HastyForgetting) || !self.has_update_in_flight(&state, node);
-            for index in 0..=self.options[node].len() {
-                let input = self.options[node].get(index).cloned().unwrap_or(Input::Wait { acknowledged });
+            let tend = self.bounds.group.map(|_| Input::Tend { acknowledged });
+            for input in
+                self.options[node].clone().into_iter().chain([Input::Wait { acknowledged }]).chain(tend)
+            {
                 if matches!(input, Input::Ask(link) if !self.layer(&state, node).is_announced_on(link)) {
                     continue;
                 }
@@ -311,17 +343,42 @@ impl Network {
             let (_, state) = self.bring_up(start, end);
             start = self.settle(state);
         }
+        if self.bounds.group == Some(Group::Closing) {
+            start = self.tell_all(start, Input::Open(true));
+            start = self.tell_all(start, Input::Open(false));
+        }
+        let follows = (0..self.fresh.len()).any(|node| self.layer(&start, node).follows_group());
+        let has_outsider = self.ends_of(0).count() + 1 < self.fresh.len();
+        assert_eq!(follows, has_outsider && self.bounds.group == Some(Group::Closed));
         start
+    }
+
+    /// Gives every node the input, and lets the network come to rest.
+    fn tell_all(&mut self, mut state: State, input: Input) -> State {
+        for node in 0..self.fresh.len() {
+            self.apply(&mut state, node, input.clone());
+        }
+        self.settle(state)
     }
 
     fn check_rest(&mut self, mut state: State) -> Result<(), &'static str> {
         self.at_rest += 1;
         if !self.routes_match_connections(&state) {
             self.at_rest_starved += 1;
-            for node in 0..self.fresh.len() {
-                self.apply(&mut state, node, Input::Expire);
+            state = self.tell_all(state, Input::Expire);
+        }
+        if self.bounds.group.is_some() && !self.routes_match_connections(&state) {
+            // A former gateway first stops announcing the group, and then waits before it follows it.
+            for _ in 0..2 {
+                state = self.tell_all(state, Input::Tend { acknowledged: true });
             }
-            state = self.settle(state);
+            // The map would show that the gateways are cut off from each other.
+            let joins_gateways = |&end: &usize| [end, end ^ 1].map(|it| self.ends[it].node) == [1, 2];
+            if self.bounds.siblings
+                && !(0..self.ends.len()).filter(joins_gateways).any(|end| self.is_up(&state, end))
+            {
+                state = self.tell_all(state, Input::Open(true));
+            }
         }
         if self.routes_match_connections(&state) {
             Ok(())
@@ -398,7 +455,17 @@ pub fn reachable_tables(graph: Graph) -> Vec<Vec<Table>> {
 }
 
 fn bounds(graph: Graph, faults: u8, moves: u8) -> Bounds {
-    Bounds { graph, faults, moves, in_flight: 1, lazy: false, doubts: false, flaw: None }
+    Bounds {
+        graph,
+        faults,
+        moves,
+        in_flight: 1,
+        lazy: false,
+        doubts: false,
+        group: None,
+        siblings: false,
+        flaw: None,
+    }
 }
 
 fn holds(all: &[Bounds]) {
@@ -431,6 +498,48 @@ fn each_protection_is_needed() {
             assert_eq!(check(Bounds { flaw: Some(flaw), ..whole }).unwrap_err().what, "a cycle");
         }
     }
+}
+
+/// The bounds with the destination as a leaf, in each state of its group, with and without other members.
+fn as_leaf(bounds: Bounds) -> Vec<Bounds> {
+    let each = |group| [false, true].map(|siblings| Bounds { group: Some(group), siblings, ..bounds });
+    [Group::Closed, Group::Closing].into_iter().flat_map(each).collect()
+}
+
+#[test]
+fn routes_to_a_leaf_form_no_cycle_while_its_group_opens_and_closes() {
+    let all = [
+        bounds(PATH, 1, 1),
+        bounds(TRIANGLE, 1, 1),
+        bounds(LOLLIPOP, 0, 3),
+        bounds(DIAMOND, 0, 2),
+        bounds(SQUARE, 1, 0),
+    ];
+    holds(&all.map(as_leaf).concat());
+}
+
+#[test]
+fn a_route_must_not_follow_its_group_before_its_retraction_is_acknowledged() {
+    let hasty = Bounds {
+        group: Some(Group::Closing),
+        siblings: true,
+        flaw: Some(Flaw::HastyFollowing),
+        ..bounds(PATH, 1, 2)
+    };
+    assert_eq!(check(hasty).unwrap_err().what, "a cycle");
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn deep_leaves() {
+    let all = [
+        bounds(PATH, 2, 1),
+        bounds(PATH, 1, 3),
+        bounds(SQUARE, 1, 1),
+        bounds(DIAMOND, 0, 3),
+        bounds(LOLLIPOP, 1, 0),
+    ];
+    holds(&all.map(as_leaf).concat());
 }
 
 #[test]

@@ -8,5 +8,6 @@ mod drain_checks;
 mod drains;
 mod gateways;
 mod heirs;
+mod leaves;
 mod network;
 mod restarts;

@@ -3,6 +3,7 @@
 //! In each [`Family`], a seed stands for one scenario: a small random network, its traffic, a spell of overlapping faults, and
 //! then enough time for every promise to be judged.
 
+mod leaves;
 mod network;
 mod random;
 mod restless;
@@ -31,15 +32,18 @@ pub enum Family {
     Faults,
     /// Restless lines, shared stages, and hosts that stall or are short of time.
     Hosts,
+    /// The faults and overloads of the first, in sites whose leaves lie behind gateways.
+    Leaves,
 }
 
 impl Family {
-    pub const ALL: [Self; 2] = [Self::Faults, Self::Hosts];
+    pub const ALL: [Self; 3] = [Self::Faults, Self::Hosts, Self::Leaves];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Faults => "faults",
             Self::Hosts => "hosts",
+            Self::Leaves => "leaves",
         }
     }
 
@@ -52,6 +56,13 @@ impl Family {
                 let rng = &mut side_stream(&ChaCha8Rng::seed_from_u64(seed), u64::MAX);
                 ScenarioFile { name: format!("search-hosts-{seed}"), seed, ..restless::draw(rng) }
             }
+            Self::Leaves => {
+                let rng = &mut side_stream(&ChaCha8Rng::seed_from_u64(seed), u64::MAX - 1);
+                with_faults(
+                    ScenarioFile { name: format!("search-leaves-{seed}"), seed, ..leaves::draw(rng) },
+                    rng,
+                )
+            }
         }
     }
 
@@ -63,12 +74,15 @@ impl Family {
 
 /// The scenario that a seed of [`Family::Faults`] stands for.
 pub fn scenario(seed: u64) -> ScenarioFile {
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let mut file = ScenarioFile { name: format!("search-{seed}"), seed, ..network::draw(&mut rng) };
-    file.events = schedule::draw(&file, &mut rng);
-    file.duration_s =
-        file.events.last().map_or(0.0, |event| event.at_s.ceil()) + random::pick(&mut rng, &QUIET_S);
-    let (flows, about) = traffic::draw(&file, &mut rng);
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    with_faults(ScenarioFile { name: format!("search-{seed}"), seed, ..network::draw(rng) }, rng)
+}
+
+/// Adds faults and traffic to a network.
+fn with_faults(mut file: ScenarioFile, rng: &mut ChaCha8Rng) -> ScenarioFile {
+    file.events = schedule::draw(&file, rng);
+    file.duration_s = file.events.last().map_or(0.0, |event| event.at_s.ceil()) + random::pick(rng, &QUIET_S);
+    let (flows, about) = traffic::draw(&file, rng);
     (file.flows, file.about) = (flows, format!("{}, {about}", file.about));
     file
 }

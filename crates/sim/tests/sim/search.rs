@@ -52,6 +52,11 @@ fn random_networks_never_loop_restart_unsafely_or_panic_and_seldom_fail_otherwis
 }
 
 #[test]
+fn random_sites_with_leaves_never_loop_restart_unsafely_or_panic_and_fail_no_more_often_otherwise() {
+    Rates { known: RATES, batch: 300 }.assert(|seeds| search(Family::Leaves, seeds));
+}
+
+#[test]
 fn random_networks_on_troubled_hosts_never_loop_restart_unsafely_or_panic_and_seldom_fail_otherwise() {
     Rates { known: RATES_WITH_HOSTS, batch: 150 }.assert(|seeds| search(Family::Hosts, seeds));
 }

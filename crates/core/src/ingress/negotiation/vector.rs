@@ -42,7 +42,9 @@ impl Reroute {
     pub fn claim(&mut self, node: &mut Node<'_>, probes: &mut Probes, present: &[Step]) -> Option<u16> {
         self.granted = false;
         let (to, rate) = (self.path(node.me())?, node.vector_rate(self.dest));
-        let (elasticity, fresh) = (Elasticity::Steady, fresh(present, &to));
+        // A group's traffic parts before the last tunnel.
+        let shared = to.len().saturating_sub(node.routes.followed_group(self.dest).is_some().into());
+        let (elasticity, fresh) = (Elasticity::Steady, fresh(present, &to[..shared]));
         let claim = Claim {
             elasticity,
             pressing: false,

@@ -1,0 +1,95 @@
+//! The map's part in the groups of leaves.
+//!
+//! A gateway leaves its group's members out of its list, and names the group instead. A member's own list has the
+//! tunnels that lead to it, and a node subscribes to that list only while it or a subscriber of its own sends to
+//! the member. So the map grows with the relays, and with the leaves that a node talks to.
+
+use std::collections::BTreeSet;
+
+use super::Map;
+use crate::node::Node;
+use crate::routes::Routes;
+use crate::wire::{Annex, MAX_HOPS};
+use crate::{NodeId, Span, Time};
+
+/// How often the flows are read for new destinations. A route that needs a detour sooner asks for itself.
+const READ_EVERY: Span = Span::millis(900);
+/// How long after its last use a member's list is kept.
+const WANTED_FOR: Span = Span::secs(60);
+
+/// The annex of this node's own list.
+pub(super) fn own_annex(now: Time, routes: &Routes) -> Annex {
+    let served = routes.served_groups(now).filter(|_| routes.table.transit);
+    let divided = routes.divided_groups(now).into_iter().map(|group| (group, true));
+    Annex {
+        needs_all_routes: routes.has_neighbour_without_groups(),
+        groups: served.chain(divided).take(MAX_HOPS).collect(),
+        inward: routes.inward_tunnels().take(if routes.is_in_group() { MAX_HOPS } else { 0 }).collect(),
+    }
+}
+
+impl Map {
+    /// The nodes whose lists name the group.
+    pub fn gateways(&self, group: NodeId) -> impl Iterator<Item = NodeId> {
+        self.gateways.range((group, NodeId(0))..=(group, NodeId(u16::MAX))).map(|(it, _)| it.1)
+    }
+
+    /// Keeps the indexes of the annexes up to date, when that of `node` is replaced.
+    pub(super) fn index_annex(&mut self, node: NodeId, old: &Annex, new: &Annex) {
+        old.groups.iter().for_each(|&(group, _)| _ = self.gateways.remove(&(group, node)));
+        self.gateways.extend(new.groups.iter().map(|&(group, is_divided)| ((group, node), is_divided)));
+        self.in_need = self.in_need + usize::from(new.needs_all_routes) - usize::from(old.needs_all_routes);
+        if (&old.groups, old.needs_all_routes) != (&new.groups, new.needs_all_routes) {
+            self.reach.outdated = true;
+            self.pressing.insert(node.0.into());
+        }
+    }
+
+    /// Fetches the list of `dest`, if it is a member of a group, and keeps it for a while.
+    pub fn want(&mut self, now: Time, routes: &mut Routes, dest: NodeId) {
+        if routes.is_member(dest) && self.wanted.insert(dest, now + WANTED_FOR).is_none() {
+            self.members_changed = true;
+            self.subscribe_promptly(now, routes, dest);
+        }
+    }
+
+    pub(super) fn subscribe_promptly(&mut self, now: Time, routes: &mut Routes, node: NodeId) {
+        let had_source = self.origins.get(&node).is_some_and(|it| it.source.is_some());
+        if !self.subscribe(routes, node) {
+            self.unsure.insert(node);
+        } else if let Some(link) = routes.table.next_hop(node).filter(|_| !had_source) {
+            routes.hasten(now, link);
+        }
+    }
+
+    /// Keeps the lists of the members that this node's own flows go to, and lets the others go.
+    pub fn want_destinations(&mut self, node: &mut Node<'_>) {
+        if node.now < self.next_reading || !node.routes.knows_groups() {
+            return;
+        }
+        self.next_reading = node.now + READ_EVERY;
+        for flows in node.all_flows().chunk_by(|a, b| a.dest == b.dest) {
+            self.want(node.now, node.routes, flows[0].dest);
+        }
+        node.all_ended().iter().for_each(|ended| self.want(node.now, node.routes, ended.dest));
+        self.unsure.extend(self.wanted.extract_if(.., |_, until| *until <= node.now).map(|it| it.0));
+    }
+
+    /// Tells the vector what the lists show of each group that this node is a gateway of.
+    pub(super) fn review_groups(&self, now: Time, routes: &mut Routes) {
+        for (nth, (group, _)) in Vec::from_iter(routes.served_groups(now)).into_iter().enumerate() {
+            let is_alive = |&node: &NodeId| node != routes.me() && self.reach.has_reached(node);
+            let mut unreached: BTreeSet<_> = self.gateways(group).filter(is_alive).collect();
+            let mut ahead: Vec<_> =
+                routes.adjacencies().map(|it| it.to).filter(|it| unreached.remove(it)).collect();
+            while let Some(node) = ahead.pop().filter(|_| !unreached.is_empty()) {
+                let onward = self.list(node).unwrap_or_default().iter().map(|it| it.to);
+                ahead.extend(onward.filter(|it| unreached.remove(it)));
+            }
+            let is_divided = self.gateways(group).any(|node| self.gateways[&(group, node)]);
+            // Only a node's own route is kept within the hops that a packet survives.
+            let must_open = is_divided || self.in_need > 0 || self.depth.has_long_paths() || nth >= MAX_HOPS;
+            routes.review_group(now, group, !unreached.is_empty(), must_open);
+        }
+    }
+}

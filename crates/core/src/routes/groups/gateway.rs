@@ -1,0 +1,224 @@
+//! A gateway's part in a group: it originates the group's route, lists the members that it can reach, and opens the
+//! group when one route will not do.
+//!
+//! A packet for a member may reach any of the group's gateways. They announce the members to each other, so one
+//! whose own tunnel to a member has failed goes by another. That needs the gateways to be joined by short tunnels of
+//! their own. If they are not, the group is *divided*, and all its gateways announce its members to everyone.
+
+use std::collections::BTreeSet;
+
+use super::FAR;
+use crate::routes::{Routes, SETTLING, Slot, Urgency, spans_last_resort};
+use crate::wire::Scope;
+use crate::{Label, LinkId, Metric, NodeId, Span, Time};
+
+/// A group is divided once it has seemed so for this long. A gateway that has just died or started seems cut off too.
+const DIVIDED_AFTER: Span = Span::secs(2);
+/// How long a group stays open once nothing calls for that. By then the holds that the cause started have ended, so
+/// a route may change once more, to follow the group's.
+const OPEN_FOR: Span = Span::secs(150);
+/// How long the group's route outlasts a last member that has left for a route of its own, while that one spreads.
+const LINGERS_FOR: Span = Span::secs(10);
+/// The group's metric ignores changes of up to this much.
+const STEADY_WITHIN: u32 = 250;
+/// It follows a larger change of delay once that has lasted this long. While a member goes or comes, some gateways
+/// reach it by way of others for a moment.
+const FOLLOWED_AFTER: Span = Span::secs(3);
+
+#[derive(Clone, Debug, Default)]
+pub(in crate::routes) struct Gateway {
+    /// The leaves that this node reaches as members of the group, directly or by another of its gateways.
+    pub leaves: BTreeSet<Slot>,
+    /// Since when the group has seemed divided.
+    troubled: Option<Time>,
+    /// Since when the group's metric has been out of date.
+    outdated: Option<Time>,
+    pub open_until: Option<Time>,
+    pub lingers_until: Option<Time>,
+}
+
+impl Routes {
+    /// Whether this node is a gateway to a leaf that the link's neighbour announces as a member of the group.
+    pub(super) fn serves(&self, slot: Slot, link: LinkId, group: NodeId) -> bool {
+        !self.never_transit && (self.is_neighbour(slot, link) || self.originates(group))
+    }
+
+    pub(in crate::routes) fn originates(&self, group: NodeId) -> bool {
+        self.groups.all.get(&group).is_some_and(|it| it.originated)
+    }
+
+    /// The group with the most members among those that this node originates.
+    pub(super) fn largest_group(&self) -> Option<NodeId> {
+        let own = self.groups.served.iter().filter(|it| self.originates(*it.0));
+        own.rev().max_by_key(|(_, it)| it.leaves.len()).map(|it| *it.0)
+    }
+
+    /// The group for which this node is a gateway to the leaf.
+    fn served_in(&self, slot: Slot) -> Option<NodeId> {
+        self.groups.served.iter().find(|(_, it)| it.leaves.contains(&slot)).map(|it| *it.0)
+    }
+
+    /// Makes a node's listing, and the scope of its announcement, match the route that has just been chosen for it.
+    pub(in crate::routes) fn serve_in_group(&mut self, now: Time, slot: Slot) {
+        let dest = &self.dests[slot];
+        let (leaf, edition, old) = (dest.id, dest.edition, self.served_in(slot));
+        let next_hop = dest.next_hop.filter(|_| !dest.member.follows);
+        let new = next_hop.and_then(|link| {
+            self.peers[link.index()].scopes.get(&slot).copied().filter(|&it| self.serves(slot, link, it))
+        });
+        // A route that waits for another gateway to become feasible is back in a moment, and that is no news.
+        if new.is_none() && (old.is_none() || self.starved.contains(&slot)) {
+            return;
+        }
+        if let Some(id) = old.filter(|_| old != new) {
+            let gateway = self.groups.served.entry(id).or_default();
+            gateway.leaves.remove(&slot);
+            gateway.lingers_until = next_hop.map(|_| now + LINGERS_FOR);
+            if self.originates(id) {
+                self.set_member(now, id, leaf, None);
+            }
+            self.touch(self.groups.all[&id].slot);
+        }
+        let mut scope = None;
+        if let Some(id) = new {
+            let group = self.group_slot(id).unwrap_or_else(|| self.add_group(id));
+            let gateway = self.groups.served.entry(id).or_default();
+            gateway.leaves.insert(slot);
+            scope = (gateway.open_until.is_none() && self.is_only_in(slot, id)).then_some(Scope::Member(id));
+            if self.originates(id) {
+                self.set_member(now, id, leaf, scope.map(|_| edition));
+            }
+            self.touch(group);
+        }
+        if std::mem::replace(&mut self.dests[slot].scope, scope) != scope
+            && self.dests[slot].announced.is_finite()
+        {
+            self.tell_all(now, slot, Urgency::Repair);
+        }
+    }
+
+    /// Starts, keeps or ends this node's own route to a group. Returns whether it originates the group now.
+    pub(in crate::routes) fn originate(&mut self, now: Time, slot: Slot) -> bool {
+        let id = self.dests[slot].id;
+        let Some(gateway) = self.groups.served.get(&id) else { return false };
+        let Some(metric) =
+            self.group_metric(slot, gateway).or(gateway.lingers_until.and(Some(self.dests[slot].metric)))
+        else {
+            // A group that is open stays so, in case its members are only restarting.
+            if gateway.open_until.is_none() && gateway.leaves.is_empty() {
+                self.groups.served.remove(&id);
+            }
+            if std::mem::take(&mut self.group_mut(id).originated) {
+                self.group_mut(id).known = false;
+                self.dests[slot].settle_until = now + SETTLING / 2;
+                self.dests[slot].metric = Metric::INFINITE;
+                self.publish(now, slot, Label::UNSET);
+            }
+            return false;
+        };
+        let starts = !self.originates(id);
+        if starts {
+            // The packets that this node would attract must all have a way on.
+            let members = self.member_slots(id);
+            let is_announced = |&leaf: &Slot| self.row(leaf).iter().any(|heard| heard.metric.is_finite());
+            if gateway.leaves.is_empty()
+                || self.dests[slot].next_hop.is_some() && !members.iter().all(is_announced)
+            {
+                return false;
+            }
+            self.begin_group(now, slot, members);
+        }
+        let (dest, newest) = (&mut self.dests[slot], self.settling_until);
+        let change = metric.0.abs_diff(dest.metric.0);
+        let outdated = &mut self.groups.served.entry(id).or_default().outdated;
+        *outdated = (change > STEADY_WITHIN).then(|| outdated.unwrap_or(now));
+        let is_topology = starts || spans_last_resort(Metric(change));
+        if is_topology {
+            dest.settle_until = dest.settle_until.max(newest);
+            dest.mended_until = if metric < dest.metric { dest.settle_until } else { dest.mended_until };
+        }
+        if outdated.take_if(|since| is_topology || now - *since >= FOLLOWED_AFTER).is_some() || starts {
+            dest.metric = metric;
+        }
+        let asked = self.pending.get(&slot).and_then(|it| it.bound.origin_under());
+        dest.label = Label::new(dest.label.seqno(), 0).min(asked.unwrap_or(Label::UNSET));
+        self.publish(now, slot, Label::UNSET);
+        if starts {
+            self.pending.remove(&slot);
+            self.tell_all(now, slot, Urgency::Repair);
+        }
+        true
+    }
+
+    /// Ends the group's route at this node. The `members` that the next hop had listed get routes of their own.
+    fn begin_group(&mut self, now: Time, slot: Slot, members: Vec<Slot>) {
+        let id = self.dests[slot].id;
+        let group = self.group_mut(id);
+        (group.originated, group.is_local, group.known, group.source) = (true, true, true, None);
+        self.dests[slot].next_hop = None;
+        self.starved.remove(&slot);
+        let scoped = self.peers.iter().flat_map(|peer| &peer.scopes).filter(|it| *it.1 == id).map(|it| *it.0);
+        for leaf in BTreeSet::from_iter(scoped.chain(members)) {
+            self.select(now, leaf);
+            if self.served_in(leaf) != Some(id) {
+                self.set_member(now, id, self.dests[leaf].id, None);
+            }
+        }
+    }
+
+    /// The metric of the farthest member, so that a route which follows the group's is never longer than it seems.
+    /// Members that are far worse off than the nearest do not count.
+    fn group_metric(&self, slot: Slot, gateway: &Gateway) -> Option<Metric> {
+        let metrics = gateway.leaves.iter().map(|&leaf| self.dests[leaf].metric);
+        let nearest = metrics.clone().min()?;
+        let farthest = metrics.filter(|&it| it.is_finite() && it <= nearest + FAR).max();
+        farthest.or(Some(self.dests[slot].metric).filter(|_| self.is_origin(slot)))
+    }
+
+    /// Whether packets for some member fare much worse by this node than the group's metric says, and than by another
+    /// gateway.
+    fn is_uneven(&self, id: NodeId) -> bool {
+        let group = self.groups.all[&id].slot;
+        self.groups.served[&id].leaves.iter().any(|&leaf| {
+            let excess = self.dests[leaf].metric - self.dests[group].metric;
+            let mut others = self.row(leaf).iter().zip(self.row(group));
+            excess > FAR
+                && others.any(|(it, all)| {
+                    all.label.rank() == 0 && it.metric.is_finite() && it.metric - all.metric + FAR < excess
+                })
+        })
+    }
+
+    /// The groups that this node is a gateway of, each with whether it finds the group divided.
+    pub fn served_groups(&self, now: Time) -> impl Iterator<Item = (NodeId, bool)> {
+        let served =
+            self.groups.served.iter().filter(|(id, it)| !it.leaves.is_empty() || self.originates(**id));
+        served.map(move |(&id, it)| (id, it.troubled.is_some_and(|since| now - since >= DIVIDED_AFTER)))
+    }
+
+    /// Takes the map's word on a group that this node serves: whether some gateway of it is `cut_off` from this one,
+    /// and whether anything `calls_for_opening` it.
+    pub fn review_group(&mut self, now: Time, id: NodeId, cut_off: bool, calls_for_opening: bool) {
+        let is_troubled = cut_off || !self.originates(id) || self.is_uneven(id);
+        let Some(gateway) = self.groups.served.get_mut(&id) else { return };
+        gateway.troubled = is_troubled.then(|| gateway.troubled.unwrap_or(now));
+        if calls_for_opening && gateway.open_until.replace(now + OPEN_FOR).is_none() {
+            self.counters.groups_opened += 1;
+            gateway.leaves.clone().into_iter().for_each(|leaf| self.touch(leaf));
+        }
+    }
+
+    pub(in crate::routes) fn age_gateways(&mut self, now: Time) {
+        let mut due = Vec::new();
+        for (id, gateway) in &mut self.groups.served {
+            let closes = gateway.open_until.take_if(|until| *until <= now).is_some();
+            let group = &self.groups.all[id];
+            let is_waiting = !group.originated || gateway.outdated.is_some();
+            if gateway.lingers_until.take_if(|until| *until <= now).is_some() || closes || is_waiting {
+                due.push(group.slot);
+            }
+            due.extend(gateway.leaves.iter().take_while(|_| closes));
+        }
+        due.into_iter().for_each(|slot| self.touch(slot));
+    }
+}

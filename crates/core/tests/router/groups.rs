@@ -1,0 +1,184 @@
+//! Leaves that share one route, and the times when they cannot.
+
+use neap_core::{Counters, Event, Record};
+
+use crate::net::{Net, id, record};
+
+const GATEWAYS: [usize; 2] = [0, 1];
+/// A relay of another site, which has no tunnel to the gateways.
+const FAR: usize = 4;
+/// A leaf behind that relay.
+const FAR_LEAF: usize = 5;
+const FIRST: usize = 6;
+
+/// Two gateways with so many leaves. Relays 2 and 3 each have a tunnel to one of them, to each other, and to [`FAR`].
+fn site(leaves: usize) -> Net {
+    let trunks =
+        [(0, 1, 1), (0, 2, 10), (1, 3, 10), (2, 3, 5), (2, FAR, 10), (3, FAR, 12), (FAR, FAR_LEAF, 1)];
+    let members = FIRST..FIRST + leaves;
+    let local = members.clone().flat_map(|leaf| GATEWAYS.map(|gateway| (gateway, leaf, 1)));
+    let mut net = Net::new(&trunks.into_iter().chain(local).collect::<Vec<_>>());
+    net.leaves = members.chain([FAR_LEAF]).collect();
+    net.leaves.clone().into_iter().for_each(|leaf| net.restart(leaf, id(leaf)));
+    net.run(12_000);
+    net.assert_routed();
+    net
+}
+
+/// By how much a counter of the node grows while `act` runs.
+fn growth(net: &mut Net, node: usize, counter: fn(&Counters) -> u64, act: impl FnOnce(&mut Net)) -> u64 {
+    let before = counter(net.nodes[node].router.counters());
+    act(net);
+    counter(net.nodes[node].router.counters()) - before
+}
+
+fn is_in_the_map(net: &Net, leaf: usize) -> bool {
+    GATEWAYS.iter().any(|&it| net.nodes[FAR].router.adjacencies(id(it)).iter().any(|it| it.to == id(leaf)))
+}
+
+/// Runs for that long, and fails if any of these nodes is without a path to the leaf for even one step.
+#[track_caller]
+fn run_routed(net: &mut Net, ms: u64, from: &[usize], leaf: usize) {
+    for _ in 0..ms {
+        net.step();
+        assert!(from.iter().all(|&node| net.path(node, leaf).is_some()), "at {:?}", net.now);
+    }
+}
+
+#[test]
+fn a_gateways_death_is_as_much_news_with_many_leaves_as_with_few() {
+    let [few, many] = [2, 150].map(|leaves| {
+        growth(
+            &mut site(leaves),
+            FAR,
+            |it| it.updates_heard + it.tunnels_heard,
+            |net| {
+                net.nodes[0].stopped = true;
+                net.run(10_000);
+                net.assert_routed();
+            },
+        )
+    });
+    assert!(many <= few + 10, "{few} and {many}");
+}
+
+#[test]
+fn a_leafs_death_and_return_reach_every_node_in_one_message_each() {
+    let mut net = site(3);
+    let heard =
+        growth(
+            &mut net,
+            FAR,
+            |it| it.updates_heard + it.tunnels_heard + it.tunnels_searched,
+            |net| {
+                net.nodes[FIRST].stopped = true;
+                net.run(10_000);
+                let mut others = net.nodes.iter().filter(|node| !node.stopped);
+                assert!(others.all(|it| it.router.table().next_hop(id(FIRST)).is_none()
+                    && it.router.record(id(FIRST)).is_some()));
+                net.restart(FIRST, id(FIRST));
+                net.nodes[FIRST].stopped = false;
+                net.run(1_000);
+                net.assert_routed();
+                net.run(20_000);
+            },
+        );
+    assert_eq!(heard, 2);
+}
+
+#[test]
+fn every_node_has_a_members_record_for_as_long_as_it_lives() {
+    let mut net = site(2);
+    let (now, changed) = (net.now, Record { name: "renamed".into(), ..record(9, 100) });
+    net.nodes[FIRST].router.set_record(now, changed.clone());
+    let all_have_it = |net: &Net| net.nodes.iter().all(|it| it.router.record(id(FIRST)) == Some(&changed));
+    net.run_until(300, all_have_it);
+    net.run(700_000);
+    assert!(all_have_it(&net));
+    assert_eq!(net.census(FAR_LEAF, false).0.len(), net.nodes.len());
+}
+
+#[test]
+fn a_gateway_whose_tunnel_to_a_member_fails_goes_by_the_other_and_tells_nobody() {
+    let mut net = site(3);
+    net.nodes[FAR].events.clear();
+    net.set_cut(net.end(0, FIRST), true);
+    net.run(10_000);
+    assert_eq!(net.path(FAR, FIRST), Some(vec![FAR, 2, 0, 1, FIRST]));
+    assert!(
+        !net.nodes[FAR].events.iter().any(|it| matches!(it, Event::Route { dest, .. } if *dest != id(FIRST)))
+    );
+    assert!(!is_in_the_map(&net, FIRST));
+}
+
+#[test]
+fn a_site_that_splits_announces_each_leaf_and_stops_again_without_a_loss() {
+    let mut net = site(2);
+    let ends = [net.end(0, 1), net.end(0, FIRST), net.end(1, FIRST + 1)];
+    ends.into_iter().for_each(|end| net.set_cut(end, true));
+    net.run(8_000);
+    net.assert_routed();
+    assert!(is_in_the_map(&net, FIRST));
+    ends.into_iter().for_each(|end| net.set_cut(end, false));
+    run_routed(&mut net, 200_000, &[0, 1, 2, 3, FAR, FAR_LEAF, FIRST + 1], FIRST);
+    assert!(!is_in_the_map(&net, FIRST));
+    let heard = growth(
+        &mut net,
+        FAR,
+        |it| it.updates_heard,
+        |net| {
+            net.nodes[FIRST].stopped = true;
+            net.run(10_000);
+        },
+    );
+    assert_eq!(heard, 1, "no route of its own is left");
+}
+
+#[test]
+fn a_node_that_knows_no_groups_gets_a_route_to_every_leaf_and_the_others_lose_nothing() {
+    let mut net = site(2);
+    let old = net.add_node();
+    net.join(old, FAR, 1);
+    for end in [net.end(old, FAR), net.end(FAR, old)] {
+        net.tunnel(end).hides_capabilities = true;
+    }
+    let others = [0, 1, 2, 3, FAR, FAR_LEAF];
+    run_routed(&mut net, 2_000, &others, FIRST);
+    net.assert_routed();
+    run_routed(&mut net, 200_000, &[old, FAR_LEAF], FIRST);
+    net.nodes[old].stopped = true;
+    run_routed(&mut net, 200_000, &others, FIRST);
+    assert!(!is_in_the_map(&net, FIRST));
+}
+
+#[test]
+fn a_leaf_with_a_long_tunnel_has_a_route_of_its_own_and_leaves_its_site_closed() {
+    let mut net = site(2);
+    net.join(FAR, FIRST, 8);
+    net.run(10_000);
+    assert_eq!(net.path(FAR_LEAF, FIRST), Some(vec![FAR_LEAF, FAR, FIRST]));
+    assert_eq!([FIRST, FIRST + 1].map(|leaf| is_in_the_map(&net, leaf)), [true, false]);
+}
+
+#[test]
+fn a_leaf_that_moves_to_another_site_joins_that_sites_group() {
+    let mut net = site(2);
+    GATEWAYS.into_iter().for_each(|gateway| net.set_cut(net.end(gateway, FIRST), true));
+    net.run(5_000);
+    net.join(FAR, FIRST, 1);
+    net.run_until(5_000, |net| net.unrouted().is_none());
+    net.run(30_000);
+    net.assert_routed();
+    assert!(net.nodes.iter().all(|node| node.router.counters().groups_opened == 0));
+}
+
+#[test]
+fn two_leaves_with_one_id_raise_the_alarm_in_one_group_or_in_two() {
+    for twin in [FIRST + 1, FAR_LEAF] {
+        let mut net = site(3);
+        net.restart(twin, id(FIRST));
+        net.run_until(60_000, |net| {
+            [FIRST, twin].iter().all(|&it| net.nodes[it].events.contains(&Event::DuplicateId))
+        });
+    }
+}
