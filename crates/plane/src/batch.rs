@@ -346,7 +346,7 @@ impl Filler<'_> {
     pub fn take_sealed(&mut self, messages: Received<'_>, switch: &mut Switch, opened: &mut [u8]) {
         let (totals, mut opener) = (&self.plane.totals, Opener::default());
         let Received { path, tos, at, stride, bytes } = messages;
-        for message in bytes.chunks(stride.max(1)) {
+        for message in bytes.chunks_mut(stride.max(1)) {
             if let Some(handshake) = Handshake::parse(path, message) {
                 if !self.snapshot.tunnels.expects(&handshake) {
                     totals.refuse(Refused::Unauthentic);

@@ -32,6 +32,7 @@ struct LinkBuffer {
     bundle_limit: usize,
     /// The bundle at the end of the bytes, while it can still grow, and its packets' DSCP and ECN.
     bundle: Option<(Bundle, u8)>,
+    is_sealed: bool,
     /// The lane that it was sealed with.
     lease: Option<Lease>,
 }
@@ -92,6 +93,7 @@ impl LinkBuffer {
 
     /// Seals each run in place, and drops those that there are no keys for.
     fn seal(&mut self, totals: &Totals, mut seal: impl FnMut(&mut [u8], usize) -> bool) {
+        self.is_sealed = true;
         self.runs.retain(|run| {
             let is_sealed = seal(&mut self.bytes[run.bytes.clone()], run.stride);
             if !is_sealed {
@@ -102,7 +104,7 @@ impl LinkBuffer {
     }
 
     fn send(&mut self, totals: &Totals, backend: &mut impl Backend, tunnel: &Tunnel, good_until: Time) {
-        let mut main = tunnel.session.as_ref().filter(|_| self.lease.is_none()).map(|session| session.main());
+        let mut main = tunnel.session.as_ref().filter(|_| !self.is_sealed).map(|session| session.main());
         if let Some(main) = &mut main {
             self.seal(totals, |messages, stride| main.seal(messages, stride));
         }
@@ -126,6 +128,7 @@ impl LinkBuffer {
     fn clear(&mut self) {
         self.bytes.clear();
         self.runs.clear();
+        self.is_sealed = false;
         (self.packets, self.volume, self.bundled, self.bundle, self.lease) = (0, 0, 0, None, None);
     }
 }
@@ -195,13 +198,17 @@ impl Outbox {
         self.links.iter().map(tunnel).zip(&mut self.buffers)
     }
 
-    /// Call this once, after the last push. It seals what can have a lane, and need not wait for the batch's turn.
+    /// Call this once, after the last push. It seals what has an AES key or can have a lane, and need not wait for the batch's turn.
     pub fn seal(&mut self, totals: &Totals, backend: &impl Backend, tunnels: &Tunnels) {
         for (tunnel, buffer) in self.in_use(tunnels) {
             buffer.close_bundle(tunnel);
             buffer.runs.iter_mut().filter(|run| run.tos != 0).for_each(|run| unmark(backend, tunnel, run));
-            let session = tunnel.session.as_ref().filter(|_| buffer.bytes.len() >= BULK);
-            if let Some(mut lease) = session.and_then(|session| session.lease()) {
+            let Some(session) = &tunnel.session else { continue };
+            if let Some(key) = &*session.aes_key() {
+                buffer.seal(totals, |messages, stride| key.seal(messages, stride));
+            } else if buffer.bytes.len() >= BULK
+                && let Some(mut lease) = session.lease()
+            {
                 buffer.seal(totals, |messages, stride| lease.seal(messages, stride));
                 buffer.lease = Some(lease);
             }

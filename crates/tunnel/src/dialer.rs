@@ -16,9 +16,9 @@ use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::path::Path;
 
+use super::data_keys::DataKeys;
 use super::duplicate::Duplicate;
 use super::handshake::{Budget, Handshake, HandshakeGuard, Identity, LONGEST, Vetted};
-use super::lanes::Lanes;
 use super::locator::Locator;
 use super::pairing::{Pairing, TimerAction};
 use super::session::{Index, Refused, Session};
@@ -78,7 +78,7 @@ pub struct Dialer {
     duplicate: Duplicate,
     /// The peer's end of the last handshake that moved on.
     far_end: Option<Index>,
-    lanes: Lanes,
+    data_keys: DataKeys,
 }
 
 impl Dialer {
@@ -113,7 +113,7 @@ impl Dialer {
             afresh_since: None,
             duplicate: Duplicate::default(),
             far_end: None,
-            lanes: Lanes::new(link, random >> 16),
+            data_keys: DataKeys::new(link, random >> 16),
         };
         dialer.set_keys(now, guard, keys);
         dialer
@@ -171,18 +171,18 @@ impl Dialer {
         if let Some(index) = newest {
             self.pairings.swap(0, index);
             self.promoted = now;
-            self.lanes.close(&self.session);
+            self.data_keys.close(&self.session);
         } else if now - self.promoted.max(self.rekeyed) >= OVERLAP {
             self.pairings.extract_if(1.., |pairing| pairing.ours != self.ours).for_each(drop);
         }
         let is_revoked = |pairing: &Pairing| pairing.withdrawn.is_some_and(|at| now - at >= GRACE);
         if is_revoked(&self.pairings[0]) {
             self.promoted = now;
-            self.lanes.close(&self.session);
+            self.data_keys.close(&self.session);
         }
         self.pairings.retain(|pairing| !is_revoked(pairing));
         if newest.is_some() || self.pairings.len() != count {
-            self.lanes.revoke(&self.session, |key| self.pairings.iter().any(|it| it.theirs == key));
+            self.data_keys.revoke(&self.session, |key| self.pairings.iter().any(|it| it.theirs == key));
             self.publish();
         }
     }
@@ -416,17 +416,34 @@ impl Dialer {
         }
     }
 
-    /// Gives the offers of lanes to send. `sent` counts the link's packets.
-    pub fn offer_lanes(&mut self, now: Time, guard: &HandshakeGuard, life: Span, sent: u64) -> Vec<Vec<u8>> {
-        self.lanes.poll(now, (guard, self.key()), &self.session, life, sent)
+    /// Gives the offers of keys for data that are to be sent. `sent` counts the link's packets.
+    pub fn offer_data_keys(
+        &mut self,
+        now: Time,
+        guard: &mut HandshakeGuard,
+        life: Span,
+        sent: u64,
+    ) -> Vec<Vec<u8>> {
+        self.data_keys.measure(now, &self.session, sent, self.locator.up);
+        self.data_keys.poll(now, guard, self.key(), &self.session, life)
     }
 
-    /// Takes the peer's offer or answer, and gives ours.
-    pub fn answer_lane(&mut self, now: Time, guard: &HandshakeGuard, datagram: &[u8]) -> Option<Vec<u8>> {
-        self.lanes.receive(now, (guard, self.key()), &self.session, datagram)
+    /// Takes the peer's offer or answer, which was opened with these `keys`, and gives our answer.
+    ///
+    /// Only a main tunnel may bring one, so that no key for data can prolong its own life.
+    pub fn agree_on_data_keys(
+        &mut self,
+        now: Time,
+        guard: &HandshakeGuard,
+        keys: u32,
+        datagram: &[u8],
+    ) -> Option<Vec<u8>> {
+        let theirs = self.pairings.iter().find(|it| it.main.index == Index::of_keys(keys))?.theirs;
+        self.data_keys.receive(now, guard, theirs, &self.session, datagram)
     }
 
-    pub fn close_lanes(&mut self) {
-        self.lanes.close(&self.session);
+    /// Call this when the link's epoch ends. The far end may have restarted, and lost its keys for our data.
+    pub fn close_data_keys(&mut self) {
+        self.data_keys.close(&self.session);
     }
 }

@@ -149,6 +149,10 @@ pub struct HandshakeGuard {
     hasher: RandomState,
     /// The cookie replies to other addresses, and those to peers' addresses.
     replies: [RateLimit; 2],
+    /// Whether this host offers and accepts AES.
+    pub(super) has_aes: bool,
+    /// New offers of it to all peers together, so that a surge on every link of a hub does not hold up the control thread.
+    pub(super) aes_offers: RateLimit,
 }
 
 impl HandshakeGuard {
@@ -161,6 +165,8 @@ impl HandshakeGuard {
             shares: vec![Budget::new(50, Span::millis(20)); SHARES],
             hasher: RandomState::new(),
             replies: [const { RateLimit::new(REPLIES_AT_ONCE, REPLY_EVERY) }; 2],
+            has_aes: super::aes::has_instructions(),
+            aes_offers: RateLimit::new(100, Span::millis(2)),
             tag: getrandom::u32().unwrap_or_default(),
             key,
         }

@@ -17,12 +17,10 @@ use neap_packet::RateLimit;
 use neap_packet::kind::{LANE_ANSWER, LANE_OFFER};
 
 use super::handshake::{HandshakeGuard, LONGEST};
-use super::session::{Index, Lane, Session};
+use super::session::{Index, Lane, Session, retain};
 
 /// As many as there can be forwarding threads.
 const LANES: usize = 8;
-/// Packets a second. Bundles begin with the lanes, and a thread is full with ten such links that have none.
-const BUSY: f64 = 10_000.0;
 /// An offer that is unanswered for this long is given up.
 const PATIENCE: Span = Span::secs(2);
 /// A lane is replaced at this age, or at that of the main keys if they change sooner, and used a little longer.
@@ -40,15 +38,7 @@ pub(super) struct Lanes {
     link: LinkId,
     serial: u32,
     offered: Vec<Lane>,
-    /// When the link's count of packets was last read, and what it was.
-    mark: (Time, u64),
     accepts: RateLimit,
-}
-
-fn expire(lanes: &ArcSwap<Vec<Lane>>, keep: impl Fn(&Lane) -> bool) {
-    if !lanes.load().iter().all(&keep) {
-        lanes.store(Arc::new(lanes.load().iter().filter(|lane| keep(lane)).cloned().collect()));
-    }
 }
 
 fn add(lanes: &ArcSwap<Vec<Lane>>, lane: Lane, most: usize) {
@@ -59,7 +49,7 @@ fn add(lanes: &ArcSwap<Vec<Lane>>, lane: Lane, most: usize) {
 impl Lanes {
     pub fn new(link: LinkId, serial: u32) -> Self {
         let accepts = RateLimit::new(4 * LANES as u64, Span::millis(50));
-        Self { link, serial, offered: Vec::new(), mark: (Time(0), 0), accepts }
+        Self { link, serial, offered: Vec::new(), accepts }
     }
 
     fn lane(&mut self, now: Time, (guard, peer): Ends<'_>) -> Lane {
@@ -71,29 +61,28 @@ impl Lanes {
     /// The far end may have restarted, and lost its half of our lanes.
     pub fn close(&mut self, session: &Session) {
         self.offered.clear();
-        expire(&session.outbound, |_| false);
+        retain(&session.outbound, |_| false);
     }
 
     /// Closes the far end's lanes, except those that it opened with a key that is still `trusted`.
     pub fn revoke(&mut self, session: &Session, trusted: impl Fn(PublicKey) -> bool) {
-        expire(&session.inbound, |lane| trusted(lane.theirs));
+        retain(&session.inbound, |lane| trusted(lane.theirs));
     }
 
-    /// Gives the offers to send. `sent` counts the link's packets.
+    /// Gives the offers to send, if lanes `are_wanted`.
     pub fn poll(
         &mut self,
         now: Time,
         ends: Ends<'_>,
         session: &Session,
         life: Span,
-        sent: u64,
+        are_wanted: bool,
     ) -> Vec<Vec<u8>> {
         let life = life.min(LONGEST_LIFE);
         self.offered.retain(|lane| now - lane.born < PATIENCE);
-        expire(&session.outbound, |lane| now - lane.born < life + OVERLAP);
-        expire(&session.inbound, |lane| now - lane.born < KEPT_FOR);
-        let (since, before) = std::mem::replace(&mut self.mark, (now, sent));
-        if (sent - before) as f64 <= BUSY * (now - since).as_secs() {
+        retain(&session.outbound, |lane| now - lane.born < life + OVERLAP);
+        retain(&session.inbound, |lane| now - lane.born < KEPT_FOR);
+        if !are_wanted {
             return Vec::new();
         }
         let fresh = session.outbound.load().iter().filter(|lane| now - lane.born < life).count();
@@ -155,14 +144,14 @@ mod tests {
         let [(mut ours, near), (mut theirs, far)] =
             [(); 2].map(|_| (Lanes::new(LinkId(3), 2040), Session::default()));
         let at = |poll: u64| Time(0) + Span::millis(150 * poll);
-        assert_eq!(ours.poll(at(1), ends[0], &near, LONGEST_LIFE, 100_000).len(), LANES);
+        assert_eq!(ours.poll(at(1), ends[0], &near, LONGEST_LIFE, true).len(), LANES);
 
-        for offer in ours.poll(at(2), ends[0], &near, LONGEST_LIFE, 200_000) {
+        for offer in ours.poll(at(2), ends[0], &near, LONGEST_LIFE, true) {
             let answer = theirs.receive(at(2), ends[1], &far, &offer).unwrap();
             ours.receive(at(2), ends[0], &near, &answer);
         }
         assert!(near.bundles());
-        assert!(ours.poll(at(3), ends[0], &near, LONGEST_LIFE, 300_000).is_empty());
+        assert!(ours.poll(at(3), ends[0], &near, LONGEST_LIFE, true).is_empty());
     }
 
     #[test]
@@ -175,19 +164,20 @@ mod tests {
         (0..8).for_each(|_| frame(&mut frames, |out| out.extend([0x80; 1020])));
         let (mut sealed, mut used) = (frames.clone(), std::collections::BTreeSet::new());
         assert!(!near.main().seal(&mut sealed, 1024 + SEAL), "there are no keys yet");
-        assert!(ours.poll(Time(1_000_000), ends[0], &near, Span::secs(10), 1000).is_empty());
+        assert!(ours.poll(Time(1_000_000), ends[0], &near, Span::secs(10), false).is_empty());
 
         for second in 2..=201 {
             let now = Time(0) + Span::secs(second);
-            for offer in ours.poll(now, ends[0], &near, Span::secs(10), second * 1_000_000_000) {
+            for offer in ours.poll(now, ends[0], &near, Span::secs(10), true) {
                 let answer = theirs.receive(now, ends[1], &far, &offer).unwrap();
                 assert_eq!(ours.receive(now, ends[0], &near, &answer), None);
             }
-            theirs.poll(now, ends[1], &far, Span::secs(120), 0);
+            theirs.poll(now, ends[1], &far, Span::secs(120), false);
             for _ in 0..LANES {
                 sealed.copy_from_slice(&frames);
                 assert!(near.lease().unwrap().seal(&mut sealed, 1024 + SEAL));
-                let (message, out, mut opener) = (&sealed[..1024 + SEAL], &mut [0; 2000], Opener::default());
+                let (message, out, mut opener) =
+                    (&mut sealed[..1024 + SEAL], &mut [0; 2000], Opener::default());
                 assert_eq!(opener.open(&far, message, out).unwrap().unwrap().1, [0x80; 1020]);
                 assert_eq!(opener.open(&far, message, out), Err(Refused::Replayed));
                 used.insert(Index::of(message).unwrap().0);

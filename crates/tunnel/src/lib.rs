@@ -1,9 +1,11 @@
-//! Encrypted peers. All the cryptography is WireGuard's, and is done by `boringtun`.
+//! Encrypted peers. Handshakes and sessions are WireGuard's, by `boringtun`. Data may take AES-256-GCM instead, by `ring`.
 //!
 //! Forwarding threads only seal and open, with a peer's [`Session`]. The control thread does the rest: the
-//! [`HandshakeGuard`] vets handshakes, and each peer's [`Dialer`] finds it, starts handshakes and opens lanes.
+//! [`HandshakeGuard`] vets handshakes, and each peer's [`Dialer`] finds it, starts handshakes and agrees on keys for data.
 
+mod aes;
 mod counter_span;
+mod data_keys;
 mod dialer;
 mod duplicate;
 mod handshake;
@@ -17,6 +19,7 @@ mod session;
 #[cfg(test)]
 mod tests;
 
+pub use self::aes::SealingKey;
 pub use self::counter_span::CounterSpan;
 pub use self::dialer::Dialer;
 pub use self::handshake::{Handshake, HandshakeGuard, MacFilter, Vetted};

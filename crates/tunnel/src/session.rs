@@ -1,6 +1,7 @@
 //! Seals and opens one peer's datagrams. `docs/encryption.md` gives the format.
 //!
-//! The library lets one thread at a time use a WireGuard tunnel. So beside the main one, a busy peer has lanes:
+//! Data takes the AES key if there is one, which all threads may use at once. The library lets only one thread at a time
+//! use a WireGuard tunnel. So beside the main one, a busy peer without AES has lanes:
 //! further tunnels, each used in one direction, over which successive runs of datagrams are dealt.
 //!
 //! Whoever seals with a tunnel keeps other senders off it until the messages are sent. Otherwise those of a thread
@@ -9,19 +10,21 @@
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption, Guard};
 use boringtun::noise::errors::WireGuardError;
 use boringtun::noise::{Packet, Tunn, TunnResult};
 use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Time, is_control};
 use parking_lot::{ArcMutexGuard, Mutex, MutexGuard, RawMutex};
 
+use crate::aes::{Accepted, SealingKey};
+
 /// What WireGuard adds to a frame.
 pub const SEAL: usize = HEADER + TAG;
-const HEADER: usize = 16;
-const TAG: usize = 16;
+pub(super) const HEADER: usize = 16;
+pub(super) const TAG: usize = 16;
 /// The library hands over only what starts like an IPv4 packet, and trims it to the length that it finds there.
 const FRAME: [u8; 4] = [0x40, KNOWS_SCOUTS, 0, 0];
 /// A flag in the second byte, without which version 0.3.0 sends us no scouts from a new address.
@@ -43,6 +46,8 @@ pub struct Index(pub(super) u32);
 impl Index {
     const LANE: u32 = 1 << 11;
     const TAG: u32 = 0b11111 << 6;
+    /// The library's 8 bits, in the index of an AES key. A lane has only one session, and so never counts this far.
+    const AES: u32 = 0xff;
 
     pub(super) fn new(link: LinkId, lane: bool, serial: u32) -> Self {
         Self(u32::from(link.0) << 12 | if lane { Self::LANE } else { 0 } | serial & (Self::LANE - 1))
@@ -71,6 +76,15 @@ impl Index {
     /// The library numbers a tunnel's sessions in the other 8 bits.
     pub(super) fn of_keys(index: u32) -> Self {
         Self(index >> 8)
+    }
+
+    /// All 32 bits, for an AES key that has this in place of a lane.
+    pub(super) fn for_aes(self) -> u32 {
+        self.0 << 8 | Self::AES
+    }
+
+    fn is_for_aes(index: u32) -> bool {
+        Self::of_keys(index).0 & Self::LANE != 0 && index & Self::AES == Self::AES
     }
 
     pub fn link(self) -> LinkId {
@@ -120,6 +134,11 @@ pub struct Session {
     pub(super) mains: ArcSwap<Vec<Lane>>,
     pub(super) outbound: ArcSwap<Vec<Lane>>,
     pub(super) inbound: ArcSwap<Vec<Lane>>,
+    pub(super) sealing_key: ArcSwapOption<SealingKey>,
+    /// The peer's AES keys, the last offered first.
+    pub(super) accepted: ArcSwap<Vec<Accepted>>,
+    /// The link has lately been busy.
+    pub(super) is_busy: AtomicBool,
     /// WireGuard's index of the keys that opened the main tunnel's latest message.
     pub(super) opened_with: AtomicU32,
     /// The peer's index in the latest message that the main tunnel sealed.
@@ -127,6 +146,13 @@ pub struct Session {
     turn: AtomicUsize,
     /// Held from sealing with the main tunnel to sending. Its own lock would hold up what arrives as well.
     sending: Mutex<()>,
+}
+
+/// Drops the keys that are not to be kept. Only the control thread changes a session's lists.
+pub(super) fn retain<T: Clone>(list: &ArcSwap<Vec<T>>, keep: impl Fn(&T) -> bool) {
+    if !list.load().iter().all(&keep) {
+        list.store(Arc::new(list.load().iter().filter(|it| keep(it)).cloned().collect()));
+    }
 }
 
 /// The sole use of a lane. Keep it until what it sealed has been sent.
@@ -202,16 +228,27 @@ pub fn end_frame(out: &mut Vec<u8>, size: usize) {
     out.resize(out.len() + padding + TAG, 0);
 }
 
+/// The datagram in a frame.
+fn unframe(frame: &mut [u8]) -> Option<&mut [u8]> {
+    let &[_, _, high, low] = frame.first_chunk()?;
+    frame.get_mut(FRAME.len()..usize::from(u16::from_be_bytes([high, low])))
+}
+
 impl Session {
     /// How many lanes we send on.
     pub fn lanes(&self) -> usize {
         self.outbound.load().len()
     }
 
-    /// Whether small packets are to share datagrams. They do while the link is busy enough for lanes. Below that there
+    /// Whether small packets are to share datagrams. They do while the link is busy and has keys for data. Below that there
     /// is little to gain, and a path that begins to drop large packets should not take the small ones with it.
     pub fn bundles(&self) -> bool {
-        self.lanes() > 0
+        self.lanes() > 0 || self.is_busy.load(Relaxed) && self.aes_key().is_some()
+    }
+
+    /// The key to seal data with, if AES has been agreed.
+    pub fn aes_key(&self) -> Guard<Option<Arc<SealingKey>>> {
+        self.sealing_key.load()
     }
 
     /// The next lane that is free, if there is one.
@@ -250,17 +287,25 @@ impl Session {
 pub struct Opener(Option<(Index, ArcMutexGuard<RawMutex, Tunn>)>);
 
 impl Opener {
-    /// The index of the keys that opened a transport message and the datagram in it, or `None` for a keepalive. `out` is at least as long as the message.
+    /// The index of the keys that opened a transport message and the datagram in it, or `None` for a keepalive.
+    /// AES opens it in place, and WireGuard into `out`, which is at least as long.
     pub fn open<'a>(
         &mut self,
         session: &Session,
-        message: &[u8],
+        message: &'a mut [u8],
         out: &'a mut [u8],
     ) -> Result<Option<(u32, &'a mut [u8])>, Refused> {
         let Ok(Packet::PacketData(data)) = Tunn::parse_incoming_packet(message) else {
             return Err(Refused::Unauthentic);
         };
-        let index = Index::of_keys(data.receiver_idx);
+        let keys = data.receiver_idx;
+        if Index::is_for_aes(keys) {
+            self.0 = None;
+            let all = session.accepted.load();
+            let key = all.iter().find_map(|it| it.key_for(keys)).ok_or(Refused::Unauthentic)?;
+            return Ok(unframe(key.open(message)?).map(|datagram| (keys, datagram)));
+        }
+        let index = Index::of_keys(keys);
         self.0.take_if(|(held, _)| *held != index);
         let (_, tunnel) = match &mut self.0 {
             Some(held) => held,
@@ -271,13 +316,13 @@ impl Opener {
             }
         };
         let frame = match tunnel.decapsulate(None, message, out) {
-            TunnResult::WriteToTunnelV4(frame, _) => frame.split_at_mut_checked(FRAME.len()),
+            TunnResult::WriteToTunnelV4(frame, _) => Some(frame),
             TunnResult::Err(error) => return Err(error.into()),
             _ => None,
         };
         if index.0 & Index::LANE == 0 {
-            session.opened_with.store(data.receiver_idx, Relaxed);
+            session.opened_with.store(keys, Relaxed);
         }
-        Ok(frame.map(|(_, datagram)| (data.receiver_idx, datagram)))
+        Ok(frame.and_then(unframe).map(|datagram| (keys, datagram)))
     }
 }

@@ -360,8 +360,23 @@ pub struct Encryption {
     pub duplicate: Option<SocketAddr>,
     pub handshakes: u64,
     pub handshake_age_s: Option<f64>,
-    /// The further WireGuard tunnels that carry this node's heavy traffic to the peer.
+    /// The further WireGuard tunnels that carry this node's heavy traffic to a peer without AES.
     pub lanes: usize,
+    /// Whether this node's small packets to the peer share datagrams.
+    #[serde(default)]
+    pub bundles: bool,
+    /// What seals this node's data for the peer now.
+    #[serde(default)]
+    pub cipher: Cipher,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cipher {
+    #[default]
+    #[serde(rename = "chacha20-poly1305")]
+    ChaCha20Poly1305,
+    #[serde(rename = "aes-256-gcm")]
+    Aes256Gcm,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

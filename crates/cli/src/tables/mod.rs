@@ -5,8 +5,8 @@ mod history;
 
 use ipnet::IpNet;
 use neap_api::control::{
-    Alternative, Change, Class, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState, Route,
-    Status, TracedPath,
+    Alternative, Change, Cipher, Class, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState,
+    Route, Status, TracedPath,
 };
 use neap_api::text::{self, Plain};
 use neap_api::units::excess_share;
@@ -140,12 +140,18 @@ pub fn peers(peers: &[Peer]) -> String {
             mbit(peer.capacity_mbit),
             peer.routes.to_string(),
             peer.detours.to_string(),
+            match peer.encryption.as_ref().map(|it| it.cipher) {
+                Some(Cipher::Aes256Gcm) => "AES".into(),
+                Some(Cipher::ChaCha20Poly1305) => "ChaCha20".into(),
+                None => String::new(),
+            },
             peer.encryption
                 .as_ref()
                 .map(|it| or_dash(it.endpoint.map(|it| it.to_string())))
                 .unwrap_or_default(),
         ]
     };
+    let any_is_encrypted = peers.iter().any(|peer| peer.encryption.is_some());
     let headings = [
         "PEER",
         "NEIGHBOUR",
@@ -162,7 +168,8 @@ pub fn peers(peers: &[Peer]) -> String {
         ">CAPACITY",
         ">ROUTES",
         ">DETOURS",
-        if peers.iter().any(|peer| peer.encryption.is_some()) { "ENDPOINT" } else { "" },
+        if any_is_encrypted { "CIPHER" } else { "" },
+        if any_is_encrypted { "ENDPOINT" } else { "" },
     ];
     table(headings, peers.iter().map(row)) + estimates_note(peers.iter().map(|peer| peer.out_ms))
 }

@@ -132,10 +132,10 @@ fn under_load_on_several_threads_each_packet_in_pieces_fragments_or_bundles_is_d
     };
     let (drops, [near, far]) = (world.drops(), [1, 2].map(|node| world.counters(node)));
     let sockets = [(); 8].map(|_| world.within(1, || UdpSocket::bind("10.9.0.1:0").unwrap()));
-    let (mut sent, mut rounds_with_lanes) = (0, 0);
+    let (mut sent, mut rounds_with_bundles) = (0, 0);
     let accounted = || world.counters(2).delivered - far.delivered + world.drops() - drops;
     // Each round is waited for. The kernel counts what it drops in an overload by the frame, and not by the packet.
-    while rounds_with_lanes < 200 {
+    while rounds_with_bundles < 200 {
         // Small ones are bundled, the next goes in pieces, and the last is three fragments of which two do.
         let sizes = [[100; 40].as_slice(), &[1900, 5000]].concat();
         for (size, socket) in sizes.iter().flat_map(|size| sockets.iter().map(move |socket| (size, socket))) {
@@ -146,8 +146,8 @@ fn under_load_on_several_threads_each_packet_in_pieces_fragments_or_bundles_is_d
         while accounted() + 700 < sent {
             assert!(began.elapsed() < Duration::from_secs(10), "{} of {sent}", accounted());
         }
-        rounds_with_lanes += usize::from(world.encryption(1).lanes > 0);
-        assert!(sent < 5_000_000, "the load never opened lanes");
+        rounds_with_bundles += usize::from(world.encryption(1).bundles);
+        assert!(sent < 5_000_000, "the load never began bundles");
     }
     world.until("each is delivered or counted", || accounted() >= sent);
     let (originated, delivered) =

@@ -26,7 +26,7 @@ use super::packet::{HEADERS, UDP, starts_ipv6};
 const HEADER: usize = 16;
 const TAG: usize = 16;
 const FRAME: usize = 4;
-/// Lanes would run from end to end and be unreadable, so their offers are dropped. Without them there are no bundles.
+/// Lanes and AES keys would run from end to end and be unreadable, so their offers are dropped. Without them there are no bundles.
 const LANE_OFFER: u8 = 0x72;
 
 pub struct Wiretap {

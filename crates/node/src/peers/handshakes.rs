@@ -178,6 +178,11 @@ impl Peers {
             handshakes: dialer.handshakes,
             handshake_age_s: dialer.renewed_at().map(|at| (now - at).as_secs()),
             lanes: dialer.session.lanes(),
+            bundles: dialer.session.bundles(),
+            cipher: match *dialer.session.aes_key() {
+                Some(_) => control::Cipher::Aes256Gcm,
+                None => control::Cipher::ChaCha20Poly1305,
+            },
         })
     }
 }

@@ -73,7 +73,7 @@ impl Peers {
         let answer = match (datagram.first(), peer.dialer_mut().zip(self.handshake_guard.as_ref())) {
             (Some(&kind::SIZE_PROBE), _) => sizing::answer(datagram).map(Vec::from),
             (Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)), Some((dialer, guard))) => {
-                dialer.answer_lane(now, guard, datagram)
+                dialer.agree_on_data_keys(now, guard, envelope.keys, datagram)
             }
             _ if MarkTests::is_answer(datagram) => return self.take_mark_answer(cx, now, link, datagram),
             (Some(&kind::SIZE_ANSWER), _) => return self.take_size_answer(cx, now, link, datagram),
@@ -177,8 +177,8 @@ impl Peers {
         for peer in self.peers.iter_mut().filter(|peer| !matches!(peer.way, Way::Removed)) {
             let link = peer.link;
             let (up, sent) = (cx.is_up(link), peer.meter.packets_sent());
-            if let Some((dialer, guard)) = peer.dialer_mut().zip(self.handshake_guard.as_ref()) {
-                let offers = dialer.offer_lanes(now, guard, life, sent);
+            if let Some((dialer, guard)) = peer.dialer_mut().zip(self.handshake_guard.as_mut()) {
+                let offers = dialer.offer_data_keys(now, guard, life, sent);
                 peer.send_whole(&mut cx.out, up, offers);
             }
             peer.scout(now, &mut cx.out);

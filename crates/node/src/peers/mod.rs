@@ -143,7 +143,7 @@ impl Peers {
         let peer = self.get_mut(link);
         peer.downs += 1;
         if let Some(dialer) = peer.dialer_mut() {
-            dialer.close_lanes();
+            dialer.close_data_keys();
         }
     }
 

@@ -18,7 +18,32 @@ pub fn for_many_seeds(seeds: u64, test: impl Fn(&mut Hosts)) {
     }
 }
 
+/// Runs a test on two busy hosts, with AES at both and then at one only. It is told whether they can agree on AES.
+fn for_each_cipher(seeds: u64, test: impl Fn(&mut Hosts, bool)) {
+    for with_aes in [true, false] {
+        for_many_seeds(seeds, |hosts| {
+            hosts.join();
+            let other = hosts.rng.random_range(0..2);
+            (hosts.hosts[other].guard.has_aes, hosts.hosts[1 - other].guard.has_aes) = (with_aes, true);
+            hosts.is_busy = true;
+            hosts.run(REPAIR);
+            hosts.assert_cipher(with_aes);
+            test(hosts, with_aes);
+        });
+    }
+}
+
 impl Hosts {
+    fn assert_cipher(&self, with_aes: bool) {
+        for session in [0, 1].map(|host| &self.first(host).dialer.session) {
+            assert_eq!(
+                (session.aes_key().is_some(), session.lanes()),
+                (with_aes, if with_aes { 0 } else { 8 })
+            );
+            assert!(session.bundles());
+        }
+    }
+
     /// Hosts 0 and 1, which call each other at the addresses 10 and 20.
     fn join(&mut self) {
         self.add(1, &[10]);
@@ -49,9 +74,7 @@ impl Hosts {
 
 #[test]
 fn busy_ends_that_both_change_their_keys_lose_no_data_whichever_handshake_message_is_lost() {
-    for_many_seeds(60, |hosts| {
-        hosts.is_busy = true;
-        hosts.join();
+    for_each_cipher(60, |hosts, with_aes| {
         let start = hosts.now;
         let (old, new) = ([0, 1].map(|it| hosts.key(it)), [3, 4].map(|it| PrivateKey::new([it; 32]).public));
         (0..2).for_each(|host| hosts.reload(host, None, &[old[1 - host], new[1 - host]]));
@@ -69,31 +92,30 @@ fn busy_ends_that_both_change_their_keys_lose_no_data_whichever_handshake_messag
         }
         hosts.stays(Span::secs(15));
         assert!(hosts.lost_at < start, "loss after {:?}", hosts.lost_at - start);
-        assert_eq!([0, 1].map(|host| hosts.first(host).dialer.session.lanes()), [8; 2]);
+        hosts.assert_cipher(with_aes);
     });
 }
 
 #[test]
-fn the_lanes_of_a_withdrawn_key_end_with_its_session() {
-    for_many_seeds(5, |hosts| {
-        hosts.is_busy = true;
-        hosts.join();
+fn the_data_keys_of_a_withdrawn_key_end_with_its_session() {
+    for_each_cipher(5, |hosts, _| {
         hosts.reload(0, None, &[PrivateKey::new([4; 32]).public]);
         hosts.run(Span::millis(10_200));
         assert!(hosts.first(0).dialer.session.inbound.load().is_empty());
+        assert!(hosts.first(0).dialer.session.accepted.load().is_empty());
     });
 }
 
 #[test]
-fn lanes_that_the_far_end_has_lost_are_soon_replaced() {
-    for_many_seeds(10, |hosts| {
-        hosts.is_busy = true;
-        hosts.join();
+fn data_keys_that_the_far_end_has_lost_are_soon_replaced() {
+    for_each_cipher(10, |hosts, with_aes| {
         hosts.run_up_to(REPAIR);
         let start = hosts.now;
         hosts.first(1).dialer.session.inbound.store(Default::default());
+        hosts.first(1).dialer.session.accepted.store(Default::default());
         hosts.stays(REPAIR * 2);
         assert!(hosts.lost_at - start < REPAIR, "loss after {:?}", hosts.lost_at - start);
+        hosts.assert_cipher(with_aes);
     });
 }
 

@@ -90,9 +90,10 @@ fn seal_for(path: Option<Path>, dialer: &Dialer, datagram: &[u8], sent: &mut Sen
     let (Some(path), mut framed) = (path, Vec::new()) else { return };
     frame(&mut framed, |out| out.extend(datagram));
     let size = framed.len();
-    let is_sealed = match dialer.session.lease().filter(|_| datagram[0] == DATA) {
-        Some(mut lane) => lane.seal(&mut framed, size),
-        None => dialer.session.main().seal(&mut framed, size),
+    let is_sealed = match (datagram[0], &*dialer.session.aes_key(), dialer.session.lease()) {
+        (DATA, Some(key), _) => key.seal(&mut framed, size),
+        (DATA, None, Some(mut lane)) => lane.seal(&mut framed, size),
+        _ => dialer.session.main().seal(&mut framed, size),
     };
     sent.extend(is_sealed.then_some((framed, path)));
 }
@@ -155,7 +156,9 @@ impl Hosts {
     pub fn reload(&mut self, host: usize, own: Option<u8>, accepted: &[PublicKey]) {
         self.set_clock(host);
         let Host { guard, tunnels, .. } = &mut self.hosts[host];
-        own.into_iter().for_each(|own| *guard = HandshakeGuard::new(PrivateKey::new([own; 32])));
+        if let Some(own) = own {
+            guard.has_aes = std::mem::replace(guard, HandshakeGuard::new(PrivateKey::new([own; 32]))).has_aes;
+        }
         tunnels.iter_mut().for_each(|tunnel| tunnel.dialer.set_keys(self.now, guard, accepted));
     }
 
@@ -208,7 +211,7 @@ impl Hosts {
             }
             if self.is_busy && tunnel.up {
                 tunnel.sent += 10_000;
-                let offers = dialer.offer_lanes(now, &host.guard, LIFE, tunnel.sent);
+                let offers = dialer.offer_data_keys(now, &mut host.guard, LIFE, tunnel.sent);
                 offers.iter().for_each(|offer| seal(dialer, offer, &mut sent));
                 (0..8).for_each(|_| seal(dialer, &[DATA], &mut sent));
             }
@@ -251,7 +254,7 @@ impl Hosts {
                 dialer.locator.follow(now, &path, None);
             }
         } else if let Some(link) = link_of(message).map(LinkId::index).filter(|&it| it < tunnels.len()) {
-            let (tunnel, out) = (&mut tunnels[link], &mut [0; 300]);
+            let (tunnel, message, out) = (&mut tunnels[link], &mut message.to_vec(), &mut [0; 300]);
             let opened = Opener::default().open(&tunnel.dialer.session, message, out);
             if opened.is_err() {
                 self.lost_at = now;
@@ -267,7 +270,7 @@ impl Hosts {
                 Verdict::Ignore => return,
             }
             if matches!(datagram[0], LANE_OFFER | LANE_ANSWER) {
-                let answer = tunnel.dialer.answer_lane(now, guard, datagram);
+                let answer = tunnel.dialer.agree_on_data_keys(now, guard, keys, datagram);
                 answer.into_iter().for_each(|answer| seal(&tunnel.dialer, &answer, &mut sent));
             } else if datagram[0] == SIZE_PROBE {
                 seal(&tunnel.dialer, &[SIZE_ANSWER], &mut sent);

@@ -188,7 +188,7 @@ impl Pair {
                     .flatten()
                     .is_some_and(|it| end.dialer.shake(now, transmit, &message, it) == Ok(true))
             }
-            None => match Opener::default().open(&end.dialer.session, message, &mut [0; 100]) {
+            None => match Opener::default().open(&end.dialer.session, &mut message.to_vec(), &mut [0; 100]) {
                 Ok(Some((index, hello))) => {
                     (end.heard, end.is_heard) = (now, hello[0] == 1);
                     keys = Some(index);
