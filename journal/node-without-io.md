@@ -29,7 +29,7 @@ The node still reaches the system in three indirect ways. Through the plane's ba
 The wake-ups before are those of 0.3.0. All tests of `operate` passed unedited on the new crate before any was moved.
 
 ## Seeing the tests fail
-Forty mechanisms were switched off, one at a time, and each test failed for at least one. One switch failed nothing: the senders that `neap drain` adds for connections at another drained node.
+41 mechanisms were switched off, one at a time, and each test failed for at least one. One switch failed nothing: the senders that `neap drain` adds for connections at another drained node.
 
 Three tests were weaker than their names:
 - Two tests of a drain's check passed with the check off, or without measuring again. The watch after the drain, or the rehearsal, fails with the same words. They now demand that nothing has changed.
