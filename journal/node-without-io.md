@@ -40,4 +40,6 @@ Three tests were weaker than their names:
 - A drain's ticket was a fresh reading of the clock. With one time for a whole turn, two requests would have shared one. Tickets now always rise.
 - The loss of a packet in `a_restart_loses_nothing_of_flows_that_need_a_detour` had been put down to busy cores. It happens in virtual time too: 6 of 120 seeds fail it or its neighbour.
   In the four that were traced, the 20 ms queue overflowed while its capacity was being measured. In one, a train of 26 came 25 ms after a train of 8, whose queue had not drained. The tests are as strict as they were.
-  No other test failed on 32 seeds.
+- Bug 455, open: `restarts_lose_nothing_beside_tunnels_that_are_overloaded_nearly_full_drained_slow_and_narrow` fails on 3 or 4 of 160 seeds, such as 232.
+  In the three that were traced, the neighbour on the nearly full tunnel dropped 2 to 4 packets at its pace, about 1.2 s after the restart. Why its pace was under the load then is not known.
+- A seed does not fix a run wholly, as the tunnels and the hash tables draw random numbers of their own.
