@@ -62,6 +62,9 @@ pub struct Router {
     rotation: Rotation,
     /// When some link next has something to send, as found by the last pass over all links.
     send_due: Time,
+    /// For each link, a time before which it has nothing to send but new messages. A hub wakes for every packet, and
+    /// this spares it a look at all its links each time.
+    quiet_until: Vec<Time>,
     #[cfg(feature = "sabotage")]
     ignore_gate: bool,
 }
@@ -114,6 +117,7 @@ impl Router {
             leaving: None,
             rotation: Rotation::default(),
             send_due: now,
+            quiet_until: Vec::new(),
             #[cfg(feature = "sabotage")]
             ignore_gate: false,
         };
@@ -130,7 +134,15 @@ impl Router {
     }
 
     fn link_mut(&mut self, link: LinkId) -> Option<&mut Link> {
+        self.disturb(link);
         self.links.get_mut(link.index())?.as_mut()
+    }
+
+    /// Notes that the link may come to have something to send.
+    fn disturb(&mut self, link: LinkId) {
+        if let Some(until) = self.quiet_until.get_mut(link.index()) {
+            *until = Time(0);
+        }
     }
 
     fn asked_grace(&self, now: Time) -> Asked {
@@ -140,6 +152,12 @@ impl Router {
     /// Notes that something may have become due on some link, so that `poll_transmit` looks at them all
     /// again.
     fn stir(&mut self) {
+        self.quiet_until.clear();
+        self.stir_messages();
+    }
+
+    /// The same where there may only be new messages, or something on a link that has been [disturbed](Self::disturb).
+    fn stir_messages(&mut self) {
         self.rotation.restart();
         self.send_due = Time(0);
     }
@@ -339,18 +357,26 @@ impl Router {
             return None;
         }
         let me = (self.routes.me(), self.routes.capabilities(), self.asked_grace(now));
-        let Self { links, routes, census, rotation, allowances, .. } = self;
+        let Self { links, routes, census, rotation, allowances, quiet_until, .. } = self;
+        quiet_until.resize(links.len(), Time(0));
         self.send_due = loop {
             let id = match rotation.turn(now, links.len()) {
                 Ok(index) => LinkId(index as u16),
                 Err(next_round) => break next_round,
             };
-            if let Some(link) = &mut links[id.index()] {
+            let quiet = quiet_until[id.index()].min(routes.messages_due(id));
+            if quiet > now && !census.has_messages(id) {
+                rotation.pass(quiet);
+                debug_assert!(
+                    links[id.index()].iter().all(|link| link.due(Time::NEVER, false, allowances) > now)
+                );
+            } else if let Some(link) = &mut links[id.index()] {
                 let awaited = routes.are_messages_awaited(id);
                 let epoch = link.epoch.as_ref().filter(|_| census.has_messages(id));
                 let [census_rides, census_due] =
                     epoch.map_or([Time::NEVER; 2], |epoch| epoch.sender.spare_at());
                 let due = link.due(routes.messages_due(id).min(census_due), awaited, allowances);
+                quiet_until[id.index()] = due;
                 if due <= now {
                     let messages = || {
                         let mut can_wait = routes.can_messages_wait(id);

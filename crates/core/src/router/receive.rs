@@ -1,7 +1,7 @@
 //! Acts on a control packet.
 
 use super::Router;
-use crate::link::{Greeted, Link};
+use crate::link::Greeted;
 
 use crate::wire::{Greeting, Hello, Message, Packet, Padding};
 use crate::{Arrival, DownReason, Event, LinkId, NodeId, Span, Time};
@@ -28,6 +28,7 @@ impl Router {
         if self.is_gate_waiting() {
             self.gate.hear(now, id, self.routes.table.port(id).is_some());
         }
+        self.disturb(id);
         let Some(link) = self.links.get_mut(id.index()).and_then(Option::as_mut) else { return };
         let Some(epoch) = link.epoch.as_mut().filter(|epoch| packet.tag == Some(epoch.port.inbound)) else {
             self.routes.counters.stale += u64::from(packet.greeting.is_none());
@@ -75,7 +76,7 @@ impl Router {
             self.answer_hello(now, id);
         }
         if packet.ping || packet.ack.is_some() || packet.segment.is_some() {
-            self.stir();
+            self.stir_messages();
         }
     }
 
@@ -138,16 +139,15 @@ impl Router {
             Message::Update(update) => {
                 if update.after_failure && update.settle > Span::ZERO && update.metric.is_finite() {
                     // The neighbour may turn to us next, and the fault may be at the destination's provider.
-                    let leads_there = |link: &&mut Link| {
-                        link.epoch.as_ref().is_some_and(|it| it.port.neighbour == update.dest)
-                    };
-                    links
-                        .iter_mut()
-                        .flatten()
-                        .filter(leads_there)
-                        .for_each(|link| link.test_beside_failure(now, None));
+                    for link in self.link_ids() {
+                        if self.routes.table.port(link).is_some_and(|port| port.neighbour == update.dest)
+                            && let Some(link) = self.link_mut(link)
+                        {
+                            link.test_beside_failure(now, None);
+                        }
+                    }
                 }
-                routes.hear(now, id, written, update);
+                self.routes.hear(now, id, written, update);
             }
             Message::Request(request) => {
                 routes.hear_request(now, id, request);

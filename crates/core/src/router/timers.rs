@@ -38,7 +38,7 @@ impl Router {
             self.routes.choose(now);
             let (traffic, mut node) = self.traffic(now, meter);
             traffic.advance(&mut node);
-            self.stir();
+            self.stir_messages();
         }
         if std::mem::take(&mut self.routes.alarmed) {
             // A repair may be about to use a resting link that the same failure has cut. A tick wakes them.
