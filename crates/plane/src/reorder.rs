@@ -112,16 +112,8 @@ impl<T> ReorderBuffer<T> {
         ticket
     }
 
-    /// Adds other flows to a batch that is being filled, unless that would put them ahead of another batch, or behind one.
-    pub fn widen(&self, ticket: Ticket, more: Contents) -> bool {
-        let mut state = self.state.lock();
-        let is_clear = state.sharing(more.flows).next().is_none();
-        if is_clear {
-            let Contents { flows, weight, is_full } = &mut state.entry(ticket).contents;
-            (flows.0, *weight, *is_full) =
-                (flows.0 | more.flows.0, more.weight.max(*weight), *is_full || more.is_full);
-        }
-        is_clear
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().entries.is_empty()
     }
 
     /// Hands a batch in, and finishes all that are ready.
@@ -186,19 +178,6 @@ mod tests {
             buffer.leave(tickets[index], index, |index| finished.push(index));
         }
         assert_eq!(finished, [1, 0, 2, 3, 4]);
-    }
-
-    #[test]
-    fn a_batch_takes_on_only_flows_that_no_other_has_and_later_ones_then_follow_it() {
-        let (buffer, mut finished) = (ReorderBuffer::default(), Vec::new());
-        let [first, second] = [1, 2].map(|flow| buffer.enter(flows(&[flow])));
-        assert!(!buffer.widen(first, flows(&[2])) && !buffer.widen(second, flows(&[1])));
-        assert!(buffer.widen(first, flows(&[3])));
-        let third = buffer.enter(flows(&[3]));
-        for (index, ticket) in [first, second, third].into_iter().enumerate().rev() {
-            buffer.leave(ticket, index, |index| finished.push(index));
-        }
-        assert_eq!(finished, [1, 0, 2]);
     }
 
     #[test]

@@ -6,6 +6,8 @@ mod migration;
 mod output;
 mod pool;
 mod progress;
+mod ready;
+mod receive;
 mod shedding;
 mod sockets;
 mod timer;

@@ -13,8 +13,8 @@ use std::time::Duration;
 use neap_core::{Span, Time};
 use parking_lot::{Condvar, Mutex};
 
-/// Reading and sending take turns, and more threads would only wait for those.
-const MOST_THREADS: usize = 8;
+/// One for each receive queue.
+const MOST_THREADS: usize = neap_sys::udp::QUEUES;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const REVIEW_EVERY: Span = Span::millis(1);
 /// The load that decides on polling is averaged over about this long.
@@ -43,10 +43,16 @@ pub struct Work {
     pub is_full: bool,
 }
 
+/// One thread's microseconds of work since the last review: what counts for polling, and what counts for the number of
+/// threads. It has a cache line of its own.
+#[derive(Default)]
+#[repr(align(64))]
+struct Worked([AtomicU64; 2]);
+
 pub struct WorkerPool {
     most: usize,
-    /// Microseconds of work since the last review: what counts for polling, and what counts for the number of threads.
-    worked: [AtomicU64; 2],
+    worked: [Worked; MOST_THREADS],
+    next_review: AtomicU64,
     /// The threads whose rank is under this poll. The first thread's is zero.
     polling: AtomicUsize,
     state: Mutex<State>,
@@ -66,17 +72,19 @@ impl WorkerPool {
         Self {
             most: cores.saturating_sub(1).min(MOST_THREADS),
             worked: Default::default(),
+            next_review: 0.into(),
             polling: 0.into(),
             state: Mutex::default(),
             wakers: Default::default(),
         }
     }
 
-    pub fn record(&self, Work { took, packets, is_full }: Work, has_core: bool) {
+    pub fn record(&self, rank: usize, Work { took, packets, is_full }: Work, has_core: bool) {
         let capped = took.0.min(SLOWEST_PACKET.0 * packets as u64);
         let took = if has_core { took.0.min(SLOWEST_PACKET_ALONE.0 * packets as u64) } else { capped };
-        self.worked[0].fetch_add(capped, Relaxed);
-        self.worked[1].fetch_add(if is_full { took } else { took.min(took * took / LONG_BATCH.0) }, Relaxed);
+        let Worked(worked) = &self.worked[rank];
+        worked[0].fetch_add(capped, Relaxed);
+        worked[1].fetch_add(if is_full { took } else { took.min(took * took / LONG_BATCH.0) }, Relaxed);
     }
 
     /// How many are forwarding.
@@ -90,14 +98,20 @@ impl WorkerPool {
 
     /// Call this after every turn. `spawn` starts the helper of a rank, and says whether it did.
     pub fn review(&self, now: Time, mut spawn: impl FnMut(usize) -> bool) {
+        if now.0 < self.next_review.load(Relaxed) {
+            return;
+        }
         let Some(mut state) = self.state.try_lock().filter(|state| now - state.reviewed >= REVIEW_EVERY)
         else {
             return;
         };
+        self.next_review.store((now + REVIEW_EVERY).0, Relaxed);
         let elapsed = now - std::mem::replace(&mut state.reviewed, now);
+        let threads = state.spawned.iter().rposition(|&it| it).unwrap_or(0) + 1;
         let memories = [(MEMORY, MEMORY), (RISE, FALL)];
-        for ((load, worked), (rise, fall)) in state.loads.iter_mut().zip(&self.worked).zip(memories) {
-            let latest = worked.swap(0, Relaxed) as f64 / elapsed.0 as f64;
+        for ((kind, load), (rise, fall)) in state.loads.iter_mut().enumerate().zip(memories) {
+            let worked: u64 = self.worked[..threads].iter().map(|it| it.0[kind].swap(0, Relaxed)).sum();
+            let latest = worked as f64 / elapsed.0 as f64;
             let memory = if latest > *load { rise } else { fall };
             *load += (latest - *load) * (elapsed.as_secs() / memory.as_secs()).min(1.0);
         }
@@ -105,6 +119,10 @@ impl WorkerPool {
         let wanted = if capped < POLL_FROM { 0 } else { self.most.min((load / SHARE) as usize + 1) };
         for rank in self.polling.swap(wanted, Relaxed).max(1)..wanted {
             state.spawned[rank] = state.spawned[rank] || spawn(rank);
+            if !state.spawned[rank] {
+                // No source may belong to a thread that the host has no room for.
+                return self.polling.store(rank, Relaxed);
+            }
             self.wakers[rank].notify_one();
         }
     }
@@ -133,7 +151,7 @@ mod tests {
         let mut spawned = Vec::new();
         for _ in 0..100 {
             *now += Span::millis(1);
-            pool.record(Work { took: Span(micros), packets, is_full: true }, has_core);
+            pool.record(0, Work { took: Span(micros), packets, is_full: true }, has_core);
             pool.review(*now, |rank| {
                 spawned.push(rank);
                 true
@@ -160,7 +178,7 @@ mod tests {
         let mut threads_after = |millis, micros| {
             for _ in 0..millis {
                 now += Span::millis(1);
-                pool.record(Work { took: Span(micros), packets: 1000, is_full: true }, true);
+                pool.record(0, Work { took: Span(micros), packets: 1000, is_full: true }, true);
                 pool.review(now, |_| true);
             }
             pool.threads()
@@ -169,6 +187,14 @@ mod tests {
         assert_eq!(threads_after(2, 2200), 3);
         assert_eq!(threads_after(10, 1200), 3);
         assert_eq!(threads_after(100, 1200), 2);
+    }
+
+    #[test]
+    fn only_threads_that_could_be_started_are_counted_on() {
+        let pool = WorkerPool::new(8);
+        pool.record(0, Work { took: Span::millis(50), packets: 50_000, is_full: true }, true);
+        pool.review(Time(10_000), |rank| rank < 3);
+        assert_eq!(pool.threads(), 3);
     }
 
     #[test]
@@ -184,7 +210,7 @@ mod tests {
         let threads = |micros, is_full| {
             let pool = WorkerPool::new(6);
             let work = || Work { took: Span(micros), packets: micros as usize, is_full };
-            (0..200_000 / micros).for_each(|_| pool.record(work(), true));
+            (0..200_000 / micros).for_each(|_| pool.record(0, work(), true));
             pool.review(Time(100_000), |_| true);
             (0..MOST_THREADS).filter(|&rank| pool.polls(rank)).count()
         };

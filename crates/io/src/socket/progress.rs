@@ -9,7 +9,9 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use neap_core::Time;
 
+/// Each has a cache line of its own.
 #[derive(Default)]
+#[repr(align(64))]
 pub struct Progress {
     /// Batches that may be out of the socket, and not yet counted or queued.
     reading: AtomicU64,

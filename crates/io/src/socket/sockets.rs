@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use super::kernel_drops::{self, KernelDrops};
 use super::progress::Progress;
+use super::shedding::Backlogs;
 
 pub(super) const SOCKETS: usize = SPARES.end as usize;
 
@@ -39,6 +40,7 @@ impl Queue {
 struct Slot {
     socket: ArcSwapOption<Socket>,
     progress: [Progress; QUEUES],
+    backlogs: Backlogs,
     /// Those of the sockets that were here before.
     drops: AtomicU64,
 }
@@ -46,6 +48,8 @@ struct Slot {
 pub struct Sockets {
     slots: [Slot; SOCKETS],
     pub(super) epoll: Epoll,
+    /// Whether the queues are in it, each with its number as a [`Queue`].
+    is_watched: Mutex<bool>,
     /// Has a forwarding thread take a turn, though nothing has arrived.
     pub(super) alarm: EventFd,
     kernel_drops: Mutex<KernelDrops>,
@@ -60,6 +64,7 @@ impl Sockets {
     pub fn bind() -> io::Result<Self> {
         let sockets = Self {
             slots: Default::default(),
+            is_watched: false.into(),
             epoll: Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?,
             alarm: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
             kernel_drops: Mutex::default(),
@@ -68,15 +73,37 @@ impl Sockets {
         Ok(sockets)
     }
 
-    /// Gives the socket this number. One that had it before is closed. In `epoll`, each [`Queue`] has its number.
+    /// Gives the socket this number. One that had it before is closed.
     fn put(&self, number: u8, socket: Socket) -> io::Result<()> {
-        let (slot, socket) = (&self.slots[usize::from(number)], Arc::new(socket));
+        let (slot, is_watched) = (&self.slots[usize::from(number)], self.is_watched.lock());
+        let socket = Arc::new(socket);
         let old = slot.socket.swap(Some(socket.clone()));
         slot.drops.fetch_add(old.as_deref().map_or(0, drops), Relaxed);
-        (0..QUEUES).try_for_each(|queue| {
-            let token = usize::from(number) * QUEUES + queue;
-            Ok(self.epoll.add(socket.queue(queue), EpollEvent::new(EpollFlags::EPOLLIN, token as u64))?)
+        if *is_watched { self.watch_socket(number, &socket, true) } else { Ok(()) }
+    }
+
+    /// Puts all queues into `epoll`, or takes them out.
+    pub(super) fn watch(&self, watches: bool) -> io::Result<()> {
+        let mut is_watched = self.is_watched.lock();
+        *is_watched = watches;
+        (0..SPARES.end).try_for_each(|number| {
+            self.get(number).as_ref().map_or(Ok(()), |socket| self.watch_socket(number, socket, watches))
         })
+    }
+
+    fn watch_socket(&self, number: u8, socket: &Socket, watches: bool) -> io::Result<()> {
+        for queue in 0..QUEUES {
+            let event = EpollEvent::new(EpollFlags::EPOLLIN, (usize::from(number) * QUEUES + queue) as u64);
+            match watches {
+                true => self.epoll.add(socket.queue(queue), event)?,
+                false => self.epoll.delete(socket.queue(queue))?,
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn backlogs(&self, number: u8) -> &Backlogs {
+        &self.slots[usize::from(number)].backlogs
     }
 
     pub(super) fn get(&self, number: u8) -> Guard<Option<Arc<Socket>>> {

@@ -1,0 +1,98 @@
+//! Finds the sources that have packets, by sleeping until one has or by asking them all.
+
+use std::io;
+use std::os::fd::BorrowedFd;
+
+use neap_core::Time;
+use neap_sys::udp::QUEUES;
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};
+use smallvec::SmallVec;
+
+use super::sockets::{SOCKETS, Sockets};
+use super::timer::Timer;
+
+/// Packets come from the sockets' queues, and from the host. Each source has its own order.
+pub const HOST: usize = SOCKETS * QUEUES;
+pub const SOURCES: usize = HOST + 1;
+/// A source's number is its token in `epoll`, and this is that of the timer and the alarm.
+const ALARM: usize = SOURCES;
+const _: () = assert!(ALARM < u64::BITS as usize);
+
+/// A set of sources, as a bit for each.
+#[derive(Clone, Copy)]
+pub struct Sources(u64);
+
+impl Iterator for Sources {
+    type Item = usize;
+
+    fn next(&mut self) -> Option<usize> {
+        let source = self.0.trailing_zeros();
+        self.0 &= self.0.checked_sub(1)?;
+        Some(source as usize)
+    }
+}
+
+/// Those that are ready now. Unlike `epoll`, this takes no lock that other threads want.
+pub fn now(sockets: &Sockets, device: BorrowedFd<'_>) -> Sources {
+    let open: [_; SOCKETS] = std::array::from_fn(|number| sockets.get(number as u8));
+    let open = open.iter().enumerate().filter_map(|(number, socket)| Some((number, socket.as_ref()?)));
+    let queues =
+        open.flat_map(|(number, socket)| (0..QUEUES).map(move |it| (number * QUEUES + it, socket.queue(it))));
+    let sources = queues.chain([(HOST, device)]);
+    let mut files: SmallVec<[_; 64]> =
+        sources.clone().map(|(_, file)| PollFd::new(file, PollFlags::POLLIN)).collect();
+    // After an error none is ready, and the next turn asks again.
+    let _ = poll(&mut files, PollTimeout::ZERO);
+    Sources(
+        sources.zip(&files).map(|((source, _), file)| u64::from(file.any() != Some(false)) << source).sum(),
+    )
+}
+
+/// The first thread's way to wait for packets.
+pub struct Sleeper<'a> {
+    sockets: &'a Sockets,
+    device: BorrowedFd<'a>,
+    timer: &'a Timer,
+    /// The sources are in `epoll`.
+    watches: bool,
+}
+
+impl<'a> Sleeper<'a> {
+    pub fn new(sockets: &'a Sockets, device: BorrowedFd<'a>, timer: &'a Timer) -> io::Result<Self> {
+        let alarm = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, ALARM as u64);
+        sockets.epoll.add(timer, alarm)?;
+        sockets.epoll.add(&sockets.alarm, alarm)?;
+        Ok(Self { sockets, device, timer, watches: false })
+    }
+
+    /// Returns when a source is ready, at this time, or when it is woken.
+    pub fn sleep(&mut self, until: Time) -> io::Result<Sources> {
+        if !std::mem::replace(&mut self.watches, true) {
+            self.sockets.watch(true)?;
+            self.sockets.epoll.add(self.device, EpollEvent::new(EpollFlags::EPOLLIN, HOST as u64))?;
+        }
+        let (mut events, mut timeout) = ([EpollEvent::empty(); SOURCES + 2], EpollTimeout::ZERO);
+        if until == Time::NEVER || until > neap_sys::now() {
+            self.timer.ring_by(until);
+            timeout = EpollTimeout::NONE;
+        }
+        let ready = match self.sockets.epoll.wait(&mut events, timeout) {
+            Err(Errno::EINTR) => 0,
+            ready => ready?,
+        };
+        Ok(Sources(events[..ready].iter().fold(0, |bits, event| bits | 1 << event.data()) & !(1 << ALARM)))
+    }
+
+    /// Takes the sources out of `epoll` until the next sleep. The kernel would take its one lock for each packet that
+    /// arrives, on whichever core.
+    pub fn stay_awake(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.watches) {
+            self.sockets.watch(false)?;
+            // A daemon that is stopping has taken it out already.
+            let _ = self.sockets.epoll.delete(self.device);
+        }
+        Ok(())
+    }
+}
