@@ -13,8 +13,12 @@ use neap_tunnel::CounterSpan;
 use super::shedding::Spell;
 use super::sockets::{Queue, Sockets};
 
-/// About how many datagrams to take from a socket at once. The kernel may have merged 64 into each message.
-const BATCH_DATAGRAMS: usize = 64;
+/// About how many datagrams and bytes to take from a socket at once. The kernel may have merged 64 into each message.
+const BATCH_DATAGRAMS: usize = 128;
+const BATCH_BYTES: usize = 64 << 10;
+/// A read of this many bytes, in messages of this length on average, costs more to open and seal than to send.
+pub const BULK_BYTES: usize = 16 << 10;
+const BULK_MESSAGE: usize = 1000;
 
 /// The state of reading one receive queue.
 #[derive(Default)]
@@ -37,7 +41,7 @@ pub struct ReadState {
 /// What a read has left in the receiver.
 pub struct Read {
     pub began: Time,
-    pub bytes: usize,
+    pub is_bulk: bool,
     pub emptied: bool,
     /// How far it moves a tunnel's counter on.
     pub weight: u64,
@@ -79,7 +83,10 @@ impl ReadState {
             (longest, bytes) = (longest.max(message.bytes.len()), bytes + message.bytes.len());
             most_datagrams = most_datagrams.max(message.datagrams().len());
         }
-        self.read_size = (BATCH_DATAGRAMS / most_datagrams).min(2 * read_size).min(BATCH);
+        self.read_size = (BATCH_DATAGRAMS / most_datagrams)
+            .min(BATCH_BYTES / longest.max(1))
+            .min(2 * read_size)
+            .min(BATCH);
         let backlogs = sockets.backlogs(number);
         if emptied {
             backlogs.emptied(queue);
@@ -111,7 +118,8 @@ impl ReadState {
             plane.waits.stall(std::mem::replace(&mut self.read_at, clocks.now).max(oldest), clocks.now);
         plane.waits.add(Waited { stalls, overruns: self.shedding.is_some().into(), ..waited });
         plane.waits.note_longest(before - oldest);
-        Read { began: before, bytes, emptied, weight, until: if emptied { before } else { latest }, clocks }
+        let is_bulk = bytes >= BULK_BYTES.max(BULK_MESSAGE * waited.packets as usize);
+        Read { began: before, is_bulk, emptied, weight, until: if emptied { before } else { latest }, clocks }
     }
 }
 

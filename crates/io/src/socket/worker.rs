@@ -27,12 +27,9 @@ use super::migration::Migration;
 use super::output::Output;
 use super::pool::{Work, WorkerPool};
 use super::ready::{self, HOST, SOURCES, Sleeper, Sources};
-use super::receive::ReadState;
+use super::receive::{BULK_BYTES, ReadState};
 use super::sockets::{Queue, Sockets};
 use super::timer::Timer;
-
-/// A read of this many bytes costs more to open and seal than to send.
-const FULL_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 struct Batch {
@@ -268,7 +265,7 @@ impl<'a> Worker<'a> {
             Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
             result => result.inspect_err(|_| bump(&plane.totals.device_errors, 1)).unwrap_or(true),
         };
-        let is_full = !emptied || self.reader.bytes() >= FULL_BYTES;
+        let is_full = !emptied || self.reader.bytes() >= BULK_BYTES;
         let contents = Contents { flows: self.reader.flow_hashes().collect(), weight: 0, is_full };
         let (ticket, mut batch) = (sources[HOST].under_way.enter(contents), self.begin_batch());
         // While waiting packets leave, one that joined them late could be overtaken, so threads fill in turn.
@@ -296,8 +293,7 @@ impl<'a> Worker<'a> {
             )
         };
         // Small packets must not wait while bulk is opened and sealed.
-        let is_bulk = read.bytes >= FULL_BYTES;
-        let gathers = !is_bulk && (read.emptied || pool.threads() == 1) && buffer.is_empty();
+        let gathers = !read.is_bulk && (read.emptied || pool.threads() == 1) && buffer.is_empty();
         if !gathers || self.gathering.as_ref().is_some_and(|it| !it.batch.packets.is_current(plane)) {
             self.finish_gathering();
         }
@@ -314,7 +310,7 @@ impl<'a> Worker<'a> {
             self.gathering = Some(gathering);
             return self.held.push(state);
         }
-        let (_under_way, is_full) = (plane.under_way(), is_bulk || !read.emptied);
+        let (_under_way, is_full) = (plane.under_way(), read.is_bulk || !read.emptied);
         let ticket = buffer.enter(Contents { flows: Flows::ANY, weight: read.weight, is_full });
         let mut batch = self.begin_batch();
         let turn = plane.waiting.is_moving().then_some(state);

@@ -14,10 +14,11 @@ use nix::sys::socket::{SockaddrIn, SockaddrIn6};
 
 use super::Socket;
 
-/// Messages per system call.
-pub const BATCH: usize = 32;
-/// Room for the longest message.
-pub const SLOT: usize = 1 << 16;
+/// The most messages in one read, and in one send.
+pub const BATCH: usize = 128;
+const SENDS: usize = 32;
+/// Room for the longest message. The rest keeps the short messages of one read from falling into the same sets of the cache.
+const SLOT: usize = (1 << 16) + 5 * 64;
 
 /// Room for a timestamp, a segment size, a local address and a TOS, aligned as control messages must be.
 type Control = [u64; 16];
@@ -37,13 +38,13 @@ struct Parts {
 }
 
 /// The C structures of one batch. They point into each other, so they must not move between filling in and a call.
-struct Headers<const N: usize = BATCH> {
+struct Headers<const N: usize> {
     headers: [libc::mmsghdr; N],
     parts: [Parts; N],
 }
 
 // SAFETY: the pointers lead into the same box or its owner's buffers, and are used only through that owner.
-unsafe impl Send for Headers {}
+unsafe impl<const N: usize> Send for Headers<N> {}
 
 impl<const N: usize> Headers<N> {
     fn new() -> Self {
@@ -159,7 +160,7 @@ impl<'a> Received<'a> {
 pub struct Receiver {
     /// Zeroed pages cost no memory until the kernel writes to them.
     slots: Vec<u8>,
-    batch: Box<Headers>,
+    batch: Box<Headers<BATCH>>,
     count: usize,
     /// So many headers, from the first, must be filled in before the next read. The kernel changes only those that
     /// it uses, and writing them all would cost a daemon that wakes for one packet a hundred misses of its cache.
@@ -252,7 +253,7 @@ impl Receiver {
     }
 }
 
-pub struct Sender(Box<Headers>);
+pub struct Sender(Box<Headers<SENDS>>);
 
 impl Default for Sender {
     fn default() -> Self {
@@ -261,7 +262,7 @@ impl Default for Sender {
 }
 
 impl Sender {
-    /// Sends up to [`BATCH`] runs of one tunnel's data, and says how many. An error is the first run's.
+    /// Sends some runs of one tunnel's data, and says how many. An error is the first run's.
     pub fn send<'a>(
         &mut self,
         socket: &Socket,

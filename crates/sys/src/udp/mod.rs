@@ -21,7 +21,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockFilter, SockRef, Type};
 
-pub use self::batch::{BATCH, Received, Receiver, SLOT, Sender};
+pub use self::batch::{BATCH, Received, Receiver, Sender};
 pub use self::route::{Route, route};
 
 /// The kernel doubles these, and uses the memory only while packets wait.
