@@ -55,6 +55,12 @@ impl Batch {
         (self.good_until, self.snapshot) = (good_until, Some(snapshot));
     }
 
+    /// Says whether forwarding takes a good part of a core. A node with hundreds of tunnels can be full though none of
+    /// them is busy, so it then bundles on all. This holds for the batch's later uses too.
+    pub fn set_busy(&mut self, is_busy: bool) {
+        self.outbox.is_node_busy = is_busy;
+    }
+
     /// Whether it has the latest snapshot, and so may take what was read since it began.
     pub fn is_current(&self, plane: &Plane) -> bool {
         self.snapshot.as_ref().is_some_and(|snapshot| Arc::ptr_eq(snapshot, &plane.snapshot.load()))

@@ -140,6 +140,8 @@ pub struct Outbox {
     buffers: Vec<LinkBuffer>,
     /// For each link, where it is in those lists.
     places: Vec<Option<u16>>,
+    /// Small packets are bundled even on links that are not busy themselves.
+    pub is_node_busy: bool,
     /// A datagram that is being cut.
     whole: Vec<u8>,
 }
@@ -174,7 +176,7 @@ impl Outbox {
     }
 
     fn place(&mut self, tunnel: &Tunnel) -> usize {
-        let Self { links, buffers, places, .. } = self;
+        let Self { links, buffers, places, is_node_busy, .. } = self;
         if places.len() <= tunnel.link.index() {
             places.resize(tunnel.link.index() + 1, None);
         }
@@ -184,7 +186,7 @@ impl Outbox {
             if buffers.len() == place {
                 buffers.push(LinkBuffer::default());
             }
-            buffers[place].bundle_limit = tunnel.bundle_limit();
+            buffers[place].bundle_limit = tunnel.bundle_limit(*is_node_busy);
             place as u16
         });
         usize::from(*place)

@@ -62,8 +62,8 @@ impl Tunnel {
     }
 
     /// The longest bundle that may be sent, or zero.
-    pub(crate) fn bundle_limit(&self) -> usize {
-        let bundles = self.session.as_ref().is_some_and(|session| session.bundles());
+    pub(crate) fn bundle_limit(&self, is_node_busy: bool) -> usize {
+        let bundles = self.session.as_ref().is_some_and(|session| is_node_busy || session.bundles());
         if bundles { bundle::LONGEST.min(self.limit.unwrap_or(usize::MAX)) } else { 0 }
     }
 

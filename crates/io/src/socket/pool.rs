@@ -53,6 +53,7 @@ pub struct WorkerPool {
     most: usize,
     worked: [Worked; MOST_THREADS],
     next_review: AtomicU64,
+    busy_until: AtomicU64,
     /// The threads whose rank is under this poll. The first thread's is zero.
     polling: AtomicUsize,
     state: Mutex<State>,
@@ -73,6 +74,7 @@ impl WorkerPool {
             most: cores.saturating_sub(1).min(MOST_THREADS),
             worked: Default::default(),
             next_review: 0.into(),
+            busy_until: 0.into(),
             polling: 0.into(),
             state: Mutex::default(),
             wakers: Default::default(),
@@ -90,6 +92,11 @@ impl WorkerPool {
     /// How many are forwarding.
     pub fn threads(&self) -> usize {
         self.polling.load(Relaxed).max(1)
+    }
+
+    /// Whether the load is enough to poll for, even if there is no core to spare for that.
+    pub fn is_busy(&self, now: Time) -> bool {
+        now.0 < self.busy_until.load(Relaxed)
     }
 
     pub fn polls(&self, rank: usize) -> bool {
@@ -116,6 +123,7 @@ impl WorkerPool {
             *load += (latest - *load) * (elapsed.as_secs() / memory.as_secs()).min(1.0);
         }
         let [capped, load] = state.loads;
+        self.busy_until.store(if capped < POLL_FROM { 0 } else { (now + MEMORY).0 }, Relaxed);
         let wanted = if capped < POLL_FROM { 0 } else { self.most.min((load / SHARE) as usize + 1) };
         for rank in self.polling.swap(wanted, Relaxed).max(1)..wanted {
             state.spawned[rank] = state.spawned[rank] || spawn(rank);

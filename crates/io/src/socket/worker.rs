@@ -219,9 +219,10 @@ impl<'a> Worker<'a> {
     }
 
     /// Call this before the source is free again, so that batches take their snapshots in the order of reading.
-    fn begin_batch(&mut self) -> Box<Batch> {
+    fn begin_batch(&mut self, now: Time) -> Box<Batch> {
         let mut batch = self.batch.take().or_else(|| self.shared.spare.lock().pop()).unwrap_or_default();
         batch.packets.begin(&self.shared.plane);
+        batch.packets.set_busy(self.shared.pool.is_busy(now));
         batch
     }
 
@@ -267,7 +268,7 @@ impl<'a> Worker<'a> {
         };
         let is_full = !emptied || self.reader.bytes() >= BULK_BYTES;
         let contents = Contents { flows: self.reader.flow_hashes().collect(), weight: 0, is_full };
-        let (ticket, mut batch) = (sources[HOST].under_way.enter(contents), self.begin_batch());
+        let (ticket, mut batch) = (sources[HOST].under_way.enter(contents), self.begin_batch(began));
         // While waiting packets leave, one that joined them late could be overtaken, so threads fill in turn.
         // They do with fragments too, as those of the next read need the word that their datagram's first one leaves.
         let has_fragments = self.reader.flow_hashes().any(|it| it.is_none());
@@ -300,7 +301,7 @@ impl<'a> Worker<'a> {
         if gathers {
             let mut gathering = self.gathering.take().unwrap_or_else(|| Gathering {
                 _under_way: plane.under_way(),
-                batch: self.begin_batch(),
+                batch: self.begin_batch(read.began),
                 began: read.began,
                 packets: 0,
                 is_full: false,
@@ -312,7 +313,7 @@ impl<'a> Worker<'a> {
         }
         let (_under_way, is_full) = (plane.under_way(), read.is_bulk || !read.emptied);
         let ticket = buffer.enter(Contents { flows: Flows::ANY, weight: read.weight, is_full });
-        let mut batch = self.begin_batch();
+        let mut batch = self.begin_batch(read.began);
         let turn = plane.waiting.is_moving().then_some(state);
         let packets = fill(self, &mut batch);
         drop(turn);
