@@ -3,7 +3,10 @@
 //! A frame is a `virtio_net_hdr` and an IP packet. [`split`] turns one from the host into ordinary packets, and
 //! [`Joiner`] does the reverse for TCP. Neither touches the device, so that only the system call need wait its turn.
 
+use std::hash::BuildHasher;
 use std::ops::Range;
+
+use foldhash::quality::FixedState;
 
 use crate::Malformed;
 use crate::ip::{FIN, IpPacket, TCP, TCP_FLAGS, UDP, V4_HEADER, V6_HEADER, checksum};
@@ -124,9 +127,10 @@ fn finish_checksum(transport: &mut [u8], offset: usize) {
     transport[offset..offset + 2].copy_from_slice(&if sum == [0, 0] { [0xff; 2] } else { sum });
 }
 
-/// The hash of a frame's flow. A fragment does not show which that is.
-pub fn flow_hash(frame: &mut [u8]) -> Option<u64> {
-    IpPacket::parse(frame.get_mut(FRAME_HEADER..)?).ok()?.known_flow()
+/// The hashes of a frame's destination and of its flow. A fragment does not show which flow it is of.
+pub fn hashes(frame: &mut [u8]) -> Option<(u64, Option<u64>)> {
+    let packet = IpPacket::parse(frame.get_mut(FRAME_HEADER..)?).ok()?;
+    Some((FixedState::default().hash_one(packet.destination()), packet.known_flow()))
 }
 
 /// Gives `take` each packet that a frame stands for. They are built in place, each over the end of the last.

@@ -23,6 +23,18 @@ impl Flows {
     pub fn one(hash: u64) -> Self {
         Self(1 << (hash % 64))
     }
+
+    /// The bits are in this many groups, which share no flow.
+    pub const GROUPS: usize = 8;
+
+    /// A flow of one group, or any of them.
+    pub fn in_group(group: usize, hash: Option<u64>) -> Self {
+        Self(hash.map_or(0xff, |hash| 1 << (hash % 8)) << (8 * group))
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
 }
 
 /// `None` stands for a packet that may be of any flow.
@@ -71,9 +83,14 @@ impl<T> State<T> {
 
     /// A batch of any weight may go alone.
     fn has_room(&self, flows: Flows, weight: u64) -> bool {
-        let add = |(count, total): (usize, u64), it: Contents| (count + 1, total.saturating_add(it.weight));
-        let (count, total) = self.sharing(flows).fold((0, weight), add);
-        count == 0 || count < DEPTH && total <= HEAVIEST
+        // The flows that are in over no batch, in over one, and so on.
+        let (mut over, mut total) = ([0; DEPTH], weight);
+        for it in self.sharing(flows) {
+            (1..DEPTH).rev().for_each(|count| over[count] |= over[count - 1] & it.flows.0);
+            over[0] |= it.flows.0 & flows.0;
+            total = total.saturating_add(it.weight);
+        }
+        over[0] == 0 || over[DEPTH - 1] == 0 && total <= HEAVIEST
     }
 
     /// A batch that was handed in and follows no other.
@@ -190,6 +207,22 @@ mod tests {
         assert!(!buffer.invites(flow));
         buffer.leave(second, (), |_| {});
         assert!(buffer.invites(flow));
+    }
+
+    #[test]
+    fn the_depth_is_that_of_each_flow_and_a_fragment_follows_its_whole_group() {
+        let (buffer, mut finished) = (ReorderBuffer::default(), Vec::new());
+        let enter =
+            |group, hash| buffer.enter(Contents { flows: Flows::in_group(group, hash), ..flows(&[]) });
+        let tickets = [enter(0, Some(5)), enter(0, None), enter(1, None)];
+        for (index, ticket) in tickets.into_iter().enumerate().rev() {
+            buffer.leave(ticket, index, |index| finished.push(index));
+        }
+        assert_eq!(finished, [2, 0, 1]);
+        (1..DEPTH).flat_map(|_| 0..Flows::GROUPS).for_each(|group| _ = enter(group, None));
+        assert!(buffer.invites(Flows::ANY));
+        enter(3, Some(1));
+        assert!(!buffer.invites(Flows::ANY) && buffer.invites(Flows::in_group(3, Some(2))));
     }
 
     #[test]

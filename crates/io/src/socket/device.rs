@@ -2,17 +2,17 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use neap_packet::offload::{self, FRAME_HEADER};
 use neap_plane::MOST_WAITING_BYTES;
+use neap_plane::reorder::Flows;
 use neap_sys::tun;
 
 const LONGEST_FRAME: usize = FRAME_HEADER + (1 << 16);
 /// A batch ends at this many bytes or frames.
 const BATCH_BYTES: usize = 48 << 10;
-const BATCH_FRAMES: usize = 64;
+const BATCH_FRAMES: usize = 128;
 
 pub struct Device {
     file: File,
@@ -44,7 +44,7 @@ impl Device {
         while !emptied && bytes < MOST_WAITING_BYTES {
             emptied = reader.read(self).unwrap_or(true);
             bytes += reader.bytes();
-            frames.extend(reader.take_frames().map(|frame| frame.to_vec()));
+            frames.extend(reader.frames(0, 1).map(|frame| frame.to_vec()));
         }
         frames
     }
@@ -66,9 +66,17 @@ impl AsFd for Device {
     }
 }
 
+struct Frame {
+    size: usize,
+    /// Which of the [`Flows::GROUPS`] its destination is in.
+    group: usize,
+    flow: Option<u64>,
+}
+
+/// Reads frames, and deals them into parts by destination. Threads can send the parts side by side.
 pub struct Reader {
     bytes: Vec<u8>,
-    frames: Vec<Range<usize>>,
+    frames: Vec<Frame>,
 }
 
 impl Reader {
@@ -86,22 +94,34 @@ impl Reader {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(true),
                 size => size?,
             };
-            self.frames.push(start..end);
+            let (destination, flow) = offload::hashes(&mut self.bytes[start..end]).unwrap_or_default();
+            self.frames.push(Frame { size: end - start, group: destination as usize % Flows::GROUPS, flow });
         }
         Ok(false)
     }
 
-    /// The size of the frames that are yet to be taken.
     pub fn bytes(&self) -> usize {
-        self.frames.last().map_or(0, |frame| frame.end)
+        self.frames.iter().map(|frame| frame.size).sum()
     }
 
-    pub fn flow_hashes(&mut self) -> impl Iterator<Item = Option<u64>> {
-        self.frames.iter().map(|frame| offload::flow_hash(&mut self.bytes[frame.clone()]))
+    pub fn count(&self) -> usize {
+        self.frames.len()
     }
 
-    pub fn take_frames(&mut self) -> impl Iterator<Item = &mut [u8]> {
+    pub fn has_fragments(&self) -> bool {
+        self.frames.iter().any(|frame| frame.flow.is_none())
+    }
+
+    /// The flows in one of so many parts, unless it is empty.
+    pub fn flows(&self, part: usize, parts: usize) -> Option<Flows> {
+        let frames = self.frames.iter().filter(|frame| frame.group % parts == part);
+        frames.map(|frame| Flows::in_group(frame.group, frame.flow)).reduce(Flows::union)
+    }
+
+    pub fn frames(&mut self, part: usize, parts: usize) -> impl Iterator<Item = &mut [u8]> {
         let mut rest = &mut self.bytes[..];
-        self.frames.drain(..).map_while(move |frame| rest.split_off_mut(..frame.len()))
+        self.frames
+            .iter()
+            .filter_map(move |frame| rest.split_off_mut(..frame.size).filter(|_| frame.group % parts == part))
     }
 }

@@ -7,7 +7,8 @@
 //! gathered into one batch, and those queues are left to fill until that is finished. Nothing waits for a timer.
 //!
 //! A full read takes a place in its source's [`ReorderBuffer`] instead, and frees the source at once. So even one flow's
-//! packets are opened and sealed on several cores, and leave in order.
+//! packets are opened and sealed on several cores, and leave in order. So does every read from the host, in a part for each
+//! thread. The device has one queue: `journal/a-thread-for-each-queue.md` says why.
 
 use std::io;
 use std::os::fd::AsFd;
@@ -21,6 +22,7 @@ use neap_plane::{Forwarder, Plane, UnderWay, Unsent, bump};
 use neap_sys as sys;
 use neap_sys::udp::Receiver;
 use parking_lot::{Mutex, MutexGuard};
+use smallvec::SmallVec;
 
 use super::device::{Device, Reader};
 use super::migration::Migration;
@@ -30,6 +32,9 @@ use super::ready::{self, HOST, SOURCES, Sleeper, Sources};
 use super::receive::{BULK_BYTES, ReadState};
 use super::sockets::{Queue, Sockets};
 use super::timer::Timer;
+
+/// A read from the host is dealt into parts of about this many frames at the least.
+const LEAST_PART: usize = 8;
 
 #[derive(Default)]
 struct Batch {
@@ -254,7 +259,7 @@ impl<'a> Worker<'a> {
     }
 
     fn read_host(&mut self, state: MutexGuard<'_, ReadState>) -> io::Result<bool> {
-        let Shared { plane, sockets, device, sources, .. } = &**self.shared;
+        let Shared { plane, sockets, device, sources, pool, .. } = &**self.shared;
         self.finish_gathering();
         let (began, under_way) = (sys::now(), plane.under_way());
         if !under_way.reads_host() {
@@ -267,15 +272,27 @@ impl<'a> Worker<'a> {
             result => result.inspect_err(|_| bump(&plane.totals.device_errors, 1)).unwrap_or(true),
         };
         let is_full = !emptied || self.reader.bytes() >= BULK_BYTES;
-        let contents = Contents { flows: self.reader.flow_hashes().collect(), weight: 0, is_full };
-        let (ticket, mut batch) = (sources[HOST].under_way.enter(contents), self.begin_batch(began));
+        let (buffer, parts) =
+            (&sources[HOST].under_way, (self.reader.count() / LEAST_PART).clamp(1, pool.threads()));
+        let enter = |part| {
+            let flows = self.reader.flows(part, parts)?;
+            Some((part, buffer.enter(Contents { flows, weight: 0, is_full }), self.begin_batch(began)))
+        };
+        let (mut batches, mut packets) =
+            ((0..parts).filter_map(enter).collect::<SmallVec<[_; Flows::GROUPS]>>(), 0);
         // While waiting packets leave, one that joined them late could be overtaken, so threads fill in turn.
         // They do with fragments too, as those of the next read need the word that their datagram's first one leaves.
-        let has_fragments = self.reader.flow_hashes().any(|it| it.is_none());
-        let turn = (has_fragments || plane.waiting.is_moving()).then_some(state);
-        let packets = self.forwarder.take_frames(plane, &mut batch.packets, began, self.reader.take_frames());
+        let turn = (self.reader.has_fragments() || plane.waiting.is_moving()).then_some(state);
+        for (part, _, batch) in &mut batches {
+            packets += self.forwarder.take_frames(
+                plane,
+                &mut batch.packets,
+                began,
+                self.reader.frames(*part, parts),
+            );
+        }
         drop(turn);
-        self.hand_in(HOST, ticket, batch);
+        batches.into_iter().for_each(|(_, ticket, batch)| self.hand_in(HOST, ticket, batch));
         self.record(began, packets, is_full);
         Ok(true)
     }
