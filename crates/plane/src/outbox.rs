@@ -268,9 +268,37 @@ fn can_lead(run: &Run, buffer: &mut [u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use neap_packet::kind;
+    use neap_packet::path::{LISTENING, Path};
 
     use super::*;
+
+    #[test]
+    fn a_quiet_link_bundles_only_on_a_busy_node_and_only_packets_of_one_class() {
+        let tunnel = Tunnel {
+            link: LinkId(7),
+            serial: 0,
+            far_end: Some(Path::to("[::1]:1".parse().unwrap(), LISTENING)),
+            last_far_end: None,
+            session: Some(Arc::default()),
+            limit: None,
+            copied: 0xff,
+            dscp_allowance: Arc::default(),
+            meter: Arc::default(),
+            fragmenter: Arc::default(),
+            no_gso: false.into(),
+        };
+        let datagrams = |is_node_busy| {
+            let mut outbox = Outbox { is_node_busy, ..Outbox::default() };
+            for tos in [0, 0, 0, 0xb8, 0xb8] {
+                outbox.push(&tunnel, 100, tos, |out| out.extend([0x80; 100]));
+            }
+            outbox.buffers[0].packets
+        };
+        assert_eq!([false, true].map(datagrams), [5, 2]);
+    }
 
     #[test]
     fn a_run_ends_at_a_change_of_size_or_the_kernels_limits() {

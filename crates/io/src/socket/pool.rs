@@ -206,6 +206,15 @@ mod tests {
     }
 
     #[test]
+    fn a_node_with_one_core_is_busy_though_it_never_polls_and_only_while_the_load_lasts() {
+        let (pool, now) = (WorkerPool::new(1), &mut Time(0));
+        after(&pool, now, 1000, 10, false);
+        assert!(!pool.is_busy(*now), "slow, for want of a core");
+        after(&pool, now, 500, 200, true);
+        assert!(pool.is_busy(*now) && !pool.is_busy(*now + Span::secs(1)));
+    }
+
+    #[test]
     fn dear_packets_get_more_threads_only_where_there_are_cores_for_them() {
         let (pool, now) = (WorkerPool::new(6), &mut Time(0));
         assert_eq!(after(&pool, now, 1000, 20, true).0, 0, "too few to poll for");
