@@ -85,7 +85,7 @@ impl ChangeLog {
                 else {
                     return;
                 };
-                lines.extend(batches.try_iter());
+                lines.extend(batches.try_iter().take(MOST_BATCHES));
                 // While the file takes nothing the batches back up, and what does not fit in them is counted.
                 let (mut unwritten, mut failing) = (lines.as_bytes(), false);
                 while let Err(error) = append(&mut file, &mut unwritten) {
@@ -160,8 +160,9 @@ mod tests {
     fn a_stuck_disk_holds_nobody_up_and_every_line_is_written_or_counted() {
         let (reader, stuck) = io::pipe().unwrap();
         let mut log = ChangeLog::to(stuck).unwrap();
+        // This is twice what the writer, its queue and the log can hold together, whenever the writer runs.
         for number in 0..200_000 {
-            log.add(Timestamp::UNIX_EPOCH, format_args!("up {number}"));
+            log.add(Timestamp::UNIX_EPOCH, format_args!("up {number:0200}"));
             log.flush();
         }
         let reading = thread::spawn(|| io::read_to_string(reader).unwrap());
