@@ -1,0 +1,110 @@
+# shellcheck shell=bash
+# Sourced by scripts/bench-forwarding: starts and stops each system on a network of namespaces.
+#
+# Node 2 is the hub, and the others are its $edges. The caller sets ${neighbours[N]}, ${underlay[N,PEER]} for the address that
+# node N has towards that peer, $family for the IP version of both underlay and overlay, and ${pinned[N]} for a node's cores.
+# shellcheck disable=SC2154
+
+on() { nsenter --net="/run/netns/n$1" "${@:2}"; }
+daemon() { nsenter --net="/run/netns/n$1" taskset -c "${pinned[$1]:-$all_cores}" "${@:2}" &>"log$1" & daemons[$1]=$!; }
+endpoint() { if [ "$family" = 4 ]; then echo "${underlay[$1,$2]}:$3"; else echo "[${underlay[$1,$2]}]:$3"; fi; }
+forward() { printf 'net.%s\n' ipv{4,6}.conf.all.forwarding=1 ipv4.conf.{all,'*'}.send_redirects=0 | on 2 sysctl -qp -; }
+ask() { "$neap" "$2" --json --socket "neap$1.sock"; }
+
+start_kernel() {
+    for n in $nodes; do on "$n" ip address add "${overlay[n]}" dev lo; done
+    for n in $edges; do
+        on "$n" ip route add "$prefix" via "${underlay[2,$n]}" src "${overlay[n]}"
+        on 2 ip route add "${overlay[n]}" via "${underlay[$n,2]}"
+    done
+    forward
+}
+
+configure_neap() {
+    mkdir -p "state/$1"
+    printf '%s\n' "name = 'n$1'" "id = $1" "addresses = ['${overlay[$1]}']" "control_socket = '/run/neap$1.sock'" \
+        "state_dir = '/run/state/$1'" "${NEAP_SETTINGS:-}"
+    [ "$1" != 2 ] || echo "${HUB_SETTINGS:-}"
+}
+
+# Neap and WireGuard have keys of the same form.
+make_keys() {
+    for n in $nodes; do : "${public[n]:=$(umask 77 && wg genkey | tee "$n.key" | wg pubkey)}"; done
+}
+
+start_neap() {
+    make_keys
+    for n in $nodes; do
+        { echo "private_key_file = '$n.key'" && configure_neap "$n"; } >"neap$n.toml"
+        for peer in ${neighbours[n]}; do
+            printf '%s\n' '[[peer]]' "endpoint = '$(endpoint "$peer" "$n" 6328)'" "public_key = '${public[peer]}'" "${peer_settings:-}"
+        done >>"neap$n.toml"
+        daemon "$n" "$neap" run --config "neap$n.toml"
+    done
+}
+
+start_neap-plain() {
+    for n in $nodes; do
+        configure_neap "$n" >"neap$n.toml"
+        for peer in ${neighbours[n]}; do printf '%s\n' '[[peer]]' "interface = 'to$peer'"; done >>"neap$n.toml"
+        daemon "$n" "$neap" run --config "neap$n.toml"
+    done
+}
+
+start_wireguard-go() {
+    make_keys
+    for n in $nodes; do daemon "$n" wireguard-go --foreground "wg$n"; done
+    for n in $nodes; do
+        local peers=()
+        for peer in ${neighbours[n]}; do
+            allowed=$prefix
+            [ "$n" != 2 ] || allowed=${overlay[peer]}
+            peers+=(peer "${public[peer]}" endpoint "$(endpoint "$peer" "$n" 51820)" allowed-ips "$allowed")
+        done
+        until [ -S "wireguard/wg$n.sock" ]; do sleep 0.05; done
+        wg set "wg$n" listen-port 51820 private-key "$n.key" "${peers[@]}"
+        printf '%s\n' "address add ${overlay[n]}/${prefix#*/} dev wg$n" "link set wg$n txqueuelen 4096 up" | on "$n" ip -batch -
+    done
+    forward
+}
+
+start_nebula() {
+    [ -f ca.key ] || nebula-cert ca -name bench
+    for n in $nodes; do
+        [ -f "n$n.key" ] || nebula-cert sign -name "n$n" -ip "${overlay[n]}/${prefix#*/}"
+        if [ "$n" = 2 ]; then
+            role="lighthouse: {am_lighthouse: true}, relay: {am_relay: true}"
+        else
+            role="lighthouse: {hosts: [${overlay[2]}]}, relay: {relays: [${overlay[2]}]},
+                  static_host_map: {${overlay[2]}: ['$(endpoint 2 "$n" 4242)']}"
+        fi
+        IFS=, read -ra routines <<<"${pinned[n]:-0,1,2,3}"
+        [ "$n" = 2 ] || routines=("${routines[@]:0:4}")
+        any='[{port: any, proto: any, host: any}]'
+        echo "{pki: {ca: ca.crt, cert: n$n.crt, key: n$n.key}, $role, routines: ${#routines[@]},
+               listen: {host: 0.0.0.0, port: 4242, read_buffer: 10485760, write_buffer: 10485760}, logging: {level: warning},
+               tun: {mtu: 1400, tx_queue: 4096}, firewall: {inbound: $any, outbound: $any}}" >"nebula$n.yml"
+        daemon "$n" nebula -config "nebula$n.yml"
+    done
+}
+
+# Starts $system, and waits until every edge reaches the hub and node 1.
+start_overlay() {
+    daemons=() overlay=()
+    if [ "$family" = 4 ]; then prefix=10.9.0.0/16; else prefix=fd00:9::/64; fi
+    for n in $nodes; do
+        if [ "$family" = 4 ]; then overlay[n]=10.9.$((n / 250)).$((n % 250)); else overlay[n]=fd00:9::$n; fi
+    done
+    "start_$system"
+    for to in 2 1; do
+        xargs -P32 -I{} nsenter --net=/run/netns/n{} timeout 30 sh -c "until ping -c1 -W0.2 ${overlay[to]}; do sleep 0.1; done" \
+            <<<"${edges// /$'\n'}" &>/dev/null || { tail log1 log2; exit 1; }
+    done
+}
+
+stop() {
+    if [[ $system = neap* && -n ${VERBOSE:-} ]]; then ask 2 status && ask 2 peers; fi
+    [ ${#daemons[@]} = 0 ] || { kill -KILL "${daemons[@]}" && wait "${daemons[@]}" || true; } 2>/dev/null
+    ip --all netns delete
+    rm -rf wireguard state log*
+}
