@@ -95,6 +95,20 @@ fn is_private(address: Ipv6Addr) -> bool {
     }
 }
 
+impl Parallel {
+    /// `siblings` are the other tunnels with whether each is up, and `own` the host's addresses.
+    pub fn new<'a>(siblings: impl Iterator<Item = (&'a Locator, bool)> + Clone, own: &[Ipv6Addr]) -> Self {
+        let up = siblings.clone().filter(|&(_, up)| up).map(|(locator, _)| locator);
+        let taken: Vec<_> = up.clone().filter_map(Locator::source).collect();
+        Self {
+            remotes: siblings.flat_map(|(locator, _)| &locator.configured).map(|it| *it.ip()).collect(),
+            sources: own.iter().copied().filter(|it| !taken.contains(it)).collect(),
+            taken,
+            seats: up.filter_map(Locator::seat).collect(),
+        }
+    }
+}
+
 impl Locator {
     pub fn new(endpoint: Option<Endpoint>, bind: Option<Bind>) -> Self {
         Self {

@@ -10,8 +10,6 @@ use neap_core::{Span, Time};
 use neap_packet::kind::SIZE_PROBE;
 use neap_packet::path::{LISTENING, Path};
 
-use super::Locator;
-
 /// A size probe of no size, whose answer tells a test of sizes nothing.
 pub const SCOUT: [u8; 4] = [SIZE_PROBE, 0, 0, 0];
 /// The time between scouts doubles from the first of these to the second.
@@ -41,18 +39,6 @@ pub(super) struct Seat {
 }
 
 impl Parallel {
-    /// `siblings` are the other tunnels with whether each is up, and `own` the host's addresses.
-    pub fn new<'a>(siblings: impl Iterator<Item = (&'a Locator, bool)> + Clone, own: &[Ipv6Addr]) -> Self {
-        let up = siblings.clone().filter(|&(_, up)| up).map(|(locator, _)| locator);
-        let taken: Vec<_> = up.clone().filter_map(Locator::source).collect();
-        Self {
-            remotes: siblings.flat_map(|(locator, _)| &locator.configured).map(|it| *it.ip()).collect(),
-            sources: own.iter().copied().filter(|it| !taken.contains(it)).collect(),
-            taken,
-            seats: up.filter_map(Locator::seat).collect(),
-        }
-    }
-
     /// The free addresses that suit this tunnel better than any other that shares its source.
     fn due_to(&self, seat: Seat) -> Vec<Ipv6Addr> {
         let sharers = self.seats.iter().filter(|it| it.local == seat.local).chain([&seat]);
