@@ -1,6 +1,6 @@
 # Loss in bursts: count trials, and price only what is sure
 
-Covers bugs 295, 296, 297, 278 and 10, and 400 and 402 to 404, which a tester (a Claude model) found in the first version.
+Covers bugs 295, 296, 297, 278 and 10, and 400 and 402 to 404, which a tester (a Claude model) found in the first version. [A later entry](dark-tunnels.md) closes much of what is left here.
 
 ## The problem
 

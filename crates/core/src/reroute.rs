@@ -18,9 +18,6 @@ use crate::{LinkId, NodeId, Span, Time};
 
 /// How soon a route is looked at again if it waits for a neighbour to become feasible and no answer comes.
 const ASK_AGAIN: Span = Span::millis(500);
-/// A flow may return to a path in two steps, by a relay's change and then by ours. Steps within this time are one
-/// move, so a route waits this much beyond its hold before it returns for a small gain.
-const ONE_MOVE: Span = Span::secs(1);
 /// How long a route whose new path was refused room waits before it claims that room again.
 const CLAIM_AGAIN: Span = Span::secs(6);
 /// If the map shows a path that is over a quarter shorter than the best one announced, the route waits up to
@@ -115,10 +112,7 @@ impl Prospect {
         if settling && !fleeing {
             ready = ready.max(node.routes.worsened(dest) + SETBACK_SPREADS_IN);
         }
-        if !settling
-            && !is_large
-            && node.routes.has_left(Time(now.0.saturating_sub(ONE_MOVE.0)), dest, best.link, false)
-        {
+        if !settling && !is_large && node.routes.has_left(now, dest, best.link, false) {
             ready = ready.max(now + ASK_AGAIN);
         }
         let idle = node.vector_rate(dest) == 0.0 && !ingress.has_detours(dest);

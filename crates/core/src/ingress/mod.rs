@@ -129,7 +129,7 @@ fn fresh_mends(
 /// route has just left is shunned for some seconds more, and a hold that began now would outlast that.
 fn is_worth_waiting(node: &mut Node<'_>, cx: &mut Context, dest: NodeId) -> bool {
     let graph = cx.map.graph(node, RECENT_MAP);
-    let awaits_shunned = node.now - node.routes.changed(dest) < LONGEST_SHUN
+    let awaits_shunned = node.now - node.routes.changed(dest) < LONGEST_SHUN * 2
         && is_longer(graph.distance(dest), URGENT, graph.distance_unshunned(dest))
         && !spans_last_resort(node.routes.metric(dest) - graph.distance(dest))
         && !node.routes.may_settle(node.now, dest);

@@ -1,5 +1,4 @@
-//! The delay in a link's cost: its distance, and other people's queues and jitter. This module also has the
-//! penalty on a link that keeps failing.
+//! The delay in a link's cost: its distance, and other people's queues and jitter.
 //!
 //! Every change of a cost is news to the whole network, and may make routes swap between equal paths. So the
 //! cost follows a large change at once, is corrected a few times in the seconds after it, and then stands
@@ -167,48 +166,6 @@ impl Cost {
 
     pub fn total(&self) -> Metric {
         self.distance() + self.queue().min(MOST_DELAY).into()
-    }
-}
-
-/// A link's count of failures starts again if it stays up for this long after its last term of shunning.
-const FORGIVE_AFTER: Span = Span::secs(30);
-/// How long a link is shunned after its second failure in a row. The term doubles with each further failure.
-const FIRST_SHUN: Span = Span::millis(2500);
-/// A term of up to this length ends inside the settling window, so routes return to the link without spending
-/// their holds. A term is longer only as far as it must be to outlast the link's recent spells of being up.
-const BRIEF_SHUN: Span = Span::millis(6500);
-/// The longest term, however often the link has failed.
-pub(crate) const LONGEST_SHUN: Span = Span::secs(20);
-
-/// Keeps traffic off a link that fails again soon after it returns. Each time that it returns, such a link is
-/// *shunned* for a term, in which its cost includes [`SHUNNED`].
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Shun {
-    /// The number of failures in a row.
-    strikes: u32,
-    until: Time,
-    returned: Time,
-    /// The longest that the link has stayed up between two of those failures.
-    longest_life: Span,
-}
-
-impl Shun {
-    pub fn failed(&mut self, now: Time) {
-        (self.strikes, self.longest_life) = if now - self.until > FORGIVE_AFTER || self.strikes == 0 {
-            (1, Span::ZERO)
-        } else {
-            (self.strikes.saturating_add(1), self.longest_life.max(now - self.returned))
-        };
-    }
-
-    pub fn returned(&mut self, now: Time) {
-        let term = self.strikes.checked_sub(2).map(|doublings| FIRST_SHUN * (1 << doublings.min(8)));
-        let enough = (self.longest_life * 3 / 2).clamp(BRIEF_SHUN, LONGEST_SHUN);
-        (self.returned, self.until) = (now, now + term.unwrap_or_default().min(enough));
-    }
-
-    pub fn remaining(&self, now: Time) -> Span {
-        self.until - now
     }
 }
 

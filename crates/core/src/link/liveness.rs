@@ -62,7 +62,7 @@ const LONGEST_SPIKE: Span = Span::millis(500);
 const TIMES_LULL: u64 = 4;
 /// A silence suspends a link only if it is this many times the mean length of its bursts of loss. If those are
 /// exponential, one in half a million lasts 13 times the mean. The rest is for the error of the mean.
-const TIMES_BURST: u64 = 20;
+pub(super) const TIMES_BURST: u64 = 20;
 /// A link that has had bursts is suspect only after this many times their mean length.
 const SUSPECT_TIMES_BURST: u64 = 6;
 /// No longer silence than this passes for a burst.
@@ -92,6 +92,10 @@ pub(crate) struct Liveness {
     is_reported_lost: bool,
     /// The mean lengths of a burst of loss to allow for before suspicion, and before suspension.
     pub bursts: [Span; 2],
+    /// No shorter silence suspends the link, because it is new or has a deep buffer that is filling.
+    pub excused: Span,
+    /// Another node has just given the neighbour up. A silence on two of its tunnels at once is no burst or queue.
+    pub has_witness: bool,
     pinging_since: Option<Time>,
     /// The number of data packets sent since the neighbour was last heard.
     unanswered: u64,
@@ -322,11 +326,14 @@ impl Liveness {
         let answers_overdue =
             pinging_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PINGS_PER_TICK.into());
         let outlived = unremarkable.max(self.usual_lull(now) * TIMES_LULL).min(LONGEST_SPIKE);
-        let outlived = outlived.max((self.bursts[1] * TIMES_BURST).min(LONGEST_BURST));
+        let excused = (self.bursts[1] * TIMES_BURST).min(LONGEST_BURST).max(self.excused);
+        let outlived = if self.has_witness { outlived } else { outlived.max(excused) };
         let put_off = self.grace - self.grace_before_suspicion();
         let outlived =
             if put_off > Span::ZERO && !beats { outlived.max(put_off + LEAST_PATIENCE) } else { outlived };
-        if (silence >= self.patience || answers_overdue && !beats) && self.overdue >= outlived {
+        if (silence >= self.patience || answers_overdue && (!beats || self.has_witness))
+            && self.overdue >= outlived
+        {
             self.deaf_since.get_or_insert(now);
             self.suspended_at.get_or_insert(now);
             (self.pings_owed, self.deaf_at) = (0, now);

@@ -21,6 +21,7 @@ mod liveness;
 mod observed;
 mod rest;
 mod sample;
+mod shun;
 mod slew;
 
 pub(crate) use allowance::Allowances;
@@ -28,7 +29,7 @@ pub(crate) use capacity::Uplinks;
 pub use capacity::{BULK_SHARE, REHEARSED_FOR, Rehearsed, Shown, UNHINDERED, UplinkId, Usage};
 pub(crate) use channel::Messages;
 pub(crate) use clock::Clock;
-pub(crate) use cost::{LAST_RESORT, LONGEST_SHUN, SHUNNED};
+pub(crate) use cost::{LAST_RESORT, SHUNNED};
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::{Asked, Grace};
 pub use health::FAILED;
@@ -36,14 +37,16 @@ pub(crate) use health::{NEARLY_FAILED, hole_penalty};
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub use observed::Observed;
+pub(crate) use shun::LONGEST_SHUN;
 
 use self::capacity::{Capacity, LIGHT};
 use self::channel::{SegmentSender, Timing};
 use self::clock::{Exchange, Skew};
-use self::cost::Shun;
 use self::health::Health;
 use self::host_delay::Host;
 use self::rest::RESTING_PATIENCE;
+use self::sample::Diagnosis;
+use self::shun::Shun;
 use crate::rivals::RivalCost;
 use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding};
 use crate::{
@@ -55,6 +58,12 @@ use crate::{
 const GREETING_GAP: Span = Span::millis(10);
 /// A neighbour that others have given up gets only this part of the grace. That is still twice the stall that earned it.
 const MISSED_GRACE_PART: u64 = 4;
+/// A tunnel is new for this long after it was added, or this node started.
+const NEW_FOR: Span = Span::secs(8);
+/// A new tunnel is not suspended for a silence of up to this part of the time for which it will still be new.
+const NEW_PART: u64 = 4;
+/// A queue that is longer than this shows a buffer whose filling could pass for a failure.
+const DEEP_QUEUE: Span = Span::millis(150);
 /// The samples in which several tunnels meet one outage begin within this time of each other.
 const ONE_OUTAGE: Span = Span::secs(2);
 /// A tunnel with a shorter round trip than this stays inside its site, and shares no underlay with those that leave it.
@@ -68,6 +77,9 @@ pub(crate) struct Link {
     pub capacity: Capacity,
     pub skew: Skew,
     pub observed: Observed,
+    new_until: Time,
+    /// About the longest queue that a round trip has met in the last minutes, while the neighbour filled the tunnel.
+    deepest_queue: Span,
     nonce: u64,
     neighbour_nonce: u64,
     echo: Option<Echo>,
@@ -153,6 +165,8 @@ impl Link {
             capacity: Capacity::new(now, capacity, rival.is_some()),
             skew: Skew::default(),
             observed: Observed::default(),
+            new_until: now + NEW_FOR,
+            deepest_queue: Span::ZERO,
             nonce,
             neighbour_nonce: 0,
             echo: None,
@@ -217,6 +231,10 @@ impl Link {
                 epoch.hear_hello(hello, arrival.at, self.host.lateness, &mut self.capacity)
             {
                 self.observed.lost += sample.data.lost as u64;
+                if diagnosis <= Diagnosis::Pending {
+                    self.shun.observe(arrival.at, &sample, self.health.loses_steadily());
+                }
+                self.shun.heard(arrival.at);
                 let began = self.health.observe(arrival.at, sample, diagnosis);
                 if began.is_some() {
                     self.health.bar.hear_own_loss(self.capacity.own_loss());
@@ -231,6 +249,8 @@ impl Link {
             if let Some((rtt, outbound)) = epoch::round_trip(hello, arrival.at) {
                 let (base, jitter) = (epoch.delay.base().min(rtt), epoch.delay.jitter());
                 self.observed.hear_round_trip(rtt, base);
+                let queue = if hello.saturated { rtt - base } else { Span::ZERO };
+                self.deepest_queue = queue.max(self.deepest_queue - self.deepest_queue / 1000);
                 if !self.skew.sample(arrival.at, Exchange { outbound, rtt, base, jitter }, hello.clock) {
                     epoch.slew.clocks_were_unsound(arrival.at);
                 }
@@ -249,6 +269,7 @@ impl Link {
         self.has_carried_data |= epoch.has_sent_data();
         self.capacity.end_epoch(now);
         self.skew.end_epoch();
+        self.health.bar.acquit_load();
         let condition = std::mem::take(&mut self.reviewed);
         if reason != DownReason::Ended || condition == Condition::Suspended {
             self.restart_until = Time(0);
@@ -447,13 +468,18 @@ impl Link {
     }
 
     /// Queues the beats and pings that are due. Returns false if the neighbour is gone.
-    /// `is_missed_by_others` says that the map shows two of its other neighbours to have given it up.
-    pub fn check_liveness(&mut self, now: Time, own_grace: Span, is_missed_by_others: bool) -> bool {
+    /// `witnesses` is the number of its other neighbours that the map shows to have given it up, at most two.
+    pub fn check_liveness(&mut self, now: Time, own_grace: Span, witnesses: u8) -> bool {
         let Some(epoch) = &mut self.epoch else { return false };
         let leeway = epoch.rest.leeway(epoch.liveness.last_heard(), epoch.delay.rtt());
         // Others have outwaited the neighbour's grace already. A repair would otherwise wait for the latest host.
-        let part = if is_missed_by_others { MISSED_GRACE_PART } else { 1 };
-        epoch.liveness.bursts = self.health.bursts.allowances();
+        let part = if witnesses > 1 { MISSED_GRACE_PART } else { 1 };
+        // Other people's traffic can fill what is left of a deep buffer at once, and nothing arrives meanwhile.
+        let deep = if epoch.neighbour_saturated { self.deepest_queue - DEEP_QUEUE } else { Span::ZERO };
+        let flooded = (deep * 4).min(MOST_PATIENCE);
+        epoch.liveness.excused = flooded.max((self.new_until - now) / NEW_PART);
+        (epoch.liveness.bursts, epoch.liveness.has_witness) =
+            (self.health.bursts.allowances(), witnesses > 0);
         let grace = own_grace.max(epoch.liveness.grace_before_suspicion()) / part + leeway;
         let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), grace);
         if epoch.liveness.beats_owed > 0 && !epoch.liveness.is_suspended() && !self.capacity.needs_quiet() {
@@ -501,6 +527,12 @@ impl Link {
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
         self.capacity.slow = epoch.sender.budget.seems_slow(now);
         self.capacity.has_hole = self.health.fits().is_some();
+        if let Some((load, long_enough)) = self.health.bar.doubted_load() {
+            let is_new = !std::mem::replace(&mut self.health.bar.is_tested, true);
+            if self.capacity.carries(now, load, long_enough, is_new) {
+                self.health.bar.acquit_load();
+            }
+        }
         let returns = self.health.bar.blames_load() && !self.health.is_lossy();
         let is_new = !std::mem::replace(&mut self.capacity.failed_under_load, returns);
         if returns && is_new && self.health.bar.passed.is_some() && self.capacity.limit().is_none() {

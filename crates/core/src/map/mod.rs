@@ -185,6 +185,11 @@ impl Map {
         self.annexes.get(&node).unwrap_or(&NO_ANNEX)
     }
 
+    /// Whether one of the node's neighbours has dropped it, and no word of it has come since.
+    pub fn is_dropped(&self, node: NodeId) -> bool {
+        self.reach.is_dropped(node)
+    }
+
     /// Whether two of the node's neighbours have dropped it, and no word of it has come since.
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.reach.is_silent(node)

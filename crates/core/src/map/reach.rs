@@ -96,6 +96,10 @@ impl Reach {
         *self.found_by.get(usize::from(node.0))?
     }
 
+    pub fn is_dropped(&self, node: NodeId) -> bool {
+        self.dropped.contains_key(&node)
+    }
+
     pub fn is_silent(&self, node: NodeId) -> bool {
         self.dropped.get(&node).is_some_and(|it| it.silent)
     }

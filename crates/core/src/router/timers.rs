@@ -162,9 +162,10 @@ impl Router {
         link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO);
         let Some(epoch) = &mut link.epoch else { return false };
         let rtt = epoch.delay.rtt();
-        let is_missed_by_others = self.traffic.ingress.cx.map.is_silent(epoch.port.neighbour);
+        let (map, neighbour) = (&self.traffic.ingress.cx.map, epoch.port.neighbour);
+        let witnesses = u8::from(map.is_dropped(neighbour)) + u8::from(map.is_silent(neighbour));
         link.set_fits(now, meter.fits(id));
-        let alive = link.check_liveness(now, grace, is_missed_by_others);
+        let alive = link.check_liveness(now, grace, witnesses);
         let Some(epoch) = &mut link.epoch else { return false };
         let slack =
             if epoch.is_filled(now, &link.capacity) { FILLED_SLACK } else { grace.max(epoch.liveness.grace) };

@@ -44,6 +44,9 @@ pub(crate) struct Candidate {
 /// A route takes up no invitation that has less than this left to run. News of a change of topology has
 /// spread by then, so a gain that shows so late has some other cause.
 const STALE: Span = Span::secs(2);
+/// A flow may return to a path in two steps, by a relay's change and then by ours. Steps within this time are one
+/// move, so a return that can wait does so for this much beyond the hold.
+const ONE_MOVE: Span = Span::secs(1);
 
 impl Routes {
     fn candidate_at(&self, slot: Slot, link: LinkId) -> Option<Candidate> {
@@ -121,7 +124,7 @@ impl Routes {
     pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId, spill: bool) -> bool {
         let is_excused = |slot| spill && self.evaded.contains_key(&slot);
         self.way(dest).is_some_and(|slot| self.dests[slot].left == Some(link) && !is_excused(slot))
-            && now - self.changed(dest) < self.law.hold
+            && now - self.changed(dest) < self.law.hold + if spill { Span::ZERO } else { ONE_MOVE }
             && self.metric(dest) < FAILED
             && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
     }

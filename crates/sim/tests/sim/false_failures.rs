@@ -231,10 +231,9 @@ fn a_short_spell_of_loss_costs_no_more_than_a_long_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a short spell of heavy loss bars a tunnel")]
 fn a_short_spell_that_loses_over_half_both_ways_costs_no_more_than_a_long_one() {
     let worst = worst_loss_after_a_short_spell("loss", 0.65);
-    assert!(worst < 0.2, "known issue: a short spell of heavy loss bars a tunnel, and {worst} is lost");
+    assert!(worst < 0.2, "{worst} is lost");
 }
 
 #[test]
@@ -244,8 +243,7 @@ fn a_short_spell_without_any_data_costs_no_more_than_a_long_one() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a short spell of heavy loss bars a tunnel")]
 fn a_short_spell_that_loses_over_half_costs_no_more_than_a_long_one() {
     let worst = worst_loss_after_a_short_spell("data_loss", 0.6);
-    assert!(worst < 0.2, "known issue: a short spell of heavy loss bars a tunnel, and {worst} is lost");
+    assert!(worst < 0.2, "{worst} is lost");
 }

@@ -55,6 +55,14 @@ fn flows_that_fled_an_overflow_never_stay_on_a_flooded_tunnel_once_it_is_over() 
 }
 
 #[test]
+fn traffic_seldom_goes_back_to_a_tunnel_that_loses_over_half_in_long_bursts() {
+    replay(
+        "heavy-loss-in-long-bursts",
+        &[("repair", 0.025), ("severe.dark", 0.025), ("flaps", 0.005), ("severe.flaps", 0.005)],
+    );
+}
+
+#[test]
 #[should_panic(expected = "known issue: repair in heavy-loss-in-long-bursts")]
 fn traffic_never_goes_back_to_a_tunnel_that_loses_over_half_in_long_bursts() {
     never_fails("heavy-loss-in-long-bursts", "repair");

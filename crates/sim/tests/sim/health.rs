@@ -419,3 +419,42 @@ fn traffic_does_not_return_to_a_tunnel_that_loses_over_half_in_long_bursts() {
         assert_eq!(run.takes(30.0, "f"), [0.0; 0], "seed {seed}");
     }
 }
+
+#[test]
+fn a_spell_of_loss_that_ends_as_its_traffic_leaves_is_not_taken_for_a_policer() {
+    for (seed, lasts_s) in (0..12).zip([0.8, 1.0, 1.2, 1.4].repeat(3)) {
+        let events = json!([set(20.0, "data_loss", json!(0.7)), set(20.0 + lasts_s, "data_loss", json!(0))]);
+        let run = Run::new(seed, 50, None, json!([flow("a", "z", 2.0)]), events);
+        assert_eq!(run.takes(20.0, "s").is_empty(), run.takes(22.0, "f").is_empty(), "seed {seed}");
+    }
+}
+
+/// Outages of 0.3 s at these times, on the tunnel between `a` and `f`.
+fn blips(times: &[f64]) -> Vec<Value> {
+    let on = |at_s: f64, verb| json!({"at_s": at_s, "do": verb, "a": "a", "b": "f"});
+    times.iter().flat_map(|&at_s| [on(at_s, "cut"), on(at_s + 0.3, "mend")]).collect()
+}
+
+#[test]
+fn a_burst_in_a_nodes_first_seconds_is_no_failure() {
+    let run = Run::new(1, 10, None, json!([flow("a", "z", 1.0)]), blips(&[2.0]).into());
+    assert_eq!(run.times(0.0, &["Suspended"]), [0.0; 0]);
+}
+
+#[test]
+fn earlier_bursts_do_not_hide_the_death_of_a_node_that_another_neighbour_has_lost() {
+    let events = [blips(&[20.0, 30.0, 40.0]), vec![json!({"at_s": 50, "do": "kill", "node": "f"})]].concat();
+    let tunnels = [("a", "f", 5), ("f", "z", 5), ("a", "s", 15), ("s", "z", 15), ("s", "f", 12)];
+    let tunnels = Value::from(tunnels.map(|(a, b, delay_ms)| tunnel(a, b, delay_ms)));
+    let flows = json!([flow("a", "z", 1.0), flow("s", "f", 1.0)]);
+    let left = Run::new(1, 60, Some(tunnels), flows, events.into()).takes(50.0, "s");
+    assert!(matches!(left[..], [at] if at < 51.0), "{left:?}");
+}
+
+#[test]
+fn a_spell_of_bursts_that_is_long_over_does_not_put_off_the_repair_of_a_cut() {
+    let cut = json!({"at_s": 120, "do": "cut", "a": "a", "b": "f"});
+    let events = [blips(&[20.0, 25.0, 30.0, 35.0]), vec![cut]].concat();
+    let left = Run::new(1, 130, None, json!([flow("a", "z", 1.0)]), events.into()).takes(120.0, "s");
+    assert!(matches!(left[..], [at] if at < 121.0), "{left:?}");
+}

@@ -21,6 +21,9 @@ const SENT: f64 = 0.9;
 /// count, as it may be a stall, and as the last tokens raise its rate.
 const BEHIND: Span = Span::millis(40);
 
+/// The node's allowance never pays for more filler than this in one rehearsal.
+const MOST_BYTES: f64 = 8e6;
+
 /// What a rehearsal has shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Rehearsed {
@@ -78,6 +81,18 @@ impl Capacity {
     pub fn begin_rehearsal(&mut self, now: Time, load: Rate) {
         let (window, is_behind, shortfall, shown) = Default::default();
         self.rehearsal = Some(Rehearsal { load, until: now + LONGEST, window, is_behind, shortfall, shown });
+    }
+
+    /// Whether the link has just carried this `load` for so long, which ends the rehearsal. If `may_begin` is set, one is
+    /// begun unless another is under way.
+    pub fn carries(&mut self, now: Time, load: Rate, long_enough: Span, may_begin: bool) -> bool {
+        let present = self.rehearsal.filter(|it| now < it.until);
+        if may_begin && present.is_none() && load * long_enough.as_secs() < MOST_BYTES {
+            self.begin_rehearsal(now, load);
+        }
+        let has_passed =
+            |it: &mut Rehearsal| it.load == load && it.shown.carried_for >= long_enough.min(REHEARSED_FOR);
+        self.rehearsal.take_if(has_passed).is_some()
     }
 
     /// The load that is being rehearsed, if one is.

@@ -3,6 +3,8 @@
 //! There are two such faults. A firewall may drop users' data and pass padding. And a policer loses nothing once
 //! the traffic has left. Either way the link is *barred* for a term: it keeps the loss that was found, however well
 //! its packets fare. A loss that shows without the traffic lifts the bar, since the tests then do meet the fault.
+//! A spell of loss can also end by chance just as its traffic leaves. So the load that has left is offered again at
+//! once, as filler, while a policer's bucket would still be empty. If that passes, the bar is lifted too.
 
 use super::VERY_LOSSY;
 use crate::link::capacity::BUSY;
@@ -18,6 +20,8 @@ const FIRST_TERM: Span = Span::secs(30);
 const MOST_DOUBLINGS: u32 = 4;
 /// The term of a link whose loss ended as soon as its traffic had left. It is a hold, so that no flow swings back.
 const AWAY_FOR: Span = Span::secs(60);
+/// A policer's bucket has filled for no longer than this when the load that has left is offered again.
+const REFILLED_FOR: Span = Span::millis(600);
 /// The traffic has left once it has fallen to this share.
 const LEFT: f64 = 0.25;
 
@@ -36,8 +40,14 @@ pub(crate) struct Bar {
     load: Option<(f64, Time)>,
     /// The rate that got through of that load, if that was under half. A policer that drops less is found by a trial.
     pub passed: Option<Rate>,
+    /// That load in bytes a second.
+    offered: Rate,
+    /// The link has been offered that load again.
+    pub is_tested: bool,
     /// That load was gone in the last sample.
     has_left: bool,
+    /// It was gone in the sample before that too.
+    is_calm: bool,
     /// The link is barred as of the last sample.
     holds: bool,
 }
@@ -65,6 +75,7 @@ impl Bar {
     pub fn suspect_load(&mut self, now: Time, sample: &Sample) {
         let may_be_policed = data_rate(sample) > BUSY && !sample.data.is_all_lost();
         self.load = may_be_policed.then(|| (data_rate(sample), now + AWAY_FOR));
+        self.offered = sample.offered();
         self.passed = (sample.data.share() > 0.5).then(|| sample.delivered());
     }
 
@@ -74,11 +85,23 @@ impl Bar {
         self.load.take_if(|_| 2.0 * share > self.found);
     }
 
+    /// The load that the link is barred for, and for how long it must pass to show that no policer is in its way.
+    pub fn doubted_load(&self) -> Option<(Rate, Span)> {
+        self.load
+            .filter(|_| self.is_calm)
+            .map(|_| (self.offered, Span((REFILLED_FOR.0 as f64 / self.found) as u64)))
+    }
+
+    pub fn acquit_load(&mut self) {
+        self.load = None;
+    }
+
     pub fn sample(&mut self, now: Time, sample: &Sample) {
         self.padding_passed &= sample.padding.lost == 0.0;
         let has_left = self.load.is_some_and(|(load, until)| now < until && data_rate(sample) < LEFT * load);
         // The sample in which the traffic leaves may still have its loss. Any later loss is the path's own.
-        if std::mem::replace(&mut self.has_left, has_left) && has_left && sample.all.lost > 0.0 {
+        self.is_calm = std::mem::replace(&mut self.has_left, has_left) && has_left;
+        if self.is_calm && sample.all.lost > 0.0 {
             self.load = None;
         }
         self.holds = now < self.until && self.padding_passed || has_left && self.load.is_some();

@@ -29,6 +29,8 @@ const HALVED_BY: f64 = 3.0;
 const WATCH: f64 = 30.0;
 /// Loss whose bursts have a longer mean than this is clearly not independent.
 const NOTABLE: Span = Span::millis(4);
+/// A spell of bursts is over once the chance of so long a pause in it is under this.
+const UNLIKELY: f64 = 0.05;
 /// The share of the time that every tunnel is taken to lose without bursts, so that a lone burst is forgotten.
 const BACKGROUND: f64 = 0.0005;
 
@@ -52,6 +54,8 @@ pub(crate) struct Bursts {
     streak: u64,
     /// Packets have been lost that were too sparse to show a burst, and few have passed since.
     lost_when_idle: bool,
+    /// The tunnel has been without loss for far longer than it used to be.
+    is_over: bool,
     /// Several of the node's tunnels seem to have bursts.
     pub are_common: bool,
 }
@@ -70,17 +74,21 @@ impl Bursts {
         let (watched, kept) = (packets.max(0.0) * gap, (-it.length.as_secs() / MEMORY).exp());
         let by_chance = packets.max(0.0) * before.all.share().max(next.all.share());
         let companions = (lost - 1.0 - by_chance - 2.0 * by_chance.sqrt()).max(0.0);
-        let is_telling = lost > 0.0 && watched > it.length.as_secs() / 2.0;
+        let is_dense = watched > it.length.as_secs() / 2.0;
         self.watched = self.watched * kept + watched;
         self.dark = self.dark * kept + lost * gap;
         self.together = self.together * kept + lost * companions * gap * gap;
-        self.record = self.record * kept + f64::from(is_telling) + watched / WATCH;
+        self.record = self.record * kept + f64::from(lost > 0.0 && is_dense) + watched / WATCH;
         self.count = self.count * kept + f64::from(companions * gap > NOTABLE.as_secs());
         self.lost_at.take_if(|[_, last]| (it.began - *last).as_secs() > MEMORY);
         if lost > 0.0 {
             self.lost_at.get_or_insert([it.began; 2])[1] = it.began;
         }
-        self.lost_when_idle |= lost > 0.0 && !is_telling;
+        let chance = |[first, last]: [Time; 2]| {
+            ((last - first).as_secs() / (it.ended() - first).as_secs()).powf(self.count - 1.0)
+        };
+        self.is_over = self.count > 1.5 && is_dense && self.lost_at.is_some_and(|at| chance(at) < UNLIKELY);
+        self.lost_when_idle |= lost > 0.0 && !is_dense;
         self.lost_when_idle &= self.dark > 4.0 * BACKGROUND * self.watched;
     }
 
@@ -92,12 +100,14 @@ impl Bursts {
 
     /// When the tunnel first and last lost packets, if it has bursts or loses them in a way that is yet to be known.
     pub fn likely_at(&self) -> Option<[Time; 2]> {
-        self.lost_at.filter(|_| self.seen() > NOTABLE || self.lost_when_idle && self.record < 2.0 * HALVED_BY)
+        self.lost_at
+            .filter(|_| !self.is_over)
+            .filter(|_| self.seen() > NOTABLE || self.lost_when_idle && self.record < 2.0 * HALVED_BY)
     }
 
     /// The mean lengths of burst to allow for before a silence makes the link suspect, and before it suspends it.
     pub fn allowances(&self) -> [Span; 2] {
-        match (self.are_common, self.count) {
+        match (self.are_common, if self.is_over { 0.0 } else { self.count }) {
             (true, 0.5..) => [self.feared(); 2],
             (true, _) | (_, 1.5..) => [self.seen(), self.feared()],
             _ => [Span::ZERO; 2],

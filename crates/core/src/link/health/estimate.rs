@@ -30,15 +30,15 @@ const LEAST_CHANGE: f64 = 0.015;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Estimate {
-    mean: Evidence,
+    pub mean: Evidence,
     /// The latest packets, for as long as they have lost at most half of the announced loss.
     pub better: Evidence,
     /// The loss that they are compared with: the mean or the announced loss before them, whichever was higher.
     before: f64,
     /// The loss has stepped down, and fewer than [`PROOF`] packets have been sent since.
     pub is_falling: bool,
-    /// [`DARK`] or more has been announced since the link was last sound.
-    was_dark: bool,
+    /// The last step was down. The bursts before it say little about those since.
+    has_stepped_down: bool,
     /// The announced loss.
     pub loss: f64,
 }
@@ -83,6 +83,8 @@ impl Estimate {
         }
         if self.improvement(burst) >= SURE {
             (self.mean, self.is_falling, self.before) = (std::mem::take(&mut self.better), true, 0.0);
+            self.has_stepped_down = true;
+            self.loss = self.loss.min(self.at_most(burst));
         }
         self.is_falling &= self.mean.tally.packets < PROOF && self.loss > TOLERATED;
     }
@@ -99,16 +101,23 @@ impl Estimate {
         (self.mean.share().sqrt(), 0.5 / self.mean.trials(burst).packets.max(1.0).sqrt())
     }
 
+    /// The most that the loss may be.
+    fn at_most(&self, burst: Span) -> f64 {
+        let (root, error) = self.root(if self.has_stepped_down { burst / 4 } else { burst });
+        let Tally { packets, lost } = self.mean.tally;
+        (root + 2.0 * error).powi(2).max(if packets < PROOF {
+            (lost + PROOF * TOLERATED) / packets
+        } else {
+            0.0
+        })
+    }
+
     /// Changes the announced loss, if the mean has left it by more than chance explains.
     pub fn revise(&mut self, burst: Span) {
-        let ((root, error), Tally { packets, lost }) = (self.root(burst), self.mean.tally);
+        let ((root, error), packets) = (self.root(burst), self.mean.tally.packets);
         let (announced, is_lossy, band) = (self.loss.sqrt(), self.loss > TOLERATED, error.max(LEAST_CHANGE));
         let sure = (root - 2.0 * error).max(0.0).powi(2);
-        let unproven = if packets < PROOF { (lost + PROOF * TOLERATED) / packets } else { 0.0 };
-        // In a spell without loss, each mean length of a burst is one trial. A link that was dark is not trusted so soon.
-        self.was_dark = is_lossy && (self.was_dark || self.loss >= DARK);
-        let error_above = if lost == 0.0 && !self.was_dark { self.root(burst / 2).1 } else { error };
-        let at_most = (root + 2.0 * error_above).powi(2).max(unproven);
+        let at_most = self.at_most(burst);
         // A link becomes lossy only with a margin, so that one near the line does not keep crossing it.
         let most = if sure.sqrt() - band / 2.0 > TOLERATED.sqrt() { 1.0 } else { TOLERATED };
         let has_fallen = is_lossy && sure <= TOLERATED || announced > at_most.sqrt() + LEAST_CHANGE;
@@ -129,9 +138,9 @@ impl Estimate {
         self.better.weight(self.before.clamp(f64::MIN_POSITIVE, 0.9), burst / 4)
     }
 
-    /// The announced loss, less what chance may have added to it.
-    pub fn floor(&self, burst: Span) -> f64 {
-        let margin = if self.mean.share() >= VERY_LOSSY { 2.0 * self.root(burst).1 } else { 0.0 };
+    /// The announced loss, less what chance may have added to it beside another series, which meets the same bursts.
+    pub fn floor(&self) -> f64 {
+        let margin = if self.mean.share() >= VERY_LOSSY { 2.0 * self.root(Span::ZERO).1 } else { 0.0 };
         (self.loss.sqrt() - margin).max(0.0).powi(2)
     }
 

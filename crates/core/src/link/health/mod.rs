@@ -45,7 +45,7 @@ use self::estimate::Estimate;
 use self::evidence::Evidence;
 use self::onset::{Finding, Onset};
 use self::shape::Shape;
-use super::liveness::{HELLO_INTERVAL, TICK};
+use super::liveness::{HELLO_INTERVAL, TICK, TIMES_BURST};
 use super::sample::{Diagnosis, Sample, Tally, USUAL_LENGTH};
 use crate::{Metric, Span, Time};
 
@@ -212,7 +212,7 @@ impl Health {
             (all.max(data).max(FAILURE), &mut self.padding, sample.padding),
         ];
         // Where few hellos get through, a sample counts as several, or heavy loss would pass for a single outage.
-        let parts = (sample.length.0 / (HELLO_INTERVAL * 2).max(burst * 6).0).clamp(1, 8);
+        let parts = (sample.length.0 / (HELLO_INTERVAL * 2).max(burst * TIMES_BURST).0).clamp(1, 8);
         series.map(|(allowed, onset, tally)| {
             let part = Evidence::new(tally, sample.length).scaled(1.0 / parts as f64);
             (0..parts).find_map(|index| {
@@ -230,7 +230,7 @@ impl Health {
         let is_explained = !is_pending && suspicions.all(|since| now - since >= UNEXPLAINED_FOR);
         for (estimate, tally) in [(&mut self.of_all, sample.all), (&mut self.of_data, data)] {
             estimate.add(Evidence::new(tally, sample.length), sample.length, burst);
-            if is_explained || estimate.is_falling {
+            if is_explained || estimate.is_falling || estimate.loss >= VERY_LOSSY {
                 estimate.revise(burst);
             }
         }
@@ -393,9 +393,14 @@ impl Health {
         self.loss() > 0.0
     }
 
-    /// Whether the link loses so much that traffic should not be brought to it.
+    /// Whether the link is lossy, and not in bursts.
+    pub fn loses_steadily(&self) -> bool {
+        self.is_lossy() && self.bursts.seen() < TICK / 2
+    }
+
+    /// Whether the link is likely to lose so much that traffic should not be brought to it.
     pub fn has_failed(&self) -> bool {
-        self.loss() >= FAILURE
+        self.is_lossy() && self.loss().max(self.of_all.mean.share()) >= FAILURE
     }
 
     /// Whether hellos should be hurried, and answered at once.
@@ -420,7 +425,7 @@ impl Health {
 
     /// The same, however slight it is.
     fn priced_loss(&self) -> f64 {
-        let is_data_worse = self.of_data.floor(self.bursts.feared()) > self.of_all.loss;
+        let is_data_worse = self.of_data.floor() > self.of_all.loss;
         if is_data_worse { &self.of_data } else { &self.of_all }.loss.max(self.bar.loss())
     }
 
@@ -438,10 +443,7 @@ impl Health {
 
     /// What loss and holes add to the cost of a link with this `distance`.
     pub fn penalty(&self, distance: Span) -> Metric {
-        // Long bursts make few trials, so heavy loss is slow to become sure. Traffic must not come back meanwhile.
-        let is_heavy = (self.recent[0] + self.recent[1]).share() >= VERY_LOSSY;
-        let least = if is_heavy && self.is_lossy() { VERY_LOSSY } else { 0.0 };
-        penalty::of_loss(self.priced_loss().max(least), distance) + penalty::of_hole(self.fits)
+        penalty::of_loss(self.priced_loss(), distance) + penalty::of_hole(self.fits)
     }
 }
 

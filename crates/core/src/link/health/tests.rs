@@ -359,3 +359,18 @@ fn padding_finds_a_lost_size_that_is_estimated_a_little_wrong() {
     }
     assert!(health.is_lossy(), "known issue: the loss of exactly one size is found late");
 }
+
+#[test]
+fn a_black_hole_that_ends_with_an_outage_and_leaves_some_loss_is_soon_no_last_resort() {
+    for loss in [0.03, 0.05, 0.1] {
+        let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
+        tunnel.until(true, 1, hole).unwrap();
+        tunnel.until(false, 1, hole);
+        let (all, length) = (Tally { packets: 1000.0, lost: 990.0 }, Span::secs(20));
+        let outage = Sample { began: tunnel.now, length, all, ..Sample::default() };
+        tunnel.step(|_| 0.0);
+        tunnel.health.sample(tunnel.now, &outage, Diagnosis::Path);
+        tunnel.until(false, 10, |_| loss);
+        assert!(tunnel.health.penalty(Span::ZERO) < LAST_RESORT, "at {loss}: {}", tunnel.health.loss());
+    }
+}
