@@ -285,9 +285,18 @@ impl<B: Deref<Target = [u8]>> Ip<B> {
 }
 
 /// The Internet checksum of these parts, of which only the last may have an odd length. The sum in `internet-checksum`
-/// loses a carry for some payloads.
+/// loses a carry for some payloads, and that in `etherparse` waits for each carry. The halves of words need none, so
+/// the compiler adds them in vectors.
 pub(crate) fn checksum(parts: &[&[u8]]) -> [u8; 2] {
-    parts.iter().fold(Sum16BitWords::new(), |sum, part| sum.add_slice(part)).ones_complement().to_ne_bytes()
+    let add = |sum: Sum16BitWords, part: &&[u8]| {
+        let (words, rest) = part.as_chunks();
+        let words = words.iter().map(|&word| u64::from_ne_bytes(word));
+        let (whole, high) =
+            words.fold((0_u64, 0), |(whole, high), word| (whole.wrapping_add(word), high + (word >> 32)));
+        let low = whole.wrapping_sub(high << 32);
+        sum.add_slice(&(low + high).to_ne_bytes()).add_slice(rest)
+    };
+    parts.iter().fold(Sum16BitWords::new(), add).ones_complement().to_ne_bytes()
 }
 
 /// Multiplies by the golden ratio and folds the product, so that every input bit reaches the low bits.
