@@ -9,6 +9,7 @@ macro_rules! suite {
     ($module:ident, $rig:ty) => {
         suite!($module, $rig:
             packets_cross_whole_and_in_order_between_the_tunnels_and_the_host,
+            each_flow_keeps_its_order_while_a_long_backlog_is_worked_off,
             an_arrival_is_dated_by_when_it_came_and_counts_the_data_before_it,
             it_has_read_only_what_is_in_the_mailbox,
             an_overrun_spares_control_packets_and_is_owned_up_to_on_its_link_alone,

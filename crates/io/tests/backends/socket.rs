@@ -90,7 +90,7 @@ impl Rig for OnSockets {
             let (neighbours, device) =
                 (vec![neighbour(2)?, neighbour(3)?], Device::create("neap0", &mut None)?);
             neap_sandbox::sysctl("ipv6/conf/neap0/disable_ipv6", 1)?;
-            shell("ip address add 10.9.0.1/24 dev neap0; ip link set neap0 up")?;
+            shell("ip address add 10.9.0.1/24 dev neap0; ip link set neap0 txqueuelen 10000 up")?;
             let program = with_room(UdpSocket::bind((Ipv4Addr::UNSPECIFIED, UDP_PORT))?)?;
             let far_ends = [link_local(2, "to2")?, link_local(3, "to3")?].map(|it| Path::to(it, PLAIN));
             Ok((neighbours, device, program, far_ends, Arc::new(Sockets::bind()?)))

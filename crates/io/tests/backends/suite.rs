@@ -22,19 +22,44 @@ fn payloads_in(datagrams: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
 }
 
 pub fn packets_cross_whole_and_in_order_between_the_tunnels_and_the_host<R: Rig>() {
-    let (mut rig, payloads) = (R::new(), payloads(400));
-    for (number, payload) in payloads.iter().enumerate() {
-        // The first half is read in full batches, and the rest as it comes.
-        if number == 200 {
+    let (mut rig, payloads) = (R::new(), payloads(150));
+    // The first round is read in full batches, and the second as it comes.
+    for round in 0..2 {
+        for payload in &payloads {
+            rig.arrive(0, &datagram(2, 3, payload));
+            rig.arrive(1, &datagram(3, 1, payload));
+            rig.send_from_host(2, payload);
+        }
+        if round == 0 {
             rig.start();
         }
-        rig.arrive(0, &datagram(2, 3, payload));
-        rig.arrive(1, &datagram(3, 1, payload));
-        rig.send_from_host(2, payload);
+        assert!(payloads_in(rig.gather(150, |rig| rig.take_sent(1))) == payloads, "relayed");
+        assert!(payloads_in(rig.gather(150, |rig| rig.take_sent(0))) == payloads, "from the host");
+        assert!(rig.gather(150, R::take_delivered) == payloads, "to the host");
     }
-    assert!(payloads_in(rig.gather(400, |rig| rig.take_sent(1))) == payloads, "relayed");
-    assert!(payloads_in(rig.gather(400, |rig| rig.take_sent(0))) == payloads, "from the host");
-    assert!(rig.gather(400, R::take_delivered) == payloads, "to the host");
+}
+
+/// Such a backlog calls for several threads, where there are any. A host with small buffers loses part of it.
+pub fn each_flow_keeps_its_order_while_a_long_backlog_is_worked_off<R: Rig>() {
+    const EACH: u16 = 4000;
+    let mut rig = R::new();
+    for ([high, low], link) in (0..EACH).flat_map(|it| [0, 1].map(|link| (it.to_be_bytes(), link))) {
+        rig.arrive(link.into(), &datagram(2 + link, 3 - link, &[0, high, low]));
+        rig.send_from_host(2 + link, &[1, high, low]);
+    }
+    rig.wait(Span::millis(1));
+    let time = rig.now();
+    rig.start();
+    rig.until(|rig| {
+        rig.node().plane.has_read(time) && rig.node().plane.totals.read().originated == 2 * u64::from(EACH)
+    });
+    rig.node().plane.await_batches();
+    for link in [0, 1] {
+        let (relayed, own): (Vec<_>, _) =
+            payloads_in(rig.gather(100, |rig| rig.take_sent(link))).into_iter().partition(|it| it[0] == 0);
+        assert!(relayed.is_sorted_by(|a, b| a < b), "relayed");
+        assert!(own.is_sorted_by(|a, b| a < b), "from the host");
+    }
 }
 
 pub fn an_arrival_is_dated_by_when_it_came_and_counts_the_data_before_it<R: Rig>() {
