@@ -63,3 +63,20 @@ The table above gives at most 80 ns, or 2%, with no class, and 130 ns with 1,000
 | TCP | 1,378 (1,237 to 1,494) | 1,289 (1,143 to 1,413) | 1,266 (946 to 1,374) |
 | 100 flows of UDP | 3,370 (3,080 to 3,907) | 3,339 (2,761 to 3,518) | 3,098 (2,814 to 3,665) |
 | a new flow for each packet | 3,920 (3,732 to 4,417) | 3,956 (3,331 to 4,312) | 3,716 (3,451 to 4,453) |
+
+## Bug 460: a train lifts the limit under an overload
+
+Behind a shaper with a bucket of 4 kB, trains read up to half too fast. The limit was dropped, the shaper overflowed, and high priority lost up to a tenth over 2 s, with 100 ms of delay.
+I first took it for a single event at the start, and gave my new tests 12 s to settle and the median delay. It recurs, and they then failed on about half of the seeds.
+
+The estimator holds that an overload has nothing to lose by a test. That is false when one priority is being spared, and only then does the following apply.
+
+| after such a train | seeds that fail | a line that has really grown is calm after, s |
+|---|---|---|
+| drop the limit, as before | 13 of 16 | 22.6 |
+| keep it, and test as rarely as under bulk | 0 of 40 | 35.4 |
+| and treat it as new, with steep ramps | 16 of 40, by delay | 27.6 |
+| **or start one gentle ramp, which need not outlast a policer's bucket** | 0 of 100 | 23.3 |
+
+Bug 461 is open: those 22.6 s, with no priority at all, break the verdict on herding. The flows seem to wait for the next train, which comes every 30 s.
+The test therefore compares with and without priorities, and does not ask for the verdict.

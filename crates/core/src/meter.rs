@@ -28,6 +28,8 @@ pub struct Queued {
     /// How many bulk flows there are at present, counted as if all were of one size.
     pub bulk_flows: f64,
     pub unyielding: Unyielding,
+    /// It is being offered more than one priority.
+    pub is_mixed: bool,
 }
 
 /// Bulk usually makes way for traffic that cannot slow down. These are the rates of bulk that does not, because

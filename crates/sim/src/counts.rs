@@ -158,6 +158,7 @@ pub struct LinkCounts {
     pub bulk: Ramp,
     pub bulk_flows: f64,
     pub unyielding: Unyielding,
+    pub is_mixed: bool,
 }
 
 impl LinkCounts {

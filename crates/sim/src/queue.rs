@@ -43,6 +43,7 @@ pub struct Queue {
     pub bulk_bps: f64,
     pub bulk_flows: f64,
     pub unyielding: Unyielding,
+    pub is_mixed: bool,
 }
 
 /// The most that any of the demands gets of `total`. Infinite if all fit.
@@ -101,6 +102,7 @@ impl Queue {
             bulk_bps: 0.0,
             bulk_flows: 0.0,
             unyielding: Unyielding { to_any: 0.0, to_low: 0.0 },
+            is_mixed: false,
         }
     }
 
@@ -128,6 +130,7 @@ impl Queue {
             bulk_bps,
             bulk_flows: bulk_bps * bulk_bps / f64::max(squares, 1.0),
             unyielding: Unyielding { to_any: to_any / 8.0, to_low: to_low / 8.0 },
+            is_mixed: flows.iter().any(|flow| flow.priority != flows[0].priority),
         }
     }
 

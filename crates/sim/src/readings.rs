@@ -25,9 +25,16 @@ impl Meter for Readings<'_> {
     }
 
     fn queued(&self, link: LinkId) -> Queued {
-        let LinkCounts { dropped, bulk, bulk_flows, unyielding, .. } = &self.links[link.index()].counts;
+        let LinkCounts { dropped, bulk, bulk_flows, unyielding, is_mixed, .. } =
+            &self.links[link.index()].counts;
         let bulk_bytes = bulk.bits_at(self.now) as u64 / 8;
-        Queued { dropped: dropped.at(self.now), bulk_bytes, bulk_flows: *bulk_flows, unyielding: *unyielding }
+        Queued {
+            dropped: dropped.at(self.now),
+            bulk_bytes,
+            bulk_flows: *bulk_flows,
+            unyielding: *unyielding,
+            is_mixed: *is_mixed,
+        }
     }
 
     fn received(&self, link: LinkId) -> Count {

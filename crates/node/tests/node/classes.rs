@@ -92,3 +92,17 @@ fn low_priority_takes_the_detour_round_a_relays_full_tunnel() {
     network.run_for(Span::secs(3));
     assert_eq!(streams.map(|it| network[it].arrived_since(0).last().unwrap().relays), [1, 1, 2, 2]);
 }
+
+/// The shaper's bucket lets some trains pass faster than its rate.
+#[test]
+fn high_priority_loses_nothing_while_an_overloaded_tunnel_is_measured_again_and_again() {
+    let mut network = Network::new(2, &[(1, 2)]);
+    narrow(&mut network, 1, 2, 10.0, 100);
+    network.start_all();
+    let [call, ..] = [(); 5].map(|()| network.stream(1, 2, 900));
+    network[call].tos = EF;
+    network.run_for(Span::secs(2));
+    let before = network.lost(&[call]);
+    network.run_for(Span::secs(40));
+    assert_eq!(network.lost(&[call]), before);
+}

@@ -51,6 +51,7 @@ pub struct FlowQueue {
     bulk_bytes: u64,
     bulk_flows: f64,
     unyielding: Unyielding,
+    is_mixed: bool,
 }
 
 impl FlowQueue {
@@ -69,6 +70,7 @@ impl FlowQueue {
             bulk_bytes: 0,
             bulk_flows: 0.0,
             unyielding: Unyielding::default(),
+            is_mixed: false,
         }
     }
 
@@ -77,8 +79,8 @@ impl FlowQueue {
             packets: sum.packets + it.packets,
             bytes: sum.bytes + it.bytes,
         });
-        let Self { bulk_bytes, bulk_flows, unyielding, .. } = *self;
-        Queued { dropped, bulk_bytes, bulk_flows, unyielding }
+        let Self { bulk_bytes, bulk_flows, unyielding, is_mixed, .. } = *self;
+        Queued { dropped, bulk_bytes, bulk_flows, unyielding, is_mixed }
     }
 
     pub fn dropped(&self) -> ByPriority<Count> {
@@ -188,6 +190,7 @@ impl FlowQueue {
             firm: bytes[it].firm / seconds,
             bulk: bytes[it].bulk / seconds,
         });
+        self.is_mixed = demands.values().filter(|it| it.firm + it.bulk > 0.0).count() > 1;
         self.unyielding = if rate < UNHINDERED { allot(rate, demands).1 } else { Unyielding::default() };
         (self.census, self.earlier) = (now, std::mem::take(&mut self.recent));
         let (mut sum, mut squares) = (0.0, 0.0);

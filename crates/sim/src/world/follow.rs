@@ -226,6 +226,7 @@ impl World<'_, '_> {
             counts.dropped.set_stream(now, offered.thinned(1.0 - passing));
             counts.bulk.set_rate(now, queue.bulk_bps);
             (counts.bulk_flows, counts.unyielding) = (queue.bulk_flows, queue.unyielding);
+            counts.is_mixed = queue.is_mixed;
             wire.set_data(now, fitting.thinned(passing), too_big.thinned(passing));
             let tally = wire.next_tally(now);
             self.post_tally(dir, tally);

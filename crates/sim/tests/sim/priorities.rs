@@ -1,6 +1,7 @@
 //! Flows of several priorities on tunnels of 100 Mbit/s.
 
 use neap_judge::report::LastMinute;
+use neap_sim::{Options, simulate};
 use serde_json::{Value, json};
 
 use crate::{run, scenario, tunnel};
@@ -50,4 +51,16 @@ fn on_a_sole_path_each_priority_gets_its_share() {
         let last = run(&scenario(90, json!([tunnel("a", "b", 20)]), flows.into(), json!([]))).last_minute;
         assert!((last.bulk_mbit / (98.0 * share) - 1.0).abs() < 0.05, "{bulk} beside {flood}: {last:?}");
     }
+}
+
+#[test]
+fn priorities_do_not_delay_finding_that_an_overloaded_line_has_grown() {
+    let [plain, mixed] = ["normal", "high"].map(|priority| {
+        let flows =
+            [flows(4, "a", 10.0, "steady", priority), flows(8, "a", 20.0, "steady", "normal")].concat();
+        let events = json!([{"at_s": 60, "do": "set", "a": "a", "b": "b", "rate_mbit": 400}]);
+        let scenario = scenario(160, json!([tunnel("a", "b", 20)]), flows.into(), events);
+        simulate(&scenario, Options::default(), |_| {}).calm_after_s.unwrap()
+    });
+    assert!(mixed < plain + 2.0, "{mixed} s against {plain} s");
 }

@@ -65,6 +65,11 @@ pub(super) struct Bottleneck {
     left_at: Time,
     /// `left` is only a limit that one train has refuted, and lasts until a later one.
     awaits_train: bool,
+    /// The pace is dropping an overload from one priority, and sparing another. Without the limit both would lose
+    /// packets, so a train alone does not lift it. A shaper's bucket lets some trains pass too fast.
+    pub shields: bool,
+    /// A train would have lifted the limit but for `shields`. Traffic that passes faster now does so at once.
+    is_doubted: bool,
     pub sizes: Sizes,
     bucket: Bucket,
     /// The rate that got through at the last sign of congestion, or the highest that has got through since.
@@ -230,7 +235,7 @@ impl Bottleneck {
         self.left.take_if(|_| now - self.left_at.max(self.met_at.unwrap_or_default()) > KEPT_FOR);
         let held_back = self.pace(now, load).is_some_and(|pace| GAIN * load.offered() > pace);
         // Firm traffic above the limit is being dropped anyway, so it has nothing to lose by frequent tests.
-        let rarest = if load.firm > self.rate() { LEFT_ALONE } else { RAREST_TEST };
+        let rarest = if load.firm > self.rate() && !self.shields { LEFT_ALONE } else { RAREST_TEST };
         let interval = ((now - self.moved_at) / TESTS_IN_ITS_AGE).min(rarest);
         // A train disturbs a steady line less than a ramp does, and shows as much unless a policer or other
         // people's traffic sets the limit.
@@ -294,6 +299,13 @@ impl Bottleneck {
         if self.is_line_bound() {
             self.met_at = self.met_at.map(|_| now);
         } else if was_line_bound && (!line.exact || line.rate > ALIKE.sqrt() * limit.rate) {
+            if self.shields {
+                self.is_doubted = true;
+                if !self.is_adjusting() {
+                    self.start_ramp(now, limit, None);
+                }
+                return None;
+            }
             // An earlier train agreed with the limit, so no policer is in the way. This train shows that the
             // line may be faster now, and can be believed. It may be so only for a moment, and a grant that is
             // wrong costs a minute. So the room stays at what traffic has met until a later train agrees.
@@ -368,7 +380,8 @@ impl Bottleneck {
     /// Takes a sample that brought no sign of congestion. Traffic that passes faster than the limit, for
     /// longer than any policer's bucket explains, refutes the limit.
     fn pass(&mut self, now: Time, it: &Sample, detector: &Detector, load: Load) {
-        let overdrawn = self.bucket.is_overdrawn() || self.limit.is_none_or(Limit::is_shared);
+        let overdrawn =
+            self.is_doubted || self.bucket.is_overdrawn() || self.limit.is_none_or(Limit::is_shared);
         if let Phase::Ramp(ramp) = &mut self.phase {
             // The ramp climbs freely on a line that has just changed, if it carries TCP or the pace is
             // dropping firm traffic. Such traffic has more to lose by waiting than by overshooting.
@@ -490,6 +503,7 @@ impl Bottleneck {
 
     /// Notes that traffic has run into this limit, which replaces any earlier one.
     pub fn meet(&mut self, now: Time, limit: Limit) {
+        self.is_doubted = false;
         let known = self.limit.map(|limit| limit.available).or(self.line.exactly());
         let same = known.is_some_and(|known| (known - limit.available).abs() < (ALIKE - 1.0) * limit.rate);
         if !same || self.limit.is_none() {

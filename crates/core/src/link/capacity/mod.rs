@@ -437,6 +437,8 @@ impl Capacity {
             self.bottleneck.unjam();
         }
         self.size_packets(now);
+        self.bottleneck.shields =
+            self.meter.has_several_priorities() && self.load().firm > self.bottleneck.rate();
         self.bottleneck.tick(now, self.load());
         self.finish_train(now);
         self.tick_survey(now);
