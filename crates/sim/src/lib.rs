@@ -104,7 +104,9 @@ fn with_world<T>(scenario: &Scenario, options: Options, work: impl FnOnce(World)
     let (fleet, meters) = (Fleet::new(scenario, &mut rng), Meters::new(scenario));
     let watched = options.trace.as_ref().map(|trace| trace.watched().to_vec());
     let bare = setup.subject == laws::BARE;
-    let env = Environment { scenario, law, bare, prepare: options.prepare, meters: &meters, watched };
+    let records = &host::records(scenario);
+    let env =
+        Environment { scenario, records, law, bare, prepare: options.prepare, meters: &meters, watched };
     let threads = options.threads.unwrap_or_else(rayon::current_num_threads);
     WorkerPool::scope(env, fleet.groups.len(), threads, |pool| {
         work(World::new(pool, fleet, Judge::new(scenario, setup), options.trace, &mut rng))

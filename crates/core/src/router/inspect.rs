@@ -1,5 +1,7 @@
 //! Reads the router's state without changing how it routes.
 
+use std::sync::Arc;
+
 use super::Router;
 use crate::routes::margin;
 use crate::{
@@ -24,6 +26,11 @@ impl Router {
 
     pub fn record(&self, node: NodeId) -> Option<&Record> {
         self.routes.record(node)
+    }
+
+    /// Keeps `shared` in place of the node's record, if the two are equal. Many routers in one process then need one copy.
+    pub fn share_record(&mut self, node: NodeId, shared: &Arc<Record>) {
+        self.routes.share_record(node, shared);
     }
 
     /// Whether this router has the node's record, in the edition that the next hop last announced.

@@ -66,6 +66,13 @@ impl Routes {
         self.dests[1..].iter().filter_map(|dest| Some((dest.id, dest.record()?)))
     }
 
+    pub fn share_record(&mut self, node: NodeId, shared: &Arc<Record>) {
+        let held = self.slot(node).and_then(|slot| self.dests[slot].record.as_mut());
+        if let Some((_, record)) = held.filter(|(_, record)| record == shared) {
+            *record = Arc::clone(shared);
+        }
+    }
+
     pub fn set_own_record(&mut self, now: Time, record: Record, edition: Edition) {
         self.dests[0].record = Some((edition, Arc::new(record)));
         self.adopt_edition(now, 0, edition);

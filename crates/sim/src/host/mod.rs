@@ -9,6 +9,7 @@ mod sockets;
 mod threads;
 
 use std::net::{IpAddr, Ipv6Addr};
+use std::sync::Arc;
 
 use neap_core::{
     Arrival, Condition, DownReason, Event, Law, LinkId, MAX_NAME, NodeId, Rate, Record, Router, Table,
@@ -43,6 +44,8 @@ pub type Prepare<'a> = &'a (dyn Fn(&mut Router) + Sync);
 /// What all groups share.
 pub struct Environment<'a> {
     pub scenario: &'a Scenario,
+    /// Each node's record.
+    pub records: &'a [Arc<Record>],
     pub law: Law,
     /// Whether flows are to meet the bare tunnels: nothing is paced, and control packets take up no room.
     pub bare: bool,
@@ -50,6 +53,15 @@ pub struct Environment<'a> {
     pub meters: &'a Meters,
     /// The watched nodes, if there is a trace.
     pub watched: Option<Vec<NodeIx>>,
+}
+
+pub fn records(scenario: &Scenario) -> Vec<Arc<Record>> {
+    let record = |(at, name): (NodeIx, &String)| Record {
+        name: name[..name.floor_char_boundary(MAX_NAME)].to_owned(),
+        prefixes: vec![IpAddr::from(Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, node_id(at).0)).into()],
+        ..Record::default()
+    };
+    scenario.nodes.iter().map(|node| &node.name).enumerate().map(record).map(Arc::new).collect()
 }
 
 /// Something that a node did.
@@ -219,12 +231,8 @@ impl Group {
         node.discard_until(now);
         node.seat.iter_mut().for_each(|seat| seat.restart(now));
         node.clock = node.true_clock.offset(clock_offset_s);
-        let (id, name, local) = (node_id(node.at), &env.scenario.nodes[node.at].name, node.clock.read(now));
-        let record = Record {
-            name: name[..name.floor_char_boundary(MAX_NAME)].to_owned(),
-            prefixes: vec![IpAddr::from(Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id.0)).into()],
-            ..Record::default()
-        };
+        let (id, local, record) =
+            (node_id(node.at), node.clock.read(now), Record::clone(&env.records[node.at]));
         let mut router = Box::new(Router::with_law(id, record, self.rng.random(), local, env.law));
         if !env.scenario.nodes[node.at].transit {
             router.refuse_transit();
@@ -302,6 +310,7 @@ impl Group {
                     changes.detours.push((node_ix(dest), [left.clone(), joined.clone()]))
                 }
                 Event::Record(origin) => {
+                    router.share_record(origin, &env.records[node_ix(origin)]);
                     handover::hear_record(router, origin, node.links.len(), node.clock.read(now))
                 }
                 Event::LinkDown { link, reason: DownReason::Silent | DownReason::Unacknowledged, .. }
