@@ -51,5 +51,10 @@ impl MessageQueue {
         {
             segment.extend(self.bytes.drain(..usize::from(length)));
         }
+        if self.is_empty() {
+            // A link's start queues far more than it will again.
+            self.bytes.shrink_to(2 * MAX_SEGMENT);
+            self.lengths.shrink_to(64);
+        }
     }
 }

@@ -113,6 +113,15 @@ struct Dest {
     record_wanted: bool,
 }
 
+/// Makes an array at least that long. These arrays are most of a router's memory, so they grow by an eighth and
+/// do not double.
+fn lengthen<T: Clone>(array: &mut Vec<T>, len: usize, filler: T) {
+    if array.capacity() < len {
+        array.reserve_exact(len + len / 8 - array.len());
+    }
+    array.resize(len.max(array.len()), filler);
+}
+
 /// The bit that stands for a link in [`Dest::inviters`]. Links whose numbers differ by a multiple of 32 share
 /// a bit, and so cannot be told apart.
 fn bit(link: LinkId) -> u32 {
@@ -344,7 +353,7 @@ impl Routes {
 
     fn add_slot(&mut self, id: NodeId) -> Slot {
         let slot = self.free_slots.pop().unwrap_or(self.dests.len());
-        self.dests.resize(self.dests.len().max(slot + 1), Dest::new(id));
+        lengthen(&mut self.dests, slot + 1, Dest::new(id));
         let Dest { touched, row, .. } = self.dests[slot];
         self.dests[slot] = Dest { touched, row, ..Dest::new(id) };
         slot
@@ -423,7 +432,7 @@ impl Routes {
         if !self.has_row(slot) {
             self.dests[slot].row = self.rows as u32;
             self.rows += 1;
-            self.heard.resize(self.rows * self.peers.len(), Heard::NOTHING);
+            lengthen(&mut self.heard, self.rows * self.peers.len(), Heard::NOTHING);
         }
         &mut self.heard[self.dests[slot].row as usize * self.peers.len() + link.index()]
     }
@@ -659,6 +668,7 @@ impl Routes {
             self.dests[slot].touched = false;
             self.select(now, slot);
         }
+        self.touched.shrink_to(256);
     }
 
     /// The link's cost, which is infinite unless the link is up.
