@@ -10,3 +10,5 @@
 
 **Tried and undone.** Padding swept the 33 sizes around three estimates that agreed, if the other data had another size. In a model of the rounding, the median wait fell from 37 s to 6, and the share of draws over 10 s from 82% to 4%.
 It was never run on real daemons, and with it one draw of `a_ring_turns_round_in_time_though_one_hop_is_slow` broke Repair. The sweep probably only redrew that run ([bug 10](bug-10-repair-fails-in-some-seeds.md)), but there was no time to mend the cause.
+
+**Fixed** by [checking paths from end to end](paths-end-to-end.md). The test is now `a_thin_flow_whose_one_size_is_dropped_leaves_by_itself`, on whole nodes.

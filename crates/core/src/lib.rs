@@ -31,6 +31,7 @@ mod router;
 mod routes;
 #[cfg(feature = "sabotage")]
 mod sabotage;
+mod streams;
 mod table;
 mod units;
 mod view;
@@ -58,7 +59,8 @@ pub use router::Router;
 pub use routes::exposed;
 #[cfg(feature = "sabotage")]
 pub use sabotage::Sabotage;
-pub use table::{Detours, Port, Table, Verdict};
+pub use streams::{Delivery, Stamps, StreamCount, StreamId, StreamMeter};
+pub use table::{Detours, PathTest, Port, Table, Verdict};
 pub use units::{
     ByPriority, EpochTag, FlowId, LinkId, Metric, NodeId, PathId, PathLabel, Priority, Rate, Span, Time,
 };

@@ -2,7 +2,7 @@
 //! [`Waited`], they leave out control packets.
 
 use crate::wire::OUTER_HEADERS;
-use crate::{FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, Time};
+use crate::{FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, StreamMeter, Time};
 
 /// A node that has dropped data unread says so in its hellos for this long.
 pub const OVERRUN_TOLD_FOR: Span = Span::secs(1);
@@ -153,6 +153,11 @@ pub trait Meter {
     /// The senders whose traffic is offered to the link, in any order. Some light ones may be missing.
     fn senders(&self, _: LinkId) -> Vec<Sender> {
         Vec::new()
+    }
+
+    /// Without these counts the node checks no path from end to end, and answers no other node's checks.
+    fn streams(&self) -> Option<&dyn StreamMeter> {
+        None
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use crate::link::Link;
+use crate::link::{Allowances, Link};
 use crate::routes::Routes;
 use crate::wire::{Body, MAX_HOPS, Message, Notice, Probe, Purpose};
 use crate::{Ended, Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
@@ -50,6 +50,9 @@ pub(crate) struct Node<'a> {
     pub links: &'a mut [Option<Link>],
     pub scratch: &'a mut Scratch,
     pub meter: &'a dyn Meter,
+    pub allowances: &'a mut Allowances,
+    /// The host has lately dropped data unread, or come near to it.
+    pub runs_late: bool,
 }
 
 /// The mean rate of the flows that are not elastic, since an elastic flow may be bulk and take any rate. If

@@ -7,7 +7,7 @@
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use crate::{Capabilities, EpochTag, FlowId, LinkId, NodeId, PathId, Rate};
+use crate::{Capabilities, EpochTag, FlowId, LinkId, NodeId, PathId, Rate, Span};
 
 /// The paths that an ingress has to one destination besides the vector's, and which of its flows take them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -24,6 +24,22 @@ pub struct Detours {
     pub quotas: Vec<(PathId, Option<NonZeroU64>)>,
     /// The bytes a second that a new flow counts for against a quota, until its packets show its real rate.
     pub expected: u64,
+    pub test: Option<PathTest>,
+}
+
+/// Tests a path without trusting it with traffic. Now and then a packet of the flow is followed by one with the same
+/// headers and size but no content, which takes these links. The egress only counts it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct PathTest {
+    pub links: Vec<LinkId>,
+    pub flow: FlowId,
+}
+
+impl PathTest {
+    /// The least time between two of its packets.
+    pub const EVERY: Span = Span::millis(200);
+    /// What each of them counts for against the node's allowance of test traffic.
+    pub(crate) const COUNTED_BYTES: usize = 1500;
 }
 
 impl Detours {

@@ -37,9 +37,9 @@ impl PathId {
     /// The distance vector's path, which goes wherever each node's next hop leads.
     pub const VECTOR: Self = Self(0);
 
-    /// The label on the path's packets. Detours whose numbers differ by 30 share one.
+    /// The label on the path's packets. Detours whose numbers differ by 29 share one.
     pub const fn label(self) -> PathLabel {
-        PathLabel(if self.0 == 0 { 1 } else { 2 + (self.0 % 30) as u8 })
+        PathLabel(if self.0 == 0 { 1 } else { 2 + (self.0 % 29) as u8 })
     }
 }
 
@@ -50,6 +50,8 @@ pub struct PathLabel(u8);
 impl PathLabel {
     /// The label of a packet that a node of version 0.3.0 has sent or relayed.
     pub const UNKNOWN: Self = Self(0);
+    /// The label of the packets of a [`PathTest`](crate::PathTest).
+    pub const TEST: Self = Self(31);
 
     /// Takes the lowest five bits.
     pub const fn from_bits(bits: u8) -> Self {

@@ -373,6 +373,7 @@ impl Node {
                 tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
                 addresses: old.addresses.clone(),
                 tcp_mtu: old.tcp_mtu,
+                mtu: old.mtu,
                 awaited,
             }));
         }

@@ -13,6 +13,7 @@ mod filter;
 mod fragments;
 mod header;
 mod icmp;
+mod integrity;
 mod ip;
 pub mod kind;
 mod limit;
@@ -25,6 +26,7 @@ mod prefix_map;
 mod prefix_table;
 mod queue;
 pub mod sizing;
+mod streams;
 mod switch;
 mod traffic;
 

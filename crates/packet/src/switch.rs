@@ -6,12 +6,12 @@
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use neap_core::{Capabilities, EpochTag, LinkId, NodeId, Priority, Span, Table, Time, Verdict};
+use neap_core::{Capabilities, EpochTag, LinkId, NodeId, PathLabel, Priority, Span, Table, Time, Verdict};
 
 use crate::border::{Border, Server};
 use crate::{
-    DataPacket, Dissection, Header, IpPacket, PrefixTable, RateLimit, Recorder, Traffic, Trail, Waypoints,
-    icmp, mss,
+    DataPacket, Dissection, Header, IpPacket, Options, PrefixTable, RateLimit, Recorder, Stamp, Traffic,
+    Trail, Waypoints, icmp, mss,
 };
 
 /// The state that a batch of packets is forwarded by.
@@ -23,6 +23,8 @@ pub struct View<'a> {
     pub addresses: &'a [IpAddr],
     /// TCP that enters or leaves the overlay here is asked to send no larger packets.
     pub tcp_mtu: u16,
+    /// The device's MTU. A packet is stamped only if it stays within this, so a stamp never has it cut into pieces.
+    pub mtu: u16,
 }
 
 /// A packet on its way into a tunnel.
@@ -71,7 +73,8 @@ pub enum Fate {
     Originated,
     Relayed,
     Delivered,
-    /// From the host, and meant only for its TUN device's own link, as a router solicitation is.
+    /// From the host, and meant only for its TUN device's own link, as a router solicitation is. Or the test of a
+    /// path, which has done its work by arriving.
     Ignored,
     Malformed,
     /// From outside the link's present epoch.
@@ -90,13 +93,14 @@ pub enum Fate {
     Congested,
 }
 
-/// As much of the header as the link's neighbour can read, or `None` if that would lose a critical option.
+/// As much of the header as the link's neighbour can read, or `None` if the packet would then be delivered wrongly.
 #[inline]
 fn for_neighbour<'a>(view: View<'_>, link: LinkId, header: Header<'a>) -> Option<Header<'a>> {
     if view.table.port(link)?.capabilities.has(Capabilities::EXTENDED_HEADER) {
         return Some(header);
     }
-    (!header.options.has_critical()).then(|| Header::basic(header.tag, header.dest))
+    (!header.options.has_critical() && header.path != PathLabel::TEST)
+        .then(|| Header::basic(header.tag, header.dest))
 }
 
 /// The little state that forwarding keeps. Each thread has its own.
@@ -134,22 +138,57 @@ impl Switch {
             Err(fate) => return fate,
         };
         let dissection = Dissection::of(&inner);
-        let placed = self.recorder.place(now, dest, &dissection, view.table.detours(dest));
+        let detours = view.table.detours(dest);
+        let placed = self.recorder.place(now, dest, &dissection, detours);
         let trail = Trail::default();
         match self.next_hop(view, dest, trail, Waypoints::Chosen(placed.links)) {
             Ok(Some((link, tag, waypoints))) => {
                 let priority = placed.class.priority();
-                let header = Header { priority, path: placed.path.label(), ..Header::basic(tag, dest) };
+                let (has_room, mut room) =
+                    (inner.bytes().len() + Stamp::SIZE < view.mtu.into(), [0; Stamp::SIZE]);
+                let (path, stamp) = self.recorder.count_departure(now, &placed, &inner, has_room);
+                let options = stamp.map_or(Options::NONE, |stamp| stamp.write(&mut room));
+                let header = Header { tag, dest, priority, path, options };
                 let Some(header) = for_neighbour(view, link, header) else { return Fate::NoRoute };
                 let packet =
                     Outgoing { header, priority, inner: &inner, trail, sender: view.table.me(), waypoints };
                 let size = self.send(now, link, &packet, output);
                 self.recorder.count_flow(now, placed, &dissection, size);
+                if let Some(test) =
+                    detours.and_then(|it| it.test.as_ref()).filter(|it| it.flow == placed.flow)
+                {
+                    self.test_path(now, view, &test.links, &packet, output);
+                }
                 Fate::Originated
             }
             // The host has no better route to a part of our own prefix, and would only send it back.
             Ok(None) => Fate::NoRoute,
             Err(fate) => fate,
+        }
+    }
+
+    /// Sends the likeness of a packet along `links`, if a [`PathTest`](neap_core::PathTest) is due for one.
+    #[cold]
+    fn test_path(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        links: &[LinkId],
+        model: &Outgoing<'_>,
+        output: &mut impl Output,
+    ) {
+        let header = Header { path: PathLabel::TEST, priority: model.priority, ..model.header };
+        if !self.recorder.count_test(now, header, model.inner) {
+            return;
+        }
+        let mut bytes = model.inner.bytes().to_vec();
+        if let Ok(mut inner) = IpPacket::parse(&mut bytes)
+            && let Ok(Some((link, tag, waypoints))) =
+                self.next_hop(view, header.dest, model.trail, Waypoints::Chosen(links))
+            && let Some(header) = for_neighbour(view, link, Header { tag, ..header })
+        {
+            inner.blank_payload();
+            output.send(link, &Outgoing { header, inner: &inner, waypoints, ..*model });
         }
     }
 
@@ -228,6 +267,10 @@ impl Switch {
             Ok(None) if header.options.has_critical() => Fate::Malformed,
             Ok(None) => {
                 let ingress = trail.nodes().next().unwrap_or(me);
+                self.recorder.count_arrival(now, ingress, header, &inner);
+                if header.path == PathLabel::TEST {
+                    return Fate::Ignored;
+                }
                 match self.border.leave(view, ingress, &inner) {
                     Ok(server) => {
                         if server.is_anycast {

@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use neap_api::control::DataCounters;
-use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Span, Time, Waited};
+use neap_core::{
+    Count, Flow, FlowId, LinkId, Meter, NodeId, Queued, Sender, Span, StreamCount, StreamMeter, Time, Waited,
+};
 use neap_packet::{Fate, Traffic};
 use neap_tunnel::Refused;
 
@@ -164,6 +166,32 @@ impl Meter for Meters<'_> {
 
     fn senders(&self, link: LinkId) -> Vec<Sender> {
         self.traffic.senders(self.now, link)
+    }
+
+    fn streams(&self) -> Option<&dyn StreamMeter> {
+        Some(self)
+    }
+}
+
+impl StreamMeter for Meters<'_> {
+    fn destinations(&self) -> Vec<NodeId> {
+        self.traffic.destinations()
+    }
+
+    fn sent_to(&self, dest: NodeId) -> Vec<StreamCount> {
+        self.traffic.sent_to(dest)
+    }
+
+    fn arrived_from(&self, ingress: NodeId) -> Option<Vec<StreamCount>> {
+        self.traffic.arrived_from(self.now, ingress)
+    }
+
+    fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<(u64, Time)> {
+        self.traffic.flow_sent(self.now, dest, flow)
+    }
+
+    fn flow_silence(&self, _: NodeId, digest: u16) -> Span {
+        self.traffic.flow_silence(self.now, digest)
     }
 }
 

@@ -18,6 +18,7 @@ pub struct Snapshot {
     pub tunnels: Arc<Tunnels>,
     pub addresses: Arc<[IpAddr]>,
     pub tcp_mtu: u16,
+    pub mtu: u16,
     pub awaited: Arc<Awaited>,
 }
 
@@ -30,6 +31,7 @@ impl Snapshot {
             tunnels: Arc::default(),
             addresses: config.addresses.iter().map(|address| address.addr()).collect(),
             tcp_mtu: config.tcp_mtu,
+            mtu: config.mtu,
             awaited: Arc::default(),
         }
     }
@@ -40,6 +42,7 @@ impl Snapshot {
             prefixes: &self.prefixes,
             addresses: &self.addresses,
             tcp_mtu: self.tcp_mtu,
+            mtu: self.mtu,
         }
     }
 }

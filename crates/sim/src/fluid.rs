@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use neap_core::{FlowId, LinkId, NodeId, PathId, Priority, Table, Verdict};
+use neap_core::{FlowId, LinkId, NodeId, PathId, PathLabel, PathTest, Priority, StreamId, Table, Verdict};
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
@@ -16,7 +16,7 @@ use crate::meters::Meters;
 use crate::queue::{Offer, Queue};
 use crate::tables::Tables;
 use crate::wire::{Shares, Wire};
-use crate::{MAX_HOPS, PACKET_BYTES, node_id};
+use crate::{MAX_HOPS, PACKET_BYTES, node_id, streams};
 
 /// A tunnel's flows follow its shares when the part that it loses has moved by this much of itself.
 const SHARE_TOLERANCE: f64 = 0.002;
@@ -31,6 +31,8 @@ pub struct Fluid<'a> {
     /// For each node and destination, the flows that have a hop there.
     passing: FxHashMap<(u32, u32), SmallVec<[u32; 4]>>,
     pub daemons: Vec<Daemon>,
+    /// The flows in whose likeness their ingress tests a path.
+    tested: BTreeSet<u32>,
     /// Flows whose path may have changed.
     pub to_route: WorkList,
     to_rate: WorkList,
@@ -229,6 +231,7 @@ impl<'a> Fluid<'a> {
             meters,
             sourced: vec![BTreeSet::new(); scenario.nodes.len()],
             passing: FxHashMap::default(),
+            tested: BTreeSet::new(),
             daemons: vec![Daemon::default(); scenario.nodes.len()],
         }
     }
@@ -359,6 +362,12 @@ impl<'a> Fluid<'a> {
                 PathChange { dest: dest as NodeIx, left: BTreeSet::new(), taken: BTreeSet::new() };
             for &(_, index) in self.sourced[node].range((dest, 0)..(next_dest, 0)) {
                 let [from, to] = [old, new].map(|table| self.flows[index as usize].waypoints(table));
+                if after
+                    .and_then(|it| it.test.as_ref())
+                    .is_some_and(|it| it.flow == self.flows[index as usize].id)
+                {
+                    self.tested.insert(index);
+                }
                 if from != to {
                     self.to_route.add(index);
                 }
@@ -485,8 +494,55 @@ impl<'a> Fluid<'a> {
                 onward_bps *= passing * shares.onward;
                 kept *= passing * shares.kept;
             }
-            self.flows[index].delivered.set_rate(now, sent_bps * kept);
+            let flow = &mut self.flows[index];
+            flow.delivered.set_rate(now, sent_bps * kept);
+            let (stream, pps) = (flow.stream(flow.metered.0.label()), flow.metered_pps());
+            self.meters.write().streams.set_flow(now, (index, flow.id), stream, [read * pps, kept * pps]);
         }
+    }
+
+    /// Counts the packets that test paths. They are too few to add to any load.
+    pub fn follow_tests(&mut self, now: Nanos, scenario: &Scenario, tables: &Tables) {
+        let mut rates = Vec::new();
+        for index in std::mem::take(&mut self.tested) {
+            let flow = &self.flows[index as usize];
+            let test =
+                tables.table(flow.source as NodeIx).and_then(|it| it.detours(flow.ends().1)?.test.as_ref());
+            let test = test.filter(|test| test.flow == flow.id);
+            let pps = flow.metered_pps().min(1.0 / PathTest::EVERY.as_secs());
+            let both = test.map(|test| [pps, pps * self.share_arriving(flow, &test.links, scenario, tables)]);
+            self.tested.extend(test.map(|_| index));
+            rates.push((flow.stream(PathLabel::TEST), both));
+        }
+        // A route's new test takes the place of the one that has ended.
+        rates.sort_by_key(|(_, both)| both.is_some());
+        for (stream, both) in rates {
+            self.meters.write().streams.set_test(now, stream, both.unwrap_or_default());
+        }
+    }
+
+    /// The share of packets like the flow's that would arrive by these waypoints.
+    fn share_arriving(
+        &self,
+        flow: &Flow,
+        mut waypoints: &[LinkId],
+        scenario: &Scenario,
+        tables: &Tables,
+    ) -> f64 {
+        let (mut at, mut trail, mut share) = (flow.source as NodeIx, Vec::new(), 1.0);
+        while let Some(table) = tables.forwarding(at).filter(|_| trail.len() <= MAX_HOPS) {
+            match table.forward(flow.ends().1, waypoints.first().copied(), trail.iter().copied()) {
+                Verdict::Deliver => return share,
+                Verdict::Send { link, on_detour, .. } => {
+                    let (far, dir) = scenario.nodes[at].links[link.index()];
+                    trail.push(node_id(std::mem::replace(&mut at, far)));
+                    share *= self.loads[dir].shares_for(flow.bytes).kept;
+                    waypoints = if on_detour { &waypoints[1..] } else { &[] };
+                }
+                _ => break,
+            }
+        }
+        0.0
     }
 
     /// Tells the ingress's meter of the flow's rate and path. It sees nothing while it does not forward.
@@ -565,6 +621,14 @@ impl Flow {
 
     fn ends(&self) -> (NodeId, NodeId) {
         (node_id(self.source as NodeIx), node_id(self.dest as NodeIx))
+    }
+
+    fn stream(&self, path: PathLabel) -> streams::Key {
+        (self.ends().0, self.ends().1, StreamId { path, priority: self.priority })
+    }
+
+    fn metered_pps(&self) -> f64 {
+        self.metered.1 as f64 / (8.0 * self.bytes as f64)
     }
 
     fn bps_on(&self, dir: DirIx) -> u64 {

@@ -26,6 +26,7 @@ mod readings;
 mod routing_work;
 pub mod search;
 mod sessions;
+mod streams;
 mod tables;
 mod totals;
 mod trace;

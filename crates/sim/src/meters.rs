@@ -11,6 +11,7 @@ use neap_core::{Flow, FlowId, NodeId, PathId, Priority, Rate, Sender, Time};
 use neap_scenario::{DirIx, MILLISECOND, Nanos, NodeIx, Scenario, to_seconds};
 
 use crate::counts::Ramp;
+use crate::streams::Streams;
 
 /// A rate covers the present slot and the `SLOTS - 1` before it.
 const SLOT: Nanos = 250 * MILLISECOND;
@@ -28,12 +29,13 @@ pub struct Gauges {
     pub flows: GaugeTable<(NodeId, FlowId), (PathId, bool, Priority, u16)>,
     /// For each direction, by ingress, destination and priority.
     pub senders: GaugeTable<(NodeId, NodeId, Priority), ()>,
+    pub streams: Streams,
 }
 
 impl Meters {
     pub fn new(scenario: &Scenario) -> Self {
         let (flows, senders) = (GaugeTable::new(scenario.nodes.len()), GaugeTable::new(scenario.dirs()));
-        Self(RwLock::new(Gauges { flows, senders }))
+        Self(RwLock::new(Gauges { flows, senders, streams: Streams::default() }))
     }
 
     pub fn fork(&self) -> Self {
@@ -60,7 +62,7 @@ impl Meters {
         self.read().senders.rates(now, dir).map(sender).collect()
     }
 
-    fn read(&self) -> RwLockReadGuard<'_, Gauges> {
+    pub fn read(&self) -> RwLockReadGuard<'_, Gauges> {
         self.0.read().expect("no writer has panicked")
     }
 }

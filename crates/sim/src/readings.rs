@@ -1,11 +1,14 @@
 //! What a router reads of its node's counters and meters.
 
-use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Time, Waited};
+use neap_core::{
+    Count, Flow, FlowId, LinkId, Meter, NodeId, Queued, Sender, Span, StreamCount, StreamMeter, Time, Waited,
+};
 use neap_scenario::{DirIx, Nanos, NodeIx};
 
 use crate::counts::{LinkCounts, minus};
 use crate::meters::Meters;
 use crate::node::Link;
+use crate::node_id;
 
 /// One node's counters at one moment.
 pub struct Readings<'a> {
@@ -55,5 +58,34 @@ impl Meter for Readings<'_> {
 
     fn senders(&self, link: LinkId) -> Vec<Sender> {
         self.meters.senders(self.now, self.links[link.index()].dir as DirIx)
+    }
+
+    fn streams(&self) -> Option<&dyn StreamMeter> {
+        Some(self)
+    }
+}
+
+impl StreamMeter for Readings<'_> {
+    fn destinations(&self) -> Vec<NodeId> {
+        self.meters.read().streams.destinations(self.now, node_id(self.node))
+    }
+
+    fn sent_to(&self, dest: NodeId) -> Vec<StreamCount> {
+        self.meters.read().streams.sent(self.now, node_id(self.node), dest)
+    }
+
+    fn arrived_from(&self, ingress: NodeId) -> Option<Vec<StreamCount>> {
+        Some(self.meters.read().streams.arrived(self.now, ingress, node_id(self.node)))
+    }
+
+    fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<(u64, Time)> {
+        let [(packets, silence), _] =
+            self.meters.read().streams.flow(self.now, node_id(self.node), dest, flow.digest())?;
+        Some((packets, Time(self.local.0.saturating_sub(silence / 1000))))
+    }
+
+    fn flow_silence(&self, ingress: NodeId, digest: u16) -> Span {
+        let ends = self.meters.read().streams.flow(self.now, ingress, node_id(self.node), digest);
+        Span(ends.map_or(0, |[_, (_, silence)]| silence / 1000))
     }
 }

@@ -27,6 +27,7 @@ pub const TRACER_MARK: u8 = 1;
 const FIRST_SEALED_TRACER: usize = 688;
 
 /// With WireGuard's 32 bytes, Neap's 13 and 1 to 16 nodes and waypoints, this pads to one of the node's two sizes.
+/// A stamp takes the room of five of them.
 pub fn tracer_bytes(node: usize) -> usize {
     FIRST_SEALED_TRACER + 32 * node - 62
 }

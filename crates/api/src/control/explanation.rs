@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_core::{Cause, Standing};
+use neap_core::{Cause, Priority, Standing};
 use serde::{Deserialize, Serialize};
 
 use super::flows::{Flow, Heaviest};
@@ -37,6 +37,9 @@ pub struct Explanation {
     pub paths: Vec<Path>,
     #[serde(default)]
     pub detours: Vec<Detour>,
+    /// The paths that flows are kept off because their packets did not arrive, each as the nodes after this one.
+    #[serde(default)]
+    pub dark_paths: Vec<Vec<String>>,
     /// Every neighbour that announces the node, best first.
     pub alternatives: Vec<Alternative>,
     /// The latest first.
@@ -63,6 +66,26 @@ pub struct Path {
     pub traffic: OwnTraffic,
     /// They stop short at a node that knows no way on. There are none if a node on it did not answer.
     pub hops: Vec<Hop>,
+    /// One for each priority in use. There are none if the far end has reported nothing.
+    #[serde(default)]
+    pub deliveries: Vec<Delivery>,
+}
+
+/// The far end's last report on this node's own traffic on one path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    pub priority: Priority,
+    /// When the interval ended that the report covers, and how long it was.
+    pub ago_s: f64,
+    pub span_s: f64,
+    /// Packets. The number lost and the figures below need stamps, for which full-size packets have no room.
+    pub sent: u32,
+    pub lost: Option<u32>,
+    /// By how much the stamped packets were slower than the fastest of them.
+    pub mean_excess_ms: Option<f64>,
+    pub most_excess_ms: Option<f64>,
+    /// The longest time between two packets, counted only where some were lost.
+    pub longest_gap_ms: Option<f64>,
 }
 
 /// One direction of a tunnel, as the node at its near end sees it.

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::client::{DEFAULT_TIMEOUT, Daemon, Error, ask, ask_json};
 pub use self::connections::Connections;
-pub use self::explanation::{Alternative, Announcer, Change, Explanation, Hop, Path as TracedPath};
+pub use self::explanation::{Alternative, Announcer, Change, Delivery, Explanation, Hop, Path as TracedPath};
 use crate::map::Findings;
 
 /// Where the socket is unless the configuration says otherwise.

@@ -1,5 +1,6 @@
 //! The control socket's answers as aligned tables for people.
 
+mod deliveries;
 mod flows;
 mod history;
 
@@ -268,6 +269,12 @@ pub fn why(why: &Explanation) -> String {
     for (name, ms) in [(Plain("this node"), why.host_delay_ms)].into_iter().chain(relays) {
         opening.extend(host_delay(ms).map(|wait| format!("\nSlow relay: in {name}, {wait}.")));
     }
+    for path in &why.dark_paths {
+        opening += &format!(
+            "\nPackets did not arrive by {}. Their flows keep off it until a test gets through.",
+            Plain(&path.join(" > "))
+        );
+    }
     if why.held_for_s > 0.0 {
         opening +=
             &format!("\nThe route is on hold: for {} only a failure moves it.", age(why.held_for_s.ceil()));
@@ -331,6 +338,7 @@ fn path(path: &TracedPath, why: &Explanation) -> String {
         Some(last) if last.id == why.id => hops,
         Some(last) => format!("{hops}\n{} knows no way on.", Plain(&last.name)),
     };
+    let rest = rest + &path.deliveries.iter().map(deliveries::line).collect::<String>();
     let by = Plain(&path.interface);
     match path.detour {
         None if why.detours.is_empty() => format!("All traffic, by {by}:\n{rest}"),

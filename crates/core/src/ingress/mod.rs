@@ -2,19 +2,21 @@
 //!
 //! The *ingress* is the node at which a flow enters the overlay. A *route* is its way to one destination: the
 //! path of the distance vector ("the vector"), a few detours, and an assignment of its flows to them. A route
-//! changes in only two ways:
+//! changes in only three ways:
 //!
 //! - A [`Negotiation`] moves running flows onto tunnels that have granted them room. It moves them all at one
 //!   instant and starts the route's *hold*: a minute without further changes, which also binds the vector's
 //!   next hop. This keeps the promise of bounded flapping.
 //! - A detour that has failed or goes unconfirmed is dropped, and its flows follow the vector. So the promise
 //!   of Repair needs nothing from the map or from any other node.
+//! - Flows leave a path that the [`Monitor`] has found dark from end to end.
 //!
 //! A route with a flow that could be faster negotiates whenever its hold allows, and needs no other node to
 //! move. So the promise of Locality is met within one hold. A new flow starts on the cheapest path that the
 //! route already has, which does not count as a change.
 
 mod holes;
+mod monitor;
 mod negotiation;
 mod plan;
 mod probes;
@@ -24,6 +26,8 @@ mod route;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use self::monitor::Monitor;
+pub(crate) use self::monitor::answer_poll;
 use self::negotiation::Negotiation;
 use self::plan::worth_taking;
 use self::probes::Probes;
@@ -33,8 +37,8 @@ use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::node::Node;
 use crate::routes::{Routes, spans_last_resort};
-use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
-use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
+use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release};
+use crate::{Delivery, DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
 
 /// How often the paths of a route with few flows are probed. A detour then survives the loss of one probe,
 /// since it is dropped only after 7 s without an answer.
@@ -74,9 +78,11 @@ pub(crate) struct Context {
     pub map: Map,
     probes: Probes,
     next_path: u16,
+    /// The routes that are testing a path.
+    testing: BTreeSet<NodeId>,
 }
 
-/// A route with its timers. Only a route that has detours, is negotiating or is on hold has an entry.
+/// A route with its timers. Only a route that has detours or dark paths, is negotiating or is on hold has an entry.
 #[derive(Clone)]
 struct Entry {
     route: Route,
@@ -100,6 +106,7 @@ pub(crate) struct Ingress {
     timers: BTreeSet<(Time, NodeId)>,
     next_comparison: Time,
     traces: BTreeMap<(NodeId, PathId), Trace>,
+    monitor: Monitor,
 }
 
 /// Looks for a tunnel that has just come back, on the shortest path that is shorter than `under` and that `admits`
@@ -180,6 +187,7 @@ impl Entry {
         }
         if now >= self.next_refresh {
             route.note_calls(node);
+            route.review_faults(node, cx);
             route.expire(node);
             let flows = route.flows_and_next_call(node, cx);
             let period =
@@ -222,7 +230,7 @@ impl Entry {
             }
             if route.has_detours() || urgent && slowest > FAILED && held > Span::ZERO {
                 route.refresh(node, &mut cx.probes, period);
-            } else if self.negotiation.is_none() && held == Span::ZERO {
+            } else if self.negotiation.is_none() && held == Span::ZERO && route.faults.is_empty() {
                 return None;
             }
             if review && urgent && held > Span::ZERO {
@@ -243,7 +251,8 @@ impl Entry {
         let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline);
         let vacated = self.route.finish_vacating(node, self.negotiation.is_none());
         let silence = self.route.check_silence(node, &mut cx.probes);
-        let route = self.route.finish_baseline(node).min(self.route.watch_births(node));
+        let escape = self.route.stay_off_dark_paths(node, cx);
+        let route = self.route.finish_baseline(node).min(self.route.watch_births(node)).min(escape);
         Some(negotiation.min(self.next_refresh).min(silence).min(route).min(absence).min(vacated))
     }
 }
@@ -300,6 +309,9 @@ impl Ingress {
         let now = node.now;
         self.cx.probes.expire(now);
         self.traces.retain(|_, trace| now - trace.at < TRACE_KEEPS * 2);
+        if node.routes.law.detours {
+            self.monitor.tick(node, &mut self.cx.probes);
+        }
         if now < self.next_comparison || !node.routes.law.detours {
             return;
         }
@@ -356,6 +368,10 @@ impl Ingress {
             let hops = probe.hops.iter().copied().filter(|hop| hop.cost.is_finite()).collect();
             self.traces
                 .extend(sent.path.map(|path| ((sent.dest, path), Trace { at: node.now, hops: Some(hops) })));
+            if let Some(watch) = self.monitor.watches.get_mut(&sent.dest) {
+                watch.hear_trace(sent.at, probe);
+                self.leave_dark_paths(node, sent.dest);
+            }
         } else if self.entries.contains_key(&sent.dest) {
             self.with(node, sent.dest, |entry, node, _| {
                 sent.path.into_iter().for_each(|path| entry.route.confirm(node, path, sent.at, &probe.hops));
@@ -367,6 +383,38 @@ impl Ingress {
         }
     }
 
+    pub fn hear_receipt(&mut self, node: &mut Node<'_>, dest: NodeId, receipt: &Receipt) {
+        let watch = self.monitor.watches.get_mut(&dest);
+        let Some(tested) = watch.and_then(|watch| watch.hear_receipt(node, receipt)) else { return };
+        if self.cx.testing.contains(&dest) {
+            self.with(node, dest, |entry, node, cx| entry.route.hear_test(node, cx, tested));
+        }
+        self.leave_dark_paths(node, dest);
+    }
+
+    fn leave_dark_paths(&mut self, node: &mut Node<'_>, dest: NodeId) {
+        for dark in self.monitor.watches[&dest].dark_paths() {
+            let (path, mut has_left) = (dark.id, false);
+            self.with(node, dest, |entry, node, cx| {
+                has_left = entry.route.leave_dark_path(node, cx, dark);
+                // Its plans may lead onto the dark path.
+                entry.negotiation.take_if(|_| has_left);
+            });
+            if has_left {
+                self.monitor.watches.entry(dest).and_modify(|watch| watch.acquit(path));
+            }
+        }
+    }
+
+    /// What `dest` has last reported of each stream that this node sends it.
+    pub fn deliveries(&self, dest: NodeId) -> Vec<Delivery> {
+        self.monitor.watches.get(&dest).map_or(Vec::new(), |watch| watch.deliveries().collect())
+    }
+
+    pub fn dark_paths(&self, dest: NodeId) -> Vec<Vec<NodeId>> {
+        self.entries.get(&dest).map_or(Vec::new(), |entry| entry.route.faults.views())
+    }
+
     pub fn hear_report(&mut self, node: &mut Node<'_>, owner: NodeId, hop: Hop) {
         self.cx.probes.reports.learn(node.now, owner, hop);
         let since = Time(node.now.0.saturating_sub(NOTICE_TAKES.0));
@@ -374,7 +422,11 @@ impl Ingress {
         let tunnel = Tunnel { owner, link: hop.link };
         let waiting = self.entries.iter_mut().filter_map(|(&dest, entry)| {
             let has_ended_wait = entry.negotiation.as_mut().is_some_and(|it| it.hear_failure(tunnel));
-            (has_ended_wait || entry.route.is_waiting() || entry.route.is_vacating()).then_some(dest)
+            (has_ended_wait
+                || entry.route.is_waiting()
+                || entry.route.is_vacating()
+                || !entry.route.faults.is_empty())
+            .then_some(dest)
         });
         for dest in waiting.collect::<Vec<_>>() {
             self.with(node, dest, |_, _, _| {});

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
+use super::route::Faults;
 use crate::admission::room::{BULK_GAIN, FAR_GAIN};
 use crate::link::{BULK_SHARE, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, last_resort_limit, length};
@@ -75,6 +76,8 @@ pub(super) struct Planner<'a> {
     pub moves: Vec<Move>,
     /// No flow may go to a tunnel with a hole, even one that it would pass, unless it crosses that tunnel already.
     pub avoids_holes: bool,
+    /// Nor may a flow go to a tunnel that is suspected of being dark for it.
+    pub faults: Option<&'a Faults>,
 }
 
 pub(super) fn crosses(path: &[Step], tunnel: Tunnel) -> bool {
@@ -114,6 +117,7 @@ impl<'a> Planner<'a> {
             added: BTreeMap::new(),
             moves: Vec::new(),
             avoids_holes: false,
+            faults: None,
         }
     }
 
@@ -154,7 +158,9 @@ impl<'a> Planner<'a> {
     fn passes(&self, flow: &Flow, tunnel: Tunnel) -> bool {
         let fits = self.reports.get(tunnel).map_or(self.graph.holes.get(&tunnel).copied(), |hop| hop.fits);
         let is_open = || !self.avoids_holes || crosses(&self.paths[&flow.path], tunnel);
+        let is_suspect = self.faults.is_some_and(|faults| faults.bars(flow.id, tunnel));
         fits.is_none_or(|fits| flow.largest <= fits && !flow.elastic && is_open())
+            && (!is_suspect || crosses(&self.paths[&flow.path], tunnel))
     }
 
     /// Groups the flows that have the same paths to choose from, provided that their rates are equal.

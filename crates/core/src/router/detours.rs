@@ -2,12 +2,17 @@
 
 use super::Router;
 use crate::admission::Admission;
-use crate::ingress::Ingress;
+use crate::ingress::{Ingress, answer_poll};
 use crate::map::{DARK, RECENT_MAP};
 use crate::node::Node;
 use crate::reroute::Rerouter;
-use crate::wire::{Body, Hop, MAX_HOPS, Message, Notice, Probe};
-use crate::{FAILED, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Time};
+use crate::wire::{Body, Hop, MAX_HOPS, Message, Notice, Poll, Probe, Receipt};
+use crate::{Delivery, FAILED, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Span, Time};
+
+/// On its first so many hops, a routine poll or receipt waits to travel with a hello.
+const LEISURELY_HOPS: u8 = 6;
+/// A host whose timers run later than this may hold packets back for long enough to make their path seem dark.
+const RUNS_LATE: Span = Span::millis(300);
 
 /// The parts of a router that decide by the traffic's load.
 #[derive(Clone, Default)]
@@ -76,7 +81,16 @@ impl Traffic {
             };
             if let Some(link) = link.filter(|_| may_send) {
                 let hops_left = hops_left.min(MAX_HOPS as u8) - 1;
-                node.routes.post(node.now, link, Message::Notice(Notice { hops_left, ..notice }.into()));
+                let is_routine = matches!(
+                    notice.body,
+                    Body::Poll(Poll { urgent: false, .. }) | Body::Receipt(Receipt { urgent: false, .. })
+                );
+                let message = Message::Notice(Notice { hops_left, ..notice }.into());
+                if is_routine && hops_left >= MAX_HOPS as u8 - LEISURELY_HOPS {
+                    node.routes.post_with_hello(link, message);
+                } else {
+                    node.routes.post(node.now, link, message);
+                }
             }
             return;
         }
@@ -84,6 +98,8 @@ impl Traffic {
             Body::Report { hop, .. } => self.ingress.hear_report(node, from, hop),
             Body::Solicit { dest, hop } => self.ingress.hear_solicit(node, from, dest, hop),
             Body::Release(release) => self.ingress.hear_release(node, from, release),
+            Body::Poll(poll) => answer_poll(node, from, &poll),
+            Body::Receipt(receipt) => self.ingress.hear_receipt(node, from, &receipt),
             Body::Offer(offer) => self.admission.hear_offer(node, from, offer),
             Body::Amend { link, dest, rate } => {
                 self.admission.complete_release(node, link, (from, dest), rate)
@@ -94,8 +110,10 @@ impl Traffic {
 
 impl Router {
     pub(super) fn traffic<'a>(&'a mut self, now: Time, meter: &'a dyn Meter) -> (&'a mut Traffic, Node<'a>) {
-        let Self { traffic, routes, links, scratch, .. } = self;
-        (traffic, Node { now, routes, links, scratch, meter })
+        let host = self.host_delay.host(now);
+        let runs_late = host.overrun || host.paused || host.lateness > RUNS_LATE;
+        let Self { traffic, routes, links, scratch, allowances, .. } = self;
+        (traffic, Node { now, routes, links, scratch, meter, allowances, runs_late })
     }
 
     /// Returns a function that gives half the round trip to any node, penalties included. Use it to compare
@@ -122,6 +140,16 @@ impl Router {
             let metric = self.metric(dest).skewed(skew.unwrap_or(0) as i32);
             if mute.contains(&place) && metric < DARK { metric + DARK + FAILED } else { metric }
         }
+    }
+
+    /// What `dest` has last reported of each stream that this node sends it.
+    pub fn deliveries(&self, dest: NodeId) -> Vec<Delivery> {
+        self.traffic.ingress.deliveries(dest)
+    }
+
+    /// The paths to `dest` that flows are kept off because they were dark, each as the nodes after this one.
+    pub fn dark_paths(&self, dest: NodeId) -> Vec<Vec<NodeId>> {
+        self.traffic.ingress.dark_paths(dest)
     }
 
     /// Probes one of this node's paths to `dest`, and returns its tunnels. They stop short of `dest` if the

@@ -13,6 +13,7 @@ mod packet;
 mod padding;
 mod pause;
 mod probe;
+mod receipt;
 
 pub use capabilities::Capabilities;
 pub use census::{
@@ -29,6 +30,7 @@ pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_
 pub use padding::Padding;
 pub use pause::Pause;
 pub use probe::{Claim, Detail, Elasticity, Hop, Probe, Purpose};
+pub use receipt::{Poll, Receipt};
 
 use crate::NodeId;
 

@@ -1,9 +1,10 @@
-//! Notices, which the owner of a tunnel and an ingress whose flows cross it send each other. Most follow the
-//! distance vector's path, and any of them may be lost.
+//! Notices, which the owner of a tunnel and an ingress whose flows cross it send each other, as do an
+//! ingress and its egress. Most follow the distance vector's path, and any of them may be lost.
 
 use super::codec::{Decoded, Reader, Writer};
 use super::fields::{MAX_HOPS, link, list, put_list, put_rate, rate};
 use super::probe::Hop;
+use super::receipt::{Poll, Receipt};
 use crate::{LinkId, NodeId, Priority, Rate};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -27,6 +28,10 @@ pub enum Body {
     Release(Release),
     /// To the owner: of what was released, `rate` has moved, and no more will.
     Amend { link: LinkId, dest: NodeId, rate: Rate },
+    /// To an egress: what has arrived?
+    Poll(Poll),
+    /// To an ingress: this has.
+    Receipt(Receipt),
 }
 
 /// Flows that an ingress could move off a tunnel. With no lots, it declines.
@@ -136,6 +141,14 @@ impl Notice {
                 put_rate(out, release.clearing_harm);
             }
             Body::Amend { link, dest, rate } => begin(4, *dest, *link, *rate),
+            Body::Poll(poll) => {
+                out.push(5);
+                poll.encode(out);
+            }
+            Body::Receipt(receipt) => {
+                out.push(6);
+                receipt.encode(out);
+            }
         }
     }
 
@@ -177,6 +190,8 @@ impl Notice {
                 clearing_harm: rate(reader)?,
             }),
             4 => Body::Amend { dest: reader.node()?, link: link(reader)?, rate: rate(reader)? },
+            5 => Body::Poll(Poll::decode(reader)?),
+            6 => Body::Receipt(Receipt::decode(reader)?),
             _ => return Ok(None),
         };
         Ok(Some(Self { from, to, hops_left, body }))

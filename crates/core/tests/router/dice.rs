@@ -6,10 +6,13 @@ use ipnet::IpNet;
 use neap_core::wire::{
     Ack, Adjacency, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
     Elasticity, Era, FlowGroup, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members, Message, NodeFacts,
-    Notice, Offer, Packet, Parallel, Probe, Purpose, Reach, RecordPart, Release, Request, Scope, TunnelFacts,
-    TunnelReading, TunnelState, Update, WantMembers,
+    Notice, Offer, Packet, Parallel, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request,
+    Scope, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
 };
-use neap_core::{Condition, Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Priority, Rate, Roles, Span};
+use neap_core::{
+    Condition, Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Priority, Rate, Roles, Span, Stamps,
+    StreamCount, StreamId,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -157,12 +160,43 @@ impl Dice {
         Release { link: self.link(), dest: self.node(), rate: self.rate(), clearing_harm: self.rate() }
     }
 
+    fn receipt(&mut self) -> Receipt {
+        let span = |it: &mut Self| Span(50) * it.up_to((1 << 21) - 1);
+        let stamps = |it: &mut Self| Stamps {
+            number: it.u32(),
+            missing: it.u32(),
+            least_delay: it.u32(),
+            mean_excess: span(it),
+            most_excess: span(it),
+            longest_gap: span(it),
+        };
+        let count = |it: &mut Self| StreamCount {
+            id: StreamId::from_bits(it.up_to(255) as u8),
+            intact: it.u32(),
+            stamps: it.maybe(stamps),
+        };
+        Receipt {
+            number: self.up_to(63) as u8,
+            urgent: self.flag(),
+            unsure: self.flag(),
+            streams: self.list(Poll::MOST_STREAMS + 1, count),
+            silent: self.list(Receipt::MOST_SILENT, |it| (it.u16(), Span::millis(125) * it.up_to(255))),
+        }
+    }
+
     fn notice(&mut self) -> Notice {
-        let body = match self.below(5) {
+        let body = match self.below(7) {
             0 => Body::Report { hop: self.hop(), back: self.list(MAX_HOPS, |it| LinkId(it.up_to(3) as u16)) },
             1 => Body::Solicit { dest: self.node(), hop: self.hop() },
             2 => Body::Offer(self.offer()),
             3 => Body::Release(self.release()),
+            4 => Body::Poll(Poll {
+                number: self.up_to(63) as u8,
+                urgent: self.flag(),
+                streams: self.list(Poll::MOST_STREAMS, |it| StreamId::from_bits(it.up_to(255) as u8)),
+                flows: self.list(Poll::MOST_FLOWS, Self::u16),
+            }),
+            5 => Body::Receipt(self.receipt()),
             _ => Body::Amend { link: self.link(), dest: self.node(), rate: self.rate() },
         };
         Notice { from: self.node(), to: self.node(), hops_left: self.up_to(255) as u8, body }

@@ -3,13 +3,13 @@
 use neap_core::wire::{
     Ack, Adjacency, Annex, Attachment, Body, Capabilities, Car, Census, CensusBody, Claim, ClockState,
     Detail, Echo, Elasticity, Era, FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT,
-    Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding, Parallel, Probe,
-    Purpose, Reach, RecordPart, Release, Request, Scope, Segment, TunnelFacts, TunnelReading, TunnelState,
-    Update, WantMembers,
+    Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding, Parallel, Poll, Probe,
+    Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment, TunnelFacts, TunnelReading,
+    TunnelState, Update, WantMembers,
 };
 use neap_core::{
     Condition, Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Priority,
-    Roles, Span, can_wait, is_control,
+    Roles, Span, Stamps, StreamCount, StreamId, can_wait, is_control,
 };
 use proptest::prelude::*;
 
@@ -292,6 +292,36 @@ fn messages() -> Vec<(Message, &'static str)> {
             "13 0d 0009 0102 40 03 0102 03 8000 8100",
         ),
         (notice(Body::Amend { link, dest, rate: 1.0 }), "13 0b 0009 0102 40 04 0102 03 7f00"),
+        (
+            notice(Body::Poll(Poll {
+                number: 2,
+                urgent: true,
+                streams: vec![StreamId::from_bits(0x21)],
+                flows: vec![0x0a0b],
+            })),
+            "13 0c 0009 0102 40 05 09 01 21 01 0a0b",
+        ),
+        (
+            notice(Body::Receipt(Receipt {
+                number: 2,
+                urgent: false,
+                unsure: true,
+                streams: vec![StreamCount {
+                    id: StreamId::from_bits(0x21),
+                    intact: 100,
+                    stamps: Some(Stamps {
+                        number: 101,
+                        missing: 3,
+                        least_delay: 7,
+                        mean_excess: Span(50),
+                        most_excess: Span(100),
+                        longest_gap: Span(200),
+                    }),
+                }],
+                silent: vec![(5, Span::secs(2))],
+            })),
+            "13 16 0009 0102 40 06 0a 01 a1 64 03 02 00000007 01 02 04 01 05 10",
+        ),
         (census(CensusBody::Question { flows: true }), "18 07 0009 0102 40 07 02"),
         (
             census(CensusBody::Answer { part: 1, last: true, facts: facts() }),

@@ -4,6 +4,7 @@
 //! [`CensusClients`] and [`Errands`].
 
 mod census;
+mod deliveries;
 mod errands;
 mod flows;
 mod heirs;

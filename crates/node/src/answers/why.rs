@@ -11,6 +11,7 @@ use neap_api::units::{MBIT, millis};
 use neap_core::{CandidateView, NodeId, PathId, Span, Time, wire};
 use neap_packet::is_default;
 
+use super::deliveries::deliveries;
 use super::flows::Pattern;
 use super::view::View;
 use crate::context::Context;
@@ -206,6 +207,7 @@ impl View<'_> {
             detour,
             traffic: self.own_traffic(&flows, dest, id),
             hops: seen.get(&id).into_iter().flatten().map(|hop| self.hop(hop)).collect(),
+            deliveries: deliveries(&self.cx.router, now, dest, id),
         };
         Answer::Explained(Box::new(Explanation {
             id: dest.0,
@@ -221,6 +223,9 @@ impl View<'_> {
             paths: vector.into_iter().chain(others).filter(|it| is_asked_for(it.0)).map(path).collect(),
             flows: picked.map(|flows| self.heaviest_flows(now, flows, Some(LISTED))),
             detours: detours.iter().map(|it| self.detour(&flows, dest, it)).collect(),
+            dark_paths: (self.cx.router.dark_paths(dest).iter())
+                .map(|path| path.iter().map(|&node| self.cx.name(node)).collect())
+                .collect(),
             alternatives: view
                 .iter()
                 .flat_map(|view| &view.candidates)

@@ -4,6 +4,7 @@
 
 mod ciphers;
 mod classes;
+mod dark_paths;
 mod detours;
 mod drain_checks;
 mod drains;

@@ -5,6 +5,7 @@
 //! a reader. `journal/flow-table.md` has the measurements behind this.
 
 mod connections;
+mod ends;
 mod mirror;
 mod quotas;
 mod rate;
@@ -21,12 +22,14 @@ use neap_core::{Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Priority, 
 use parking_lot::Mutex;
 
 pub use self::connections::{Connections, SavedAnycast};
+use self::ends::Ends;
 use self::quotas::Quotas;
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, Key, RateTable, Writer, drain};
 use crate::class::Classifier;
 use crate::directory::Anycast;
 use crate::fragments::Fragments;
+use crate::streams::Counter;
 use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, icmp};
 
 type FlowKey = (NodeId, FlowId);
@@ -58,6 +61,7 @@ pub struct Traffic {
     fragments: Fragments,
     connection_fragments: Fragments,
     quotas: Quotas,
+    ends: Ends,
     busy: Mutex<BTreeSet<NodeId>>,
     foreign_source: Mutex<Option<(NodeId, IpAddr)>>,
     detoured: AtomicU64,
@@ -118,6 +122,7 @@ impl Traffic {
             fragments: Fragments::new(),
             connection_fragments: Fragments::new(),
             quotas: Quotas::new(),
+            ends: Ends::default(),
             busy: Mutex::default(),
             foreign_source: Mutex::default(),
             detoured: 0.into(),
@@ -129,6 +134,8 @@ impl Traffic {
     pub fn sweep(&self, now: Time) {
         let mut dests = BTreeSet::new();
         self.connections.sweep(now);
+        self.ends.sent.sweep(now);
+        self.ends.arrived.sweep(now);
         self.flows.watch_flood(now, Self::SWEEP_EVERY);
         self.flows.sweep(now, |_| {});
         self.senders.sweep(now, |(_, _, dest, _)| _ = dests.insert(dest));
@@ -242,6 +249,8 @@ pub struct Recorder {
     classifier: Classifier,
     flows: Writer<FlowKey, FlowHeaders>,
     senders: Writer<SenderKey>,
+    sent: Counter,
+    arrived: Counter,
     detoured: u64,
     fallbacks: u64,
 }
@@ -266,6 +275,8 @@ impl Recorder {
         let (flows, senders) = (Writer::new(traffic.flows.clone()), Writer::new(traffic.senders.clone()));
         Self {
             classifier: Classifier::new(&traffic.classes),
+            sent: Counter::new(traffic.ends.sent.clone()),
+            arrived: Counter::new(traffic.ends.arrived.clone()),
             traffic,
             flows,
             senders,
@@ -382,6 +393,8 @@ impl Recorder {
     pub fn flush(&mut self) {
         self.flows.flush();
         self.senders.flush();
+        self.sent.flush();
+        self.arrived.flush();
         drain(&mut self.detoured, &self.traffic.detoured);
         drain(&mut self.fallbacks, &self.traffic.fallbacks);
     }

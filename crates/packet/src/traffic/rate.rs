@@ -85,6 +85,10 @@ impl RateMeter {
         }
     }
 
+    pub fn packets(&self) -> u64 {
+        self.last.packets.load(Relaxed)
+    }
+
     pub fn last_packet(&self) -> Time {
         Time(self.last.at.load(Relaxed))
     }

@@ -115,6 +115,11 @@ impl<K: Key, L: Copy> RateTable<K, L> {
         self.entries.pin().contains_key(&key)
     }
 
+    /// How many packets the key has had, and when it had the last.
+    pub fn packets(&self, key: K) -> Option<(u64, Time)> {
+        self.entries.pin().get(&key).map(|entry| (entry.meter.packets(), entry.meter.last_packet()))
+    }
+
     pub fn is_crowded(&self, now: Time) -> bool {
         self.len() >= self.limit || now.0 < self.flooded_until.load(Relaxed)
     }

@@ -315,6 +315,7 @@ impl Negotiation {
             flows.iter().copied().filter(|flow| self.mended.is_some() || route.may_move(node, flow.id));
         let mut planner = Planner::new((&graph, reports, &refusals), route.dest, paths, movable);
         planner.avoids_holes = *avoids_holes;
+        planner.faults = Some(&route.faults);
         let draft = self.offers.draft(node, route, (&self.survey, reports), planner);
         // The tunnel that came back is the excuse for this change, so the owners need not ask for another.
         self.offers.held &= self.mended.is_none() || self.offers.asked_by.is_empty();
@@ -377,6 +378,7 @@ impl Negotiation {
             unplaced.into_iter().filter(|flow| self.mended.is_some() || route.may_move(node, flow.id)),
         );
         planner.avoids_holes = self.survey.avoids_holes;
+        planner.faults = Some(&route.faults);
         let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
         self.offers.carry_out(&mut planner, (&self.survey, reports), relief);
         let changing = !planner.moves.is_empty() || !self.claims.secured.is_empty();

@@ -98,6 +98,9 @@ impl Route {
                 overflow += (hop.fullness() - OVERFLOWING).max(0.0);
                 tolls += toll(&hop, typical);
             }
+            if self.faults.closes(&path.steps) {
+                overflow = f64::INFINITY;
+            }
             let delay = if path.steps.is_empty() { vector } else { length(&path.steps) };
             ((overflow * 1e3) as u32, delay + Metric(tolls as u32), id)
         };

@@ -2,6 +2,7 @@
 
 mod birth;
 mod calls;
+mod dark;
 mod drain;
 mod hold;
 mod quota;
@@ -13,6 +14,7 @@ use std::num::NonZeroU64;
 pub(super) use self::birth::FEW_FLOWS;
 use self::calls::Calls;
 pub(super) use self::calls::NEXT_CALL;
+pub(super) use self::dark::Faults;
 use self::hold::Hold;
 use self::restart::Absence;
 pub use self::restart::SavedPath;
@@ -87,6 +89,7 @@ pub(super) struct Route {
     hold: Hold,
     absence: Absence,
     calls: Option<Calls>,
+    pub faults: Faults,
 }
 
 fn narrowest(hops: &[Hop]) -> Option<Rate> {
@@ -110,11 +113,22 @@ impl Route {
             hold: Hold::default(),
             absence: Absence::default(),
             calls: None,
+            faults: Faults::default(),
         }
     }
 
     fn detours(&self) -> impl Iterator<Item = (PathId, &Path)> {
         self.paths.iter().skip(1).map(|(&id, path)| (id, path))
+    }
+
+    /// The next number for a detour whose label none of the route's paths has.
+    fn fresh_id(&self, next_id: &mut u16) -> PathId {
+        let ids = std::iter::repeat_with(|| {
+            *next_id = next_id.checked_add(1).unwrap_or(1);
+            PathId(*next_id)
+        });
+        let unused = ids.take(32).find(|id| self.paths.keys().all(|used| used.label() != id.label()));
+        unused.unwrap_or(PathId(*next_id))
     }
 
     pub fn has_detours(&self) -> bool {
@@ -333,12 +347,14 @@ impl Route {
             // A flow that has come back to the vector must stay there for its hold, even if new detours are made.
             self.moved.retain(|_, (path, stays_until)| *path == PathId::VECTOR && node.now < *stays_until);
         }
-        let detours = self.has_detours().then(|| Detours {
+        let test = self.faults.test();
+        let detours = (self.has_detours() || test.is_some()).then(|| Detours {
             paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
             moved: self.moved.iter().map(|(&flow, &(path, _))| (flow, path)).collect(),
             newborn: self.newborn,
             quotas: self.quotas.clone(),
             expected: self.expected,
+            test,
         });
         node.routes.set_detours(self.dest, detours);
     }
@@ -354,10 +370,10 @@ impl Route {
             let mut known = self.paths.iter().skip(pins.into());
             let known = known.find(|(_, path)| is_same(&path.steps, &it.to)).map(|(&id, _)| id);
             let id = known.unwrap_or_else(|| {
-                *next_id = next_id.checked_add(1).unwrap_or(1);
+                let id = self.fresh_id(next_id);
                 let (steps, hops) = (it.to.to_vec(), hops.clone());
                 self.paths.insert(
-                    PathId(*next_id),
+                    id,
                     Path {
                         steps,
                         narrowest: narrowest(&hops),
@@ -367,7 +383,7 @@ impl Route {
                         ..Path::default()
                     },
                 );
-                PathId(*next_id)
+                id
             });
             let stays_until = now + node.routes.hold_left(now, self.dest);
             self.moved.insert(it.flow.id, (id, stays_until));

@@ -137,8 +137,7 @@ impl Route {
                 if spans_last_resort(length(&steps) - node.routes.metric(self.dest)) {
                     continue;
                 }
-                *next_id = next_id.checked_add(1).unwrap_or(1);
-                id = PathId(*next_id);
+                id = self.fresh_id(next_id);
                 joined.push(nodes(&steps));
                 self.paths.insert(id, Path { steps, confirmed: now, used: now, ..Path::default() });
                 self.absence.paths.insert(id);

@@ -339,27 +339,6 @@ fn loss_of_data_on_a_link_that_was_idle_is_dated_from_the_last_data_that_passed(
     assert!(matches!(tunnel.failures[..], [at] if at <= idle_from), "{:?}", tunnel.failures);
 }
 
-/// An echo counts bytes in units of 16, so the size of a thin flow's packets among others is known only roughly.
-#[test]
-#[should_panic(expected = "known issue: the loss of exactly one size is found late")]
-fn padding_finds_a_lost_size_that_is_estimated_a_little_wrong() {
-    let mut health = Health::default();
-    for step in 0..50 {
-        let now = Time(0) + STEP * step;
-        let (pads, size) = (health.padding_due() <= now, health.shape());
-        if pads {
-            health.padding_left(now, size);
-        }
-        let padding = Tally { packets: pads.into(), lost: (pads && size == 500).into() };
-        let data = Tally { packets: 60.0, lost: (step % 5 == 0).into() };
-        let lost_size = (data.lost > 0.0).then_some(if step % 10 == 0 { 492 } else { 508 });
-        let sample =
-            Sample { began: now, all: padding + data, data, padding, lost_size, ..Sample::default() };
-        health.sample(now + STEP, &Sample { lost_size_by_count: lost_size, ..sample }, Diagnosis::Path);
-    }
-    assert!(health.is_lossy(), "known issue: the loss of exactly one size is found late");
-}
-
 #[test]
 fn a_black_hole_that_ends_with_an_outage_and_leaves_some_loss_is_soon_no_last_resort() {
     for loss in [0.03, 0.05, 0.1] {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 
+use etherparse::checksum::Sum16BitWords;
 use neap_core::{Span, Time};
 
 const UDP: u8 = 17;
@@ -32,6 +33,7 @@ pub struct Stream {
     pub every: Span,
     /// The DSCP and ECN of its packets.
     pub tos: u8,
+    pub ttl: u8,
     /// After so many datagrams it takes a new source port.
     pub call_length: usize,
     pub next: Time,
@@ -41,6 +43,15 @@ pub struct Stream {
     pub errors: usize,
     pub overtaken: usize,
     pub arrived: BTreeMap<usize, Arrival>,
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 2] {
+    Sum16BitWords::new().add_slice(bytes).ones_complement().to_ne_bytes()
+}
+
+fn udp_checksum(packet: &[u8]) -> [u8; 2] {
+    let (addresses, udp) = if packet[0] >> 4 == 4 { (12, 20) } else { (8, 40) };
+    checksum(&[&[0, UDP], &packet[udp + 4..udp + 6], &packet[addresses..]].concat())
 }
 
 impl Stream {
@@ -56,6 +67,7 @@ impl Stream {
             size: 4,
             every: Span::millis(2),
             tos: 0,
+            ttl: FIRST_TTL,
             call_length: usize::MAX,
             next: first,
             sent: Vec::new(),
@@ -65,7 +77,7 @@ impl Stream {
         }
     }
 
-    /// The next IP packet. Nothing on its way looks at checksums.
+    /// The next IP packet.
     pub fn send(&mut self, now: Time) -> Vec<u8> {
         let number = self.sent.len();
         self.sent.push(now);
@@ -74,12 +86,12 @@ impl Stream {
         let mut packet = match (self.source, self.address) {
             (IpAddr::V4(from), IpAddr::V4(to)) => {
                 let [high, low] = (20 + length).to_be_bytes();
-                let header = [0x45, self.tos, high, low, 0, 0, 0x40, 0, FIRST_TTL, UDP, 0, 0];
+                let header = [0x45, self.tos, high, low, 0, 0, 0x40, 0, self.ttl, UDP, 0, 0];
                 [&header[..], &from.octets(), &to.octets()].concat()
             }
             (IpAddr::V6(from), IpAddr::V6(to)) => {
                 let [high, low] = length.to_be_bytes();
-                let header = [0x60 | self.tos >> 4, self.tos << 4, 0, 0, high, low, UDP, FIRST_TTL];
+                let header = [0x60 | self.tos >> 4, self.tos << 4, 0, 0, high, low, UDP, self.ttl];
                 [&header[..], &from.octets(), &to.octets()].concat()
             }
             _ => unreachable!("both ends have one IP version"),
@@ -89,6 +101,12 @@ impl Stream {
         packet.extend([source_port, FIRST_PORT + self.id.0 as u16, length, 0].map(u16::to_be_bytes).concat());
         packet.extend((number as u32).to_be_bytes());
         packet.resize(end, 0);
+        let sum = udp_checksum(&packet);
+        packet[end - self.size - 2..][..2].copy_from_slice(&if sum == [0; 2] { [0xff; 2] } else { sum });
+        if self.address.is_ipv4() {
+            let sum = checksum(&packet[..20]);
+            packet[10..12].copy_from_slice(&sum);
+        }
         packet
     }
 
@@ -108,9 +126,12 @@ impl Stream {
             stream.errors += 1;
             return;
         }
+        if udp_checksum(packet) != [0; 2] {
+            return;
+        }
         let number = u32::from_be_bytes(udp[8..12].try_into().unwrap()) as usize;
         stream.overtaken += usize::from(stream.arrived.range(number..).next().is_some());
-        let arrival = Arrival { node, delay: now - stream.sent[number], relays: FIRST_TTL - ttl };
+        let arrival = Arrival { node, delay: now - stream.sent[number], relays: stream.ttl - ttl };
         assert!(stream.arrived.insert(number, arrival).is_none(), "{stream}: {number} arrived twice");
     }
 

@@ -54,9 +54,10 @@ pub struct Wire {
     pub to: usize,
     /// The index of the interface at both ends, unless the tunnel is encrypted.
     interface: Option<u32>,
-    delay: Span,
+    pub delay: Span,
     pub shaper: Shaper,
     drops: Box<dyn FnMut(&Datagram) -> bool>,
+    alters: Box<dyn FnMut(&mut Datagram)>,
     /// When the shaper last dropped a datagram.
     pub last_overflow: Time,
     /// How many have been dropped by [`Self::drop_if`].
@@ -73,6 +74,7 @@ impl Wire {
             delay,
             shaper: Shaper::new(10_000.0, 2000, Span::millis(100)),
             drops: Box::new(|_| false),
+            alters: Box::new(|_| {}),
             last_overflow: Time(0),
             filtered: 0,
             under_way: VecDeque::new(),
@@ -81,6 +83,10 @@ impl Wire {
 
     pub fn drop_if(&mut self, condition: impl FnMut(&Datagram) -> bool + 'static) {
         self.drops = Box::new(condition);
+    }
+
+    pub fn alter(&mut self, change: impl FnMut(&mut Datagram) + 'static) {
+        self.alters = Box::new(change);
     }
 
     /// Whether a datagram that its near end sends by this path takes this wire.
@@ -92,7 +98,7 @@ impl Wire {
     }
 
     /// `noise` is added to the delay, but reorders nothing.
-    pub fn send(&mut self, now: Time, datagram: Datagram, noise: Span) {
+    pub fn send(&mut self, now: Time, mut datagram: Datagram, noise: Span) {
         let Some(leaves) = self.shaper.admit(now, length(&datagram) + FRAME) else {
             self.last_overflow = now;
             return;
@@ -101,6 +107,7 @@ impl Wire {
             self.filtered += 1;
             return;
         }
+        (self.alters)(&mut datagram);
         let path = self.reverse(datagram.path);
         self.under_way.push_back((leaves + self.delay + noise, Datagram { path, ..datagram }));
     }

@@ -1,0 +1,212 @@
+//! Weighs what receipts say of one stream or one flow.
+//!
+//! A poll and the data take different times to reach the egress, so one interval's counts can be far off. A verdict
+//! therefore needs several bad intervals in a row, and any good one ends the suspicion.
+
+use crate::{Delivery, Span, Stamps, StreamCount, Time};
+
+/// Loss must go on for this long after it was first seen. That outlasts a burst, and gives the tunnels' own
+/// checks the first turn.
+const CONFIRMED_AFTER: Span = Span::millis(2200);
+/// A stream that has stopped stays under suspicion for this long.
+const SUSPECTED_FOR: Span = Span::secs(8);
+/// An interval is bad if it lost over this share. It is under the half that a verdict needs, to allow for chance.
+const BAD: f64 = 0.4;
+/// A stream that loses this share is wholly dark, which no overload explains.
+const WHOLLY: f64 = 0.97;
+/// Every path is taken to lose at least this share by chance.
+const LEAST_LOSS: f64 = 0.01;
+/// A run of losses in one flow must be less likely than this. Many flows are watched, all the time.
+const BEYOND_CHANCE: f64 = 1e-7;
+/// Packets that are closer together than this may be lost to one burst, and count as one.
+const ONE_BURST: Span = Span::millis(100);
+/// The weight that the usual loss keeps at each interval.
+const MEMORY: f64 = 0.95;
+
+/// Bad intervals in a row.
+#[derive(Clone, Copy, Debug)]
+struct Streak {
+    /// When the first of them ended.
+    since: Time,
+    intervals: u32,
+    sent: f64,
+    lost: f64,
+}
+
+/// Both ends' counts at one poll.
+#[derive(Clone, Copy, Debug)]
+struct Reading {
+    at: Time,
+    sent: u32,
+    arrived: u32,
+    /// By how much the arrivals ran ahead in the interval before, as they do when a poll is slow.
+    surplus: u32,
+}
+
+/// What is known of one stream.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Account {
+    last: Option<Reading>,
+    stamps: Option<Stamps>,
+    streak: Option<Streak>,
+    /// Decaying sums of the packets that were sent and lost before the streak.
+    usual: (f64, f64),
+    pub delivery: Option<Delivery>,
+}
+
+impl Account {
+    /// Takes the counts for the poll that left `at` that time. `unlabelled` counts the packets that may be of any
+    /// stream. Returns the packets that were sent and lost since the last poll, if that is known.
+    pub fn observe(&mut self, at: Time, sent: u32, far: StreamCount, unlabelled: u32) -> Option<(u32, u32)> {
+        let now = Reading { at, sent, arrived: far.intact.wrapping_add(unlabelled), surplus: 0 };
+        let earlier = std::mem::replace(&mut self.stamps, far.stamps);
+        let last = self.last.replace(now)?;
+        // A count that has gone back has started again.
+        let growth = |new: u32, old: u32| u32::try_from(new.wrapping_sub(old).cast_signed()).ok();
+        let Some((sent, arrived)) = growth(now.sent, last.sent).zip(growth(now.arrived, last.arrived)) else {
+            self.streak = None;
+            return None;
+        };
+        self.last = Some(Reading { surplus: arrived.saturating_sub(sent), ..now });
+        let lost = sent.saturating_sub(arrived + last.surplus);
+        self.weigh(at, sent.into(), lost.into());
+
+        let between_stamps = far.stamps.zip(earlier).and_then(|(new, old)| {
+            let (sent, lost) =
+                (growth(new.number, old.number)?, growth(new.missing, old.missing).unwrap_or(0));
+            (lost <= sent).then_some((sent, Some(lost)))
+        });
+        let exact = between_stamps.unwrap_or((sent, (lost == sent).then_some(lost)));
+        self.delivery = Some(Delivery {
+            id: far.id,
+            from: last.at,
+            until: at,
+            sent: exact.0,
+            lost: exact.1,
+            stamps: far.stamps,
+        });
+        Some((sent, lost))
+    }
+
+    fn weigh(&mut self, at: Time, sent: f64, lost: f64) {
+        if lost > BAD * sent {
+            // The fault began inside the first interval, which would dilute the share.
+            let counts = f64::from(self.streak.is_some() || lost == sent);
+            let streak = self.streak.get_or_insert(Streak { since: at, intervals: 0, sent: 0.0, lost: 0.0 });
+            streak.intervals += 1;
+            (streak.sent, streak.lost) = (streak.sent + counts * sent, streak.lost + counts * lost);
+        } else if sent > 0.0 {
+            let ended = self.streak.take().map_or((0.0, 0.0), |it| (it.sent, it.lost));
+            self.usual = (MEMORY * self.usual.0 + ended.0 + sent, MEMORY * self.usual.1 + ended.1 + lost);
+        }
+    }
+
+    /// Ends a suspicion that no traffic has renewed for a while.
+    pub fn expire(&mut self, now: Time) {
+        self.streak.take_if(|_| self.last.is_none_or(|it| now - it.at > SUSPECTED_FOR));
+    }
+
+    /// Drops the present interval and any suspicion.
+    pub fn start_over(&mut self) {
+        (self.last, self.streak) = (None, None);
+    }
+
+    /// Whether a poll at this time or later has found new packets in the stream.
+    pub fn has_sent_since(&self, time: Time) -> bool {
+        self.last.is_some_and(|it| it.at >= time)
+    }
+
+    pub fn sent(&self) -> Option<u32> {
+        self.last.map(|it| it.sent)
+    }
+
+    pub fn suspected_since(&self) -> Option<Time> {
+        self.streak.map(|it| it.since)
+    }
+
+    pub fn usual_loss(&self) -> f64 {
+        self.usual.1 / self.usual.0.max(1.0)
+    }
+
+    /// Whether the stream loses over half, by three standard deviations. If `only_wholly`, it must lose nearly all.
+    pub fn is_dark(&self, only_wholly: bool) -> bool {
+        self.streak.zip(self.last).is_some_and(|(it, last)| {
+            it.intervals >= 3
+                && last.at - it.since >= CONFIRMED_AFTER
+                && it.lost - it.sent / 2.0 > 1.5 * it.sent.sqrt()
+                && (!only_wholly || self.is_losing_all())
+        })
+    }
+
+    pub fn is_losing_all(&self) -> bool {
+        self.streak.is_some_and(|it| it.lost > WHOLLY * it.sent)
+    }
+}
+
+/// A flow of which nothing has arrived since before one of its packets was sent.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Silence {
+    /// The time of the first poll that showed it and of the latest, each with the packets sent by then.
+    pub first: (Time, u64),
+    pub latest: (Time, u64),
+}
+
+impl Silence {
+    /// Whether a path that usually has this `loss` cannot explain it.
+    pub fn is_dark(&self, loss: f64) -> bool {
+        let lasted = self.latest.0 - self.first.0;
+        let lost = 1 + self.latest.1.saturating_sub(self.first.1).min(lasted.0 / ONE_BURST.0);
+        lasted >= CONFIRMED_AFTER && loss.max(LEAST_LOSS).powf(lost as f64) < BEYOND_CHANCE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// The first of these readings, a second apart, that finds the stream dark. Each has the two ends' counts.
+    fn verdict(readings: impl IntoIterator<Item = (u32, u32)>) -> Option<usize> {
+        let mut account = Account::default();
+        readings.into_iter().zip(0..).position(|((sent, intact), second)| {
+            account.observe(
+                Time(0) + Span::secs(second),
+                sent,
+                StreamCount { intact, ..Default::default() },
+                0,
+            );
+            account.is_dark(false)
+        })
+    }
+
+    #[test]
+    fn loss_of_over_half_is_found_and_a_third_is_not() {
+        let with_loss = |loss: f64| {
+            let (mut rng, mut arrived) = (ChaCha8Rng::seed_from_u64(1), u32::MAX - 50);
+            verdict((0..20_000).map(|second| {
+                arrived = arrived.wrapping_add((0..50).filter(|_| !rng.random_bool(loss)).count() as u32);
+                (50 * second, arrived)
+            }))
+        };
+        assert_eq!([1.0, 0.7, 0.35].map(with_loss), [Some(4), Some(4), None]);
+    }
+
+    #[test]
+    fn an_egress_that_keeps_restarting_is_not_dark() {
+        assert_eq!(verdict([(900, 900), (1000, 40), (1100, 30), (1200, 20), (1300, 10), (1400, 5)]), None);
+    }
+
+    #[test]
+    fn an_outage_that_ends_leaves_no_suspicion() {
+        assert_eq!(verdict((0..100).map(|second| (100 * second, 100 * (second / 4)))), None);
+    }
+
+    #[test]
+    fn a_lossy_path_needs_a_longer_run_of_losses_in_one_flow() {
+        let run = |lost: u64| Silence { first: (Time(0), 1), latest: (Time(0) + Span::secs(lost - 1), lost) };
+        let needed = [0.0, 0.12, 0.5].map(|loss| (1..).find(|&lost| run(lost).is_dark(loss)).unwrap());
+        assert_eq!(needed, [4, 8, 24]);
+    }
+}

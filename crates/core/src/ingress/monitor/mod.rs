@@ -1,0 +1,68 @@
+//! Checks each path in use from end to end, and finds those that are dark although their tunnels seem sound.
+//!
+//! The ingress polls each node that it sends to, and compares the receipt with what it has sent. Routine polls
+//! travel with hellos, and so wake nobody. Only a receipt is evidence: a poll that goes unanswered shows nothing.
+//! The egress keeps nothing for a poll, and answers each one once.
+
+mod evidence;
+mod watch;
+
+use std::collections::BTreeMap;
+
+pub(super) use self::watch::DarkPath;
+use self::watch::Watch;
+use super::probes::Probes;
+use crate::node::Node;
+use crate::wire::{Body, Poll, Receipt};
+use crate::{NodeId, PathLabel, Span, Time};
+
+/// How often the meter is read for new destinations.
+const DISCOVER_EVERY: Span = Span::millis(500);
+/// A receipt names the flows that have been silent for this long.
+const LEAST_SILENCE: Span = Span::secs(1);
+
+#[derive(Clone, Default)]
+pub(super) struct Monitor {
+    pub watches: BTreeMap<NodeId, Watch>,
+    next_discovery: Time,
+}
+
+impl Monitor {
+    /// Sends the polls that are due. Call it with every round of hellos.
+    pub fn tick(&mut self, node: &mut Node<'_>, probes: &mut Probes) {
+        let now = node.now;
+        if now >= self.next_discovery {
+            self.next_discovery = now + DISCOVER_EVERY;
+            let mut dests = node.meter.streams().map_or(Vec::new(), |meter| meter.destinations());
+            dests.sort_unstable();
+            self.watches.retain(|dest, _| dests.binary_search(dest).is_ok());
+            for dest in dests {
+                self.watches.entry(dest).or_insert_with(|| Watch::new(node, dest));
+            }
+        }
+        let mut due: Vec<_> = self.watches.values_mut().filter(|watch| watch.due <= now).collect();
+        due.sort_by_key(|watch| watch.due);
+        for watch in due {
+            // Half of the allowance is left for the padding that tests this node's own tunnels.
+            let allowance = &node.allowances.troubled;
+            if node.runs_late || !allowance.has(now, allowance.most() as usize / 2) {
+                return;
+            }
+            watch.poll(node, probes);
+        }
+    }
+}
+
+/// Tells an ingress what has arrived here.
+pub(crate) fn answer_poll(node: &mut Node<'_>, ingress: NodeId, poll: &Poll) {
+    let Some(meter) = node.meter.streams() else { return };
+    let arrived = meter.arrived_from(ingress);
+    let unsure = node.runs_late || arrived.is_none();
+    let mut streams = arrived.unwrap_or_default();
+    streams.retain(|it| poll.streams.contains(&it.id) || it.id.path == PathLabel::UNKNOWN);
+    streams.truncate(Poll::MOST_STREAMS + 1);
+    let silences = (0..).zip(poll.flows.iter().map(|&digest| meter.flow_silence(ingress, digest)));
+    let silent = silences.filter(|it| it.1 >= LEAST_SILENCE).take(Receipt::MOST_SILENT).collect();
+    let receipt = Receipt { number: poll.number, urgent: poll.urgent, unsure, streams, silent };
+    node.notify(ingress, Body::Receipt(receipt));
+}

@@ -1,0 +1,268 @@
+//! The polls to one destination, and the verdicts that follow from their receipts.
+//!
+//! While a path is suspected, polls are frequent and the path is traced beside each. It is found dark only if it has
+//! stayed the same, and none of its tunnels owns up to the loss. Such a tunnel is left to the vector or to admission.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::evidence::{Account, Silence};
+use crate::ingress::probes::{Probes, is_same, steps};
+use crate::link::{NEARLY_FAILED, SHUNNED};
+use crate::map::Step;
+use crate::node::Node;
+use crate::wire::{Body, Hop, Poll, Probe, Purpose, Receipt};
+use crate::{
+    Delivery, FlowId, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId, StreamMeter, Time,
+};
+
+/// The time between routine polls. With a poll's journey and the time that a verdict takes, Repair has 2 s to spare.
+const POLL_EVERY: Span = Span::millis(2800);
+/// The time between polls in the first [`URGENT_FOR`] of a suspicion.
+const URGENT_EVERY: Span = Span::millis(700);
+const URGENT_FOR: Span = Span::secs(8);
+/// How long a receipt is waited for. That doubles twice if none comes, as from a node of version 0.3.0.
+const ANSWERED_WITHIN: Span = Span::millis(3500);
+/// Traces must have shown the same path for this long.
+const SAME_PATH_FOR: Span = Span::millis(1200);
+/// A queue or a relay's delay of this length may come with loss that is the load's doing.
+const STRAINED: Span = Span::millis(10);
+/// The loss that a strained path is taken to have by chance.
+const STRAINED_LOSS: f64 = 0.5;
+
+/// A path on which packets do not arrive.
+pub(in crate::ingress) struct DarkPath {
+    pub id: PathId,
+    pub steps: Vec<Step>,
+    /// The flows that it fails, or `None` for all.
+    pub flows: Option<BTreeSet<FlowId>>,
+}
+
+/// A flow as it was when a poll left.
+#[derive(Clone, Copy)]
+struct PolledFlow {
+    id: FlowId,
+    path: PathId,
+    packets: u64,
+    last_packet: Time,
+}
+
+/// A poll that awaits its receipt.
+#[derive(Clone)]
+struct Polled {
+    at: Time,
+    streams: Vec<StreamCount>,
+    flows: Vec<PolledFlow>,
+}
+
+/// The traces of a suspected path.
+#[derive(Clone, Default)]
+struct Traced {
+    /// The ticket of the latest.
+    ticket: u16,
+    steps: Vec<Step>,
+    /// When the first and the last were sent that showed these steps, with no tunnel that explains the loss.
+    unexplained: Option<(Time, Time)>,
+    /// Some tunnel may explain a part of it.
+    strained: bool,
+}
+
+#[derive(Clone)]
+pub(in crate::ingress) struct Watch {
+    dest: NodeId,
+    pub(super) due: Time,
+    number: u8,
+    polled: Option<Polled>,
+    unanswered: u8,
+    /// When the poll left that was answered last.
+    answered: Time,
+    accounts: BTreeMap<StreamId, Account>,
+    silences: BTreeMap<(PathId, FlowId), Silence>,
+    traces: BTreeMap<PathId, Traced>,
+    /// Flows take turns if one poll cannot name them all. This one is next.
+    next_flow: FlowId,
+}
+
+fn explains_loss(hop: &Hop) -> bool {
+    hop.is_overflowing() || hop.cost >= NEARLY_FAILED || hop.fits.is_some()
+}
+
+fn is_strained(hop: &Hop) -> bool {
+    hop.full || hop.cost >= SHUNNED || hop.detail.is_some_and(|it| it.queue.max(it.relay_delay) >= STRAINED)
+}
+
+impl Watch {
+    /// The first polls are spread over 2 s, since many routes may start at once.
+    pub(super) fn new(node: &Node<'_>, dest: NodeId) -> Self {
+        let turn = (node.me().0 ^ dest.0.rotate_left(5)).wrapping_mul(0x9e37);
+        Self {
+            dest,
+            due: node.now + Span::secs(2) * turn.into() / (1 << 16),
+            number: 0,
+            polled: None,
+            unanswered: 0,
+            answered: node.now,
+            accounts: BTreeMap::new(),
+            silences: BTreeMap::new(),
+            traces: BTreeMap::new(),
+            next_flow: FlowId(0),
+        }
+    }
+
+    pub fn deliveries(&self) -> impl Iterator<Item = Delivery> {
+        self.accounts.values().filter_map(|account| account.delivery)
+    }
+
+    /// The label of each path that is under a suspicion, and when that began.
+    fn suspicions(&self) -> impl Iterator<Item = (PathLabel, Time)> {
+        let streams = self.accounts.iter().filter(|(id, _)| id.path != PathLabel::TEST);
+        let flows = self.silences.iter().map(|((path, _), it)| (path.label(), it.first.0));
+        streams.filter_map(|(id, it)| Some((id.path, it.suspected_since()?))).chain(flows)
+    }
+
+    /// Loss that a tunnel has owned up to is no reason to hurry.
+    fn is_urgent(&self, now: Time) -> bool {
+        let is_explained = |label| {
+            let mut traces = self.traces.iter().filter(|(id, _)| id.label() == label);
+            traces.any(|(_, it)| !it.steps.is_empty() && it.unexplained.is_none())
+        };
+        self.suspicions().any(|(label, since)| now - since < URGENT_FOR && !is_explained(label))
+    }
+
+    /// Polls the destination, if anything has been sent to it since the last receipt.
+    pub(super) fn poll(&mut self, node: &mut Node<'_>, probes: &mut Probes) {
+        let (now, dest) = (node.now, self.dest);
+        self.due = now + URGENT_EVERY;
+        let Some(meter) = node.meter.streams() else { return };
+        let mut streams = meter.sent_to(dest);
+        self.accounts.retain(|id, _| streams.iter().any(|it| it.id == *id));
+        self.accounts.values_mut().for_each(|account| account.expire(now));
+        streams.retain(|it| self.accounts.get(&it.id).and_then(Account::sent) != Some(it.intact));
+        if streams.is_empty() || node.routes.table.next_hop(dest).is_none() {
+            return;
+        }
+        streams.sort_by_key(|it| self.accounts.get(&it.id).and_then(|it| Some(it.delivery?.until)));
+        streams.truncate(Poll::MOST_STREAMS);
+        let flows = self.flows_to_poll(node, meter);
+
+        self.number = (self.number + 1) % 64;
+        let poll = Poll {
+            number: self.number,
+            urgent: self.is_urgent(now),
+            streams: streams.iter().map(|it| it.id).collect(),
+            flows: flows.iter().map(|it| it.id.digest()).collect(),
+        };
+        node.allowances.troubled.spend(now, 2 * flows.len());
+        node.notify(dest, Body::Poll(poll));
+        self.trace_suspects(node, probes);
+        self.polled = Some(Polled { at: now, streams, flows });
+        self.due = now + ANSWERED_WITHIN * (1 << self.unanswered.saturating_sub(2).min(2));
+        self.unanswered = self.unanswered.saturating_add(1);
+    }
+
+    /// The silent flows first, and then the others in turn.
+    fn flows_to_poll(&mut self, node: &mut Node<'_>, meter: &dyn StreamMeter) -> Vec<PolledFlow> {
+        let mut flows = node.flows(self.dest);
+        let turn = |id: FlowId| id.0.wrapping_sub(self.next_flow.0);
+        flows.sort_by_cached_key(|it| (!self.silences.contains_key(&(it.path, it.id)), turn(it.id)));
+        self.next_flow = flows.get(Poll::MOST_FLOWS).map_or(self.next_flow, |it| it.id);
+        let polled = flows.iter().take(Poll::MOST_FLOWS).filter_map(|it| {
+            let (packets, last_packet) = meter.flow_sent(self.dest, it.id)?;
+            Some(PolledFlow { id: it.id, path: it.path, packets, last_packet })
+        });
+        polled.collect()
+    }
+
+    fn trace_suspects(&mut self, node: &mut Node<'_>, probes: &mut Probes) {
+        let suspects: BTreeSet<_> = self.suspicions().map(|it| it.0).collect();
+        let detours = node.routes.table.detours(self.dest).into_iter().flat_map(|it| &it.paths);
+        let vector = (PathId::VECTOR, Vec::new());
+        let paths: Vec<_> =
+            detours.chain([&vector]).filter(|it| suspects.contains(&it.0.label())).cloned().collect();
+        self.traces.retain(|id, _| paths.iter().any(|it| it.0 == *id));
+        for (id, links) in paths {
+            node.allowances.troubled.spend(node.now, 0);
+            self.traces.entry(id).or_default().ticket =
+                probes.send(node, (self.dest, None), links, Purpose::Trace);
+        }
+    }
+
+    /// Takes a trace that was `sent` at that time.
+    pub fn hear_trace(&mut self, sent: Time, probe: &Probe) {
+        let Some(traced) = self.traces.values_mut().find(|it| it.ticket == probe.ticket) else { return };
+        let seen = steps(probe.ingress, &probe.hops);
+        let before = traced.unexplained.filter(|_| is_same(&traced.steps, &seen));
+        let is_unexplained = probe.is_whole() && !probe.hops.iter().any(explains_loss);
+        traced.unexplained = is_unexplained.then_some((before.map_or(sent, |it| it.0), sent));
+        traced.strained = before.is_some() && traced.strained || probe.hops.iter().any(is_strained);
+        traced.steps = seen;
+    }
+
+    /// Takes a receipt. Returns how many packets of a [`PathTest`] were sent and lost since the last one.
+    pub fn hear_receipt(&mut self, node: &mut Node<'_>, receipt: &Receipt) -> Option<(u32, u32)> {
+        let polled = self.polled.take_if(|_| receipt.number == self.number)?;
+        (self.unanswered, self.answered, self.due) = (0, polled.at, polled.at + POLL_EVERY);
+        let before = std::mem::take(&mut self.silences);
+        if receipt.unsure || node.runs_late {
+            self.accounts.values_mut().for_each(Account::start_over);
+            return None;
+        }
+        let unlabelled =
+            receipt.streams.iter().find(|it| it.id.path == PathLabel::UNKNOWN).map_or(0, |it| it.intact);
+        let mut tested = (0u32, 0u32);
+        for &StreamCount { id, intact: sent, .. } in &polled.streams {
+            let far = receipt.streams.iter().copied().find(|it| it.id == id);
+            let far = far.unwrap_or(StreamCount { id, ..StreamCount::default() });
+            let account = self.accounts.entry(id).or_default();
+            if id.path != PathLabel::TEST {
+                account.observe(polled.at, sent, far, unlabelled);
+            } else if let Some((sent, lost)) = account.observe(polled.at, sent, far, 0) {
+                tested = (tested.0.saturating_add(sent), tested.1.saturating_add(lost));
+            }
+        }
+        if tested.0 > 0 {
+            node.allowances.troubled.spend(node.now, tested.0 as usize * PathTest::COUNTED_BYTES);
+        }
+        for &(index, silence) in &receipt.silent {
+            let is_missed = |it: &&PolledFlow| silence > node.now - it.last_packet;
+            let Some(flow) = polled.flows.get(usize::from(index)).filter(is_missed) else { continue };
+            let (key, latest) = ((flow.path, flow.id), (polled.at, flow.packets));
+            let first = before.get(&key).map(|it| it.first).filter(|it| silence > node.now - it.0);
+            self.silences.insert(key, Silence { first: first.unwrap_or(latest), latest });
+        }
+        if self.is_urgent(node.now) {
+            self.due = polled.at + URGENT_EVERY;
+        }
+        Some(tested)
+    }
+
+    /// The paths that the last receipt, and the traces that were sent with its poll, show to be dark.
+    pub fn dark_paths(&self) -> Vec<DarkPath> {
+        let verdict = |(&id, traced): (&PathId, &Traced)| {
+            let (first, _) = traced
+                .unexplained
+                .filter(|&(first, last)| last - first >= SAME_PATH_FOR && last == self.answered)?;
+            let accounts = || self.accounts.iter().filter(move |it| it.0.path == id.label()).map(|it| it.1);
+            let least = if traced.strained { STRAINED_LOSS } else { 0.0 };
+            let loss = accounts().map(Account::usual_loss).fold(least, f64::max);
+            let silent = self.silences.iter().filter(|(key, it)| key.0 == id && it.is_dark(loss));
+            let flows: BTreeSet<_> = silent.map(|(key, _)| key.1).collect();
+            // Loss from before the traces may have had a cause that has since passed.
+            let fails_all = accounts()
+                .filter(|it| it.has_sent_since(first + SAME_PATH_FOR))
+                .any(|it| it.is_dark(traced.strained) || !flows.is_empty() && it.is_losing_all());
+            (fails_all || !flows.is_empty()).then(|| DarkPath {
+                id,
+                steps: traced.steps.clone(),
+                flows: (!fails_all).then_some(flows),
+            })
+        };
+        self.traces.iter().filter_map(verdict).collect()
+    }
+
+    /// Forgets the evidence against a path whose flows have left it.
+    pub fn acquit(&mut self, path: PathId) {
+        self.accounts.iter_mut().filter(|it| it.0.path == path.label()).for_each(|it| it.1.start_over());
+        self.silences.retain(|key, _| key.0 != path);
+        self.traces.remove(&path);
+    }
+}

@@ -1,0 +1,263 @@
+//! Takes flows off a path that has been found dark, and keeps them off until it is shown to work again.
+//!
+//! Receipts do not say which tunnel is at fault, so at first all on the path are *suspects*, and the flows take the
+//! path that has the fewest. Then [`PathTest`]s try the dark path and the shortest way round each suspect, in turn. A
+//! test that passes clears its tunnels, and the route's ordinary reviews bring the flows back as their hold allows.
+
+use std::collections::BTreeSet;
+
+use super::{MOST_DETOURS, Path, Route, nodes};
+use crate::ingress::Context;
+use crate::ingress::monitor::DarkPath;
+use crate::ingress::plan::crosses;
+use crate::ingress::probes::{is_same, links};
+use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel};
+use crate::node::Node;
+use crate::{Cause, Event, Flow, FlowId, Metric, NodeId, PathId, PathTest, Span, Time};
+
+/// A route leaves at most this many dark paths within one hold. If all are dark, the fault is hardly theirs.
+const MOST_FAULTS: usize = 4;
+/// A way out may prove broken at once, while the map still shows it. The next is taken no sooner than this.
+const ESCAPE_GAP: Span = Span::millis(500);
+/// What a suspect and a full tunnel add to a path, in the search for a way out.
+const SUSPECT: Metric = Metric(1_000_000);
+const FULL: Metric = Metric(200_000);
+/// A fault is forgotten once none of its flows has run for this long.
+const KEPT_IDLE: Span = Span::secs(60);
+/// And after this long in any case, since no test passes a relay of version 0.3.0.
+const KEPT_AT_MOST: Span = Span::secs(3600);
+/// A test takes this many packets, and passes if it loses at most a fifth.
+const TEST_PACKETS: u32 = 10;
+/// The most routes that run a test at once. Together they use under half of the allowance for links in trouble.
+const MOST_TESTS: usize = 6;
+
+#[derive(Clone, Debug)]
+struct Fault {
+    steps: Vec<Step>,
+    /// Never empty.
+    suspects: BTreeSet<Tunnel>,
+    /// The flows that the path fails, or `None` for all.
+    flows: Option<BTreeSet<FlowId>>,
+    found: Time,
+    /// When one of those flows was last seen running.
+    needed: Time,
+    /// The path itself passed its last test.
+    mended: bool,
+    tests: usize,
+}
+
+impl Fault {
+    fn hits(&self, flow: FlowId) -> bool {
+        self.flows.as_ref().is_none_or(|flows| flows.contains(&flow))
+    }
+
+    fn lies_on(&self, path: &[Step]) -> bool {
+        self.suspects.iter().all(|&tunnel| crosses(path, tunnel))
+    }
+
+    /// The path to test next: the way round each suspect in turn while there are several, and the dark path itself.
+    fn next_test(&mut self, graph: &Graph, dest: NodeId) -> Vec<Step> {
+        let suspect = self.suspects.iter().nth(self.tests % (self.suspects.len() + 1));
+        self.tests += 1;
+        let round = suspect.filter(|_| self.suspects.len() > 1).and_then(|&suspect| {
+            graph.shortest(dest, Metric::INFINITE, |step| (step.tunnel != suspect).then_some(step.cost))
+        });
+        round.unwrap_or_else(|| self.steps.clone())
+    }
+}
+
+#[derive(Clone, Debug)]
+struct Test {
+    steps: Vec<Step>,
+    flow: FlowId,
+    /// The packets sent and lost. `None` until the first receipt, which may count those of the test before.
+    tally: Option<(u32, u32)>,
+}
+
+/// A route's dark paths.
+#[derive(Clone, Debug, Default)]
+pub(in crate::ingress) struct Faults {
+    known: Vec<Fault>,
+    test: Option<Test>,
+    next_escape: Time,
+}
+
+impl Faults {
+    pub fn is_empty(&self) -> bool {
+        self.known.is_empty()
+    }
+
+    /// Whether the flow must not be moved onto the tunnel.
+    pub fn bars(&self, flow: FlowId, tunnel: Tunnel) -> bool {
+        self.known.iter().any(|fault| fault.hits(flow) && fault.suspects.contains(&tunnel))
+    }
+
+    /// Whether the path is dark for any new flow.
+    pub(super) fn closes(&self, path: &[Step]) -> bool {
+        self.known.iter().any(|fault| fault.flows.is_none() && fault.lies_on(path))
+    }
+
+    fn darkens(&self, flow: FlowId, path: &[Step]) -> bool {
+        self.known.iter().any(|fault| !fault.mended && fault.hits(flow) && fault.lies_on(path))
+    }
+
+    pub(super) fn test(&self) -> Option<PathTest> {
+        self.test.as_ref().map(|test| PathTest { links: links(&test.steps), flow: test.flow })
+    }
+
+    /// Each dark path, as the nodes after this one.
+    pub fn views(&self) -> Vec<Vec<NodeId>> {
+        self.known.iter().map(|fault| nodes(&fault.steps)).collect()
+    }
+}
+
+impl Route {
+    /// Takes the verdict on a path. Returns whether its flows have left it.
+    pub fn leave_dark_path(&mut self, node: &mut Node<'_>, cx: &mut Context, dark: DarkPath) -> bool {
+        let (now, DarkPath { id, steps, mut flows }) = (node.now, dark);
+        let Some(path) = self.paths.get_mut(&id) else { return false };
+        if id == PathId::VECTOR && !is_same(&path.steps, &steps) {
+            (path.steps, path.hops) = (steps.clone(), Vec::new());
+        }
+        let before = self.faults.known.clone();
+        for same in self.faults.known.extract_if(.., |fault| is_same(&fault.steps, &steps)) {
+            flows = flows.zip(same.flows).map(|(new, old)| &new | &old);
+        }
+        if self.faults.known.len() == MOST_FAULTS {
+            if now - self.faults.known[0].found < node.routes.law.hold {
+                return false;
+            }
+            self.faults.known.remove(0);
+        }
+        let suspects = steps.iter().map(|step| step.tunnel).collect();
+        self.faults.known.push(Fault {
+            steps,
+            suspects,
+            flows,
+            found: now,
+            needed: now,
+            mended: false,
+            tests: 0,
+        });
+        let has_left = self.escape(node, cx, id);
+        if !has_left {
+            self.faults.known = before;
+        }
+        has_left
+    }
+
+    /// Moves the flows for which the path is dark to another. Like any repair, this ignores the hold and asks for no
+    /// room. Returns false if there is no other path.
+    fn escape(&mut self, node: &mut Node<'_>, cx: &mut Context, from: PathId) -> bool {
+        let (now, dest, left) = (node.now, self.dest, self.paths[&from].steps.clone());
+        let mut flows = node.flows(dest);
+        flows.retain(|flow| flow.path == from && self.faults.darkens(flow.id, &left));
+        let Some(way) = self.way_out(node, cx, &flows) else { return false };
+        let known = self.paths.iter().find(|(_, path)| is_same(&path.steps, &way)).map(|(&id, _)| id);
+        let drops_detour = from != PathId::VECTOR && self.faults.closes(&left);
+        if known.is_none() && self.paths.len() > MOST_DETOURS && !drops_detour {
+            return false;
+        }
+        let (left, joined) = (vec![nodes(&left)], vec![nodes(&way)]);
+        let to = known.unwrap_or_else(|| self.fresh_id(&mut cx.next_path));
+        self.paths.entry(to).or_insert_with(|| Path { steps: way, confirmed: now, ..Path::default() }).used =
+            now;
+        self.paths.retain(|&id, _| id != from || !drops_detour);
+        self.moved.extend(flows.iter().map(|flow| (flow.id, (to, now))));
+        node.routes.report_change(Event::Detour { dest, cause: Cause::Repair, left, joined });
+        self.faults.next_escape = now + ESCAPE_GAP;
+        self.end_hold(node);
+        self.rank_for_births(node);
+        self.publish(node);
+        self.note_change(node);
+        self.survey(node, &mut cx.probes, |id, _| id == to);
+        true
+    }
+
+    /// The shortest of the paths with the fewest suspects, unless it is known to be dark for these flows too.
+    fn way_out(&self, node: &Node<'_>, cx: &mut Context, flows: &[Flow]) -> Option<Vec<Step>> {
+        let bears = |fault: &&Fault| fault.flows.is_none() || flows.iter().any(|flow| fault.hits(flow.id));
+        let faults: Vec<_> = self.faults.known.iter().filter(bears).collect();
+        let graph = cx.map.graph(node, FRESH_MAP);
+        let mut way = graph.shortest(self.dest, Metric::INFINITE, |step| {
+            let suspicions = faults.iter().filter(|fault| fault.suspects.contains(&step.tunnel)).count();
+            let report = cx.probes.reports.get(step.tunnel);
+            let (cost, is_full) = report.map_or((step.cost, false), |hop| (hop.cost, hop.full));
+            let penalty = Metric(SUSPECT.0 * suspicions as u32 + FULL.0 * u32::from(is_full));
+            (!graph.holes.contains_key(&step.tunnel)).then_some(cost + penalty)
+        })?;
+        way.iter_mut().for_each(|step| step.cost = graph.cost(step).unwrap_or(step.cost));
+        (!faults.iter().any(|fault| !fault.mended && fault.lies_on(&way))).then_some(way)
+    }
+
+    /// Moves the flows that have come back onto a dark path, as they do when their detour fails. Returns when to
+    /// call it again.
+    pub fn stay_off_dark_paths(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Time {
+        if self.faults.is_empty() {
+            return Time::NEVER;
+        }
+        if node.now < self.faults.next_escape {
+            return self.faults.next_escape;
+        }
+        let is_dark = |flow: &Flow| {
+            self.paths.get(&flow.path).is_some_and(|it| self.faults.darkens(flow.id, &it.steps))
+        };
+        let dark: BTreeSet<_> =
+            node.flows(self.dest).into_iter().filter(is_dark).map(|flow| flow.path).collect();
+        dark.into_iter().for_each(|path| _ = self.escape(node, cx, path));
+        Time::NEVER
+    }
+
+    /// Forgets the faults that are over, and starts the next test.
+    pub fn review_faults(&mut self, node: &mut Node<'_>, cx: &mut Context) {
+        if self.faults.is_empty() {
+            return;
+        }
+        let (now, flows, graph) = (node.now, node.flows(self.dest), cx.map.graph(node, RECENT_MAP));
+        let (before, Faults { known, test, .. }) = (self.faults.test(), &mut self.faults);
+        let victim = |fault: &Fault| flows.iter().map(|flow| flow.id).find(|&flow| fault.hits(flow));
+        known.retain_mut(|fault| {
+            fault.needed = victim(fault).map_or(fault.needed, |_| now);
+            // A tunnel whose owner has found the fault is avoided by everyone, and is used again when it has mended.
+            let is_known = |step: &Step| graph.cost(step).is_none() || graph.holes.contains_key(&step.tunnel);
+            let kept = if fault.mended { node.routes.law.hold } else { KEPT_AT_MOST };
+            now - fault.needed < KEPT_IDLE
+                && now - fault.found < kept
+                && !fault.steps.iter().any(|step| fault.suspects.contains(&step.tunnel) && is_known(step))
+        });
+        test.take_if(|test| known.is_empty() || flows.iter().all(|flow| flow.id != test.flow));
+        cx.testing.remove(&self.dest);
+        if test.is_none() && cx.testing.len() < MOST_TESTS && !node.runs_late {
+            let next =
+                known.iter_mut().filter_map(|it| Some((victim(it)?, it))).min_by_key(|(_, it)| it.tests);
+            *test = next.map(|(flow, fault)| Test {
+                steps: fault.next_test(&graph, self.dest),
+                flow,
+                tally: None,
+            });
+        }
+        cx.testing.extend(test.as_ref().map(|_| self.dest));
+        if self.faults.test() != before {
+            self.publish(node);
+        }
+    }
+
+    /// Takes the numbers of test packets that were sent and lost since the last receipt.
+    pub fn hear_test(&mut self, node: &mut Node<'_>, cx: &mut Context, (sent, lost): (u32, u32)) {
+        let Some(test) = &mut self.faults.test else { return };
+        let (sent, lost) =
+            test.tally.map_or((0, 0), |it| (it.0.saturating_add(sent), it.1.saturating_add(lost)));
+        test.tally = Some((sent, lost));
+        let Some(test) = self.faults.test.take_if(|_| sent >= TEST_PACKETS) else { return };
+        let passed = lost <= sent / 5;
+        for fault in self.faults.known.iter_mut().filter(|fault| fault.hits(test.flow)) {
+            if fault.lies_on(&test.steps) {
+                fault.mended = passed;
+            } else if passed {
+                fault.suspects.retain(|&tunnel| !crosses(&test.steps, tunnel));
+            }
+        }
+        cx.testing.remove(&self.dest);
+        self.publish(node);
+    }
+}

@@ -1,0 +1,87 @@
+//! What the forwarding plane counts at the two ends of each path in use.
+//!
+//! A *stream* is the packets from one ingress to one destination that have the same path label and priority.
+
+use crate::{FlowId, NodeId, PathLabel, Priority, Span, Time};
+
+/// Tells apart the streams between two nodes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct StreamId {
+    pub path: PathLabel,
+    pub priority: Priority,
+}
+
+impl StreamId {
+    /// Takes the lowest seven bits, as in a data header's second byte.
+    pub const fn from_bits(bits: u8) -> Self {
+        Self { path: PathLabel::from_bits(bits), priority: Priority::from_bits(bits >> 5) }
+    }
+
+    pub const fn bits(self) -> u8 {
+        self.priority.bits() << 5 | self.path.bits()
+    }
+}
+
+/// One end's counts of a stream. They wrap, and start again after a restart or a long pause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StreamCount {
+    pub id: StreamId,
+    /// The packets that were not found to have a wrong checksum.
+    pub intact: u32,
+    /// At the egress, if any stamps have arrived since the last reading.
+    pub stamps: Option<Stamps>,
+}
+
+/// What a stream's stamps have shown at the egress.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stamps {
+    /// The latest stamp's sequence number.
+    pub number: u32,
+    /// That number less the packets that had arrived with it. It grows by one for each packet that is lost.
+    pub missing: u32,
+    /// The least of the egress's clock at a stamp's arrival less the time in that stamp, in wrapping microseconds.
+    /// This field and the later ones cover the time since the last reading.
+    pub least_delay: u32,
+    /// By how much the mean delay and the longest were over the least.
+    pub mean_excess: Span,
+    pub most_excess: Span,
+    /// The longest time between two packets, counted only where some were lost.
+    pub longest_gap: Span,
+}
+
+/// Read access to the counts of streams, and to the last packet of each flow.
+pub trait StreamMeter {
+    /// The nodes that this one has lately sent its own traffic to.
+    fn destinations(&self) -> Vec<NodeId>;
+
+    fn sent_to(&self, dest: NodeId) -> Vec<StreamCount>;
+
+    /// Nothing has arrived of a stream that is not listed. `None` if this node has had no room to count.
+    fn arrived_from(&self, ingress: NodeId) -> Option<Vec<StreamCount>>;
+
+    /// How many packets a flow of this node's has sent, and when it sent the last.
+    fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<(u64, Time)>;
+
+    /// For at least how long nothing has arrived of the flows that have this [`FlowId::digest`].
+    fn flow_silence(&self, ingress: NodeId, digest: u16) -> Span;
+}
+
+impl FlowId {
+    /// Names the flow to its egress, which works out the same id from each packet.
+    pub const fn digest(self) -> u16 {
+        self.0 as u16
+    }
+}
+
+/// What the far end has last reported of one of this node's streams.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Delivery {
+    pub id: StreamId,
+    /// The interval that the figures cover.
+    pub from: Time,
+    pub until: Time,
+    pub sent: u32,
+    /// The packets that did not arrive intact. `None` if some arrived, but no stamp that would tell the number.
+    pub lost: Option<u32>,
+    pub stamps: Option<Stamps>,
+}

@@ -1,0 +1,264 @@
+//! Paths are checked from end to end, and left if they are dark although their tunnels seem sound.
+
+use neap_api::control::Delivery;
+use neap_core::wire::{Body, Message, Packet, Segment};
+use neap_core::{Span, Time};
+use neap_io::memory::Datagram;
+use neap_packet::DataPacket;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::network::{Network, StreamId};
+use crate::restarts::narrow;
+
+const REPAIR: Span = Span::secs(10);
+const MINUTE: Span = Span::secs(60);
+
+/// From node 1 to nodes 3 and 4 it is 10 ms by node 2, and 60 ms by node 5. By nodes 6 and 2 it is 12 ms.
+/// The stream to node 3 is under 1% of what enters the first tunnel.
+fn diamond() -> (Network, StreamId) {
+    diamond_with(|_| {})
+}
+
+fn diamond_with(configure: fn(&mut Network)) -> (Network, StreamId) {
+    let tunnels = [(1, 2, 5), (2, 3, 5), (2, 4, 5), (1, 5, 30), (5, 3, 30), (5, 4, 30), (1, 6, 3), (6, 2, 4)];
+    let mut network = Network::new(6, &tunnels.map(|(a, b, _)| (a, b)));
+    for (a, b, delay_ms) in tunnels {
+        [(a, b), (b, a)]
+            .into_iter()
+            .for_each(|(from, to)| network.wire(from, to).delay = Span::millis(delay_ms));
+    }
+    configure(&mut network);
+    network.start_all();
+    network.run_for(Span::secs(8));
+    let stream = stream_every(&mut network, 3, 200, 250);
+    stream_every(&mut network, 4, 200, 2);
+    network.run_for(Span::secs(6));
+    (network, stream)
+}
+
+fn stream_every(network: &mut Network, to: usize, size: usize, every_ms: u64) -> StreamId {
+    let stream = network.stream(1, to, size);
+    network[stream].every = Span::millis(every_ms);
+    stream
+}
+
+fn is_data_for_3(datagram: &Datagram) -> bool {
+    DataPacket::parse(&mut datagram.bytes.clone()).is_ok_and(|packet| packet.header.dest.0 == 3)
+}
+
+/// For how long in all the stream's packets have been lost.
+fn darkness(network: &Network, stream: StreamId) -> Span {
+    network[stream].every * (network[stream].sent.len() - network[stream].arrived.len()) as u64
+}
+
+fn last_delay_ms(network: &Network, stream: StreamId) -> u64 {
+    network[stream].arrived.last_key_value().unwrap().1.delay.0 / 1000
+}
+
+fn moves(network: &Network) -> usize {
+    network[1].change_log.matches("detour 3").count()
+}
+
+fn delivery(network: &Network) -> Delivery {
+    network.why(1, "node3").unwrap().paths[0].deliveries[0].clone()
+}
+
+#[track_caller]
+fn assert_repaired(network: &Network, stream: StreamId) {
+    let dark = darkness(network, stream);
+    assert!(Span::secs(1) < dark && dark < REPAIR, "dark for {dark:?}\n{}", network[1].change_log);
+}
+
+#[test]
+fn a_path_that_is_dark_for_one_destination_is_left_and_not_taken_again_until_it_works() {
+    let (mut network, stream) = diamond();
+    network.wire(1, 2).drop_if(is_data_for_3);
+    network.run_for(REPAIR);
+    assert_eq!(network.why(1, "node3").unwrap().dark_paths, [["node2", "node3"]]);
+    let newborn = stream_every(&mut network, 3, 300, 100);
+
+    // Tests show that only the first tunnel is at fault.
+    network.run_for(MINUTE);
+    assert_eq!(last_delay_ms(&network, stream), 12);
+    network.run_for(MINUTE);
+    assert_repaired(&network, stream);
+    assert_eq!(network.lost(&[newborn]), 0);
+
+    network.wire(1, 2).drop_if(|_| false);
+    network.until("the stream is back", |network| last_delay_ms(network, stream) == 10);
+}
+
+#[test]
+fn a_dark_path_between_two_leaves_is_left() {
+    let (mut network, stream) = diamond_with(|network| {
+        [1, 3].into_iter().for_each(|leaf| network.configure(leaf, "transit = false"));
+        [2, 3, 5].into_iter().for_each(|node| network.configure(node, "site = 'far'"));
+        [(2, 3), (3, 2), (5, 3), (3, 5)].into_iter().for_each(|(a, b)| network.wire(a, b).delay = Span(100));
+        network.plug((2, "to5"), (5, "to2"));
+    });
+    network.wire(1, 2).drop_if(is_data_for_3);
+    network.run_for(MINUTE + REPAIR * 2);
+    assert_repaired(&network, stream);
+}
+
+#[test]
+fn a_path_that_damages_packets_is_left() {
+    let damages: [fn(&mut [u8]); 2] = [|inner| inner[0] = 0x95, |inner| inner[100] ^= 0x10];
+    for damage in damages {
+        let (mut network, stream) = diamond();
+        network.wire(1, 2).alter(move |datagram| {
+            if is_data_for_3(datagram) {
+                damage(DataPacket::parse(&mut datagram.bytes).unwrap().inner);
+            }
+        });
+        network.run_for(MINUTE + REPAIR * 2);
+        assert_repaired(&network, stream);
+    }
+}
+
+#[test]
+fn a_thin_flow_whose_one_size_is_dropped_leaves_by_itself() {
+    let (mut network, other) = diamond();
+    for _ in 0..300 {
+        stream_every(&mut network, 3, 200, 1000);
+        network.run_for(Span::millis(3));
+    }
+    let thin = stream_every(&mut network, 3, 500, 1000);
+    network.run_for(Span::secs(5));
+    network.wire(1, 2).drop_if(|datagram| datagram.bytes.len() == 11 + 28 + 500);
+    network.run_for(MINUTE);
+    assert_repaired(&network, thin);
+    assert!(network[other].longest_wait() < Span::millis(1));
+}
+
+#[test]
+fn flows_whose_way_out_fails_do_not_stay_on_the_dark_path() {
+    let (mut network, stream) = diamond();
+    network.wire(1, 2).drop_if(is_data_for_3);
+    network.until("the path is left", |network| moves(network) > 0);
+    let before = darkness(&network, stream);
+    network.crash(5);
+    network.run_for(REPAIR * 2);
+    assert!(darkness(&network, stream) - before < Span::secs(3));
+}
+
+#[test]
+fn a_route_whose_every_path_is_dark_soon_stops_moving() {
+    let (mut network, stream) = diamond();
+    let damage =
+        |datagram: &mut Datagram| *datagram.bytes.last_mut().unwrap() ^= u8::from(is_data_for_3(datagram));
+    [2, 5].into_iter().for_each(|relay| network.wire(relay, 3).alter(damage));
+    network.run_for(MINUTE);
+    assert!((1..=4).contains(&moves(&network)), "{}", network[1].change_log);
+    [2, 5].into_iter().for_each(|relay| network.wire(relay, 3).alter(|_| {}));
+    network.run_for(MINUTE + REPAIR);
+    assert!(last_delay_ms(&network, stream) < 20, "{}", network[1].change_log);
+}
+
+#[test]
+fn packets_that_lose_their_label_on_the_way_count_as_arrived() {
+    let (mut network, _) = diamond();
+    network.wire(2, 3).alter(|datagram| {
+        if let Ok(packet) = DataPacket::parse(&mut datagram.bytes.clone()) {
+            let end = datagram.bytes.len() - packet.inner.len();
+            datagram.bytes.drain(end - packet.header.options.size()..end);
+            datagram.bytes[1] = 0;
+        }
+    });
+    network.run_for(REPAIR * 2);
+    assert_eq!((moves(&network), delivery(&network).lost), (0, None));
+}
+
+#[test]
+fn lost_receipts_move_nothing() {
+    let (mut network, _) = diamond();
+    network.wire(3, 2).alter(|datagram| {
+        let (bytes, mut messages, mut kept) = (datagram.bytes.clone(), Vec::new(), vec![99, 0]);
+        let Ok(packet @ Packet { segment: Some(segment), .. }) = Packet::decode(&bytes) else { return };
+        Message::decode_all(segment.messages, &mut messages).unwrap();
+        messages.retain(|it| !matches!(it, Message::Notice(it) if matches!(it.body, Body::Receipt(_))));
+        messages.iter().for_each(|message| message.encode(&mut kept));
+        Packet { segment: Some(Segment { messages: &kept, ..segment }), ..packet }
+            .encode(&mut datagram.bytes);
+    });
+    network.run_for(REPAIR * 3);
+    assert!(moves(&network) == 0 && delivery(&network).ago_s > 29.0);
+}
+
+#[test]
+fn restarts_of_the_egress_and_packets_that_expire_make_no_path_dark() {
+    let (mut network, _) = diamond();
+    let expiring = stream_every(&mut network, 3, 200, 20);
+    network[expiring].ttl = 1;
+    for pause in [12, 4, 2, 3, 12] {
+        network.run_for(Span::secs(pause));
+        assert_eq!(moves(&network), 0);
+        network.crash(3);
+        network.start(3);
+    }
+}
+
+#[test]
+fn bursts_of_loss_make_no_path_dark() {
+    let (mut network, _) = diamond();
+    (1..40).for_each(|slowness| _ = stream_every(&mut network, 3, 200, 25 * slowness));
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    for _ in 0..60 {
+        network.wire(1, 2).alter(|it| *it.bytes.last_mut().unwrap() ^= u8::from(is_data_for_3(it)));
+        network.run_for(Span::millis(rng.random_range(20..600)));
+        network.wire(1, 2).alter(|_| {});
+        network.run_for(Span::millis(rng.random_range(500..3000)));
+    }
+    assert_eq!(moves(&network), 0);
+}
+
+#[test]
+fn an_overload_makes_no_path_dark_while_it_lasts_or_afterwards() {
+    let (mut network, _) = diamond();
+    [2, 5].into_iter().for_each(|relay| narrow(&mut network, relay, 3, 2.0, 50));
+    let flood = stream_every(&mut network, 3, 1000, 1);
+    // Low priority makes it a stream of its own.
+    network[flood].tos = 8 << 2;
+    network.run_for(REPAIR * 2);
+    assert!(darkness(&network, flood) > REPAIR);
+    network[flood].next = Time::NEVER;
+    network.run_for(REPAIR * 3);
+    assert!(!network[1].change_log.contains("detour 3 repair"), "{}", network[1].change_log);
+}
+
+#[test]
+fn the_far_end_reports_loss_gaps_and_delay() {
+    let (mut network, stream) = diamond();
+    network[stream].every = Span::millis(10);
+    network.run_for(Span::secs(4));
+    let next_report = |network: &mut Network| {
+        network.until("the report is old", |network| delivery(network).ago_s > 2.0);
+        network.until("a report has come", |network| delivery(network).ago_s < 1.0);
+        delivery(network)
+    };
+    assert_eq!(next_report(&mut network).lost, Some(0));
+
+    network.wire(2, 3).drop_if(is_data_for_3);
+    network.run_for(Span::millis(50));
+    network.wire(2, 3).drop_if(|_| false);
+    network.run_for(Span::millis(200));
+    network.wire(2, 3).delay = Span::millis(12);
+    network.run_for(Span::millis(200));
+    network.wire(2, 3).delay = Span::millis(5);
+    let Delivery { lost, longest_gap_ms, most_excess_ms, .. } = next_report(&mut network);
+    assert_eq!(
+        (lost, [longest_gap_ms, most_excess_ms].map(|ms| ms.unwrap().round())),
+        (Some(5), [60.0, 7.0])
+    );
+}
+
+#[test]
+fn a_stamp_never_makes_a_datagram_larger_than_that_of_a_full_packet() {
+    let mut network = Network::running(2, &[(1, 2)]);
+    let streams = [1312, 1313, 1322].map(|size| network.stream(1, 2, size));
+    network.wire(1, 2).drop_if(|datagram| datagram.bytes[0] == 0x80 && datagram.bytes.len() > 11 + 1350);
+    network.run_for(Span::secs(9));
+    assert_eq!(network.lost(&streams), 0);
+    assert!(network.why(1, "node2").unwrap().paths[0].deliveries[0].mean_excess_ms.is_some());
+}

@@ -1,0 +1,40 @@
+# Checking paths from end to end (bugs 298 and 161)
+
+**The problem.** A tunnel that dropped or damaged one destination's packets, under 1% of its load, left that flow dark for good. One that dropped a single size left a thin flow dark for up to a minute.
+`docs/paths.md` has the rules. The options here were weighed on paper, and only the chosen ones were built.
+
+| question | chosen | against |
+|---|---|---|
+| who starts a report | the ingress polls | reports that the egress sends unasked save a third of the bytes, but it cannot know of a path that was dark from its first packet |
+| one dark flow among many | the poll names flows in 2 bytes each, and the egress keeps 128 KiB of last-seen times | counts cannot see one flow in 300. Sums of flow hashes are spoiled by packets in flight |
+| which tunnel is at fault | leave all, then test the way round each | the relays' rates for each sender show neither damage nor a single flow |
+| when to return | after blank test packets have got through | a timer puts real traffic back in the dark again and again. A true copy would pass for a revisit |
+| how a test is marked | a path label | an option changes its size, so it would pass a filter on one size |
+
+## Results
+
+On real daemons, the flow was dark for 4.7 and 4.5 s when its packets were dropped, and 4.5 s when they were damaged. With one or two nodes of 0.3.0 on the path and no fault, nothing was lost or moved.
+
+| | before | after |
+|---|---|---|
+| search, seeds 0 to 3,000: failed | 108 | 100 |
+| flapping, Locality, herding, Repair | 19, 15, 82, 2 | 19, 15, 74, 2 |
+| severe flaps (networks) | 35 (5) | 56 (7) |
+| family `hosts`, 400 seeds: failed; swings (networks) | 53; 4 (3) | 47; 19 (2) |
+| `ports`, 24 draws: mean p99 in ms, stuck flows, flaps | 22.7, 12, 6 | 22.7, 16, 3 |
+| control bytes a second for each node: `small-faults`, `small-peak`, `world-300` | 2,803, 7,257, 5,573 | 4,278, 8,608, 8,334 |
+
+The search has no fault that only this check finds, so it shows only the absence of harm. Of 16 newly failing seeds that were replayed, one had a verdict (below). The rest were redrawn by the extra control packets. `bursts` gave no verdict.
+These runs were made before the first two faults below were mended.
+
+Control traffic grows by about 100 bytes a second for each pair of nodes that talk. Receipts that leave out unchanged figures would cut that.
+
+`cargo bench --bench streams`, on a machine with two or three runnable threads for each core, gave 10 to 19 ns a packet at the ingress and 10 to 22 at the egress for up to 16 paths, and 17 to 29 for 1,024.
+Three threads on the same paths gave 12 to 69. The aim was a few. Each path in a batch costs a second look-up and an atomic addition, which counters with one writer would save. Relays pay nothing.
+
+## What went wrong
+
+- **A stale suspicion.** In seed 53 an overload's bad intervals stayed on record after its flows had left. When the trace no longer showed an overflow, the empty path was called dark. Loss must now go on while the traces find nothing.
+- **An endless loop.** With a stale map, the way out led through a dead node. It was dropped at once, the flows fell back on the dark path, and escaped again in the same instant. One seed in six of a test found it. The search now uses the latest reports, and escapes are 0.5 s apart.
+- **A slow second escape.** Flows whose way out failed waited for the route's next refresh.
+- A lock-free map for the streams made an idle flow table too large for its test. A mutex that only a stream's first packet takes is smaller and simpler.
