@@ -1,6 +1,6 @@
 # Tunnels that keep going dark, and other faults of the loss model
 
-Bugs 400, 403, 404 and 406, and 425 to 429, which turned up behind them. It follows [loss in bursts](loss-in-bursts.md).
+Bugs 400, 402 to 404 and 406, and 425 to 429, which turned up behind them. It follows [loss in bursts](loss-in-bursts.md).
 
 ## How the regressions were told from chance
 
@@ -33,7 +33,8 @@ The longer terms of the third row broke Locality after an ordinary spell of flap
 | 425 | A fall was found sure with a quarter of the burst length, but bounded with all of it. The mean started again for ever, and a tunnel that lost 5% kept the price of a black hole. | Both use the same length, and each step down is announced. | seed 9504631 broke Repair in 4 of 12 draws, and now in none |
 | 426 | A spell of loss that ended as its traffic left passed for a policer, and barred the tunnel for a minute. | The load is offered again as filler, while a policer's bucket would be empty. | such a bar was in 11 of the 37 networks that broke Locality; 81 failing draws of 408 fell to 61 |
 | 427 | A heavy loss of data was not revised while any other series was in doubt, and was compared with all packets as if bursts hit only one of them. | Always revise from a quarter up, and compare by packets. | seed 9501635: 2 of 12 draws, and now none of 24 |
-| 428 | A flooded tunnel that lost 7% was only surely over 3%, so a train could find room on it. | Room goes by the mean. | 22 of 100 draws stuck, and now 8; 0.3.0 has 3 |
+| 428 | A flooded tunnel that lost 7% was only surely over 3%, and lost its limit once the queue passed for distance. | Room goes by the mean, and other people's traffic is remembered for two minutes while the loss lasts. | the mean alone left 25 of 200 draws stuck, and both leave 3; 0.3.0 has 4 |
+| 402 | A trial counted bursts, and so could not show a policer on a tunnel with bursts of 10 ms. | It counts packets if the loss came with a rise of our load. | on 170 policed networks, 1.17 stuck flows each fell to 0.32; 0.3.0 has 0.59 |
 | 429 | A deep buffer that filled at once was a silence, and so a failure. | While the neighbour fills a tunnel, four times the queue that it has shown beyond 150 ms is excused. | three networks, 36 draws: Repair 3 to 1, swings 11 to 7 |
 | 406 | The start's grace had also covered first bursts and stalls. | A node's own new tunnels wait up to 2 s. Its neighbours do not, so a second crash is found as fast as ever. | of 147 networks with new false downs, 127 had them in another draw, and now 39; 0.3.0 has 21 |
 
@@ -47,5 +48,7 @@ Of 40 networks whose node dies after outages of all long tunnels, 9 are slower t
 Taking another node's mere suspicion as a witness was not built. On paper it would suspend several tunnels falsely in each run of `bursts`.
 
 ## Tried and dropped
+
+Counting packets in every trial found each policer, but also false ones: 8 of 18 seeds of `bursts` flapped, where 2 had.
 
 Pricing a recovering tunnel as a shunned one, so that routes wait for it, changed 19 failures of Locality in 168 draws to 15, nearly all in one network. The wait itself was too short: it now lasts up to two terms.

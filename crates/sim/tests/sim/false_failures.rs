@@ -117,6 +117,17 @@ fn only_what_fits_returns_to_a_policer_that_dropped_most_of_its_load() {
 }
 
 #[test]
+fn a_policer_is_found_on_a_tunnel_with_short_bursts() {
+    let direct = json!({
+        "a": "a", "b": "z", "delay_ms": 20, "rate_mbit": 100, "policed": true, "buffer_ms": 5, "loss": 0.008, "loss_burst_ms": 10,
+    });
+    let tunnels = json!([direct, tunnel("a", "b", 60), tunnel("b", "z", 46)]);
+    let late = json!({"from": "a", "to": "z", "rate_mbit": 5.5, "start_s": 70});
+    let flows = [vec![flow("a", "z", 2.0)], vec![late; 20]].concat();
+    seldom_flaps(&scenario(170, tunnels, flows.into(), json!([])), 0.02);
+}
+
+#[test]
 fn a_policer_is_found_on_a_tunnel_that_has_had_short_outages() {
     let direct = json!({"a": "a", "b": "z", "delay_ms": 8, "rate_mbit": 20, "policed": true});
     let tunnels = json!([direct, tunnel("a", "b", 10), tunnel("b", "z", 10)]);

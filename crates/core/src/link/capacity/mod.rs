@@ -90,6 +90,8 @@ const TROUBLED_FOR: Span = Span::secs(3);
 const CLOSED_FOR: Span = Span::secs(4);
 /// Traffic that has asked for room is expected for this long.
 const EXPECTED_FOR: Span = Span::secs(3);
+/// For this long after other people's traffic has seemed to go, a tunnel that loses much is taken to have it still.
+const FLOODED_FOR: Span = Span::secs(120);
 /// A link counts as *jammed* for this long after a standing queue on it has lost packets.
 const JAMMED_FOR: Span = Span::secs(1);
 
@@ -110,6 +112,8 @@ pub(crate) struct Capacity {
     pub failed_under_load: bool,
     /// The tunnel loses so much that it counts as failed.
     pub failed: bool,
+    /// Until this time, other people's traffic has lately been found on the tunnel.
+    shared_until: Time,
     bottleneck: Bottleneck,
     far_host: FarHost,
     /// The link's part of the bulk that this node's own host has time for.
@@ -241,7 +245,7 @@ impl Capacity {
         let is_early = !self.is_up() && !self.passive && self.schedule.asked(now) > 0.0;
         Usage {
             capacity: self.bottleneck.capacity(),
-            left: if now < self.closed_until {
+            left: if now < self.closed_until || self.is_flooded() && self.bottleneck.limit.is_none() {
                 Some(0.0)
             } else {
                 self.bottleneck.left.or(self.bottleneck.packet_room()).map(|_| self.bottleneck.room())
@@ -301,7 +305,7 @@ impl Capacity {
     /// soon passes for distance, and its drops for the path's own, so neither its calm nor a test can show that
     /// this traffic has gone. Only the end of the loss does.
     pub fn is_flooded(&self) -> bool {
-        self.failed && self.bottleneck.limit.is_some_and(Limit::is_shared)
+        self.failed && self.heard < self.shared_until
     }
 
     /// The share of packets that a trial has shown to be lost whatever we send.
@@ -430,6 +434,9 @@ impl Capacity {
             // flood, so it is counted from the start of the surge.
             self.heard = if self.is_surging(now) { self.heard } else { now };
             self.surge_until = now + ANSWERED_WITHIN;
+        }
+        if self.bottleneck.limit.is_some_and(Limit::is_shared) {
+            self.shared_until = now + FLOODED_FOR;
         }
         self.shared_jam |= self.beside_jam && now < self.jammed_until;
         let calm = now > self.troubled_until && !self.is_congested(now) && !self.is_flooded();

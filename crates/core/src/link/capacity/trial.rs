@@ -50,8 +50,13 @@ fn improvement(it: &Sample, other: &Sample, detector: &Detector) -> f64 {
     let (loss, share) = ((it.all + other.all).share(), |it: &Sample| detector.passed(it) / it.offered());
     // Besides the chance in the loss, each count may be out by a packet or so.
     let packet = 1.0 / it.all.packets + 1.0 / other.all.packets;
-    // The packets within twice the length of a burst share their fate, and count as one.
-    let burst = 2.0 * detector.burst.as_secs() * (1.0 / it.length.as_secs() + 1.0 / other.length.as_secs());
+    // The packets within twice the length of a burst share their fate, and count as one. But loss that came with a
+    // rise of our load, and ends with it, is hardly a run of bursts.
+    let is_usual = other.offered() < ALIKE * ALIKE * detector.carried;
+    let burst = f64::from(is_usual)
+        * 2.0
+        * detector.burst.as_secs()
+        * (1.0 / it.length.as_secs() + 1.0 / other.length.as_secs());
     (share(it) - share(other)) / ((packet + burst) * (loss * (1.0 - loss) + packet)).sqrt()
 }
 
