@@ -52,3 +52,28 @@ Taking another node's mere suspicion as a witness was not built. On paper it wou
 Counting packets in every trial found each policer, but also false ones: 8 of 18 seeds of `bursts` flapped, where 2 had.
 
 Pricing a recovering tunnel as a shunned one, so that routes wait for it, changed 19 failures of Locality in 168 draws to 15, nearly all in one network. The wait itself was too short: it now lasts up to two terms.
+
+## On networks that none of this was tuned on
+
+The build also had other work on relief and leaves.
+
+| | 0.3.0 | now |
+|---|---|---|
+| search, 4,000 seeds from 9,000,000: stuck | 118 | 84 |
+| flapping | 20 | 16 |
+| swings | 22 | 9 |
+| Locality | 17 | 19 |
+| Repair | 1 | 2 |
+| false downs | 230 | 244 |
+| triangles 800 to 1199 that wait over 10 s | 3 | 4 |
+
+`bursts`, seeds 41 to 48, had no flap on five, and 2, 2 and 10 on the three with a false down. Four seeds had one or two swings. `shared-fate`, seed 14, has an outage p99 of 0.309 s, and had 0.291 before.
+On real daemons, in one run each, short spells of loss on four tunnels left a median excess of 25.5 ms before, and 0.35 now.
+
+## What is left
+
+Both of those failures of Repair come again in most draws.
+
+- Seed 9002412 fails in 10 of 12, against 1 under 0.3.0 and none before the patience for new tunnels. A tunnel that has carried no data since its node's restart comes up as a black hole, and takes traffic untested for half a second. Probation for such a tunnel should cure it, but would add news to a large fleet's start.
+- Seed 9002844 fails in all 12, against 2 under 0.3.0 and 11 before. A tunnel that had lost 85% keeps its price for about 11 s after the flows' ends are connected again. We did not find why.
+- No test covers the patience for deep buffers. `link/` has grown again.
