@@ -61,6 +61,8 @@ const NOTICE_TAKES: Span = Span::secs(1);
 /// vector's traffic, which asks nobody, has returned to the tunnel. It ends while enough of the settling
 /// window is left to finish the move.
 const MEND_IS_NEWS: Range<Span> = Span::millis(1200)..Span::millis(4200);
+/// How often a negotiation looks whether the tunnels that lead to its destination have come into the map.
+const LOOK_FOR_LIST: Span = Span::millis(10);
 /// How long the answer to an operator's trace is reused before the path is traced again.
 const TRACE_KEEPS: Span = Span::secs(1);
 
@@ -240,7 +242,9 @@ impl Entry {
         if self.negotiation.is_none() && self.route.is_vacating() {
             self.negotiation = Some(Negotiation::review(node, cx, &self.route));
         }
-        while let Some(negotiation) = self.negotiation.as_mut().filter(|it| it.deadline() <= now) {
+        let mapped = if cx.map.awaits(now, self.route.dest) { now + LOOK_FOR_LIST } else { Time(0) };
+        while let Some(negotiation) = self.negotiation.as_mut().filter(|it| it.deadline().max(mapped) <= now)
+        {
             if !negotiation.step(node, cx, &mut self.route) {
                 self.negotiation = None;
                 if let Some(tunnel) = self.unanswered.take() {
@@ -248,7 +252,7 @@ impl Entry {
                 }
             }
         }
-        let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline);
+        let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline).max(mapped);
         let vacated = self.route.finish_vacating(node, self.negotiation.is_none());
         let silence = self.route.check_silence(node, &mut cx.probes);
         let escape = self.route.stay_off_dark_paths(node, cx);

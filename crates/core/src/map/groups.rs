@@ -13,9 +13,18 @@ use crate::wire::{Annex, MAX_HOPS};
 use crate::{NodeId, Span, Time};
 
 /// How often the flows are read for new destinations. A route that needs a detour sooner asks for itself.
-const READ_EVERY: Span = Span::millis(900);
+const READ_EVERY: Span = Span::millis(350);
 /// How long after its last use a member's list is kept.
 const WANTED_FOR: Span = Span::secs(60);
+/// How long a search for a detour waits for a member's list, which takes a round trip.
+const AWAITED_FOR: Span = Span::secs(1);
+
+/// This node's own need for a member's list.
+#[derive(Clone, Copy)]
+pub(super) struct Want {
+    since: Time,
+    until: Time,
+}
 
 /// The annex of this node's own list.
 pub(super) fn own_annex(now: Time, routes: &Routes) -> Annex {
@@ -47,10 +56,18 @@ impl Map {
 
     /// Fetches the list of `dest`, if it is a member of a group, and keeps it for a while.
     pub fn want(&mut self, now: Time, routes: &mut Routes, dest: NodeId) {
-        if routes.is_member(dest) && self.wanted.insert(dest, now + WANTED_FOR).is_none() {
+        if let Some(want) = self.wanted.get_mut(&dest) {
+            want.until = now + WANTED_FOR;
+        } else if routes.is_member(dest) {
+            self.wanted.insert(dest, Want { since: now, until: now + WANTED_FOR });
             self.members_changed = true;
             self.subscribe_promptly(now, routes, dest);
         }
+    }
+
+    /// Whether the list of `dest` is on its way. No search finds a path to a member without it.
+    pub fn awaits(&self, now: Time, dest: NodeId) -> bool {
+        self.wanted.get(&dest).is_some_and(|it| now - it.since < AWAITED_FOR) && self.list(dest).is_none()
     }
 
     pub(super) fn subscribe_promptly(&mut self, now: Time, routes: &mut Routes, node: NodeId) {
@@ -72,7 +89,7 @@ impl Map {
             self.want(node.now, node.routes, flows[0].dest);
         }
         node.all_ended().iter().for_each(|ended| self.want(node.now, node.routes, ended.dest));
-        self.unsure.extend(self.wanted.extract_if(.., |_, until| *until <= node.now).map(|it| it.0));
+        self.unsure.extend(self.wanted.extract_if(.., |_, it| it.until <= node.now).map(|it| it.0));
     }
 
     /// Tells the vector what the lists show of each group that this node is a gateway of.

@@ -107,8 +107,8 @@ pub(crate) struct Map {
     gateways: BTreeMap<(NodeId, NodeId), bool>,
     /// How many lists say that a route to every leaf is needed.
     in_need: usize,
-    /// The members whose lists this node wants for itself, and until when.
-    wanted: BTreeMap<NodeId, Time>,
+    /// The members whose lists this node wants for itself.
+    wanted: BTreeMap<NodeId, groups::Want>,
     next_reading: Time,
     /// The ids of the origins that some neighbour may be subscribed to.
     asked: SlotSet,
