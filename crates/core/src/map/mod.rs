@@ -274,7 +274,10 @@ impl Map {
             if holes(&list) > holes(&origin.list) {
                 self.hole_found = self.tended;
             }
-            self.shared.set(node, list.clone());
+            match self.annexes.get(&node).filter(|_| is_member) {
+                Some(annex) => self.shared.set_member(node, &annex.inward),
+                None => self.shared.set(node, list.clone()),
+            }
             self.reshaped |= !is_member
                 && origin.list.as_ref().zip(list.as_ref()).is_none_or(|(a, b)| !is_alike(a, b, correction));
             let usable = |it: &&Adjacency| it.cost < SHUNNED;

@@ -1,10 +1,12 @@
 //! The map as it was at one moment, from which another thread can work out the nodes behind a next hop.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::Map;
 use super::graph::{Branch, dijkstra};
 use crate::link::LAST_RESORT;
+use crate::routes::SlotSet;
 use crate::wire::{Adjacency, MAX_HOPS};
 use crate::{Metric, NodeId};
 
@@ -17,6 +19,8 @@ type Page = [Option<Arc<[Adjacency]>>; PAGE];
 pub struct MapSnapshot {
     pages: Vec<Option<Arc<Page>>>,
     tunnels: usize,
+    /// The ids of the members of groups. Their places have the tunnels that lead to them.
+    members: SlotSet,
 }
 
 /// The shortest paths from one neighbour that do not come back through this node.
@@ -37,9 +41,15 @@ impl Map {
 impl MapSnapshot {
     pub(super) fn set(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>) {
         let id = usize::from(node.0);
+        self.members.remove(id);
         self.tunnels = self.tunnels + list.as_ref().map_or(0, |it| it.len()) - self.list(node).len();
         self.pages.resize(self.pages.len().max(id / PAGE + 1), None);
         Arc::make_mut(self.pages[id / PAGE].get_or_insert_default())[id % PAGE] = list;
+    }
+
+    pub(super) fn set_member(&mut self, node: NodeId, inward: &[Adjacency]) {
+        self.set(node, Some(inward.into()));
+        self.members.insert(node.0.into());
     }
 
     fn list(&self, node: NodeId) -> &[Adjacency] {
@@ -54,8 +64,16 @@ impl MapSnapshot {
 
     /// Works out the shortest paths from a neighbour to all nodes. This takes a look at every tunnel.
     pub fn paths_from(&self, neighbour: NodeId) -> OnwardPaths {
+        let (mut members, mut to_members) = (self.members.clone(), BTreeMap::<_, Vec<_>>::new());
+        while let Some(to) = members.pop().map(|id| NodeId(id as u16)) {
+            self.list(to)
+                .iter()
+                .for_each(|it| to_members.entry(it.to).or_default().push(Adjacency { to, ..*it }));
+        }
         let tunnels = |node: NodeId| {
-            self.list(node).iter().filter(|it| it.cost < LAST_RESORT).map(|it| (it.to, it.cost))
+            let listed = if self.members.contains(node.0.into()) { &[] } else { self.list(node) };
+            let all = listed.iter().chain(to_members.get(&node).into_iter().flatten());
+            all.filter(|it| it.cost < LAST_RESORT).map(|it| (it.to, it.cost))
         };
         let tree = dijkstra(neighbour, tunnels);
         let mut paths = OnwardPaths { rivals: vec![Metric::INFINITE; tree.len()], tree };

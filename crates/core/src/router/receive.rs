@@ -3,7 +3,7 @@
 use super::Router;
 use crate::link::Greeted;
 
-use crate::wire::{Greeting, Hello, Message, Packet, Padding};
+use crate::wire::{Greeting, Hello, Message, Packet, Padding, Scope};
 use crate::{Arrival, DownReason, Event, LinkId, NodeId, Span, Time};
 
 /// The most answers that a link may owe to pings. A neighbour sends two pings in a tick, so answering more
@@ -136,7 +136,7 @@ impl Router {
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
         let Self { routes, links, traffic, scratch, .. } = self;
         match message {
-            Message::Update(update) => {
+            Message::Update(update) | Message::Scoped(Scope::Member(_), update) => {
                 if update.after_failure && update.settle > Span::ZERO && update.metric.is_finite() {
                     // The neighbour may turn to us next, and the fault may be at the destination's provider.
                     for link in self.link_ids() {
@@ -147,15 +147,20 @@ impl Router {
                         }
                     }
                 }
-                self.routes.hear(now, id, written, update);
+                match message {
+                    Message::Scoped(scope, _) => {
+                        self.routes.hear_scoped(now, id, written, Some(scope), update)
+                    }
+                    _ => self.routes.hear(now, id, written, update),
+                }
             }
+            Message::Scoped(scope, update) => routes.hear_scoped(now, id, written, Some(scope), update),
             Message::Request(request) => {
                 routes.hear_request(now, id, request);
                 if request.repair && request.relays == 0 {
                     self.check_on(now, request.dest);
                 }
             }
-            Message::Scoped(scope, update) => routes.hear_scoped(now, id, written, Some(scope), update),
             Message::GroupRequest(request) => routes.hear_group_request(now, id, request),
             Message::Attachment(attachment) => routes.hear_attachment(now, id, attachment),
             Message::WantMembers(want) => routes.hear_want_members(now, id, want),

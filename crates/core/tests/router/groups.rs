@@ -1,8 +1,12 @@
 //! Leaves that share one route, and the times when they cannot.
 
+use neap_core::wire::{MAX_SEGMENT, Message};
 use neap_core::{Counters, Event, Record};
 
+use crate::dice::Dice;
 use crate::net::{Net, id, record};
+use crate::puppet::Puppet;
+use crate::reparse::segment_bytes;
 
 const GATEWAYS: [usize; 2] = [0, 1];
 /// A relay of another site, which has no tunnel to the gateways.
@@ -180,5 +184,36 @@ fn two_leaves_with_one_id_raise_the_alarm_in_one_group_or_in_two() {
         net.run_until(60_000, |net| {
             [FIRST, twin].iter().all(|&it| net.nodes[it].events.contains(&Event::DuplicateId))
         });
+    }
+}
+
+#[test]
+fn the_map_has_the_path_to_a_member_only_while_traffic_goes_there() {
+    let mut net = site(1);
+    let path = |net: &Net| {
+        let router = &net.nodes[0].router;
+        let hop = router.next_hop_view(id(FAR_LEAF))?;
+        router.map().paths_from(hop.neighbour).to(id(FAR_LEAF), hop.announced)
+    };
+    assert_eq!(path(&net), None);
+    net.start_flows();
+    net.run_until(1_000, |net| path(net) == Some(vec![id(FAR), id(FAR_LEAF)]));
+    net.nodes.iter_mut().for_each(|node| node.plane.flows.clear());
+    net.run_until(70_000, |net| path(net).is_none());
+}
+
+#[test]
+fn a_leaf_and_its_gateway_recover_from_a_neighbours_nonsense() {
+    let fits = |message: &Message| segment_bytes(std::slice::from_ref(message)).len() <= MAX_SEGMENT;
+    for (seed, victim) in (0..8).zip([0, FIRST].into_iter().cycle()) {
+        let (mut net, mut dice) = (site(2), Dice::new(seed));
+        let mut puppet = Puppet::join(&mut net, victim);
+        for _ in 0..200 {
+            puppet.say(&mut net, (0..5).map(|_| dice.message()).filter(fits));
+            puppet.run(&mut net, 10);
+        }
+        net.set_cut(puppet.end, true);
+        net.run(60_000);
+        assert_eq!(net.unrouted(), None, "seed {seed}");
     }
 }
