@@ -52,7 +52,7 @@ impl DataKeys {
         session: &Session,
         life: Span,
     ) -> Vec<Vec<u8>> {
-        self.aes.expire(now, session);
+        self.aes.expire(now, &session.aes);
         let wants_lanes = self.packets_per_s > BUSY && session.aes_key().is_none();
         let mut offers = Vec::new();
         if guard.has_aes && self.packets_per_s > WORTH_AES {
@@ -72,7 +72,7 @@ impl DataKeys {
         datagram: &[u8],
     ) -> Option<Vec<u8>> {
         match is_agreement(datagram) {
-            true if guard.has_aes => self.aes.receive(now, session, theirs, datagram),
+            true if guard.has_aes => self.aes.receive(now, &session.aes, theirs, datagram),
             true => None,
             false => self.lanes.receive(now, (guard, theirs), session, datagram),
         }
@@ -80,13 +80,13 @@ impl DataKeys {
 
     /// Seals with the main tunnel alone, until keys are agreed anew.
     pub fn close(&mut self, session: &Session) {
-        self.aes.close(session);
+        self.aes.close(&session.aes);
         self.lanes.close(session);
     }
 
     /// Forgets what the peer agreed with a key that is no longer `trusted`.
     pub fn revoke(&mut self, session: &Session, trusted: impl Fn(PublicKey) -> bool) {
-        Agreements::revoke(session, &trusted);
+        Agreements::revoke(&session.aes, &trusted);
         self.lanes.revoke(session, trusted);
     }
 }

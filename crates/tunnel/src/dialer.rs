@@ -20,8 +20,9 @@ use super::data_keys::DataKeys;
 use super::duplicate::Duplicate;
 use super::handshake::{Budget, Handshake, HandshakeGuard, Identity, LONGEST, Vetted};
 use super::locator::Locator;
+use super::message::{Index, Refused};
 use super::pairing::{Pairing, TimerAction};
-use super::session::{Index, Refused, Session};
+use super::session::Session;
 
 /// The time between tries to reach a lost peer, unless its round trip is known to be longer.
 const RETRY: Span = Span::millis(750);

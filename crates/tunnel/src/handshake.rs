@@ -16,7 +16,8 @@ use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::path::Path;
 
-use super::session::{Index, Refused, Session};
+use super::message::{Index, Refused};
+use super::session::Session;
 
 /// The size of an initiation, the longest handshake message.
 pub(super) const LONGEST: usize = 148;

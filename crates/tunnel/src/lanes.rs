@@ -9,7 +9,6 @@
 
 use std::sync::Arc;
 
-use arc_swap::ArcSwap;
 use boringtun::noise::{Packet, Tunn, TunnResult};
 use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Span, Time};
@@ -17,7 +16,9 @@ use neap_packet::RateLimit;
 use neap_packet::kind::{LANE_ANSWER, LANE_OFFER};
 
 use super::handshake::{HandshakeGuard, LONGEST};
-use super::session::{Index, Lane, Session, retain};
+use super::key_list::{add, retain};
+use super::message::Index;
+use super::session::{Lane, Session};
 
 /// As many as there can be forwarding threads.
 const LANES: usize = 8;
@@ -39,11 +40,6 @@ pub(super) struct Lanes {
     serial: u32,
     offered: Vec<Lane>,
     accepts: RateLimit,
-}
-
-fn add(lanes: &ArcSwap<Vec<Lane>>, lane: Lane, most: usize) {
-    let old = lanes.load();
-    lanes.store(Arc::new(old[old.len().saturating_sub(most - 1)..].iter().cloned().chain([lane]).collect()));
 }
 
 impl Lanes {

@@ -9,9 +9,11 @@ mod data_keys;
 mod dialer;
 mod duplicate;
 mod handshake;
+mod key_list;
 mod lanes;
 mod locator;
 mod lookup;
+mod message;
 mod pairing;
 mod parallel;
 mod ring;
@@ -24,8 +26,6 @@ pub use self::counter_span::CounterSpan;
 pub use self::dialer::Dialer;
 pub use self::handshake::{Handshake, HandshakeGuard, MacFilter, Vetted};
 pub use self::locator::{Locator, Verdict};
+pub use self::message::{MOST_OVERHEAD, Refused, SEAL, begin_frame, end_frame, frame, link_of, room};
 pub use self::parallel::{Parallel, SCOUT};
-pub use self::session::{
-    Lease, MOST_OVERHEAD, MainLease, Opener, Refused, SEAL, Session, begin_frame, end_frame, frame, link_of,
-    room,
-};
+pub use self::session::{Lease, MainLease, Opener, Session};

@@ -8,8 +8,9 @@ use neap_config::keys::PublicKey;
 use neap_core::Time;
 
 use super::handshake::{Identity, LONGEST};
+use super::message::Index;
 use super::ring::Ring;
-use super::session::{Index, Lane};
+use super::session::Lane;
 
 pub(super) struct Pairing {
     pub ours: PublicKey,

@@ -10,16 +10,18 @@
 
 use std::sync::Arc;
 
+use arc_swap::{ArcSwap, ArcSwapOption};
 use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::kind::{LANE_ANSWER, LANE_OFFER};
 use ring::agreement::{EphemeralPrivateKey, UnparsedPublicKey, X25519, agree_ephemeral};
-use ring::hkdf::{HKDF_SHA256, Prk, Salt};
+use ring::hkdf::Prk;
 use ring::rand::SystemRandom;
 
-use super::keys::{OpeningKey, SealingKey};
-use crate::session::{Index, Session, retain};
+use super::keys::{OpeningKey, SealingKey, secret};
+use crate::key_list::retain;
+use crate::message::Index;
 
 /// The second byte of an offer or answer. No WireGuard message starts with it, so version 0.3.0 ignores them.
 const AES_256_GCM: u8 = 0x80;
@@ -64,10 +66,6 @@ impl Answer {
     }
 }
 
-pub(super) fn secret(answer: &[u8], shared: &[u8]) -> Prk {
-    Salt::new(HKDF_SHA256, answer).extract(shared)
-}
-
 fn ephemeral_key() -> Option<(EphemeralPrivateKey, Share)> {
     let private = EphemeralPrivateKey::generate(&X25519, &SystemRandom::new()).ok()?;
     let share = private.compute_public_key().ok()?.as_ref().try_into().ok()?;
@@ -97,6 +95,14 @@ impl Accepted {
     }
 }
 
+/// What the forwarding threads see of a peer's agreements.
+#[derive(Default)]
+pub struct AesKeys {
+    pub sealing: ArcSwapOption<SealingKey>,
+    /// The one that was last offered is first.
+    pub accepted: ArcSwap<Vec<Accepted>>,
+}
+
 pub struct Agreements {
     link: LinkId,
     serial: u32,
@@ -121,26 +127,26 @@ impl Agreements {
     }
 
     /// Goes back to the main tunnel, as the far end may have lost our secret.
-    pub fn close(&mut self, session: &Session) {
+    pub fn close(&mut self, keys: &AesKeys) {
         (self.offered, self.next_offer, self.retry) = (None, Time(0), FIRST_RETRY);
-        self.stop_sealing(session);
+        self.stop_sealing(keys);
     }
 
-    fn stop_sealing(&mut self, session: &Session) {
+    fn stop_sealing(&mut self, keys: &AesKeys) {
         if self.in_use.take().is_some() {
-            session.sealing_key.store(None);
+            keys.sealing.store(None);
         }
     }
 
     /// Forgets the peer's secrets, except those that it offered with a key that is still `trusted`.
-    pub fn revoke(session: &Session, trusted: impl Fn(PublicKey) -> bool) {
-        retain(&session.accepted, |it| trusted(it.theirs));
+    pub fn revoke(keys: &AesKeys, trusted: impl Fn(PublicKey) -> bool) {
+        retain(&keys.accepted, |it| trusted(it.theirs));
     }
 
-    pub fn expire(&mut self, now: Time, session: &Session) {
-        retain(&session.accepted, |it| now - it.confirmed < KEPT_FOR);
+    pub fn expire(&mut self, now: Time, keys: &AesKeys) {
+        retain(&keys.accepted, |it| now - it.confirmed < KEPT_FOR);
         if self.in_use.as_ref().is_some_and(|it| now - it.confirmed >= USED_FOR) {
-            self.stop_sealing(session);
+            self.stop_sealing(keys);
         }
     }
 
@@ -160,24 +166,24 @@ impl Agreements {
     pub fn receive(
         &mut self,
         now: Time,
-        session: &Session,
+        keys: &AesKeys,
         theirs: PublicKey,
         datagram: &[u8],
     ) -> Option<Vec<u8>> {
         match datagram {
             [LANE_OFFER, AES_256_GCM, share @ ..] => {
-                self.answer(now, session, theirs, share.try_into().ok()?).map(|it| it.encode())
+                self.answer(now, keys, theirs, share.try_into().ok()?).map(|it| it.encode())
             }
             [LANE_ANSWER, AES_256_GCM, body @ ..] => {
-                self.take_answer(now, session, Answer::parse(body)?);
+                self.take_answer(now, keys, Answer::parse(body)?);
                 None
             }
             _ => None,
         }
     }
 
-    fn answer(&mut self, now: Time, session: &Session, theirs: PublicKey, offered: Share) -> Option<Answer> {
-        let mut accepted = Vec::clone(&session.accepted.load());
+    fn answer(&mut self, now: Time, keys: &AesKeys, theirs: PublicKey, offered: Share) -> Option<Answer> {
+        let mut accepted = Vec::clone(&keys.accepted.load());
         let is_same = |it: &mut Accepted| {
             (it.answer.offered, it.theirs) == (offered, theirs) && !it.key.has_met_too_many_forgeries()
         };
@@ -186,7 +192,7 @@ impl Agreements {
             None => self.accept(now, offered)?,
         };
         let latest = Accepted { answer, theirs, confirmed: now, key };
-        session.accepted.store(Arc::new([latest].into_iter().chain(accepted).take(MOST_ACCEPTED).collect()));
+        keys.accepted.store(Arc::new([latest].into_iter().chain(accepted).take(MOST_ACCEPTED).collect()));
         Some(answer)
     }
 
@@ -197,11 +203,11 @@ impl Agreements {
         Some((answer, Arc::new(OpeningKey::new(answer.agree(private, offered)?))))
     }
 
-    fn take_answer(&mut self, now: Time, session: &Session, answer: Answer) {
+    fn take_answer(&mut self, now: Time, keys: &AesKeys, answer: Answer) {
         if let Some((private, _)) = self.offered.take_if(|it| it.1 == answer.offered)
             && let Some(secret) = answer.agree(private, answer.answered)
         {
-            session.sealing_key.store(Some(Arc::new(SealingKey::new(answer.index, secret))));
+            keys.sealing.store(Some(Arc::new(SealingKey::new(answer.index, secret))));
             self.in_use = Some(InUse { answer, agreed: now, confirmed: now });
         }
         match &mut self.in_use {
@@ -209,7 +215,7 @@ impl Agreements {
                 (it.confirmed, self.next_offer, self.retry) = (now, now + CONFIRM_EVERY, FIRST_RETRY);
             }
             // The far end has lost the secret, or wants it replaced.
-            Some(it) if it.answer.offered == answer.offered => self.stop_sealing(session),
+            Some(it) if it.answer.offered == answer.offered => self.stop_sealing(keys),
             _ => {}
         }
     }
@@ -218,7 +224,7 @@ impl Agreements {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Opener, Refused, frame};
+    use crate::{Opener, Refused, Session, frame};
 
     const PEER: PublicKey = PublicKey([1; 32]);
 
@@ -239,13 +245,13 @@ mod tests {
 
         fn offer_after(&mut self, millis: u64) -> Option<Vec<u8>> {
             self.now += Span::millis(millis);
-            self.ends.iter_mut().for_each(|(end, session)| end.expire(self.now, session));
+            self.ends.iter_mut().for_each(|(end, session)| end.expire(self.now, &session.aes));
             self.ends[0].0.offer(self.now, Span::secs(120), &mut RateLimit::new(1, Span(1)))
         }
 
         fn give(&mut self, to: usize, datagram: &[u8]) -> Option<Vec<u8>> {
             let (end, session) = &mut self.ends[to];
-            end.receive(self.now, session, PEER, datagram)
+            end.receive(self.now, &session.aes, PEER, datagram)
         }
 
         /// Gives the offer and its answer.
@@ -310,7 +316,7 @@ mod tests {
         link.offer_after(8000);
         assert_eq!(link.seal(), None);
         link.offer_after(12_000);
-        assert!(link.ends[1].1.accepted.load().is_empty());
+        assert!(link.ends[1].1.aes.accepted.load().is_empty());
     }
 
     #[test]
@@ -318,7 +324,7 @@ mod tests {
         let mut link = Link::new();
         link.exchange_after(150);
         let late = link.seal().unwrap();
-        link.ends[1].1.accepted.load()[0].key.count_all_forgeries_but_one();
+        link.ends[1].1.aes.accepted.load()[0].key.count_all_forgeries_but_one();
         assert_eq!(link.open(&late[..48]), Err(Refused::Unauthentic));
         link.exchange_after(4000);
         assert_eq!(link.seal(), None);

@@ -10,10 +10,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
-use ring::hkdf::Prk;
+use ring::hkdf::{HKDF_SHA256, Prk, Salt};
 
 use super::window::ReplayWindow;
-use crate::session::{HEADER, Refused, TAG};
+use crate::message::{HEADER, Refused, TAG};
 
 /// Half of the 2^23 that RFC 9001, 6.6 allows.
 const MESSAGES_PER_KEY: u64 = 1 << 22;
@@ -22,6 +22,10 @@ const MESSAGES_PER_KEY: u64 = 1 << 22;
 const MOST_FORGERIES: u64 = 1 << 32;
 /// WireGuard's type for a transport message.
 const TRANSPORT: [u8; 4] = [4, 0, 0, 0];
+
+pub(super) fn secret(answer: &[u8], shared: &[u8]) -> Prk {
+    Salt::new(HKDF_SHA256, answer).extract(shared)
+}
 
 struct Phase {
     number: u64,
@@ -136,7 +140,6 @@ impl OpeningKey {
 
 #[cfg(test)]
 mod tests {
-    use super::super::agreement::secret;
     use super::*;
     use crate::frame;
 

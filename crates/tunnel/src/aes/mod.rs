@@ -7,7 +7,7 @@ mod agreement;
 mod keys;
 mod window;
 
-pub(crate) use self::agreement::{Accepted, Agreements, is_agreement};
+pub(crate) use self::agreement::{AesKeys, Agreements, is_agreement};
 pub use self::keys::SealingKey;
 
 /// Without these, AES-GCM is slower than ChaCha20-Poly1305.

@@ -102,7 +102,7 @@ fn the_data_keys_of_a_withdrawn_key_end_with_its_session() {
         hosts.reload(0, None, &[PrivateKey::new([4; 32]).public]);
         hosts.run(Span::millis(10_200));
         assert!(hosts.first(0).dialer.session.inbound.load().is_empty());
-        assert!(hosts.first(0).dialer.session.accepted.load().is_empty());
+        assert!(hosts.first(0).dialer.session.aes.accepted.load().is_empty());
     });
 }
 
@@ -112,7 +112,7 @@ fn data_keys_that_the_far_end_has_lost_are_soon_replaced() {
         hosts.run_up_to(REPAIR);
         let start = hosts.now;
         hosts.first(1).dialer.session.inbound.store(Default::default());
-        hosts.first(1).dialer.session.accepted.store(Default::default());
+        hosts.first(1).dialer.session.aes.accepted.store(Default::default());
         hosts.stays(REPAIR * 2);
         assert!(hosts.lost_at - start < REPAIR, "loss after {:?}", hosts.lost_at - start);
         hosts.assert_cipher(with_aes);

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::clock;
-use crate::session::Index;
+use crate::message::Index;
 use crate::{Dialer, Handshake, HandshakeGuard, Locator, Opener, Verdict, frame};
 
 const HELLO_EVERY: Span = Span::millis(200);
