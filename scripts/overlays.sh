@@ -6,17 +6,26 @@
 # shellcheck disable=SC2154
 
 on() { nsenter --net="/run/netns/n$1" "${@:2}"; }
+on_each() { xargs -P32 -I{} nsenter --net='/run/netns/n{}' "${@:2}" <<<"${1// /$'\n'}"; }
 daemon() { nsenter --net="/run/netns/n$1" taskset -c "${pinned[$1]:-$all_cores}" "${@:2}" &>"log$1" & daemons[$1]=$!; }
 endpoint() { if [ "$family" = 4 ]; then echo "${underlay[$1,$2]}:$3"; else echo "[${underlay[$1,$2]}]:$3"; fi; }
 forward() { printf 'net.%s\n' ipv{4,6}.conf.all.forwarding=1 ipv4.conf.{all,'*'}.send_redirects=0 | on 2 sysctl -qp -; }
 ask() { "$neap" "$2" --json --socket "neap$1.sock"; }
 
+# ip_on_each NODES COMMAND...: has all those nodes at once carry out the ip commands that this prints for node $n.
+ip_on_each() {
+    for n in $1; do "${@:2}" >"commands$n"; done
+    on_each "$1" ip -batch 'commands{}'
+}
+
+kernel_routes() {
+    echo "address add ${overlay[n]} dev lo $at_once"
+    [ "$n" = 2 ] || { echo "route add $prefix via ${underlay[2,$n]} src ${overlay[n]}" && return; }
+    for peer in $edges; do echo "route add ${overlay[peer]} via ${underlay[$peer,2]}"; done
+}
+
 start_kernel() {
-    for n in $nodes; do on "$n" ip address add "${overlay[n]}" dev lo; done
-    for n in $edges; do
-        on "$n" ip route add "$prefix" via "${underlay[2,$n]}" src "${overlay[n]}"
-        on 2 ip route add "${overlay[n]}" via "${underlay[$n,2]}"
-    done
+    ip_on_each "$nodes" kernel_routes
     forward
 }
 
@@ -91,14 +100,14 @@ start_nebula() {
 # Starts $system, and waits until every edge reaches the hub and node 1.
 start_overlay() {
     daemons=() overlay=()
-    if [ "$family" = 4 ]; then prefix=10.9.0.0/16; else prefix=fd00:9::/64; fi
+    if [ "$family" = 4 ]; then prefix=10.9.0.0/16 at_once=; else prefix=fd00:9::/64 at_once=nodad; fi
     for n in $nodes; do
         if [ "$family" = 4 ]; then overlay[n]=10.9.$((n / 250)).$((n % 250)); else overlay[n]=fd00:9::$n; fi
     done
     "start_$system"
     for to in 2 1; do
-        xargs -P32 -I{} nsenter --net=/run/netns/n{} timeout 30 sh -c "until ping -c1 -W0.2 ${overlay[to]}; do sleep 0.1; done" \
-            <<<"${edges// /$'\n'}" &>/dev/null || { tail log1 log2; exit 1; }
+        on_each "$edges" timeout 30 sh -c "until ping -c1 -W0.2 ${overlay[to]}; do sleep 0.1; done" \
+            &>/dev/null || { tail log1 log2; exit 1; }
     done
 }
 

@@ -86,6 +86,16 @@ impl Host {
     }
 }
 
+/// Waits for the route, as the overlay may only just have started.
+fn connect(socket: &UdpSocket, to: SocketAddr) -> Result<()> {
+    let began = Instant::now();
+    while let Err(error) = socket.connect(to) {
+        ensure!(began.elapsed() < Duration::from_secs(30), "{} to {to}: {error}", socket.local_addr()?);
+        thread::sleep(Duration::from_millis(10));
+    }
+    Ok(())
+}
+
 /// Makes each packet's size and bytes from its label, so that the receiving side can make them again.
 struct Payloads {
     smallest: usize,
@@ -168,7 +178,7 @@ impl<'a> Player<'a> {
             if arguments.burst > 1 {
                 setsockopt(&socket, sockopt::UdpGsoSegment, &((LABEL + payloads.smallest) as i32))?;
             }
-            socket.connect(receivers[&receiver].local_addr()?)?;
+            connect(&socket, receivers[&receiver].local_addr()?)?;
             flows.push(Flow { source: socket.local_addr()?, socket, receiver, sent: 0, expected: 0 });
         }
         let (missing, counts) = (HashSet::new(), Counts::default());
