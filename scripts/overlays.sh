@@ -77,25 +77,34 @@ start_wireguard-go() {
     forward
 }
 
+# The hub routes between the edges, as it does for wireguard-go. Nebula's own relaying takes a tunnel for each pair of edges, and
+# with many edges some of those never form. So its own addresses are in 10.8.0.0/16, and the overlay's lie behind them.
 start_nebula() {
     [ -f ca.key ] || nebula-cert ca -name bench
+    local own=() any='[{port: any, proto: any, host: any}]' behind routes hosts routines
+    for n in $nodes; do own[n]=10.8${overlay[n]#10.9}; done
     for n in $nodes; do
-        [ -f "n$n.key" ] || nebula-cert sign -name "n$n" -ip "${overlay[n]}/${prefix#*/}"
-        if [ "$n" = 2 ]; then
-            role="lighthouse: {am_lighthouse: true}, relay: {am_relay: true}"
-        else
-            role="lighthouse: {hosts: [${overlay[2]}]}, relay: {relays: [${overlay[2]}]},
-                  static_host_map: {${overlay[2]}: ['$(endpoint 2 "$n" 4242)']}"
-        fi
         IFS=, read -ra routines <<<"${pinned[n]:-0,1,2,3}"
-        [ "$n" = 2 ] || routines=("${routines[@]:0:4}")
-        any='[{port: any, proto: any, host: any}]'
-        echo "{pki: {ca: ca.crt, cert: n$n.crt, key: n$n.key}, $role, routines: ${#routines[@]},
+        if [ "$n" = 2 ]; then
+            behind=$prefix hosts=
+            routes=$(for peer in $edges; do echo "{route: ${overlay[peer]}/32, via: ${own[peer]}, metric: 9},"; done)
+        else
+            behind=${overlay[n]}/32 hosts="${own[2]}: ['$(endpoint 2 "$n" 4242)']" routines=("${routines[@]:0:4}")
+            routes="{route: $prefix, via: ${own[2]}, metric: 9}"
+        fi
+        [ -f "n$n.key" ] || nebula-cert sign -name "n$n" -ip "${own[n]}/16" -subnets "$behind"
+        echo "{pki: {ca: ca.crt, cert: n$n.crt, key: n$n.key}, static_host_map: {$hosts}, routines: ${#routines[@]},
                listen: {host: 0.0.0.0, port: 4242, read_buffer: 10485760, write_buffer: 10485760}, logging: {level: warning},
-               tun: {mtu: 1400, tx_queue: 4096}, firewall: {inbound: $any, outbound: $any}}" >"nebula$n.yml"
+               tun: {dev: nebula, mtu: 1400, tx_queue: 4096, unsafe_routes: [$routes]},
+               firewall: {default_local_cidr_any: true, inbound: $any, outbound: $any}}" >"nebula$n.yml"
         daemon "$n" nebula -config "nebula$n.yml"
     done
+    on_each "$nodes" timeout 30 sh -c 'until ip route | grep -q "metric 9"; do sleep 0.05; done'
+    ip_on_each "$nodes" nebula_routes
+    forward
 }
+
+nebula_routes() { printf '%s\n' "address add ${overlay[n]} dev lo" "route add $prefix dev nebula src ${overlay[n]}"; }
 
 # Starts $system, and waits until every edge reaches the hub and node 1.
 start_overlay() {
