@@ -541,6 +541,7 @@ impl Routes {
         self.table.transit = transit;
         self.table_version += 1;
         self.events.push_back(Event::Transit(transit));
+        self.age_gateways(now);
         for link in (0..self.peers.len()).map(|index| LinkId(index as u16)) {
             if self.peers[link.index()].is_up() {
                 self.send_table(now, link);

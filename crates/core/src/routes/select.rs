@@ -152,10 +152,10 @@ impl Routes {
         free
     }
 
-    /// Starts a whole hold from now, even if one is running. It also binds a group's route that this one follows.
+    /// Starts a whole hold from now, even if one is running.
     pub fn restart_hold(&mut self, now: Time, dest: NodeId) {
-        for slot in self.slot(dest).into_iter().chain(self.way(dest)) {
-            self.dests[slot].hold_until = now + self.law.hold;
+        if let Some(slot) = self.slot(dest) {
+            self.hold(now, slot);
         }
     }
 
@@ -180,7 +180,7 @@ impl Routes {
             return false;
         }
         if !settling {
-            self.dests[slot].hold_until = now + self.law.hold;
+            self.hold(now, slot);
             if self.is_dark(slot) {
                 self.evaded.insert(slot, now + SETTLING);
             }

@@ -47,9 +47,9 @@ impl Routes {
         self.groups.all.get(&group).is_some_and(|it| it.originated)
     }
 
-    /// The group with the most members among those that this node originates.
+    /// The group with the most members among those that this node serves.
     pub(super) fn largest_group(&self) -> Option<NodeId> {
-        let own = self.groups.served.iter().filter(|it| self.originates(*it.0));
+        let own = self.groups.served.iter().filter(|(_, it)| !it.leaves.is_empty());
         own.rev().max_by_key(|(_, it)| it.leaves.len()).map(|it| *it.0)
     }
 
@@ -118,12 +118,13 @@ impl Routes {
         };
         let starts = !self.originates(id);
         if starts {
-            // The packets that this node would attract must all have a way on.
+            // The packets that this node would attract must all have a way on. Until it relays, it may not have heard of
+            // the other gateways.
             let members = self.member_slots(id);
             let is_announced = |&leaf: &Slot| self.row(leaf).iter().any(|heard| heard.metric.is_finite());
-            if gateway.leaves.is_empty()
-                || self.dests[slot].next_hop.is_some() && !members.iter().all(is_announced)
-            {
+            let has_ways = self.dests[slot].next_hop.is_none()
+                || self.groups.all[&id].known && members.iter().all(is_announced);
+            if gateway.leaves.is_empty() || !self.table.transit || !has_ways {
                 return false;
             }
             self.begin_group(now, slot, members);
@@ -199,7 +200,7 @@ impl Routes {
     /// Takes the map's word on a group that this node serves: whether some gateway of it is `cut_off` from this one,
     /// and whether anything `calls_for_opening` it.
     pub fn review_group(&mut self, now: Time, id: NodeId, cut_off: bool, calls_for_opening: bool) {
-        let is_troubled = cut_off || !self.originates(id) || self.is_uneven(id);
+        let is_troubled = self.table.transit && (cut_off || !self.originates(id) || self.is_uneven(id));
         let Some(gateway) = self.groups.served.get_mut(&id) else { return };
         gateway.troubled = is_troubled.then(|| gateway.troubled.unwrap_or(now));
         if calls_for_opening && gateway.open_until.replace(now + OPEN_FOR).is_none() {

@@ -206,7 +206,7 @@ impl Routes {
             old if old == next_hop => {}
             Some(old) if had_own && self.metric_by(slot, old).is_finite() => {
                 self.install(now, slot, next_hop, Cause::Better);
-                self.restart_hold(now, self.dests[slot].id);
+                self.hold(now, slot);
             }
             Some(_) => {
                 self.install(now, slot, next_hop, cause);
@@ -221,8 +221,12 @@ impl Routes {
     /// Brings the routes to a group's members up to date. `cause` is why the group's next hop has changed.
     pub(super) fn lead_members(&mut self, now: Time, group: NodeId, cause: Cause) {
         for slot in self.member_slots(group) {
+            let old = self.dests[slot].next_hop;
             if !self.follow(now, slot, cause) {
                 self.select_own(now, slot);
+                if cause == Cause::Better && self.dests[slot].next_hop != old {
+                    self.hold(now, slot);
+                }
             }
         }
     }
@@ -256,6 +260,21 @@ impl Routes {
         members.find(|&leaf| self.followed_group(leaf) == Some(dest.id))
     }
 
+    /// Whether the hold lets a member's own route give way to the group's.
+    fn may_follow(&self, now: Time, slot: Slot) -> bool {
+        let is_same = |group: Slot| self.dests[group].next_hop == self.dests[slot].next_hop;
+        now >= self.dests[slot].hold_until || self.cover(slot).is_some_and(is_same)
+    }
+
+    /// Starts a route's hold. A member's binds its group's route too, since a change of that may move the member's.
+    pub(super) fn hold(&mut self, now: Time, slot: Slot) {
+        let member = self.dests[slot].member;
+        let group = member.group.filter(|_| member.listings > 0).and_then(|it| self.group_slot(it));
+        for slot in group.into_iter().chain([slot]) {
+            self.dests[slot].hold_until = now + self.law.hold;
+        }
+    }
+
     /// Retires the members' own routes from the edge of the network inwards. A neighbour that uses ours has a greater
     /// label, so ours is retracted once no such neighbour announces one.
     fn retire_surplus(&mut self, now: Time, acknowledged: Time) {
@@ -271,7 +290,7 @@ impl Routes {
                 heard.metric.is_finite() && heard.label > label && !peer.scopes.contains_key(&slot)
             }) {
                 self.groups.surplus.insert(slot, now + RETIRED_AFTER);
-            } else if now >= due {
+            } else if now >= due && self.may_follow(now, slot) {
                 let dest = &mut self.dests[slot];
                 (dest.member.retiring, dest.announced) = (true, Metric::INFINITE);
                 self.tell_all(now, slot, Urgency::Answer);
