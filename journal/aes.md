@@ -59,3 +59,20 @@ With offers allowed on a link that is down, it still passed, so that rule rests 
 
 The first version kept the receiver's secrets in two lists, one for each kind of thread. A test that takes them away showed that the
 two could differ, and there is now one.
+
+## Review by a model that did not write it
+
+It read `aes/`, `data_keys.rs` and their callers, and found no flaw in points 1 to 6. That is a reading, with no proof, and the RFC's
+limits were checked from memory. The modules log and store nothing, and no type that holds a secret can be printed.
+
+On five real daemons, 2.8 million checked packets crossed `rekey_seconds = 1`, 20 reloads and two rotations. None was lost, doubled,
+damaged or late. A withdrawn key's traffic ended after 10.1 s, both ways. Three things are weaker than they may sound:
+
+- Forgeries are counted for each secret, where the RFC counts for a connection. Each secret comes from a new exchange, so that is sound.
+- A receiver can keep a secret for 20 s after its last use, however short `rekey_seconds` is.
+- The daemon neither wipes keys nor forbids core dumps, so a dump or swap can hold them. The same is true of the private key.
+
+**Bug 505,** found by the same runs, is older than AES. A hub that was killed under 100,000 packets a second came back and stopped
+forwarding for good, in 3 of 3 tries, and 6485eab in 1 of 2. To save a lock for each message, a thread kept a WireGuard tunnel locked
+while it routed, and routing takes the lock of the waiting packets. Another held that, and waited to seal. Now no lock outlasts
+`Session::open`. A lane's lease lasts until the send, but is only ever tried, so no forwarding thread waits for one.

@@ -14,7 +14,7 @@ use neap_packet::{
     DataPacket, Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, Waypoints, bundle, ecn,
     is_routable, kind, pieces, sizing,
 };
-use neap_tunnel::{self as secure, Handshake, Opener, Refused};
+use neap_tunnel::{self as secure, Handshake, Refused};
 
 use crate::backend::{Backend, Received};
 use crate::backlog::Datagrams;
@@ -350,7 +350,7 @@ impl Filler<'_> {
 
     /// `opened` has room for the longest message.
     pub fn take_sealed(&mut self, messages: Received<'_>, switch: &mut Switch, opened: &mut [u8]) {
-        let (totals, mut opener) = (&self.plane.totals, Opener::default());
+        let totals = &self.plane.totals;
         let Received { path, tos, at, stride, bytes } = messages;
         for message in bytes.chunks_mut(stride.max(1)) {
             if let Some(handshake) = Handshake::parse(path, message) {
@@ -367,7 +367,7 @@ impl Filler<'_> {
                 totals.refuse(Refused::Unauthentic);
                 continue;
             };
-            match opener.open(session, message, opened) {
+            match session.open(message, opened) {
                 Ok(Some((keys, datagram))) => {
                     self.take(&Origin { link, tunnel, path, tos, keys, at }, datagram, switch);
                 }

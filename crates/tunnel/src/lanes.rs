@@ -131,7 +131,7 @@ mod tests {
     use neap_config::keys::PrivateKey;
 
     use super::*;
-    use crate::{Opener, Refused, SEAL, frame};
+    use crate::{Refused, SEAL, frame};
 
     #[test]
     fn a_busy_link_whose_offers_are_lost_has_bundles_at_the_next_poll() {
@@ -172,10 +172,9 @@ mod tests {
             for _ in 0..LANES {
                 sealed.copy_from_slice(&frames);
                 assert!(near.lease().unwrap().seal(&mut sealed, 1024 + SEAL));
-                let (message, out, mut opener) =
-                    (&mut sealed[..1024 + SEAL], &mut [0; 2000], Opener::default());
-                assert_eq!(opener.open(&far, message, out).unwrap().unwrap().1, [0x80; 1020]);
-                assert_eq!(opener.open(&far, message, out), Err(Refused::Replayed));
+                let (message, out) = (&mut sealed[..1024 + SEAL], &mut [0; 2000]);
+                assert_eq!(far.open(message, out).unwrap().unwrap().1, [0x80; 1020]);
+                assert_eq!(far.open(message, out), Err(Refused::Replayed));
                 used.insert(Index::of(message).unwrap().0);
             }
         }

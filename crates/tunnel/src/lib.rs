@@ -28,4 +28,4 @@ pub use self::handshake::{Handshake, HandshakeGuard, MacFilter, Vetted};
 pub use self::locator::{Locator, Verdict};
 pub use self::message::{MOST_OVERHEAD, Refused, SEAL, begin_frame, end_frame, frame, link_of, room};
 pub use self::parallel::{Parallel, SCOUT};
-pub use self::session::{Lease, MainLease, Opener, Session};
+pub use self::session::{Lease, MainLease, Session};

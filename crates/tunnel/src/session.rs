@@ -141,18 +141,13 @@ impl Session {
     pub fn main(&self) -> MainLease<'_> {
         MainLease { session: self, _sending: self.sending.lock() }
     }
-}
 
-/// Opens a run of messages, and keeps a tunnel locked for as long as they are for the same one.
-#[derive(Default)]
-pub struct Opener(Option<(Index, ArcMutexGuard<RawMutex, Tunn>)>);
-
-impl Opener {
     /// The index of the keys that opened a transport message and the datagram in it, or `None` for a keepalive.
     /// AES opens it in place, and WireGuard into `out`, which is at least as long.
+    ///
+    /// No lock may outlast the call. Routing the datagram can wait for a thread that is about to seal with this tunnel.
     pub fn open<'a>(
-        &mut self,
-        session: &Session,
+        &self,
         message: &'a mut [u8],
         out: &'a mut [u8],
     ) -> Result<Option<(u32, &'a mut [u8])>, Refused> {
@@ -161,28 +156,20 @@ impl Opener {
         };
         let keys = data.receiver_idx;
         if Index::is_for_aes(keys) {
-            self.0 = None;
-            let all = session.aes.accepted.load();
+            let all = self.aes.accepted.load();
             let key = all.iter().find_map(|it| it.key_for(keys)).ok_or(Refused::Unauthentic)?;
             return Ok(unframe(key.open(message)?).map(|datagram| (keys, datagram)));
         }
         let index = Index::of_keys(keys);
-        self.0.take_if(|(held, _)| *held != index);
-        let (_, tunnel) = match &mut self.0 {
-            Some(held) => held,
-            none => {
-                let lanes = if index.0 & Index::LANE == 0 { &session.mains } else { &session.inbound }.load();
-                let lane = lanes.iter().rfind(|lane| lane.index == index).ok_or(Refused::Unauthentic)?;
-                none.insert((index, lane.tunnel.lock_arc()))
-            }
-        };
-        let frame = match tunnel.decapsulate(None, message, out) {
+        let lanes = if index.0 & Index::LANE == 0 { &self.mains } else { &self.inbound }.load();
+        let lane = lanes.iter().rfind(|lane| lane.index == index).ok_or(Refused::Unauthentic)?;
+        let frame = match lane.tunnel.lock().decapsulate(None, message, out) {
             TunnResult::WriteToTunnelV4(frame, _) => Some(frame),
             TunnResult::Err(error) => return Err(error.into()),
             _ => None,
         };
         if index.0 & Index::LANE == 0 {
-            session.opened_with.store(keys, Relaxed);
+            self.opened_with.store(keys, Relaxed);
         }
         Ok(frame.and_then(unframe).map(|datagram| (keys, datagram)))
     }

@@ -69,19 +69,7 @@ pub struct Node {
 impl Node {
     pub fn new(now: Time, io: Arc<dyn Control>, far_ends: [Path; 2]) -> Self {
         let (mail, meters) = (Arc::<Mail>::default(), <[Arc<LinkMeter>; 2]>::default());
-        let tunnel = |link: usize| Tunnel {
-            link: LinkId(link as u16),
-            serial: 0,
-            far_end: Some(far_ends[link]),
-            last_far_end: None,
-            session: None,
-            limit: None,
-            copied: 0,
-            dscp_allowance: Arc::default(),
-            meter: meters[link].clone(),
-            fragmenter: Arc::default(),
-            no_gso: false.into(),
-        };
+        let tunnel = |link: usize| tunnel(link, far_ends[link], meters[link].clone());
         let config = "name = 'n1'\nid = 1\naddresses = ['10.9.0.1/32']";
         let snapshot = Snapshot {
             table: TABLES[0].0.clone(),
@@ -92,6 +80,22 @@ impl Node {
         let plane = Arc::new(Plane::new(snapshot, io, mail.clone()));
         plane.vouch(now);
         Self { plane, mail, meters, far_ends }
+    }
+}
+
+pub fn tunnel(link: usize, far_end: Path, meter: Arc<LinkMeter>) -> Tunnel {
+    Tunnel {
+        link: LinkId(link as u16),
+        serial: 0,
+        far_end: Some(far_end),
+        last_far_end: None,
+        session: None,
+        limit: None,
+        copied: 0,
+        dscp_allowance: Arc::default(),
+        meter,
+        fragmenter: Arc::default(),
+        no_gso: false.into(),
     }
 }
 

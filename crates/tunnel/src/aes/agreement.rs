@@ -224,7 +224,7 @@ impl Agreements {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Opener, Refused, Session, frame};
+    use crate::{Refused, Session, frame};
 
     const PEER: PublicKey = PublicKey([1; 32]);
 
@@ -270,7 +270,7 @@ mod tests {
 
         fn open(&self, message: &[u8]) -> Result<(), Refused> {
             let mut message = message.to_vec();
-            let opened = Opener::default().open(&self.ends[1].1, &mut message, &mut [])?;
+            let opened = self.ends[1].1.open(&mut message, &mut [])?;
             assert_eq!(opened.unwrap().1, [0x80]);
             Ok(())
         }

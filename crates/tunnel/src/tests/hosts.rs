@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::clock;
 use crate::SCOUT;
-use crate::{Dialer, Handshake, HandshakeGuard, Locator, Opener, Parallel, Verdict, Vetted, frame, link_of};
+use crate::{Dialer, Handshake, HandshakeGuard, Locator, Parallel, Verdict, Vetted, frame, link_of};
 
 const TICK: Span = Span::millis(150);
 const LIFE: Span = Span::secs(120);
@@ -255,7 +255,7 @@ impl Hosts {
             }
         } else if let Some(link) = link_of(message).map(LinkId::index).filter(|&it| it < tunnels.len()) {
             let (tunnel, message, out) = (&mut tunnels[link], &mut message.to_vec(), &mut [0; 300]);
-            let opened = Opener::default().open(&tunnel.dialer.session, message, out);
+            let opened = tunnel.dialer.session.open(message, out);
             if opened.is_err() {
                 self.lost_at = now;
             }

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::clock;
 use crate::message::Index;
-use crate::{Dialer, Handshake, HandshakeGuard, Locator, Opener, Verdict, frame};
+use crate::{Dialer, Handshake, HandshakeGuard, Locator, Verdict, frame};
 
 const HELLO_EVERY: Span = Span::millis(200);
 const DEAD_AFTER: Span = Span::millis(700);
@@ -188,7 +188,7 @@ impl Pair {
                     .flatten()
                     .is_some_and(|it| end.dialer.shake(now, transmit, &message, it) == Ok(true))
             }
-            None => match Opener::default().open(&end.dialer.session, &mut message.to_vec(), &mut [0; 100]) {
+            None => match end.dialer.session.open(&mut message.to_vec(), &mut [0; 100]) {
                 Ok(Some((index, hello))) => {
                     (end.heard, end.is_heard) = (now, hello[0] == 1);
                     keys = Some(index);
