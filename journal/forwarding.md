@@ -1,5 +1,7 @@
 # The forwarding threads
 
+[A later entry](a-thread-for-each-queue.md) gives each receive queue a thread.
+
 ## Who does what
 
 - A queue and a thread for each flow or peer. One flow then has one core. Not built.

@@ -17,9 +17,10 @@ sockets' `Output`. It would share their `Control`, since hellos are to go throug
 
 ## The suite
 
-`crates/io/tests/backends` has seven tests, which run on each back end. Five faults were put into the sockets and six into the memory back end: stamps taken at
+`crates/io/tests/backends` began with seven tests, which run on each back end. Five faults were put into the sockets and six into the memory back end: stamps taken at
 reading, `has_read` always true, no word of an overrun, no look at the time before a send, a device that is read after it was left, no wake-up (sockets) and runs
 sent backwards (memory). Of the 14 tests 13 failed. The other is that of order on sockets, where no fault of order was put.
+An eighth test came with [the threads](a-thread-for-each-queue.md). With the reorder buffer disabled it failed on sockets in 9 runs of 10.
 
 ## Headroom
 
