@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use super::Map;
 use crate::node::Node;
-use crate::routes::Routes;
+use crate::routes::{Routes, is_short};
 use crate::wire::{Annex, MAX_HOPS};
 use crate::{NodeId, Span, Time};
 
@@ -97,16 +97,18 @@ impl Map {
         for (nth, (group, _)) in Vec::from_iter(routes.served_groups(now)).into_iter().enumerate() {
             let is_alive = |&node: &NodeId| node != routes.me() && self.reach.has_reached(node);
             let mut unreached: BTreeSet<_> = self.gateways(group).filter(is_alive).collect();
-            let mut ahead: Vec<_> =
-                routes.adjacencies().map(|it| it.to).filter(|it| unreached.remove(it)).collect();
-            while let Some(node) = ahead.pop().filter(|_| !unreached.is_empty()) {
-                let onward = self.list(node).unwrap_or_default().iter().map(|it| it.to);
-                ahead.extend(onward.filter(|it| unreached.remove(it)));
+            let mut joined: Vec<_> =
+                routes.near_neighbours(group).filter(|it| unreached.remove(it)).collect();
+            for nth in 0.. {
+                let Some(&node) = joined.get(nth).filter(|_| !unreached.is_empty()) else { break };
+                let onward = self.list(node).unwrap_or_default().iter().filter(|it| is_short(it.cost));
+                joined.extend(onward.map(|it| it.to).filter(|it| unreached.remove(it)));
             }
+            joined.push(routes.me());
             let is_divided = self.gateways(group).any(|node| self.gateways[&(group, node)]);
             // Only a node's own route is kept within the hops that a packet survives.
             let must_open = is_divided || self.in_need > 0 || self.depth.has_long_paths() || nth >= MAX_HOPS;
-            routes.review_group(now, group, !unreached.is_empty(), must_open);
+            routes.review_group(now, group, (!unreached.is_empty()).then_some(&joined), must_open);
         }
     }
 }

@@ -28,6 +28,7 @@ use std::sync::Arc;
 
 pub(crate) use self::message_queue::MessageQueue;
 pub(crate) use doubt::DOUBTED_FOR;
+pub(crate) use groups::is_short;
 pub(crate) use outbox::{SlotSet, Urgency};
 pub(crate) use select::{margin, spans_last_resort};
 

@@ -9,6 +9,8 @@ use crate::{Edition, NodeId};
 pub struct Attachment {
     /// The group that the leaf should join, if it is in none.
     pub group: NodeId,
+    /// The leaf should leave its present group for that one, if all its gateways say so.
+    pub insists: bool,
     /// The tunnel is fit to carry the leaf's traffic. A drain of the whole gateway does not count.
     pub sound: bool,
     /// The direction towards the leaf, under the gateway's number for the link. Its `to` is the gateway.
@@ -40,12 +42,13 @@ pub struct Members {
 impl Attachment {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         out.node(self.group);
-        out.push(self.sound.into());
+        out.push(u8::from(self.sound) | u8::from(self.insists) << 1);
         self.tunnel.encode(out);
     }
 
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
-        Ok(Self { group: body.node()?, sound: body.u8()? & 1 != 0, tunnel: Adjacency::decode(body)? })
+        let (group, flags) = (body.node()?, body.u8()?);
+        Ok(Self { group, insists: flags & 2 != 0, sound: flags & 1 != 0, tunnel: Adjacency::decode(body)? })
     }
 }
 

@@ -342,7 +342,12 @@ impl Dice {
             (Message::EndOfTable, 0 | 1) => {
                 let tunnel =
                     Adjacency { link: self.link(), to: self.node(), cost: Metric(self.u32()), fits: None };
-                Message::Attachment(Attachment { group: self.node(), sound: self.flag(), tunnel })
+                Message::Attachment(Attachment {
+                    group: self.node(),
+                    insists: self.flag(),
+                    sound: self.flag(),
+                    tunnel,
+                })
             }
             (message, _) => message,
         }

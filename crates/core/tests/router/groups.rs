@@ -217,3 +217,28 @@ fn a_leaf_and_its_gateway_recover_from_a_neighbours_nonsense() {
         assert_eq!(net.unrouted(), None, "seed {seed}");
     }
 }
+
+#[test]
+fn two_sites_that_come_to_share_a_group_part_again() {
+    let mut net = site(2);
+    net.join(FAR, FIRST, 1);
+    net.run(10_000);
+    GATEWAYS.into_iter().for_each(|gateway| net.set_cut(net.end(gateway, FIRST), true));
+    net.run(10_000);
+    run_routed(&mut net, 300_000, &[0, 1, 2, 3, FAR, FAR_LEAF, FIRST + 1], FIRST);
+    assert!(!is_in_the_map(&net, FIRST + 1));
+}
+
+#[test]
+fn no_route_goes_back_to_a_gateway_that_only_a_long_tunnel_joins_to_the_leafs() {
+    let mut net = site(2);
+    net.join(0, 1, 15);
+    net.set_cut(net.end(0, 1), true);
+    let (now, (_, link)) = (net.now, net.end(0, FIRST));
+    net.nodes[0].router.set_link_drained(now, link, true);
+    net.run(70_000);
+    for _ in 0..2_600 {
+        net.run(100);
+        assert_eq!(net.path(FAR, FIRST), Some(vec![FAR, 3, 1, FIRST]), "at {:?}", net.now);
+    }
+}

@@ -212,7 +212,10 @@ fn messages() -> Vec<(Message, &'static str)> {
             Message::GroupRequest(Request { dest: group, bound: Label::new(3, 5), repair: true, relays: 2 }),
             "21 05 0007 0b 03 05",
         ),
-        (Message::Attachment(Attachment { group, sound: true, tunnel }), "22 07 0007 01 06 0008 64"),
+        (
+            Message::Attachment(Attachment { group, insists: true, sound: true, tunnel }),
+            "22 07 0007 03 06 0008 64",
+        ),
         (
             Message::WantMembers(WantMembers { group, ticket: 5, digest: Some(6) }),
             "23 0c 0007 05 01 0000000000000006",

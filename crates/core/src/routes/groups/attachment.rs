@@ -7,13 +7,11 @@
 
 use std::collections::BTreeSet;
 
-use super::{FAR, NEAR};
+use super::{FAR, NEAR, is_sound};
 use crate::routes::{Peer, Routes, Slot, Urgency};
 use crate::wire::{Adjacency, Attachment, Message, Scope};
 use crate::{Capabilities, LinkId, Metric, NodeId, Port, Span, Time};
 
-/// A tunnel that costs more than this is lossy, drained or badly queued. A host that is only busy stays under it.
-const SOUND_UNDER: Metric = Metric(50_000);
 /// A gateway tells a leaf of a change in their tunnel's cost only if it is larger than this, plus an eighth.
 const NOISE: u32 = 50;
 /// A tunnel's first round trips may be slow, so a leaf leaves its group only once a tunnel has been long for this time.
@@ -22,10 +20,6 @@ const LONG_FOR: Span = Span::secs(1);
 const REJOIN_AFTER: Span = Span::secs(150);
 /// A gateway that has died seems cut off from the others, until the leaf has noticed the silence too.
 const DIVIDED_AFTER: Span = Span::secs(2);
-
-fn is_sound(cost: Metric) -> bool {
-    cost.without_shunning() < SOUND_UNDER
-}
 
 impl Routes {
     fn neighbours(&self) -> impl Iterator<Item = (LinkId, &Peer, Port)> + Clone {
@@ -122,13 +116,18 @@ impl Routes {
         let Some(port) = self.table.port(link).filter(is_leaf) else { return };
         let ((cost, fits), sound) =
             (self.cost_if_fitting(link), is_sound(self.cost(link) - self.drain_penalty));
+        let renumbered = self.slot(port.neighbour).and_then(|slot| self.new_number(slot));
         let is_news = |told: Attachment| {
             let has_moved = told.tunnel.cost.0.abs_diff(cost.0) > NOISE + cost.plain().0 / 8;
-            cost.is_finite() && (has_moved || (told.sound, told.tunnel.fits) != (sound, fits))
+            cost.is_finite()
+                && (has_moved
+                    || told.insists.then_some(told.group) != renumbered
+                    || (told.sound, told.tunnel.fits) != (sound, fits))
         };
         if self.peers[link.index()].attachment.is_none_or(is_news) {
             let tunnel = Adjacency { link, to: self.me(), cost, fits };
-            let attachment = Attachment { group: self.proposal(port.neighbour), sound, tunnel };
+            let group = renumbered.unwrap_or_else(|| self.proposal(port.neighbour));
+            let attachment = Attachment { group, insists: renumbered.is_some(), sound, tunnel };
             self.peers[link.index()].attachment = Some(attachment);
             self.post(now, link, Message::Attachment(attachment));
         }
@@ -193,11 +192,19 @@ impl Routes {
         let must_leave = is_attached && proposal.is_none()
             || now - self.groups.fitted > LONG_FOR
             || now - self.groups.undivided > DIVIDED_AFTER;
+        let all_insist = |group| {
+            self.peers.iter().filter_map(|it| it.attachment).all(|it| it.insists && it.group == group)
+        };
         self.dests[0].scope = match proposal {
             Some(proposal) if self.may_join(now) && !must_leave => Some(Scope::Member(proposal.group)),
             _ if self.is_in_group() && must_leave => {
                 self.groups.next_join = now + REJOIN_AFTER;
                 None
+            }
+            Some(Attachment { group, .. })
+                if all_insist(group) && self.dests[0].scope.is_some_and(|it| it != Scope::Member(group)) =>
+            {
+                Some(Scope::Member(group))
             }
             _ => return,
         };

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use super::FAR;
+use super::{FAR, is_short, is_sound};
 use crate::routes::{Routes, SETTLING, Slot, Urgency, spans_last_resort};
 use crate::wire::Scope;
 use crate::{Label, LinkId, Metric, NodeId, Span, Time};
@@ -17,6 +17,8 @@ const DIVIDED_AFTER: Span = Span::secs(2);
 /// How long a group stays open once nothing calls for that. By then the holds that the cause started have ended, so
 /// a route may change once more, to follow the group's.
 const OPEN_FOR: Span = Span::secs(150);
+/// Gateways that have been cut off from the rest of their group for this long ask their leaves to form another.
+const RENUMBERED_AFTER: Span = Span::secs(80);
 /// How long the group's route outlasts a last member that has left for a route of its own, while that one spreads.
 const LINGERS_FOR: Span = Span::secs(10);
 /// The group's metric ignores changes of up to this much.
@@ -31,6 +33,8 @@ pub(in crate::routes) struct Gateway {
     pub leaves: BTreeSet<Slot>,
     /// Since when the group has seemed divided.
     troubled: Option<Time>,
+    /// The number of the group that this node's members are asked to change to.
+    new_number: Option<NodeId>,
     /// Since when the group's metric has been out of date.
     outdated: Option<Time>,
     pub open_until: Option<Time>,
@@ -197,12 +201,33 @@ impl Routes {
         served.map(move |(&id, it)| (id, it.troubled.is_some_and(|since| now - since >= DIVIDED_AFTER)))
     }
 
-    /// Takes the map's word on a group that this node serves: whether some gateway of it is `cut_off` from this one,
-    /// and whether anything `calls_for_opening` it.
-    pub fn review_group(&mut self, now: Time, id: NodeId, cut_off: bool, calls_for_opening: bool) {
-        let is_troubled = self.table.transit && (cut_off || !self.originates(id) || self.is_uneven(id));
+    /// The neighbours that may count as joined to this gateway of the group. A busy host raises its tunnels' costs,
+    /// which is no reason to open a group, but is one to keep it open.
+    pub fn near_neighbours(&self, group: NodeId) -> impl Iterator<Item = NodeId> {
+        let is_open = self.groups.served.get(&group).is_some_and(|it| it.open_until.is_some());
+        let is_near = move |link: LinkId| {
+            let (cost, distance) =
+                (self.cost(link) - self.drain_penalty, self.peers[link.index()].outbox.distance);
+            is_sound(cost) && is_short(if is_open { cost } else { distance.into() })
+        };
+        self.adjacencies().filter(move |it| is_near(it.link)).map(|it| it.to)
+    }
+
+    /// The group that the leaf is asked to change to.
+    pub(super) fn new_number(&self, leaf: Slot) -> Option<NodeId> {
+        self.groups.served[&self.served_in(leaf)?].new_number
+    }
+
+    /// Takes the map's word on a group that this node serves, and on whether anything `calls_for_opening` it. If some of
+    /// its gateways are cut off from this one, `part` has those that are not.
+    pub fn review_group(&mut self, now: Time, id: NodeId, part: Option<&[NodeId]>, calls_for_opening: bool) {
+        let is_troubled =
+            self.table.transit && (part.is_some() || !self.originates(id) || self.is_uneven(id));
         let Some(gateway) = self.groups.served.get_mut(&id) else { return };
         gateway.troubled = is_troubled.then(|| gateway.troubled.unwrap_or(now));
+        let has_lasted = gateway.troubled.is_some_and(|since| now - since >= RENUMBERED_AFTER);
+        gateway.new_number =
+            part.filter(|it| has_lasted && !it.contains(&id)).and_then(|it| it.iter().copied().min());
         if calls_for_opening && gateway.open_until.replace(now + OPEN_FOR).is_none() {
             self.counters.groups_opened += 1;
             gateway.leaves.clone().into_iter().for_each(|leaf| self.touch(leaf));

@@ -39,6 +39,16 @@ const REGROUPED_AFTER: Span = Span::secs(2);
 /// have just retracted theirs get their acknowledgements, so that they are never without a route.
 const RETIRED_AFTER: Span = Span::secs(3);
 
+/// Whether a tunnel of this cost may join two gateways of a group.
+pub(crate) fn is_short(cost: Metric) -> bool {
+    cost.without_shunning() <= FAR
+}
+
+/// Whether a tunnel of this cost is neither lossy, drained nor badly queued. That of a host which is only busy is sound.
+fn is_sound(cost: Metric) -> bool {
+    cost.without_shunning() < Metric(50_000)
+}
+
 /// What a node knows of one group.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Group {
