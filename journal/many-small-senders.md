@@ -37,3 +37,17 @@ With 1,000 nodes and the whole run: last minute's p99 5.95 ms to 2.90, loss 0.17
 ## The peak of control traffic
 The mean node sends 760 to 830 kB in the first second, when all the load meets tunnels that nobody has measured, and at most 175 kB in any later one. It is nearly all trains.
 We spread those that only the load calls for over 5 s. The peak did not fall (790 to 870 kB), probably because the first queries for room ask nearly every link anyway. It was not kept.
+
+## A collapse of the control streams
+The first run of 5,000 nodes had 1,084 stuck flows and 18 flaps, and still lost 0.6% half a minute after a cold start. With 2,500 nodes, the owner of a trunk that was
+offered three times its rate asked 1,500 routes for offers every 0.4 s. That alone is nearly the 200 kB a second that a link's stream may carry. Notices, claims and reports of
+failures then waited over a second, and 100,000 were dropped. Each round timed out and asked them all again.
+
+| senders asked in a round | lost at 7 s and 15 s, % | flaps | dropped messages | longest outage after a site's death, s |
+|---|---|---|---|---|
+| up to 4,096 | 2.35, 1.13 | 68 | 102,648 | over 3 |
+| 192 | 0.60, 0.04 | 0 | 923 | 0.67 |
+| 64 | 0.01, 0 | 0 | 0 | 0.91 |
+| 48, with longer turns for those passed over | 0.15, 0 | 0 | 0 | 0.67 |
+
+We took 64. Traffic is uneven, so the heaviest few dozen routes carry much of the load, and those that were passed over sit out some rounds.

@@ -16,8 +16,14 @@ use crate::{ByPriority, HIGH_SHARE, NodeId, Priority, Rate, Sender, Span, Time};
 /// The heaviest senders are asked until together they carry this many times the excess, so that the auction
 /// has a choice of cheap moves.
 const CHOICE: f64 = 12.0;
-/// Bounds the notices that one round sends.
-const MOST_ASKED: usize = 4096;
+/// The most senders that one round asks. Their notices and probes share a few links' streams with those of other
+/// queues. Many more would still be on their way when the next round asks again.
+const MOST_ASKED: usize = 64;
+/// Bounds the memory that offers take which nobody asked for.
+const MOST_OFFERS: usize = 8192;
+/// Where there are more senders than a round asks, those that were passed over sit out this many more of the
+/// waits between rounds. Those grow while nothing is released, so ever lighter senders get a turn.
+const SAT_OUT: u64 = 8;
 /// How long a round waits for offers. A sender may need several round trips to survey its paths and find detours.
 const ROUND: Span = Span::millis(1500);
 /// How long a round waits for offers while the queue is losing traffic.
@@ -120,12 +126,13 @@ impl Shedding {
     /// queue, and each sender comes with a report on the link that it uses.
     pub fn solicit(&mut self, node: &mut Node<'_>, hop: &Hop, excess: Rate, mut senders: Vec<(Sender, Hop)>) {
         let now = node.now;
-        self.passed_over.retain(|_, until| now < *until);
+        let longer = if senders.len() > MOST_ASKED { self.backoff * SAT_OUT } else { Span::ZERO };
+        self.passed_over.retain(|_, until| now < *until + longer);
         let is_last = |sender: &Sender| self.passed_over.contains_key(&(sender.ingress, sender.dest));
         senders.sort_by(|(a, _), (b, _)| {
             (is_last(a), a.priority).cmp(&(is_last(b), b.priority)).then(b.rate.total_cmp(&a.rate))
         });
-        // If round after round has released nothing, the heaviest senders cannot leave, and all are asked.
+        // If round after round has released nothing, the heaviest senders cannot leave, and as many as may be are asked.
         let is_stuck = hop.full && self.backoff >= LONGEST_BACKOFF;
         let mut wanted = if is_stuck { Rate::INFINITY } else { CHOICE * excess };
         // A sender's rate does not tell whether it is bulk, so all that are heavy enough to be are asked.
@@ -164,7 +171,7 @@ impl Shedding {
     /// Takes an offer, whether or not it was asked for. The offer is given back if no round is running, or
     /// the round has too many.
     pub fn hear(&mut self, ingress: NodeId, offer: Offer) -> Result<(), Offer> {
-        let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < 2 * MOST_ASKED) else {
+        let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < MOST_OFFERS) else {
             return Err(offer);
         };
         round.answered +=
@@ -240,7 +247,7 @@ impl Shedding {
         }
         if let Some(Round { awaited, relieved, .. }) = self.round.take_if(|_| last) {
             self.left_out_some = !awaited.is_empty();
-            let silent = awaited.into_keys().filter(|_| !relieved);
+            let silent = awaited.into_keys().filter(|_| !relieved || self.asked > MOST_ASKED as u64 / 2);
             self.passed_over.extend(silent.map(|route| (route, now + ROUND + PASS_OVER)));
             let longer = if hop.is_overflowing() { self.backoff * 5 / 4 } else { self.backoff * 2 };
             self.backoff =

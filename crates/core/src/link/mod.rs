@@ -92,7 +92,7 @@ pub(crate) struct Link {
     failed_at: Option<Time>,
     /// The link's condition at its last review.
     reviewed: Condition,
-    has_carried_data: bool,
+    may_carry_data: bool,
     /// The neighbour has said that it is about to stop. Until this time, neither that nor its return says anything
     /// against the tunnel.
     restart_until: Time,
@@ -177,7 +177,7 @@ impl Link {
             host: Host::default(),
             failed_at: None,
             reviewed: Condition::Sound,
-            has_carried_data: false,
+            may_carry_data: false,
             restart_until: Time(0),
             next_sender: SegmentSender::default(),
             rival,
@@ -218,7 +218,7 @@ impl Link {
         if had_failed {
             self.shun.returned(now);
         }
-        self.health.begin_epoch(now, self.has_carried_data && had_failed);
+        self.health.begin_epoch(now, self.may_carry_data && had_failed);
         // The neighbour drops our segments until a hello of ours has begun the epoch at its end too.
         self.hello_due = self.hello_due.min(now);
         Greeted::EpochBegan
@@ -266,7 +266,7 @@ impl Link {
         let epoch = self.epoch.take()?;
         (self.nonce, self.neighbour_nonce, self.echo, self.hello_due) = (nonce, 0, None, now);
         self.next_sender = epoch.sender.successor();
-        self.has_carried_data |= epoch.has_sent_data();
+        self.may_carry_data |= epoch.has_sent_data();
         self.capacity.end_epoch(now);
         self.skew.end_epoch();
         self.health.bar.acquit_load();
@@ -434,7 +434,9 @@ impl Link {
 
     /// Tells the link that this node has traffic, which may come its way. The link then tests itself with
     /// padding, once in each epoch.
-    pub fn expect_data(&mut self) {
+    pub fn expect_data(&mut self, now: Time) {
+        // A tunnel that is down now may take that traffic as soon as it is up, so it is tested first.
+        self.may_carry_data |= self.epoch.is_none() && now >= self.new_until;
         self.health.test_once(self.is_sending());
     }
 

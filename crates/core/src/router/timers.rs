@@ -114,7 +114,7 @@ impl Router {
             );
             crate::link::share_bursts(&mut self.links);
             if self.links.iter().flatten().any(Link::is_sending) {
-                self.links.iter_mut().flatten().for_each(Link::expect_data);
+                self.links.iter_mut().flatten().for_each(|link| link.expect_data(now));
             }
             let epochs = self.links.iter().flatten().filter_map(|link| link.epoch.as_ref());
             let neighbours: SmallVec<[_; 32]> = epochs.map(|epoch| epoch.neighbour_delay).collect();

@@ -40,6 +40,19 @@ fn a_sender_that_has_room_for_its_own_part_of_an_overflow_moves_at_once() {
     assert!(report.lost_gbit < 0.07, "{report}");
 }
 
+/// If every route were asked in every round, the notices alone would fill the stream from `b` to `a`.
+#[test]
+fn thousands_of_routes_leave_a_trunk_without_flooding_the_way_to_their_ingresses() {
+    let [near, far] = ["s", "t"].map(|site| Vec::from_iter((0..50).map(|server| format!("{site}{server}"))));
+    let mut tunnels = vec![sized("a", "b", 20, 1000), sized("b", "z", 20, 200), sized("a", "z", 50, 1000)];
+    tunnels.extend(near.iter().map(|server| sized(server, "a", 1, 1000)));
+    tunnels.extend(far.iter().map(|server| sized(server, "z", 1, 1000)));
+    let rate = |route: usize| if route.is_multiple_of(10) { 1.0 } else { 0.02 };
+    let late = |route: usize| json!({"from": near[route / 50], "to": far[route % 50], "rate_mbit": rate(route), "start_s": 12});
+    let report = run(&scenario(20, tunnels.into(), (0..2500).map(late).collect(), json!([])));
+    assert!(report.series.loss[13].unwrap() < 0.03, "{:?}", report.series.loss);
+}
+
 #[test]
 fn flows_on_hold_return_to_a_mended_trunk_for_a_modest_gain() {
     let report = crowd(&[(42, 100), (55, 1000)], Some(25));

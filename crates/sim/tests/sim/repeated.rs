@@ -84,3 +84,16 @@ fn a_dead_hub_s_busy_links_are_suspended_as_soon_as_any_other_node_s() {
     let report = run(&scenario(14, tunnels, json!([flow("s0", "s1", 5.0)]), events));
     assert!(report.outage_s.all.count == 1 && report.outage_s.all.max < 0.3, "{report}");
 }
+
+#[test]
+fn a_tunnel_that_has_never_been_up_is_tested_before_it_takes_traffic() {
+    let events = json!([
+        {"at_s": 1, "do": "cut", "a": "a", "b": "z"},
+        {"at_s": 2, "do": "set", "a": "a", "b": "z", "data_loss": 1},
+        {"at_s": 30, "do": "mend", "a": "a", "b": "z"},
+    ]);
+    let tunnels = json!([tunnel("a", "z", 5), tunnel("a", "b", 10), tunnel("b", "z", 10)]);
+    let flows = json!([{"from": "a", "to": "z", "rate_mbit": 1, "start_s": 10}]);
+    let report = run(&scenario(45, tunnels, flows, events));
+    assert!(report.lost_gbit == 0.0, "{report}");
+}
