@@ -33,6 +33,9 @@ Bugs from 280 on are in the entry of the design that dealt with them. Open are 2
 - [A site's death should change each route once](one-change-for-one-death.md)
 - [Lost traffic does not wait, and doubt does not refuse it](relief-without-waiting.md)
 - [A second fault, and many at once](second-faults.md)
+- [Relief among many small senders](many-small-senders.md)
+- [Checking paths from end to end (bugs 298 and 161)](paths-end-to-end.md)
+- [Classes](classes.md)
 
 ## Links
 
@@ -51,6 +54,7 @@ Bugs from 280 on are in the entry of the design that dealt with them. Open are 2
 - [A route has one move, so the move must be whole](one-move.md)
 - [Load that admission could not see](invisible-load.md)
 - [Loss in bursts: count trials, and price only what is sure](loss-in-bursts.md)
+- [Tunnels that keep going dark, and other faults of the loss model](dark-tunnels.md)
 
 ## The daemon
 
@@ -77,6 +81,12 @@ Bugs from 280 on are in the entry of the design that dealt with them. Open are 2
 - [Right defaults: the MTU, TCP's segment size, the inventory and a full connection table](right-defaults.md)
 - [The seal](seal.md)
 - [Steering an exit's client by marks](steering-by-marks.md)
+- [Sealing an exit's traffic](sealing-exits.md)
+- [The extended data header](extended-header.md)
+- [The plane apart from its I/O](plane-and-back-ends.md)
+- [The node without I/O or a clock](node-without-io.md)
+- [A thread for each receive queue](a-thread-for-each-queue.md)
+- [AES-256-GCM for data](aes.md)
 
 ## Testing
 

@@ -15,3 +15,5 @@ Fixed. A gap in the fix of bug 48. Found by the Claude model that was fixing res
 **The old test had a second cause of failure.** Three seconds after its first restart, the new daemon measures the direct tunnel, which overflows a queue of 20 ms and sometimes costs the streams one to three packets.
 The second restart began just then. In the run that was traced, the packet was sent 0.6 s before the daemon went, while the tunnel's queue was dropping. The test now waits until that queue has dropped nothing for 3 s, with the same load and limits.
 It failed 5 runs of 20 before, and none of 15 after. That a measurement can cost packets on so short a queue is not mended.
+
+In virtual time that happens on 2 to 6 of 120 seeds. Making each train wait until the last one's queue had gone did not help: 4 of 120.
