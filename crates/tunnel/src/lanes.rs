@@ -185,4 +185,33 @@ mod tests {
         ours.close(&near);
         assert_eq!(near.lanes(), 0);
     }
+
+    /// Tests of real daemons open no lanes on a processor that has AES.
+    #[test]
+    fn more_threads_than_lanes_share_them_and_each_message_opens_once() {
+        let guards = [1, 2].map(|byte| HandshakeGuard::new(PrivateKey::new([byte; 32])));
+        let ends = [0, 1].map(|end| (&guards[end], guards[1 - end].key.public));
+        let [(mut ours, near), (mut theirs, far)] =
+            [(); 2].map(|_| (Lanes::new(LinkId(3), 2040), Session::default()));
+        let now = Time(0) + Span::secs(1);
+        for offer in ours.poll(now, ends[0], &near, LONGEST_LIFE, true) {
+            let answer = theirs.receive(now, ends[1], &far, &offer).unwrap();
+            ours.receive(now, ends[0], &near, &answer);
+        }
+        let send_runs = |thread: usize| {
+            let (payload, mut frames) = ([0x80 | thread as u8; 100], Vec::new());
+            (0..8).for_each(|_| frame(&mut frames, |out| out.extend(payload)));
+            let stride = frames.len() / 8;
+            let tries = std::iter::repeat_with(|| near.lease()).inspect(|_| std::thread::yield_now());
+            for mut lease in tries.flatten().take(50) {
+                let (mut sealed, out) = (frames.clone(), &mut [0; 200]);
+                assert!(lease.seal(&mut sealed, stride));
+                for message in sealed.chunks_mut(stride) {
+                    assert_eq!(far.open(message, out).unwrap().unwrap().1, payload);
+                    assert_eq!(far.open(message, out), Err(Refused::Replayed));
+                }
+            }
+        };
+        std::thread::scope(|scope| (0..LANES + 4).for_each(|nth| drop(scope.spawn(move || send_runs(nth)))));
+    }
 }
