@@ -4,6 +4,8 @@
 pub mod descriptors;
 pub mod journal;
 #[allow(unsafe_code)]
+pub mod sched;
+#[allow(unsafe_code)]
 mod sync;
 #[allow(unsafe_code)]
 pub mod tun;
