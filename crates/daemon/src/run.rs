@@ -24,9 +24,6 @@ use crate::kernel::{self, KernelThread};
 use crate::server::{self, Claim, Daemon};
 use crate::state::Store;
 
-/// A packet that wakes the forwarding thread need not wait for the end of another thread's usual slice, of up to 3 ms.
-const FORWARDING_SLICE: neap_core::Span = neap_core::Span(500);
-
 /// Runs the daemon until SIGTERM or SIGINT. It takes over the process: its signals, its log and its panics.
 pub fn run(file: &Path) -> anyhow::Result<()> {
     kernel::signals().thread_block()?;
@@ -90,11 +87,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let (inbox, store, traffic) = (daemon.inbox.clone(), daemon.store.clone(), plane.traffic.clone());
     spawn("sweep", &inbox, move |_| sweep(&traffic))?;
     let (unsent, shared) = (unsent.map(|unsent| Unsent { frames, ..unsent }), plane.clone());
-    spawn("forward", &inbox, move |_| {
-        // Where this is forbidden, packets only wait longer on a busy host.
-        let _ = neap_sys::sched::set_slice(FORWARDING_SLICE);
-        socket::run(shared, sockets, device, unsent)
-    })?;
+    spawn("forward", &inbox, move |_| socket::run(shared, sockets, device, unsent))?;
     spawn("state", &inbox, move |_| store.keep_saving())?;
     let shared = plane.clone();
     spawn("kernel", &inbox, move |_| kernel_thread.run(&shared))?;

@@ -4,8 +4,6 @@
 pub mod descriptors;
 pub mod journal;
 #[allow(unsafe_code)]
-pub mod sched;
-#[allow(unsafe_code)]
 mod sync;
 #[allow(unsafe_code)]
 pub mod tun;
