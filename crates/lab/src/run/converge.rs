@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, bail};
 use neap_scenario::{FlowIx, MILLISECOND, Nanos, Network, NodeIx, SECOND};
+use rayon::prelude::*;
 
 use super::daemon::Daemon;
 use super::fleet::Fleet;
@@ -47,7 +48,9 @@ pub fn wait(lab: &Lab, daemon: &dyn Daemon, fleet: &mut Fleet) -> Result<bool> {
         if let Some(crash) = fleet.crashes().first() {
             bail!("{crash}");
         }
-        let laggard = sweep.iter().enumerate().find_map(|(place, &node)| Some((place, lacks(node)?)));
+        let lags = |place: usize| Some((place, lacks(*sweep.get(place)?)?));
+        // An answer takes milliseconds on a full machine, so asking a thousand daemons in turn would take seconds.
+        let laggard = lags(0).or_else(|| (1..sweep.len()).into_par_iter().find_map_any(lags));
         // Each sweep starts at the node that ended the last, so waiting costs the daemons almost nothing.
         sweep.rotate_left(laggard.as_ref().map_or(0, |laggard| laggard.0));
         let (obstacle, in_time) = lab.coordinator.decide(&laggard, |laggards| {
