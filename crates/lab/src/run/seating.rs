@@ -39,6 +39,8 @@ pub struct Seating {
     pub shapers: usize,
     /// The shapers are not seated, and need cores that the daemons keep off.
     pub apart: bool,
+    /// They also keep those cores awake. A sleep would free them for nobody, and costs as much as a packet.
+    pub polls: bool,
     /// Each shaper's core, and those that are left to the lab's other threads. Both are empty unless the part is seated.
     cores: Vec<usize>,
     pub spare: Vec<usize>,
@@ -95,12 +97,13 @@ impl Seating {
         let loads: Vec<_> = shares.iter().map(|share| share.1).collect();
         let takers = share_out(&loads, &vec![1.0; shapers], vec![0.0; shapers]);
 
+        let has_cores = !seated && cores > 2 * shapers;
+        let polls = has_cores && is_crowded && wanted <= most;
         let mut seating = Self {
             shapers,
             // A daemon on the core of a busy shaper gets only what is left of it, and falls behind until it is moved.
-            apart: !seated
-                && (is_crowded && wanted <= most || division.pps > SHAPER_PPS * shapers as f64)
-                && cores > 2 * shapers,
+            apart: polls || has_cores && division.pps > SHAPER_PPS * shapers as f64,
+            polls,
             cores: allowed,
             spare,
             shaper_of: Vec::new(),
