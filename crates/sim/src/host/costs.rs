@@ -16,6 +16,8 @@ pub const SEND: f64 = 8_000.0;
 pub const UPDATE: f64 = 2_000.0;
 /// Logging and recording an event, such as a change of route.
 pub const EVENT: f64 = 5_000.0;
+/// Each tunnel that a search of the map looks at, or that is laid out for one. Most are not in any cache.
+pub const SEARCH: f64 = 100.0;
 /// Giving the forwarding thread a new table.
 pub const PUBLISH: f64 = 20_000.0;
 

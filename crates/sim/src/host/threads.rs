@@ -72,6 +72,10 @@ impl Node {
         self.seat.as_mut().expect("only a node on a host has threads")
     }
 
+    fn tunnels_searched(&self) -> u64 {
+        self.router.as_ref().map_or(0, |router| router.counters().tunnels_searched)
+    }
+
     /// Passes on the control packets that arrived by `until`. Returns how many there were.
     fn read_control(&mut self, resumed: Nanos, until: Nanos) -> usize {
         let Self { seat: Some(seat), inbox, waited, .. } = self else { return 0 };
@@ -297,8 +301,10 @@ impl Group {
         }
         node.seat().passed_on.fill(0);
         node.work_ns = 0.0;
+        let searched = node.tunnels_searched();
         self.take_turn(now, index, env);
-        self.nodes[usize::from(index)].work_ns
+        let node = &self.nodes[usize::from(index)];
+        node.work_ns + costs::SEARCH * node.tunnels_searched().saturating_sub(searched) as f64
     }
 
     fn expect_data(&mut self, now: Nanos, index: u16) {
