@@ -128,7 +128,12 @@ impl SegmentSender {
     /// When a new segment may be sent, which is sooner if it would hold a message that is `awaited`.
     pub fn opens(&self, awaited: bool) -> Time {
         let gathered = if awaited { self.awaited_opens.min(self.small_opens) } else { self.small_opens };
-        if self.unacked.len() < MOST_UNACKED { self.budget.opens().max(gathered) } else { Time::NEVER }
+        self.may_ride().max(gathered)
+    }
+
+    /// When a new segment may ride with a hello. It costs no packet, so the bound on part-filled ones does not apply.
+    pub fn may_ride(&self) -> Time {
+        if self.unacked.len() < MOST_UNACKED { self.budget.opens() } else { Time::NEVER }
     }
 
     fn judge_budget(&mut self, now: Time, timing: Timing, repeat: bool) {

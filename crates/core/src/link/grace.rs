@@ -96,6 +96,11 @@ impl Grace {
         faded(self.level, now - self.stalled, HALF_LIFE).max(starting).max(self.expected)
     }
 
+    /// Whether the host is short of processor time, by more evidence than one stall.
+    pub fn is_late(&self, now: Time) -> bool {
+        faded(self.level, now - self.stalled, HALF_LIFE).max(self.expected) > FIRST_STALL
+    }
+
     /// The grace that a node with so many links asks of its neighbours.
     pub fn asked(&self, now: Time, links: usize) -> Asked {
         let for_links = (PER_LINK * links.saturating_sub(FEW_LINKS) as u64).min(MOST_FOR_LINKS);

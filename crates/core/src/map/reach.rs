@@ -49,7 +49,7 @@ fn neighbours(list: &[Adjacency]) -> impl Iterator<Item = NodeId> {
 
 impl Reach {
     /// Notes that the list of `origin` is about to be replaced by a different one. Returns whether the new one has
-    /// lost a neighbour.
+    /// lost a neighbour that was not known to be silent.
     pub fn note_list<'a>(
         &mut self,
         now: Time,
@@ -75,6 +75,7 @@ impl Reach {
         // A node that has closed its restart gate lists nothing, which says nothing of its neighbours.
         let Some((old, new)) = old.zip(new).filter(|(_, new)| !new.is_empty()) else { return false };
         let [old, new] = [old, new].map(|list| neighbours(list).collect::<BTreeSet<_>>());
+        let is_news = old.difference(&new).any(|&node| !self.is_silent(node));
         for &node in old.difference(&new) {
             if list(node).is_some_and(|theirs| neighbours(theirs).any(|it| it == origin)) {
                 let until = now + DOUBTED_FOR;
@@ -85,7 +86,7 @@ impl Reach {
         }
         // A neighbour that has a new tunnel to a node has just heard from it.
         new.difference(&old).for_each(|&node| self.end_silence(node));
-        !old.is_subset(&new)
+        is_news
     }
 
     fn end_silence(&mut self, node: NodeId) {
@@ -150,6 +151,7 @@ impl Reach {
                 }
             }
             let Some(from) = self.grown.pop().map(|id| NodeId(id as u16)) else { break };
+            routes.counters.tunnels_searched += list(from).map_or(0, |it| it.len() as u64);
             let is_new = |node: &NodeId| self.finder(*node).is_none() && !self.is_silent(*node);
             ahead.extend(neighbours(list(from).unwrap_or_default()).filter(is_new).map(|node| (node, from)));
         }

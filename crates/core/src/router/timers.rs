@@ -125,6 +125,7 @@ impl Router {
         }
         let news_for = if now < self.routes.settling_until { self.routes.size() } else { 0 };
         self.grace.expect_work(self.host_delay.host(now).lateness, news_for);
+        self.routes.is_late = self.grace.is_late(now);
         let mut watchful = self.is_gate_waiting() || self.leaving.is_some();
         for id in self.link_ids() {
             watchful |= self.tick_link(now, id, hello, meter);

@@ -245,6 +245,8 @@ pub(crate) struct Routes {
     pub settling_until: Time,
     /// Something has failed, here or elsewhere, since the router last checked its resting links.
     pub alarmed: bool,
+    /// The host is short of processor time, so what repairs nothing waits for a hello.
+    pub is_late: bool,
     pub losses: Losses,
     /// Each destination's slot, indexed by node id. Zero means that the node is not known.
     slots: Vec<u32>,
@@ -306,6 +308,7 @@ impl Routes {
             rerouted: SlotSet::default(),
             settling_until: Time(0),
             alarmed: false,
+            is_late: false,
             losses: Losses::default(),
             slots: Vec::new(),
             dests: vec![own],

@@ -105,6 +105,10 @@ pub(super) struct Outbox {
     urgent: bool,
     /// One of the repairs is the retraction of a destination that is in doubt.
     pub has_last_word: bool,
+    /// This host is short of processor time, so an [`Urgency::Answer`] waits for a hello.
+    is_late: bool,
+    /// One is waiting.
+    has_put_off: bool,
     /// When the last round of hellos left.
     hellos_left: Time,
     /// The link's distance. Urgent messages wait longer on a longer link.
@@ -149,6 +153,8 @@ impl Outbox {
             due: Time::NEVER,
             urgent: false,
             has_last_word: false,
+            is_late: false,
+            has_put_off: false,
             hellos_left: Time::NEVER,
             distance: Span::ZERO,
             skew_us: 0,
@@ -184,6 +190,10 @@ impl Outbox {
         let wait = match urgency {
             Urgency::Rescue => Span::millis(1),
             Urgency::Repair => (self.distance / 8).min(Span::millis(15)) + Span::millis(1),
+            Urgency::Answer if self.is_late => {
+                self.has_put_off = true;
+                return self.expedite(now, Urgency::News);
+            }
             Urgency::Answer => (self.distance / 8).min(Span::millis(15)) + Span::millis(5),
             // Routes are chosen just after a round of hellos has been made due, so their news can still join
             // it.
@@ -306,11 +316,14 @@ impl Routes {
     /// leave.
     pub fn flush(&mut self, now: Time) {
         for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox) {
-            outbox.hellos_left = now;
+            (outbox.hellos_left, outbox.is_late) = (now, self.is_late);
             if now >= outbox.asides_due {
                 outbox.promote_asides();
             }
-            if !outbox.news.is_empty() || !outbox.leisurely.is_empty() {
+            if std::mem::take(&mut outbox.has_put_off)
+                || !outbox.news.is_empty()
+                || !outbox.leisurely.is_empty()
+            {
                 outbox.due = outbox.due.min(now);
             }
         }
@@ -377,7 +390,7 @@ impl Routes {
             && outbox.subscriptions.is_empty()
             && queues.iter().all(|queue| queue.is_empty());
         if table_sent && queues_empty && outbox.wanted_records.is_empty() && !outbox.owes_end_of_table {
-            (outbox.due, outbox.urgent) = (Time::NEVER, false);
+            (outbox.due, outbox.urgent, outbox.has_put_off) = (Time::NEVER, false, false);
         }
         out
     }

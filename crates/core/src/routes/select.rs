@@ -334,10 +334,12 @@ impl Routes {
         (dest.announced, dest.label) = (dest.metric, dest.label.min(natural));
         dest.sweeps_lost = 0;
         self.retracted_by.remove(&slot);
+        let is_return = rise == Metric::ZERO && dest.mended_until >= dest.settle_until.max(now);
         if !dest.metric.is_finite() && self.doubts.contains_key(&slot) {
             self.retract_doubted(now, slot);
         } else if spans_last_resort(Metric(change)) {
-            self.tell_all(now, slot, Urgency::Repair);
+            let can_wait = self.is_late && is_return;
+            self.tell_all(now, slot, if can_wait { Urgency::News } else { Urgency::Repair });
         } else if self.table.transit {
             let row = &self.heard[self.dests[slot].row as usize * self.peers.len()..];
             for (peer, heard) in self.peers.iter_mut().zip(row).filter(|(peer, _)| peer.is_up()) {
