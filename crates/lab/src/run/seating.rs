@@ -18,8 +18,8 @@ const PLANNED_LOAD: f64 = 0.5;
 /// With this many daemons for each core, the shapers get cores of their own, or a daemon would often be woken behind
 /// one. That is not done if the load calls for more shapers than there may be, since the daemons then need every core.
 const CROWDED: usize = 8;
-/// Each then takes a core from the daemons, so this many packets are planned for it. It falls behind at about 45,000.
-const CROWDED_SHAPER_PPS: f64 = 27_000.0;
+/// Each then takes a core from the daemons, so this many packets are planned for it. It falls behind at about 37,000.
+const CROWDED_SHAPER_PPS: f64 = 30_000.0;
 const SEAT_PPS: f64 = 15_000.0;
 /// With more work than this, the judge needs a core of its own.
 const JUDGING_PPS: f64 = 10_000.0;
