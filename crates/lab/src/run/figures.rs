@@ -160,6 +160,8 @@ pub struct RunFigures {
     pub shaper: ShaperSummary,
     /// In the last minute.
     pub excess_ms: ByCause,
+    /// The outages by the daemons' own logs.
+    pub unrouted_s: Spread,
     /// When the lab was done with each event, against the scenario's time for it.
     pub event_lateness_ms: Spread,
     pub commands: Vec<CommandOutcome>,
@@ -310,7 +312,13 @@ pub struct CommandOutcome {
 }
 
 impl RunFigures {
-    pub fn new(lab: &Lab, carried: Carried, excess_ms: ByCause, parts: Vec<PartTally>) -> Self {
+    pub fn new(
+        lab: &Lab,
+        carried: Carried,
+        excess_ms: ByCause,
+        unrouted: &[Nanos],
+        parts: Vec<PartTally>,
+    ) -> Self {
         let duration = lab.scenario.duration;
         let daemons = |figure: fn(&Usage) -> f64| {
             Spread::of(parts.iter().flat_map(|part| &part.daemons).map(figure).collect())
@@ -334,6 +342,7 @@ impl RunFigures {
             ),
             shaper: ShaperSummary::new(&parts, duration),
             excess_ms,
+            unrouted_s: Spread::of(unrouted.iter().copied().map(to_seconds).collect()),
             event_lateness_ms: Lateness::merged(parts.iter().map(|part| &part.events)),
             between_parts: TransportFigures::new(&parts),
             parts: parts.iter().map(|part| PartFigures::new(part, duration)).collect(),

@@ -37,6 +37,7 @@ mod stays;
 mod sys;
 mod tables;
 mod traffic;
+mod unrouted;
 mod uplinks;
 mod usage;
 mod watchdog;

@@ -6,8 +6,8 @@
 //! its regular probes smaller. Nor may it overload the machines, where lost probes would bring more probes and more
 //! loss: see [`Budget`].
 //!
-//! An outage counts from its event to the first probe that arrives after the last one that was lost. So fewer probes
-//! can only make it seem longer, by up to the gap between them, which the report gives.
+//! An outage counts from its event to the first probe that arrives after the last one that was lost. So it seems longer
+//! by up to the gap between them, which the report gives. A relapse within a gap is left to [`super::unrouted`].
 //!
 //! Only the first part knows the paths and the losses, so it publishes the [`Hits`]. Times count from time 0.
 

@@ -24,7 +24,7 @@ use super::shaper::{self, Shaper};
 use super::sys::priority;
 use super::traffic::Clients;
 use super::watchdog::{self, Seat};
-use super::{Args, DaemonName, Lab, converge, join, spawn, tables, tell};
+use super::{Args, DaemonName, Lab, converge, join, spawn, tables, tell, unrouted};
 use crate::trial::Progress;
 
 /// What one thread that sends probes is given to do.
@@ -192,7 +192,8 @@ fn report(lab: &Lab, mut collector: Collector, results: Vec<Results>) -> Result<
         spoiled.extend(invalid);
     }
     collector.replay(&logs);
-    let figures = RunFigures::new(lab, collector.carried, collector.causes.finish(), tallies);
+    let unrouted = if logs.is_empty() { Vec::new() } else { unrouted::waits(&lab.scenario, &logs) };
+    let figures = RunFigures::new(lab, collector.carried, collector.causes.finish(), &unrouted, tallies);
     tell(&figures);
     let mut report = collector.judge.finish();
     let starvation = figures.starvation().filter(|_| report.broken().is_empty());
