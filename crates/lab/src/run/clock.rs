@@ -56,12 +56,6 @@ impl Clock {
         }
     }
 
-    pub fn spin_until(&self, time: Nanos) {
-        while self.now() < time {
-            std::hint::spin_loop();
-        }
-    }
-
     /// How far the wall clock, in nanoseconds since 1970, is now ahead of this one.
     pub fn wall_lead(&self) -> Nanos {
         // A thread may lose the CPU between two readings, so take a set that lie close together.

@@ -159,11 +159,7 @@ fn start_tunnels(lab: &'static Lab) -> Result<(Worker<TransportTally>, Vec<Worke
     let shapers = receivers.into_iter().enumerate().map(|(share, arrivals)| {
         let shaper = Shaper::new(lab, share, arrivals)?;
         if !seating.is_seated() {
-            let pause = |tick| match seating.polls {
-                true => lab.clock.spin_until(tick + shaper::POLL),
-                false => lab.clock.sleep_until(tick + shaper::TICK),
-            };
-            let ticks = move || shaper.run(pause);
+            let ticks = || shaper.run(|tick| lab.clock.sleep_until(tick + shaper::TICK));
             return Ok(spawn("shaper", || Ok((ticks()?, Lateness::default()))));
         }
         let mut clients = Clients::new(lab, share, |node| seating.seat_of(node) == share)?;

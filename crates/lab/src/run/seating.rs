@@ -19,7 +19,7 @@ const PLANNED_LOAD: f64 = 0.5;
 /// one. That is not done if the load calls for more shapers than there may be, since the daemons then need every core.
 const CROWDED: usize = 8;
 /// Each then takes a core from the daemons, so this many packets are planned for it. It falls behind at about 37,000.
-const CROWDED_SHAPER_PPS: f64 = 30_000.0;
+const CROWDED_SHAPER_PPS: f64 = 27_000.0;
 const SEAT_PPS: f64 = 15_000.0;
 /// With more work than this, the judge needs a core of its own.
 const JUDGING_PPS: f64 = 10_000.0;
@@ -39,8 +39,6 @@ pub struct Seating {
     pub shapers: usize,
     /// The shapers are not seated, and need cores that the daemons keep off.
     pub apart: bool,
-    /// They also keep those cores awake. A sleep would free them for nobody, and costs as much as a packet.
-    pub polls: bool,
     /// Each shaper's core, and those that are left to the lab's other threads. Both are empty unless the part is seated.
     cores: Vec<usize>,
     pub spare: Vec<usize>,
@@ -97,13 +95,12 @@ impl Seating {
         let loads: Vec<_> = shares.iter().map(|share| share.1).collect();
         let takers = share_out(&loads, &vec![1.0; shapers], vec![0.0; shapers]);
 
-        let has_cores = !seated && cores > 2 * shapers;
-        let polls = has_cores && is_crowded && wanted <= most;
         let mut seating = Self {
             shapers,
             // A daemon on the core of a busy shaper gets only what is left of it, and falls behind until it is moved.
-            apart: polls || has_cores && division.pps > SHAPER_PPS * shapers as f64,
-            polls,
+            apart: !seated
+                && (is_crowded && wanted <= most || division.pps > SHAPER_PPS * shapers as f64)
+                && cores > 2 * shapers,
             cores: allowed,
             spare,
             shaper_of: Vec::new(),

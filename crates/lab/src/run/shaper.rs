@@ -1,7 +1,7 @@
 //! Carries packets between the ends of each tunnel, through the scenario's model of its queue.
 //!
 //! Each thread owns a share of the directions, so threads share nothing. A thread works in turns: it reads what has
-//! come and writes what is due. Then it waits for the next tick, or gives way to its daemons if it is
+//! come and writes what is due. Then it sleeps until the next tick, or gives way to its daemons if it is
 //! [seated](super::seating). No packet ever wakes it, which is what would cost most, and no packet is ever early.
 //!
 //! A tunnel's ends take over checksums from the kernel, as a network card does, and nobody computes them. So each packet
@@ -39,8 +39,6 @@ use super::{Lab, crowding};
 
 /// A packet waits half of this on average to be read, and as long again to be written, unless the shaper is seated.
 pub const TICK: Nanos = 100_000;
-/// The same for a shaper that [polls](super::seating::Seating::polls).
-pub const POLL: Nanos = 10_000;
 
 /// One direction of a tunnel.
 struct Direction<'a> {
@@ -139,12 +137,7 @@ impl<'a> Shaper<'a> {
 
     /// `pause` is called after each turn, with the time at which that began.
     pub fn run(mut self, mut pause: impl FnMut(Nanos)) -> Result<ShaperTally> {
-        if self.lab.seating.polls {
-            // The kernel stops a real-time thread that never sleeps for 50 ms in each second.
-            priority::favoured();
-        } else {
-            self.tally.real_time = priority::real_time();
-        }
+        self.tally.real_time = priority::real_time();
         nix::sys::prctl::set_timerslack(1)?;
         let clock = &self.lab.clock;
         let mut ready = vec![EpollEvent::empty(); self.directions.len().max(1)];
