@@ -40,8 +40,6 @@ const BLOCK_BITS: u8 = 4;
 pub const MANY: usize = 128;
 /// A backlog waits for its blocks to fill: until no new prefix has come for the first span, and the second at most.
 const GATHER: (Span, Span) = (Span::millis(300), Span::secs(3));
-/// New prefixes that follow each other within this time count as one backlog, however quickly they are installed.
-const BURST_GAP: Span = Span::secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Want {
@@ -103,8 +101,6 @@ pub struct Routes {
     broken: BTreeSet<IpNet>,
     /// When the present backlog began, and when it last grew.
     gathering: Option<(Time, Time)>,
-    /// When the last new prefix came, and how many have come in a row.
-    burst: (Time, usize),
     complaints: RateLimit,
 }
 
@@ -132,7 +128,6 @@ impl Routes {
             blocks: BTreeSet::new(),
             broken: BTreeSet::new(),
             gathering: None,
-            burst: (Time(0), 0),
             complaints: RateLimit::new(3, Span::secs(60)),
         }
     }
@@ -186,11 +181,7 @@ impl Routes {
         }
         self.touch(prefix);
         let is_new = change == Change::Remote && !self.is_routed(prefix);
-        if is_new {
-            let (last, count) = self.burst;
-            self.burst = (now, if now - last < BURST_GAP { count + 1 } else { 1 });
-        }
-        if is_new && self.may_merge() && self.dirty.len().max(self.burst.1) > MANY {
+        if is_new && self.may_merge() && self.dirty.len() > MANY {
             self.gathering = Some((self.gathering.map_or(now, |(began, _)| began), now));
         }
     }

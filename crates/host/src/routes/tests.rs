@@ -122,22 +122,3 @@ proptest! {
         }
     }
 }
-
-#[test]
-fn a_fleet_whose_prefixes_trickle_in_is_routed_in_blocks_and_a_later_one_at_once() {
-    let mut routes = Routes::new(1, MAIN_TABLE);
-    let address = |number: u32| IpAddr::from(Ipv4Addr::from_bits(10 << 24 | number)).into();
-    for number in 0..1024 {
-        let now = at(5) + Span::millis(number.into());
-        routes.set(now, address(number), Change::Remote);
-        if now >= routes.due() {
-            routes.plan();
-        }
-    }
-    while routes.backlog() > 0 {
-        routes.plan();
-    }
-    assert!(routes.present.len() < 400, "{}", routes.present.len());
-    routes.set(at(9), address(2000), Change::Remote);
-    assert!(routes.due() <= at(9));
-}
