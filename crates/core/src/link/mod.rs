@@ -407,11 +407,12 @@ impl Link {
                 failed: self.health.has_failed(),
                 flooded,
             };
+            // A late host's messages gather for longer than the gap between its hellos.
+            let rides = hello.is_some() && self.host.lateness > TICK && epoch.sender.may_ride() <= now;
             if epoch.sender.retry_due() <= now {
                 packet.segment = epoch.sender.retry(now, timing);
                 written = Written::Retransmission;
-            } else if epoch.sender.opens(awaited) <= now || hello.is_some() && epoch.sender.may_ride() <= now
-            {
+            } else if epoch.sender.opens(awaited) <= now || rides {
                 packet.segment = Some(messages())
                     .filter(|messages| !messages.is_empty())
                     .map(|messages| epoch.sender.send(now, timing, messages));
