@@ -39,10 +39,8 @@ const BUSY_PACKETS: f64 = 50.0;
 const BEAT_LINGER: Span = Span::secs(2);
 /// A deaf end waits this much longer for a packet before it ends the epoch.
 const REPRIEVE: Span = Span::millis(400);
-/// A stall of our own ends a silence that had lasted less than this, in which at most one hello went missing.
-const FORGOTTEN: Span = Span(2 * HELLO_INTERVAL.0);
-/// A longer silence stands still during the stall, unless it had lasted this long. Otherwise a node that keeps stalling
-/// would never find a cut.
+/// A stall of our own does not excuse a silence that had already lasted this long. Otherwise a node that
+/// keeps stalling would never find a cut.
 const EXCUSABLE: Span = Span::secs(1);
 /// The shortest silence that makes a link suspect. It is a little under two ticks, and longer than one tick
 /// that runs late.
@@ -86,11 +84,7 @@ pub(crate) struct Liveness {
     patience: Span,
     /// The grace that the neighbour has asked for.
     pub grace: Span,
-    /// This node's own grace when the neighbour was last on time.
-    own_grace: Span,
-    /// A packet has come since the last tick.
-    has_heard: bool,
-    /// The neighbour's grace is only a precaution.
+    /// That grace is only a precaution.
     pub is_precaution: bool,
     /// Data has been sent since the neighbour was last heard.
     has_sent_data: bool,
@@ -137,14 +131,7 @@ fn tries(failure: f64) -> u64 {
 
 impl Liveness {
     pub fn new(now: Time) -> Self {
-        Self {
-            heard: now,
-            last_packet: now,
-            patience: MOST_PATIENCE,
-            grace: MOST_GRACE,
-            own_grace: MOST_GRACE,
-            ..Self::default()
-        }
+        Self { heard: now, last_packet: now, patience: MOST_PATIENCE, grace: MOST_GRACE, ..Self::default() }
     }
 
     pub fn last_heard(&self) -> Time {
@@ -152,7 +139,7 @@ impl Liveness {
     }
 
     pub fn hear(&mut self, at: Time) {
-        (self.last_packet, self.has_heard) = (self.last_packet.max(at), true);
+        self.last_packet = self.last_packet.max(at);
         if self.overdue > self.usual_lull(at) * 3 / 4 {
             self.longest_lull = (self.overdue.max(self.usual_lull(at)), at);
         }
@@ -161,11 +148,8 @@ impl Liveness {
 
     /// Notes that this node did not run from `began` until `now`, and so may have missed packets.
     pub fn stalled(&mut self, began: Time, now: Time) {
-        if began - self.last_packet < FORGOTTEN {
+        if began - self.last_packet < EXCUSABLE {
             self.end_silence(now);
-        } else if began - self.last_packet < EXCUSABLE {
-            self.heard = now.min(self.heard + (now - began));
-            self.pinging_since = self.pinging_since.map(|since| since + (now - began));
         }
     }
 
@@ -215,14 +199,6 @@ impl Liveness {
     pub fn grace_before_suspicion(&self) -> Span {
         let is_awaited = self.patience < MOST_PATIENCE || self.has_sent_data || self.is_reported_lost;
         if self.is_precaution && is_awaited { Span::ZERO } else { self.grace }
-    }
-
-    /// The part of this node's present grace that it had before the neighbour fell silent. Call it at every tick.
-    pub fn grace_before_silence(&mut self, now: Time, present: Span) -> Span {
-        if std::mem::take(&mut self.has_heard) || now - self.last_packet < PINGED_AFTER {
-            self.own_grace = present;
-        }
-        self.own_grace.min(present)
     }
 
     pub fn hear_promise(&mut self, patience: Span, grace: Span) {
@@ -399,26 +375,6 @@ mod tests {
         };
         assert!(!stall(125, 4000));
         assert_eq!((4000..20_000).step_by(100).find(|&ms| stall(ms + 25, ms + 100)), Some(7100));
-    }
-
-    #[test]
-    fn a_stall_does_not_begin_a_long_silence_again() {
-        let (mut liveness, at) = (silent_for(0).0, |ms| Time(0) + Span::millis(ms));
-        liveness.stalled(at(700), at(800));
-        let is_suspended = |&ms: &u64| {
-            liveness.tick(at(ms), Span::millis(20), 0.0, Span::millis(600));
-            liveness.is_suspended()
-        };
-        assert_eq!((800..2000).step_by(25).find(is_suspended), Some(900));
-    }
-
-    #[test]
-    fn grace_that_is_earned_during_a_silence_is_told_apart() {
-        let (mut liveness, at) = (silent_for(0).0, |ms| Time(0) + Span::millis(ms));
-        assert_eq!(liveness.grace_before_silence(at(100), TICK), TICK);
-        assert_eq!(liveness.grace_before_silence(at(500), MOST_GRACE), TICK);
-        liveness.hear(at(600));
-        assert_eq!(liveness.grace_before_silence(at(1000), MOST_GRACE), MOST_GRACE);
     }
 
     #[test]

@@ -484,10 +484,7 @@ impl Link {
         epoch.liveness.excused = flooded.max((self.new_until - now) / NEW_PART);
         (epoch.liveness.bursts, epoch.liveness.has_witness) =
             (self.health.bursts.allowances(), witnesses > 0);
-        // A failure's own news makes hosts late. That must not put off finding the rest of the failure.
-        let earlier = epoch.liveness.grace_before_silence(now, own_grace);
-        let grace = earlier.max(epoch.liveness.grace_before_suspicion()) / part;
-        let grace = grace.max(own_grace / MISSED_GRACE_PART) + leeway;
+        let grace = own_grace.max(epoch.liveness.grace_before_suspicion()) / part + leeway;
         let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), grace);
         if epoch.liveness.beats_owed > 0 && !epoch.liveness.is_suspended() && !self.capacity.needs_quiet() {
             epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());
