@@ -1,7 +1,7 @@
 # A site's death among a thousand daemons (bugs 76 and 211)
 
 **Problem.** 1,000 daemons on 32 cores collapsed for good when a site of 16 died: 5,000 to 925,000 flaps, and 4 to 68% lost.
-The collapse is gone. **Most targets are still missed**: Locality, an outage of 2 s, the heavy budget of probes, and all those of the quiet fleet.
+The collapse is gone. **Most targets are still missed**: Locality, an outage of 2 s, the heavy budget of probes, and all those of the quiet fleet. [A later file](a-thousand-daemons-headroom.md) goes on from here.
 
 All figures are from a VM of 32 cores that ran nothing else, on the networks of `scripts/bench-fleet`. They are single runs unless several are given.
 The VM waited 2 to 120 s for its host in a run. The routes' own cures came in between, so most changes were not measured alone.
