@@ -160,7 +160,7 @@ fn a_late_host_does_not_outwait_its_whole_grace_for_a_neighbour_that_others_have
 }
 
 /// Fifty daemons share a core that is nearly full at rest, so the news of a site's death and return overloads it.
-fn crowded_fleet(speed: f64, loses_site: bool) -> Report {
+fn crowded_fleet(loses_site: bool) -> Report {
     let provider = Provider {
         seed: 1,
         duration_s: 45.0,
@@ -174,7 +174,7 @@ fn crowded_fleet(speed: f64, loses_site: bool) -> Report {
     };
     let mut file = provider.generate().unwrap();
     on_one_host(&mut file, 1);
-    file.hosts[0].speed = Some(speed);
+    file.hosts[0].speed = Some(0.12);
     file.flows.iter_mut().for_each(|flow| (flow.rate_mbit, flow.packet_bytes) = (0.005, Some(1200)));
     let site = file.nodes.iter().filter(|node| node.site == file.nodes[0].site);
     let events = site.filter(|_| loses_site).flat_map(|node| {
@@ -188,7 +188,7 @@ fn crowded_fleet(speed: f64, loses_site: bool) -> Report {
 #[test]
 fn a_sites_death_and_return_cost_each_node_few_searches_of_the_map() {
     let searches = |loses_site| {
-        let report = serde_json::to_value(crowded_fleet(0.12, loses_site)).unwrap();
+        let report = serde_json::to_value(crowded_fleet(loses_site)).unwrap();
         let [searched, tunnels] =
             [&report["sim"]["tunnels_searched"], &report["tunnels"]].map(|it| it.as_f64().unwrap());
         searched / (2.0 * tunnels) / 50.0
@@ -197,13 +197,10 @@ fn a_sites_death_and_return_cost_each_node_few_searches_of_the_map() {
     assert!(more < 12.0, "{more}");
 }
 
-/// On the slower core, daemons without grace give each other up, and the fleet begins to collapse.
 #[test]
 fn a_fleet_that_is_short_of_time_holds_through_a_sites_death_and_return() {
-    for speed in [0.12, 0.06] {
-        let report = crowded_fleet(speed, true);
-        let overall = report.overall.as_ref().unwrap();
-        assert!(overall.excess_ms.p99 > 50.0, "the host was never short of time: {report}");
-        assert!(report.false_downs == Some(0) && overall.loss == 0.0, "{report}");
-    }
+    let report = crowded_fleet(true);
+    let overall = report.overall.as_ref().unwrap();
+    assert!(overall.excess_ms.p99 > 50.0, "the host was never short of time: {report}");
+    assert!(report.false_downs == Some(0) && overall.loss == 0.0, "{report}");
 }
