@@ -64,3 +64,13 @@ fn priorities_do_not_delay_finding_that_an_overloaded_line_has_grown() {
     });
     assert!(mixed < plain + 2.0, "{mixed} s against {plain} s");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a line that has grown stays unused")]
+fn an_overloaded_line_that_grows_is_used_within_ten_seconds() {
+    let events = json!([{"at_s": 60, "do": "set", "a": "a", "b": "b", "rate_mbit": 400}]);
+    let scenario =
+        scenario(120, json!([tunnel("a", "b", 20)]), flows(10, "a", 20.0, "steady", "normal").into(), events);
+    let calm_s = simulate(&scenario, Options::default(), |_| {}).calm_after_s.unwrap();
+    assert!(calm_s < 10.0, "known issue: a line that has grown stays unused for {calm_s} s");
+}
