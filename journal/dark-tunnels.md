@@ -77,3 +77,9 @@ Both of those failures of Repair come again in most draws.
 - Seed 9002412 fails in 10 of 12, against 1 under 0.3.0 and none before the patience for new tunnels. A tunnel that has carried no data since its node's restart comes up as a black hole, and takes traffic untested for half a second. Probation for such a tunnel should cure it, but would add news to a large fleet's start.
 - Seed 9002844 fails in all 12, against 2 under 0.3.0 and 11 before. A tunnel that had lost 85% keeps its price for about 11 s after the flows' ends are connected again. We did not find why.
 - No test covers the patience for deep buffers. `link/` has grown again.
+
+## Two more failures of Repair
+In seed 9002412 a tunnel that had been down since its node's start came up as a black hole, and took traffic untested. A node that has traffic now puts every tunnel that comes up on probation, after its own first 8 s.
+
+In seed 9002844 a loss of 85% had lowered a stream's budget, so the tunnel passed for slow, and got one packet of padding every 2 s long after the loss had ended. A slow tunnel is now tested at the full rate once its
+other packets pass. The longest wait in six draws fell from 13 to 23 s to 7 to 11, so one of them still breaks Repair. Two small scenarios that we wrote for it did not show the fault.

@@ -547,7 +547,9 @@ impl Link {
         self.health.is_paced = self.capacity.paced_at().is_some();
         // On a very slow tunnel, the tests of its loss would fill the queue and so cause the loss that keeps them going.
         let is_choked = epoch.queue >= budget::FULL_QUEUE && epoch.data_rate < budget::LIGHT_DATA;
-        self.health.is_full = self.capacity.is_holding_back() || self.capacity.slow || is_choked;
+        // Heavy loss also makes a tunnel seem slow, and for long after it has ended.
+        let is_slow = self.capacity.slow && !self.health.is_recovering();
+        self.health.is_full = self.capacity.is_holding_back() || is_slow || is_choked;
         self.capacity.burst = self.health.bursts.excuse();
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {

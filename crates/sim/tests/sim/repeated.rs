@@ -97,3 +97,16 @@ fn a_tunnel_that_has_never_been_up_is_tested_before_it_takes_traffic() {
     let report = run(&scenario(45, tunnels, flows, events));
     assert!(report.lost_gbit == 0.0, "{report}");
 }
+
+/// In this ring a tunnel loses 85% for 17 s of routing news, so that its stream takes it for slow. It is then the only way.
+#[test]
+fn a_tunnel_that_heavy_loss_made_seem_slow_is_soon_found_sound_again() {
+    let mut ring = neap_sim::search::scenario(9_002_844).resolve().unwrap();
+    ring.duration = 60 * neap_scenario::SECOND;
+    ring.events.retain(|event| event.at < 60 * neap_scenario::SECOND);
+    let mut waits = [0, 1, 2, 3, 4, 5, 6].map(|seed| {
+        neap_sim::simulate(&ring, Options { seed: Some(seed), ..Options::default() }, |_| {}).rejoin_s.max
+    });
+    waits.sort_by(f64::total_cmp);
+    assert!((1.0..10.0).contains(&waits[2]), "{waits:?}");
+}

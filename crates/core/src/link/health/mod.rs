@@ -329,6 +329,11 @@ impl Health {
         tests
     }
 
+    /// Whether the link's packets as a whole have surely begun to fare better, or lose little.
+    pub fn is_recovering(&self) -> bool {
+        self.of_all.is_falling || self.of_all.loss <= TOLERATED
+    }
+
     pub fn is_on_probation(&self, now: Time) -> bool {
         now < self.probation_until
     }
