@@ -11,6 +11,8 @@ use crate::peers::Peers;
 
 /// They may fill a tunnel this far, which is a little short of where its owner moves flows off it.
 const FILL: f64 = 0.88;
+/// Thin flows measure no tunnel. One that has shown no limit is taken to carry 1 Mbit/s.
+const LEAST_CAPACITY: f64 = 125e3;
 /// For this long the router answers from its last trace, which does not show the new pace yet.
 const REST: Span = Span::secs(1);
 const PATIENCE: Span = Span::secs(2);
@@ -27,7 +29,8 @@ pub struct CatchingUp {
 
 /// The capacity of a tunnel that has not been measured is a lower bound, which rises with its load. Bulk makes way.
 fn growth(hop: &Hop) -> f64 {
-    FILL * hop.capacity / hop.firm.max(1.0)
+    let capacity = if hop.measured { hop.capacity } else { hop.capacity.max(LEAST_CAPACITY) };
+    FILL * capacity / hop.firm.max(1.0)
 }
 
 impl CatchingUp {

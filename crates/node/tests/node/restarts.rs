@@ -98,6 +98,18 @@ fn what_has_waited_long_for_a_restart_catches_up_where_there_is_room() {
     }
 }
 
+#[test]
+fn a_flow_that_is_too_thin_to_have_measured_its_path_catches_up_too() {
+    let mut network = Network::running(3, &[(1, 2), (2, 3)]);
+    let stream = network.stream(1, 3, 200);
+    network[stream].every = Span::millis(20);
+    restart_slowly(&mut network, 3);
+    network.run_for(Span::secs(12));
+    let (_, last) = network[stream].arrived.last_key_value().unwrap();
+    assert!(last.delay < Span::millis(100), "{:?}", last.delay);
+    assert!(network[stream].longest_wait() > Span::secs(2) && network.lost(&[stream]) == 0);
+}
+
 /// Node 1 reaches node 2 by way of node 3. Their own tunnel is drained, and would be far quicker.
 fn drained_shortcut() -> Network {
     let mut network = Network::new(3, &[(1, 2), (2, 3)]);
