@@ -1,6 +1,6 @@
 # Sealing an exit's traffic
 
-Covers bugs 397, 316, 317 and the rest of 158, policy IPsec, and the verdicts on 24 and 126.
+Covers bugs 397, 316, 317, 525 to 529 and the rest of 158, policy IPsec, and the verdicts on 24 and 126.
 
 **Problem.** When another program flushed our rules or routes, about 200 packets of 4,000 a second left in the clear, and all of them with no daemon. A socket without a source then gets the uplink's, and looks like one that was bound there, which the manual lets pass.
 
@@ -46,3 +46,24 @@ A client with one outside address of each version has 46 rules, where it had 12.
 Six new or stricter tests of real daemons fail on a build from before the change. The flushes, the lost sink and IPsec also ran on Debian's Linux 6.1.
 
 One race is known from reading, and was never seen. If the gate is deleted between the daemon's last look and its own rewriting of the rules, it learns that only when its deletion fails. A socket that connected in that moment can send until the seal is written, in the same turn.
+
+## Sockets that still got out
+
+A second tester kept every socket that had connected in a gap, and went on sending by it. That showed four leaks, all after the repair.
+
+| bug | cause | fix |
+|---|---|---|
+| 525 | IPv6's UDP and ping sockets were not listed, since our own rules send them to the exit. An operator's rule for their source lets them out. | They are listed. |
+| 526 | The kernel ignores a gate whose target is deleted, and that did not count as a gap. | It counts. Rules without any gate pass for 0.3.0's only at a start. |
+| 527 | `/proc/net/udp` skips sockets while others close, and one skip ended the doubt for good. | The lists come from `sock_diag`. |
+| 528 | The doubts reached the next run only by `state_dir`. `neap guard` saves nothing, and a daemon can die first. | The set of doubts exists only while it has elements. A run that finds it lists the sockets again. |
+
+For 527 a program opened and closed 100 sockets in a loop, and a reading then lacked up to 57 of 320 others. Of 20 doubted sockets, 300 reloads forgot 19. **Reading five times, in pieces of different sizes, was a wrong guess:** it forgot 20 in one run and 2 in another. `sock_diag` forgot none. The five readings of `/proc` remain for ping and raw sockets, which can be skipped only beside some 25 others of their kind, and for a kernel without the modules.
+
+A gap that a daemon finds at its start now lingers for 500 ms, like any other. That came from reading, and no leak was seen.
+
+The seeded test of leaks now deletes rules, routes and the sink after a third of its steps, under such sockets. It fails at its first step on a build from before the exit's seal. One of its first 15 seeds with an exit led to 528. The default seeds did not show the other three, which came from reading and have tests of their own.
+
+**529** was the manual's. An edit had shortened "an exit node's `0.0.0.0/0` needs neither" to "an exit node needs neither". An exit's other networks are fenced like any gateway's, or their unused addresses would leave in the clear.
+
+The first large IPv6 ping through an exit gets no answer, also in 0.3.0. That is no bug: the server learns the path's MTU from that answer.

@@ -7,7 +7,7 @@ use socket2::{Domain, Socket, Type};
 
 use crate::exit_table::{ANY, OUTSIDE};
 use crate::exits::{SERVERS, network};
-use crate::{World, together};
+use crate::{NEAP, World, together};
 
 const FLUSH_RULES: &str = "for v in -4 -6; do ip $v rule flush protocol 78; done";
 const FLUSH_ROUTES: &str = "for v in -4 -6; do ip $v route flush proto 78 table all; done";
@@ -103,6 +103,56 @@ fn a_socket_that_connects_while_the_rules_are_gone_stays_refused_until_it_is_clo
     drop((udp, tcp));
     world.neap(1, "reload");
     assert_eq!(world.connects(Type::DGRAM, Some((OUTSIDE[0], 0)), SERVERS[0]), "default");
+}
+
+#[test]
+fn so_does_one_if_neap_guard_puts_the_rules_back() {
+    let _together = together();
+    let mut world = client("");
+    world.firewall(2, "input", "iifname to1 udp dport 9 counter");
+    world.signal(1, Signal::SIGTERM);
+    world.reap(1);
+    world.run(1, &format!("ip link delete neap0; {FLUSH_RULES}"));
+    let udp = world.within(1, || UdpSocket::bind((ANY[0], 0)).unwrap());
+    udp.connect((SERVERS[0], 9)).unwrap();
+    world.run(1, &format!("{NEAP} guard --config {:?}", world.path(1, "toml")));
+    udp.send(b"x").unwrap_err();
+    world.start(1);
+    world.until("the daemon has found the socket", || {
+        udp.send(b"x").unwrap_err();
+        world.read(1, "state/state.json").contains(SERVERS[0])
+    });
+    assert_eq!(world.counted(2), [0]);
+}
+
+fn check_stray(rules: &str, deletion: &str, version: usize) {
+    let _together = together();
+    let world = client("");
+    world.firewall(2, "input", "iifname to1 udp dport 9 counter");
+    world.run(1, rules);
+    world.neap(1, "reload");
+    world.pause(1);
+    world.run(1, deletion);
+    let udp = world.within(1, || UdpSocket::bind((ANY[version], 0)).unwrap());
+    udp.connect((SERVERS[version], 9)).unwrap();
+    assert_eq!(udp.local_addr().unwrap().ip().to_string(), OUTSIDE[version]);
+    world.signal(1, Signal::SIGCONT);
+    world.until("the daemon has found the socket", || {
+        udp.send(b"x").unwrap_err();
+        world.read(1, "state/state.json").contains(SERVERS[version])
+    });
+    udp.send(b"x").unwrap_err();
+    assert_eq!(world.counted(2), [0]);
+}
+
+#[test]
+fn so_does_an_ipv6_socket_that_a_rule_for_its_source_would_let_out() {
+    check_stray(SOURCE_RULES, FLUSH_RULES, 1);
+}
+
+#[test]
+fn so_does_a_socket_that_connects_while_the_gate_leads_nowhere() {
+    check_stray("true", "ip rule delete priority 2140000000; ip rule flush priority 32765 table 6328", 0);
 }
 
 #[test]

@@ -196,6 +196,11 @@ impl Firewall {
     }
 }
 
+/// The names of the sets that an earlier run has left in the kernel's table.
+pub fn inherited_sets() -> Vec<String> {
+    Firewall::open().and_then(|mut it| it.read_names()).into_iter().flat_map(|it| it.sets).collect()
+}
+
 impl AsFd for Firewall {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.notices.as_fd()

@@ -13,6 +13,7 @@ mod table;
 mod tests;
 mod writer;
 
+pub use self::firewall::inherited_sets;
 pub use self::rule::{Field, Rule, Version};
 pub use self::set::Set;
 pub use self::table::{Chain, Hook, Table};

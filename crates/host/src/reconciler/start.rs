@@ -111,6 +111,7 @@ impl Reconciler {
         let (mut fence, mut backing) = (Fence::default(), Backing::default());
         fence.audit(&mut requests)?;
         backing.inherit(now, fence.present_backing().chain(inheritance.memory.backed.iter().copied()));
+        let has_guards = routes.guards().next().is_some();
         Ok(Self {
             notices: None,
             next_look: Time::NEVER,
@@ -124,10 +125,7 @@ impl Reconciler {
             surroundings: Default::default(),
             neighbours: Default::default(),
             bypass: Default::default(),
-            steering: Steering::new(
-                routes.guards().next().is_some() || !device.exists(),
-                inheritance.memory.doubted.clone(),
-            ),
+            steering: Steering::new(device.exists(), has_guards, inheritance.memory.doubted.clone()),
             seal: Default::default(),
             hairpins: Default::default(),
             nftables: Default::default(),

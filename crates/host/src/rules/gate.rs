@@ -84,11 +84,13 @@ pub fn add(
 }
 
 /// Whether these rules keep a socket that has no source from getting the uplink's. Those of 0.3.0 have no gate.
-pub fn holds(found: &[Found]) -> bool {
+pub fn holds(found: &[Found], are_inherited: bool) -> bool {
     let ours = || found.iter().filter(|it| it.ours);
     let has_exit_at = |priority| ours().any(|it| it.priority == priority && it.rule.is_inverted);
-    match ours().any(|it| it.priority >= GATED) {
-        true => ours().any(|it| it.rule.jump == Some(GATED)) && has_exit_at(TO_EXIT),
-        false => has_exit_at(PRIORITY),
+    let has_gate = ours().any(|it| it.rule.jump == Some(GATED));
+    if are_inherited && !has_gate && ours().all(|it| it.priority < GATED) {
+        return has_exit_at(PRIORITY);
     }
+    // The kernel ignores a jump to a priority that has no rule.
+    has_gate && ours().any(|it| it.priority == GATED) && has_exit_at(TO_EXIT)
 }

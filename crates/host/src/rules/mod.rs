@@ -239,8 +239,9 @@ impl Family {
 }
 
 /// Whether the kernel's rules lead a socket that has no source to the exit's own table.
-pub fn lead_to_exit(netlink: &mut Netlink, version: Version) -> io::Result<bool> {
-    Ok(gate::holds(&dump(netlink, version.pick(FAMILIES[0], FAMILIES[1]))?))
+/// `are_inherited` says that an earlier run wrote them.
+pub fn lead_to_exit(netlink: &mut Netlink, version: Version, are_inherited: bool) -> io::Result<bool> {
+    Ok(gate::holds(&dump(netlink, version.pick(FAMILIES[0], FAMILIES[1]))?, are_inherited))
 }
 
 /// The tables in which the host may look for what comes out of the overlay.

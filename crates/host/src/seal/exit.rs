@@ -10,11 +10,13 @@ use neap_packet::is_default;
 
 use super::table::{LOCAL, exemptions, name, new_lans};
 use crate::memory::OwnWays;
-use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
+use crate::nftables::{self, Chain, Field, Hook, Rule, Set, Table, Version};
 use crate::rules::{Marks, REALM, Selector};
 
 pub const STOP: &str = "exit_stop";
 const PAST: &str = "past_exit";
+/// These sets exist only while they have elements, which is how the next run learns of them.
+const DOUBTED: &str = "exit_doubted";
 /// Before anything changes the source or the mark by which the packet was routed.
 const PRIORITY: i32 = libc::NF_IP_PRI_RAW - 10;
 
@@ -48,14 +50,17 @@ impl ExitTraffic {
         let (mut past, mut sets) = (Vec::new(), Vec::new());
         for version in Version::BOTH {
             let [all, routed, inside, doubted] =
-                ["exit", "exit_routed", "exit_inside", "exit_doubted"].map(|it| name(it, version));
+                ["exit", "exit_routed", "exit_inside", DOUBTED].map(|it| name(it, version));
             let longer = routes.iter().filter(|it| !is_default(it.1)).map(|it| (it.1, it.2));
             sets.extend([
                 Set::networks(&routed, version, longer),
                 Set::prefixes(&inside, version, self.inside.iter().map(|&it| it.into())),
-                Set::prefixes(&doubted, version, self.doubted.iter().copied()),
                 Set::prefixes(&all, version, self.destinations.iter().copied()),
             ]);
+            sets.extend(
+                self.has_doubts(version)
+                    .then(|| Set::prefixes(&doubted, version, self.doubted.iter().copied())),
+            );
             let (rule, to) = (|| Rule::new().version(version), Field::Daddr(version));
             entry.extend(self.sealed(version).map(|it| it.within(&[to], &all).goto(PAST)));
             past.push(rule().within(&[to, Field::OifName], &routed).accept());
@@ -87,10 +92,17 @@ impl ExitTraffic {
         Table { chains, sets }
     }
 
+    fn has_doubts(&self, version: Version) -> bool {
+        self.doubted.iter().any(|it| Version::of(it.addr()) == version)
+    }
+
     /// The conditions of the packets for which the gate's proof counts. A table of the operator's has no gate.
     fn provable(&self, version: Version) -> impl Iterator<Item = Rule> {
         let rule = || Rule::new().version(version);
-        let undoubted = rule().outside(&[Field::Daddr(version)], &name("exit_doubted", version));
+        let undoubted = match self.has_doubts(version) {
+            true => rule().outside(&[Field::Daddr(version)], &name(DOUBTED, version)),
+            false => rule(),
+        };
         [undoubted, rule().differs(Field::Iif, 0_u32)].into_iter().filter(|_| self.table == MAIN_TABLE)
     }
 
@@ -128,6 +140,14 @@ impl ExitTraffic {
         }
         conditions
     }
+}
+
+/// The default routes of the IP versions for which the last run's seal doubts any destination. That run may have ended
+/// before it could save which, and `neap guard` saves nothing.
+pub fn inherited_doubts() -> BTreeSet<IpNet> {
+    let sets = nftables::inherited_sets();
+    let all = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
+    all.into_iter().filter(|it| sets.contains(&name(DOUBTED, Version::of(it.addr())))).collect()
 }
 
 /// The chains that drop an IPv6 packet unless the gate is there, and leads a socket without a source to the exit or its sink.

@@ -23,7 +23,7 @@ use neap_packet::is_default;
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
-pub use self::exit::ExitTraffic;
+pub use self::exit::{ExitTraffic, inherited_doubts};
 use self::host_routes::HostRoutes;
 use self::policy::HostRoute;
 pub use self::policy::Overlay;

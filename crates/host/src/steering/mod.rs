@@ -12,6 +12,7 @@ mod labels;
 mod marks;
 mod services;
 mod sink;
+mod sockets;
 mod strays;
 
 use std::collections::BTreeSet;
@@ -34,7 +35,7 @@ use super::nftables::{Table, Version};
 use super::prefix::without;
 use super::routes::Routes;
 use super::rules::{self, Rules};
-use super::seal::ExitTraffic;
+use super::seal::{self, ExitTraffic};
 use crate::tables;
 
 /// No notice tells of a new listening socket, of connection tracking or of a filter's settings.
@@ -73,6 +74,8 @@ pub struct Steering {
     pub rules: Rules,
     sink: Sink,
     is_tracking: bool,
+    /// Otherwise this is `neap guard`, which mends only once.
+    is_daemon: bool,
     /// The exit's default routes at the last [`Self::mend`]. Before the first, any exit is the last run's.
     mended: Option<Vec<IpNet>>,
     /// The default routes whose rules or sink have been found missing, and until when no proof counts for them.
@@ -92,8 +95,8 @@ pub struct Steering {
 
 impl Steering {
     /// Only a run that has left guards in the kernel can have left settings there too.
-    pub fn new(has_guards: bool, doubted: BTreeSet<IpAddr>) -> Self {
-        Self { adjustments: (!has_guards).then(Vec::new), doubted, ..Self::default() }
+    pub fn new(is_daemon: bool, has_guards: bool, doubted: BTreeSet<IpAddr>) -> Self {
+        Self { adjustments: (is_daemon && !has_guards).then(Vec::new), is_daemon, doubted, ..Self::default() }
     }
 
     pub fn exit(&self) -> &Exit {
@@ -135,7 +138,7 @@ impl Steering {
             let version = Version::of(route.addr());
             // A host without an address of that version may not have its rules at all.
             if self.exit().addresses.iter().any(|&it| Version::of(it) == version)
-                && (!rules::lead_to_exit(netlink, version)?
+                && (!rules::lead_to_exit(netlink, version, self.mended.is_none())?
                     || version == Version::V6 && self.sink.has_lost(netlink, (tables::EXIT, route))?)
             {
                 self.gaps.insert(route);
@@ -147,19 +150,13 @@ impl Steering {
 
     /// Adds the sockets of the gaps that have just been closed, and forgets those that are gone.
     fn follow_strays(&mut self, now: Time) {
-        // At a boot there is only one mend.
-        self.gaps_end = self.gaps_end.min(if self.mends == 0 { now } else { now + GAP_LINGERS });
+        self.gaps_end = self.gaps_end.min(if self.is_daemon { now + GAP_LINGERS } else { now });
         if now < self.gaps_end {
             self.next_look = Some(self.gaps_end);
             return;
         }
         let gaps = std::mem::take(&mut self.gaps);
-        let before = std::mem::take(&mut self.doubted);
-        let versions =
-            BTreeSet::from_iter(gaps.iter().map(IpNet::addr).chain(before.iter().copied()).map(Version::of));
-        let found = versions.into_iter().flat_map(|it| strays::destinations(it, &self.exit().addresses));
-        self.doubted =
-            found.filter(|it| before.contains(it) || gaps.iter().any(|gap| gap.contains(it))).collect();
+        self.doubted = strays::destinations(&self.exit().addresses, &self.doubted, &gaps);
     }
 
     /// When to call [`Self::mend`].
@@ -186,6 +183,9 @@ impl Steering {
     pub fn follow(&mut self, facts: Facts, endpoints: &BTreeSet<IpAddr>) -> bool {
         let Facts { config, interfaces, routes, device } = facts;
         let exit = Exit::new(routes, config, interfaces, device, endpoints);
+        if self.mended.is_none() && self.gaps.is_empty() && exit.routes().next().is_some() {
+            self.gaps = seal::inherited_doubts();
+        }
         let has_new_cover = self.rules.needs_cover()
             && routes.backlog() > 0
             && rules::cover(facts.guards()) != self.rules.intent.cover;

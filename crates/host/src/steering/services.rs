@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::{fs, io};
 
-use netfilter_core::{NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
-use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
-use netlink_packet_sock_diag::{AF_INET, AF_INET6, IPPROTO_TCP, SockDiagMessage};
-use netlink_sys::Socket;
+use netlink_packet_sock_diag::IPPROTO_TCP;
+use netlink_packet_sock_diag::inet::StateFlags;
+
+use super::sockets;
 
 /// Each takes a rule, and the kernel tries those in turn.
 const MAX_SERVICES: usize = 256;
@@ -20,8 +20,7 @@ pub fn read(addresses: &[IpAddr]) -> io::Result<Vec<SocketAddr>> {
     if addresses.is_empty() {
         return Ok(Vec::new());
     }
-    let listeners =
-        listeners(AF_INET, SocketId::new_v4())?.into_iter().chain(listeners(AF_INET6, SocketId::new_v6())?);
+    let listeners = listeners()?;
     let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
     let mut range = range.split_whitespace().filter_map(|it| it.parse().ok());
     let ephemeral = range.next().unwrap_or(1024)..=range.next().unwrap_or(u16::MAX);
@@ -44,36 +43,8 @@ fn services(addresses: &[IpAddr], listeners: impl Iterator<Item = SocketAddr>) -
     services.into_iter().take(MAX_SERVICES).map(|(port, address)| SocketAddr::new(address, port)).collect()
 }
 
-/// Reading `/proc/net/tcp` would walk the table of all connections, which takes 10 ms on a large host even if it is empty.
-fn listeners(family: u8, socket_id: SocketId) -> io::Result<Vec<SocketAddr>> {
-    let (extensions, states) = (ExtensionFlags::empty(), StateFlags::LISTEN);
-    let question = InetRequest { family, protocol: IPPROTO_TCP, extensions, states, socket_id };
-    let mut request = NetlinkMessage::from(SockDiagMessage::InetRequest(question));
-    request.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
-    request.finalize();
-    let (socket, mut buffer) = (Socket::new(libc::NETLINK_SOCK_DIAG)?, vec![0; 1 << 16]);
-    request.serialize(&mut buffer[..request.buffer_len()]);
-    socket.send(&buffer[..request.buffer_len()], 0)?;
-    let mut listeners = Vec::new();
-    loop {
-        let size = socket.recv(&mut buffer, 0)?;
-        let mut rest = &buffer[..size];
-        while !rest.is_empty() {
-            let answer = NetlinkMessage::<SockDiagMessage>::deserialize(rest).map_err(io::Error::other)?;
-            rest = rest.get((answer.header.length as usize).next_multiple_of(4)..).unwrap_or_default();
-            match answer.payload {
-                NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(found)) => {
-                    let id = found.header.socket_id;
-                    listeners.push(SocketAddr::new(id.source_address, id.source_port));
-                }
-                NetlinkPayload::Error(error) => return Err(error.to_io()),
-                NetlinkPayload::Done(done) if done.code < 0 => {
-                    return Err(io::Error::from_raw_os_error(-done.code));
-                }
-                _ => return Ok(listeners),
-            }
-        }
-    }
+fn listeners() -> io::Result<impl Iterator<Item = SocketAddr>> {
+    Ok(sockets::list(IPPROTO_TCP, StateFlags::LISTEN)?.into_iter().map(|it| it.0))
 }
 
 #[cfg(test)]
@@ -84,7 +55,7 @@ mod tests {
     fn a_listener_is_found_and_its_connections_are_not() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
-        let found = listeners(AF_INET, SocketId::new_v4()).unwrap();
+        let found = Vec::from_iter(listeners().unwrap());
         assert_eq!(
             [listener.local_addr(), caller.local_addr()].map(|it| found.contains(&it.unwrap())),
             [true, false]
