@@ -197,8 +197,17 @@ fn a_listed_network_stays_guarded_when_it_goes_with_its_interface() {
 
 #[test]
 fn a_network_behind_the_default_gateway_is_reached_only_if_the_operator_says_so() {
+    check_network_behind_the_default_gateway("['10.70.0.0/16']");
+}
+
+#[test]
+fn that_holds_for_an_exits_own_network_too() {
+    check_network_behind_the_default_gateway("['10.70.0.0/16', '0.0.0.0/0']");
+}
+
+fn check_network_behind_the_default_gateway(announce: &str) {
     let _together = together();
-    let world = gateways(2, "announce = ['10.70.0.0/16']\nannounce_table = 100");
+    let world = gateways(2, &format!("announce = {announce}\nannounce_table = 100"));
     let passes = |address: &str| {
         world.until("it is routed", || world.way(1, address) == "overlay");
         let before = world.leaked(2);
