@@ -3,19 +3,24 @@
 //! The Internet is a host of its own, and counts what reaches it. So nothing that is done to a node can hide a leak.
 //! `LEAK_SEEDS=A..B` plays other seeds.
 
+use std::collections::BTreeMap;
 use std::fs;
-use std::net::{IpAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use nix::sched::{CloneFlags, setns};
 use nix::sys::signal::Signal;
 use nix::sys::socket::{setsockopt, sockopt};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use socket2::{Domain, Socket, Type};
 
+use crate::exits::SERVERS;
 use crate::{NEAP, World, together};
 
 /// Node 1 has a container behind it, node 2 has a LAN, and node 3 is an exit, which node 1 uses in every second seed.
@@ -78,8 +83,24 @@ const CHOICES: [Step; 22] = [
     Step::Mend,
 ];
 
+/// What another program may delete, for one IP version. `one` picks a line at random.
+const DELETIONS: [&str; 7] = [
+    "$ip rule flush proto 78",
+    "$ip rule flush table 6328",
+    "$ip rule delete proto 78 pref $($ip rule show proto 78 | one | cut -d: -f1)",
+    "$ip route flush table all proto 78",
+    "$ip route flush table 6328",
+    "$ip route delete table 6328 $($ip route show table 6328 | one)",
+    "$ip link delete neap-sink",
+];
+
+/// Connected sockets of the exit's client, by how long they are kept.
+type Calls = Mutex<BTreeMap<u32, Vec<Socket>>>;
+
 struct Fleet {
     world: World,
+    uses_exit: bool,
+    calls: Arc<Calls>,
     is_running: [bool; 4],
     is_bypassed: [bool; 4],
 }
@@ -92,6 +113,7 @@ impl Fleet {
             world.plug_named((INTERNET, &format!("to{node}")), (node, "uplink"));
             world.run(INTERNET, &format!("ip address add 198.18.{node}.1/24 dev to{node}"));
             world.run(INTERNET, &format!("ip address add 2001:db8:{node}::1/64 dev to{node} nodad"));
+            world.run(INTERNET, &format!("ip address add fe80::1/64 dev to{node} nodad"));
             world.run(node, "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1");
             world.keep_state(node);
         }
@@ -109,19 +131,30 @@ impl Fleet {
         if uses_exit {
             world.configure(1, "accept = ['0.0.0.0/0', '::/0']");
         }
+        let [server4, server6] = SERVERS;
+        world.run(
+            INTERNET,
+            &format!(
+                "ip address add {server4} dev lo && ip address add {server6} dev lo &&
+                ip route add 10.50.0.0/16 via 198.18.3.2 && ip route add fd50::/32 via 2001:db8:3::2"
+            ),
+        );
         // The sets say what leaked, and from where.
         world.run(
             INTERNET,
             &format!(
                 "nft 'table inet t {{ set v4 {{ type ifname . ipv4_addr . ipv4_addr; flags dynamic; }};
                 set v6 {{ type ifname . ipv6_addr . ipv6_addr; flags dynamic; }};
-                chain c {{ type filter hook prerouting priority 0; udp dport {PORT} counter;
-                udp dport {PORT} add @v4 {{ iifname . ip saddr . ip daddr }};
-                udp dport {PORT} add @v6 {{ iifname . ip6 saddr . ip6 daddr }}; }}; }}'"
+                chain c {{ type filter hook prerouting priority 0;
+                iifname to3 ip daddr {server4} accept; iifname to3 ip6 daddr {server6} accept;
+                meta l4proto != {{ tcp, udp }} accept; th dport {PORT} counter;
+                th dport {PORT} add @v4 {{ iifname . ip saddr . ip daddr }};
+                th dport {PORT} add @v6 {{ iifname . ip6 saddr . ip6 daddr }}; }}; }}'"
             ),
         );
         NODES.into_iter().for_each(|node| world.start(node));
-        let mut fleet = Self { world, is_running: [true; 4], is_bypassed: [false; 4] };
+        let mut fleet =
+            Self { world, uses_exit, calls: Arc::default(), is_running: [true; 4], is_bypassed: [false; 4] };
         fleet.calm();
         fleet
     }
@@ -158,12 +191,13 @@ impl Fleet {
     /// Mends every host, and waits until each node reaches every network again. So a black hole fails the test too.
     fn calm(&mut self) {
         NODES.into_iter().for_each(|node| self.mend(node));
-        for (from, to) in [
+        let pairs = [
             (CONTAINER, SERVED),
             (3, SERVED),
             (3, ["10.50.1.9", "fd50:0:1::9"]),
             (2, ["10.9.0.3", "fd00:9::3"]),
-        ] {
+        ];
+        for (from, to) in pairs.into_iter().chain(self.uses_exit.then_some((CONTAINER, SERVERS))) {
             for address in to {
                 let deadline = Instant::now() + Duration::from_secs(30);
                 while self.world.attempt(from, &format!("ping -c1 -W0.2 {address}")).is_err() {
@@ -173,7 +207,19 @@ impl Fleet {
                 }
             }
         }
+        if self.uses_exit {
+            let ways = || SERVERS.map(|it| self.world.way(1, it));
+            self.world.until("the exit is in use", || ways() == ["overlay"; 2]);
+        }
+        // Only the firewall holds back a socket that connected while the rules were gone.
+        self.calls.lock().unwrap().clear();
         self.is_bypassed = [false; 4];
+    }
+
+    fn delete(&mut self, node: usize, deletion: &str, pick: u16) {
+        self.is_bypassed[node] = true;
+        let one = format!("one() {{ awk '{{ line[NR] = $0 }} END {{ print line[{pick} % NR + 1] }}'; }}");
+        let _ = self.world.attempt(node, &format!("{one}; for ip in 'ip -4' 'ip -6'; do {deletion}; done"));
     }
 
     fn play(&mut self, node: usize, step: Step) {
@@ -228,22 +274,21 @@ impl Fleet {
     }
 
     /// Sockets of each kind that routing treats differently: plain, marked, on the uplink's address, and on other hosts.
-    /// Each comes with the node that its packets enter by.
-    fn senders(&self) -> Vec<(usize, UdpSocket)> {
+    /// Each comes with its destinations. Only the plain ones must take the exit, so only they send to the Internet.
+    fn senders(&self) -> Vec<(UdpSocket, Vec<IpAddr>)> {
+        let servers = |node| SERVERS.into_iter().filter(move |_| node == 1 && self.uses_exit);
+        let all = |node| destinations(node).chain(servers(node).map(|it| it.parse().unwrap())).collect();
         let bind = |host, address: &str| self.world.within(host, || UdpSocket::bind((address, 0)).unwrap());
-        let mut sockets = vec![(1, bind(CONTAINER, "::")), (2, bind(LAN_HOST, "::"))];
+        let mut sockets = vec![(bind(CONTAINER, "::"), all(1)), (bind(LAN_HOST, "::"), all(2))];
         for node in NODES {
             let marked = bind(node, "::");
             setsockopt(&marked, sockopt::Mark, &0x500).unwrap();
             let public = [format!("::ffff:198.18.{node}.2"), format!("2001:db8:{node}::2")];
-            sockets.extend(
-                [marked, bind(node, "::")]
-                    .into_iter()
-                    .chain(public.map(|it| bind(node, &it)))
-                    .map(|it| (node, it)),
-            );
+            let others = public.map(|it| bind(node, &it)).into_iter().chain([marked]);
+            sockets.extend(others.map(|it| (it, destinations(node).collect())));
+            sockets.push((bind(node, "::"), all(node)));
         }
-        sockets.iter().for_each(|(_, socket)| socket.set_nonblocking(true).unwrap());
+        sockets.iter().for_each(|(socket, _)| socket.set_nonblocking(true).unwrap());
         sockets
     }
 }
@@ -253,6 +298,21 @@ fn destinations(from: usize) -> impl Iterator<Item = IpAddr> {
     let networks = NODES.into_iter().filter(move |&node| node != from).flat_map(|node| NETWORKS[node - 1]);
     let nodes = NODES.into_iter().flat_map(|node| [format!("10.9.0.{node}"), format!("fd00:9::{node}")]);
     networks.map(|it| it.to_string()).chain(nodes).map(|it| it.parse().unwrap())
+}
+
+/// Connects new sockets to the Internet, and sends by all that are open. A socket keeps the source that it got at
+/// first, so every second round's are kept twice as long, every fourth's four times as long, and so on.
+fn call(calls: &Calls, round: u32) {
+    let connect = |server: &str, kind: Type| {
+        let to = SocketAddr::new(server.parse().unwrap(), PORT);
+        let socket = Socket::new(Domain::for_address(to), kind.nonblocking(), None).unwrap();
+        let _ = socket.connect(&to.into());
+        socket
+    };
+    let mut calls = calls.lock().unwrap();
+    let new = SERVERS.into_iter().flat_map(|it| [Type::DGRAM, Type::STREAM].map(|kind| connect(it, kind)));
+    calls.insert(round.trailing_zeros(), new.collect());
+    calls.values().flatten().for_each(|it| _ = it.send(b"secret"));
 }
 
 /// Ends the traffic even when a check fails.
@@ -265,15 +325,23 @@ impl Drop for Ending<'_> {
 }
 
 fn play(seed: u64) {
-    let (mut rng, mut fleet) = (ChaCha8Rng::seed_from_u64(seed), Fleet::new(seed % 2 == 1));
+    let uses_exit = seed % 2 == 1;
+    let (mut rng, mut fleet) = (ChaCha8Rng::seed_from_u64(seed), Fleet::new(uses_exit));
+    let mut deleter = ChaCha8Rng::seed_from_u64(!seed);
+    let client = fleet.world.within(1, || fs::File::open("/proc/thread-self/ns/net").unwrap());
+    let calls = fleet.calls.clone();
     let (senders, has_ended) = (fleet.senders(), AtomicBool::new(false));
     thread::scope(|scope| {
         let _ending = Ending(&has_ended);
         scope.spawn(|| {
-            while !has_ended.load(Relaxed) {
-                for (node, socket) in &senders {
-                    destinations(*node).for_each(|to| _ = socket.send_to(b"secret", (to, PORT)));
+            setns(client, CloneFlags::CLONE_NEWNET).unwrap();
+            for round in (1..).take_while(|_| !has_ended.load(Relaxed)) {
+                for (socket, destinations) in &senders {
+                    destinations.iter().for_each(|&to| _ = socket.send_to(b"secret", (to, PORT)));
                     thread::sleep(Duration::from_micros(200));
+                }
+                if uses_exit {
+                    call(&calls, round);
                 }
             }
         });
@@ -290,6 +358,12 @@ fn play(seed: u64) {
             let (node, step) = (*NODES.choose(&mut rng).unwrap(), *CHOICES.choose(&mut rng).unwrap());
             println!("seed {seed}: node {node}: {step:?}");
             fleet.play(node, step);
+            if deleter.random_ratio(1, 3) {
+                let (node, deletion) =
+                    (if uses_exit { 1 } else { node }, DELETIONS.choose(&mut deleter).unwrap());
+                println!("seed {seed}: node {node}: {deletion}");
+                fleet.delete(node, deletion, deleter.random());
+            }
             // Most steps follow at once, and some after the daemons' own timers have run out.
             thread::sleep(Duration::from_secs_f64(5.0 * rng.random::<f64>().powi(12)));
             check(&fleet);
@@ -315,5 +389,8 @@ fn nothing_leaves_in_the_clear_through_random_changes_restarts_and_reloads() {
         let (first, end) = seeds.split_once("..").expect("LEAK_SEEDS is like 10..20");
         Range { start: first.parse().unwrap(), end: end.parse().unwrap() }
     });
-    chosen.unwrap_or(0..2).for_each(play);
+    // Most of a seed's time is spent waiting, so two play at once.
+    for pair in Vec::from_iter(chosen.unwrap_or(0..2)).chunks(2) {
+        thread::scope(|scope| pair.iter().for_each(|&seed| _ = scope.spawn(move || play(seed))));
+    }
 }
