@@ -73,7 +73,10 @@ impl Exit {
         let mut seen = BTreeSet::new();
         let outside = interfaces.addresses_outside(device).filter(|it| !is_inside(it) && seen.insert(*it));
         let addresses: Vec<_> = outside.take(MAX_ADDRESSES).collect();
-        let is_announced = |&it: &IpAddr| is_served(it.into()) && !interfaces.is_on_lan(it);
+        // A new address is found to be served only a moment later, and must not pass the exit by until then.
+        let is_announced = |&it: &IpAddr| {
+            (is_served(it.into()) || config.announce.contains(&it.into())) && !interfaces.is_on_lan(it)
+        };
         let announced = addresses.iter().copied().filter(is_announced).collect();
         Self {
             defaults,

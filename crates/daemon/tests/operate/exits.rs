@@ -176,7 +176,11 @@ fn an_address_of_the_overlay_takes_the_exit_even_if_it_is_on_another_interface_t
     let way = |to: &str, from: &str| world.way(1, &format!("{to} from {from} ipproto tcp sport 22"));
     assert_eq!(way(SERVERS[0], "10.54.0.1"), "default");
     assert_eq!([way(SERVERS[0], "10.9.0.1"), way(SERVERS[1], "fd00:9::1")], ["overlay"; 2]);
-    assert_eq!(way(SERVERS[0], "10.53.0.53"), "default", "SSH may come to an announced address");
+    assert_eq!(
+        way(SERVERS[0], "10.53.0.53"),
+        "overlay",
+        "only marks lead an announced address past the exit"
+    );
 }
 
 /// Replays the kernel's notices, so that every state of the rules is seen, however short.

@@ -189,7 +189,9 @@ impl Steering {
         let has_new_cover = self.rules.needs_cover()
             && routes.backlog() > 0
             && rules::cover(facts.guards()) != self.rules.intent.cover;
-        std::mem::replace(&mut self.rules.intent.exit, exit) != *self.exit() || has_new_cover
+        // A bridge changes its address with its ports, and the strict filter knows the host's frames by that.
+        let has_new_mac = self.adjustments.iter().flatten().any(|it| it.mac != interfaces.mac(it.index));
+        std::mem::replace(&mut self.rules.intent.exit, exit) != *self.exit() || has_new_cover || has_new_mac
     }
 
     /// Reads the host's rules and makes [`Self::table`], but changes nothing in the kernel. `fenced` are the fence's tables.
