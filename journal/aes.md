@@ -51,7 +51,29 @@ By the types' sizes, an idle peer costs under 400 bytes more. One with traffic b
 each replacement. That is 11 to 18 MiB for 4,000. Windows grow only past 65,536 messages, by a bit for every eight. The main
 tunnel alone takes 11 KiB, and so did each of a busy peer's up to 136 lanes.
 
+## The gain by itself
+
+It is far less than the table above suggests, since the kernel has 60% of a relay's time. `scripts/bench-forwarding` ran this commit and
+its parent in turn, for a second each, on a VM with 32 cores. The first run before was disturbed by the VM's host.
+
+| | before | with AES |
+|---|---|---|
+| relay, 64 neighbours, one core, thousands a second | 83, 136, 142 | 107, 124, 121 |
+| 300 neighbours, one core, IPv6 | 59, 60 | 78 |
+| 300 neighbours, four cores | 141, 216 | 304 |
+| one relayed CUBIC flow, Gbit/s | 5.5, 10.1, 10.9 | 8.8, 7.9, 10.7 |
+| the same for each busy core | 0.49, 0.75, 0.89 | 1.09, 1.09, 1.13 |
+| one relayed BBR flow, Gbit/s | 4.6, 7.0, 6.9 | 6.7, 6.7, 7.7 |
+| the same for each busy core | 0.58, 0.73, 0.74 | 0.99, 0.88, 0.98 |
+
+So TCP takes a quarter to a third less processor time, and is no faster. With 64 neighbours no gain shows, and two of three pairs are worse.
+In three profiles each of that relay, the tunnel's code and ciphers fell from 14.1 to 14.7% of the daemon's time to 8.8 to 11.1%.
+
+**A false alarm.** Idle round trips seemed 40 µs longer with AES. In 14 short alternating rounds of one build, both ciphers had a median of 200 µs.
+
 ## Tests
+
+On two real daemons, none of 683,000 checked packets was lost through changes of keys, a restart, a downgrade to 6485eab and an upgrade.
 
 The vectors were made with Python's `cryptography`, which calls OpenSSL, and a unit test reads them from the manual.
 With the closing of keys at an epoch's end taken out, `a_restart_loses_nothing_whenever_it_comes_and_aes_returns` lost 9,389 packets.
