@@ -102,10 +102,16 @@ impl Source<'_> {
     }
 }
 
-/// The parser guesses a bare word's type from its first letter, so it takes `no` for a misspelt `nan`.
+/// The parser guesses a bare word's type, so it takes `no` for a misspelt `nan`, and `27000-27100` for a date.
 fn plain_words(message: &str) -> String {
-    let guesses =
-        ["invalid float", "invalid boolean", "string values must be quoted", "unexpected leading zero"];
+    let guesses = [
+        "invalid float",
+        "invalid boolean",
+        "invalid date",
+        "invalid time",
+        "string values must be quoted",
+        "unexpected leading zero",
+    ];
     if guesses.iter().any(|guess| message.starts_with(guess)) {
         return "that is no value; write `true` or `false` for yes or no, digits alone for a number, \
                 and anything else in quotes"

@@ -266,6 +266,8 @@ fn a_class_that_is_wrong_or_can_match_nothing_is_refused() {
         ("ports = [0]", "ports: `0` is no port"),
         ("ports = ['1-65536']", "`1-65536` is no port"),
         ("ports = ['27,015']", "`015` is no port"),
+        ("ports = [27000-27100]", "anything else in quotes"),
+        ("ports = 80:90", "anything else in quotes"),
         ("ports = ['90-80']", "is backwards; write \"80-90\""),
         ("ports = []", "an empty `ports` can match nothing"),
         ("port = 80", "unknown field `port`"),

@@ -49,6 +49,29 @@ pub struct Stamps {
     pub longest_gap: Span,
 }
 
+/// What one of this node's flows has sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlowSent {
+    pub packets: u64,
+    pub last_packet: Time,
+    /// A bit for each [tick](Self::tick) in which it sent any. The lowest is the last packet's, and higher are earlier.
+    pub ticks: u64,
+}
+
+impl FlowSent {
+    /// Ticks are about an eighth of a second long.
+    pub const fn tick(time: Time) -> u64 {
+        time.0 >> 17
+    }
+
+    /// How many times it has sent after `time`, with at least a tick's pause between them.
+    pub fn bursts_after(&self, time: Time) -> u32 {
+        let later = Self::tick(self.last_packet).saturating_sub(Self::tick(time)).min(63);
+        let ticks = self.ticks & ((1 << later) - 1);
+        (ticks & !(ticks << 1)).count_ones()
+    }
+}
+
 /// Read access to the counts of streams, and to the last packet of each flow.
 pub trait StreamMeter {
     /// The nodes that this one has lately sent its own traffic to.
@@ -59,8 +82,7 @@ pub trait StreamMeter {
     /// Nothing has arrived of a stream that is not listed. `None` if this node has had no room to count.
     fn arrived_from(&self, ingress: NodeId) -> Option<Vec<StreamCount>>;
 
-    /// How many packets a flow of this node's has sent, and when it sent the last.
-    fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<(u64, Time)>;
+    fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<FlowSent>;
 
     /// For at least how long nothing has arrived of the flows that have this [`FlowId::digest`].
     fn flow_silence(&self, ingress: NodeId, digest: u16) -> Span;

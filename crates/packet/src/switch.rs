@@ -228,6 +228,41 @@ impl Switch {
         if view.table.admits(link, packet.header.tag) { Ok(packet) } else { Err(Fate::Stale) }
     }
 
+    /// Judges again a packet that has arrived here, and was refused for its source. Its arrival is counted already.
+    pub fn redeliver(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        packet: DataPacket<'_>,
+        output: &mut impl Output,
+    ) -> Fate {
+        let Ok(mut inner) = IpPacket::parse(packet.inner) else { return Fate::Malformed };
+        let ingress = packet.trail.nodes().next().unwrap_or(view.table.me());
+        self.deliver(now, view, ingress, &mut inner, output)
+    }
+
+    #[inline]
+    fn deliver(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        ingress: NodeId,
+        inner: &mut IpPacket<'_>,
+        output: &mut impl Output,
+    ) -> Fate {
+        match self.border.leave(view, ingress, inner) {
+            Ok(server) => {
+                if server.is_anycast {
+                    self.recorder.note_anycast(now, inner);
+                }
+                mss::clamp(inner, view.tcp_mtu);
+                output.deliver(inner);
+                Fate::Delivered
+            }
+            Err(fate) => fate,
+        }
+    }
+
     /// Relays or delivers a packet that was admitted.
     pub fn transit(
         &mut self,
@@ -271,17 +306,7 @@ impl Switch {
                 if header.path == PathLabel::TEST {
                     return Fate::Ignored;
                 }
-                match self.border.leave(view, ingress, &inner) {
-                    Ok(server) => {
-                        if server.is_anycast {
-                            self.recorder.note_anycast(now, &inner);
-                        }
-                        mss::clamp(&mut inner, view.tcp_mtu);
-                        output.deliver(&inner);
-                        Fate::Delivered
-                    }
-                    Err(fate) => fate,
-                }
+                self.deliver(now, view, ingress, &mut inner, output)
             }
             Err(fate) => fate,
         }

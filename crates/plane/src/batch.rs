@@ -242,6 +242,7 @@ impl Filler<'_> {
     pub fn take_waiting(&mut self, lines: &mut Serving<'_>, switch: &mut Switch) {
         let (snapshot, now) = (self.snapshot, self.now);
         let (fates, expired) = lines.serve(now, snapshot, |packet| {
+            let was_refused = packet.fate == Fate::ForeignSource;
             let mut relay = |is_direct: bool| {
                 let admitted = match packet.source {
                     Source::Host => return self.ingress(&mut packet.bytes, switch),
@@ -250,6 +251,7 @@ impl Filler<'_> {
                     Source::Early(link) => Switch::admit(snapshot.view(), link, &mut packet.bytes),
                 };
                 let packet = match admitted {
+                    Ok(packet) if was_refused => return switch.redeliver(now, snapshot.view(), packet, self),
                     Ok(packet) => packet,
                     Err(fate) => return fate,
                 };

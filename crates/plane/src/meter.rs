@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use neap_api::control::DataCounters;
 use neap_core::{
-    Count, Flow, FlowId, LinkId, Meter, NodeId, Queued, Sender, Span, StreamCount, StreamMeter, Time, Waited,
+    Count, Flow, FlowId, FlowSent, LinkId, Meter, NodeId, Queued, Sender, Span, StreamCount, StreamMeter,
+    Time, Waited,
 };
 use neap_packet::{Fate, Traffic};
 use neap_tunnel::Refused;
@@ -186,7 +187,7 @@ impl StreamMeter for Meters<'_> {
         self.traffic.arrived_from(self.now, ingress)
     }
 
-    fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<(u64, Time)> {
+    fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<FlowSent> {
         self.traffic.flow_sent(self.now, dest, flow)
     }
 

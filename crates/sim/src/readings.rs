@@ -1,7 +1,8 @@
 //! What a router reads of its node's counters and meters.
 
 use neap_core::{
-    Count, Flow, FlowId, LinkId, Meter, NodeId, Queued, Sender, Span, StreamCount, StreamMeter, Time, Waited,
+    Count, Flow, FlowId, FlowSent, LinkId, Meter, NodeId, Queued, Sender, Span, StreamCount, StreamMeter,
+    Time, Waited,
 };
 use neap_scenario::{DirIx, Nanos, NodeIx};
 
@@ -78,10 +79,11 @@ impl StreamMeter for Readings<'_> {
         Some(self.meters.read().streams.arrived(self.now, ingress, node_id(self.node)))
     }
 
-    fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<(u64, Time)> {
+    fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<FlowSent> {
         let [(packets, silence), _] =
             self.meters.read().streams.flow(self.now, node_id(self.node), dest, flow.digest())?;
-        Some((packets, Time(self.local.0.saturating_sub(silence / 1000))))
+        // A fluid flow never backs off, so only its last tick is given.
+        Some(FlowSent { packets, last_packet: Time(self.local.0.saturating_sub(silence / 1000)), ticks: 1 })
     }
 
     fn flow_silence(&self, ingress: NodeId, digest: u16) -> Span {

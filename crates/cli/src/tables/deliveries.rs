@@ -12,9 +12,11 @@ pub(super) fn line(delivery: &Delivery) -> String {
         Priority::Normal => "packets",
         Priority::Low => "packets of low priority",
     };
-    let lost = delivery.lost.map_or("an unknown number".into(), |lost| lost.to_string());
-    let mut line =
-        format!("\nThe far end reported {ago_s:.0} s ago: {lost} of {sent} {packets} lost in {span_s:.1} s");
+    let loss = match delivery.lost {
+        Some(lost) => format!("{lost} of {sent} {packets} lost in {span_s:.1} s"),
+        None => format!("no exact count of loss for {sent} {packets} in {span_s:.1} s"),
+    };
+    let mut line = format!("\nThe far end reported {ago_s:.0} s ago: {loss}");
     if delivery.longest_gap_ms > Some(0.0) {
         line += &format!(", with a gap of up to {}", millis(delivery.longest_gap_ms));
     }

@@ -13,7 +13,7 @@ pub(super) fn deliveries(router: &Router, now: Time, dest: NodeId, path: PathId)
         lost: it.lost,
         mean_excess_ms: it.stamps.map(|stamps| millis(stamps.mean_excess)),
         most_excess_ms: it.stamps.map(|stamps| millis(stamps.most_excess)),
-        longest_gap_ms: it.stamps.map(|stamps| millis(stamps.longest_gap)),
+        longest_gap_ms: it.lost.and(it.stamps).map(|stamps| millis(stamps.longest_gap)),
     };
     router.deliveries(dest).into_iter().filter(|it| it.id.path == path.label()).map(view).collect()
 }

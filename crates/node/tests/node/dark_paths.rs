@@ -47,6 +47,15 @@ fn is_data_for_3(datagram: &Datagram) -> bool {
     DataPacket::parse(&mut datagram.bytes.clone()).is_ok_and(|packet| packet.header.dest.0 == 3)
 }
 
+/// Does to the header what a relay of version 0.3.0 does.
+fn strip_label(datagram: &mut Datagram) {
+    if let Ok(packet) = DataPacket::parse(&mut datagram.bytes.clone()) {
+        let end = datagram.bytes.len() - packet.inner.len();
+        datagram.bytes.drain(end - packet.header.options.size()..end);
+        datagram.bytes[1] = 0;
+    }
+}
+
 /// For how long in all the stream's packets have been lost.
 fn darkness(network: &Network, stream: StreamId) -> Span {
     network[stream].every * (network[stream].sent.len() - network[stream].arrived.len()) as u64
@@ -159,13 +168,7 @@ fn a_route_whose_every_path_is_dark_soon_stops_moving() {
 #[test]
 fn packets_that_lose_their_label_on_the_way_count_as_arrived() {
     let (mut network, _) = diamond();
-    network.wire(2, 3).alter(|datagram| {
-        if let Ok(packet) = DataPacket::parse(&mut datagram.bytes.clone()) {
-            let end = datagram.bytes.len() - packet.inner.len();
-            datagram.bytes.drain(end - packet.header.options.size()..end);
-            datagram.bytes[1] = 0;
-        }
-    });
+    network.wire(2, 3).alter(strip_label);
     network.run_for(REPAIR * 2);
     assert_eq!((moves(&network), delivery(&network).lost), (0, None));
 }
@@ -261,4 +264,96 @@ fn a_stamp_never_makes_a_datagram_larger_than_that_of_a_full_packet() {
     network.run_for(Span::secs(9));
     assert_eq!(network.lost(&streams), 0);
     assert!(network.why(1, "node2").unwrap().paths[0].deliveries[0].mean_excess_ms.is_some());
+}
+
+/// Has the stream wait twice as long after each packet, as TCP does while nothing is acknowledged. It takes 12.6 s.
+fn back_off(network: &mut Network, stream: StreamId, mut every_step: impl FnMut(&mut Network, Span)) {
+    const STEP: Span = Span::millis(200);
+    for step in 1..64_u64 {
+        network[stream].every = STEP * (1 << step.ilog2());
+        network.run_for(STEP);
+        every_step(network, STEP * step);
+    }
+}
+
+/// A stream of 50 packets a second to node 3, which has run for a time that grows with the `phase`.
+fn connection(phase: u64, is_alone: bool) -> (Network, StreamId) {
+    let (mut network, other) = diamond();
+    if is_alone {
+        network[other].next = Time::NEVER;
+    }
+    let stream = stream_every(&mut network, 3, 500, 20);
+    network.run_for(Span::millis(4000 + 700 * phase));
+    network.wire(1, 2).drop_if(|it| is_data_for_3(it) && it.bytes.len() > 500);
+    (network, stream)
+}
+
+#[test]
+fn a_connection_that_backs_off_leaves_a_dark_path_in_time() {
+    for (phase, is_alone) in (0..4).flat_map(|phase| [(phase, true), (phase, false)]) {
+        let (mut network, stream) = connection(phase, is_alone);
+        // It loses a window of packets first, which must not pass for the path's usual loss.
+        network.run_for(Span::millis(200));
+        back_off(&mut network, stream, |network, lasted| {
+            assert!(lasted < REPAIR || moves(network) > 0, "phase {phase}, alone: {is_alone}");
+        });
+        let next = network[stream].sent.len();
+        network.run_for(Span::secs(1));
+        assert_eq!(network[stream].arrived_since(next).count(), 1, "phase {phase}, alone: {is_alone}");
+    }
+}
+
+#[test]
+fn a_connection_that_still_backs_off_after_a_short_outage_makes_no_path_dark() {
+    for phase in 0..4 {
+        let (mut network, stream) = connection(phase, true);
+        back_off(&mut network, stream, |network, lasted| {
+            if lasted == Span::secs(2) {
+                network.wire(1, 2).drop_if(|_| false);
+            }
+        });
+        assert_eq!(moves(&network), 0);
+    }
+}
+
+#[test]
+fn packets_that_had_lost_their_label_are_not_reported_lost_once_labels_return() {
+    let (mut network, _) = diamond();
+    network.wire(2, 3).alter(strip_label);
+    network.run_for(Span::secs(1));
+    network.wire(2, 3).alter(|_| {});
+    for _ in 0..8 {
+        network.run_for(Span::secs(1));
+        assert_eq!(delivery(&network).lost.unwrap_or(0), 0);
+    }
+}
+
+#[test]
+fn packets_that_wait_for_their_source_to_be_announced_are_counted_once() {
+    let (mut network, _) = diamond();
+    let foreign = stream_every(&mut network, 3, 200, 10);
+    network[foreign].source = "10.77.0.1".parse().unwrap();
+    for _ in 0..8 {
+        network.run_for(Span::secs(1));
+        network.restart(5);
+        let delivery = delivery(&network);
+        assert!(delivery.lost == Some(0) && delivery.most_excess_ms < Some(5.0), "{delivery:?}");
+    }
+}
+
+#[test]
+fn packets_that_a_restarted_egress_has_forgotten_are_not_held_against_the_path() {
+    for phase in 0..4 {
+        let (mut network, _) = diamond();
+        stream_every(&mut network, 3, 500, 3900);
+        network.run_for(Span::millis(11_800 + 3900 * phase));
+        network.restart(3);
+        // One packet is lost, as by chance.
+        let mut is_first = true;
+        network
+            .wire(1, 2)
+            .drop_if(move |it| is_data_for_3(it) && it.bytes.len() > 500 && std::mem::take(&mut is_first));
+        network.run_for(REPAIR);
+        assert_eq!(moves(&network), 0, "phase {phase}");
+    }
 }

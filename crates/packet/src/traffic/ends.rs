@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use neap_core::{FlowId, NodeId, PathLabel, Span, StreamCount, StreamId, Time};
+use neap_core::{FlowId, FlowSent, NodeId, PathLabel, Span, StreamCount, StreamId, Time};
 
 use super::table::Key;
 use super::{Placement, Recorder, Traffic, flow_of};
@@ -37,9 +37,9 @@ impl Traffic {
         self.ends.arrived.is_complete(now).then(|| self.ends.arrived.read(ingress))
     }
 
-    pub fn flow_sent(&self, now: Time, dest: NodeId, flow: FlowId) -> Option<(u64, Time)> {
+    pub fn flow_sent(&self, now: Time, dest: NodeId, flow: FlowId) -> Option<FlowSent> {
         let may_expire = self.ends.low_ttl_flows.silence(now, flow.digest()) < LOW_TTL_EXCUSES;
-        self.flows.packets((dest, flow)).filter(|_| !may_expire && !(dest, flow).is_bucket())
+        self.flows.sent((dest, flow)).filter(|_| !may_expire && !(dest, flow).is_bucket())
     }
 
     pub fn flow_silence(&self, now: Time, digest: u16) -> Span {

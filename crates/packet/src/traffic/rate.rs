@@ -7,7 +7,7 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Count, Flow, Rate, Span, Time};
+use neap_core::{Count, Flow, FlowSent, Rate, Span, Time};
 
 /// A rate is taken over at least this long once the flow is that old, and over little more than twice as long.
 const WINDOW: Span = Span::millis(500);
@@ -60,6 +60,8 @@ pub struct RateMeter {
     /// Where the window starts, and where it will start next.
     start: SharedMark,
     next: SharedMark,
+    /// As in [`FlowSent::ticks`].
+    ticks: AtomicU64,
 }
 
 impl RateMeter {
@@ -70,6 +72,7 @@ impl RateMeter {
             last: SharedMark::new(Mark { at, count }),
             start: SharedMark::new(first),
             next: SharedMark::new(first),
+            ticks: 1.into(),
         }
     }
 
@@ -80,13 +83,20 @@ impl RateMeter {
             let count = Count { packets: packets + 1, bytes: bytes + count.bytes / count.packets };
             self.next.set(Mark { at: now, count });
         }
-        if now > self.last_packet() {
+        let last = self.last_packet();
+        if now > last {
             self.last.at.store(now.0, Relaxed);
+            let passed = (FlowSent::tick(now) - FlowSent::tick(last)).min(64) as u32;
+            self.ticks.store(self.ticks.load(Relaxed).unbounded_shl(passed) | 1, Relaxed);
         }
     }
 
-    pub fn packets(&self) -> u64 {
-        self.last.packets.load(Relaxed)
+    pub fn sent(&self) -> FlowSent {
+        FlowSent {
+            packets: self.last.packets.load(Relaxed),
+            last_packet: self.last_packet(),
+            ticks: self.ticks.load(Relaxed),
+        }
     }
 
     pub fn last_packet(&self) -> Time {

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use foldhash::fast::RandomState;
-use neap_core::{Count, PathId, Rate, Span, Time};
+use neap_core::{Count, FlowSent, PathId, Rate, Span, Time};
 use parking_lot::Mutex;
 
 use super::rate::{RateMeter, Reader};
@@ -115,9 +115,8 @@ impl<K: Key, L: Copy> RateTable<K, L> {
         self.entries.pin().contains_key(&key)
     }
 
-    /// How many packets the key has had, and when it had the last.
-    pub fn packets(&self, key: K) -> Option<(u64, Time)> {
-        self.entries.pin().get(&key).map(|entry| (entry.meter.packets(), entry.meter.last_packet()))
+    pub fn sent(&self, key: K) -> Option<FlowSent> {
+        self.entries.pin().get(&key).map(|entry| entry.meter.sent())
     }
 
     pub fn is_crowded(&self, now: Time) -> bool {

@@ -22,6 +22,17 @@ const BEYOND_CHANCE: f64 = 1e-7;
 const ONE_BURST: Span = Span::millis(100);
 /// The weight that the usual loss keeps at each interval.
 const MEMORY: f64 = 0.95;
+/// A receipt may understate a flow's silence by this much.
+const SILENCE_ERROR: Span = Span::millis(500);
+
+/// The packets between two polls.
+#[derive(Clone, Copy, Debug, Default)]
+struct Interval {
+    from: Time,
+    until: Time,
+    sent: f64,
+    lost: f64,
+}
 
 /// Bad intervals in a row.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +50,7 @@ struct Reading {
     at: Time,
     sent: u32,
     arrived: u32,
+    unlabelled: u32,
     /// By how much the arrivals ran ahead in the interval before, as they do when a poll is slow.
     surplus: u32,
 }
@@ -51,6 +63,8 @@ pub(super) struct Account {
     streak: Option<Streak>,
     /// Decaying sums of the packets that were sent and lost before the streak.
     usual: (f64, f64),
+    /// The last good intervals in those sums, the latest first.
+    recent: [Interval; 4],
     pub delivery: Option<Delivery>,
 }
 
@@ -58,7 +72,7 @@ impl Account {
     /// Takes the counts for the poll that left `at` that time. `unlabelled` counts the packets that may be of any
     /// stream. Returns the packets that were sent and lost since the last poll, if that is known.
     pub fn observe(&mut self, at: Time, sent: u32, far: StreamCount, unlabelled: u32) -> Option<(u32, u32)> {
-        let now = Reading { at, sent, arrived: far.intact.wrapping_add(unlabelled), surplus: 0 };
+        let now = Reading { at, sent, arrived: far.intact.wrapping_add(unlabelled), unlabelled, surplus: 0 };
         let earlier = std::mem::replace(&mut self.stamps, far.stamps);
         let last = self.last.replace(now)?;
         // A count that has gone back has started again.
@@ -69,12 +83,14 @@ impl Account {
         };
         self.last = Some(Reading { surplus: arrived.saturating_sub(sent), ..now });
         let lost = sent.saturating_sub(arrived + last.surplus);
-        self.weigh(at, sent.into(), lost.into());
+        self.weigh(Interval { from: last.at, until: at, sent: sent.into(), lost: lost.into() });
 
         let between_stamps = far.stamps.zip(earlier).and_then(|(new, old)| {
             let (sent, lost) =
                 (growth(new.number, old.number)?, growth(new.missing, old.missing).unwrap_or(0));
-            (lost <= sent).then_some((sent, Some(lost)))
+            // A packet that has only lost its label is missing between stamps too.
+            let is_exact = lost == 0 || unlabelled == last.unlabelled;
+            (lost <= sent).then_some((sent, is_exact.then_some(lost)))
         });
         let exact = between_stamps.unwrap_or((sent, (lost == sent).then_some(lost)));
         self.delivery = Some(Delivery {
@@ -88,7 +104,8 @@ impl Account {
         Some((sent, lost))
     }
 
-    fn weigh(&mut self, at: Time, sent: f64, lost: f64) {
+    fn weigh(&mut self, interval: Interval) {
+        let Interval { until: at, sent, lost, .. } = interval;
         if lost > BAD * sent {
             // The fault began inside the first interval, which would dilute the share.
             let counts = f64::from(self.streak.is_some() || lost == sent);
@@ -98,12 +115,19 @@ impl Account {
         } else if sent > 0.0 {
             let ended = self.streak.take().map_or((0.0, 0.0), |it| (it.sent, it.lost));
             self.usual = (MEMORY * self.usual.0 + ended.0 + sent, MEMORY * self.usual.1 + ended.1 + lost);
+            self.recent.rotate_right(1);
+            self.recent[0] = interval;
         }
     }
 
     /// Ends a suspicion that no traffic has renewed for a while.
     pub fn expire(&mut self, now: Time) {
         self.streak.take_if(|_| self.last.is_none_or(|it| now - it.at > SUSPECTED_FOR));
+    }
+
+    /// Leaves the present interval without an exact figure for its loss.
+    pub fn forget_stamps(&mut self) {
+        self.stamps = None;
     }
 
     /// Drops the present interval and any suspicion.
@@ -124,8 +148,18 @@ impl Account {
         self.streak.map(|it| it.since)
     }
 
-    pub fn usual_loss(&self) -> f64 {
-        self.usual.1 / self.usual.0.max(1.0)
+    /// The usual loss, without that of a silent flow, which must not explain itself. The interval in which it fell
+    /// silent is left out whole, since it may have lost any number of packets there.
+    pub fn usual_loss_beside(&self, silence: &Silence) -> f64 {
+        let (mut sent, mut lost, mut weight) = (self.usual.0, self.usual.1, 1.0);
+        for it in &self.recent {
+            if it.from < silence.arrived && silence.arrived - it.until < SILENCE_ERROR {
+                (sent, lost) = (sent - weight * it.sent, lost - weight * it.lost);
+            }
+            weight *= MEMORY;
+        }
+        let own = (silence.lost() as f64 - self.streak.map_or(0.0, |it| it.lost)).max(0.0);
+        (lost - own).max(0.0) / sent.max(1.0)
     }
 
     /// Whether the stream loses over half, by three standard deviations. If `only_wholly`, it must lose nearly all.
@@ -149,14 +183,27 @@ pub(super) struct Silence {
     /// The time of the first poll that showed it and of the latest, each with the packets sent by then.
     pub first: (Time, u64),
     pub latest: (Time, u64),
+    /// The separate times at which it had sent in vain by the first poll. A connection that backs off makes most of
+    /// its tries that early.
+    pub early_tries: u32,
+    /// Nothing of it has arrived after this time.
+    pub arrived: Time,
+    pub last_packet: Time,
 }
 
 impl Silence {
-    /// Whether a path that usually has this `loss` cannot explain it.
+    /// Its losses, of which those in one burst count as one.
+    fn lost(&self) -> u64 {
+        let (lasted, since) = (self.latest.0 - self.first.0, self.latest.1.saturating_sub(self.first.1));
+        u64::from(self.early_tries.max(1)) + since.min(lasted.0 / ONE_BURST.0)
+    }
+
+    /// Whether a path that usually has this `loss` cannot explain it. A flow that has not tried since the first poll
+    /// may only be waiting after an outage that is over.
     pub fn is_dark(&self, loss: f64) -> bool {
-        let lasted = self.latest.0 - self.first.0;
-        let lost = 1 + self.latest.1.saturating_sub(self.first.1).min(lasted.0 / ONE_BURST.0);
-        lasted >= CONFIRMED_AFTER && loss.max(LEAST_LOSS).powf(lost as f64) < BEYOND_CHANCE
+        (self.latest.0 - self.first.0).min(self.last_packet - self.arrived) >= CONFIRMED_AFTER
+            && self.latest.1 > self.first.1
+            && loss.max(LEAST_LOSS).powf(self.lost() as f64) < BEYOND_CHANCE
     }
 }
 
@@ -205,7 +252,13 @@ mod tests {
 
     #[test]
     fn a_lossy_path_needs_a_longer_run_of_losses_in_one_flow() {
-        let run = |lost: u64| Silence { first: (Time(0), 1), latest: (Time(0) + Span::secs(lost - 1), lost) };
+        let run = |lost: u64| Silence {
+            first: (Time(0), 1),
+            latest: (Time(0) + Span::secs(lost - 1), lost),
+            early_tries: 1,
+            arrived: Time(0),
+            last_packet: Time(0) + Span::secs(lost),
+        };
         let needed = [0.0, 0.12, 0.5].map(|loss| (1..).find(|&lost| run(lost).is_dark(loss)).unwrap());
         assert_eq!(needed, [4, 8, 24]);
     }

@@ -12,7 +12,8 @@ use crate::map::Step;
 use crate::node::Node;
 use crate::wire::{Body, Hop, Poll, Probe, Purpose, Receipt};
 use crate::{
-    Delivery, FlowId, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId, StreamMeter, Time,
+    Delivery, FlowId, FlowSent, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId,
+    StreamMeter, Time,
 };
 
 /// The time between routine polls. With a poll's journey and the time that a verdict takes, Repair has 2 s to spare.
@@ -42,8 +43,7 @@ pub(in crate::ingress) struct DarkPath {
 struct PolledFlow {
     id: FlowId,
     path: PathId,
-    packets: u64,
-    last_packet: Time,
+    sent: FlowSent,
 }
 
 /// A poll that awaits its receipt.
@@ -75,6 +75,8 @@ pub(in crate::ingress) struct Watch {
     unanswered: u8,
     /// When the poll left that was answered last.
     answered: Time,
+    /// Packets that went missing before this time may have met a restart, a late node or another path.
+    steady_since: Time,
     accounts: BTreeMap<StreamId, Account>,
     silences: BTreeMap<(PathId, FlowId), Silence>,
     traces: BTreeMap<PathId, Traced>,
@@ -101,6 +103,7 @@ impl Watch {
             polled: None,
             unanswered: 0,
             answered: node.now,
+            steady_since: node.now,
             accounts: BTreeMap::new(),
             silences: BTreeMap::new(),
             traces: BTreeMap::new(),
@@ -128,7 +131,8 @@ impl Watch {
         self.suspicions().any(|(label, since)| now - since < URGENT_FOR && !is_explained(label))
     }
 
-    /// Polls the destination, if anything has been sent to it since the last receipt.
+    /// Polls the destination, if anything has been sent to it since the last receipt, or a flow has lately fallen
+    /// silent there.
     pub(super) fn poll(&mut self, node: &mut Node<'_>, probes: &mut Probes) {
         let (now, dest) = (node.now, self.dest);
         self.due = now + URGENT_EVERY;
@@ -137,7 +141,8 @@ impl Watch {
         self.accounts.retain(|id, _| streams.iter().any(|it| it.id == *id));
         self.accounts.values_mut().for_each(|account| account.expire(now));
         streams.retain(|it| self.accounts.get(&it.id).and_then(Account::sent) != Some(it.intact));
-        if streams.is_empty() || node.routes.table.next_hop(dest).is_none() {
+        let is_needed = !streams.is_empty() || !self.silences.is_empty() && self.is_urgent(now);
+        if !is_needed || node.routes.table.next_hop(dest).is_none() {
             return;
         }
         streams.sort_by_key(|it| self.accounts.get(&it.id).and_then(|it| Some(it.delivery?.until)));
@@ -166,8 +171,7 @@ impl Watch {
         flows.sort_by_cached_key(|it| (!self.silences.contains_key(&(it.path, it.id)), turn(it.id)));
         self.next_flow = flows.get(Poll::MOST_FLOWS).map_or(self.next_flow, |it| it.id);
         let polled = flows.iter().take(Poll::MOST_FLOWS).filter_map(|it| {
-            let (packets, last_packet) = meter.flow_sent(self.dest, it.id)?;
-            Some(PolledFlow { id: it.id, path: it.path, packets, last_packet })
+            Some(PolledFlow { id: it.id, path: it.path, sent: meter.flow_sent(self.dest, it.id)? })
         });
         polled.collect()
     }
@@ -200,10 +204,16 @@ impl Watch {
     /// Takes a receipt. Returns how many packets of a [`PathTest`] were sent and lost since the last one.
     pub fn hear_receipt(&mut self, node: &mut Node<'_>, receipt: &Receipt) -> Option<(u32, u32)> {
         let polled = self.polled.take_if(|_| receipt.number == self.number)?;
+        // An egress that has missed a poll may have restarted, and its counts may have passed the old ones since.
+        if self.unanswered > 1 {
+            self.accounts.values_mut().for_each(Account::forget_stamps);
+            self.steady_since = node.now;
+        }
         (self.unanswered, self.answered, self.due) = (0, polled.at, polled.at + POLL_EVERY);
         let before = std::mem::take(&mut self.silences);
         if receipt.unsure || node.runs_late {
             self.accounts.values_mut().for_each(Account::start_over);
+            self.steady_since = node.now;
             return None;
         }
         let unlabelled =
@@ -214,7 +224,10 @@ impl Watch {
             let far = far.unwrap_or(StreamCount { id, ..StreamCount::default() });
             let account = self.accounts.entry(id).or_default();
             if id.path != PathLabel::TEST {
-                account.observe(polled.at, sent, far, unlabelled);
+                let was_known = account.sent().is_some();
+                if account.observe(polled.at, sent, far, unlabelled).is_none() && was_known {
+                    self.steady_since = node.now;
+                }
             } else if let Some((sent, lost)) = account.observe(polled.at, sent, far, 0) {
                 tested = (tested.0.saturating_add(sent), tested.1.saturating_add(lost));
             }
@@ -223,11 +236,19 @@ impl Watch {
             node.allowances.troubled.spend(node.now, tested.0 as usize * PathTest::COUNTED_BYTES);
         }
         for &(index, silence) in &receipt.silent {
-            let is_missed = |it: &&PolledFlow| silence > node.now - it.last_packet;
+            let is_missed = |it: &&PolledFlow| silence > node.now - it.sent.last_packet;
             let Some(flow) = polled.flows.get(usize::from(index)).filter(is_missed) else { continue };
-            let (key, latest) = ((flow.path, flow.id), (polled.at, flow.packets));
-            let first = before.get(&key).map(|it| it.first).filter(|it| silence > node.now - it.0);
-            self.silences.insert(key, Silence { first: first.unwrap_or(latest), latest });
+            let (key, latest) = ((flow.path, flow.id), (polled.at, flow.sent.packets));
+            let known = before.get(&key).filter(|it| silence > node.now - it.first.0);
+            let arrived = Time(node.now.0.saturating_sub(silence.0));
+            let (first, early_tries) = known
+                .map_or((latest, flow.sent.bursts_after(arrived.max(self.steady_since))), |it| {
+                    (it.first, it.early_tries)
+                });
+            self.silences.insert(
+                key,
+                Silence { first, latest, early_tries, arrived, last_packet: flow.sent.last_packet },
+            );
         }
         if self.is_urgent(node.now) {
             self.due = polled.at + URGENT_EVERY;
@@ -243,8 +264,8 @@ impl Watch {
                 .filter(|&(first, last)| last - first >= SAME_PATH_FOR && last == self.answered)?;
             let accounts = || self.accounts.iter().filter(move |it| it.0.path == id.label()).map(|it| it.1);
             let least = if traced.strained { STRAINED_LOSS } else { 0.0 };
-            let loss = accounts().map(Account::usual_loss).fold(least, f64::max);
-            let silent = self.silences.iter().filter(|(key, it)| key.0 == id && it.is_dark(loss));
+            let loss = |silence| accounts().map(|it| it.usual_loss_beside(silence)).fold(least, f64::max);
+            let silent = self.silences.iter().filter(|(key, it)| key.0 == id && it.is_dark(loss(it)));
             let flows: BTreeSet<_> = silent.map(|(key, _)| key.1).collect();
             // Loss from before the traces may have had a cause that has since passed.
             let fails_all = accounts()
@@ -264,5 +285,6 @@ impl Watch {
         self.accounts.iter_mut().filter(|it| it.0.path == path.label()).for_each(|it| it.1.start_over());
         self.silences.retain(|key, _| key.0 != path);
         self.traces.remove(&path);
+        self.steady_since = self.answered;
     }
 }
