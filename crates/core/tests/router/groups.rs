@@ -232,13 +232,18 @@ fn two_sites_that_come_to_share_a_group_part_again() {
 #[test]
 fn no_route_goes_back_to_a_gateway_that_only_a_long_tunnel_joins_to_the_leafs() {
     let mut net = site(2);
-    net.join(0, 1, 15);
+    let sender = net.nodes.len();
+    net.leaves.push(sender);
+    net.add_node();
+    for (a, b, ms) in [(sender, 2, 3), (sender, 3, 4), (0, 1, 15)] {
+        net.join(a, b, ms);
+    }
     net.set_cut(net.end(0, 1), true);
     let (now, (_, link)) = (net.now, net.end(0, FIRST));
     net.nodes[0].router.set_link_drained(now, link, true);
     net.run(70_000);
     for _ in 0..2_600 {
         net.run(100);
-        assert_eq!(net.path(FAR, FIRST), Some(vec![FAR, 3, 1, FIRST]), "at {:?}", net.now);
+        assert_eq!(net.path(sender, FIRST), Some(vec![sender, 3, 1, FIRST]), "at {:?}", net.now);
     }
 }
