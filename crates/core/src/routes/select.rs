@@ -75,7 +75,7 @@ impl Routes {
     }
 
     fn better_at(&self, slot: Slot) -> Option<(Candidate, Metric)> {
-        if self.doubts.contains_key(&slot) {
+        if self.doubts.contains_key(&slot) || self.dests[slot].member.retiring {
             return None;
         }
         let best = self.candidates_at(slot).filter(|it| !self.avoids(slot, it.link)).min()?;
@@ -176,7 +176,8 @@ impl Routes {
     pub(super) fn switch_at(&mut self, now: Time, slot: Slot, link: LinkId) -> bool {
         let feasible = self.candidate_at(slot, link).is_some_and(|candidate| candidate.feasible);
         let (settling, old) = (self.may_settle_at(now, slot), self.dests[slot].next_hop);
-        if !feasible || old == Some(link) || self.is_origin(slot) || self.held_at(now, slot) > Span::ZERO {
+        let is_fixed = self.is_origin(slot) || self.dests[slot].member.retiring;
+        if !feasible || old == Some(link) || is_fixed || self.held_at(now, slot) > Span::ZERO {
             return false;
         }
         if !settling {

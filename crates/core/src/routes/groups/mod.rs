@@ -189,7 +189,7 @@ impl Routes {
             self.groups.surplus.remove(&slot);
             return false;
         };
-        let must_wait = self.dests[slot].member.offered;
+        let must_wait = self.dests[slot].member.offered || self.never_transit && !self.may_follow(now, slot);
         #[cfg(feature = "sabotage")]
         let must_wait = must_wait && !(self.follow_hastily && self.dests[slot].announced == Metric::INFINITE);
         if must_wait {
@@ -202,6 +202,7 @@ impl Routes {
         if !std::mem::replace(&mut dest.member.follows, true) {
             (dest.metric, dest.announced, dest.label) = (Metric::INFINITE, Metric::INFINITE, Label::UNSET);
             (dest.sweeps_lost, dest.member.retiring) = (0, false);
+            self.dests[group].hold_until = self.dests[group].hold_until.max(self.dests[slot].hold_until);
             self.starved.remove(&slot);
             self.pending.remove(&slot);
             self.groups.surplus.remove(&slot);
@@ -273,7 +274,9 @@ impl Routes {
     /// Whether the hold lets a member's own route give way to the group's.
     fn may_follow(&self, now: Time, slot: Slot) -> bool {
         let is_same = |group: Slot| self.dests[group].next_hop == self.dests[slot].next_hop;
-        now >= self.dests[slot].hold_until || self.cover(slot).is_some_and(is_same)
+        let works = self.dests[slot].metric.is_finite()
+            && self.dests[slot].next_hop.is_some_and(|link| self.metric_by(slot, link).is_finite());
+        !works || self.held_at(now, slot) == Span::ZERO || self.cover(slot).is_some_and(is_same)
     }
 
     /// Starts a route's hold. A member's binds its group's route too, since a change of that may move the member's.
@@ -291,7 +294,11 @@ impl Routes {
         for (slot, due) in self.groups.surplus.clone() {
             let label = self.dests[slot].label;
             let mut announcers = self.row(slot).iter().zip(&self.peers);
-            if !self.dests[slot].announced.is_finite() {
+            if self.never_transit {
+                if self.may_follow(now, slot) {
+                    self.touch(slot);
+                }
+            } else if !self.dests[slot].announced.is_finite() {
                 if self.is_retracted(now, slot, acknowledged) {
                     self.dests[slot].member.offered = false;
                     self.touch(slot);
