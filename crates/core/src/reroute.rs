@@ -116,10 +116,6 @@ impl Prospect {
             ready = ready.max(now + ASK_AGAIN);
         }
         let idle = node.vector_rate(dest) == 0.0 && !ingress.has_detours(dest);
-        if node.routes.may_be_stale(dest) && !fleeing && node.routes.link_window(now, best.link) == Span::ZERO
-        {
-            ready = ready.max((self.since + LONGEST_TURN).min(now + CLAIM_AGAIN));
-        }
         let is_minor = careful && idle && !settling && !is_large;
         if is_minor {
             let due = self.since.max(self.held_until) + turn(node.me(), dest, node.routes.size());

@@ -56,7 +56,6 @@ impl Map {
 
     /// Fetches the list of `dest`, if it is a member of a group, and keeps it for a while.
     pub fn want(&mut self, now: Time, routes: &mut Routes, dest: NodeId) {
-        routes.take_interest(now, dest);
         if let Some(want) = self.wanted.get_mut(&dest) {
             want.until = now + WANTED_FOR;
         } else if routes.is_member(dest) {

@@ -164,7 +164,6 @@ impl Router {
             Message::GroupRequest(request) => routes.hear_group_request(now, id, request),
             Message::Attachment(attachment) => routes.hear_attachment(now, id, attachment),
             Message::WantMembers(want) => routes.hear_want_members(now, id, want),
-            Message::Interest(interest) => routes.hear_interest(now, id, interest),
             Message::Members(members) => routes.hear_members(now, id, members),
             Message::WantRecord(node) => routes.hear_want(now, id, node),
             Message::Record(part) => {

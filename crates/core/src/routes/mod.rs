@@ -583,9 +583,6 @@ impl Routes {
             }
             _ => scopes.remove(&slot).is_some(),
         };
-        if is_rescoped && self.is_neighbour(slot, link) {
-            self.peers[link.index()].outbox.is_member = scope.is_some();
-        }
         if is_rescoped {
             self.touch(slot);
         }

@@ -29,9 +29,6 @@ const LOOSE_WAIT: Span = Span::millis(3);
 /// cannot affect the neighbour's choice. Many are replaced by a later change in that time.
 const ASIDE_WAIT: Span = Span::secs(2);
 
-/// How many deferred updates go with one round of hellos.
-const DEFERRED_PER_HELLO: usize = 1;
-
 /// How soon something must be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Urgency {
@@ -128,11 +125,6 @@ pub(super) struct Outbox {
     asides: SlotSet,
     /// When all the asides become news.
     asides_due: Time,
-    /// The neighbour is a member of a group, and these are the keys of the destinations that it uses.
-    pub is_member: bool,
-    pub interests: SlotSet,
-    /// Its other destinations whose metrics have changed.
-    pub deferred: SlotSet,
     /// Destinations whose next update must name the edition of their record.
     pub editions: SlotSet,
     /// Requests by their destination, with whether that is a group.
@@ -171,9 +163,6 @@ impl Outbox {
             news: SlotSet::default(),
             asides: SlotSet::default(),
             asides_due: Time::NEVER,
-            is_member: false,
-            interests: SlotSet::default(),
-            deferred: SlotSet::default(),
             editions: SlotSet::default(),
             requests: BTreeMap::new(),
             subscriptions: Subscriptions::default(),
@@ -218,7 +207,6 @@ impl Outbox {
     /// Queues an update for the destination.
     pub fn mark(&mut self, now: Time, slot: Slot, urgency: Urgency) {
         self.asides.remove(slot);
-        self.deferred.remove(slot);
         if urgency != Urgency::News {
             self.news.remove(slot);
             self.repairs.insert(slot);
@@ -329,9 +317,6 @@ impl Routes {
     pub fn flush(&mut self, now: Time) {
         for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox) {
             (outbox.hellos_left, outbox.is_late) = (now, self.is_late);
-            std::iter::from_fn(|| outbox.deferred.pop())
-                .take(DEFERRED_PER_HELLO)
-                .for_each(|it| outbox.news.insert(it));
             if now >= outbox.asides_due {
                 outbox.promote_asides();
             }

@@ -344,12 +344,6 @@ impl Routes {
         } else if self.table.transit {
             let row = &self.heard[self.dests[slot].row as usize * self.peers.len()..];
             for (peer, heard) in self.peers.iter_mut().zip(row).filter(|(peer, _)| peer.is_up()) {
-                let is_unused =
-                    peer.outbox.is_member && !peer.outbox.interests.contains(self.dests[slot].key());
-                if is_unused && shorter > super::groups::FAR && now >= peer.settle_until {
-                    peer.outbox.deferred.insert(slot);
-                    continue;
-                }
                 // The neighbour's own route may be rising by as much, and our old metric would then attract it.
                 if could_contend(shorter + peer.outbox.way_back(), heard.metric + rise) {
                     peer.outbox.mark(now, slot, Urgency::News);

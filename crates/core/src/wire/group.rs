@@ -88,23 +88,3 @@ impl Members {
         Ok(Self { group, ticket, first: flags & 1 != 0, last: flags & 2 != 0, leaves })
     }
 }
-
-/// A leaf's word that it has begun or ceased to send to a destination.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Interest {
-    pub dest: NodeId,
-    pub is_group: bool,
-    pub wanted: bool,
-}
-
-impl Interest {
-    pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        out.node(self.dest);
-        out.push(u8::from(self.wanted) | u8::from(self.is_group) << 1);
-    }
-
-    pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
-        let (dest, flags) = (body.node()?, body.u8()?);
-        Ok(Self { dest, wanted: flags & 1 != 0, is_group: flags & 2 != 0 })
-    }
-}

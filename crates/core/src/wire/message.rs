@@ -6,7 +6,7 @@ use ipnet::IpNet;
 
 use super::census::Census;
 use super::codec::{Decoded, Malformed, Reader, Writer};
-use super::group::{Attachment, Interest, Members, WantMembers};
+use super::group::{Attachment, Members, WantMembers};
 use super::map::MapPart;
 use super::notice::Notice;
 use super::probe::Probe;
@@ -31,7 +31,6 @@ const GROUP_REQUEST: u8 = 33;
 const ATTACHMENT: u8 = 34;
 const WANT_MEMBERS: u8 = 35;
 const MEMBERS: u8 = 36;
-const INTEREST: u8 = 37;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Message {
@@ -63,7 +62,6 @@ pub enum Message {
     Attachment(Attachment),
     WantMembers(WantMembers),
     Members(Members),
-    Interest(Interest),
 }
 
 /// What an update has to do with a group of leaves.
@@ -327,7 +325,6 @@ impl Message {
             Self::GroupRequest(request) => out.item(GROUP_REQUEST, |out| request.encode(out)),
             Self::Attachment(attachment) => out.item(ATTACHMENT, |out| attachment.encode(out)),
             Self::WantMembers(want) => out.item(WANT_MEMBERS, |out| want.encode(out)),
-            Self::Interest(interest) => out.item(INTEREST, |out| interest.encode(out)),
             Self::Members(members) => out.item(MEMBERS, |out| members.encode(out)),
             Self::WantRecord(node) => out.item(WANT_RECORD, |out| out.node(*node)),
             Self::Record(part) => out.item(RECORD, |out| part.encode(out)),
@@ -377,7 +374,6 @@ impl Message {
                 GROUP_REQUEST => into.push(Self::GroupRequest(Request::decode(&mut body)?)),
                 ATTACHMENT => into.push(Self::Attachment(Attachment::decode(&mut body)?)),
                 WANT_MEMBERS => into.push(Self::WantMembers(WantMembers::decode(&mut body)?)),
-                INTEREST => into.push(Self::Interest(Interest::decode(&mut body)?)),
                 MEMBERS => into.push(Self::Members(Members::decode(&mut body)?)),
                 WANT_RECORD => into.push(Self::WantRecord(body.node()?)),
                 RECORD => into.push(Self::Record(RecordPart::decode(&mut body)?)),

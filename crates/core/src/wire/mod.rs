@@ -22,7 +22,7 @@ pub use census::{
 pub use clock::{ClockState, Era};
 pub use codec::Malformed;
 pub use fields::MAX_HOPS;
-pub use group::{Attachment, Interest, Members, WantMembers};
+pub use group::{Attachment, Members, WantMembers};
 pub use map::{Adjacency, Annex, MapPart};
 pub use message::{Message, Reach, RecordPart, Request, Scope, Update};
 pub use notice::{Body, Growth, Lot, Notice, Offer, Release};

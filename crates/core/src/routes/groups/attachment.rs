@@ -107,7 +107,6 @@ impl Routes {
         let outbox = &mut self.peers[link.index()].outbox;
         outbox.hides_group = self.never_transit && Metric::from(outbox.distance) > FAR;
         self.describe_tunnel(now, link);
-        self.tell_interests(now, link);
         self.may_join(now) && !port.capabilities.has(Capabilities::LEAF)
     }
 

@@ -18,7 +18,6 @@
 
 mod attachment;
 mod gateway;
-mod interest;
 mod members;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,7 +31,7 @@ use crate::{Cause, Edition, Label, LinkId, Metric, NodeId, Span, Time};
 /// A leaf joins a group if none of its tunnels is longer than this.
 const NEAR: Metric = Metric(2_000);
 /// It leaves again if one gets longer than this. It is also the most that the way by a group may add to a path.
-pub(super) const FAR: Metric = Metric(4_000);
+const FAR: Metric = Metric(4_000);
 /// How long after it was last seen in one group a leaf is taken for a member of another. News crosses the network
 /// in half that time, and Repair has no more to spare.
 const REGROUPED_AFTER: Span = Span::secs(2);
@@ -99,8 +98,6 @@ pub(super) struct Groups {
     pub next_join: Time,
     /// When all this leaf's tunnels were last short enough for a group.
     fitted: Time,
-    /// The destinations that this leaf has told its gateways that it uses, and until when it does.
-    interests: BTreeMap<Slot, Time>,
     /// When this leaf last had no two gateways that announce one group and cannot reach each other.
     undivided: Time,
     /// The neighbours that this leaf has had since it joined its group.
@@ -324,7 +321,6 @@ impl Routes {
         over.into_iter().for_each(|((slot, _), _)| self.touch(slot));
         self.retire_surplus(now, acknowledged);
         self.age_members(now);
-        self.age_interests(now);
         self.age_gateways(now);
         self.tend_attachments(now);
     }
