@@ -57,3 +57,4 @@ Only searching at the gateway, or mending the graph in place, would end that.
 
 - Bug 470: as a group closes, a leaf elsewhere changes its route to a member twice (seed 10807 of `leaves`), or loses it for 4 to 72 ms (10677, 11570, 12732). The likely cause is that a leaf announces nothing, so a relay that retires the route cannot see that the leaf uses it.
 - Bug 497: a gateway that has lost both a leaf and the other gateways drops that leaf's packets for 2.3 to 4.5 s, against 0.23 without groups. Opening sooner would also open at every gateway's death.
+- Bug 495 is left where short tunnels form a long chain between gateways. `is_uneven` looks only at the leaves that are served, and those of the other gateways are not while the group is open. It should look at all that last had the group.
