@@ -63,4 +63,4 @@ The last two broke Locality, with 61 and 2 flows. In the very last, the next hop
 - **Hellos that wake nobody.** The kernel could steer those that can wait to a socket which the control thread reads at its tick. That is a quarter of the forwarding thread's wake-ups. It needs the count of data as of each hello's arrival.
 - A restarted daemon's turns are not bounded, so it greets a further neighbour only after it has read the tables that wait.
 - A death and return still make about 145,000 changes of route.
-- The simulator collapses too, with 50 daemons on a core of `speed` 0.024. At 0.036 one run of two broke safe restart (bug 480, not looked into); 0.3.0 did so only at 0.024. At 0.06 a build without grace gives up about 50 live tunnels, and this one none. But it loses 0.003% there, and the test allows no loss. So the test still runs only at 0.12, where it passes even without grace: **nothing quick guards against the collapse yet.**
+- The simulator collapses too, with 50 daemons on a core of `speed` 0.024. At 0.036 one run of two broke safe restart (bug 480: the gate's wait of 6 s runs out; 3 s more for a late host still left 4 to 7 of 8 restarts early, against 6 to 8); 0.3.0 did so only at 0.024. At 0.06 a build without grace gives up about 50 live tunnels, and this one none. But it loses 0.003% there, and the test allows no loss. So the test still runs only at 0.12, where it passes even without grace: **nothing quick guards against the collapse yet.**
