@@ -36,6 +36,8 @@ Bugs from 280 on are in the entry of the design that dealt with them. Open are 2
 - [Relief among many small senders](many-small-senders.md)
 - [Checking paths from end to end (bugs 298 and 161)](paths-end-to-end.md)
 - [Classes](classes.md)
+- [Leaves](leaves.md)
+- [Bugs 515 to 518: a connection that backs off, and wrong figures from the far end](bug-515-connection-backs-off-on-a-dark-path.md)
 
 ## Links
 
@@ -120,6 +122,8 @@ Bugs from 280 on are in the entry of the design that dealt with them. Open are 2
 - [Real daemons at real rates and size](real-rates-and-size.md)
 - [The first working version](first-working.md)
 - [A site's death among a thousand daemons (bugs 76 and 211)](a-sites-death.md)
+- [Headroom among a thousand daemons](a-thousand-daemons-headroom.md)
+- [A benchmark of a gateway's real load](forwarding-benchmark.md)
 
 ## Designs that were replaced
 

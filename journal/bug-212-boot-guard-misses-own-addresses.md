@@ -1,6 +1,6 @@
 # Bug 212: `neap guard` left the node's own addresses to the default route
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 25.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 25.
 
 **How it showed.** From a boot until the daemon ran, packets for the node's own addresses, anycast ones too, left in the clear. So would those for a shared LAN whose port was not up yet.
 

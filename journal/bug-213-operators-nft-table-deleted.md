@@ -1,6 +1,6 @@
 # Bug 213: the daemon deleted an operator's nftables table `inet neap`
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 35 caused it.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 35 caused it.
 
 **How it showed.** A port that the operator had closed to the overlay was open once an exit was accepted.
 

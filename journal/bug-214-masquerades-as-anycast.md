@@ -1,6 +1,6 @@
 # Bug 214: after a change of its own address, a node masqueraded as its anycast address
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
 
 **How it showed.** No container behind the node got an answer, and a restart did not help.
 

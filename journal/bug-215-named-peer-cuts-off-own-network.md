@@ -1,6 +1,6 @@
 # Bug 215: a peer given by name cut the host off from its own cloud network
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 17 caused it.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 17 caused it.
 
 **How it showed.** A gateway in the host's cloud network announced that network. The host refused all of it for good, with both its tunnels up.
 

@@ -1,6 +1,6 @@
 # Bug 216: a caller that came by the exit was answered by the uplink
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 35 caused it.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 35 caused it.
 
 **How it showed.** The exit forwarded a port to an address that its client announces, where DNAT led to a container. The answers left the client in the clear, and never arrived.
 

@@ -1,6 +1,6 @@
 # Bug 220: beside an exit, a port published to another of the host's addresses did not answer
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 35.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 35.
 
 **How it showed.** DNAT to 127.0.0.1 or to the overlay address got no answer to a caller on the Internet.
 

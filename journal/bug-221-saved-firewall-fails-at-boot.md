@@ -1,6 +1,6 @@
 # Bug 221: a firewall saved with `nft list ruleset` did not load at a boot
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 35 caused it.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 35 caused it.
 
 **How it showed.** The host came up with no firewall.
 

@@ -1,6 +1,6 @@
 # Bug 239: five seconds after a start, a shared LAN's traffic left in the clear
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. 0d14617 leaks there from the first packet.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. 0d14617 leaks there from the first packet.
 
 **How it showed.** A gateway started without its LAN and its anycast address, and its standby was dead. Their guards went after 5 s, and nothing replaced them.
 

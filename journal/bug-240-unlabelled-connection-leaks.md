@@ -1,6 +1,6 @@
 # Bug 240: a connection that came by the exit while our nftables table was missing leaked later
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 35 caused it, and that of bug 216 had left it.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 35 caused it, and that of bug 216 had left it.
 
 **How it showed.** After a firewall's reload or an upgrade from 0d14617, such a connection hung, and the server's data left by the uplink.
 

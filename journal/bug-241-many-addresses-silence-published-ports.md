@@ -1,6 +1,6 @@
 # Bug 241: on an exit's client with 70 addresses, no published port answered
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 35.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 35.
 
 **How it showed.** The log said that the nftables table could not be written, as the message was too long.
 

@@ -1,6 +1,6 @@
 # Bug 242: an address that the daemon put back came behind the anycast one
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 214.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 214.
 
 **How it showed.** After someone deleted the node's own address from the device, masqueraded containers got no answers.
 

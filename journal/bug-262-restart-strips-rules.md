@@ -1,6 +1,6 @@
 # Bug 262: each restart took some of the last run's rules and routes away for a moment
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. It was a gap in the fixes of bugs 18, 19, 20 and 207.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. It was a gap in the fixes of bugs 18, 19, 20 and 207.
 
 **How it showed.** In a hub's restart a dead branch's packet circled 32 times. An exit's client leaked the calls of an announced address, and a gateway lost packets for its own networks.
 

@@ -1,6 +1,6 @@
 # Bug 263: a restart that changed `table` let an exit's client leak
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 28.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 28.
 
 **How it showed.** Up to 22 datagrams for the Internet left by the client's own uplink in six changes.
 

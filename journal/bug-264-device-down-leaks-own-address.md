@@ -1,6 +1,6 @@
 # Bug 264: while the device was down, packets for the node's own IPv6 address took the default route
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
 
 **How it showed.** About one datagram left in the clear each time that someone took the device down.
 

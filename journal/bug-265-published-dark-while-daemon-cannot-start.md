@@ -1,6 +1,6 @@
 # Bug 265: after a boot at which the daemon could not start, an exit's client answered on no published port
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 25 caused it.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 25 caused it.
 
 **How it showed.** With a typo in the configuration, SSH worked and every port published by DNAT was dark.
 

@@ -1,6 +1,6 @@
 # Bug 266: behind firewalld's IPv6 reverse-path filter, a peer that moved into a served network was never reached
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 183.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. It was a rest of bug 183.
 
 **How it showed.** The peer answered each call, and the filter dropped the answers.
 

@@ -1,6 +1,6 @@
 # Bug 268: the boot's guard for another node's wider prefix cuts a gateway off from its own network
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 25 caused it.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. The fix of bug 25 caused it.
 
 **How it shows.** A gateway reaches its /24 only by a /8, and another node announces the /16 between. From the boot until the daemon runs, the gateway's own traffic for the /24 is refused.
 

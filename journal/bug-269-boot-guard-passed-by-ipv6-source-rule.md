@@ -1,6 +1,6 @@
 # Bug 269: from a boot until the daemon starts, a rule for an IPv6 source passes the guards
 
-**Found** by this session's tester of the host, a Claude model that had not written the code, on real daemons. It is bugs 23 and 25 together, and 0d14617 leaks there too.
+**Found** by a tester of the host, a Claude model that had not written the code, on real daemons. It is bugs 23 and 25 together, and 0d14617 leaks there too.
 
 **How it shows.** With `ip -6 rule add from ADDRESS lookup 100`, 12 of 12 packets for another node left by the uplink before the daemon's start.
 
