@@ -142,6 +142,16 @@ fn check_stray(rules: &str, deletion: &str, version: usize) {
         world.read(1, "state/state.json").contains(SERVERS[version])
     });
     udp.send(b"x").unwrap_err();
+    let (address, gateway) =
+        [("30.0.1.9/24 dev to2", "30.0.1.2"), ("2b00:1::9/64 dev to2 nodad", "2b00:1::2")][version];
+    for change in [
+        format!("ip address delete {address}"),
+        format!("ip address add {address} && ip route replace default via {gateway}"),
+    ] {
+        world.run(1, &change);
+        world.neap(1, "reload");
+    }
+    udp.send(b"x").unwrap_err();
     assert_eq!(world.counted(2), [0]);
 }
 

@@ -17,6 +17,7 @@ mod strays;
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
 use std::{fs, io};
 
 use ipnet::IpNet;
@@ -136,10 +137,11 @@ impl Steering {
         };
         for route in Vec::from_iter(self.exit().routes().filter(was_in_force)) {
             let version = Version::of(route.addr());
-            // A host without an address of that version may not have its rules at all.
-            if self.exit().addresses.iter().any(|&it| Version::of(it) == version)
-                && (!rules::lead_to_exit(netlink, version, self.mended.is_none())?
-                    || version == Version::V6 && self.sink.has_lost(netlink, (tables::EXIT, route))?)
+            // A kernel without IPv6 has no such rules, and a host that has turned it off has no such route to the sink.
+            let has_version = version == Version::V4 || Path::new("/proc/sys/net/ipv6").exists();
+            let needs_sink = version == Version::V6 && self.exit().addresses.iter().any(IpAddr::is_ipv6);
+            if has_version && !rules::lead_to_exit(netlink, version, self.mended.is_none())?
+                || needs_sink && self.sink.has_lost(netlink, (tables::EXIT, route))?
             {
                 self.gaps.insert(route);
                 self.gaps_end = Time::NEVER;
@@ -149,14 +151,17 @@ impl Steering {
     }
 
     /// Adds the sockets of the gaps that have just been closed, and forgets those that are gone.
-    fn follow_strays(&mut self, now: Time) {
+    fn follow_strays(&mut self, now: Time, config: &Config) {
         self.gaps_end = self.gaps_end.min(if self.is_daemon { now + GAP_LINGERS } else { now });
         if now < self.gaps_end {
             self.next_look = Some(self.gaps_end);
             return;
         }
         let gaps = std::mem::take(&mut self.gaps);
-        self.doubted = strays::destinations(&self.exit().addresses, &self.doubted, &gaps);
+        // A socket outlasts its address, which may come back.
+        let inside = config.addresses.iter().map(IpNet::addr).chain(self.exit().announced.iter().copied());
+        let is_outside = |source: IpAddr| !source.is_loopback() && inside.clone().all(|it| it != source);
+        self.doubted = strays::destinations(is_outside, &self.doubted, &gaps);
     }
 
     /// When to call [`Self::mend`].
@@ -252,7 +257,7 @@ impl Steering {
             self.gaps_end = Time::NEVER;
         }
         self.mended = Some(self.exit().routes().collect());
-        self.follow_strays(now);
+        self.follow_strays(now, config);
         if places.is_empty() {
             self.sink.remove(netlink)?;
         }

@@ -29,14 +29,14 @@ const KINDS: [Kind; 4] = [
     ("raw", None, TCP_ESTABLISHED),
 ];
 
-/// The destinations of the sockets that have one of these sources, as far as they are `known` or lie in one of the `gaps`.
+/// The destinations of the sockets whose source `is_outside`, as far as they are `known` or lie in one of the `gaps`.
 pub fn destinations(
-    sources: &[IpAddr],
+    is_outside: impl Fn(IpAddr) -> bool,
     known: &BTreeSet<IpAddr>,
     gaps: &BTreeSet<IpNet>,
 ) -> BTreeSet<IpAddr> {
     let is_stray = |(from, to): &(IpAddr, IpAddr)| {
-        sources.contains(from) && (known.contains(to) || gaps.iter().any(|gap| gap.contains(to)))
+        is_outside(*from) && (known.contains(to) || gaps.iter().any(|gap| gap.contains(to)))
     };
     let mut found = BTreeSet::new();
     for piece in PIECES {
@@ -88,7 +88,7 @@ mod tests {
         let known = BTreeSet::from_iter((1..=200).map(|it| IpAddr::from([127, 78, 1, it])));
         let sockets = Vec::from_iter(known.iter().map(|_| bind()));
         sockets.iter().zip(&known).for_each(|(socket, &to)| socket.connect((to, 9)).unwrap());
-        let find = || destinations(&[source], &known, &BTreeSet::new()).len();
+        let find = || destinations(|it| it == source, &known, &BTreeSet::new()).len();
         thread::scope(|scope| {
             let reader = scope.spawn(|| (0..100).map(|_| find()).min());
             while !reader.is_finished() {
