@@ -1,6 +1,6 @@
 # Sealing an exit's traffic
 
-Covers bugs 397, 316, 317, 525 to 532 and the rest of 158, policy IPsec, and the verdicts on 24 and 126.
+Covers bugs 397, 316, 317, 525 to 533 and the rest of 158, policy IPsec, and the verdicts on 24 and 126.
 
 **Problem.** When another program flushed our rules or routes, about 200 packets of 4,000 a second left in the clear, and all of them with no daemon. A socket without a source then gets the uplink's, and looks like one that was bound there, which the manual lets pass.
 
@@ -69,5 +69,7 @@ The seeded test of leaks now deletes rules, routes and the sink after a third of
 Two tests failed now and then on a busy machine, in 3 and 2 runs of 18. **530:** an announced address that had just been put on `lo` counted as an outside one until the next review of the subnets, so its calls passed the exit by. A test still expected that, and passed only inside that moment. **531:** the strict filter learnt of a bridge's new MAC address only at the next look, and was loose for up to 5 s.
 
 **532:** a later seed showed that a socket was forgotten while the host lacked its address, and got out when that came back. Now every source counts that is not the overlay's, and missing rules are a gap even on a host without an address.
+
+**533,** by `LEAK_SEEDS=79..80`: with no default route in the main table, a rule for the uplink's source needed no proof, and IPv6 takes that source when it finds no route. It now needs one. From reading, such a rule is still trusted with an operator's `table`, which has no proof, and where the main table has moved to another uplink. Asking for the proof there too was not tried.
 
 The first large IPv6 ping through an exit gets no answer, also in 0.3.0. That is no bug: the server learns the path's MTU from that answer.
