@@ -16,6 +16,8 @@ use super::sockets::{Queue, Sockets};
 /// About how many datagrams and bytes to take from a socket at once. The kernel may have merged 64 into each message.
 const BATCH_DATAGRAMS: usize = 128;
 const BATCH_BYTES: usize = 64 << 10;
+/// The most messages to ask of a queue that has had only a few.
+const QUIET_READ: usize = 32;
 /// A read of this many bytes, in messages of this length on average, costs more to open and seal than to send.
 pub const BULK_BYTES: usize = 16 << 10;
 const BULK_MESSAGE: usize = 1000;
@@ -83,10 +85,7 @@ impl ReadState {
             (longest, bytes) = (longest.max(message.bytes.len()), bytes + message.bytes.len());
             most_datagrams = most_datagrams.max(message.datagrams().len());
         }
-        self.read_size = (BATCH_DATAGRAMS / most_datagrams)
-            .min(BATCH_BYTES / longest.max(1))
-            .min(2 * read_size)
-            .min(BATCH);
+        self.read_size = next_read_size(read_size, waited.packets as usize, most_datagrams, longest);
         let backlogs = sockets.backlogs(number);
         if emptied {
             backlogs.emptied(queue);
@@ -121,6 +120,15 @@ impl ReadState {
         let is_bulk = bytes >= BULK_BYTES.max(BULK_MESSAGE * waited.packets as usize);
         Read { began: before, is_bulk, emptied, weight, until: if emptied { before } else { latest }, clocks }
     }
+}
+
+/// How many messages to ask for, after a read that `asked` for so many and `got` so many.
+///
+/// Only a long read earns a longer one. A few hellos say nothing of a flood that may follow them, and a read of thousands
+/// of its datagrams would leave the other queues to fill before they are told to shed.
+fn next_read_size(asked: usize, got: usize, most_datagrams: usize, longest: usize) -> usize {
+    let fits = (BATCH_DATAGRAMS / most_datagrams).min(BATCH_BYTES / longest.max(1)).min(BATCH);
+    fits.min(2 * asked).min(QUIET_READ.max(2 * got))
 }
 
 /// Both clocks, read together, to turn the kernel's wall-clock stamps into monotonic time.
@@ -161,6 +169,15 @@ impl Clocks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_queue_with_many_single_datagrams_is_asked_for_many_messages() {
+        let settled = |queued: usize, datagrams| {
+            (0..20).fold(1, |asked, _| next_read_size(asked, queued.min(asked), datagrams, 100 * datagrams))
+        };
+        assert_eq!([settled(1, 1), settled(1000, 1), settled(1000, 64)], [QUIET_READ, BATCH, 2]);
+        assert_eq!(next_read_size(BATCH, 0, 1, 0), QUIET_READ);
+    }
 
     #[test]
     fn a_stall_between_the_clocks_never_makes_an_arrival_early() {
