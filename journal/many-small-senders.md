@@ -51,3 +51,5 @@ failures then waited over a second, and 100,000 were dropped. Each round timed o
 | 48, with longer turns for those passed over | 0.15, 0 | 0 | 0 | 0.67 |
 
 We took 64. Traffic is uneven, so the heaviest few dozen routes carry much of the load, and those that were passed over sit out some rounds.
+
+The next run of 5,000 nodes, with other fixes to leaves too, had 49 stuck flows and 5 flaps, and lost 0.09% for 0.11. Its outage p99 stayed at 1.35 s.
