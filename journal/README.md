@@ -88,6 +88,7 @@ Bugs from 280 on are in the entry of the design that dealt with them. Open are 2
 - [The plane apart from its I/O](plane-and-back-ends.md)
 - [The node without I/O or a clock](node-without-io.md)
 - [A thread for each receive queue](a-thread-for-each-queue.md)
+- [A starved hub loses its tunnels (bug 507)](a-starved-hub.md)
 - [AES-256-GCM for data](aes.md)
 
 ## Testing
