@@ -53,3 +53,6 @@ failures then waited over a second, and 100,000 were dropped. Each round timed o
 We took 64. Traffic is uneven, so the heaviest few dozen routes carry much of the load, and those that were passed over sit out some rounds.
 
 The next run of 5,000 nodes, with other fixes to leaves too, had 49 stuck flows and 5 flaps, and lost 0.09% for 0.11. Its outage p99 stayed at 1.35 s.
+
+That tail is a gateway trying its idle tunnels to the dead site one after another, each with a hub's 400 ms of grace. That grace no longer puts off a suspension once another node has lost the hub.
+With an eighth of the flows and only the site's death, p50 went from 0.23 s to 0.16, and p99 from 1.80 to 1.22. What is left is the wait for the last idle tunnel, the search among stale routes, and then a request across an ocean.

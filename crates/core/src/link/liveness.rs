@@ -197,7 +197,8 @@ impl Liveness {
     /// The part of the neighbour's grace that puts off pings and suspicion. A precaution does so only on a link that
     /// nobody is waiting for, so that a hub which stalls is not pinged by all its neighbours.
     pub fn grace_before_suspicion(&self) -> Span {
-        let is_awaited = self.patience < MOST_PATIENCE || self.has_sent_data || self.is_reported_lost;
+        let is_awaited =
+            self.patience < MOST_PATIENCE || self.has_sent_data || self.is_reported_lost || self.has_witness;
         if self.is_precaution && is_awaited { Span::ZERO } else { self.grace }
     }
 
@@ -329,8 +330,12 @@ impl Liveness {
         let excused = (self.bursts[1] * TIMES_BURST).min(LONGEST_BURST).max(self.excused);
         let outlived = if self.has_witness { outlived } else { outlived.max(excused) };
         let put_off = self.grace - self.grace_before_suspicion();
-        let outlived =
-            if put_off > Span::ZERO && !beats { outlived.max(put_off + LEAST_PATIENCE) } else { outlived };
+        let is_urgent = beats || self.has_witness;
+        let outlived = if put_off > Span::ZERO && !is_urgent {
+            outlived.max(put_off + LEAST_PATIENCE)
+        } else {
+            outlived
+        };
         if (silence >= self.patience || answers_overdue && (!beats || self.has_witness))
             && self.overdue >= outlived
         {
@@ -338,7 +343,8 @@ impl Liveness {
             self.suspended_at.get_or_insert(now);
             (self.pings_owed, self.deaf_at) = (0, now);
         }
-        self.deaf_since.is_none_or(|since| now - since < if beats { REPRIEVE + put_off } else { REPRIEVE })
+        self.deaf_since
+            .is_none_or(|since| now - since < if is_urgent { REPRIEVE + put_off } else { REPRIEVE })
     }
 }
 
@@ -363,6 +369,19 @@ mod tests {
             [175, 200, 575, 600].map(state),
             [(false, true), (true, true), (true, true), (true, false)]
         );
+    }
+
+    #[test]
+    fn a_hub_s_precaution_puts_off_only_the_end_of_the_epoch_once_another_node_has_lost_it() {
+        let after_600_ms = |has_witness| {
+            let mut liveness = Liveness { is_precaution: true, has_witness, ..Liveness::new(Time(0)) };
+            liveness.hear_promise(MOST_PATIENCE, Span::millis(400));
+            let grace = liveness.grace_before_suspicion();
+            let alive =
+                (0..=24).all(|tick| liveness.tick(Time(0) + TICK * tick, Span::millis(20), 0.0, grace));
+            (liveness.is_suspended(), alive)
+        };
+        assert_eq!([false, true].map(after_600_ms), [(false, true), (true, true)]);
     }
 
     #[test]
