@@ -83,3 +83,16 @@ In seed 9002412 a tunnel that had been down since its node's start came up as a 
 
 In seed 9002844 a loss of 85% had lowered a stream's budget, so the tunnel passed for slow, and got one packet of padding every 2 s long after the loss had ended. A slow tunnel is now tested at the full rate once its
 other packets pass. The longest wait in six draws fell from 13 to 23 s to 7 to 11, so one of them still breaks Repair. Two small scenarios that we wrote for it did not show the fault.
+
+## The search before 0.3.0
+The table counts the seeds that fail in each way at ab2427f, from seed 9,700,000 on. None of them was used in tuning. The figures in brackets are of 0d14617, with its own judge.
+
+| seeds | any | loop freedom | safe restart | repair | bounded flapping | locality | no herding |
+|---|---|---|---|---|---|---|---|
+| 20,000 | **791** (776) | 0 | 0 | **9** (6) | **121** (128) | **97** (108) | **610** (575) |
+| 3,000 with hosts | **358** (453) | 0 | 0 | **3** (6) | **111** (229) | **20** (16) | **259** (262) |
+
+| [severe](../docs/report.md) | swings | flaps | dark | slow | stuck |
+|---|---|---|---|---|---|
+| 20,000 | **24** (22) | **42** (43) | **5** (4) | **7** (9) | **280** (281) |
+| 3,000 with hosts | **31** (67) | **41** (146) | **2** (2) | 0 (0) | **190** (191) |

@@ -73,3 +73,7 @@ Two tests failed now and then on a busy machine, in 3 and 2 runs of 18. **530:**
 **533,** by `LEAK_SEEDS=79..80`: with no default route in the main table, a rule for the uplink's source needed no proof, and IPv6 takes that source when it finds no route. It now needs one. From reading, such a rule is still trusted with an operator's `table`, which has no proof, and where the main table has moved to another uplink. Asking for the proof there too was not tried.
 
 The first large IPv6 ping through an exit gets no answer, also in 0.3.0. That is no bug: the server learns the path's MTU from that answer.
+
+## Both defences at once
+Of 110 further seeds of the random test, 296 leaked one to four packets, in seven of eight replays. It flushes Neap's rules and addresses, and the firewall 0.15 s later. Rules and routes come back only after 0.2 s, so that a script
+which deletes them comes to an end. With half a second between the two faults, none of eight replays leaked. The test means to rule that case out, but waits only until the networks are reachable. It is unchanged, and that seed fails.
