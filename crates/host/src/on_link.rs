@@ -36,10 +36,17 @@ impl OnLink {
         self.current = false;
     }
 
-    pub fn notice(&mut self, notice: &Message) {
+    pub fn notice(&mut self, notice: &Message, interfaces: &Interfaces) {
         self.current &= match notice {
-            Message::NewRoute(route) | Message::DelRoute(route) => on_link(route).is_none(),
-            Message::NewAddress(_) | Message::DelAddress(_) | Message::NewLink(_) => false,
+            Message::NewRoute(route) | Message::DelRoute(route) => {
+                on_link(route).is_none_or(|it| !may_matter(it, interfaces))
+            }
+            Message::NewAddress(_) | Message::DelAddress(_) => false,
+            // An interface that has no address and is not running gains no network without a further notice.
+            Message::NewLink(link) => {
+                let index = link.header.index;
+                !interfaces.is_running(index) && interfaces.addresses(index).is_empty()
+            }
             _ => true,
         };
     }
@@ -87,6 +94,14 @@ impl OnLink {
         self.next_read = now + READ_EVERY.max((sys::thread_time() - before) * REST_PER_READ);
         Ok(())
     }
+}
+
+/// A read makes the kernel walk its whole table. It finds an IPv4 route of use only if that overlaps an address of the
+/// route's interface, or such an address's network.
+fn may_matter((index, route): (u32, IpNet), interfaces: &Interfaces) -> bool {
+    let overlaps = |(other, it): (u32, IpNet)| other == index && (route.contains(&it) || it.contains(&route));
+    route.addr().is_ipv6()
+        || interfaces.single_addresses().chain(interfaces.addressed_networks()).any(overlaps)
 }
 
 /// A wider route is a way to many networks, the overlay's perhaps among them.

@@ -199,7 +199,7 @@ impl Reconciler {
             Some(notices) => {
                 let has_heard_all = notices.notices(|notice: Message| {
                     self.subnets.notice(&notice);
-                    self.on_link.notice(&notice);
+                    self.on_link.notice(&notice, &self.interfaces);
                     self.seal.notice(&notice);
                     self.surroundings.notice(&notice, &self.routes);
                     self.steering.notice(&notice);
