@@ -1,7 +1,7 @@
 # AES-256-GCM for data
 
 **Problem.** A relay opens and reseals every packet. With `boringtun` that is ChaCha20-Poly1305, two copies and a lock that one
-thread holds for a whole tunnel. A prototype had shown a third of the time with AES-GCM. [The manual](../docs/encryption.md#aes)
+thread holds for a whole tunnel. A prototype had shown a third of the time with AES-GCM. [The manual](../docs/wire/encryption.md#aes)
 specifies what was built, with test vectors. This page has the reasons and the figures.
 
 ## Choices

@@ -92,7 +92,7 @@ The table counts the seeds that fail in each way at ab2427f, from seed 9,700,000
 | 20,000 | **791** (776) | 0 | 0 | **9** (6) | **121** (128) | **97** (108) | **610** (575) |
 | 3,000 with hosts | **358** (453) | 0 | 0 | **3** (6) | **111** (229) | **20** (16) | **259** (262) |
 
-| [severe](../docs/report.md) | swings | flaps | dark | slow | stuck |
+| [severe](../docs/lab/report.md) | swings | flaps | dark | slow | stuck |
 |---|---|---|---|---|---|
 | 20,000 | **24** (22) | **42** (43) | **5** (4) | **7** (9) | **280** (281) |
 | 3,000 with hosts | **31** (67) | **41** (146) | **2** (2) | 0 (0) | **190** (191) |

@@ -2,7 +2,7 @@
 
 This is that release's page on performance, as it was. It describes the design that [detours](detours.md) replaced, under the judge of that time.
 
-[The report](../docs/report.md) defines each figure. Unless a section says otherwise, a run had a VM with 8 cores to itself.
+[The report](../docs/lab/report.md) defines each figure. Unless a section says otherwise, a run had a VM with 8 cores to itself.
 `scenarios/` and `neap-lab generate` give networks of the same kinds as these:
 
 | scenario | network |
@@ -93,7 +93,7 @@ dropped no tracer. In a real run of `small-churn` (`--scale 0.1 --packet-bytes 4
 `neap-lab search --seeds 0..10000` sends 254 million tracers through random networks and faults. It finds no revisit, table loop
 or early transit, and the longest wait for a path is 6.7 s. It **does not pass**: 69 schedules end with a flow over 2x, of which 47 have an
 overload and 18 bulk TCP. Those seeds were used in tuning for Locality, and seeds 20000 to 30000 were not. There 74 end so, no other promise is broken,
-and the longest wait is 8.0 s. [The promises](../docs/promises.md#locality) gives the causes.
+and the longest wait is 8.0 s. [The promises](../docs/reference/promises.md#locality) gives the causes.
 
 ## 900 daemons on one machine
 
@@ -168,7 +168,7 @@ a probe arrives, and at first the overload drops two in three. On 12 cores the g
 
 ## Sixteen separate machines
 
-[`neap-witness`](../docs/witness.md) on 16 VMs with 2 cores of an AMD EPYC and one daemon each, for 11 minutes. They form 8 sites 8 to 260 ms
+[`neap-witness`](../docs/lab/witness.md) on 16 VMs with 2 cores of an AMD EPYC and one daemon each, for 11 minutes. They form 8 sites 8 to 260 ms
 apart by round trip, with 25 encrypted tunnels over an MTU of 1,500. Four tunnels are capped at 8 or 10 Mbit/s, too little for the load on the shortest paths.
 744 UDP flows of 64 to 1,320 bytes send 6,000 packets a second, beside 7 TCP streams. Between two steady stretches come 14 faults:
 partitions (three one-way), pauses, power losses, SIGTERM, a clock set back, SIGKILL, and a machine replaced with an empty disk.
@@ -233,7 +233,7 @@ On a 32-core VM. The lab ran `small-quiet` with `--scale 0.1 --packet-bytes 400`
 | each command but `drain` on 20 of the 1,000 daemons above | at most 21 ms. The path in `neap why` follows a round trip later: 310 ms at most |
 | `neap fleet` for 900 nodes and 7,000 tunnels, three runs | 77 to 95 ms |
 
-The [quick start](../docs/quick-start.md) was run as written in two fresh Debian 12 containers, from the package under systemd and after `cargo install`.
+The [quick start](../docs/guide/quick-start.md) was run as written in two fresh Debian 12 containers, from the package under systemd and after `cargo install`.
 BIRD 2 learned the routes, `promtool` accepted the metrics and the alerts, and Chromium showed node names full of HTML as text.
 
 ## Against the first working version
@@ -259,7 +259,7 @@ range of three runs on 10 cores of a shared VM with an AMD EPYC. All tunnels wer
 | 100 | 1.2 to 1.4 | 7.6 to 8.0 | 1.4 to 1.6 | 9.0 |
 | 500 | 8.4 to 8.6 | 10.1 to 10.4 | 5.9 to 6.9 | 16.8 to 16.9 |
 
-An interface costs about a fifth more among 500 than among 100. That needs [link-local addresses that differ](../docs/configuration.md#what-a-tunnel-must-do).
+An interface costs about a fifth more among 500 than among 100. That needs [link-local addresses that differ](../docs/reference/configuration.md#what-a-tunnel-must-do).
 
 ## Forwarding speed
 

@@ -20,7 +20,7 @@ Every verdict is kept, except that a day has **2**, 0, **1** and 0 flaps, and **
 
 `copies` delivers 440 Mbit/s of bulk and `replicas` 558, and the games' p99 excess is under 2.5 ms.
 
-These were last measured at 7d8c154, before the present [model of a link](../docs/pacing.md#the-model):
+These were last measured at 7d8c154, before the present [model of a link](../docs/design/pacing.md#the-model):
 
 | | p99 excess, ms | ideal | Gbit lost | calm after, s | control, kB/s a node |
 |---|---|---|---|---|---|
@@ -63,7 +63,7 @@ The table counts the seeds that fail in each way at 7921fe4, from seed 3,000,000
 | 100,002 | **3,916** | 0 | 0 | **52** | **595** | **611** | **2,901** |
 | 4,200 with hosts | **692** | 0 | 0 | **16** | **341** | **36** | **401** |
 
-| [severe](../docs/report.md) | swings | flaps | dark | slow | stuck |
+| [severe](../docs/lab/report.md) | swings | flaps | dark | slow | stuck |
 |---|---|---|---|---|---|
 | 100,002 | **99** | **214** | **23** | **46** | **1,392** |
 | 4,200 with hosts | **104** | **200** | **7** | **2** | **324** |

@@ -3,7 +3,7 @@
 ## Sixteen machines
 
 A second model that had written none of Neap checked it on sixteen machines of two cores, with encrypted peers. It took the promises in [the first check's table](#what-is-promised-and-how-it-was-checked), and added what was new:
-[bundles](../docs/encryption.md#bundles) keep bytes and order and never go to an old peer; no packet goes both ways round a [suspect tunnel](../docs/health.md#a-suspect-tunnel); and a resting tunnel delays no repair.
+[bundles](../docs/wire/encryption.md#bundles) keep bytes and order and never go to an old peer; no packet goes both ways round a [suspect tunnel](../docs/design/health.md#a-suspect-tunnel); and a resting tunnel delays no repair.
 
 It ran one workload on three commits, once each. No run was repeated or left out. The last, 7d8c154, has the final code of the daemon.
 
@@ -223,7 +223,7 @@ The workload and the limits were fixed before the first. No run was repeated or 
 
 ### What was checked
 
-The promises are those of [the first check's table](#what-is-promised-and-how-it-was-checked), and two more: a [restart](../docs/operating.md#restarts) by SIGTERM loses none of the node's own packets, and bundles keep bytes and order.
+The promises are those of [the first check's table](#what-is-promised-and-how-it-was-checked), and two more: a [restart](../docs/guide/operating.md#restarts) by SIGTERM loses none of the node's own packets, and bundles keep bytes and order.
 
 `neap-witness` made the records and gave its verdicts. A script took gaps, losses and delays from them again, and flaps of every route from the change logs.
 It also judged herding: a flow is stuck if it loses over 1% in three of six spells of 10 s while an uncapped way works. It takes every loss for a queue's, and leaves out the first second after an event.
@@ -296,7 +296,7 @@ But the queue gave the two senders equal turns. The TCP kept its 3 Mbit/s, and a
 4e715d1 serves such UDP first. Now it is the TCP that can stay on a full tunnel: it got 1.4 to 2.1 of its 3 Mbit/s in the second quiet stretches.
 
 **It still does on a busy host.** In run 2 of 4e715d1, eight flows from a1 lost about a tenth from 432 to 492 s, exactly while a3's TCP was on their tunnel. They offered 8.7 Mbit/s and the pace was 10.0, but the line carried 8.9, and a1's queue dropped the rest.
-A likely cause is the time that a late daemon [writes off](../docs/pacing.md#the-pace) where bulk fills a tunnel. That was not tested.
+A likely cause is the time that a late daemon [writes off](../docs/design/pacing.md#the-pace) where bulk fills a tunnel. That was not tested.
 
 **The hold outlasts a partition.** In run 1 of 4e715d1 a partition cut a1's detour at 325 s, and it spilled onto a2-b2, which had too little room. The partition ended at 335 s, but the route lost about a sixth until the next fault, at 360 s.
 
@@ -322,7 +322,7 @@ In each run, 7 to 32 routes changed in a quiet stretch under a minute after a ch
 
 ### Our own mistake: bundles among the tracers
 
-The TCP sessions sent fast enough to open lanes, and so tunnels carried bundles, which can have a tracer's size. [The witness's page](../docs/witness.md#what-it-shows) warns of that. So its verdict on loop freedom is "broken" in all six runs.
+The TCP sessions sent fast enough to open lanes, and so tunnels carried bundles, which can have a tracer's size. [The witness's page](../docs/lab/witness.md#what-it-shows) warns of that. So its verdict on loop freedom is "broken" in all six runs.
 We then read the records in two more ways, which were chosen after seeing that.
 
 - With the captures left out wherever the sender showed lanes within 6 s, the witness finds no loop among 19,400 to 19,900 tracers a run. That leaves out 6 to 12% of the true steps, and 92 to 99% of the messages that lie on no tracer's way.

@@ -4,7 +4,7 @@
 
 The judge asked how often a route changes without an excuse, and never how often one flow moves. Flows could leave a tunnel and return again and again with no
 event, in a run that kept bounded flapping. And most failed seeds differed from the judge only at a threshold, which hid the few that matter.
-So the report gained the five counts of [`severe`](../docs/report.md#severe-breaches).
+So the report gained the five counts of [`severe`](../docs/lab/report.md#severe-breaches).
 
 ## Choices
 

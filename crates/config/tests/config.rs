@@ -189,7 +189,7 @@ fn the_private_key_is_made_once_and_must_be_private() {
 
 #[test]
 fn the_manuals_example_is_valid() {
-    let manual = include_str!("../../../docs/configuration.md");
+    let manual = include_str!("../../../docs/reference/configuration.md");
     let example = manual.split("```toml").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
     assert_eq!(parse(example).unwrap().peers.len(), 2);
 }
@@ -252,7 +252,7 @@ fn a_class_is_read_as_people_write_it() {
     ] {
         assert_eq!(parse(&text).as_ref(), Ok(&clean), "{text}");
     }
-    let manual = include_str!("../../../docs/classes.md").split("```toml\n").nth(1).unwrap();
+    let manual = include_str!("../../../docs/guide/classes.md").split("```toml\n").nth(1).unwrap();
     assert!(parse(&format!("{CLEAN}{}", manual.split("```").next().unwrap())).unwrap().classes.len() > 1);
 }
 

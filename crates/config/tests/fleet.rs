@@ -7,7 +7,7 @@ use neap_config::Config;
 use neap_config::fleet::{self, Written};
 
 fn example() -> &'static str {
-    let manual = include_str!("../../../docs/fleet.md");
+    let manual = include_str!("../../../docs/guide/fleet.md");
     manual.split("```toml\n").nth(1).and_then(|rest| rest.split("```").next()).unwrap()
 }
 

@@ -10,8 +10,8 @@
 //! - [`Table`] decides where each data packet goes.
 //!
 //! The *caller* is the program that runs a router: the daemon or the simulator. The *host* is the machine that
-//! it runs on. Repair and Locality, with capitals, are two of the promises in `docs/promises.md`.
-//! `docs/developing.md` has a glossary.
+//! it runs on. Repair and Locality, with capitals, are two of the promises in `docs/reference/promises.md`.
+//! `docs/design/developing.md` has a glossary.
 
 mod admission;
 mod census;

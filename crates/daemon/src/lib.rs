@@ -1,6 +1,6 @@
 //! The Neap daemon: the protocol core, put to work on a Linux host.
 //!
-//! `docs/developing.md` lists the threads, and the state that each owns.
+//! `docs/design/developing.md` lists the threads, and the state that each owns.
 //!
 //! Modules depend only on those to their right: `run`, `server`, `control`, `kernel`, `state`, `inbox`. A route's way is
 //! from the plane (a control packet) to `inbox` to `control`, which runs the node. That publishes a snapshot for the

@@ -1,4 +1,4 @@
-//! The report of one run. `docs/report.md` gives the exact meaning of each field.
+//! The report of one run. `docs/lab/report.md` gives the exact meaning of each field.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! The header in front of every data packet on a tunnel. `docs/data-format.md` gives the layout.
+//! The header in front of every data packet on a tunnel. `docs/wire/data-format.md` gives the layout.
 //!
 //! A relay takes one waypoint off as it joins the trail, so a packet is as large all along a detour as it would be on
 //! the last hop of a path of that length. The priority and the path label share one byte, and only options add to the

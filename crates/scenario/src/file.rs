@@ -1,4 +1,4 @@
-//! A scenario file as it is written: names, milliseconds and megabits. See `docs/scenarios.md`.
+//! A scenario file as it is written: names, milliseconds and megabits. See `docs/lab/scenarios.md`.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
@@ -270,7 +270,7 @@ impl ScenarioFile {
         let mut json = serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}'));
         let explain = |field: String, error: serde_json::Error| {
             let remedy = if error.is_data() {
-                "docs/scenarios.md lists the fields"
+                "docs/lab/scenarios.md lists the fields"
             } else {
                 "a scenario is one strict JSON object, without comments or trailing commas"
             };

@@ -1,4 +1,4 @@
-//! The layout of a message: its index, and the frame inside it. `docs/encryption.md` gives the format.
+//! The layout of a message: its index, and the frame inside it. `docs/wire/encryption.md` gives the format.
 
 use boringtun::noise::errors::WireGuardError;
 use boringtun::noise::{Packet, Tunn};

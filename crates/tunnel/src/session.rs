@@ -1,4 +1,4 @@
-//! Seals and opens one peer's datagrams. `docs/encryption.md` gives the format.
+//! Seals and opens one peer's datagrams. `docs/wire/encryption.md` gives the format.
 //!
 //! Data takes the AES key if there is one, which all threads may use at once. The library lets only one thread at a time
 //! use a WireGuard tunnel. So beside the main one, a busy peer without AES has lanes:

@@ -10,7 +10,7 @@ const VERSION_MASK: u8 = 0xf0;
 /// A flag: the packet needs an answer or changes routes, so it should not wait for the receiver's next tick.
 pub(super) const PROMPT: u8 = 0x01;
 /// A flag: the packet is a *ping*, whose sender wants an answer now. If it has a hello, so must the answer.
-/// Otherwise any packet will do. `docs/protocol.md` calls this flag *probe*.
+/// Otherwise any packet will do. `docs/wire/protocol.md` calls this flag *probe*.
 const PING: u8 = 0x02;
 /// A flag: the sender has heard nothing from the receiver for longer than is usual.
 const SUSPECTS: u8 = 0x04;

@@ -170,7 +170,7 @@ fn a_drain_can_wait_for_idle_connections_and_for_datagrams() {
 #[test]
 fn the_guides_health_check_withdraws_a_dead_service_and_brings_it_back() {
     let _alone = alone();
-    let guide = include_str!("../../../../docs/anycast.md");
+    let guide = include_str!("../../../../docs/guide/anycast.md");
     let check = guide.split("```sh\n").nth(2).unwrap().split("```").next().unwrap();
     let mut world = World::prepared(3, &[(1, 2), (1, 3)], |world| {
         [2, 3].into_iter().for_each(|node| world.configure(node, "announce_table = 100"));

@@ -118,7 +118,7 @@ fn many_hosts_share_routes_that_are_guarded_and_come_apart() {
 fn bird_learns_routes_as_the_manual_says() {
     let _together = together();
     let mut world = World::pair("table = 78", "announce = ['10.60.0.0/24']");
-    let manual = include_str!("../../../../docs/subnets.md");
+    let manual = include_str!("../../../../docs/guide/subnets.md");
     let config = manual.split("```bird").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
     let [file, socket] = ["bird", "birdc"].map(|kind| world.path(1, kind));
     std::fs::write(&file, format!("router id 10.9.0.1;\n{config}")).unwrap();

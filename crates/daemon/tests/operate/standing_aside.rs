@@ -116,7 +116,7 @@ fn a_drain_gives_up_a_shared_prefix_without_loss_and_only_while_another_node_ser
 
 /// The first block of that kind in the guide.
 fn guide(kind: &str) -> &'static str {
-    let text = include_str!("../../../../docs/underlay.md");
+    let text = include_str!("../../../../docs/guide/underlay.md");
     text.split(&format!("```{kind}\n")).nth(1).unwrap().split("```").next().unwrap()
 }
 

@@ -146,7 +146,7 @@ mod tests {
     const INDEX: u32 = 0x0038_01ff;
     const SIZE: usize = 64;
 
-    /// With the inputs of the test vectors in `docs/encryption.md`.
+    /// With the inputs of the test vectors in `docs/wire/encryption.md`.
     fn ends(counter: u64) -> (SealingKey, OpeningKey) {
         let answer = [&[0x73, 0x80][..], &[1; 32], &[2; 32], &INDEX.to_le_bytes()].concat();
         let sealing = SealingKey::new(INDEX, secret(&answer, &[3; 32]));
@@ -167,7 +167,7 @@ mod tests {
         for counter in [0, MESSAGES_PER_KEY - 1, MESSAGES_PER_KEY] {
             let hex: Vec<_> = sealed(&ends(counter).0, 1).iter().map(|byte| format!("{byte:02x}")).collect();
             let row = format!("| {counter} | `{}` |", hex.concat());
-            assert!(include_str!("../../../../docs/encryption.md").contains(&row), "{row}");
+            assert!(include_str!("../../../../docs/wire/encryption.md").contains(&row), "{row}");
         }
     }
 
