@@ -283,7 +283,7 @@ fn a_class_that_is_wrong_or_can_match_nothing_is_refused() {
         ("tenant = 'acme'", "cannot match a `tenant`"),
     ];
     let cases = entries.map(|(entry, problem)| (with_class(entry), 13, problem)).into_iter().chain([
-        (with_class("") + "protect = true", 15, "cannot `protect`"),
+        (with_class("") + "protect = 'yes'", 15, "`protect` must be true or false"),
         (with_class("").replace("high", "urgent"), 11, "class `games`: priority: `urgent` is no priority"),
         (with_class("").replace("{  },", ""), 9, "can match nothing"),
         (with_class("").replace("name = 'games'", ""), 9, "class.name is missing"),

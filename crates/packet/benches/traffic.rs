@@ -39,7 +39,7 @@ fn classes() -> Vec<Class> {
         let ports = Some(vec![1000 + 20 * nth..=1009 + 20 * nth]);
         let from = Some(vec![format!("10.{}.{}.0/24", nth / 100, nth % 100 * 2).parse().unwrap()]);
         let matches = vec![Match { ports, to: from.clone(), from, ..Match::default() }];
-        Class { name: nth.to_string(), matches, priority: Priority::High }
+        Class { name: nth.to_string(), matches, priority: Priority::High, protect: false }
     };
     (0..1000).map(class).collect()
 }

@@ -104,10 +104,10 @@ impl Source<'_> {
                 _ => Err("is there twice; rename one, or join their `match` lists".into()),
             })?;
         let class = format!("class `{}`", Plain(&name));
-        if let Some(protect) = protect {
+        if let Some(protect) = protect.as_ref().filter(|it| !it.get_ref().is_bool()) {
             let problem = match protect.get_ref() {
                 Value::Array(_) => "a list to `protect` is for the whole file; put it above every [[table]]",
-                _ => "this version cannot `protect` a class; remove that line",
+                _ => "`protect` must be true or false, without quotes",
             };
             return Err(self.error(Some(protect.span().start), format!("{class}: {problem}")));
         }
@@ -122,7 +122,8 @@ impl Source<'_> {
             let text = Text::new(it.span(), values::text(it.get_ref()));
             self.check(&format!("{class}: priority"), &text, |text| values::priority(text))
         })?;
-        Ok(Class { name, matches, priority })
+        let protect = protect.as_ref().is_some_and(|it| it.get_ref().as_bool() == Some(true));
+        Ok(Class { name, matches, priority, protect })
     }
 
     fn entry(&self, class: &str, raw: &RawMatch) -> Result<Match, Error> {

@@ -23,4 +23,6 @@ pub struct Class {
     /// A flow must meet one of these.
     pub matches: Vec<Match>,
     pub priority: Priority,
+    /// Its losses are repaired, at a cost in bytes.
+    pub protect: bool,
 }

@@ -32,16 +32,26 @@ const BUILT_IN: [(&str, Priority, &[u8]); 5] = [
 pub struct ClassId(pub(crate) u32);
 
 impl ClassId {
+    const PROTECTED: u32 = 4;
+
     const fn new(place: usize, priority: Priority) -> Self {
-        Self((place as u32) << 2 | priority.bits() as u32)
+        Self((place as u32) << 3 | priority.bits() as u32)
     }
 
     const fn place(self) -> usize {
-        (self.0 >> 2) as usize
+        (self.0 >> 3) as usize
     }
 
     pub const fn priority(self) -> Priority {
         Priority::from_bits(self.0 as u8)
+    }
+
+    pub const fn is_protected(self) -> bool {
+        self.0 & Self::PROTECTED != 0
+    }
+
+    const fn protected_if(self, protect: bool) -> Self {
+        if protect { Self(self.0 | Self::PROTECTED) } else { self }
     }
 
     /// The built-in class of a DSCP.
@@ -144,12 +154,15 @@ impl Classes {
         let rules: Vec<_> = configured.iter().flat_map(|it| &it.matches).map(|it| it.rule()).collect();
         let (index, copy) = (Index::new(&rules), configured.to_vec());
         let state = &mut *self.state.lock();
-        let mut ids: BTreeMap<_, _> =
-            state.known.iter().map(|it| ((it.name.clone(), it.id.priority()), it.id)).collect();
+        let mut ids: BTreeMap<_, _> = state
+            .known
+            .iter()
+            .map(|it| ((it.name.clone(), it.id.priority(), it.id.is_protected()), it.id))
+            .collect();
         let mut classes = Vec::new();
-        for Class { name, matches, priority } in configured {
-            let id = ids.entry((name.clone(), *priority)).or_insert_with(|| {
-                let id = ClassId::new(state.known.len(), *priority);
+        for Class { name, matches, priority, protect } in configured {
+            let id = ids.entry((name.clone(), *priority, *protect)).or_insert_with(|| {
+                let id = ClassId::new(state.known.len(), *priority).protected_if(*protect);
                 state.known.push(ClassTotal { id, name: name.clone(), sent: Count::default() });
                 id
             });

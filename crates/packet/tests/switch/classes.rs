@@ -61,7 +61,7 @@ fn fragments(addresses: [&str; 2], id: u8, datagram: &[u8]) -> [Vec<u8>; 2] {
 }
 
 fn class(name: &str, entry: Match) -> Class {
-    Class { name: name.into(), matches: vec![entry], priority: Priority::High }
+    Class { name: name.into(), matches: vec![entry], priority: Priority::High, protect: false }
 }
 
 fn port(port: u16) -> Match {
@@ -218,7 +218,7 @@ proptest! {
     /// The packets have every combination of values that the entries can tell apart.
     #[test]
     fn the_first_class_that_matches_wins_and_one_that_never_does_is_hidden(matches in vec(vec(entries(), 1..3), 1..6)) {
-        let named = |(at, matches): (usize, _)| Class { name: at.to_string(), matches, priority: Priority::Low };
+        let named = |(at, matches): (usize, _)| Class { name: at.to_string(), matches, priority: Priority::Low, protect: false };
         let classes: Vec<_> = matches.into_iter().enumerate().map(named).collect();
         let (mut ingress, mut has_won) = (Ingress::new(&classes), vec![false; classes.len()]);
         let hosts = ["10.0.0.0", "10.0.0.1", "10.0.0.2"];
