@@ -218,7 +218,10 @@ impl Node {
     }
 
     fn receive(&mut self, now: Time, envelope: Envelope, datagram: &[u8]) {
-        match self.peers.receive(&mut self.cx, now, &self.prefixes, envelope, datagram) {
+        if !self.peers.hear(&mut self.cx, now, &self.prefixes, envelope, datagram) {
+            return;
+        }
+        match self.peers.take(&mut self.cx, now, envelope, datagram) {
             Some(Pause::Ask) => self.restarts.pause(&mut self.cx, now, envelope.link, || {
                 // If this daemon is stopping too, it will not be there for the answer to a call.
                 if self.shutdown.has_begun() { None } else { self.peers.call_ahead(now, envelope.link) }

@@ -23,20 +23,20 @@ const MTU_CHECK_EVERY: Span = Span::millis(500);
 const SMALLEST_LIMIT: usize = sizing::SAFE;
 
 impl Peers {
-    /// Takes a control packet. One about a pause is returned, and all others that are not the link's own go to the core.
-    pub fn receive<'a>(
+    /// Notes where a control packet came from. Says whether the packet is to be [taken](Self::take).
+    pub fn hear(
         &mut self,
         cx: &mut Context,
         now: Time,
         overlay: &impl Overlay,
         envelope: Envelope,
-        datagram: &'a [u8],
-    ) -> Option<Pause<'a>> {
+        datagram: &[u8],
+    ) -> bool {
         let Envelope { link, serial, path, keys, arrival } = envelope;
         let peer = self.get_mut(link);
         match &mut peer.way {
-            _ if peer.serial != serial => return None,
-            Way::Removed => return None,
+            _ if peer.serial != serial => return false,
+            Way::Removed => return false,
             Way::Interface { far_end, .. } => {
                 self.changed |= far_end.replace(*path.remote.ip()) != Some(*path.remote.ip());
             }
@@ -51,12 +51,24 @@ impl Peers {
                         if !overlay.would_nest(back.remote.ip().to_canonical()) {
                             self.answer_scout(&mut cx.out, now, link, back, datagram);
                         }
-                        return None;
+                        return false;
                     }
-                    Verdict::Ignore => return None,
+                    Verdict::Ignore => return false,
                 }
             }
         }
+        true
+    }
+
+    /// Takes a control packet. One about a pause is returned, and all others that are not the link's own go to the core.
+    pub fn take<'a>(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        envelope: Envelope,
+        datagram: &'a [u8],
+    ) -> Option<Pause<'a>> {
+        let link = envelope.link;
         if let Some((_, pause)) = Pause::decode(datagram).filter(|it| cx.router.table().admits(link, it.0)) {
             return Some(pause);
         }
