@@ -10,6 +10,7 @@ mod parse;
 mod parse_peers;
 mod peer;
 mod source;
+mod tenants;
 mod values;
 
 use std::collections::BTreeSet;
@@ -19,7 +20,7 @@ use std::path::PathBuf;
 use ipnet::IpNet;
 use neap_api::text::Plain;
 use neap_core::{NodeId, Record, Roles};
-use neap_packet::{Class, Filter, Refusal};
+use neap_packet::{Class, Filter, Refusal, Tenant};
 
 pub use self::outline::Whereabouts;
 pub use self::parse_peers::MAX_PEERS;
@@ -72,6 +73,7 @@ pub struct Config {
     pub copy_dscp: bool,
     /// In order: the first that matches a flow wins.
     pub classes: Vec<Class>,
+    pub tenants: Vec<Tenant>,
     pub state_dir: Option<PathBuf>,
     pub control_socket: Option<PathBuf>,
     pub change_log: Option<PathBuf>,
@@ -113,7 +115,9 @@ impl Config {
                 Plain(&peer.name)
             )
         });
-        unaccepted.into_iter().chain(foreign).chain(looped).collect()
+        let of_tenants =
+            tenants::warnings(&self.tenants, &[&self.announce[..], &self.announce_via_default].concat());
+        of_tenants.chain(unaccepted).chain(foreign).chain(looped).collect()
     }
 
     /// What this node says about itself while it has a way to all its networks.

@@ -15,6 +15,7 @@ use super::classes::RawClass;
 use super::parse_peers::RawPeer;
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
 use super::source::{Error, Source, Text, read};
+use super::tenants::RawTenant;
 use super::values::{interface_name, network, node_name, path, prefix, routable, within};
 use super::{Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_TCP_MTU, MAIN_TABLE, Metrics, history_dir};
 use crate::keys::{PrivateKey, hide_keys};
@@ -59,6 +60,8 @@ struct RawConfig {
     peer: Vec<Spanned<RawPeer>>,
     #[serde(default)]
     class: Vec<Spanned<RawClass>>,
+    #[serde(default)]
+    tenant: Vec<Spanned<RawTenant>>,
 }
 
 impl Config {
@@ -170,6 +173,7 @@ impl Source<'_> {
         let id =
             NodeId(self.check("id", &raw.id.ok_or_else(|| missing("id", "1"))?, within(1..=u16::MAX))?);
         let mtu = raw.mtu.as_ref().map(|mtu| self.check("mtu", mtu, within(1280..=9000))).transpose()?;
+        let tenants = self.tenants(&raw.tenant)?;
         let config = Config {
             encryption,
             name,
@@ -207,7 +211,8 @@ impl Source<'_> {
             transit: raw.transit.unwrap_or(true),
             drained: raw.drained,
             copy_dscp: raw.copy_dscp.unwrap_or(false),
-            classes: self.classes(&raw.class)?,
+            classes: self.classes(&raw.class, &tenants)?,
+            tenants,
             state_dir: raw
                 .state_dir
                 .map_or(Ok(None), |it| self.check("state_dir", &it, |it| self.directory(it, id)))?,

@@ -120,7 +120,6 @@ fn plain_words(message: &str) -> String {
     // Keys that are only known so as to be refused are no suggestions.
     message
         .replace("`priority`, `protect`", "`priority`")
-        .replace("`vni`, `tenant`", "`vni`")
         .replace("expected i64", "expected a whole number without quotes")
         .replace("expected a boolean", "expected `true` or `false`, without quotes")
         .replace("expected a string", "expected text in quotes")
@@ -131,9 +130,14 @@ fn remedy(line: &str, message: &str) -> Option<&'static str> {
     let wants_list = message.contains("expected a sequence");
     Some(match () {
         () if wants_list && line.trim_start().starts_with("[class") => "double the brackets, as in [[class]]",
+        () if wants_list && line.trim_start().starts_with("[tenant") => {
+            "double the brackets, as in [[tenant]]"
+        }
         () if wants_list && line.trim_start().starts_with('[') => "double the brackets, as in [[peer]]",
         () if wants_list => "put the value in brackets, as in [\"a\", \"b\"]",
-        () if message.starts_with("unknown field") && message.contains("`bandwidth`") => {
+        () if message.starts_with("unknown field")
+            && ["`bandwidth`", "`weight`, `may_reach`"].iter().any(|it| message.contains(it)) =>
+        {
             "a key for the whole file goes above every [[table]]"
         }
         () if message.starts_with("unknown field") && message.contains("`match`, `priority`") => {

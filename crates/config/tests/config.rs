@@ -280,7 +280,7 @@ fn a_class_that_is_wrong_or_can_match_nothing_is_refused() {
         ("to = ['127.0.0.1']", "cannot be routed"),
         ("from = ['10.0.0.0/8'], to = ['::/0']", "mix IPv4 with IPv6"),
         ("vni = [16777216]", "is no VNI"),
-        ("tenant = 'acme'", "cannot match a `tenant`"),
+        ("tenant = 'acme'", "tenant: `acme` is no tenant"),
     ];
     let cases = entries.map(|(entry, problem)| (with_class(entry), 13, problem)).into_iter().chain([
         (with_class("") + "protect = 'yes'", 15, "`protect` must be true or false"),
@@ -296,4 +296,55 @@ fn a_class_that_is_wrong_or_can_match_nothing_is_refused() {
         let error = parse(&text).unwrap_err();
         assert!(error.starts_with(&format!("neap.toml:{line}: ")) && error.contains(problem), "{error}");
     }
+}
+
+/// The second tenant's own lines begin at line 13.
+fn with_tenant(lines: &str) -> String {
+    format!(
+        "{CLEAN}[[tenant]]\nname = 'Acme, Inc.'\nprefixes = ['10.1.0.0/16', '10.1.1.0/24']\nvni = '5-9'\n[[tenant]]\n{lines}\n"
+    )
+}
+
+#[test]
+fn tenants_are_read_and_a_class_can_name_them() {
+    let text = with_tenant("name = 'b'\nvni = 10\nweight = 3\nmay_reach = '::/0, 10.9.0.1'")
+        + "[[class]]\nname = 'c'\nmatch = { tenant = ['Acme, Inc.', 'b'] }";
+    let config = parse(&text).unwrap();
+    let [acme, b] = &config.tenants[..] else { panic!("{:?}", config.tenants) };
+    assert_eq!((acme.weight, acme.prefixes.len(), b.weight, b.may_reach.len()), (1, 2, 3, 2));
+    assert_eq!(config.classes[0].matches[0].tenants, Some(vec![acme.name.clone(), b.name.clone()]));
+    let lighter = parse(&text.replace("weight = 3", "")).unwrap();
+    assert_eq!(lighter.changes_from(&config), Ok(vec!["changed tenants".into()]));
+}
+
+#[test]
+fn a_tenant_that_is_wrong_or_overlaps_another_is_refused() {
+    for (lines, line, problem) in [
+        ("prefixes = ['10.1.9.0/24']", 13, "10.1.9.0/24 overlaps 10.1.0.0/16 of tenant `Acme, Inc.`"),
+        ("prefixes = ['10.0.0.0/8']", 13, "10.0.0.0/8 overlaps 10.1.0.0/16"),
+        ("prefixes = ['::ffff:10.1.0.1']", 13, "write the IPv4 address"),
+        ("prefixes = ['::/0']", 13, "put that in `may_reach`"),
+        ("prefixes = ['10.2.0.1/16']", 13, "write 10.2.0.0/16"),
+        ("prefixes = []", 12, "has no addresses"),
+        ("prefix = '10.2.0.0/16'", 13, "unknown field `prefix`"),
+        ("vni = '9-12'", 13, "vni: 9 also belongs to tenant `Acme, Inc.`"),
+        ("vni = 1\nweight = 0", 14, "weight: `0` is no weight"),
+        ("vni = 1\nweight = 1.5", 14, "weight: `1.5` is no weight"),
+        ("vni = 1\nmay_reach = ['acme']", 14, "may_reach: `acme` is not an IP address"),
+    ] {
+        let error = parse(&with_tenant(&format!("{lines}\nname = 'b'"))).unwrap_err();
+        assert!(error.starts_with(&format!("neap.toml:{line}: ")) && error.contains(problem), "{error}");
+    }
+    assert!(parse(&with_tenant("name = 'Acme, Inc.'\nvni = 1")).unwrap_err().contains("is there twice"));
+}
+
+#[test]
+fn what_tenants_cannot_do_gets_a_warning() {
+    let warnings = |text: &str| parse(text).unwrap().warnings().join("\n");
+    let text = with_tenant("name = 'b'\nprefixes = '10.2.0.0/16'\nmay_reach = '10.1.0.5'");
+    assert!(warnings(&text).contains("tenant `b` cannot reach 10.1.0.5/32"));
+    assert!(!warnings(&text.replace("vni = '5-9'", "may_reach = '10.2.3.0/24'")).contains("cannot reach"));
+    assert!(
+        warnings(&format!("announce_via_default = ['10.0.0.0/14']\n{text}")).contains("never enter Neap")
+    );
 }

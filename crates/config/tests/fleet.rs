@@ -492,3 +492,20 @@ fn every_node_gets_the_inventorys_classes_after_its_own() {
     assert!(error.contains("fleet.toml:5: ") && error.contains("is backwards"), "{error}");
     assert_eq!(desk.config("a").classes, a);
 }
+
+#[test]
+fn all_nodes_get_the_same_tenants_and_overlapping_ones_change_nothing() {
+    let desk = Desk::new();
+    let inventory = "[[tenant]]\nname = 'x'\nprefixes = ['10.1.0.0/16']\nweight = 2\n\
+                     [[tenant]]\nname = 'y'\nprefixes = ['10.2.0.0/16']\n\
+                     [[node]]\nname = 'a'\n\
+                     [[node]]\nname = 'b'\nconfig.class = [{ name = 'own', match = [{ tenant = 'y' }] }]\n";
+    desk.write(inventory).unwrap();
+    let [a, b] = ["a", "b"].map(|node| desk.config(node).tenants);
+    assert_eq!((a.len(), a[0].weight, &a), (2, 2, &b));
+    let error = desk.write(&inventory.replace("10.2.0.0/16", "10.1.2.0/24")).unwrap_err();
+    assert!(error.contains("fleet.toml:7: ") && error.contains("overlaps"), "{error}");
+    let error = desk.write(&format!("{inventory}config.tenant = []")).unwrap_err();
+    assert!(error.contains("must enforce the same tenants"), "{error}");
+    assert_eq!(desk.config("b").tenants, b);
+}

@@ -25,9 +25,11 @@ pub mod pieces;
 mod prefix_map;
 mod prefix_table;
 mod queue;
+mod ranges;
 pub mod sizing;
 mod streams;
 mod switch;
+mod tenant;
 mod traffic;
 
 pub use class::{Class, ClassId, ClassTotal, Classes, Contradiction, LARGEST_VNI, Match, first_hidden};
@@ -43,6 +45,7 @@ pub use options::{Options, Stamp};
 pub use prefix_table::PrefixTable;
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
+pub use tenant::Tenant;
 pub use traffic::{Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals};
 
 /// Why a packet could not be read.

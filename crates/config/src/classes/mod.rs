@@ -1,13 +1,13 @@
 //! Reads the `[[class]]` tables of a configuration or an inventory.
 
-mod values;
+pub(crate) mod values;
 
 use std::collections::BTreeSet;
 use std::fmt;
 
 use neap_api::text::Plain;
 use neap_core::Priority;
-use neap_packet::{Class, Contradiction, Match, first_hidden};
+use neap_packet::{Class, Contradiction, Match, Tenant, first_hidden};
 use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
 use serde::de::{MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -20,7 +20,7 @@ use crate::values::node_name;
 const MOST_ENTRIES: usize = 10_000;
 const EXAMPLE: &str = "match = [{ protocol = \"udp\", ports = [\"27000-27100\"] }]";
 
-type Key = Option<Spanned<Value>>;
+pub(crate) type Key = Option<Spanned<Value>>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a [[class]] table")]
@@ -70,9 +70,11 @@ impl<'de> Deserialize<'de> for Entries {
 }
 
 impl Source<'_> {
-    pub(crate) fn classes(&self, raw: &[Spanned<RawClass>]) -> Result<Vec<Class>, Error> {
+    pub(crate) fn classes(&self, raw: &[Spanned<RawClass>], tenants: &[Tenant]) -> Result<Vec<Class>, Error> {
         let mut names = BTreeSet::new();
-        let classes = raw.iter().map(|class| self.class(class, &mut names)).collect::<Result<Vec<_>, _>>()?;
+        let tenants = tenants.iter().map(|it| it.name.as_str()).collect();
+        let classes =
+            raw.iter().map(|class| self.class(class, &mut names, &tenants)).collect::<Result<Vec<_>, _>>()?;
         if classes.iter().map(|class| class.matches.len()).sum::<usize>() > MOST_ENTRIES {
             let remedy = "list several ports or prefixes in one entry";
             return Err(
@@ -94,7 +96,12 @@ impl Source<'_> {
         Err(self.error(Some(raw[hidden].span().start), message))
     }
 
-    fn class(&self, raw: &Spanned<RawClass>, names: &mut BTreeSet<String>) -> Result<Class, Error> {
+    fn class(
+        &self,
+        raw: &Spanned<RawClass>,
+        names: &mut BTreeSet<String>,
+        tenants: &BTreeSet<&str>,
+    ) -> Result<Class, Error> {
         let (start, RawClass { name, entries, priority, protect }) = (Some(raw.span().start), raw.get_ref());
         let nameless =
             || self.error(start, "class.name is missing; add a line such as name = \"games\"".into());
@@ -117,7 +124,8 @@ impl Source<'_> {
             );
             return Err(self.error(start, message));
         };
-        let matches = entries.iter().map(|entry| self.entry(&class, entry)).collect::<Result<_, _>>()?;
+        let matches =
+            entries.iter().map(|entry| self.entry(&class, entry, tenants)).collect::<Result<_, _>>()?;
         let priority = priority.as_ref().map_or(Ok(Priority::Normal), |it| {
             let text = Text::new(it.span(), values::text(it.get_ref()));
             self.check(&format!("{class}: priority"), &text, |text| values::priority(text))
@@ -126,13 +134,12 @@ impl Source<'_> {
         Ok(Class { name, matches, priority, protect })
     }
 
-    fn entry(&self, class: &str, raw: &RawMatch) -> Result<Match, Error> {
+    fn entry(&self, class: &str, raw: &RawMatch, tenants: &BTreeSet<&str>) -> Result<Match, Error> {
         let at = |key: &Key, message: String| self.error(key.as_ref().map(|it| it.span().start), message);
-        if raw.tenant.is_some() {
-            let problem =
-                "this version cannot match a `tenant`; use `from` and `to` with the tenant's prefixes";
-            return Err(at(&raw.tenant, format!("{class}: {problem}")));
-        }
+        let tenant = |name: &str| match tenants.contains(name) {
+            true => Ok(name.to_owned()),
+            false => Err("is no tenant; check its spelling, or add a [[tenant]]".to_owned()),
+        };
         let entry = Match {
             protocols: self
                 .condition(class, "protocol", &raw.protocol, values::protocol)?
@@ -142,6 +149,7 @@ impl Source<'_> {
             from: self.condition(class, "from", &raw.from, values::prefix)?,
             to: self.condition(class, "to", &raw.to, values::prefix)?,
             vnis: self.condition(class, "vni", &raw.vni, values::vnis)?,
+            tenants: self.condition(class, "tenant", &raw.tenant, tenant)?,
         };
         let (key, problem) = match entry.contradiction() {
             None => return Ok(entry),
@@ -156,7 +164,6 @@ impl Source<'_> {
         Err(at(key, format!("{class} has an entry that can match nothing, since {problem}")))
     }
 
-    /// Reads one value or a list of them. Text may itself be a list, with commas.
     fn condition<T>(
         &self,
         class: &str,
@@ -164,16 +171,36 @@ impl Source<'_> {
         given: &Key,
         read: impl Fn(&str) -> Result<T, String>,
     ) -> Result<Option<Vec<T>>, Error> {
-        let Some(given) = given else { return Ok(None) };
-        let listed = given.get_ref().as_array().map_or(std::slice::from_ref(given.get_ref()), Vec::as_slice);
-        if listed.is_empty() {
+        let Some(start) = given.as_ref().map(|it| it.span().start) else { return Ok(None) };
+        let items = self.items(&format!("{class}: {key}"), given, read)?;
+        if items.is_empty() {
             let message = format!(
                 "{class}: an empty `{key}` can match nothing; list some, or leave it out to match any"
             );
-            return Err(self.error(Some(given.span().start), message));
+            return Err(self.error(Some(start), message));
         }
-        let (field, texts) = (format!("{class}: {key}"), listed.iter().map(values::text).collect::<Vec<_>>());
-        let check = |item: &str| self.check(&field, &Spanned::new(given.span(), item.trim()), |it| read(it));
-        texts.iter().flat_map(|text| text.split(',')).map(check).collect::<Result<_, _>>().map(Some)
+        Ok(Some(items))
+    }
+
+    /// Reads one value or a list of them. Text that is no value as a whole may itself be a list, with commas.
+    pub(crate) fn items<T>(
+        &self,
+        field: &str,
+        given: &Key,
+        read: impl Fn(&str) -> Result<T, String>,
+    ) -> Result<Vec<T>, Error> {
+        let Some(given) = given else { return Ok(Vec::new()) };
+        let listed = given.get_ref().as_array().map_or(std::slice::from_ref(given.get_ref()), Vec::as_slice);
+        let mut items = Vec::new();
+        for text in listed.iter().map(values::text) {
+            if let Ok(whole) = read(text.trim()) {
+                items.push(whole);
+                continue;
+            }
+            for part in text.split(',') {
+                items.push(self.check(field, &Spanned::new(given.span(), part.trim()), |it| read(it))?);
+            }
+        }
+        Ok(items)
     }
 }

@@ -1,4 +1,4 @@
-//! The single values of a class. Each error continues a sentence that begins with the value, and gives the remedy.
+//! The single values of a class or a tenant. Each error continues a sentence that begins with the value, and gives the remedy.
 
 use std::ops::RangeInclusive;
 
@@ -13,7 +13,7 @@ use crate::values::{network, routable};
 const LARGEST_DSCP: u8 = 63;
 
 /// A number means the same with quotes and without.
-pub(super) fn text(value: &Value) -> String {
+pub(crate) fn text(value: &Value) -> String {
     value.as_str().map_or_else(|| value.to_string(), str::to_owned)
 }
 
@@ -68,7 +68,12 @@ pub(super) fn ports(text: &str) -> Result<RangeInclusive<u16>, String> {
     range(text, 1..=u16::MAX, "is no port; use a number from 1 to 65535, or a range such as \"27000-27100\"")
 }
 
-pub(super) fn vnis(text: &str) -> Result<RangeInclusive<u32>, String> {
+pub(crate) fn weight(text: &str) -> Result<u16, String> {
+    let weight = number(text).filter(|it| (1..=10_000).contains(it));
+    weight.ok_or_else(|| "is no weight; use a whole number from 1 to 10000".into())
+}
+
+pub(crate) fn vnis(text: &str) -> Result<RangeInclusive<u32>, String> {
     range(text, 0..=LARGEST_VNI, "is no VNI; use a number from 0 to 16777215, or a range such as \"100-199\"")
 }
 
@@ -98,7 +103,7 @@ pub(super) fn dscps(text: &str) -> Result<RangeInclusive<u8>, String> {
     }
 }
 
-pub(super) fn prefix(text: &str) -> Result<IpNet, String> {
+pub(crate) fn prefix(text: &str) -> Result<IpNet, String> {
     match network(text)? {
         IpNet::V6(prefix) if prefix.addr().to_ipv4_mapped().is_some() => {
             Err("is in no packet; write the IPv4 address by itself".into())

@@ -17,6 +17,7 @@ use crate::classes::RawClass;
 use crate::parse_peers::RawEncrypted;
 use crate::peer::DEFAULT_PORT;
 use crate::source::{Error, MAX_FILE_MIB, Source, Text};
+use crate::tenants::RawTenant;
 use crate::values::{interface_name, network, node_name, routable, visible, within};
 use crate::{Config, Endpoint};
 
@@ -42,13 +43,17 @@ struct Inventory {
     /// As they are to be copied into each configuration.
     #[serde(default)]
     class: Vec<Value>,
+    #[serde(default)]
+    tenant: Vec<Value>,
 }
 
-/// The inventory's classes once more, with their places in the text.
+/// The inventory's classes and tenants once more, with their places in the text.
 #[derive(Deserialize)]
 struct Classes {
     #[serde(default)]
     class: Vec<Spanned<RawClass>>,
+    #[serde(default)]
+    tenant: Vec<Spanned<RawTenant>>,
 }
 
 #[derive(Deserialize)]
@@ -148,8 +153,8 @@ impl Source<'_> {
         if inventory.node.is_empty() {
             return Err(self.error(None, "there are no nodes; add a [[node]] with a name".into()));
         }
-        let Classes { class } = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
-        self.classes(&class)?;
+        let Classes { class, tenant } = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
+        self.classes(&class, &self.tenants(&tenant)?)?;
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;
@@ -351,6 +356,11 @@ impl Inventory {
                 "has `{key}` in a config table, and the inventory itself sets that; remove it"
             ));
         }
+        if settings.contains_key("tenant") {
+            return Err("has `tenant` in a config table, but all nodes must enforce the same tenants; \
+                        write it as [[tenant]], for the whole fleet"
+                .into());
+        }
         settings.remove("class");
         if let Some(site) = member.site {
             settings.entry("site").or_insert(self.site[site].name.get_ref().as_str().into());
@@ -376,10 +386,13 @@ impl Inventory {
         let mut text =
             format!("{MARK}name = {name}\nid = {}\naddresses = {addresses}\n{settings}", member.id);
 
-        for class in classes {
-            let class = class.as_table().ok_or("has a `class` that is no table; write it as [[class]]")?;
-            text.push_str("\n[[class]]\n");
-            let mut keys: Vec<_> = class.iter().collect();
+        let tenants = self.tenant.iter().map(|it| ("tenant", it));
+        for (kind, table) in classes.into_iter().map(|it| ("class", it)).chain(tenants) {
+            let table = table
+                .as_table()
+                .ok_or_else(|| format!("has a `{kind}` that is no table; write it as [[{kind}]]"))?;
+            let _ = writeln!(text, "\n[[{kind}]]");
+            let mut keys: Vec<_> = table.iter().collect();
             keys.sort_by_key(|(key, _)| *key != "name");
             for (key, value) in keys {
                 // An inline table quotes its keys where they need it, and keeps `match` on one line.

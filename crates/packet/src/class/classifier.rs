@@ -39,7 +39,7 @@ impl Classifier {
         let key = packet.hash() ^ u64::from(dscp);
         let slot = &mut self.remembered[key as usize % REMEMBERED];
         if slot.0 != key {
-            let rule = self.compiled.index.find(&packet.headers(), dscp);
+            let rule = self.compiled.index.find(&packet.headers(), dscp, 0);
             *slot = (key, rule.map_or(ClassId::of_dscp(dscp), |rule| self.compiled.classes[rule]));
         }
         slot.1

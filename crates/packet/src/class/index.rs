@@ -3,9 +3,9 @@
 //! This is the bit vector method of Lakshman and Stiliadis. Each field's values are cut into stretches over which the
 //! same rules hold. A search for each field gives those rules as bits, and the first bit that all have is the answer.
 
-use super::ranges::number;
-use super::rule::{DSCP, FIELDS, FROM, NO_VNI, PORT, PROTOCOL, Rule, TO, VNI, WRAPPER};
+use super::rule::{DSCP, FIELDS, FROM, NO_VNI, PORT, PROTOCOL, Rule, TENANT, TO, VNI, WRAPPER};
 use crate::FlowHeaders;
+use crate::ranges::number;
 
 /// Rules are indexed in blocks of this many words of bits, so that memory grows with their number and not its square.
 const WORDS: usize = 16;
@@ -53,17 +53,23 @@ impl Index {
     }
 
     /// The position of the first rule that holds for the flow's own headers, or for those of its wrapper.
-    pub fn find(&self, FlowHeaders { tuple, wrapper }: &FlowHeaders, dscp: u8) -> Option<usize> {
+    pub fn find(&self, FlowHeaders { tuple, wrapper }: &FlowHeaders, dscp: u8, tenant: u64) -> Option<usize> {
         self.0.iter().enumerate().find_map(|(block, columns)| {
             let (dscp, vni) =
                 (columns[DSCP].at(dscp), columns[VNI].at(wrapper.map_or(NO_VNI, |it| it.vni.into())));
+            let tenant = columns[TENANT].at(tenant);
             let first = |protocol: u128, [from, to]: [_; 2], ports: [u16; 2]| {
                 let (protocol, [source, dest]) =
                     (columns[PROTOCOL].at(protocol), ports.map(|it| columns[PORT].at(it)));
                 let (from, to) = (columns[FROM].at(number(from)), columns[TO].at(number(to)));
                 (0..WORDS).find_map(|at| {
-                    let bits =
-                        dscp[at] & vni[at] & protocol[at] & from[at] & to[at] & (source[at] | dest[at]);
+                    let bits = tenant[at]
+                        & dscp[at]
+                        & vni[at]
+                        & protocol[at]
+                        & from[at]
+                        & to[at]
+                        & (source[at] | dest[at]);
                     (bits != 0).then(|| block * BLOCK + 64 * at + bits.trailing_zeros() as usize)
                 })
             };

@@ -5,7 +5,6 @@
 mod classifier;
 mod hidden;
 mod index;
-mod ranges;
 mod registry;
 mod rule;
 

@@ -4,8 +4,9 @@ use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
 
-use super::ranges::Ranges;
 use crate::ip::{UDP, has_ports};
+use crate::ranges::Ranges;
+use crate::tenant::name_key;
 
 /// The conditions that a flow must all meet. `None` is no condition.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,6 +18,8 @@ pub struct Match {
     pub from: Option<Vec<IpNet>>,
     pub to: Option<Vec<IpNet>>,
     pub vnis: Option<Vec<RangeInclusive<u32>>>,
+    /// By name.
+    pub tenants: Option<Vec<String>>,
 }
 
 /// Why no packet can meet all the conditions of a [`Match`].
@@ -43,7 +46,8 @@ pub(super) const TO: usize = 2;
 pub(super) const VNI: usize = 3;
 pub(super) const DSCP: usize = 4;
 pub(super) const PROTOCOL: usize = 5;
-pub(super) const FIELDS: usize = 6;
+pub(super) const TENANT: usize = 6;
+pub(super) const FIELDS: usize = 7;
 
 pub(super) type Rule = [Ranges; FIELDS];
 
@@ -62,7 +66,11 @@ impl Match {
         let [from, to] = [&self.from, &self.to]
             .map(|given| given.as_deref().map_or_else(|| Ranges::span(0, u128::MAX), Ranges::of_prefixes));
         let ports = or_all(&self.ports, u16::MAX.into());
-        [ports, from, to, or_all(&self.vnis, NO_VNI), or_all(&self.dscps, 63), protocols]
+        let tenants = self.tenants.as_ref().map_or_else(
+            || Ranges::span(0, u64::MAX.into()),
+            |names| names.iter().map(|name| name_key(name).into()).map(|key| (key, key)).collect(),
+        );
+        [ports, from, to, or_all(&self.vnis, NO_VNI), or_all(&self.dscps, 63), protocols, tenants]
     }
 
     /// The real packets that meet the conditions: a rule for each address family that has any.

@@ -205,6 +205,7 @@ fn entries() -> impl Strategy<Value = Match> {
         prefixes(),
     )
         .prop_map(|(protocols, ports, dscps, from, to)| Match {
+            tenants: None,
             protocols,
             ports,
             dscps,

@@ -1,4 +1,4 @@
-//! Sets of numbers. Every field that a class can match is a number, addresses too.
+//! Sets of numbers. Every field that a class or a tenant can match is a number, addresses too.
 
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
@@ -6,9 +6,9 @@ use std::ops::RangeInclusive;
 use ipnet::IpNet;
 
 /// IPv4's addresses have the numbers of the IPv6 addresses that they are mapped to (RFC 4291, 2.5.5.2).
-pub(super) const IPV4: (u128, u128) = (0xffff << 32, (1 << 48) - 1);
+pub(crate) const IPV4: (u128, u128) = (0xffff << 32, (1 << 48) - 1);
 
-pub(super) fn number(address: IpAddr) -> u128 {
+pub(crate) fn number(address: IpAddr) -> u128 {
     match address {
         IpAddr::V4(v4) => v4.to_ipv6_mapped().to_bits(),
         IpAddr::V6(v6) => v6.to_bits(),
@@ -17,7 +17,7 @@ pub(super) fn number(address: IpAddr) -> u128 {
 
 /// The first and last number of each range. They are in order, and neither overlap nor touch.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) struct Ranges(pub Vec<(u128, u128)>);
+pub(crate) struct Ranges(pub Vec<(u128, u128)>);
 
 impl FromIterator<(u128, u128)> for Ranges {
     fn from_iter<I: IntoIterator<Item = (u128, u128)>>(ranges: I) -> Self {

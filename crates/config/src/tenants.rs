@@ -1,0 +1,145 @@
+//! Reads the `[[tenant]]` tables of a configuration or an inventory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use ipnet::IpNet;
+use neap_api::text::Plain;
+use neap_packet::{Tenant, is_default};
+use serde::Deserialize;
+use toml::Spanned;
+
+use crate::classes::{Key, values};
+use crate::source::{Error, Source, Text};
+use crate::values::node_name;
+
+/// Each forwarding thread keeps counters for every tenant.
+const MOST_TENANTS: usize = 10_000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[tenant]] table")]
+pub(crate) struct RawTenant {
+    name: Option<Text>,
+    prefixes: Key,
+    vni: Key,
+    weight: Key,
+    may_reach: Key,
+}
+
+impl Source<'_> {
+    pub(crate) fn tenants(&self, raw: &[Spanned<RawTenant>]) -> Result<Vec<Tenant>, Error> {
+        if raw.len() > MOST_TENANTS {
+            return Err(self.error(None, format!("there are over {MOST_TENANTS} tenants; join some")));
+        }
+        let mut names = BTreeSet::new();
+        let tenants = raw.iter().map(|it| self.tenant(it, &mut names)).collect::<Result<Vec<_>, _>>()?;
+        let name = |position: usize| Plain(&tenants[position].name);
+        let at = |key: &Key, message| self.error(key.as_ref().map(|it| it.span().start), message);
+        if let Some([(earlier, theirs), (later, own)]) =
+            first_overlap(&tenants, |it| &it.prefixes, |it| it.network()..=it.broadcast())
+        {
+            let message = format!(
+                "tenant `{}`: prefixes: {own} overlaps {theirs} of tenant `{}`; give each its own addresses, \
+                 or put each inside VXLAN and list its `vni` instead",
+                name(later),
+                name(earlier)
+            );
+            return Err(at(&raw[later].get_ref().prefixes, message));
+        }
+        if let Some([(earlier, theirs), (later, own)]) = first_overlap(&tenants, |it| &it.vnis, Clone::clone)
+        {
+            let message = format!(
+                "tenant `{}`: vni: {} also belongs to tenant `{}`; give each its own",
+                name(later),
+                own.start().max(theirs.start()),
+                name(earlier)
+            );
+            return Err(at(&raw[later].get_ref().vni, message));
+        }
+        Ok(tenants)
+    }
+
+    fn tenant(&self, raw: &Spanned<RawTenant>, names: &mut BTreeSet<String>) -> Result<Tenant, Error> {
+        let (start, RawTenant { name, prefixes, vni, weight, may_reach }) =
+            (Some(raw.span().start), raw.get_ref());
+        let nameless =
+            || self.error(start, "tenant.name is missing; add a line such as name = \"acme\"".into());
+        let name =
+            self.check("tenant.name", name.as_ref().ok_or_else(nameless)?, |name| match node_name(name)? {
+                name if names.insert(name.clone()) => Ok(name),
+                _ => Err("is there twice; rename one, or join their lists".into()),
+            })?;
+        let field = |key: &str| format!("tenant `{}`: {key}", Plain(&name));
+        let prefixes = self.items(&field("prefixes"), prefixes, |text| match values::prefix(text)? {
+            prefix if is_default(prefix) => {
+                Err("is a default route; to let the tenant use an exit, put that in `may_reach`".into())
+            }
+            prefix => Ok(prefix),
+        })?;
+        let vnis = self.items(&field("vni"), vni, values::vnis)?;
+        if prefixes.is_empty() && vnis.is_empty() {
+            let remedy = "give it a line such as prefixes = [\"10.1.0.0/16\"], or a `vni`";
+            return Err(self.error(start, format!("tenant `{}` has no addresses; {remedy}", Plain(&name))));
+        }
+        let may_reach = self.items(&field("may_reach"), may_reach, values::prefix)?;
+        let weight = weight.as_ref().map_or(Ok(1), |it| {
+            self.check(&field("weight"), &Text::new(it.span(), values::text(it.get_ref())), |it| {
+                values::weight(it)
+            })
+        })?;
+        Ok(Tenant { name, prefixes, vnis, weight, may_reach })
+    }
+}
+
+/// Two items of different tenants that overlap, each with its tenant's position. The earlier tenant's comes first.
+fn first_overlap<T, N: Ord + Copy>(
+    tenants: &[Tenant],
+    items: impl Fn(&Tenant) -> &Vec<T>,
+    range: impl Fn(&T) -> RangeInclusive<N>,
+) -> Option<[(usize, &T); 2]> {
+    let all =
+        tenants.iter().enumerate().flat_map(|(at, tenant)| items(tenant).iter().map(move |it| (at, it)));
+    let mut all: Vec<_> = all.collect();
+    all.sort_by_key(|it| *range(it.1).start());
+    let mut furthest = *all.first()?;
+    for next in all {
+        if next.0 != furthest.0 && range(next.1).start() <= range(furthest.1).end() {
+            return Some(if next.0 < furthest.0 { [next, furthest] } else { [furthest, next] });
+        }
+        if range(next.1).end() > range(furthest.1).end() {
+            furthest = next;
+        }
+    }
+    None
+}
+
+/// What is allowed, but is unlikely to do what its writer meant, on a node that announces these `networks`.
+pub(crate) fn warnings(tenants: &[Tenant], networks: &[IpNet]) -> impl Iterator<Item = String> + use<> {
+    let is_here = |tenant: &&Tenant| networks.iter().any(|&it| !is_default(it) && tenant.has_part_of(it));
+    let mut here = tenants.iter().filter(is_here).map(|it| Plain(&it.name));
+    let shared = here.next().zip(here.next()).map(|(one, other)| {
+        format!(
+            "tenants `{one}` and `{other}` both have networks behind this node, and packets between those \
+             never enter Neap; keep them apart with the host's firewall"
+        )
+    });
+    shared.into_iter().chain(one_sided(tenants))
+}
+
+/// The first entry of a `may_reach` that lies within another tenant, which does not list this one in return.
+fn one_sided(tenants: &[Tenant]) -> Option<String> {
+    let owners = tenants.iter().flat_map(|tenant| tenant.prefixes.iter().map(move |&it| (it, tenant)));
+    let owners: BTreeMap<_, _> = owners.collect();
+    let mut entries = tenants.iter().flat_map(|tenant| tenant.may_reach.iter().map(move |&it| (tenant, it)));
+    entries.find_map(|(tenant, entry)| {
+        let other = std::iter::successors(Some(entry), IpNet::supernet).find_map(|it| owners.get(&it))?;
+        let agrees = other.may_reach.iter().any(|&it| !is_default(it) && tenant.has_part_of(it));
+        (other.name != tenant.name && !agrees).then(|| {
+            let (tenant, other) = (Plain(&tenant.name), Plain(&other.name));
+            format!(
+                "tenant `{tenant}` cannot reach {entry}, which belongs to tenant `{other}`; \
+                 list addresses of `{tenant}` in that one's `may_reach` too"
+            )
+        })
+    })
+}
