@@ -6,6 +6,7 @@ use hdrhistogram::Histogram;
 use neap_scenario::{MILLISECOND, Nanos, SECOND, to_seconds};
 
 use crate::ideal::Best;
+use crate::protected::Protected;
 use crate::report::Excess;
 use crate::timeline::Timeline;
 use crate::{Mode, Sample};
@@ -32,19 +33,29 @@ pub struct Delivery {
     by_step: Vec<Histogram<u64>>,
     pub overall: Period,
     pub last_minute: Period,
+    pub protected: Protected,
 }
 
-/// The excess in one part of the run.
+/// The excess and the raw loss in one part of the run.
 pub struct Period {
     pub during: Range<Nanos>,
     histogram: Histogram<u64>,
     weighted_excess_ns: f64,
     max_excess: Nanos,
+    sent_bits: f64,
+    lost_bits: f64,
 }
 
 impl Period {
     pub fn new(during: Range<Nanos>) -> Self {
-        Self { during, histogram: histogram(3), weighted_excess_ns: 0.0, max_excess: 0 }
+        Self {
+            during,
+            histogram: histogram(3),
+            weighted_excess_ns: 0.0,
+            max_excess: 0,
+            sent_bits: 0.0,
+            lost_bits: 0.0,
+        }
     }
 
     /// Counts a sample that took `delay` where `best` was possible, if it lies in the period.
@@ -55,6 +66,17 @@ impl Period {
             self.weighted_excess_ns += (delay as f64 - best as f64) * weight(sample) as f64;
             self.max_excess = self.max_excess.max(excess);
         }
+    }
+
+    fn add_bits(&mut self, sample: &Sample) {
+        if self.during.contains(&sample.at) {
+            self.sent_bits += sample.sent_bits;
+            self.lost_bits += sample.sent_bits - sample.delivered_bits;
+        }
+    }
+
+    pub fn raw_loss(&self) -> f64 {
+        (self.lost_bits / self.sent_bits.max(f64::MIN_POSITIVE)).clamp(0.0, 1.0)
     }
 
     pub fn excess(&self) -> Excess {
@@ -91,11 +113,14 @@ impl Delivery {
             by_step: vec![histogram(2); timeline.steps()],
             overall: Period::new(OVERALL_FROM..timeline.scenario.duration),
             last_minute: Period::new(timeline.last_minute()),
+            protected: Protected::new(timeline.scenario, OVERALL_FROM),
         }
     }
 
     /// The sample must lie before the end.
-    pub fn add(&mut self, sample: &Sample, spread: Nanos, best: Best) {
+    pub fn add(&mut self, sample: &Sample, spread: Nanos, best: Best, is_protected: bool) {
+        self.overall.add_bits(sample);
+        self.protected.period(is_protected).into_iter().for_each(|period| period.add_bits(sample));
         let lost = sample.sent_bits - sample.delivered_bits;
         self.lost_bits += lost;
         // Fluid is sent throughout its span, a packet at one moment.
@@ -124,6 +149,9 @@ impl Delivery {
             );
             self.overall.add(part, delay, best.delay());
             self.last_minute.add(part, delay, best.delay());
+            if let Some(period) = self.protected.period(is_protected) {
+                period.add(part, delay, best.delay());
+            }
         }
     }
 

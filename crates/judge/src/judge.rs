@@ -55,6 +55,7 @@ pub struct Judge<'a> {
     losses_reported_late: u64,
     guard_drops: u64,
     revisits: Tally,
+    duplicates: Tally,
     table_loops: Tally,
     early_transit: Tally,
     false_downs: Tally,
@@ -94,6 +95,7 @@ impl<'a> Judge<'a> {
             losses_reported_late: 0,
             guard_drops: 0,
             revisits: Tally::default(),
+            duplicates: Tally::default(),
             table_loops: Tally::default(),
             early_transit: Tally::default(),
             false_downs: Tally::default(),
@@ -133,7 +135,7 @@ impl<'a> Judge<'a> {
         self.tracks[flow].trace(&self.timeline, flow, sent..last_seen + 1, nodes);
     }
 
-    /// The path of a packet of which nothing else is known. It feeds only `revisits`.
+    /// The path of a repair packet, or of a packet of which nothing else is known. It feeds only `revisits`.
     pub fn check_revisit(&mut self, flow: FlowIx, at: Nanos, hops: &[Hop]) {
         let is_back = |&at: &usize| hops[..at].iter().any(|earlier| earlier.node() == hops[at].node());
         if let Some(again) = (1..hops.len()).find(is_back) {
@@ -152,7 +154,24 @@ impl<'a> Judge<'a> {
         self.tracks[flow].set_path(&self.timeline, flow, at, &hops(nodes), arrives);
     }
 
-    /// A flow's loss and delay. Flows whose ends are dead or cut off are left out here. A flow's samples must come in
+    /// In [`Mode::Sim`]: whether the protected flow's copies arrive by a second path from `at` on. Call it in order of time.
+    pub fn flow_covered(&mut self, flow: FlowIx, at: Nanos, is_covered: bool) {
+        self.tracks[flow].set_covered(at, is_covered);
+    }
+
+    /// A packet was handed to the far host for a second time.
+    pub fn duplicate(&mut self, flow: FlowIx, at: Nanos) {
+        self.duplicates
+            .add(at, || format!("a packet of {} was delivered twice", flow_name(self.scenario, flow)));
+    }
+
+    /// Protected flows sent `own_bits`, and their ingresses added `repair_bits`. Both are sized as on the first tunnel.
+    pub fn repair_sent(&mut self, own_bits: f64, repair_bits: f64) {
+        self.delivery.protected.own_bits += own_bits;
+        self.delivery.protected.repair_bits += repair_bits;
+    }
+
+    /// A flow's loss and delay, after any repair. Flows whose ends are dead or cut off are left out here. A flow's samples must come in
     /// order of time, or in [`Mode::Run`] within 5 s of it. Real TCP's delay is that of probes with no bits.
     pub fn sample(&mut self, sample: Sample) {
         self.spread_sample(sample, 0);
@@ -170,7 +189,7 @@ impl<'a> Judge<'a> {
         {
             self.locality.add(&self.timeline, &sample, self.tracks[flow].paths.latest());
             if !bulk {
-                self.delivery.add(&sample, spread, best);
+                self.delivery.add(&sample, spread, best, self.scenario.flows[flow].protect);
                 if self.setup.mode == Mode::Sim && delivered_bits < sent_bits * (1.0 - ROUNDING) {
                     self.drops.add(flow, at, to_seconds(span) * (1.0 - delivered_bits / sent_bits));
                 }
@@ -369,7 +388,6 @@ impl<'a> Judge<'a> {
         self.moves.retain(|&(at, node, dest)| self.routes.has_change(at, node, dest));
         self.restarts.count_early(timeline, &self.fullness, &mut self.early_transit);
         let losses = self.delivery.losses();
-        let repairs = outage::assess(timeline, &self.tracks, &losses);
 
         let record = Record::new(timeline, &self.bounds, &self.fullness, &self.tracks, &self.stalls);
         let beside_room = |(room, search): &mut (Room, Search), (flow, track): (FlowIx, &Track)| {
@@ -394,6 +412,8 @@ impl<'a> Judge<'a> {
         let unrouted = self.unrouted.finish(&record, &self.routes);
         let sightings = self.sightings.finish();
         let wire_flaps = Flaps::on_the_wire(&record, &sightings);
+        self.tracks.iter_mut().for_each(Track::apply_cover);
+        let repairs = outage::assess(timeline, &self.tracks, &losses);
         let wire_changes = sightings.iter().flat_map(|to_dest| distinct(to_dest)).map(|seen| seen[0].latest);
         let wire_moves = wire_changes.clone().filter(|at| last_minute.contains(at)).count() as u64;
         let mut changes_by_second = vec![0; self.control_by_second.len()];
@@ -437,6 +457,7 @@ impl<'a> Judge<'a> {
             promises: Vec::new(),
             packets: self.packets,
             revisits: self.revisits.count,
+            duplicates: self.duplicates.count,
             table_loops: seen(self.table_loops.count).filter(|_| self.setup.mode == Mode::Sim),
             guard_drops: seen(self.guard_drops),
             flaps: seen(flaps.count),
@@ -469,6 +490,7 @@ impl<'a> Judge<'a> {
                 .map_or(0.0, |&bytes| bytes as f64 / nodes),
             overall: (!overall.during.is_empty()).then(|| Overall {
                 loss: losses.share(overall.during.clone()).unwrap_or(0.0),
+                raw_loss: overall.raw_loss(),
                 excess_ms: overall.excess(),
             }),
             last_minute: LastMinute {
@@ -481,13 +503,14 @@ impl<'a> Judge<'a> {
                 control_bytes: self.control_bytes as f64 / nodes / minute_s,
                 bulk_mbit: self.bulk_bits / 1e6 / minute_s,
             },
+            protected: self.delivery.protected.report(repairs.protected),
             false_down_examples: self.false_downs.examples,
             sim: None,
             run: None,
             series,
         };
         let findings = Findings {
-            loops: [self.revisits, self.table_loops],
+            loops: [self.revisits, self.table_loops, self.duplicates],
             flaps: [flaps, wire_flaps, swings, severe_flaps],
             slow_repairs: [never_converged, repairs.too_slow, unrouted, repairs.severe],
             early_transit: self.early_transit,

@@ -21,6 +21,7 @@ mod observation;
 mod outage;
 mod paths;
 mod placement;
+mod protected;
 pub mod report;
 mod restart;
 mod room;

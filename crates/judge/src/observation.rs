@@ -69,6 +69,8 @@ pub struct Packet<'a, H = NodeIx> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     Delivered,
+    /// It was lost in any way, but a repair packet brought it to the far host. Its flow was not dark.
+    Repaired,
     /// Dropped by a working tunnel's random loss. It says nothing of whether the flow is dark.
     Random,
     /// Dropped by a working tunnel's full queue or policer. The same holds.

@@ -44,6 +44,8 @@ type FlowWaits = BTreeMap<(Cause, Nanos), Wait>;
 
 pub struct Repairs {
     pub outages: Outages,
+    /// The outages of the protected flows alone.
+    pub protected: Waits,
     pub rejoins: Waits,
     pub strays: Waits,
     pub too_slow: Tally,
@@ -201,7 +203,7 @@ fn fault(timeline: &Timeline, losses: &Losses, at: Nanos, waits: Vec<Nanos>) -> 
 
 pub fn assess(timeline: &Timeline, tracks: &[Track], losses: &Losses) -> Repairs {
     let mut by_instant = vec![Vec::new(); timeline.instants.len()];
-    let (mut rejoins, mut strays) = (Vec::new(), Vec::new());
+    let (mut rejoins, mut strays, mut protected) = (Vec::new(), Vec::new(), Vec::new());
     let (mut dark_at_end, mut too_slow, mut severe) = (0, Tally::default(), Tally::default());
     for (index, track) in tracks.iter().enumerate() {
         let waits = waits_of(timeline, index, track);
@@ -212,6 +214,8 @@ pub fn assess(timeline: &Timeline, tracks: &[Track], losses: &Losses) -> Repairs
         }
         for ((cause, at), Wait { lit, .. }) in waits {
             let wait = lit - at;
+            protected
+                .extend((cause == Cause::Fault && timeline.scenario.flows[index].protect).then_some(wait));
             match cause {
                 Cause::Fault => by_instant[timeline.phase(at) - 1].push(wait),
                 Cause::Rejoin => rejoins.push(wait),
@@ -233,5 +237,12 @@ pub fn assess(timeline: &Timeline, tracks: &[Track], losses: &Losses) -> Repairs
     let instants = timeline.instants.iter().zip(by_instant);
     let faults = instants.filter_map(|(&at, waits)| fault(timeline, losses, at, waits)).collect();
     let outages = Outages { all, dark_at_end, faults };
-    Repairs { outages, rejoins: summarise(rejoins), strays: summarise(strays), too_slow, severe }
+    Repairs {
+        outages,
+        protected: summarise(protected),
+        rejoins: summarise(rejoins),
+        strays: summarise(strays),
+        too_slow,
+        severe,
+    }
 }

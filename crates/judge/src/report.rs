@@ -26,6 +26,9 @@ pub struct Report {
     /// How many packets' journeys were checked.
     pub packets: u64,
     pub revisits: u64,
+    /// Packets that were handed to the far host twice.
+    #[serde(default)]
+    pub duplicates: u64,
     pub table_loops: Option<u64>,
     pub guard_drops: Option<u64>,
     pub flaps: Option<u64>,
@@ -57,6 +60,9 @@ pub struct Report {
     /// From 30 s to the end. `None` for a shorter run.
     pub overall: Option<Overall>,
     pub last_minute: LastMinute,
+    /// `None` if the scenario has no protected flow.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub protected: Option<Protected>,
     /// The first few working tunnels that were declared dead.
     pub false_down_examples: Vec<String>,
 
@@ -139,6 +145,27 @@ pub struct Fault {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Overall {
     pub loss: f64,
+    /// Unlike `loss`, it includes what the least lossy path would have lost.
+    #[serde(default)]
+    pub raw_loss: f64,
+    pub excess_ms: Excess,
+}
+
+/// The figures of the protected flows, after repair.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Protected {
+    pub raw_loss: f64,
+    pub excess_ms: Excess,
+    pub outage_s: Waits,
+    /// Their repair packets' bytes over their own, at the ingress.
+    pub overhead: f64,
+    pub others: Others,
+}
+
+/// The figures of the steady flows that run beside protected ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Others {
+    pub raw_loss: f64,
     pub excess_ms: Excess,
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::report::{Excess, Promise, Report, Severe, Waits};
+use crate::report::{Excess, Promise, Protected, Report, Severe, Waits};
 use crate::{Mode, Verdict};
 
 /// With more faults than this, only the worst are listed.
@@ -107,6 +107,11 @@ impl fmt::Display for Report {
         writeln!(f, "{}\n", self.title().replace(char::is_control, " "))?;
         for (label, value) in self.figures() {
             writeln!(f, "  {label:<21}{value}")?;
+        }
+        if let Some(Protected { raw_loss, excess_ms, outage_s, overhead, .. }) = self.protected {
+            let (loss, p99, outage) = (raw_loss * 100.0, excess_ms.p99, outage_s.max);
+            let figures = format!("{loss:.4}% lost, p99 excess {p99:.2} ms, longest outage {outage:.3} s");
+            writeln!(f, "  {:<21}{figures}, overhead {overhead:.2}", "protected flows")?;
         }
         let mut faults: Vec<_> = self.outage_s.faults.iter().collect();
         faults.sort_by(|x, y| y.outage.max.total_cmp(&x.outage.max));

@@ -83,6 +83,8 @@ pub struct Track {
     pub spells: Vec<Spell>,
     open: Option<Spell>,
     falls: Vec<Fall>,
+    /// In the simulator, the times at which the copies of a protected flow began and ceased to arrive, in turn.
+    covered: Vec<Nanos>,
 
     waiting: VecDeque<Probe>,
     sorted_until: Nanos,
@@ -142,6 +144,25 @@ impl Track {
         }
     }
 
+    pub fn set_covered(&mut self, at: Nanos, is_covered: bool) {
+        self.covered.extend((is_covered == self.covered.len().is_multiple_of(2)).then_some(at));
+    }
+
+    /// Takes the times at which copies arrived out of the dark spells. Until then the spells are those of the originals.
+    pub fn apply_cover(&mut self) {
+        for times in self.covered.chunks(2) {
+            let (start, end) = (times[0], times.get(1).copied().unwrap_or(Nanos::MAX));
+            let around = |&spell: &Spell| {
+                [
+                    Spell { until: spell.until.min(start), ..spell },
+                    Spell::new(spell.from.max(end), spell.until),
+                ]
+            };
+            self.spells = self.spells.iter().flat_map(around).filter(|it| it.from < it.until).collect();
+        }
+        self.spells.sort_by_key(|spell| spell.from);
+    }
+
     /// The flow is known to take this path, but not whether its packets arrive.
     pub fn trace(&mut self, timeline: &Timeline, flow: FlowIx, during: Range<Nanos>, nodes: &[Hop]) {
         self.check_path(timeline, flow, during.start);
@@ -158,6 +179,10 @@ impl Track {
         let resumed = |action: &Action| matches!(action, Action::Resume { node } if nodes.iter().any(|hop| hop.node() == *node));
         let lost_by = if fate == Fate::Crowded {
             Nanos::from(CROWDED) * TICK
+        } else if fate == Fate::Repaired {
+            self.check_fall(timeline, flow, sent, nodes);
+            self.delivered(timeline, &Packet { nodes: &[], last_seen: sent + self.last_delay, ..*packet });
+            0
         } else if fate == Fate::Lost {
             self.check_fall(timeline, flow, sent, nodes);
             let halted =

@@ -8,7 +8,7 @@ use crate::terms::PATIENCE;
 
 /// The breaches of each promise, and the occasions that the run gave for them.
 pub struct Findings {
-    pub loops: [Tally; 2],
+    pub loops: [Tally; 3],
     pub flaps: [Tally; 4],
     pub slow_repairs: [Tally; 4],
     pub early_transit: Tally,
@@ -37,8 +37,11 @@ fn also(count: Option<u64>, what: &str) -> String {
 
 pub fn promises(report: &Report, findings: Findings) -> Vec<Promise> {
     let Report { revisits, packets, wire_flaps, early_transit, slow_flows, stuck_flows, .. } = *report;
-    let loops =
-        format!("{revisits} revisits in {packets} packets{}", also(report.table_loops, "table loops"));
+    let loops = format!(
+        "{revisits} revisits in {packets} packets{}{}",
+        also(report.table_loops, "table loops"),
+        also(Some(report.duplicates).filter(|&it| it > 0 || report.protected.is_some()), "duplicates")
+    );
     let flaps = format!(
         "{wire_flaps} flaps on the wire{}{}{}{}",
         also(report.flaps, "in the tables"),

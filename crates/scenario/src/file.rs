@@ -60,6 +60,8 @@ pub struct ScenarioFile {
     pub duration_s: f64,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<HostEntry>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shared_bursts: Vec<SharedBurstsEntry>,
     pub nodes: Vec<NodeEntry>,
     pub tunnels: Vec<TunnelEntry>,
     #[serde(default)]
@@ -136,6 +138,17 @@ pub struct TunnelEntry {
     pub swing_ms: Option<f64>,
     pub loss_burst_ms: Option<f64>,
     pub cross_flows: Option<u16>,
+    /// The `name` of an entry of the scenario's `shared_bursts`.
+    pub shared_bursts: Option<String>,
+}
+
+/// Bursts of loss that strike several tunnels at the same moments.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object with `name`, `loss` and `loss_burst_ms`")]
+pub struct SharedBurstsEntry {
+    pub name: String,
+    pub loss: f64,
+    pub loss_burst_ms: f64,
 }
 
 #[serde_with::skip_serializing_none]
@@ -151,6 +164,7 @@ pub struct FlowEntry {
     pub packet_bytes: Option<u32>,
     pub arrivals: Option<Arrivals>,
     pub priority: Option<Priority>,
+    pub protect: Option<bool>,
 }
 
 /// The priority that the daemons are to give a flow.
@@ -298,12 +312,17 @@ impl ScenarioFile {
             ("seed", json(&self.seed)),
             ("duration_s", json(&self.duration_s)),
             ("hosts", list(&self.hosts)),
+            ("shared_bursts", list(&self.shared_bursts)),
             ("nodes", list(&self.nodes)),
             ("tunnels", list(&self.tunnels)),
             ("flows", list(&self.flows)),
             ("events", list(&self.events)),
         ];
-        let given = fields.into_iter().filter(|field| field.0 != "hosts" || !self.hosts.is_empty());
+        let given = fields.into_iter().filter(|field| match field.0 {
+            "hosts" => !self.hosts.is_empty(),
+            "shared_bursts" => !self.shared_bursts.is_empty(),
+            _ => true,
+        });
         let lines: Vec<_> = given.map(|(key, value)| format!("  \"{key}\": {value}")).collect();
         format!("{{\n{}\n}}\n", lines.join(",\n"))
     }

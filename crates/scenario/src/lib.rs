@@ -4,6 +4,7 @@
 //! indices. [`Network`] is the state of its nodes and tunnels at one moment, and [`Pipe`] carries traffic
 //! over one direction of a tunnel.
 
+mod bursts;
 pub mod file;
 pub mod generate;
 mod model;
@@ -12,6 +13,7 @@ mod pipe;
 mod queue;
 mod resolve;
 
+pub use bursts::SharedBursts;
 pub use file::Error;
 pub use model::*;
 pub use network::{Network, NodeState};

@@ -5,9 +5,9 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::file::ScenarioFile;
 pub use crate::file::{Arrivals, Disk, FlowKind, Priority};
+use crate::{Error, SharedBursts};
 
 /// A span of time, or a moment counted from the scenario's time 0.
 pub type Nanos = u64;
@@ -141,8 +141,10 @@ pub struct Params {
     /// The queue's depth, as time at `rate_bps`.
     pub buffer: Nanos,
     pub jitter: Nanos,
+    /// All the random loss, which includes that of `shared_bursts`.
     pub loss: f64,
-    /// If not zero, `loss` is the share of the time that lies in bursts of this mean length, which lose everything.
+    pub shared_bursts: Option<SharedBursts>,
+    /// If not zero, [`Self::own_loss`] is the share of the time that lies in bursts of this mean length, which lose everything.
     pub loss_burst: Nanos,
     /// A further share that data packets lose, and control packets do not.
     pub data_loss: f64,
@@ -172,6 +174,7 @@ impl Params {
             buffer: 100 * MILLISECOND,
             jitter: 0,
             loss: 0.0,
+            shared_bursts: None,
             data_loss: 0.0,
             max_bytes: None,
             cross_bps: 0.0,
@@ -182,11 +185,17 @@ impl Params {
 
     /// Whether its rate or its loss changes with no event.
     pub fn is_restless(&self) -> bool {
-        self.rate_swing > 1.0 || self.loses_in_bursts()
+        self.rate_swing > 1.0 || self.loses_in_bursts() || self.shared_bursts.is_some()
     }
 
+    /// The share that the direction loses outside the shared bursts.
+    pub fn own_loss(&self) -> f64 {
+        self.shared_bursts.map_or(self.loss, |shared| (self.loss - shared.loss) / (1.0 - shared.loss))
+    }
+
+    /// Whether it has bursts of its own.
     pub fn loses_in_bursts(&self) -> bool {
-        self.loss_burst > 0 && self.loss > 0.0 && self.loss < 1.0
+        self.loss_burst > 0 && self.own_loss() > 0.0 && self.loss < 1.0
     }
 
     /// How much of `rate_bps` some traffic uses up. Under `max_pps`, small packets use more than their own bits.
@@ -227,6 +236,8 @@ pub struct Flow {
     pub packet_bytes: Option<usize>,
     pub arrivals: Arrivals,
     pub priority: Priority,
+    /// The daemons are to repair its losses.
+    pub protect: bool,
 }
 
 /// What a tunnel's IPv6 and UDP headers and a daemon's own add to a packet, about.

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::{Rng, RngExt};
 
+use crate::bursts::BurstClock;
 use crate::queue::{Grain, Inflow, Queue};
 use crate::{Nanos, Params, UplinkIx};
 
@@ -58,6 +59,7 @@ impl Underlay {
             last_arrival: 0,
             in_burst: false,
             wandered: 0,
+            shared: params.shared_bursts.map(|bursts| Box::new(BurstClock::new(bursts))),
         };
         pipe.join_queue(0);
         pipe
@@ -89,6 +91,7 @@ pub struct Pipe {
     /// Whether a burst of loss was under way at the time `wandered`.
     in_burst: bool,
     wandered: Nanos,
+    shared: Option<Box<BurstClock>>,
 }
 
 impl Pipe {
@@ -130,18 +133,25 @@ impl Pipe {
     /// Lets a restless direction change as it has by `now`, and says whether it did. A pipe that carries packets does
     /// this by itself. One that carries fluid leaves it to its owner, who must follow the change.
     pub fn wander(&mut self, now: Nanos, rng: &mut impl Rng) -> bool {
-        let (params, was_in_burst) = (self.params, self.in_burst);
+        let (params, loss, was_in_burst) = (self.params, self.params.own_loss(), self.in_burst);
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.wandered, now)) as f64;
         // Bursts and the gaps between them last for exponential times, so the last state is forgotten at this rate.
-        let memory = (-elapsed / (params.loss_burst as f64 * (1.0 - params.loss))).exp();
+        let memory = (-elapsed / (params.loss_burst as f64 * (1.0 - loss))).exp();
         self.in_burst = params.loses_in_bursts()
-            && rng.random::<f64>() < params.loss + (f64::from(was_in_burst) - params.loss) * memory;
-        self.edit_queue(|queue| queue.swing(now, &params, rng)) || self.in_burst != was_in_burst
+            && rng.random::<f64>() < loss + (f64::from(was_in_burst) - loss) * memory;
+        let shared_changed = self.shared.as_mut().is_some_and(|shared| shared.advance(now));
+        self.edit_queue(|queue| queue.swing(now, &params, rng))
+            || self.in_burst != was_in_burst
+            || shared_changed
     }
 
     /// The direction's parameters, with the `loss` of this moment in place of its mean.
     fn present_params(&self) -> Params {
-        let loss = if self.params.loses_in_bursts() { f64::from(self.in_burst) } else { self.params.loss };
+        let loss = match () {
+            () if self.shared.as_ref().is_some_and(|shared| shared.in_burst) => 1.0,
+            () if self.params.loses_in_bursts() => f64::from(self.in_burst),
+            () => self.params.own_loss(),
+        };
         Params { loss, ..self.params }
     }
 

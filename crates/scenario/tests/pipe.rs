@@ -236,3 +236,29 @@ fn a_rate_swings_within_its_range_once_a_period_for_all_on_its_uplink() {
         assert!((8e6..24e6).contains(&pipes[0].rate_bps()) && pipes[0].rate_bps() == pipes[1].rate_bps());
     }
 }
+
+#[test]
+fn tunnels_lose_together_in_the_bursts_that_they_share_and_in_no_others() {
+    let tunnel = |b, bursts| serde_json::json!({"a": "a", "b": b, "delay_ms": 1, "rate_mbit": 8, "loss": 0.1, "shared_bursts": bursts});
+    let bursts = |name| serde_json::json!({"name": name, "loss": 0.2, "loss_burst_ms": 20});
+    let nodes = ["a", "b", "c", "d"].map(|name| serde_json::json!({"name": name}));
+    let mut file = serde_json::json!({
+        "name": "star", "duration_s": 9, "nodes": nodes, "shared_bursts": [bursts("east"), bursts("west")],
+        "tunnels": [tunnel("b", "east"), tunnel("c", "east"), tunnel("d", "west")],
+    });
+    let (scenario, mut rng) = (Scenario::from_json(&file.to_string()).unwrap(), rng());
+    assert!((scenario.tunnels[0].params[0].loss - 0.28).abs() < 1e-9);
+    // Each pipe is looked at with its own rhythm.
+    let lost = [1, 2, 4].map(|gap: usize| {
+        let mut pipe = Pipe::new(scenario.tunnels[gap / 2].params[0]);
+        let all = (0..400_000).step_by(gap).map(|ms| pipe.offer(ms * MS, 100, &mut rng).is_none());
+        all.collect::<Vec<_>>().into_iter().step_by(4 / gap).collect::<Vec<_>>()
+    });
+    for (other, expected) in [(0, 0.28), (1, 0.208), (2, 0.28 * 0.28)] {
+        let both = lost[0].iter().zip(&lost[other]).filter(|(a, b)| **a && **b).count() as f64 / 1e5;
+        assert!((both - expected).abs() < 0.015, "{both} with tunnel {other}");
+    }
+
+    file["tunnels"][2]["shared_bursts"] = "north".into();
+    assert_eq!(Scenario::from_json(&file.to_string()).unwrap_err().field, "tunnels[2].shared_bursts");
+}

@@ -8,6 +8,7 @@ mod herding;
 mod locality;
 mod loops;
 mod parallel;
+mod protected;
 mod repair;
 mod restart;
 mod severe;

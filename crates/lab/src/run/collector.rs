@@ -109,7 +109,7 @@ impl<'a> Collector<'a> {
         }
 
         match fate {
-            Fate::Delivered => self.tracker.delivered(flow, nodes.clone()),
+            Fate::Delivered | Fate::Repaired => self.tracker.delivered(flow, nodes.clone()),
             Fate::Lost => self.tracker.lost(flow, self.lab.clock.time()),
             Fate::Random | Fate::Congested | Fate::Crowded => {}
         }

@@ -56,6 +56,7 @@ impl Herd {
         Ok(ScenarioFile {
             format: None,
             hosts: Vec::new(),
+            shared_bursts: Vec::new(),
             name: format!("herd-{senders}"),
             about: format!(
                 "{total_mbit} Mbit/s lose their tunnel, and must spread over {roads} of {ROAD_MBIT}."

@@ -64,6 +64,9 @@ impl ScenarioFile {
         for (index, node) in self.nodes.iter().enumerate() {
             entry("nodes", index, resolver.add_node(node))?;
         }
+        for (index, bursts) in self.shared_bursts.iter().enumerate() {
+            entry("shared_bursts", index, resolver.underlay.add_shared_bursts(bursts, self.seed))?;
+        }
         for (index, tunnel) in self.tunnels.iter().enumerate() {
             entry("tunnels", index, resolver.add_tunnel(tunnel))?;
             entry("tunnels", index, resolver.underlay.check_uplinks(index, 0))?;
@@ -104,6 +107,7 @@ impl ScenarioFile {
         for (field, count, limit) in [
             ("hosts", self.hosts.len(), file::MAX_NODES),
             ("nodes", self.nodes.len(), file::MAX_NODES),
+            ("shared_bursts", self.shared_bursts.len(), file::MAX_TUNNELS),
             ("tunnels", self.tunnels.len(), file::MAX_TUNNELS),
             ("flows", self.flows.len(), file::MAX_FLOWS),
             ("events", self.events.len(), file::MAX_EVENTS),
@@ -219,7 +223,8 @@ impl<'a> Resolver<'a> {
         }
         let packet_bytes = flow.packet_bytes.map(|bytes| packet_size("packet_bytes", bytes)).transpose()?;
         let (arrivals, priority) = (flow.arrivals.unwrap_or_default(), flow.priority.unwrap_or_default());
-        Ok(Flow { from, to, rate_bps, kind, start, stop, packet_bytes, arrivals, priority })
+        let protect = flow.protect.unwrap_or(false);
+        Ok(Flow { from, to, rate_bps, kind, start, stop, packet_bytes, arrivals, priority, protect })
     }
 
     /// `None` for a signal that has no effect, such as a second `kill`.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use super::{Checked, FLOW_MBIT, check_name, packet_size, within};
-use crate::file::{EventEntry, TunnelEntry};
+use crate::file::{EventEntry, SharedBurstsEntry, TunnelEntry};
 use crate::*;
 
 const DELAY_MS: RangeInclusive<f64> = 0.0..=60_000.0;
@@ -31,11 +31,33 @@ pub struct Tunnels {
     by_name: BTreeMap<String, UplinkIx>,
     /// Each uplink's directions. Sorted so, they all agree if the first and the last do.
     members: Vec<BTreeSet<(Shape, DirIx)>>,
+    shared_bursts: BTreeMap<String, SharedBursts>,
 }
 
 impl Tunnels {
+    /// `seed` is the scenario's.
+    pub fn add_shared_bursts(&mut self, bursts: &SharedBurstsEntry, seed: u64) -> Checked<()> {
+        check_name("name", &bursts.name)?;
+        let loss = within("loss", bursts.loss, 1e-6..=0.99)?;
+        let mean_length = from_seconds(within("loss_burst_ms", bursts.loss_burst_ms, 1.0..=60_000.0)? / 1e3);
+        let seed = seed.rotate_left(32) ^ self.shared_bursts.len() as u64;
+        match self.shared_bursts.insert(bursts.name.clone(), SharedBursts { seed, loss, mean_length }) {
+            Some(_) => Err(Error::new("name", "is used twice; give each entry its own")),
+            None => Ok(()),
+        }
+    }
+
     pub fn add(&mut self, tunnel: &TunnelEntry) -> Checked<[Params; 2]> {
-        self.tunnels.push([Params::new(0, 0.0); 2]);
+        let named = |name| {
+            self.shared_bursts.get(name).copied().ok_or_else(|| {
+                Error::new(
+                    "shared_bursts",
+                    format!("`{name}` is not in the scenario's `shared_bursts`; list it there"),
+                )
+            })
+        };
+        let shared_bursts = tunnel.shared_bursts.as_ref().map(named).transpose()?;
+        self.tunnels.push([Params { shared_bursts, ..Params::new(0, 0.0) }; 2]);
         self.asymmetric.push([false; 2]);
         let fields = EventEntry {
             delay_ms: Some(tunnel.delay_ms),
@@ -44,7 +66,7 @@ impl Tunnels {
             rate_back_mbit: tunnel.rate_back_mbit,
             buffer_ms: tunnel.buffer_ms,
             jitter_ms: tunnel.jitter_ms,
-            loss: tunnel.loss,
+            loss: tunnel.loss.or(Some(0.0)),
             data_loss: tunnel.data_loss,
             max_bytes: Some(tunnel.max_bytes),
             cross_mbit: tunnel.cross_mbit,
@@ -106,7 +128,9 @@ impl Tunnels {
                 cross_flows: change.cross_flows.filter(|_| !back).unwrap_or(old.cross_flows),
                 buffer: buffer.unwrap_or(old.buffer),
                 jitter: jitter.unwrap_or(old.jitter),
-                loss: loss.unwrap_or(old.loss),
+                loss: loss
+                    .map_or(old.loss, |own| own + (1.0 - own) * old.shared_bursts.map_or(0.0, |it| it.loss)),
+                shared_bursts: old.shared_bursts,
                 data_loss: data_loss.filter(|_| !back).unwrap_or(old.data_loss),
                 max_bytes: max_bytes.unwrap_or(old.max_bytes),
                 cross_bps: cross_mbit.filter(|_| !back).map_or(old.cross_bps, |mbit| mbit * 1e6),
