@@ -59,8 +59,8 @@ pub use router::Router;
 pub use routes::exposed;
 #[cfg(feature = "sabotage")]
 pub use sabotage::Sabotage;
-pub use streams::{Delivery, FlowSent, Stamps, StreamCount, StreamId, StreamMeter};
-pub use table::{Detours, PathTest, Port, Table, Verdict};
+pub use streams::{CopyCount, Delivery, FlowSent, Stamps, StreamCount, StreamId, StreamMeter};
+pub use table::{Detours, PathTest, Port, Protection, Table, Verdict};
 pub use units::{
     ByPriority, EpochTag, FlowId, LinkId, Metric, NodeId, PathId, PathLabel, Priority, Rate, Span, Time,
 };

@@ -62,6 +62,8 @@ pub struct Flow {
     /// It is TCP or QUIC, so it slows down when it is held back.
     pub elastic: bool,
     pub priority: Priority,
+    /// Its class asks for its losses to be repaired. The rate leaves out its repair packets.
+    pub protected: bool,
     /// Its largest packet, sized as in [`Count`].
     pub largest: u16,
 }
@@ -89,6 +91,8 @@ pub struct Sender {
     pub ingress: NodeId,
     pub dest: NodeId,
     pub priority: Priority,
+    /// These are the repair packets of protected flows, which are counted apart from the originals.
+    pub repair: bool,
     /// Measured in the same way as [`Flow::rate`].
     pub rate: Rate,
 }

@@ -72,6 +72,19 @@ impl FlowSent {
     }
 }
 
+/// What an egress has seen of the protected packets of one ingress. The counts wrap, and start again after a restart or a
+/// long pause.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CopyCount {
+    /// How far the sequence numbers have advanced.
+    pub numbered: u32,
+    /// The originals and the copies that have arrived, whether they were needed or not.
+    pub originals: u32,
+    pub copies: u32,
+    /// The packets that were handed to the host.
+    pub delivered: u32,
+}
+
 /// Read access to the counts of streams, and to the last packet of each flow.
 pub trait StreamMeter {
     /// The nodes that this one has lately sent its own traffic to.
@@ -86,6 +99,10 @@ pub trait StreamMeter {
 
     /// For at least how long nothing has arrived of the flows that have this [`FlowId::digest`].
     fn flow_silence(&self, ingress: NodeId, digest: u16) -> Span;
+
+    fn copies_from(&self, _ingress: NodeId) -> Option<CopyCount> {
+        None
+    }
 }
 
 impl FlowId {

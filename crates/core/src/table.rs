@@ -25,6 +25,18 @@ pub struct Detours {
     /// The bytes a second that a new flow counts for against a quota, until its packets show its real rate.
     pub expected: u64,
     pub test: Option<PathTest>,
+    /// Without it, protected flows send no repair packets and are placed like any other.
+    pub protection: Option<Protection>,
+}
+
+/// How a route's protected flows are sent. Their originals are ordinary flows, and their repair packets have been granted room.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Protection {
+    /// The path on which a new protected flow starts, whatever `newborn` and the quotas say.
+    pub first: Option<PathId>,
+    /// The path that the copies take, with its waypoints. It is not among [`Detours::paths`]. If there is none, a flow's
+    /// repair packets take the flow's own path.
+    pub second: Option<(PathId, Vec<LinkId>)>,
 }
 
 /// Tests a path without trusting it with traffic. Now and then a packet of the flow is followed by one with the same

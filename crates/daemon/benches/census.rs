@@ -51,6 +51,7 @@ fn main() {
             began: Time(0),
             elastic: false,
             priority: neap_core::Priority::Normal,
+            protected: false,
             largest: 500,
         };
         net.nodes[flow.from].plane.flows.push(flow_seen);

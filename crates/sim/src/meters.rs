@@ -52,13 +52,14 @@ impl Meters {
         let flow = |((dest, id), (path, elastic, priority, largest), rate)| {
             let age = now - flows.places[node][&(dest, id)].0.began;
             let began = Time(local.0.saturating_sub(age / 1000));
-            Flow { dest, id, path, rate, began, elastic, priority, largest }
+            Flow { dest, id, path, rate, began, elastic, priority, protected: false, largest }
         };
         flows.rates(now, node).map(flow).collect()
     }
 
     pub fn senders(&self, now: Nanos, dir: DirIx) -> Vec<Sender> {
-        let sender = |((ingress, dest, priority), (), rate)| Sender { ingress, dest, priority, rate };
+        let sender =
+            |((ingress, dest, priority), (), rate)| Sender { ingress, dest, priority, repair: false, rate };
         self.read().senders.rates(now, dir).map(sender).collect()
     }
 

@@ -141,7 +141,7 @@ impl Shedding {
             senders.iter().filter(|it| it.0.priority == priority).map(|it| it.0.rate).sum()
         });
         let mut awaited = BTreeMap::<_, ByPriority<Rate>>::new();
-        for (Sender { ingress, dest, priority, rate }, hop) in senders.into_iter().take(MOST_ASKED) {
+        for (Sender { ingress, dest, priority, rate, .. }, hop) in senders.into_iter().take(MOST_ASKED) {
             if wanted > 0.0 || may_be_bulk(rate) {
                 let ask = || {
                     wanted -= rate;

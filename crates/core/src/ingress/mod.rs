@@ -232,7 +232,11 @@ impl Entry {
             }
             if route.has_detours() || urgent && slowest > FAILED && held > Span::ZERO {
                 route.refresh(node, &mut cx.probes, period);
-            } else if self.negotiation.is_none() && held == Span::ZERO && route.faults.is_empty() {
+            } else if self.negotiation.is_none()
+                && held == Span::ZERO
+                && route.faults.is_empty()
+                && route.protection.is_none()
+            {
                 return None;
             }
             if review && urgent && held > Span::ZERO {
@@ -323,6 +327,10 @@ impl Ingress {
         let mut dests: BTreeSet<_> = node.all_flows().iter().map(|flow| flow.dest).collect();
         dests.extend(node.all_ended().iter().map(|ended| ended.dest));
         for dest in dests {
+            if node.flows(dest).iter().any(|flow| flow.protected) {
+                let graph = self.cx.map.graph(node, RECENT_MAP);
+                self.with(node, dest, |entry, node, cx| entry.route.protect(node, &graph, &mut cx.next_path));
+            }
             let metric = node.routes.metric(dest);
             let slow = metric.is_finite()
                 && is_longer(metric, 1.5, self.cx.map.graph(node, RECENT_MAP).distance(dest));

@@ -284,6 +284,7 @@ impl Net {
                     began: Time(0),
                     elastic: n == 0,
                     priority: Priority::Normal,
+                    protected: false,
                     largest: 500,
                 };
                 plane.flows.extend((0..3).map(flow));
@@ -291,6 +292,7 @@ impl Net {
                     ingress: id(at),
                     dest,
                     priority: Priority::Normal,
+                    repair: false,
                     rate: 3.0 * rate,
                 });
             }

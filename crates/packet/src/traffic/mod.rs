@@ -90,6 +90,7 @@ fn flow((dest, id): FlowKey, entry: &Entry<FlowHeaders>, rate: Rate) -> Flow {
         began: entry.began,
         elastic: entry.is_elastic(),
         priority: entry.class().priority(),
+        protected: false,
         largest: entry.largest(),
     }
 }
@@ -197,7 +198,7 @@ impl Traffic {
             now,
             |_| true,
             |(link, ingress, dest, priority), _, rate| {
-                senders.push((link, Sender { ingress, dest, priority, rate }))
+                senders.push((link, Sender { ingress, dest, priority, repair: false, rate }))
             },
         );
         senders
@@ -210,7 +211,7 @@ impl Traffic {
             now,
             |key| key.0 == link,
             |(_, ingress, dest, priority), _, rate| {
-                senders.push(Sender { ingress, dest, priority, rate });
+                senders.push(Sender { ingress, dest, priority, repair: false, rate });
             },
         );
         senders

@@ -280,6 +280,7 @@ mod tests {
                 began: Time(0),
                 elastic: false,
                 priority: crate::Priority::Normal,
+                protected: false,
                 largest: 500,
             },
             to: steps(ME, &path(number)).into(),

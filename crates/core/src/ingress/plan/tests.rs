@@ -50,6 +50,7 @@ fn moves(
         rate: rate * 1e6,
         elastic,
         priority: Priority::Normal,
+        protected: false,
         largest: 500,
     };
     let refusals = Refusals::default();

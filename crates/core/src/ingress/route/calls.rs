@@ -94,6 +94,7 @@ impl Route {
                 began: Time(0),
                 elastic: false,
                 priority: Priority::Normal,
+                protected: false,
                 largest: u16::MAX,
             };
             flows.insert(flows.partition_point(|flow| flow.rate > rate), call);

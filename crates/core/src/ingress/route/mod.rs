@@ -26,7 +26,9 @@ use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::spans_last_resort;
 use crate::wire::{Elasticity, Hop, Purpose};
-use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
+use crate::{
+    Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Protection, Rate, Span, Time,
+};
 
 /// The most paths that a route may have besides the vector's. Each one costs regular probes.
 pub(super) const MOST_DETOURS: usize = 15;
@@ -90,6 +92,7 @@ pub(super) struct Route {
     absence: Absence,
     calls: Option<Calls>,
     pub faults: Faults,
+    pub protection: Option<Protection>,
 }
 
 fn narrowest(hops: &[Hop]) -> Option<Rate> {
@@ -114,6 +117,7 @@ impl Route {
             absence: Absence::default(),
             calls: None,
             faults: Faults::default(),
+            protection: None,
         }
     }
 
@@ -342,19 +346,34 @@ impl Route {
         }
     }
 
+    /// Gives the copies of protected flows the shortest path that shares no relay with the map's shortest.
+    pub fn protect(&mut self, node: &mut Node<'_>, graph: &Graph, next_id: &mut u16) {
+        let Some(first) = graph.shortest(self.dest, Metric::INFINITE, |step| Some(step.cost)) else { return };
+        let is_apart = |step: &Step| {
+            first.iter().all(|it| it.tunnel != step.tunnel && (it.to != step.to || it.to == self.dest))
+        };
+        let second = graph.shortest(self.dest, Metric::INFINITE, |step| is_apart(step).then_some(step.cost));
+        if self.protection.as_ref().is_none_or(|it| it.second.is_none() && second.is_some()) {
+            let second = second.map(|steps| (self.fresh_id(next_id), links(&steps)));
+            self.protection = Some(Protection { first: None, second });
+            self.publish(node);
+        }
+    }
+
     fn publish(&mut self, node: &mut Node<'_>) {
         if !self.has_detours() {
             // A flow that has come back to the vector must stay there for its hold, even if new detours are made.
             self.moved.retain(|_, (path, stays_until)| *path == PathId::VECTOR && node.now < *stays_until);
         }
         let test = self.faults.test();
-        let detours = (self.has_detours() || test.is_some()).then(|| Detours {
+        let detours = (self.has_detours() || test.is_some() || self.protection.is_some()).then(|| Detours {
             paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
             moved: self.moved.iter().map(|(&flow, &(path, _))| (flow, path)).collect(),
             newborn: self.newborn,
             quotas: self.quotas.clone(),
             expected: self.expected,
             test,
+            protection: self.protection.clone(),
         });
         node.routes.set_detours(self.dest, detours);
     }
