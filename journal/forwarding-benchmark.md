@@ -11,6 +11,10 @@ eight cores. Its load counted packets and did not check them. [The manual](../do
   4,000 packets a second were still lost after 15 s. Its hub now routes. Its relayed TCP had 0.9 Gbit/s the other way, on another machine.
 - **The added delay** is timed on the wire, where pings go to the hub and come back. Pinging between loaded edges failed, as a ping shared
   its frame with other packets. With two quiet edges it worked for every system, until the last run, where it gave no figure for this tree.
+- **That pairing was wrong for Neap.** It took the frames of the commonest size for the pings. But a packet with a stamp can be 16 bytes longer:
+  in one capture 1,980 pings went in at 1,370 bytes and 20 at 1,386, and all 2,000 came out at 1,386. Unequal counts gave no figure, and equal ones could
+  pair a ping with its neighbour, a millisecond away. So no earlier added delay of this tree can be trusted, those in [the threads' entry](a-thread-for-each-queue.md) included.
+  The timed packets now climb through 15 sizes, 48 bytes apart, and there is a figure only if every one is found on both sides.
 - **The checker** was seen to fail once: it refused the load's own bursts, which had been sent without `UDP_SEGMENT`.
 - Three of six early runs stopped because one of 300 edges had no route to another yet. The load now waits for its routes.
 

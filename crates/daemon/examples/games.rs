@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashSet};
 use std::fs::File;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::num::NonZero;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -60,6 +61,9 @@ struct Arguments {
     smallest: u16,
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u16).range(..=1280))]
     largest: u16,
+    /// Has each flow's sizes climb from the smallest to the largest in steps of this many bytes, again and again.
+    #[arg(long)]
+    step: Option<NonZero<usize>>,
     /// Packets in each system call, all of the smallest size.
     #[arg(long, default_value_t = 1)]
     burst: u64,
@@ -100,6 +104,7 @@ fn connect(socket: &UdpSocket, to: SocketAddr) -> Result<()> {
 struct Payloads {
     smallest: usize,
     sizes: usize,
+    step: Option<usize>,
     noise: Vec<u8>,
 }
 
@@ -111,13 +116,15 @@ impl Payloads {
         Self {
             smallest: usize::from(arguments.smallest) - headers - LABEL,
             sizes: usize::from(spread) + 1,
+            step: arguments.step.map(NonZero::get),
             noise: (0..8192).map(|_| rng.random()).collect(),
         }
     }
 
     fn after(&self, label: u64) -> &[u8] {
         let hash = ((label ^ label >> 23).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
-        &self.noise[hash >> 20..][..self.smallest + hash % self.sizes]
+        let climb = |step| label as u32 as usize % self.sizes.div_ceil(step) * step;
+        &self.noise[hash >> 20..][..self.smallest + self.step.map_or(hash % self.sizes, climb)]
     }
 }
 
@@ -286,6 +293,7 @@ fn main() -> Result<()> {
     let sum = |count: fn(&Counts) -> u64| counts.iter().map(count).sum::<u64>();
     let figures = serde_json::json!({
         "thousands_per_s": sum(|it| it.measured) as f64 / arguments.seconds / 1000.0,
+        "sent": sum(|it| it.sent),
         "received": sum(|it| it.received),
         "lost_percent": 100.0 * sum(|it| it.sent - it.received) as f64 / sum(|it| it.sent) as f64,
         "reordered": sum(|it| it.reordered),
