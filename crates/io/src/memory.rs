@@ -6,7 +6,7 @@ use std::{io, mem};
 
 use neap_core::{LinkId, Time, Waited};
 use neap_packet::offload::{self, FRAME_HEADER};
-use neap_packet::path::{PLAIN, Path, Run};
+use neap_packet::path::{PLAIN, Path};
 use neap_plane::backend::ReceiveDrops;
 use neap_plane::{
     Backend, Batch, Control, Dropped, Envelope, Forwarder, Mailbox, Plane, Received, Transmit, Unsent,
@@ -217,10 +217,14 @@ impl Backend for Output {
         self.0.lock().now
     }
 
-    fn send(&mut self, Transmit { path, runs, bytes, good_until, .. }: Transmit<'_>) -> Dropped {
+    fn send(&mut self, transmit: Transmit<'_>) -> Dropped {
+        let Transmit { path, runs, bytes, good_until, .. } = transmit;
         let mut queues = self.0.lock();
         if queues.now > good_until {
-            return Dropped { late: runs.iter().map(Run::datagrams).sum(), ..Dropped::default() };
+            return Dropped {
+                late: runs.iter().map(|run| transmit.packets_in(&run.bytes)).sum(),
+                ..Dropped::default()
+            };
         }
         for run in runs {
             let datagram = |bytes: &[u8]| Datagram { path: *path, tos: run.tos, bytes: bytes.into() };

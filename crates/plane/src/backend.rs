@@ -20,6 +20,7 @@
 //! `neap-io` has the suite of tests that each back end passes.
 
 use std::io;
+use std::ops::Range;
 
 use neap_core::{LinkId, Time};
 use neap_packet::path::{Path, Run};
@@ -37,16 +38,30 @@ pub struct Received<'a> {
 }
 
 /// One tunnel's datagrams of data, to be sent in this order.
+#[derive(Clone, Copy)]
 pub struct Transmit<'a> {
     pub link: LinkId,
     pub path: &'a Path,
     pub runs: &'a [Run],
     /// The buffer that the runs lie in.
     pub bytes: &'a [u8],
+    /// For each packet, a place in the buffer that lies in its first datagram, in rising order. A bundle has several.
+    pub packets: &'a [usize],
     pub good_until: Time,
 }
 
-/// The datagrams of a [`Transmit`] that were not sent.
+impl Transmit<'_> {
+    /// How many packets the datagrams in this part of the buffer carry.
+    pub fn packets_in(&self, bytes: &Range<usize>) -> usize {
+        count_within(self.packets, bytes)
+    }
+}
+
+pub(crate) fn count_within(sorted: &[usize], range: &Range<usize>) -> usize {
+    sorted.partition_point(|&it| it < range.end) - sorted.partition_point(|&it| it < range.start)
+}
+
+/// The packets of a [`Transmit`] that were not sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Dropped {
     /// Those that the host would not take.

@@ -139,7 +139,7 @@ impl Batch {
         self.bytes.clear();
         self.joiner.drain(|frame| {
             if backend.deliver(frame).is_err() {
-                bump(&plane.totals.device_errors, 1);
+                let _ = offload::split(&mut frame.to_vec(), |_| bump(&plane.totals.device_errors, 1));
             }
         });
     }
@@ -341,7 +341,10 @@ impl Filler<'_> {
 
     pub fn take_plain(&mut self, message: Received<'_>, switch: &mut Switch) {
         let Some((link, tunnel)) = self.snapshot.tunnels.source(message.path.remote) else {
-            return bump(&self.plane.totals.stranger_drops, 1);
+            return bump(
+                &self.plane.totals.stranger_drops,
+                message.bytes.len().div_ceil(message.stride.max(1)).max(1),
+            );
         };
         if message.bytes.is_empty() {
             return self.count(Fate::Malformed);

@@ -12,7 +12,7 @@ use neap_packet::path::{MAX_MESSAGE, MAX_SEGMENTS, Run};
 use neap_packet::{DataPacket, IpPacket, ecn};
 use neap_tunnel::{self as secure, Lease};
 
-use crate::backend::{Backend, Dropped, Transmit};
+use crate::backend::{Backend, Dropped, Transmit, count_within};
 use crate::meter::{Totals, bump};
 use crate::tunnel::{Tunnel, Tunnels};
 
@@ -24,6 +24,8 @@ const BULK: usize = 1024;
 struct LinkBuffer {
     bytes: Vec<u8>,
     runs: Vec<Run>,
+    /// As [`Transmit::packets`].
+    starts: Vec<usize>,
     /// As the link's meter counts them: whole, with their overhead.
     packets: usize,
     volume: usize,
@@ -53,9 +55,11 @@ impl LinkBuffer {
         {
             bundle.push(&mut self.bytes, size, write);
             self.bundled += 1;
+            self.starts.push(before);
             return self.bytes.len() - before;
         }
         self.close_bundle(tunnel);
+        self.starts.push(self.bytes.len());
         secure::begin_frame(&mut self.bytes);
         write(&mut self.bytes);
         (self.bundle, self.packets) = (Some((Bundle::new(size), tos)), self.packets + 1);
@@ -97,7 +101,7 @@ impl LinkBuffer {
         self.runs.retain(|run| {
             let is_sealed = seal(&mut self.bytes[run.bytes.clone()], run.stride);
             if !is_sealed {
-                bump(&totals.send_drops, run.datagrams());
+                bump(&totals.send_drops, count_within(&self.starts, &run.bytes));
             }
             is_sealed
         });
@@ -109,8 +113,14 @@ impl LinkBuffer {
             self.seal(totals, |messages, stride| main.seal(messages, stride));
         }
         let (link, path) = (tunnel.link, tunnel.far_end.as_ref().expect("it was pushed to"));
-        let Dropped { refused, late, refuses_runs } =
-            backend.send(Transmit { link, path, runs: &self.runs, bytes: &self.bytes, good_until });
+        let Dropped { refused, late, refuses_runs } = backend.send(Transmit {
+            link,
+            path,
+            runs: &self.runs,
+            bytes: &self.bytes,
+            packets: &self.starts,
+            good_until,
+        });
         drop(main);
         // Counting next to the send keeps the counts that hellos carry close to the order on the wire.
         tunnel.meter.sent.add(self.packets, self.volume);
@@ -128,6 +138,7 @@ impl LinkBuffer {
     fn clear(&mut self) {
         self.bytes.clear();
         self.runs.clear();
+        self.starts.clear();
         self.is_sealed = false;
         (self.packets, self.volume, self.bundled, self.bundle, self.lease) = (0, 0, 0, None, None);
     }
@@ -160,6 +171,7 @@ impl Outbox {
         } else {
             buffer.close_bundle(tunnel);
             buffer.packets += 1;
+            buffer.starts.push(buffer.bytes.len());
             if tunnel.is_too_large(size) {
                 self.whole.clear();
                 write(&mut self.whole);
@@ -233,7 +245,7 @@ impl Outbox {
 
     /// Drops all that was pushed, and says how many packets that was.
     pub fn discard(&mut self) -> usize {
-        std::mem::take(self).buffers.iter().map(|it| it.packets + it.bundled).sum()
+        std::mem::take(self).buffers.iter().map(|it| it.starts.len()).sum()
     }
 }
 
@@ -275,9 +287,9 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_quiet_link_bundles_only_on_a_busy_node_and_only_packets_of_one_class() {
-        let tunnel = Tunnel {
+    /// It has no keys.
+    fn sealed_tunnel() -> Tunnel {
+        Tunnel {
             link: LinkId(7),
             serial: 0,
             far_end: Some(Path::to("[::1]:1".parse().unwrap(), LISTENING)),
@@ -289,7 +301,26 @@ mod tests {
             meter: Arc::default(),
             fragmenter: Arc::default(),
             no_gso: false.into(),
-        };
+        }
+    }
+
+    #[test]
+    fn drops_are_counted_by_the_packet_whether_it_is_bundled_whole_or_in_pieces() {
+        let tunnel = Tunnel { limit: Some(900), ..sealed_tunnel() };
+        let (mut outbox, totals) = (Outbox { is_node_busy: true, ..Outbox::default() }, Totals::default());
+        for size in [100, 100, 100, 100, 800, 1300, 100] {
+            outbox.push(&tunnel, size, 0, |out| out.extend(vec![0x80; size]));
+        }
+        let buffer = &mut outbox.buffers[0];
+        buffer.close_bundle(&tunnel);
+        assert_eq!(count_within(&buffer.starts, &buffer.runs[0].bytes), 4);
+        buffer.seal(&totals, |_, _| false);
+        assert_eq!(totals.read().send_drops, 7);
+    }
+
+    #[test]
+    fn a_quiet_link_bundles_only_on_a_busy_node_and_only_packets_of_one_class() {
+        let tunnel = sealed_tunnel();
         let datagrams = |is_node_busy| {
             let mut outbox = Outbox { is_node_busy, ..Outbox::default() };
             for tos in [0, 0, 0, 0xb8, 0xb8] {

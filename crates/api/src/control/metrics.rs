@@ -115,7 +115,9 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
             }
         }
     }
-    page.family("dropped_packets_total", "Packets that this node dropped.", drops);
+    let help = "Packets that this node dropped. The reasons overload, device, checksum, unauthentic and replay count \
+        datagrams or merged runs, each of which may have held many packets.";
+    page.family("dropped_packets_total", help, drops);
 
     for (name, help, reading) in PER_PEER {
         let samples = peers.iter().filter_map(|peer| Some((label("peer", &peer.interface), reading(peer)?)));

@@ -218,6 +218,17 @@ pub struct Counters {
 }
 
 impl Counters {
+    /// What a counter of losses counts, if each of those may have held several packets. They are lost unopened, so
+    /// nobody can tell how many.
+    pub fn unit(name: &str) -> Option<&'static str> {
+        match name {
+            "overload_drops" => Some("datagrams, or runs of them that the kernel had merged"),
+            "device_drops" => Some("writes of the host's, of up to 64 KiB"),
+            "checksum_drops" | "unauthentic_drops" | "replay_drops" | "lost_in_tunnels" => Some("datagrams"),
+            _ => None,
+        }
+    }
+
     /// Every counter, under its name in JSON.
     pub fn named(&self) -> BTreeMap<String, u64> {
         serde_json::to_value(self).and_then(serde_json::from_value).expect("counters are plain numbers")
@@ -271,7 +282,7 @@ pub struct DataCounters<T = u64> {
     pub replay_drops: T,
     /// Our own encrypted messages, which the host routed into the overlay.
     pub nested_drops: T,
-    /// Dropped because this node could not keep up with what arrived.
+    /// Dropped because this node could not keep up with what arrived. See [`Counters::unit`].
     pub overload_drops: T,
     /// Datagrams that arrived with a wrong UDP checksum.
     pub checksum_drops: T,
@@ -279,12 +290,12 @@ pub struct DataCounters<T = u64> {
     pub pace_drops: T,
     /// They came in pieces, and one of those did not.
     pub piece_drops: T,
-    /// Datagrams that the kernel would not take for a tunnel.
+    /// Packets that the kernel would not take for a tunnel.
     pub send_drops: T,
     /// Reads from and writes to the TUN device that failed.
     pub device_errors: T,
     /// Dropped by the kernel at the TUN device, as when the daemon did not read it in time. The count is the device's,
-    /// and so outlasts a restart.
+    /// and so outlasts a restart. See [`Counters::unit`].
     pub device_drops: T,
     /// Sent into a tunnel, but not counted at its far end. The queues and firewalls of both hosts are on that way.
     pub lost_in_tunnels: T,

@@ -119,7 +119,12 @@ fn worst<'a>(readings: impl Iterator<Item = (Option<&'a str>, &'a str, &'a Entry
     let row = |(way, at, entry, tunnel, host): (Option<&str>, &str, &Entry, TunnelReading, HostReading)| {
         let [delay, loss, load, full] = if entry.is_general() {
             let wait = millis(Some(host.wait_ms.max(host.host_delay_ms)));
-            [format!("wait {wait}"), format!("{} dropped", host.dropped), "-".into(), "-".into()]
+            [
+                format!("wait {wait}"),
+                format!("{}{} dropped", host.dropped, if host.dropped > 0 { "+" } else { "" }),
+                "-".into(),
+                "-".into(),
+            ]
         } else {
             [
                 or_dash(tunnel.round_trip_ms.map(|ms| format!("round trip {}", millis(Some(ms))))),
@@ -215,7 +220,7 @@ fn event(event: &Event, dest: &str) -> String {
             format!("has room again, after {}; packets dropped here: {dropped}", age(lasted_s.ceil()))
         }
         Event::Anycast { from, .. } => format!("now served by {dest}, and no longer by {}", from.name),
-        Event::HostDrops { packets } => format!("could not keep up; packets dropped: {packets}"),
+        Event::HostDrops { packets } => format!("could not keep up; packets dropped: {packets} or more"),
         Event::Capacity { from_mbit, to_mbit } => {
             format!("capacity from {} to {}", capacity(from_mbit), capacity(to_mbit))
         }
@@ -238,7 +243,7 @@ fn event(event: &Event, dest: &str) -> String {
             let wait = millis(Some(it.wait_ms.max(it.host_delay_ms)));
             let troubles = [
                 (it.is_slow(), format!("packets waited up to {wait} for a processor")),
-                (it.dropped > 0, format!("packets dropped: {}", it.dropped)),
+                (it.dropped > 0, format!("packets dropped: {} or more", it.dropped)),
                 (it.drained, "drained".into()),
             ];
             within(lasted_s, troubles)

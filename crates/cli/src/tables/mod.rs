@@ -6,8 +6,8 @@ mod history;
 
 use ipnet::IpNet;
 use neap_api::control::{
-    Alternative, Change, Cipher, Class, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState,
-    Route, Status, TracedPath,
+    Alternative, Change, Cipher, Class, Counters, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer,
+    PeerState, Route, Status, TracedPath,
 };
 use neap_api::text::{self, Plain};
 use neap_api::units::excess_share;
@@ -19,6 +19,11 @@ use crate::columns::{age, host_delay, mbit, millis, or_dash, table};
 
 fn joined(items: impl IntoIterator<Item = String>) -> String {
     or_dash(Some(items.into_iter().collect::<Vec<_>>().join(", ")))
+}
+
+fn counter_row((name, total): (String, u64)) -> [String; 3] {
+    let unit = Counters::unit(&name).map(|unit| format!("{unit}; each may have held many packets"));
+    [name, total.to_string(), unit.unwrap_or_default()]
 }
 
 pub fn status(status: &Status) -> String {
@@ -46,7 +51,7 @@ pub fn status(status: &Status) -> String {
     let facts =
         table(["node", &node], facts.into_iter().chain(slow).map(|(name, value)| [name.into(), value]));
     let counters = status.counters.named().into_iter().filter(|&(_, total)| total != 0);
-    let counters = table(["COUNTER", ">TOTAL"], counters.map(|(name, total)| [name, total.to_string()]));
+    let counters = table(["COUNTER", ">TOTAL", ""], counters.map(counter_row));
     let notes = [
         status.reload_error.as_ref().map(|error| format!("The last reload was refused: {error}")),
         status.unused_table.map(|table| {

@@ -27,13 +27,14 @@ impl Backend for Output<'_> {
         neap_sys::now()
     }
 
-    fn send(&mut self, Transmit { link, path, mut runs, bytes, good_until }: Transmit<'_>) -> Dropped {
+    fn send(&mut self, transmit: Transmit<'_>) -> Dropped {
+        let Transmit { link, path, mut runs, bytes, good_until, .. } = transmit;
         let (socket, mut dropped) = (self.sockets.get(path.socket), Dropped::default());
         let socket = socket.as_ref().expect("no socket's number falls vacant");
         while let Some(first) = runs.first() {
             // The process can be frozen during any send, so check before each that the table is still valid.
             if neap_sys::now() > good_until {
-                dropped.late = runs.iter().map(Run::datagrams).sum();
+                dropped.late = runs.iter().map(|run| transmit.packets_in(&run.bytes)).sum();
                 break;
             }
             let done = self.sender.send(socket, link.index(), path, runs.iter(), bytes);
@@ -48,7 +49,7 @@ impl Backend for Output<'_> {
                 let sent = singly
                     && neap_sys::now() <= good_until
                     && self.sender.send(socket, link.index(), path, [&one].into_iter(), bytes).is_ok();
-                dropped.refused += usize::from(!sent);
+                dropped.refused += if sent { 0 } else { transmit.packets_in(&one.bytes) };
             }
         }
         dropped
