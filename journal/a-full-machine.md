@@ -135,5 +135,5 @@ f282650's change log names no next hops, which the present lab uses to judge tab
 Loss, delay, outages and herding come from the wire.
 
 ### The repeat against 723cb1e
-It ran on a third VM with its cores kept awake, and the failure ended at 116 s. All twelve runs were valid, and [the manual](../docs/performance.md#against-earlier-versions) has their figures.
+It ran on a third VM with its cores kept awake, and the failure ended at 116 s. All twelve runs were valid, and [another entry](figures-of-4e715d1.md#against-earlier-versions) has their figures.
 The herd's outage p99 was 0.9 s in each run of 4e715d1, against 0.15 to 0.27, though less was lost in all. Other runs of the same build had 0.28 to 0.92 s. We did not find the cause.

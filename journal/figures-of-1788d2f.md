@@ -259,7 +259,7 @@ range of three runs on 10 cores of a shared VM with an AMD EPYC. All tunnels wer
 | 100 | 1.2 to 1.4 | 7.6 to 8.0 | 1.4 to 1.6 | 9.0 |
 | 500 | 8.4 to 8.6 | 10.1 to 10.4 | 5.9 to 6.9 | 16.8 to 16.9 |
 
-An interface costs about a fifth more among 500 than among 100. That needs [link-local addresses that differ](../docs/reference/configuration.md#what-a-tunnel-must-do).
+An interface costs about a fifth more among 500 than among 100. That needs [link-local addresses that differ](../docs/guide/underlay.md#tunnels-of-your-own).
 
 ## Forwarding speed
 
