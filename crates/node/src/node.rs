@@ -96,7 +96,9 @@ impl Node {
         node.follow_config(now);
         node.drains.log_inherited(&mut node.cx, now, &node.peers);
         node.prefixes.resume(&mut node.cx, now, is_restart, inherited, connections);
-        let handover = handover.and_then(Handover::parse);
+        let mut handover = handover.and_then(Handover::parse);
+        let windows = handover.as_mut().map(|it| std::mem::take(&mut it.windows));
+        node.cx.plane.traffic.sessions.start(now, seed, windows.unwrap_or_default());
         if is_restart {
             node.startup =
                 Startup::after_restart(&node.peers, handover.as_ref().unwrap_or(&Handover::default()));
@@ -370,6 +372,9 @@ impl Node {
             let awaited = awaited.unwrap_or_else(|| old.awaited.clone());
             let mut table = cx.router.table().clone();
             awaited.back.iter().for_each(|&link| table.lead_to_neighbour(link));
+            // The daemon that comes back may be of a version that knows no sessions.
+            let is_away = |node: &&NodeId| awaited.held.contains(node) || table.next_hop(**node).is_none();
+            awaited.nodes.iter().filter(is_away).for_each(|&node| cx.plane.traffic.sessions.end_with(node));
             cx.plane.snapshot.store(Arc::new(Snapshot {
                 table,
                 prefixes: prefix_table.unwrap_or_else(|| old.prefixes.clone()),

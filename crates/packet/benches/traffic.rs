@@ -25,7 +25,7 @@ fn send(traffic: &Arc<Traffic>, flows: usize, detours: Option<&Detours>) -> f64 
         let packet = Dissection::of(&packet);
         let placed = black_box(recorder.place(now, dest, &packet, detours));
         recorder.count_flow(now, placed, &packet, 1000);
-        recorder.count_sender(now, LinkId(0), NodeId(1), dest, Priority::Normal, 1000);
+        recorder.count_sender(now, LinkId(0), NodeId(1), dest, (Priority::Normal, false), 1000);
         if number % BATCH == 0 {
             recorder.flush();
         }

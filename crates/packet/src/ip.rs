@@ -90,6 +90,10 @@ impl<'a> IpPacket<'a> {
         if fits { Ok(Self(bytes)) } else { Err(Malformed::Length) }
     }
 
+    pub(crate) fn into_bytes(self) -> &'a mut [u8] {
+        self.0
+    }
+
     pub fn lower_ttl(&mut self) {
         let ttl = self.ttl().saturating_sub(1);
         if self.is_v4() {

@@ -24,6 +24,7 @@ pub mod path;
 pub mod pieces;
 mod prefix_map;
 mod prefix_table;
+mod protection;
 mod queue;
 mod ranges;
 pub mod sizing;
@@ -41,8 +42,9 @@ pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, lon
 pub use header::{DataPacket, Header, Trail, Waypoints};
 pub use ip::{FiveTuple, IpPacket};
 pub use limit::RateLimit;
-pub use options::{Options, Stamp};
+pub use options::{Options, OptionsBuffer, Sequence, Stamp};
 pub use prefix_table::PrefixTable;
+pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions};
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
 pub use tenant::Tenant;

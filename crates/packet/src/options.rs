@@ -7,7 +7,10 @@
 use crate::Malformed;
 
 const STAMP: u8 = 1;
+const REQUEST: u8 = 2;
 const FIRST_CRITICAL: u8 = 8;
+const ORIGINAL: u8 = 8;
+const COPY: u8 = 9;
 
 /// A header's options as they are on the wire. Each one is whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,11 +49,92 @@ impl<'a> Options<'a> {
         self.iter().any(|(kind, _)| kind >= FIRST_CRITICAL)
     }
 
+    /// Whether there is a critical option besides the [`Sequence`].
+    pub fn has_unknown_critical(self) -> bool {
+        self.iter().skip(self.sequence().is_some().into()).any(|(kind, _)| kind >= FIRST_CRITICAL)
+    }
+
+    /// The options of a protected packet come first, so that one byte tells every other packet apart.
+    #[inline]
+    pub fn is_protected(self) -> bool {
+        self.0.first().is_some_and(|first| matches!(first >> 4, REQUEST | ORIGINAL | COPY))
+    }
+
+    #[inline]
+    pub fn is_copy(self) -> bool {
+        self.0.first().is_some_and(|first| first >> 4 == COPY)
+    }
+
+    #[inline]
+    pub fn sequence(self) -> Option<Sequence> {
+        let (kind @ (ORIGINAL | COPY), value) = self.iter().next()? else { return None };
+        let [session, number] = value.as_chunks().0.first_chunk()?.map(u32::from_be_bytes);
+        Some(Sequence { session, number, is_copy: kind == COPY })
+    }
+
+    /// The ingress's name for a session that it wants granted or renewed.
+    pub fn request(self) -> Option<u32> {
+        let (_, value) = self.iter().find(|&(kind, _)| kind == REQUEST)?;
+        value.first_chunk().copied().map(u32::from_be_bytes)
+    }
+
+    /// The options of the packet's copy, if it is an original.
+    pub(crate) fn for_copy(self) -> Option<OptionsBuffer> {
+        self.sequence()?;
+        let mut copy = OptionsBuffer::default();
+        copy.add(self);
+        copy.bytes[0] = COPY << 4 | copy.bytes[0] & 0xf;
+        Some(copy)
+    }
+
     pub fn stamp(self) -> Option<Stamp> {
         let (_, value) = self.iter().find(|&(kind, _)| kind == STAMP)?;
         let (&[number, sent, ..], _) = value.as_chunks() else { return None };
         Some(Stamp { number: u32::from_be_bytes(number), sent: u32::from_be_bytes(sent) })
     }
+}
+
+/// Room for all the options that an ingress writes.
+#[derive(Default)]
+pub struct OptionsBuffer {
+    bytes: [u8; 31],
+    length: u8,
+}
+
+impl OptionsBuffer {
+    pub fn as_options(&self) -> Options<'_> {
+        Options(&self.bytes[..self.length.into()])
+    }
+
+    #[inline]
+    pub fn add(&mut self, Options(bytes): Options<'_>) {
+        self.bytes[self.length.into()..][..bytes.len()].copy_from_slice(bytes);
+        self.length += bytes.len() as u8;
+    }
+
+    fn add_words(&mut self, kind: u8, words: &[u32]) {
+        self.add(Options(&[kind << 4 | (4 * words.len() as u8)]));
+        words.iter().for_each(|word| self.add(Options(&word.to_be_bytes())));
+    }
+
+    /// This must be the first option.
+    pub fn add_sequence(&mut self, Sequence { session, number, is_copy }: Sequence) {
+        self.add_words(if is_copy { COPY } else { ORIGINAL }, &[session, number]);
+    }
+
+    /// Only the sequence may come before this.
+    pub fn add_request(&mut self, request: u32) {
+        self.add_words(REQUEST, &[request]);
+    }
+}
+
+/// The option by which the egress delivers only one of a protected packet and its copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sequence {
+    /// The id that the egress has given the session.
+    pub session: u32,
+    pub number: u32,
+    pub is_copy: bool,
 }
 
 /// The option by which the egress measures a path's loss and delay. A few packets a second carry one.

@@ -3,6 +3,8 @@
 //! Relays lower the TTL. The ingress and the egress leave that to their kernels, which do it if they forward,
 //! so every node on a path counts as exactly one hop.
 
+mod protect;
+
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -91,6 +93,12 @@ pub enum Fate {
     ForeignSource,
     /// The tunnel marked it as congested, and its sender knows no such mark.
     Congested,
+    /// One of a protected packet and its copy, of which the other has been delivered.
+    Eliminated,
+    /// A protected packet's copy that could not go on. It never waits, as the room is kept for originals.
+    CopyDropped,
+    /// A protected packet whose egress has lost the session, and may have delivered it before that.
+    NoSession,
 }
 
 /// As much of the header as the link's neighbour can read, or `None` if the packet would then be delivered wrongly.
@@ -109,13 +117,15 @@ pub struct Switch {
     border: Border,
     errors: RateLimit,
     error: Vec<u8>,
+    refusals: RateLimit,
 }
 
 impl Switch {
     pub fn new(traffic: Arc<Traffic>) -> Self {
         // Enough for many people's `mtr` at once, and no more than about 1 Mbit/s.
         let errors = RateLimit::new(100, Span::millis(10));
-        Self { recorder: Recorder::new(traffic), border: Border::new(), errors, error: Vec::new() }
+        let refusals = RateLimit::new(1000, Span(200));
+        Self { recorder: Recorder::new(traffic), border: Border::new(), errors, error: Vec::new(), refusals }
     }
 
     /// Ends a batch of packets, so that they all show in the [`Traffic`].
@@ -139,7 +149,9 @@ impl Switch {
         };
         let dissection = Dissection::of(&inner);
         let detours = view.table.detours(dest);
-        let placed = self.recorder.place(now, dest, &dissection, detours);
+        let mut placed = self.recorder.place(now, dest, &dissection, detours);
+        let mut protection =
+            placed.class.is_protected().then(|| self.protect(now, view, &mut placed, &inner));
         let trail = Trail::default();
         match self.next_hop(view, dest, trail, Waypoints::Chosen(placed.links)) {
             Ok(Some((link, tag, waypoints))) => {
@@ -147,13 +159,20 @@ impl Switch {
                 let (has_room, mut room) =
                     (inner.bytes().len() + Stamp::SIZE < view.mtu.into(), [0; Stamp::SIZE]);
                 let (path, stamp) = self.recorder.count_departure(now, &placed, &inner, has_room);
-                let options = stamp.map_or(Options::NONE, |stamp| stamp.write(&mut room));
+                let mut options = stamp.map_or(Options::NONE, |stamp| stamp.write(&mut room));
+                if let Some(all) = &mut protection {
+                    all.add(options);
+                    options = all.as_options();
+                }
                 let header = Header { tag, dest, priority, path, options };
                 let Some(header) = for_neighbour(view, link, header) else { return Fate::NoRoute };
                 let packet =
                     Outgoing { header, priority, inner: &inner, trail, sender: view.table.me(), waypoints };
                 let size = self.send(now, link, &packet, output);
                 self.recorder.count_flow(now, placed, &dissection, size);
+                if placed.class.is_protected() {
+                    self.follow_with_copy(now, view, &placed, (link, &packet, size), output);
+                }
                 if let Some(test) =
                     detours.and_then(|it| it.test.as_ref()).filter(|it| it.flow == placed.flow)
                 {
@@ -236,9 +255,12 @@ impl Switch {
         packet: DataPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
-        let Ok(mut inner) = IpPacket::parse(packet.inner) else { return Fate::Malformed };
+        let Ok(inner) = IpPacket::parse(packet.inner) else { return Fate::Malformed };
         let ingress = packet.trail.nodes().next().unwrap_or(view.table.me());
-        self.deliver(now, view, ingress, &mut inner, output)
+        let Some((header, mut inner)) = self.unwrap(ingress, packet.header, inner) else {
+            return Fate::Ignored;
+        };
+        self.deliver(now, view, ingress, header.options, &mut inner, output)
     }
 
     #[inline]
@@ -247,11 +269,17 @@ impl Switch {
         now: Time,
         view: View<'_>,
         ingress: NodeId,
+        options: Options<'_>,
         inner: &mut IpPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
         match self.border.leave(view, ingress, inner) {
             Ok(server) => {
+                if options.is_protected()
+                    && let Some(fate) = self.eliminate(now, view, ingress, options, inner, output)
+                {
+                    return fate;
+                }
                 if server.is_anycast {
                     self.recorder.note_anycast(now, inner);
                 }
@@ -271,12 +299,28 @@ impl Switch {
         packet: DataPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
-        let DataPacket { header, trail, waypoints, inner } = packet;
+        let is_copy = packet.header.options.is_copy();
+        match self.relay_or_deliver(now, view, packet, output) {
+            fate @ (Fate::Relayed | Fate::Delivered | Fate::Eliminated) => fate,
+            _ if is_copy => Fate::CopyDropped,
+            fate => fate,
+        }
+    }
+
+    #[inline(always)]
+    fn relay_or_deliver(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        DataPacket { header, trail, waypoints, inner }: DataPacket<'_>,
+        output: &mut impl Output,
+    ) -> Fate {
         let Ok(mut inner) = IpPacket::parse(inner) else { return Fate::Malformed };
         let (me, priority) = (view.table.me(), header.priority);
         match self.next_hop(view, header.dest, trail, waypoints) {
             Ok(Some(_)) if inner.ttl() <= 1 || trail.is_full() => {
-                if self.errors.allow(now)
+                if !header.options.is_copy()
+                    && self.errors.allow(now)
                     && icmp::answer(icmp::TIME_EXCEEDED, &inner, view.addresses, &mut self.error)
                 {
                     let mut error = std::mem::take(&mut self.error);
@@ -286,8 +330,10 @@ impl Switch {
                 Fate::Expired
             }
             Ok(Some((link, tag, waypoints))) => {
-                let Some(header) = for_neighbour(view, link, Header { tag, ..header }) else {
-                    return Fate::NoRoute;
+                let header = Header { tag, ..header };
+                let Some(header) = for_neighbour(view, link, header) else {
+                    let packet = Outgoing { header, priority, inner: &inner, trail, sender: me, waypoints };
+                    return self.relay_without_options(now, view, link, &packet, output);
                 };
                 inner.lower_ttl();
                 self.send(
@@ -298,15 +344,19 @@ impl Switch {
                 );
                 Fate::Relayed
             }
-            // This version knows no critical option.
-            Ok(None) if header.options.has_critical() => Fate::Malformed,
+            Ok(None) if header.options.has_unknown_critical() => Fate::Malformed,
             Ok(None) => {
                 let ingress = trail.nodes().next().unwrap_or(me);
-                self.recorder.count_arrival(now, ingress, header, &inner);
+                let Some((header, mut inner)) = self.unwrap(ingress, header, inner) else {
+                    return Fate::Ignored;
+                };
+                if !header.options.is_copy() {
+                    self.recorder.count_arrival(now, ingress, header, &inner);
+                }
                 if header.path == PathLabel::TEST {
                     return Fate::Ignored;
                 }
-                self.deliver(now, view, ingress, &mut inner, output)
+                self.deliver(now, view, ingress, header.options, &mut inner, output)
             }
             Err(fate) => fate,
         }
@@ -339,7 +389,8 @@ impl Switch {
 
     fn send(&mut self, now: Time, link: LinkId, packet: &Outgoing<'_>, output: &mut impl Output) -> usize {
         let (size, ingress) = (output.send(link, packet), packet.ingress());
-        self.recorder.count_sender(now, link, ingress, packet.header.dest, packet.priority, size);
+        let rank = (packet.priority, packet.header.options.is_copy());
+        self.recorder.count_sender(now, link, ingress, packet.header.dest, rank, size);
         size
     }
 }

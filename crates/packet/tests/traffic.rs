@@ -59,7 +59,7 @@ impl Ingress {
             LINK,
             NodeId(flow as u16),
             NodeId((flow >> 16) as u16),
-            Priority::Normal,
+            (Priority::Normal, false),
             bytes,
         );
         self.send_packet(&mut packet(flow), bytes).1
@@ -303,7 +303,7 @@ fn threads_that_share_flows_lose_no_byte_while_the_table_grows_and_is_swept() {
                 LINK,
                 NodeId((number % 10_000) as u16),
                 DEST,
-                Priority::Normal,
+                (Priority::Normal, false),
                 100,
             );
         }

@@ -10,6 +10,8 @@ use neap_core::{ByPriority, Queued, Rate, Time};
 use neap_packet::{FlowQueue, Offer};
 use parking_lot::Mutex;
 
+use crate::meter::Totals;
+
 #[derive(Default)]
 pub struct Backlog {
     /// It takes no memory until the core has given the tunnel a pace.
@@ -36,10 +38,13 @@ impl Backlog {
         ByPriority::from_fn(|priority| dropped[priority].packets)
     }
 
-    fn report(&self, queue: &FlowQueue, drops: &AtomicU64) {
+    fn report(&self, queue: &mut FlowQueue, totals: &Totals) {
+        if let copies @ 1.. = queue.take_dropped_copies() {
+            totals.copy_drops.fetch_add(copies, Relaxed);
+        }
         let dropped = queue.totals().dropped.packets;
         if dropped != self.reported.load(Relaxed) {
-            drops.fetch_add(dropped - self.reported.swap(dropped, Relaxed), Relaxed);
+            totals.pace_drops.fetch_add(dropped - self.reported.swap(dropped, Relaxed), Relaxed);
         }
     }
 
@@ -49,7 +54,7 @@ impl Backlog {
         now: Time,
         rate: Rate,
         overhead: usize,
-        drops: &AtomicU64,
+        totals: &Totals,
         offers: impl Iterator<Item = (Offer, Option<&'a mut Vec<u8>>)>,
     ) -> bool {
         let mut queue = self.queue.lock();
@@ -61,7 +66,7 @@ impl Backlog {
                 None => queue.count(now, rate, offer),
             }
         }
-        self.report(queue, drops);
+        self.report(queue, totals);
         let filled = was_empty && !queue.is_empty();
         self.uses.fetch_add(filled.into(), AcqRel);
         filled && !self.listed.swap(true, Relaxed)
@@ -72,14 +77,14 @@ impl Backlog {
         &self,
         now: Time,
         rate: Rate,
-        drops: &AtomicU64,
+        totals: &Totals,
         send: impl FnMut(&mut Vec<u8>),
     ) -> Option<Time> {
         let mut queue = self.queue.lock();
         let queue = queue.as_mut().expect("a listed queue has held packets");
         let was_empty = queue.is_empty();
         let due = queue.release(now, rate, send);
-        self.report(queue, drops);
+        self.report(queue, totals);
         // The release that empties the queue takes over its use.
         self.uses.fetch_add((was_empty || !queue.is_empty()).into(), AcqRel);
         self.listed.store(due.is_some(), Relaxed);

@@ -238,6 +238,11 @@ impl Filler<'_> {
         self.wait(Fate::NoRoute, Source::Tunnel, datagram, switch);
     }
 
+    /// Takes the copies of protected packets that have been held back for long enough.
+    pub fn take_delayed(&mut self, switch: &mut Switch) {
+        self.packets += switch.send_delayed(self.now, self.snapshot.view(), self);
+    }
+
     /// Takes the waiting packets that may leave.
     pub fn take_waiting(&mut self, lines: &mut Serving<'_>, switch: &mut Switch) {
         let (snapshot, now) = (self.snapshot, self.now);
@@ -445,7 +450,7 @@ impl Filler<'_> {
         let view = self.snapshot.view();
         if self.plane.waiting.may_be_ahead(self.snapshot)
             && Switch::admit(view, origin.link, datagram)
-                .is_ok_and(|it| ecn::decapsulate(origin.tos, it.inner))
+                .is_ok_and(|it| !it.header.options.is_copy() && ecn::decapsulate(origin.tos, it.inner))
             && self.queues_behind(Source::Tunnel, datagram, switch)
         {
             return true;
@@ -475,8 +480,11 @@ impl Filler<'_> {
     #[cold]
     fn takes_early(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
         let Snapshot { awaited, table, .. } = &**self.snapshot;
-        let is_ours =
-            |it: DataPacket<'_>| it.header.dest == table.me() && ecn::decapsulate(origin.tos, it.inner);
+        let is_ours = |it: DataPacket<'_>| {
+            it.header.dest == table.me()
+                && !it.header.options.is_copy()
+                && ecn::decapsulate(origin.tos, it.inner)
+        };
         let is_early = awaited.own
             && table.port(origin.link).is_none()
             && DataPacket::parse(datagram).is_ok_and(is_ours);
@@ -513,11 +521,9 @@ impl Output for Filler<'_> {
             outbox.push(tunnel, packet.size(), packet.inner.tos(), |out| packet.encode(out));
         }
         if pace.is_some() {
-            offers.push((
-                link,
-                Offer::new(packet.ingress(), packet.priority, packet.size(), packet.inner),
-                is_held,
-            ));
+            let mut offer = Offer::new(packet.ingress(), packet.priority, packet.size(), packet.inner);
+            offer.is_copy = packet.header.options.is_copy();
+            offers.push((link, offer, is_held));
         }
         packet.size() + tunnel.overhead()
     }

@@ -86,13 +86,18 @@ impl<B: Backend> Forwarder<B> {
         plane.pacer.serve(now, || plane.load(), &plane.totals, &mut self.backend)
     }
 
-    /// Sends those of the packets that wait for a restart which may leave now, if any are due. Says how many.
+    /// Sends the packets that wait for a restart and the delayed copies, if any are due. Says how many.
     pub fn serve_waiting(&mut self, plane: &Plane, now: Time) -> Option<usize> {
+        let copies = (now >= plane.traffic.sessions.due()).then(|| {
+            let _under_way = plane.under_way();
+            self.send_apart(plane, |filler, switch| filler.take_delayed(switch))
+        });
         if now < plane.waiting.due() {
-            return None;
+            return copies;
         }
         let (_under_way, mut lines) = (plane.under_way(), plane.waiting.lock());
-        Some(self.send_apart(plane, |filler, switch| filler.take_waiting(&mut lines, switch)))
+        let packets = self.send_apart(plane, |filler, switch| filler.take_waiting(&mut lines, switch));
+        Some(packets + copies.unwrap_or(0))
     }
 
     /// Has the packets from before the start wait as if they had been read as they came, so that they leave at that

@@ -187,6 +187,10 @@ impl StreamMeter for Meters<'_> {
         self.traffic.arrived_from(self.now, ingress)
     }
 
+    fn copies_from(&self, ingress: NodeId) -> Option<neap_core::CopyCount> {
+        self.traffic.sessions.copies_from(ingress)
+    }
+
     fn flow_sent(&self, dest: NodeId, flow: FlowId) -> Option<FlowSent> {
         self.traffic.flow_sent(self.now, dest, flow)
     }
@@ -228,6 +232,9 @@ impl Totals {
             Fate::NotOurs => &self.not_ours_drops,
             Fate::ForeignSource => &self.source_drops,
             Fate::LinkLocal => &self.link_local_drops,
+            Fate::Eliminated => &self.eliminated,
+            Fate::CopyDropped => &self.copy_drops,
+            Fate::NoSession => &self.session_drops,
             Fate::Congested => &self.congestion_drops,
         };
         bump(counter, packets);
@@ -238,6 +245,9 @@ impl Totals {
             originated: self.originated.load(Relaxed),
             relayed: self.relayed.load(Relaxed),
             delivered: self.delivered.load(Relaxed),
+            eliminated: self.eliminated.load(Relaxed),
+            copy_drops: self.copy_drops.load(Relaxed),
+            session_drops: self.session_drops.load(Relaxed),
             guard_drops: self.guard_drops.load(Relaxed),
             no_route_drops: self.no_route_drops.load(Relaxed),
             no_transit_drops: self.no_transit_drops.load(Relaxed),

@@ -61,7 +61,7 @@ impl Pacer {
     ) {
         let tunnel = snapshot.tunnels.get(link).expect("they were routed by this snapshot");
         let (backlog, rate) = (&tunnel.meter.backlog, snapshot.table.pace(link).unwrap_or(UNHINDERED));
-        if backlog.take(now, rate, tunnel.overhead(), &totals.pace_drops, offers) {
+        if backlog.take(now, rate, tunnel.overhead(), totals, offers) {
             self.waiting.lock().push((link, tunnel.meter.clone()));
         }
         if backlog.is_in_use() {
@@ -107,7 +107,7 @@ impl Pacer {
             let rate = tunnel(link, meter).and(snapshot.table.pace(link)).unwrap_or(UNHINDERED);
             let before = datagrams.len();
             let send = |datagram: &mut _| std::mem::swap(datagram, datagrams.add());
-            let due = meter.backlog.release(now, rate, &totals.pace_drops, send);
+            let due = meter.backlog.release(now, rate, totals, send);
             links.push((link, meter.clone(), datagrams.len() - before));
             due.inspect(|due| _ = self.due.fetch_min(due.0, SeqCst)).is_some()
         });

@@ -123,9 +123,9 @@ impl Plane {
         self.io.payload(path)
     }
 
-    /// When packets are next due to leave, of those that are paced or wait for a restart.
+    /// When packets are next due to leave, of those that are paced, wait for a restart or are delayed copies.
     pub fn due(&self) -> Time {
-        self.pacer.due().min(self.waiting.due())
+        self.pacer.due().min(self.waiting.due()).min(self.traffic.sessions.due())
     }
 
     pub fn under_way(&self) -> UnderWay<'_> {

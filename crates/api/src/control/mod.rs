@@ -257,6 +257,12 @@ pub struct DataCounters<T = u64> {
     pub relayed: T,
     /// Packets that left the overlay here.
     pub delivered: T,
+    /// Protected packets that arrived here a second time, and were not needed.
+    pub eliminated: T,
+    /// Copies of protected packets that found no room or no way.
+    pub copy_drops: T,
+    /// Protected packets whose egress has lost their session, and may have delivered them before that.
+    pub session_drops: T,
     /// Dropped because the next hop was on the packet's trail.
     pub guard_drops: T,
     pub no_route_drops: T,

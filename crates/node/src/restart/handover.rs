@@ -36,6 +36,8 @@ pub struct Handover {
     pub packets: Vec<(u64, String)>,
     /// Other nodes' waiting datagrams in the same form, with their trails. They wait until the next daemon may relay.
     pub relayed: Vec<(u64, String)>,
+    /// Which protected packets are yet to be delivered.
+    pub windows: neap_packet::SavedWindows,
     /// When the daemon stopped reading the device.
     pub unread_since_us: Option<u64>,
     /// See [`neap_core::Router::memento`].

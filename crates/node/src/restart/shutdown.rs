@@ -185,6 +185,7 @@ impl Shutdown {
             faults: peers.faults(&cx.router),
             packets,
             relayed,
+            windows: cx.plane.traffic.sessions.hand_over(),
             memento: cx.router.memento(),
             ..std::mem::take(&mut self.handover)
         })

@@ -5,6 +5,7 @@
 //! A queue that is served late sends at once what its [`Credit`] says that it owes, and judges each packet's wait as
 //! of the time when that should have left.
 
+mod copies;
 mod credit;
 mod offer;
 mod policy;
@@ -16,6 +17,7 @@ mod tin;
 
 use neap_core::{ByPriority, Count, NodeId, Priority, Queued, Rate, Span, Time, UNHINDERED, Unyielding};
 
+use self::copies::Copies;
 use self::credit::Credit;
 pub use self::offer::Offer;
 pub use self::policy::{Allotment, Demand, allot};
@@ -38,6 +40,7 @@ const CENSUS: Span = Span::millis(500);
 pub struct FlowQueue {
     tins: ByPriority<Tin>,
     shares: Shares,
+    copies: Copies,
     fragments: Fragments,
     credit: Credit,
     /// When the queue was to be served next.
@@ -60,6 +63,7 @@ impl FlowQueue {
         Self {
             tins: ByPriority::from_fn(|_| Tin::new(overhead)),
             shares: Shares::default(),
+            copies: Copies::new(overhead),
             fragments: Fragments::new(),
             credit: Credit::NEW,
             due: Time::NEVER,
@@ -87,13 +91,21 @@ impl FlowQueue {
         ByPriority::from_fn(|priority| self.tins[priority].store.dropped)
     }
 
+    /// How many copies were dropped since the last call. They are not in the [totals](Self::totals), as a tunnel that
+    /// sheds only copies has lost nothing.
+    pub fn take_dropped_copies(&mut self) -> u64 {
+        std::mem::take(&mut self.copies.dropped)
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.tins.values().all(Tin::is_empty)
+        self.copies.is_empty() && self.tins.values().all(Tin::is_empty)
     }
 
     /// Counts a packet that does not wait here, since the pace is [`UNHINDERED`].
     pub fn count(&mut self, now: Time, rate: Rate, offer: Offer) {
-        self.note(now, rate, offer.place(&self.fragments));
+        if !offer.is_copy {
+            self.note(now, rate, offer.place(&self.fragments));
+        }
     }
 
     /// Counts a packet, and gives the sender that it is filed under.
@@ -113,6 +125,9 @@ impl FlowQueue {
 
     /// If the datagram is kept, a used buffer takes its place.
     pub fn push(&mut self, now: Time, rate: Rate, offer: Offer, datagram: &mut Vec<u8>) {
+        if offer.is_copy {
+            return self.copies.push(now, rate, datagram);
+        }
         let offer = offer.place(&self.fragments);
         let ingress = self.note(now, rate, offer);
         self.tins[offer.priority].push(now, rate, ingress, offer, datagram);
@@ -129,7 +144,11 @@ impl FlowQueue {
             let on_time = Time(now.0.saturating_sub(self.credit.behind(rate).0));
             let Some((turn, slot)) = self.next(on_time, rate) else {
                 self.shares.forgive();
-                break;
+                let Some((mut copy, size)) = self.copies.next(now) else { break };
+                released += size;
+                self.credit.bytes -= size as f64;
+                send(&mut copy);
+                continue;
             };
             let store = &mut self.tins[turn.0].store;
             released += store.size(slot);

@@ -30,6 +30,8 @@ pub struct Offer {
     pub(super) elastic: bool,
     /// The first byte of a UDP payload that is as long as QUIC's full ones.
     pub(super) first_byte: Option<u8>,
+    /// It is the copy of a protected packet.
+    pub is_copy: bool,
     fragments: [Option<Fragment>; 2],
 }
 
@@ -46,6 +48,7 @@ impl Offer {
             length,
             elastic: packet.is_elastic(),
             first_byte: packet.first_byte_if_full(),
+            is_copy: false,
             fragments: packet.fragments(),
         }
     }

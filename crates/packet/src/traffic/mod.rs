@@ -30,11 +30,11 @@ use crate::class::Classifier;
 use crate::directory::Anycast;
 use crate::fragments::Fragments;
 use crate::streams::Counter;
-use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, icmp};
+use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, Sessions, icmp};
 
 type FlowKey = (NodeId, FlowId);
-/// The link, the ingress, the destination and the priority.
-type SenderKey = (LinkId, NodeId, NodeId, Priority);
+/// The link, the ingress, the destination, and the priority with whether the packets are copies.
+type SenderKey = (LinkId, NodeId, NodeId, (Priority, bool));
 
 /// The flows to one destination that have no entry are hashed into this many buckets. The core takes each for a
 /// flow, so it moves them a sixty-fourth at a time. The buckets have the lowest ids.
@@ -55,6 +55,7 @@ impl Key for SenderKey {
 pub struct Traffic {
     pub classes: Classes,
     pub connections: Connections,
+    pub sessions: Sessions,
     flows: Arc<RateTable<FlowKey, FlowHeaders>>,
     senders: Arc<RateTable<SenderKey>>,
     /// Where first fragments leave their flows, and their anycast connections.
@@ -90,7 +91,7 @@ fn flow((dest, id): FlowKey, entry: &Entry<FlowHeaders>, rate: Rate) -> Flow {
         began: entry.began,
         elastic: entry.is_elastic(),
         priority: entry.class().priority(),
-        protected: false,
+        protected: entry.class().is_protected(),
         largest: entry.largest(),
     }
 }
@@ -118,6 +119,7 @@ impl Traffic {
         Self {
             classes: Classes::default(),
             connections: Connections::new(limit * Self::CONNECTIONS_PER_FLOW),
+            sessions: Sessions::default(),
             flows: RateTable::new(limit).into(),
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
@@ -135,6 +137,7 @@ impl Traffic {
     pub fn sweep(&self, now: Time) {
         let mut dests = BTreeSet::new();
         self.connections.sweep(now);
+        self.sessions.sweep(now);
         self.ends.sent.sweep(now);
         self.ends.arrived.sweep(now);
         self.flows.watch_flood(now, Self::SWEEP_EVERY);
@@ -197,8 +200,8 @@ impl Traffic {
         self.senders.running(
             now,
             |_| true,
-            |(link, ingress, dest, priority), _, rate| {
-                senders.push((link, Sender { ingress, dest, priority, repair: false, rate }))
+            |(link, ingress, dest, (priority, repair)), _, rate| {
+                senders.push((link, Sender { ingress, dest, priority, repair, rate }))
             },
         );
         senders
@@ -210,8 +213,8 @@ impl Traffic {
         self.senders.running(
             now,
             |key| key.0 == link,
-            |(_, ingress, dest, priority), _, rate| {
-                senders.push(Sender { ingress, dest, priority, repair: false, rate });
+            |(_, ingress, dest, (priority, repair)), _, rate| {
+                senders.push(Sender { ingress, dest, priority, repair, rate });
             },
         );
         senders
@@ -286,6 +289,10 @@ impl Recorder {
         }
     }
 
+    pub(crate) fn sessions(&self) -> &Sessions {
+        &self.traffic.sessions
+    }
+
     /// The node for a packet to an anycast address, whose new connections go to `best`.
     pub(crate) fn anycast_node(
         &self,
@@ -345,8 +352,11 @@ impl Recorder {
                 (id, last) = (bucket, shared);
             }
         }
-        let (path, links) =
-            detours.path_of(id, last.or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)));
+        let first = || detours.protection.as_ref().filter(|_| class.is_protected())?.first;
+        let (path, links) = detours.path_of(
+            id,
+            last.or_else(first).or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)),
+        );
         let quota = detours.quotas.iter().find(|it| it.0 == path).and_then(|it| it.1);
         Placement {
             dest,
@@ -371,16 +381,17 @@ impl Recorder {
         });
     }
 
+    /// `rank` is the packet's priority, and whether it is a copy.
     pub fn count_sender(
         &mut self,
         now: Time,
         link: LinkId,
         ingress: NodeId,
         dest: NodeId,
-        priority: Priority,
+        rank: (Priority, bool),
         bytes: usize,
     ) {
-        self.senders.count(now, (link, ingress, dest, priority), (PathId::VECTOR, false), bytes, || {
+        self.senders.count(now, (link, ingress, dest, rank), (PathId::VECTOR, false), bytes, || {
             ((), false, ClassId::default())
         });
     }
