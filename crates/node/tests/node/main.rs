@@ -12,4 +12,5 @@ mod gateways;
 mod heirs;
 mod leaves;
 mod network;
+mod protection;
 mod restarts;
