@@ -34,6 +34,8 @@ const REFRESH_EVERY: Span = Span::millis(20);
 const REFRESH_PER_NODE: Span = Span(25);
 /// How often the nearest of a prefix's announcers is looked for.
 const REVIEW_EVERY: Span = Span::secs(1);
+/// A node keeps its prefixes for this long without a route, if protected flows have a second path to it.
+const BRIDGED_FOR: Span = Span::secs(3);
 
 pub struct Prefixes {
     me: NodeId,
@@ -41,6 +43,8 @@ pub struct Prefixes {
     filter: Filter,
     /// Unreachable nodes whose records an operator has set aside.
     forgotten: BTreeSet<NodeId>,
+    /// The nodes that may still be reached by the second path of protected flows, and when each is given up.
+    bridged: BTreeMap<NodeId, Time>,
     known: KnownNodes,
     anycast: Anycast,
     conflicts: Conflicts,
@@ -73,6 +77,7 @@ impl Prefixes {
             directory,
             filter: config.filter.clone(),
             forgotten: BTreeSet::new(),
+            bridged: BTreeMap::new(),
             known: KnownNodes::new(saved.nodes),
             anycast: Anycast::new(saved.chosen, saved.anycast),
             conflicts: Conflicts::default(),
@@ -196,6 +201,11 @@ impl Prefixes {
         if self.forgotten.remove(&node) {
             self.read_record(cx, now, node);
         }
+        let table = cx.router.table();
+        let second = table.detours(node).and_then(|it| it.protection.as_ref()?.second.as_ref());
+        if second.is_some() && table.next_hop(node).is_none() {
+            self.bridged.insert(node, now + BRIDGED_FOR);
+        }
         self.known.invalidate_reach();
         self.directory.touch(node);
         self.is_urgent |= !self.directory.prefixes(node).is_empty();
@@ -266,6 +276,9 @@ impl Prefixes {
     /// Decides anew who serves the prefixes that have had news, if that is due.
     pub fn refresh(&mut self, cx: &mut Context, now: Time, restarts: &Restarts) -> Refresh {
         let mut refresh = Refresh::default();
+        self.bridged
+            .extract_if(.., |_, until| now >= *until)
+            .for_each(|(node, _)| self.directory.touch(node));
         if now >= self.next_refresh(cx) {
             self.refreshed = now;
             self.is_urgent = false;
@@ -274,9 +287,13 @@ impl Prefixes {
                 true => Box::new(cx.router.nearness(now)),
                 false => Box::new(|node| cx.router.metric(node)),
             };
-            let nearness = move |node| restarts.nearness(node, metric(node));
+            let nearness = |node| match restarts.nearness(node, metric(node)) {
+                Metric::INFINITE if self.bridged.contains_key(&node) => neap_packet::RESTARTING,
+                nearness => nearness,
+            };
             let report = |prefix, change| refresh.changes.push((prefix, change));
             refresh.has_new_table = self.directory.refresh(now, nearness, report);
+            drop(metric);
             // The kernel's guards and the keeper's connections outlast a kill, and only the file can then say whose they are.
             if self.known.schedule_new_prefixes() {
                 self.anycast.save_if_moved(cx, &self.directory);

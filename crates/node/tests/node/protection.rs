@@ -17,6 +17,8 @@ const CLASS: &str = "[[class]]\nname = 'games'\nmatch = [{ ports = ['5000-5003']
 /// From 1 to 4, the originals go by 2 and the copies by 3.
 const DIAMOND: [(usize, usize, u64); 4] = [(1, 2, 20), (2, 4, 2), (1, 3, 5), (3, 4, 30)];
 
+type Event = fn(&mut Network);
+
 fn build(nodes: usize, tunnels: &[(usize, usize, u64)]) -> Network {
     let mut network = Network::new(nodes, &tunnels.iter().map(|it| (it.0, it.1)).collect::<Vec<_>>());
     for &(a, b, delay_ms) in tunnels {
@@ -68,7 +70,7 @@ fn make_old(network: &mut Network, node: usize, neighbours: &[usize]) {
 
 #[test]
 fn nothing_is_lost_or_late_when_either_path_fails() {
-    let faults: [fn(&mut Network); 6] = [
+    let faults: [Event; 6] = [
         |network| cut(network, 1, 2, true),
         |network| cut(network, 2, 4, true),
         |network| cut(network, 3, 4, true),
@@ -85,7 +87,7 @@ fn nothing_is_lost_or_late_when_either_path_fails() {
         let (mut network, stream) = start(build(4, &DIAMOND), 4, 100);
         fault(&mut network);
         network.run_for(Span::secs(12));
-        assert_eq!(network.lost(&[stream]), 0, "fault {index}: {:?}", network.status(1).counters.data);
+        assert_eq!(network.lost(&[stream]), 0, "fault {index}");
         assert!(network[stream].longest_wait() < Span::millis(15), "fault {index}");
     }
 }
@@ -142,7 +144,7 @@ fn record(network: &mut Network) -> impl Fn(&mut Network) + use<> {
 
 #[test]
 fn a_replay_delivers_nothing_however_late_it_comes() {
-    let events: [(fn(&mut Network), u64); 5] = [
+    let events: [(Event, u64); 5] = [
         (|_| {}, 0),
         (|network| network.run_for(Span::secs(20)), 0),
         (|network| network.restart(4), 0),

@@ -61,7 +61,7 @@ impl<'a> Carried<'a> {
     }
 
     pub fn is_in(packet: &IpPacket<'_>) -> bool {
-        packet.destination() == Ipv4Addr::UNSPECIFIED
+        packet.destination() == Ipv4Addr::UNSPECIFIED && packet.source() == Ipv4Addr::UNSPECIFIED
     }
 
     /// Gives a carrier's message, and what follows that.
