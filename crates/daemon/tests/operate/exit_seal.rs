@@ -166,6 +166,29 @@ fn so_does_a_socket_that_connects_while_the_gate_leads_nowhere() {
 }
 
 #[test]
+fn so_does_one_whose_uplink_the_main_table_then_leaves() {
+    let _together = together();
+    for table in ["", "table = 78"] {
+        let world = client(table);
+        world.firewall(2, "input", "udp dport 9 counter");
+        world.plug_named((1, "second"), (2, "second"));
+        world.run(1, &format!("{SOURCE_RULES} && ip address add 30.0.2.9/24 dev second"));
+        world.neap(1, "reload");
+        world.pause(1);
+        world.run(1, &format!("{FLUSH_RULES}; {FLUSH_ROUTES}"));
+        let udp = world.within(1, || UdpSocket::bind((ANY[0], 0)).unwrap());
+        udp.connect((SERVERS[0], 9)).unwrap();
+        assert_eq!(udp.local_addr().unwrap().ip().to_string(), OUTSIDE[0]);
+        world.run(1, "ip route replace default via 30.0.2.2");
+        world.signal(1, Signal::SIGCONT);
+        world.until("the exit is back", || world.way(1, SERVERS[0]) == "overlay");
+        world.neap(1, "reload");
+        udp.send(b"x").unwrap_err();
+        assert_eq!(world.counted(2), [0], "{table}");
+    }
+}
+
+#[test]
 fn the_operators_rules_lead_past_the_exit_and_load_from_a_saved_firewall() {
     let _together = together();
     for table in ["", "table = 78"] {

@@ -126,13 +126,12 @@ impl ExitTraffic {
             routes.iter().filter(|it| is_default(it.1) && Version::of(it.1.addr()) == version),
         );
         let uplinks = |table| BTreeSet::from_iter(defaults.iter().filter(|it| it.0 == table).map(|it| it.2));
-        // An IPv6 socket that finds no route takes any source and looks again.
-        let gives_any_source = self.table == MAIN_TABLE && uplinks(MAIN_TABLE).is_empty();
         let mut conditions = Vec::new();
         for selector in self.selectors.iter().filter(|it| it.version == version) {
             for uplink in uplinks(selector.table) {
                 let rule = selector.condition.clone().is(Field::OifName, uplink);
-                if selector.follows_source && (gives_any_source || uplinks(MAIN_TABLE).contains(uplink)) {
+                // A socket that connects while the exit's rules or routes are gone may get any outside address.
+                if selector.follows_source {
                     conditions.push(rule.clone().differs(Field::Iif, 0_u32));
                     conditions.push(rule.within(&[Field::Saddr(version)], inside));
                 } else {
