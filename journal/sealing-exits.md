@@ -70,10 +70,13 @@ Two tests failed now and then on a busy machine, in 3 and 2 runs of 18. **530:**
 
 **532:** a later seed showed that a socket was forgotten while the host lacked its address, and got out when that came back. Now every source counts that is not the overlay's, and missing rules are a gap even on a host without an address.
 
-**533,** by `LEAK_SEEDS=79..80`: with no default route in the main table, a rule for the uplink's source needed no proof, and IPv6 takes that source when it finds no route. It now needs one. From reading, such a rule is still trusted with an operator's `table`, which has no proof, and where the main table has moved to another uplink. Asking for the proof there too was not tried.
+**533,** by `LEAK_SEEDS=79..80`: with no default route in the main table, a rule for the uplink's source needed no proof, and IPv6 takes that source when it finds no route. It now needs one. A rule that led to an uplink which the main table does not use was still trusted. A test then showed that leak too: a socket connects in a gap, and the main table fails over to another uplink. Now every rule for a source needs the proof, which removed both special cases. The price is that with an operator's `table`, which has no proof, no such rule leads the host's own calls out by any uplink.
 
 The first large IPv6 ping through an exit gets no answer, also in 0.3.0. That is no bug: the server learns the path's MTU from that answer.
 
 ## Both defences at once
 Of 110 further seeds of the random test, 296 leaked one to four packets, in seven of eight replays. It flushes Neap's rules and addresses, and the firewall 0.15 s later. Rules and routes come back only after 0.2 s, so that a script
-which deletes them comes to an end. With half a second between the two faults, none of eight replays leaked. The test means to rule that case out, but waits only until the networks are reachable. It is unchanged, and that seed fails.
+which deletes them comes to an end. With half a second between the two faults, none of eight replays leaked. The test means to rule that case out, but waits only until the networks are reachable. It is unchanged.
+
+The wait now starts at 5 ms, and doubles up to 0.2 s while repairs follow each other, so such a script still ends. Seed 296 then leaked in none of eight replays. The window cannot be closed from user space, as both defences are down in it.
+A table with the `owner` flag would survive the flush, but makes the reload of a saved firewall fail, and a BPF netfilter link needs Linux 6.4.

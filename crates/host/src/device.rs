@@ -12,13 +12,12 @@ use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
+use super::backoff;
 use super::interfaces::{self, Interface, Interfaces};
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, place, route_to};
 use super::settings;
 
-/// `ip route flush` goes on until it finds nothing, so what someone removes is put back after a moment.
-pub const MEND_AFTER: Span = Span::millis(200);
 /// By then every node has a route to a new address.
 pub const KNOWN_AFTER: Span = Span::secs(3);
 /// How often an address that the device refuses is tried again.
@@ -68,7 +67,7 @@ fn network_route(address: IpNet, device: u32) -> RouteMessage {
 
 impl Device {
     pub fn new(index: Option<u32>) -> Self {
-        Self { index: index.unwrap_or(0), next_bounce: (Time(0), MEND_AFTER), ..Self::default() }
+        Self { index: index.unwrap_or(0), next_bounce: (Time(0), backoff::LONGEST), ..Self::default() }
     }
 
     pub fn exists(&self) -> bool {
@@ -98,7 +97,7 @@ impl Device {
             _ => false,
         };
         if is_disturbed {
-            self.route_check = Some(now + MEND_AFTER);
+            self.route_check = Some(now + backoff::LONGEST);
         }
         is_disturbed
     }
@@ -281,7 +280,7 @@ impl Device {
         let missing = self.mend_network_routes(&mut setting)?;
         let (allowed, rest) = self.next_bounce;
         if missing.is_empty() {
-            self.next_bounce = (now, MEND_AFTER);
+            self.next_bounce = (now, backoff::LONGEST);
         } else if now < allowed {
             self.route_check = Some(allowed);
         } else if let Some(prefix) = missing.first() {

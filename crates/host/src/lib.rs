@@ -12,6 +12,7 @@
 //! | talking to the kernel | `netlink`, `route_message`, `nftables`, `settings`, `lookup` |
 
 mod backing;
+mod backoff;
 mod bypass;
 mod device;
 mod exit;

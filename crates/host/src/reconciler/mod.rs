@@ -20,8 +20,9 @@ use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use crate::backing::Backing;
+use crate::backoff::Backoff;
 use crate::bypass::Bypass;
-use crate::device::{Device, MEND_AFTER, Setting};
+use crate::device::{Device, Setting};
 use crate::fence::{Fence, Needs};
 use crate::intent::{Facts, Faults, Host, Intent, Peers};
 use crate::interfaces::{self, Interfaces};
@@ -68,6 +69,7 @@ pub struct Reconciler {
     next_look: Time,
     next_sweep: Time,
     next_audit: Time,
+    backoff: Backoff,
     stale: Stale,
 
     peers: Peers,
@@ -207,7 +209,7 @@ impl Reconciler {
                         || self.routes.is_removed_by(&notice)
                         || self.fence.is_removed_by(&notice)
                     {
-                        self.next_audit = self.next_audit.min(now + MEND_AFTER);
+                        self.next_audit = self.next_audit.min(self.backoff.repair_at(now));
                     }
                     self.stale.host |= self.interfaces.apply(notice);
                 })?;

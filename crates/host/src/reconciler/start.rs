@@ -117,6 +117,7 @@ impl Reconciler {
             next_look: Time::NEVER,
             next_sweep: now,
             next_audit: sys::first_time(now, AUDIT_EVERY)?,
+            backoff: Default::default(),
             stale: Stale::ALL,
             peers: inheritance.peers.clone(),
             last_endpoints: (inheritance.peers.endpoints.clone(), now + KNOWN_AFTER),

@@ -27,7 +27,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
-use neap_core::{Span, Time};
+use neap_core::Time;
 use neap_packet::is_default;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
@@ -38,14 +38,13 @@ pub use self::message::Marks;
 use self::message::{Found, GATED, PRIORITY, Rule, dump, write};
 pub use self::selectors::Selector;
 pub use self::sources::cover;
+use super::backoff::Backoff;
 use super::mirror::LOCAL_TABLE;
 use super::netlink::Netlink;
 use super::nftables::Version;
 use super::route_message::FAMILIES;
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
-/// A script that deletes rules until none is left must come to an end.
-const MEND_EVERY: Span = Span::millis(200);
 const MAX_STAND_INS: usize = 256;
 
 #[derive(Default)]
@@ -78,6 +77,7 @@ pub struct Rules {
     pub passage_tables: BTreeSet<u32>,
     stale: bool,
     next_mend: Time,
+    backoff: Backoff,
     failing: bool,
 }
 
@@ -153,7 +153,7 @@ impl Rules {
             let wanted = self.intent.rules(family, config, &state.stand_ins, found);
             let ours: Vec<_> = found.iter().filter(|it| it.ours).map(|it| it.rule.clone()).collect();
             if ours.len() < std::mem::replace(&mut state.installed, wanted.len()) {
-                self.next_mend = now + MEND_EVERY;
+                self.next_mend = self.backoff.repair_at(now);
             }
             if !are_in_place(&wanted, found) {
                 changes.push(Replacement { family, ours, wanted });
