@@ -179,22 +179,6 @@ fn a_bystander_overloads_the_way_back() {
 }
 
 #[test]
-fn an_overload_whose_first_reading_was_too_low_is_corrected_within_seconds() {
-    let _together = together();
-    let world = World::running(2, &[(1, 2)]);
-    world.run(1, "tc qdisc add dev to2 root tbf rate 3mbit burst 4kb latency 50ms");
-    let is_told = |least: f64| {
-        let history = world.neap(1, "history --tunnel to2");
-        let loads = history.split("offered ").skip(1).filter_map(|it| it.split(' ').next()?.parse().ok());
-        loads.reduce(f64::max) > Some(least)
-    };
-    let _first = world.iperf3(1, 2, "10.9.0.2", 5201, "-u -b 6M -l 1000 -t 90");
-    world.until("it is told", || is_told(5.0));
-    let _second = world.iperf3(1, 2, "10.9.0.2", 5202, "-u -b 2300k -l 1000 -t 90");
-    world.until("it is corrected", || is_told(7.4));
-}
-
-#[test]
 fn loss_on_a_hop_that_only_a_detour_takes() {
     let _together = together();
     let world = World::running(4, &[(1, 4), (1, 2), (2, 3), (3, 4)]);

@@ -12,5 +12,6 @@ mod gateways;
 mod heirs;
 mod leaves;
 mod network;
+mod overloads;
 mod protection;
 mod restarts;

@@ -7,10 +7,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ipnet::IpNet;
+use neap_api::control::history::Event;
 use neap_api::control::{Answer, Request};
 use neap_config::Config;
 use neap_config::keys::PrivateKey;
 use neap_core::{Span, Time};
+use neap_history::Subject;
 use neap_host::{Facts, Host, Interface};
 use neap_io::memory::{Mail, Memory};
 use neap_node::saved::Saved;
@@ -96,6 +98,8 @@ pub struct Machine {
     pub has_lost_its_networks: bool,
     pub disk: Disk,
     pub change_log: String,
+    /// What the history was told, but for changes of routes.
+    pub events: Vec<Event>,
     pub io: Arc<Memory>,
     pub answers: BTreeMap<ClientId, Answer>,
     /// The kernel's routes for the overlay's prefixes, and until when each leads into the device. After that it is a guard.
@@ -119,6 +123,7 @@ impl Machine {
             has_lost_its_networks: false,
             disk: Disk::default(),
             change_log: String::new(),
+            events: Vec::new(),
             io: Memory::new(),
             answers: BTreeMap::new(),
             routes: BTreeMap::new(),
@@ -268,6 +273,12 @@ impl Machine {
                 Output::Save => self.disk.save(now.time),
                 Output::Change(time, line) => {
                     self.change_log += &format!("{} {line}\n", time.as_microsecond())
+                }
+                Output::History(drafts) => {
+                    self.events.extend(drafts.into_iter().filter_map(|it| match it.subject {
+                        Subject::Complete(event) => Some(event),
+                        _ => None,
+                    }));
                 }
                 Output::Exit(handover) => {
                     self.handover = Some(handover);
