@@ -43,6 +43,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot write its seal to nftables"
+      - alert: NeapTenantsDiffer
+        expr: max(neap_nodes_with_other_tenants) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Not all nodes enforce the same tenants; `neap map` names them"
       - alert: NeapPartitioned
         expr: neap_reachable_nodes > 0 and neap_reachable_nodes < scalar(max(neap_reachable_nodes))
         for: 5m

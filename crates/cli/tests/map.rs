@@ -19,6 +19,8 @@ fn fleet(nodes: &[(&str, &str)], tunnels: impl IntoIterator<Item = (u16, u16, Tu
         state: NodeState::Up,
         drained: false,
         never_transit: false,
+        tenants: None,
+        tenants_differ: false,
         host_delay_ms: 0.0,
         metric_ms: Some(1.0),
     };

@@ -33,7 +33,7 @@ pub struct Queued {
 }
 
 /// Bulk usually makes way for traffic that cannot slow down. These are the rates of bulk that does not, because
-/// of its priority.
+/// of its priority or its tenant.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Unyielding {
     /// Bulk of high priority, as far as it is within the share that goes first.

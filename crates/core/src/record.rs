@@ -57,6 +57,8 @@ pub struct Roles {
     /// A random number that the node keeps for as long as it remembers what it has announced. It tells two nodes with one
     /// id apart. Version 0.3.0 sends none, and drops it as a relay.
     pub token: Option<u64>,
+    /// A digest of the tenants that the node enforces, if it has any. Version 0.3.0 drops this too.
+    pub tenants: Option<u64>,
 }
 
 /// A Bloom filter of prefixes: it has all that were put in, and seldom another. Single addresses may be many, so they

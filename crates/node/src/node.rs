@@ -67,6 +67,7 @@ impl Node {
         if !config.transit {
             router.refuse_transit();
         }
+        plane.traffic.tenants.configure(&config.tenants);
         plane.traffic.classes.configure(&config.classes);
         let (routed, log, out) = Default::default();
         let cx = Context { config, router, routed, plane, started: now, wall, log, out };
@@ -251,6 +252,7 @@ impl Node {
         let old = self.cx.plane.snapshot.load_full();
         self.cx.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
         self.prefixes.reconfigure(&config);
+        self.cx.plane.traffic.tenants.configure(&config.tenants);
         self.cx.plane.traffic.classes.configure(&config.classes);
         self.cx.config = config;
         self.follow_config(now);
@@ -283,6 +285,7 @@ impl Node {
     /// Makes this the node's own record, with the mark of a drain or a stop.
     fn announce(&mut self, now: Time, mut record: Record) {
         if let Some(roles) = &mut record.roles {
+            roles.tenants = self.cx.plane.traffic.tenants.rules().digest();
             roles.drained = self.drains.is_node_drained() || self.shutdown.has_begun();
             roles.stopping = !self.drains.is_node_drained() && self.shutdown.has_begun();
         }

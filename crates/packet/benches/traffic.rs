@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use neap_core::{Detours, LinkId, NodeId, PathId, Priority, Time};
-use neap_packet::{Class, Dissection, IpPacket, Match, Recorder, Traffic};
+use neap_packet::{Class, Dissection, IpPacket, Match, Recorder, Tenancy, Traffic};
 
 const PACKETS: usize = 4_000_000;
 const BATCH: usize = 64;
@@ -23,7 +23,7 @@ fn send(traffic: &Arc<Traffic>, flows: usize, detours: Option<&Detours>) -> f64 
         bytes[20..24].copy_from_slice(&flow.to_be_bytes());
         let (packet, dest) = (IpPacket::parse(&mut bytes).unwrap(), NodeId((flow % 900) as u16));
         let packet = Dissection::of(&packet);
-        let placed = black_box(recorder.place(now, dest, &packet, detours));
+        let placed = black_box(recorder.place(now, dest, &packet, Tenancy::NONE, detours));
         recorder.count_flow(now, placed, &packet, 1000);
         recorder.count_sender(now, LinkId(0), NodeId(1), dest, (Priority::Normal, false), 1000);
         if number % BATCH == 0 {

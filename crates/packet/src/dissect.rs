@@ -50,6 +50,40 @@ pub struct Wrapper {
     pub port: u16,
 }
 
+/// The VXLAN or Geneve network that a datagram is for.
+pub(crate) enum Vni {
+    None,
+    Is(u32),
+    /// It is a first fragment that ends before the VNI.
+    CutOff,
+}
+
+/// Unlike a [`Dissection`], this also finds the VNI of a frame that holds no IP packet, such as ARP.
+#[inline]
+pub(crate) fn vni_of(packet: &IpPacket<'_>) -> Vni {
+    let transport = packet.transport();
+    let Some(port) = wrapper_port(&transport) else { return Vni::None };
+    match transport.bytes.get(UDP_HEADER..).and_then(<[u8]>::first_chunk) {
+        Some(header) => vni_in(port, header).map_or(Vni::None, Vni::Is),
+        None if transport.fragment => Vni::CutOff,
+        None => Vni::None,
+    }
+}
+
+#[inline(always)]
+fn wrapper_port(transport: &Transport<'_>) -> Option<u16> {
+    let Transport { protocol: UDP, bytes: &[_, _, high, low, ..], .. } = *transport else { return None };
+    Some(u16::from_be_bytes([high, low]))
+        .filter(|&it| matches!(it, VXLAN_PORT | LINUX_VXLAN_PORT | GENEVE_PORT))
+}
+
+/// The VNI in the header of a datagram to this port, if its first byte is Geneve's or VXLAN's.
+#[inline(always)]
+fn vni_in(port: u16, &[first, _, _, _, v0, v1, v2, _]: &[u8; 8]) -> Option<u32> {
+    let is_valid = if port == GENEVE_PORT { first < 0x40 } else { first & 0x08 != 0 };
+    is_valid.then_some(u32::from_be_bytes([0, v0, v1, v2]))
+}
+
 /// A packet whose headers have been read.
 pub struct Dissection<'a> {
     outer: IpView<'a>,
@@ -67,8 +101,7 @@ impl<'a> Dissection<'a> {
     #[inline(always)]
     pub fn of(packet: &'a IpPacket<'_>) -> Self {
         let plain = Self::outermost(packet);
-        if let Transport { protocol: UDP, bytes: &[_, _, high, low, ..], .. } = plain.transport
-            && let port @ (VXLAN_PORT | LINUX_VXLAN_PORT | GENEVE_PORT) = u16::from_be_bytes([high, low])
+        if let Some(port) = wrapper_port(&plain.transport)
             && let Some(unwrapped) = plain.unwrapped(port)
         {
             return unwrapped;
@@ -87,14 +120,12 @@ impl<'a> Dissection<'a> {
     /// The IP packet in a datagram of VXLAN (RFC 7348, 5) or Geneve (RFC 8926, 3), if it holds one.
     #[inline(always)]
     fn unwrapped(&self, port: u16) -> Option<Self> {
-        let (&[first, _, high, low, v0, v1, v2, _], rest) =
-            self.transport.bytes.get(UDP_HEADER..)?.split_first_chunk()?;
+        let (header @ &[first, _, high, low, ..], rest) =
+            self.transport.bytes.get(UDP_HEADER..)?.split_first_chunk::<8>()?;
+        let vni = vni_in(port, header)?;
         let (mut ether_type, mut rest) = match port {
-            GENEVE_PORT if first < 0x40 => {
-                (u16::from_be_bytes([high, low]), rest.get(4 * usize::from(first)..)?)
-            }
-            VXLAN_PORT | LINUX_VXLAN_PORT if first & 0x08 != 0 => (ETHERNET, rest),
-            _ => return None,
+            GENEVE_PORT => (u16::from_be_bytes([high, low]), rest.get(4 * usize::from(first)..)?),
+            _ => (ETHERNET, rest),
         };
         while !matches!(ether_type, IPV4 | IPV6) {
             let skipped = match ether_type {
@@ -105,7 +136,7 @@ impl<'a> Dissection<'a> {
             let (&next, after) = rest.get(skipped..)?.split_first_chunk()?;
             (ether_type, rest) = (u16::from_be_bytes(next), after);
         }
-        let (inner, vni) = (IpView::starting(rest)?, u32::from_be_bytes([0, v0, v1, v2]));
+        let inner = IpView::starting(rest)?;
         let transport = inner.into_transport();
         Some(Self {
             outer: self.outer,

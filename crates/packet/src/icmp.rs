@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use crate::ip::{IpPacket, V4_HEADER, V6_HEADER, checksum};
+use crate::ip::{IpPacket, IpView, Transport, V4_HEADER, V6_HEADER, checksum};
 use crate::is_routable;
 
 const ICMP: u8 = 1;
@@ -41,8 +41,20 @@ pub(crate) fn is_link_message(packet: &IpPacket<'_>) -> bool {
 /// Whether the packet tells why another was dropped. Any router on that one's way may send it, and nothing answers it.
 pub(crate) fn is_error(packet: &IpPacket<'_>) -> bool {
     let transport = packet.transport();
+    !transport.fragment && begins_error(packet, &transport)
+}
+
+#[inline]
+fn begins_error(packet: &IpPacket<'_>, transport: &Transport<'_>) -> bool {
     let kind = (packet.is_v4(), transport.protocol, transport.bytes.first());
-    !transport.fragment && matches!(kind, (true, ICMP, Some(3 | 11 | 12)) | (false, ICMP_V6, Some(1..=4)))
+    matches!(kind, (true, ICMP, Some(3 | 11 | 12)) | (false, ICMP_V6, Some(1..=4)))
+}
+
+/// The source and destination of the packet that an error quotes. A first fragment counts, since the host will act on it.
+#[inline]
+pub(crate) fn quoted_addresses(packet: &IpPacket<'_>) -> Option<[IpAddr; 2]> {
+    let transport = Some(packet.transport()).filter(|it| begins_error(packet, it))?;
+    IpView::starting(transport.bytes.get(ICMP_HEADER..)?).map(|quote| [quote.source(), quote.destination()])
 }
 
 pub(crate) fn is_icmp(packet: &IpPacket<'_>) -> bool {

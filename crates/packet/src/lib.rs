@@ -30,6 +30,7 @@ mod ranges;
 pub mod sizing;
 mod streams;
 mod switch;
+mod tally;
 mod tenant;
 mod traffic;
 
@@ -47,7 +48,7 @@ pub use prefix_table::PrefixTable;
 pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions};
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
-pub use tenant::Tenant;
+pub use tenant::{Denial, Tenancy, Tenant, TenantRules, TenantTotal, Tenants};
 pub use traffic::{Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals};
 
 /// Why a packet could not be read.

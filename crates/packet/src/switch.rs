@@ -11,6 +11,7 @@ use std::sync::Arc;
 use neap_core::{Capabilities, EpochTag, LinkId, NodeId, PathLabel, Priority, Span, Table, Time, Verdict};
 
 use crate::border::{Border, Server};
+use crate::tenant::Tenancy;
 use crate::{
     DataPacket, Dissection, Header, IpPacket, Options, PrefixTable, RateLimit, Recorder, Stamp, Traffic,
     Trail, Waypoints, icmp, mss,
@@ -35,6 +36,7 @@ pub struct Outgoing<'a> {
     pub header: Header<'a>,
     /// The priority in this node's own queue. The header lacks it if the neighbour could not read it.
     pub priority: Priority,
+    pub tenancy: Tenancy,
     pub inner: &'a IpPacket<'a>,
     trail: Trail<'a>,
     sender: NodeId,
@@ -91,6 +93,8 @@ pub enum Fate {
     LinkLocal,
     /// For this node, but from a source that its ingress does not speak for.
     ForeignSource,
+    /// This node's tenants do not allow it.
+    Forbidden,
     /// The tunnel marked it as congested, and its sender knows no such mark.
     Congested,
     /// One of a protected packet and its copy, of which the other has been delivered.
@@ -142,6 +146,10 @@ impl Switch {
         output: &mut impl Output,
     ) -> Fate {
         let Ok(mut inner) = IpPacket::parse(packet) else { return Fate::Malformed };
+        let Some(tenancy) = self.recorder.check_tenants(&inner) else {
+            let is_for_the_link = matches!(self.border.enter(view, &inner), Err(Fate::Ignored));
+            return if is_for_the_link { Fate::Ignored } else { Fate::Forbidden };
+        };
         mss::clamp(&mut inner, view.tcp_mtu);
         let dest = match self.destination(now, view, &inner) {
             Ok(dest) => dest,
@@ -149,7 +157,7 @@ impl Switch {
         };
         let dissection = Dissection::of(&inner);
         let detours = view.table.detours(dest);
-        let mut placed = self.recorder.place(now, dest, &dissection, detours);
+        let mut placed = self.recorder.place(now, dest, &dissection, tenancy, detours);
         let mut protection =
             placed.class.is_protected().then(|| self.protect(now, view, &mut placed, &inner));
         let trail = Trail::default();
@@ -166,10 +174,18 @@ impl Switch {
                 }
                 let header = Header { tag, dest, priority, path, options };
                 let Some(header) = for_neighbour(view, link, header) else { return Fate::NoRoute };
-                let packet =
-                    Outgoing { header, priority, inner: &inner, trail, sender: view.table.me(), waypoints };
+                let packet = Outgoing {
+                    header,
+                    priority,
+                    tenancy,
+                    inner: &inner,
+                    trail,
+                    sender: view.table.me(),
+                    waypoints,
+                };
                 let size = self.send(now, link, &packet, output);
                 self.recorder.count_flow(now, placed, &dissection, size);
+                self.recorder.count_tenant(tenancy, size);
                 if placed.class.is_protected() {
                     self.follow_with_copy(now, view, &placed, (link, &packet, size), output);
                 }
@@ -273,6 +289,9 @@ impl Switch {
         inner: &mut IpPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
+        if self.recorder.check_tenants(inner).is_none() {
+            return Fate::Forbidden;
+        }
         match self.border.leave(view, ingress, inner) {
             Ok(server) => {
                 if options.is_protected()
@@ -330,16 +349,18 @@ impl Switch {
                 Fate::Expired
             }
             Ok(Some((link, tag, waypoints))) => {
+                let Some(tenancy) = self.recorder.check_tenants(&inner) else { return Fate::Forbidden };
                 let header = Header { tag, ..header };
                 let Some(header) = for_neighbour(view, link, header) else {
-                    let packet = Outgoing { header, priority, inner: &inner, trail, sender: me, waypoints };
+                    let packet =
+                        Outgoing { header, priority, tenancy, inner: &inner, trail, sender: me, waypoints };
                     return self.relay_without_options(now, view, link, &packet, output);
                 };
                 inner.lower_ttl();
                 self.send(
                     now,
                     link,
-                    &Outgoing { header, priority, inner: &inner, trail, sender: me, waypoints },
+                    &Outgoing { header, priority, tenancy, inner: &inner, trail, sender: me, waypoints },
                     output,
                 );
                 Fate::Relayed

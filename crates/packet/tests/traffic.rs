@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use common::{udp4, udp6};
 use neap_core::{Detours, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, Time};
-use neap_packet::{Dissection, FORGET_AFTER, IpPacket, Recorder, Traffic};
+use neap_packet::{Dissection, FORGET_AFTER, IpPacket, Recorder, Tenancy, Traffic};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -47,7 +47,7 @@ impl Ingress {
     fn send_packet(&mut self, packet: &mut [u8], bytes: usize) -> (FlowId, PathId) {
         let packet = IpPacket::parse(packet).unwrap();
         let packet = Dissection::of(&packet);
-        let placed = self.recorder.place(self.now, DEST, &packet, self.detours.as_ref());
+        let placed = self.recorder.place(self.now, DEST, &packet, Tenancy::NONE, self.detours.as_ref());
         self.recorder.count_flow(self.now, placed, &packet, bytes);
         (placed.flow, placed.path)
     }

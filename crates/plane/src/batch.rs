@@ -521,7 +521,8 @@ impl Output for Filler<'_> {
             outbox.push(tunnel, packet.size(), packet.inner.tos(), |out| packet.encode(out));
         }
         if pace.is_some() {
-            let mut offer = Offer::new(packet.ingress(), packet.priority, packet.size(), packet.inner);
+            let mut offer =
+                Offer::new(packet.ingress(), packet.priority, packet.size(), packet.inner).of(packet.tenancy);
             offer.is_copy = packet.header.options.is_copy();
             offers.push((link, offer, is_held));
         }

@@ -24,6 +24,8 @@ pub struct Explanation {
     pub address: Option<IpAddr>,
     #[serde(default)]
     pub diverted: Option<String>,
+    /// Why this node's tenants refuse packets to that address, if they do.
+    pub forbidden: Option<String>,
     /// Nothing if the node is unreachable.
     pub metric_ms: Option<f64>,
     /// The part of every metric that packets spend inside this node, waiting for a processor.

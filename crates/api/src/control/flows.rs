@@ -19,6 +19,9 @@ pub struct Query {
     pub tunnel: Option<String>,
     /// The name of a class.
     pub class: Option<String>,
+    /// The name of a tenant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tenant: Option<String>,
     /// So many of the heaviest are given. Without it, all are.
     pub limit: Option<usize>,
 }
@@ -39,7 +42,7 @@ pub struct Sender {
 pub struct Flows {
     /// Those that enter the overlay here.
     pub own: Heaviest<Flow>,
-    /// A relay knows no addresses, so there are none if the query has any, or a protocol or a class.
+    /// A relay knows no addresses, so there are none if the query has any, or a protocol, a class or a tenant.
     pub relayed: Heaviest<Relayed>,
 }
 
@@ -66,6 +69,7 @@ pub struct Flow {
     pub class: String,
     #[serde(default)]
     pub priority: Priority,
+    pub tenant: Option<String>,
     /// Where it leaves the overlay.
     pub node: Named,
     /// Zero if it has just paused.

@@ -1,7 +1,8 @@
-//! The metrics, in Prometheus's text format. Their number grows with this node's peers and classes, never with the network.
+//! The metrics, in Prometheus's text format. Their number grows with this node's peers, classes and tenants, never with the network.
 
 use std::fmt::Write;
 
+use super::tenants::{Tenant, Tenants};
 use super::{Class, Conflicts, Peer, PeerState, Status};
 use crate::units::MBIT;
 
@@ -63,6 +64,28 @@ impl Page {
         }
     }
 
+    /// A fleet may have thousands of tenants, so a series appears only once it has counted something at this node.
+    fn tenants(&mut self, tenants: &Tenants) {
+        self.single("tenants", "The tenants in force.", tenants.listed.len() as f64);
+        let unlike = tenants.differing_nodes.len() + tenants.unenforcing_nodes.len();
+        self.single("nodes_with_other_tenants", "Nodes not known to have this one's tenants.", unlike as f64);
+        let by_tenant = |count: fn(&Tenant) -> u64| {
+            let used = tenants.listed.iter().filter(move |it| count(it) > 0);
+            used.map(move |it| (label("tenant", &it.name), count(it) as f64))
+        };
+        self.family(
+            "tenant_packets_total",
+            "Packets that entered the overlay here.",
+            by_tenant(|it| it.packets),
+        );
+        self.family("tenant_bytes_total", "Their bytes, as on the first tunnel.", by_tenant(|it| it.bytes));
+        self.family(
+            "tenant_refused_packets_total",
+            "Packets dropped to keep it apart.",
+            by_tenant(|it| it.refused),
+        );
+    }
+
     fn single(&mut self, name: &str, help: &str, value: impl Into<f64>) {
         self.family(name, help, [(String::new(), value.into())]);
     }
@@ -105,6 +128,8 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
     };
     page.family("class_packets_total", "Packets that entered the overlay here.", by_class(|it| it.packets));
     page.family("class_bytes_total", "Their bytes, as on the first tunnel.", by_class(|it| it.bytes));
+
+    page.tenants(&status.tenants);
 
     let mut drops = Vec::new();
     for (name, total) in status.counters.named() {

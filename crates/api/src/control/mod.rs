@@ -11,6 +11,7 @@ pub mod flows;
 pub mod history;
 pub mod metrics;
 pub mod reading;
+pub mod tenants;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -188,6 +189,8 @@ pub struct Status {
     /// The configured classes in their order, and then the built-in ones.
     #[serde(default)]
     pub classes: Vec<Class>,
+    #[serde(default)]
+    pub tenants: tenants::Tenants,
     pub counters: Counters,
 }
 
@@ -273,6 +276,8 @@ pub struct DataCounters<T = u64> {
     pub not_ours_drops: T,
     /// For this node, from a source that the packet's ingress does not speak for.
     pub source_drops: T,
+    /// Refused by this node's tenants.
+    pub tenant_drops: T,
     /// For this node, but meant for one link.
     pub link_local_drops: T,
     /// Marked as congested beneath the tunnel, though the packet inside takes no such mark.

@@ -8,6 +8,7 @@ use neap_core::{Answers, Condition, Metric, NodeId, Router};
 use serde::{Serialize, Serializer};
 
 use super::{FleetMap, Flows, Node, NodeState, Tunnel};
+use crate::control::tenants::digest_text;
 use crate::units::{MBIT, excess_share, millis};
 
 /// Quick to gather. It is serialised as a [`FleetMap`], so that work falls to the client's thread.
@@ -24,6 +25,7 @@ struct Known {
     name: String,
     site: Option<String>,
     metric: Metric,
+    tenants: Option<u64>,
     /// The map's list, for a node that gave no answer.
     adjacencies: Vec<Adjacency>,
 }
@@ -59,6 +61,7 @@ impl Findings {
                     name: record.name.clone(),
                     site: record.site.clone(),
                     metric,
+                    tenants: record.roles.and_then(|it| it.tenants),
                     adjacencies: adjacencies.into(),
                 },
             )
@@ -78,7 +81,11 @@ impl Findings {
         for (stem, site) in sites {
             by_stem.entry(stem).or_insert(Some(site)).take_if(|agreed| *agreed != site);
         }
-        let node = |(id, Known { name, metric, .. }): (_, &Known)| {
+        let mut digests = BTreeMap::<_, usize>::new();
+        let reachable = self.known.values().filter(|it| it.metric.is_finite());
+        reachable.filter_map(|it| it.tenants).for_each(|it| *digests.entry(it).or_default() += 1);
+        let usual = digests.into_iter().max_by_key(|it| it.1).map(|it| it.0);
+        let node = |(id, Known { name, metric, tenants, .. }): (_, &Known)| {
             let facts = self.answers.get(id);
             Node {
                 id: id.0,
@@ -96,6 +103,8 @@ impl Findings {
                 },
                 drained: facts.is_some_and(|facts| facts.drained),
                 never_transit: facts.is_some_and(|facts| facts.never_transit),
+                tenants: tenants.map(digest_text),
+                tenants_differ: metric.is_finite() && *tenants != usual,
                 host_delay_ms: facts.map_or(0.0, |facts| facts.host_delay.as_secs() * 1e3),
                 metric_ms: millis(*metric),
             }

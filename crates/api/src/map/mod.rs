@@ -32,6 +32,12 @@ pub struct Node {
     pub drained: bool,
     #[serde(default)]
     pub never_transit: bool,
+    /// The digest of the tenants that it is known to enforce.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tenants: Option<String>,
+    /// Those are not the tenants that most nodes with tenants have.
+    #[serde(default)]
+    pub tenants_differ: bool,
     pub host_delay_ms: f64,
     pub metric_ms: Option<f64>,
 }
@@ -178,13 +184,14 @@ impl FleetMap {
         Ok(())
     }
 
-    /// Keeps the tunnels with any of these troubles. Nodes that gave no answer stay, as they may hide more.
+    /// Keeps the tunnels with any of these troubles. Nodes that gave no answer stay, as they may hide more,
+    /// and so do those that lack the fleet's tenants.
     pub fn keep_troubles(&mut self, troubles: &[Trouble]) {
         self.tunnels.retain(|tunnel| troubles.iter().any(|&trouble| tunnel.has(trouble)));
-        self.nodes.retain(Node::is_missing);
+        self.nodes.retain(|node| node.is_missing() || node.tenants_differ);
     }
 
-    /// Two sentences that count the nodes and tunnels, and those in trouble.
+    /// Sentences that count the nodes and tunnels, and those in trouble.
     pub fn summary(&self) -> String {
         let nodes = |state| self.nodes.iter().filter(|node| node.state == state).count();
         let sites: BTreeSet<_> = self.nodes.iter().map(|node| &node.site).collect();
@@ -192,8 +199,12 @@ impl FleetMap {
             format!("{} {}", self.tunnels.iter().filter(|it| it.has(trouble)).count(), trouble.word())
         };
         let unasked = nodes(NodeState::Reachable) > 0;
+        let tenants = match self.nodes.iter().filter(|node| node.tenants_differ).count() {
+            0 => String::new(),
+            count => format!(" Nodes not known to enforce the fleet's tenants: {count}."),
+        };
         format!(
-            "Nodes: {}, {} unreachable, {}. Sites: {}. Tunnel directions: {}, {}{}.",
+            "Nodes: {}, {} unreachable, {}. Sites: {}. Tunnel directions: {}, {}{}.{tenants}",
             self.nodes.len(),
             nodes(NodeState::Unreachable),
             if unasked {

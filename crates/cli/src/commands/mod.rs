@@ -55,6 +55,9 @@ pub enum Command {
         /// Only those of this class
         #[arg(long, value_name = "NAME")]
         class: Option<String>,
+        /// Only those of this tenant
+        #[arg(long, value_name = "NAME")]
+        tenant: Option<String>,
         /// Show so many of each
         #[arg(long, value_name = "COUNT", default_value_t = 20)]
         limit: usize,
@@ -119,9 +122,15 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
         Command::Peers(query) => query.show(&Request::Peers, |peers: Vec<_>| tables::peers(&peers)),
         Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),
         Command::Why { destination, sender, local, query } => why(&destination, &sender, local, &query),
-        Command::Flows { destination, sender, tunnel, class, limit, query } => {
-            let request =
-                Request::Flows(flows::Query { destination, sender, tunnel, class, limit: Some(limit) });
+        Command::Flows { destination, sender, tunnel, class, tenant, limit, query } => {
+            let request = Request::Flows(flows::Query {
+                destination,
+                sender,
+                tunnel,
+                class,
+                tenant,
+                limit: Some(limit),
+            });
             query.show(&request, |flows| tables::flows(&flows))
         }
         Command::History(args) => history::history(args),

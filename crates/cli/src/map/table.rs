@@ -20,6 +20,7 @@ pub(super) fn node_row(node: &Node) -> [String; 5] {
         (node.drained, "drained"),
         (node.never_transit, "never transit"),
         (node.host_delay_ms > 0.0, "slow host"),
+        (node.tenants_differ, if node.tenants.is_some() { "other tenants" } else { "no tenants known" }),
     ];
     [node.name.clone(), node.id.to_string(), node.site.clone(), millis(node.metric_ms), words(notes)]
 }

@@ -38,6 +38,7 @@ fn own_flows(flows: &Heaviest<Flow>) -> String {
     let end = |address: IpAddr, port: Option<u16>| {
         port.map_or_else(|| address.to_string(), |port| SocketAddr::new(address, port).to_string())
     };
+    let any_has_tenant = flows.listed.iter().any(|it| it.tenant.is_some());
     let row = |flow: &Flow| {
         let protocol = PROTOCOLS.iter().find(|it| it.1 == flow.protocol);
         let protocol = protocol.map_or_else(|| flow.protocol.to_string(), |it| it.0.into());
@@ -51,9 +52,11 @@ fn own_flows(flows: &Heaviest<Flow>) -> String {
             flow.priority.to_string(),
             flow.tunnel.clone().unwrap_or("unreachable".into()),
             text::path(flow.detour.as_deref().unwrap_or_default()),
+            if any_has_tenant { or_dash(flow.tenant.clone()) } else { String::new() },
         ]
     };
-    let headings = ["PROTOCOL", "FROM", "TO", "NODE", ">RATE", "CLASS", "PRIORITY", "VIA", "PATH"];
+    let tenant = if any_has_tenant { "TENANT" } else { "" };
+    let headings = ["PROTOCOL", "FROM", "TO", "NODE", ">RATE", "CLASS", "PRIORITY", "VIA", "PATH", tenant];
     with_rest(table(headings, flows.listed.iter().map(row)), flows)
 }
 

@@ -3,6 +3,7 @@
 mod deliveries;
 mod flows;
 mod history;
+mod tenants;
 
 use ipnet::IpNet;
 use neap_api::control::{
@@ -47,9 +48,13 @@ pub fn status(status: &Status) -> String {
         ("detours", status.detours.to_string()),
     ];
     let slow = host_delay(status.host_delay_ms).map(|wait| ("slow host", wait));
+    let tenants =
+        status.tenants.digest.as_ref().map(|_| ("tenants", status.tenants.listed.len().to_string()));
     let node = format!("{} (id {})", Plain(&status.name), status.id);
-    let facts =
-        table(["node", &node], facts.into_iter().chain(slow).map(|(name, value)| [name.into(), value]));
+    let facts = table(
+        ["node", &node],
+        facts.into_iter().chain(tenants).chain(slow).map(|(name, value)| [name.into(), value]),
+    );
     let counters = status.counters.named().into_iter().filter(|&(_, total)| total != 0);
     let counters = table(["COUNTER", ">TOTAL", ""], counters.map(counter_row));
     let notes = [
@@ -70,8 +75,14 @@ pub fn status(status: &Status) -> String {
         }),
     ];
     let conflicts = status.conflicts.listed.iter().map(|line| format!("Conflict: {line}"));
-    let notes = notes.into_iter().flatten().chain(conflicts).collect::<Vec<_>>().join("\n");
-    [facts, notes, classes(&status.classes), counters]
+    let notes = notes
+        .into_iter()
+        .flatten()
+        .chain(tenants::warnings(&status.tenants))
+        .chain(conflicts)
+        .collect::<Vec<_>>()
+        .join("\n");
+    [facts, notes, classes(&status.classes), tenants::used(&status.tenants), counters]
         .into_iter()
         .filter(|part| !part.is_empty())
         .collect::<Vec<_>>()
@@ -265,6 +276,8 @@ pub fn why(why: &Explanation) -> String {
             Plain(what)
         );
     }
+    opening
+        .extend(why.forbidden.iter().map(|cause| format!("\nBut the tenants refuse this traffic: {cause}.")));
     for other in &why.other_announcers {
         let away = other.metric_ms.map_or("unreachable".into(), |ms| format!("{} away", millis(Some(ms))));
         let drained = if other.drained { ", and drained" } else { "" };

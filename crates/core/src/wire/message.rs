@@ -221,6 +221,7 @@ impl RecordPart {
     const SITE: u8 = 2;
     const TOKEN: u8 = 3;
     const WITHDRAWN: u8 = 4;
+    const TENANTS: u8 = 8;
 
     /// Adds the record's next part.
     pub(crate) fn append(&mut self, part: Self) {
@@ -242,7 +243,7 @@ impl RecordPart {
         out.varint(self.total);
         out.varint(self.prefixes.len() as u64);
         self.prefixes.iter().for_each(|&prefix| put_prefix(out, prefix));
-        if let Some(Roles { addresses, suspended, lost, drained, stopping, token }) = self.roles {
+        if let Some(Roles { addresses, suspended, lost, drained, stopping, token, tenants }) = self.roles {
             out.item(Self::ROLES, |out| {
                 out.varint(u32::from(addresses) << 1 | u32::from(suspended));
                 let flags = u8::from(drained) | u8::from(stopping) << 1;
@@ -250,6 +251,7 @@ impl RecordPart {
                 out.extend(lost.into_iter().flat_map(|digest| digest.0));
             });
             token.into_iter().for_each(|token| out.item(Self::TOKEN, |out| out.u64(token)));
+            tenants.into_iter().for_each(|digest| out.item(Self::TENANTS, |out| out.u64(digest)));
         }
         if let Some(site) = &self.site {
             out.item(Self::SITE, |out| {
@@ -281,17 +283,27 @@ impl RecordPart {
                 let addresses = u16::try_from(word >> 1).map_err(|_| Malformed::Range)?;
                 let (flags, lost) = (item.u8().unwrap_or(0), item.array().ok().map(PrefixDigest));
                 let (drained, stopping) = (flags & 1 != 0, flags & 2 != 0);
-                roles =
-                    Some(Roles { addresses, suspended: word & 1 == 1, lost, drained, stopping, token: None });
+                roles = Some(Roles {
+                    addresses,
+                    suspended: word & 1 == 1,
+                    lost,
+                    drained,
+                    stopping,
+                    ..Roles::default()
+                });
             } else if kind == Self::SITE {
                 site = Some(text(&mut item)?);
             } else if let (Self::TOKEN, Some(roles)) = (kind, &mut roles) {
                 roles.token = Some(item.u64()?);
+            } else if let (Self::TENANTS, Some(roles)) = (kind, &mut roles) {
+                roles.tenants = Some(item.u64()?);
             } else if kind == Self::WITHDRAWN {
                 while !item.is_empty() {
                     withdrawn.push(prefix(&mut item)?);
                 }
-            } else if kind != Self::TOKEN && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN {
+            } else if ![Self::TOKEN, Self::TENANTS].contains(&kind)
+                && unknown.len() + item.0.len() + 3 <= Self::MOST_UNKNOWN
+            {
                 unknown.item(kind, |out| out.extend_from_slice(item.0));
             }
         }

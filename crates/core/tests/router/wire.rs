@@ -464,6 +464,7 @@ fn the_longest_messages_fit_a_segment() {
             drained: true,
             stopping: true,
             token: Some(u64::MAX),
+            tenants: Some(u64::MAX),
         }),
         site: Some("s".repeat(MAX_NAME)),
         withdrawn: vec![],

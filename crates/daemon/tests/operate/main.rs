@@ -36,6 +36,7 @@ mod standing_aside;
 mod stopping;
 mod stored;
 mod taking_over;
+mod tenants;
 mod turns;
 mod upheaval;
 mod vouching;

@@ -9,6 +9,7 @@ use neap_api::units::MBIT;
 use neap_core::{LinkId, NodeId, PathId, Rate, Time};
 use neap_packet::{ClassId, FiveTuple, FlowHeaders};
 
+use super::tenants::{tenant_called, tenant_of};
 use super::view::View;
 
 const UDP: u8 = 17;
@@ -24,7 +25,7 @@ pub struct Pattern {
 
 /// A flow that this node remembers, with the path that its next packet will take.
 pub struct Placed {
-    headers: FlowHeaders,
+    pub headers: FlowHeaders,
     class: ClassId,
     pub dest: NodeId,
     pub rate: Rate,
@@ -59,6 +60,10 @@ impl Pattern {
             ports: ends.map(|end| end?.1),
         };
         Ok((pattern, pattern.addresses[1].map_or_else(|| destination.trim().into(), |it| it.to_string())))
+    }
+
+    pub fn source(&self) -> Option<IpAddr> {
+        self.addresses[0]
     }
 
     /// Whether it says more than where traffic goes.
@@ -112,16 +117,23 @@ impl View<'_> {
         let crosses = |link| links.as_ref().is_none_or(|links| links.iter().any(|&it| Some(it) == link));
 
         let classes = query.class.as_deref().map(|name| self.classes_called(name.trim())).transpose()?;
+        let rules = self.cx.plane.traffic.tenants.rules();
+        let tenant = query.tenant.as_deref().map(|name| tenant_called(&rules, name.trim())).transpose()?;
         let mut own = self.placed_flows(now, dest, pattern);
         own.retain(|flow| {
             flow.rate > 0.0
                 && crosses(flow.link)
                 && classes.as_ref().is_none_or(|it| it.contains(&flow.class))
+                && (tenant.is_none() || tenant == tenant_of(&rules, &flow.headers))
         });
         let mut relayed = self.cx.plane.traffic.all_senders(now);
         relayed.retain(|(link, sender)| {
             let wanted = pattern == Pattern::default() && dest.is_none_or(|dest| dest == sender.dest);
-            wanted && classes.is_none() && sender.ingress != self.cx.config.id && crosses(Some(*link))
+            wanted
+                && classes.is_none()
+                && tenant.is_none()
+                && sender.ingress != self.cx.config.id
+                && crosses(Some(*link))
         });
         let describe = |(link, sender): &(LinkId, neap_core::Sender)| Relayed {
             ingress: self.cx.named(sender.ingress),
@@ -172,6 +184,7 @@ impl View<'_> {
     }
 
     pub fn heaviest_flows(&self, now: Time, flows: Vec<Placed>, limit: Option<usize>) -> Heaviest<Flow> {
+        let rules = self.cx.plane.traffic.tenants.rules();
         let describe = |flow: &Placed| {
             let FiveTuple { protocol, addresses: [source, destination], ports } = flow.headers.tuple;
             let [source_port, destination_port] = ports.map(|port| Some(port).filter(|_| ports != [0, 0]));
@@ -185,6 +198,7 @@ impl View<'_> {
                 vni: flow.headers.wrapper.map(|it| it.vni),
                 class: self.cx.plane.traffic.classes.name(flow.class),
                 priority: flow.class.priority(),
+                tenant: tenant_of(&rules, &flow.headers).map(|it| rules.tenants()[it].name.clone()),
                 node: self.cx.named(flow.dest),
                 rate_mbit: flow.rate / MBIT,
                 tunnel: flow.link.map(|link| self.peers.get(link).name.clone()),

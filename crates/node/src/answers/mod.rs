@@ -11,6 +11,7 @@ mod heirs;
 mod measuring;
 mod paths;
 mod status;
+mod tenants;
 mod view;
 mod why;
 

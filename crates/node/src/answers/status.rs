@@ -94,6 +94,7 @@ impl View<'_> {
             detoured_flows: flows.iter().filter(|flow| flow.path != PathId::VECTOR).count(),
             detours: detours.map(|it| it.paths.len()).sum(),
             classes: self.cx.plane.traffic.classes.totals().into_iter().map(class).collect(),
+            tenants: self.tenants(),
             counters: Counters {
                 data,
                 flows: self.flow_counters(),

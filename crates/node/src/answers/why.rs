@@ -180,6 +180,9 @@ impl View<'_> {
     fn explain(&self, now: Time, question: Question, seen: &Seen) -> Answer {
         let Question { dest, address, prefix, .. } = question;
         let picked = question.flows.map(|pattern| self.placed_flows(now, Some(dest), pattern));
+        // The flow's own source may be one inside VXLAN, which tenants do not go by.
+        let source = picked.iter().flatten().next().map(|it| it.headers.outer_addresses()[0]);
+        let source = source.or(question.flows.and_then(|it| it.source()));
         let taken: Option<Vec<_>> = picked
             .as_ref()
             .map(|flows| flows.iter().filter(|it| it.dest == dest).map(|it| it.path).collect());
@@ -216,6 +219,7 @@ impl View<'_> {
             prefix,
             address,
             diverted: None,
+            forbidden: address.and_then(|it| self.tenants_refusal(source, it)),
             other_announcers: rivals.map(announcer).collect(),
             metric_ms: millis(self.cx.router.metric(dest)),
             host_delay_ms: self.cx.router.host_delay().as_secs() * 1e3,

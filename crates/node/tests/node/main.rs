@@ -15,3 +15,4 @@ mod network;
 mod overloads;
 mod protection;
 mod restarts;
+mod tenants;

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use super::registry::{ClassId, Classes, Compiled, Tally};
+use super::registry::{ClassId, Classes, Compiled};
 use crate::Dissection;
+use crate::tally::Tally;
+use crate::tenant::Tenancy;
 
 /// The flows whose class a thread remembers. A later flow simply takes an earlier one's place.
 const REMEMBERED: usize = 1 << 13;
@@ -11,7 +13,7 @@ const REMEMBERED: usize = 1 << 13;
 pub(crate) struct Classifier {
     compiled: Arc<Compiled>,
     tally: Arc<Tally>,
-    /// A hash of each flow and its DSCP, with its class. It is empty while no class is configured.
+    /// A hash of each flow, its DSCP and its tenant, with its class. It is empty while no class is configured.
     remembered: Vec<(u64, ClassId)>,
 }
 
@@ -25,21 +27,24 @@ impl Classifier {
 
     /// A flow that changes its DSCP is classified anew, since many programs mark a socket only once it is connected.
     #[inline]
-    pub fn classify(&mut self, classes: &Classes, packet: &Dissection<'_>) -> ClassId {
+    pub fn classify(&mut self, classes: &Classes, packet: &Dissection<'_>, tenancy: Tenancy) -> ClassId {
         if classes.edition() != self.compiled.edition {
             *self = Self::new(classes);
         }
         let dscp = packet.dscp();
-        let own =
-            if self.remembered.is_empty() { ClassId::of_dscp(dscp) } else { self.look_up(packet, dscp) };
+        let own = if self.remembered.is_empty() {
+            ClassId::of_dscp(dscp)
+        } else {
+            self.look_up(packet, dscp, tenancy.key)
+        };
         ClassId(classes.fragments.share(packet.fragments(), own.0))
     }
 
-    fn look_up(&mut self, packet: &Dissection<'_>, dscp: u8) -> ClassId {
-        let key = packet.hash() ^ u64::from(dscp);
+    fn look_up(&mut self, packet: &Dissection<'_>, dscp: u8, tenant: u64) -> ClassId {
+        let key = packet.hash() ^ u64::from(dscp) ^ tenant;
         let slot = &mut self.remembered[key as usize % REMEMBERED];
         if slot.0 != key {
-            let rule = self.compiled.index.find(&packet.headers(), dscp, 0);
+            let rule = self.compiled.index.find(&packet.headers(), dscp, tenant);
             *slot = (key, rule.map_or(ClassId::of_dscp(dscp), |rule| self.compiled.classes[rule]));
         }
         slot.1
@@ -47,6 +52,7 @@ impl Classifier {
 
     #[inline]
     pub fn count(&self, class: ClassId, bytes: usize) {
-        self.tally.count(class, bytes);
+        // A fragment may have been told a class that this thread has no place for yet.
+        self.tally.count(class.place(), bytes);
     }
 }

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use super::Class;
 use super::index::Index;
 use crate::fragments::Fragments;
+use crate::tally::Tally;
 
 /// The classes that need no configuration, each with its DSCPs (RFC 4594, 5865 and 8622).
 const BUILT_IN: [(&str, Priority, &[u8]); 5] = [
@@ -38,7 +39,7 @@ impl ClassId {
         Self((place as u32) << 3 | priority.bits() as u32)
     }
 
-    const fn place(self) -> usize {
+    pub(super) const fn place(self) -> usize {
         (self.0 >> 3) as usize
     }
 
@@ -89,39 +90,13 @@ pub(super) struct Compiled {
     pub classes: Vec<ClassId>,
 }
 
-/// The packets and bytes of one class. It has a cache line to itself, so that no two threads write to one.
-#[derive(Default)]
-#[repr(align(64))]
-struct Counter([AtomicU64; 2]);
-
-/// One thread's counts, by [`ClassId::place`]. Only that thread writes to it.
-pub(super) struct Tally(Box<[Counter]>);
-
-impl Tally {
-    #[inline]
-    pub fn count(&self, class: ClassId, bytes: usize) {
-        // A fragment may have been told a class that this thread does not know yet.
-        if let Some(Counter(counts)) = self.0.get(class.place()) {
-            for (count, more) in counts.iter().zip([1, bytes as u64]) {
-                count.store(count.load(Relaxed) + more, Relaxed);
-            }
-        }
-    }
-
-    fn add_to(&self, totals: &mut [ClassTotal]) {
-        for (Counter([packets, bytes]), total) in self.0.iter().zip(totals) {
-            total.sent.packets += packets.load(Relaxed);
-            total.sent.bytes += bytes.load(Relaxed);
-        }
-    }
-}
-
 #[derive(Default)]
 struct State {
     configured: Vec<Class>,
     compiled: Arc<Compiled>,
     /// Every class that has ever been in force, by [`ClassId::place`], with the counts of the tallies that are gone.
     known: Vec<ClassTotal>,
+    /// Each thread's counts, by [`ClassId::place`].
     tallies: Vec<Arc<Tally>>,
 }
 
@@ -181,9 +156,9 @@ impl Classes {
     pub(super) fn subscribe(&self) -> (Arc<Compiled>, Arc<Tally>) {
         let State { compiled, known, tallies, .. } = &mut *self.state.lock();
         for abandoned in tallies.extract_if(.., |tally| Arc::get_mut(tally).is_some()) {
-            abandoned.add_to(known);
+            abandoned.add_to(known.iter_mut().map(|it| &mut it.sent));
         }
-        let tally = Arc::new(Tally(known.iter().map(|_| Counter::default()).collect()));
+        let tally = Arc::new(Tally::new(known.len()));
         tallies.push(tally.clone());
         (compiled.clone(), tally)
     }
@@ -196,7 +171,7 @@ impl Classes {
     pub fn totals(&self) -> Vec<ClassTotal> {
         let state = self.state.lock();
         let mut totals = state.known.clone();
-        state.tallies.iter().for_each(|tally| tally.add_to(&mut totals));
+        state.tallies.iter().for_each(|tally| tally.add_to(totals.iter_mut().map(|it| &mut it.sent)));
         let places = state.compiled.classes.iter().map(|id| id.place()).chain(0..BUILT_IN.len());
         let mut listed = BTreeSet::new();
         places.filter(|&place| listed.insert(place)).map(|place| totals[place].clone()).collect()

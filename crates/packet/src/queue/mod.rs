@@ -1,6 +1,7 @@
 //! The queue in front of a paced tunnel, served at a set rate. Control packets never come here.
 //!
-//! Each priority has a [`Tin`], in which its senders and flows take turns. The [`policy`] says which tin sends next.
+//! Tenants share it by their [`weights`]. Within a tenant the [`policy`] says which priority sends next, and within a
+//! priority flows take turns. Packets of no tenant count as one tenant's, and their senders take turns before their flows.
 //!
 //! A queue that is served late sends at once what its [`Credit`] says that it owes, and judges each packet's wait as
 //! of the time when that should have left.
@@ -13,18 +14,20 @@ mod sender;
 mod shares;
 mod store;
 mod subqueue;
+mod tenant;
 mod tin;
+mod weights;
 
-use neap_core::{ByPriority, Count, NodeId, Priority, Queued, Rate, Span, Time, UNHINDERED, Unyielding};
+use neap_core::{ByPriority, Count, NodeId, Queued, Rate, Span, Time, UNHINDERED, Unyielding};
 
 use self::copies::Copies;
 use self::credit::Credit;
 pub use self::offer::Offer;
+use self::policy::unyielding;
 pub use self::policy::{Allotment, Demand, allot};
-use self::policy::{TURNS, Turn};
-use self::shares::Shares;
 pub use self::subqueue::{LONGEST_WAIT, STALE_AFTER};
-use self::tin::Tin;
+use self::tenant::TenantQueue;
+use self::weights::Weights;
 use crate::fragments::Fragments;
 
 /// Packets leave this far apart at the least, which bounds wake-ups.
@@ -36,10 +39,13 @@ const WATCH: Span = Span::millis(20);
 const MOST_AT_ONCE: usize = 1 << 16;
 /// How often bulk flows are counted, and idle subqueues forgotten.
 const CENSUS: Span = Span::millis(500);
+/// A tenant's queue is as deep as its part of the pace needs. After a quiet time each part is the whole pace, so
+/// beyond this many waiting tenants the depth is divided.
+const DEEP_TENANTS: usize = 16;
 
 pub struct FlowQueue {
-    tins: ByPriority<Tin>,
-    shares: Shares,
+    tenants: Weights,
+    dropped: ByPriority<Count>,
     copies: Copies,
     fragments: Fragments,
     credit: Credit,
@@ -49,8 +55,6 @@ pub struct FlowQueue {
     census: Time,
     recent: u64,
     earlier: u64,
-    /// The bytes that each priority has offered since the last census.
-    demands: ByPriority<Demand>,
     bulk_bytes: u64,
     bulk_flows: f64,
     unyielding: Unyielding,
@@ -61,8 +65,8 @@ impl FlowQueue {
     /// `overhead` is what the tunnel adds to each datagram.
     pub fn new(now: Time, overhead: usize) -> Self {
         Self {
-            tins: ByPriority::from_fn(|_| Tin::new(overhead)),
-            shares: Shares::default(),
+            tenants: Weights::new(overhead),
+            dropped: ByPriority::default(),
             copies: Copies::new(overhead),
             fragments: Fragments::new(),
             credit: Credit::NEW,
@@ -70,7 +74,6 @@ impl FlowQueue {
             census: now,
             recent: 0,
             earlier: 0,
-            demands: ByPriority::default(),
             bulk_bytes: 0,
             bulk_flows: 0.0,
             unyielding: Unyielding::default(),
@@ -88,7 +91,7 @@ impl FlowQueue {
     }
 
     pub fn dropped(&self) -> ByPriority<Count> {
-        ByPriority::from_fn(|priority| self.tins[priority].store.dropped)
+        self.dropped
     }
 
     /// How many copies were dropped since the last call. They are not in the [totals](Self::totals), as a tunnel that
@@ -98,7 +101,7 @@ impl FlowQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.copies.is_empty() && self.tins.values().all(Tin::is_empty)
+        self.copies.is_empty() && self.tenants.is_empty()
     }
 
     /// Counts a packet that does not wait here, since the pace is [`UNHINDERED`].
@@ -108,19 +111,19 @@ impl FlowQueue {
         }
     }
 
-    /// Counts a packet, and gives the sender that it is filed under.
-    fn note(&mut self, now: Time, rate: Rate, offer: Offer) -> NodeId {
+    /// Counts a packet. Gives its tenant's position, and the sender that it is filed under.
+    #[inline]
+    fn note(&mut self, now: Time, rate: Rate, offer: Offer) -> (usize, NodeId) {
         if now - self.census >= CENSUS {
             self.take_census(now, rate);
         }
-        let (tin, demand) = (&mut self.tins[offer.priority], &mut self.demands[offer.priority]);
-        let size = tin.store.size_of(offer.length);
-        self.recent += size as u64;
-        let (ingress, is_bulk) = tin.note(offer, self.recent.max(self.earlier));
-        self.bulk_bytes += if is_bulk { size as u64 } else { 0 };
-        *if is_bulk { &mut demand.bulk } else { &mut demand.firm } += size as f64;
-        self.shares.offered(now, rate, offer.priority, size, is_bulk);
-        ingress
+        let position = self.tenants.position_of(offer.tenancy);
+        let queue = self.tenants.queue_at(position);
+        let size = queue.tins[offer.priority].store.size_of(offer.length) as u64;
+        self.recent += size;
+        let (ingress, is_bulk) = queue.note(now, rate, offer, self.recent.max(self.earlier));
+        self.bulk_bytes += if is_bulk { size } else { 0 };
+        (position, ingress)
     }
 
     /// If the datagram is kept, a used buffer takes its place.
@@ -128,9 +131,17 @@ impl FlowQueue {
         if offer.is_copy {
             return self.copies.push(now, rate, datagram);
         }
-        let offer = offer.place(&self.fragments);
-        let ingress = self.note(now, rate, offer);
-        self.tins[offer.priority].push(now, rate, ingress, offer, datagram);
+        let (offer, waiting) = (offer.place(&self.fragments), self.tenants.waiting());
+        let (position, ingress) = self.note(now, rate, offer);
+        let queue = self.tenants.queue_at(position);
+        let part = if waiting > DEEP_TENANTS {
+            queue.part.min(DEEP_TENANTS as f64 / waiting as f64)
+        } else {
+            queue.part
+        };
+        queue.tins[offer.priority].push(now, part * rate, ingress, offer, datagram);
+        queue.move_drops_to(&mut self.dropped);
+        self.tenants.enlist(position);
     }
 
     /// Hands `send` datagrams that may leave now, which it may exchange for other buffers. Returns when to call
@@ -138,23 +149,22 @@ impl FlowQueue {
     pub fn release(&mut self, now: Time, rate: Rate, mut send: impl FnMut(&mut Vec<u8>)) -> Option<Time> {
         self.credit.earn(now, rate, now - self.due, self.bulk_flows > 0.0);
         let stale_before = Time(now.0.saturating_sub(STALE_AFTER.0));
-        self.tins.values_mut().for_each(|tin| tin.store.stale_before = stale_before);
         let mut released = 0;
         while self.credit.bytes >= 0.0 && released < MOST_AT_ONCE || rate >= UNHINDERED {
             let on_time = Time(now.0.saturating_sub(self.credit.behind(rate).0));
-            let Some((turn, slot)) = self.next(on_time, rate) else {
-                self.shares.forgive();
-                let Some((mut copy, size)) = self.copies.next(now) else { break };
-                released += size;
-                self.credit.bytes -= size as f64;
-                send(&mut copy);
-                continue;
+            let send_next = |queue: &mut TenantQueue| {
+                let size = queue.send_next(on_time, stale_before, rate, &mut send);
+                queue.move_drops_to(&mut self.dropped);
+                size
             };
-            let store = &mut self.tins[turn.0].store;
-            released += store.size(slot);
-            self.credit.bytes -= store.size(slot) as f64;
-            self.shares.sent(rate, turn, store.size(slot));
-            send(store.datagram(slot));
+            let sent = self.tenants.serve(rate * SLICE.as_secs(), send_next).or_else(|| {
+                let (mut copy, size) = self.copies.next(now)?;
+                send(&mut copy);
+                Some(size)
+            });
+            let Some(size) = sent else { break };
+            released += size;
+            self.credit.bytes -= size as f64;
         }
         self.due = match () {
             () if rate >= UNHINDERED => Time::NEVER,
@@ -172,50 +182,23 @@ impl FlowQueue {
         self.credit.bytes += bytes as f64;
     }
 
-    /// The slot of the next packet to send, and the turn in which it goes.
-    fn next(&mut self, now: Time, rate: Rate) -> Option<((Priority, Turn), usize)> {
-        let alone = (Priority::Normal, Turn::All);
-        if !self.tins.high.is_active() && !self.tins.low.is_active() {
-            return Some((alone, self.take_turn(now, rate, alone, self.bulk_flows > 0.0)?));
-        }
-        let is_contested =
-            self.bulk_flows > 0.0 || self.tins.values().filter(|tin| !tin.is_empty()).count() > 1;
-        TURNS.into_iter().find_map(|turn| {
-            let is_due = self.tins[turn.0].is_active() && self.shares.allows(rate, turn);
-            Some((turn, is_due.then(|| self.take_turn(now, rate, turn, is_contested))??))
-        })
-    }
-
-    /// `is_contested` says that there is bulk, or another priority, for firm traffic to pass.
-    #[inline]
-    fn take_turn(
-        &mut self,
-        now: Time,
-        rate: Rate,
-        (priority, turn): (Priority, Turn),
-        is_contested: bool,
-    ) -> Option<usize> {
-        let (tin, fits) = (&mut self.tins[priority], self.shares.firm_fits(rate, priority));
-        match if fits { tin.next_light(now, rate, is_contested) } else { None } {
-            None if turn != Turn::Firm => tin.next_in_turn(now, rate, fits && is_contested),
-            light => light,
-        }
-    }
-
     /// Counts the bulk flows, each by its weight: one large flow and one tiny one are little more than one.
+    #[cold]
     fn take_census(&mut self, now: Time, rate: Rate) {
-        let (seconds, bytes) = ((now - self.census).as_secs(), std::mem::take(&mut self.demands));
-        let demands = ByPriority::from_fn(|it| Demand {
-            firm: bytes[it].firm / seconds,
-            bulk: bytes[it].bulk / seconds,
-        });
-        self.is_mixed = demands.values().filter(|it| it.firm + it.bulk > 0.0).count() > 1;
-        self.unyielding = if rate < UNHINDERED { allot(rate, demands).1 } else { Unyielding::default() };
+        let seconds = (now - self.census).as_secs();
         (self.census, self.earlier) = (now, std::mem::take(&mut self.recent));
+        self.tenants.take_census(rate * seconds);
         let (mut sum, mut squares) = (0.0, 0.0);
-        for tin in self.tins.values_mut() {
-            tin.take_census(self.earlier, |bytes| (sum, squares) = (sum + bytes, squares + bytes * bytes));
-        }
+        let mut bulk = |bytes| (sum, squares) = (sum + bytes, squares + bytes * bytes);
+        let demands = self
+            .tenants
+            .queues_mut()
+            .map(|it| (it.part * rate, it.take_census(seconds, self.earlier, &mut bulk)));
+        let demands: Vec<_> = demands.collect();
+        let is_used =
+            ByPriority::from_fn(|it| demands.iter().any(|(_, own)| own[it].firm + own[it].bulk > 0.0));
+        self.is_mixed = is_used.values().filter(|&&it| it).count() > 1;
+        self.unyielding = if rate < UNHINDERED { unyielding(rate, &demands) } else { Unyielding::default() };
         self.bulk_flows = sum * sum / f64::max(squares, 1.0);
     }
 }

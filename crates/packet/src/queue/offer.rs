@@ -5,6 +5,7 @@ use neap_core::{NodeId, Priority};
 use crate::IpPacket;
 use crate::dissect::Dissection;
 use crate::fragments::{Fragment, Fragments};
+use crate::tenant::Tenancy;
 
 /// A sender's subqueues for TCP, and as many for the rest, so that a game never shares one with a TCP download. In an
 /// overload, flows that share a subqueue fare unequally, so there are enough for a crowd.
@@ -21,6 +22,7 @@ impl SubqueueId {
 
 #[derive(Clone, Copy)]
 pub struct Offer {
+    pub(super) tenancy: Tenancy,
     pub(super) ingress: NodeId,
     pub(super) priority: Priority,
     pub(super) id: SubqueueId,
@@ -42,6 +44,7 @@ impl Offer {
         // The low bits chose the path, so the flows on one tunnel may all have the same.
         let hash = (packet.hash() >> 32) as u16 % SUBQUEUES;
         Self {
+            tenancy: Tenancy::NONE,
             ingress,
             priority,
             id: SubqueueId(hash + if packet.is_tcp() { 0 } else { SUBQUEUES }),
@@ -51,6 +54,12 @@ impl Offer {
             is_copy: false,
             fragments: packet.fragments(),
         }
+    }
+
+    /// Makes it a tenant's. The tenant takes the place of the sender, so all its flows take turns as equals.
+    #[inline]
+    pub fn of(self, tenancy: Tenancy) -> Self {
+        Self { tenancy, ingress: if tenancy.is_none() { self.ingress } else { NodeId(0) }, ..self }
     }
 
     /// Puts a later fragment, which has no ports, in the subqueue of its datagram's first.

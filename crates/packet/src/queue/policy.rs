@@ -94,3 +94,21 @@ pub fn allot(pace: Rate, demands: ByPriority<Demand>) -> (ByPriority<Allotment>,
     let to_low = if is_squeezed { (demands.high.bulk + demands.normal.bulk - to_any).max(0.0) } else { 0.0 };
     (allotments, Unyielding { to_any, to_low })
 }
+
+/// How much of a tunnel's bulk is in the way of firm traffic, given each tenant's part of the pace and its demands.
+/// No tenant's bulk makes way for firm traffic that is beyond another's part.
+pub(super) fn unyielding(pace: Rate, tenants: &[(Rate, ByPriority<Demand>)]) -> Unyielding {
+    let is_squeezed = |(part, demands): &(Rate, ByPriority<Demand>)| {
+        demands.values().map(|it| it.firm).sum::<Rate>() - part > SQUEEZED * pace
+    };
+    let any_is_squeezed = tenants.iter().any(is_squeezed);
+    let each =
+        tenants.iter().map(|tenant @ &(part, demands)| match any_is_squeezed && !is_squeezed(tenant) {
+            true => Unyielding { to_any: demands.values().map(|it| it.bulk).sum(), to_low: 0.0 },
+            false => allot(part, demands).1,
+        });
+    each.fold(Unyielding::default(), |sum, it| Unyielding {
+        to_any: sum.to_any + it.to_any,
+        to_low: sum.to_low + it.to_low,
+    })
+}

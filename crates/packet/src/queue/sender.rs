@@ -125,7 +125,7 @@ impl Sender {
     }
 
     /// Hands `bulk` the bytes of each bulk flow, forgets idle subqueues, and says how many are left.
-    pub fn take_census(&mut self, all: u64, mut bulk: impl FnMut(f64)) -> usize {
+    pub fn take_census(&mut self, all: f64, mut bulk: impl FnMut(f64)) -> usize {
         self.subqueues.retain(|_, subqueue| {
             let kept = subqueue.listed || subqueue.recent > 0;
             subqueue.take_census(all).into_iter().for_each(|bytes| bulk(bytes as f64));

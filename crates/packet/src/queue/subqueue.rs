@@ -57,7 +57,7 @@ pub(super) struct Subqueue {
 
 impl Subqueue {
     /// Counts a packet, and says whether it is bulk, given `all` the bytes that the queue was lately offered.
-    pub fn offered(&mut self, packet: Offer, size: usize, all: u64) -> bool {
+    pub fn offered(&mut self, packet: Offer, size: usize, all: f64) -> bool {
         self.recent += size as u64;
         self.elastic = packet.id.is_tcp() || self.looks_like_quic(packet) && (self.bulk || !self.is_sparse());
         self.elastic && self.bulk || self.takes_much_of(all)
@@ -87,12 +87,12 @@ impl Subqueue {
         self.recent <= FEW_PACKETS
     }
 
-    fn takes_much_of(&self, all: u64) -> bool {
-        self.elastic && !self.is_sparse() && self.recent as f64 > BULK_SHARE * all as f64
+    fn takes_much_of(&self, all: f64) -> bool {
+        self.elastic && !self.is_sparse() && self.recent as f64 > BULK_SHARE * all
     }
 
     /// Gives the bytes since the last census, if the flow is bulk.
-    pub fn take_census(&mut self, all: u64) -> Option<u64> {
+    pub fn take_census(&mut self, all: f64) -> Option<u64> {
         self.bulk = self.takes_much_of(all);
         Some(std::mem::take(&mut self.recent)).filter(|_| self.bulk)
     }

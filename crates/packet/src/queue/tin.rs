@@ -1,7 +1,8 @@
 //! The packets of one priority, and their turns.
 //!
 //! Turns are deficit round robin on two levels: between *senders*, the nodes at which packets came in, and then
-//! between the *subqueues* of a sender, one for each flow. So more ports buy a sender no larger share.
+//! between the *subqueues* of a sender, one for each flow. So more ports buy a sender no larger share. A tenant
+//! has had its share already, and counts as one sender wherever its packets came in.
 //!
 //! One thing comes before a sender's turn. While all the traffic that cannot slow down fits, light flows go
 //! first whoever sent them, since bulk flows will make way. Otherwise a host with many games would get only as much as
@@ -56,7 +57,7 @@ impl Tin {
     /// Counts a packet, given `all` the bytes that the whole queue was lately offered. Returns the sender that it is
     /// filed under, and whether it is bulk.
     #[inline]
-    pub fn note(&mut self, offer: Offer, all: u64) -> (NodeId, bool) {
+    pub fn note(&mut self, offer: Offer, all: f64) -> (NodeId, bool) {
         let Offer { mut ingress, id, .. } = offer;
         if self.subqueues >= MOST_SUBQUEUES
             && !self.senders.get(&ingress).is_some_and(|sender| sender.has(id))
@@ -103,6 +104,10 @@ impl Tin {
         !self.turns.is_empty() || !self.eager.is_empty()
     }
 
+    pub fn has_light_flows_waiting(&self) -> bool {
+        !self.eager.is_empty()
+    }
+
     pub fn next_light(&mut self, now: Time, rate: Rate, firm_first: bool) -> Option<usize> {
         loop {
             let (ingress, serving) = (self.eager.pop_front()?, self.serving(rate, firm_first));
@@ -134,7 +139,7 @@ impl Tin {
     }
 
     /// Hands `bulk` the bytes of each bulk flow, and forgets idle subqueues.
-    pub fn take_census(&mut self, all: u64, mut bulk: impl FnMut(f64)) {
+    pub fn take_census(&mut self, all: f64, mut bulk: impl FnMut(f64)) {
         (self.subqueues, self.contenders) = (0, (1, self.contenders.0));
         self.senders.retain(|_, sender| {
             let subqueues = sender.take_census(all, &mut bulk);

@@ -5,6 +5,7 @@ use neap_core::{Capabilities, LinkId, NodeId, PathLabel, Priority, Protection, T
 
 use super::{Fate, Outgoing, Output, Switch, View, for_neighbour};
 use crate::protection::{Arrival, Carried, DelayedCopy};
+use crate::tenant::Tenancy;
 use crate::{
     DataPacket, Header, IpPacket, Options, OptionsBuffer, Placement, STALE_AFTER, Sequence, Trail, Waypoints,
 };
@@ -33,7 +34,18 @@ fn tell(view: View<'_>, dest: NodeId, message: Carried, output: &mut impl Output
         && let Some(mut carrier) = message.wrap(0, &[])
         && let Ok(inner) = &IpPacket::parse(&mut carrier)
     {
-        output.send(link, &Outgoing { header, priority, inner, trail, sender: view.table.me(), waypoints });
+        output.send(
+            link,
+            &Outgoing {
+                header,
+                priority,
+                tenancy: Tenancy::NONE,
+                inner,
+                trail,
+                sender: view.table.me(),
+                waypoints,
+            },
+        );
     }
 }
 
@@ -126,10 +138,12 @@ impl Switch {
         };
         let waypoints = rest.filter(|_| on_detour).map_or(Waypoints::NONE, Waypoints::Chosen);
         let header = for_neighbour(view, link, Header { tag, ..header })?;
+        // Copies use only what all tenants leave of a tunnel.
+        let tenancy = Tenancy::NONE;
         Some(self.send(
             now,
             link,
-            &Outgoing { header, priority: header.priority, inner, trail, sender, waypoints },
+            &Outgoing { header, priority: header.priority, tenancy, inner, trail, sender, waypoints },
             output,
         ))
     }

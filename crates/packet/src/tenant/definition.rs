@@ -29,3 +29,23 @@ impl Tenant {
 pub(crate) fn name_key(name: &str) -> u64 {
     foldhash::quality::FixedState::default().hash_one(name) | 1
 }
+
+/// What classes, queues and counters need to know of a packet's tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tenancy {
+    /// The [`name_key`], which stays the same through reloads.
+    pub(crate) key: u64,
+    pub(crate) weight: u16,
+    /// Its position among the tenants in force.
+    pub(super) position: u16,
+}
+
+impl Tenancy {
+    /// That of all packets which belong to no tenant.
+    pub const NONE: Self = Self { key: 0, weight: 1, position: u16::MAX };
+
+    #[inline]
+    pub(crate) fn is_none(self) -> bool {
+        self.key == 0
+    }
+}

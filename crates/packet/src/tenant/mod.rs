@@ -1,6 +1,15 @@
 //! Keeps customers apart, and says whose each packet is.
+//!
+//! The ingress, every relay and the egress each check a packet against their own tenants, by its addresses. Nothing on
+//! the wire says that a packet has been checked, so no node relies on another, which may be old or have other tenants.
 
+mod checker;
 mod definition;
+mod registry;
+mod rules;
 
-pub use self::definition::Tenant;
+pub(crate) use self::checker::Checker;
 pub(crate) use self::definition::name_key;
+pub use self::definition::{Tenancy, Tenant};
+pub use self::registry::{TenantTotal, Tenants};
+pub use self::rules::{Denial, TenantRules};

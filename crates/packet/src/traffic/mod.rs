@@ -30,6 +30,7 @@ use crate::class::Classifier;
 use crate::directory::Anycast;
 use crate::fragments::Fragments;
 use crate::streams::Counter;
+use crate::tenant::{Checker, Tenancy, Tenants};
 use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, Sessions, icmp};
 
 type FlowKey = (NodeId, FlowId);
@@ -54,6 +55,7 @@ impl Key for SenderKey {
 
 pub struct Traffic {
     pub classes: Classes,
+    pub tenants: Tenants,
     pub connections: Connections,
     pub sessions: Sessions,
     flows: Arc<RateTable<FlowKey, FlowHeaders>>,
@@ -118,6 +120,7 @@ impl Traffic {
     pub fn with_limit(limit: usize) -> Self {
         Self {
             classes: Classes::default(),
+            tenants: Tenants::default(),
             connections: Connections::new(limit * Self::CONNECTIONS_PER_FLOW),
             sessions: Sessions::default(),
             flows: RateTable::new(limit).into(),
@@ -251,6 +254,7 @@ impl Traffic {
 pub struct Recorder {
     traffic: Arc<Traffic>,
     classifier: Classifier,
+    checker: Checker,
     flows: Writer<FlowKey, FlowHeaders>,
     senders: Writer<SenderKey>,
     sent: Counter,
@@ -279,6 +283,7 @@ impl Recorder {
         let (flows, senders) = (Writer::new(traffic.flows.clone()), Writer::new(traffic.senders.clone()));
         Self {
             classifier: Classifier::new(&traffic.classes),
+            checker: Checker::new(&traffic.tenants),
             sent: Counter::new(traffic.ends.sent.clone()),
             arrived: Counter::new(traffic.ends.arrived.clone()),
             traffic,
@@ -322,16 +327,29 @@ impl Recorder {
         }
     }
 
+    /// Whose the packet is, or `None` if this node's tenants refuse it.
+    #[inline(always)]
+    pub(crate) fn check_tenants(&mut self, packet: &IpPacket<'_>) -> Option<Tenancy> {
+        self.checker.check(&self.traffic.tenants, packet)
+    }
+
+    /// Counts a tenant's packet that has entered the overlay here.
+    #[inline]
+    pub(crate) fn count_tenant(&self, tenancy: Tenancy, bytes: usize) {
+        self.checker.count_sent(tenancy, bytes);
+    }
+
     /// Chooses the class and path of a packet that enters the overlay here. Once it is sent, call [`Self::count_flow`].
     pub fn place<'a>(
         &mut self,
         now: Time,
         dest: NodeId,
         packet: &Dissection<'_>,
+        tenancy: Tenancy,
         detours: Option<&'a Detours>,
     ) -> Placement<'a> {
         let flow = flow_of(&self.traffic.fragments, packet);
-        let class = self.classifier.classify(&self.traffic.classes, packet);
+        let class = self.classifier.classify(&self.traffic.classes, packet, tenancy);
         let Some(detours) = detours else {
             return Placement {
                 dest,

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use neap_core::{FlowId, NodeId, Priority, Time};
-use neap_packet::{Class, Dissection, IpPacket, Match, Recorder, Traffic, first_hidden};
+use neap_packet::{Class, Dissection, IpPacket, Match, Recorder, Tenancy, Traffic, first_hidden};
 use proptest::collection::vec;
 use proptest::option::weighted;
 use proptest::prelude::*;
@@ -19,7 +19,7 @@ const EF: u8 = 46;
 const V4: [&str; 2] = ["10.0.0.1", "10.0.0.2"];
 const V6: [&str; 2] = ["fd00::1", "fd00::2"];
 
-fn ip(addresses: [&str; 2], dscp: u8, protocol: u8, payload: &[u8]) -> Vec<u8> {
+pub fn ip(addresses: [&str; 2], dscp: u8, protocol: u8, payload: &[u8]) -> Vec<u8> {
     let length = |header: usize| ((header + payload.len()) as u16).to_be_bytes();
     match addresses.map(|it| it.parse().unwrap()) {
         [IpAddr::V4(from), IpAddr::V4(to)] => {
@@ -35,20 +35,20 @@ fn ip(addresses: [&str; 2], dscp: u8, protocol: u8, payload: &[u8]) -> Vec<u8> {
 }
 
 /// Eight bytes that begin with these ports, and then the payload.
-fn ported([from, to]: [u16; 2], payload: &[u8]) -> Vec<u8> {
+pub fn ported([from, to]: [u16; 2], payload: &[u8]) -> Vec<u8> {
     [&from.to_be_bytes()[..], &to.to_be_bytes(), &[0; 4], payload].concat()
 }
 
-fn frame(tags: &[u8], packet: &[u8]) -> Vec<u8> {
+pub fn frame(tags: &[u8], packet: &[u8]) -> Vec<u8> {
     [&[2; 12][..], tags, if packet[0] >> 4 == 4 { &[8, 0] } else { &[0x86, 0xdd] }, packet].concat()
 }
 
-fn vxlan(port: u16, vni: u8, frame: &[u8]) -> Vec<u8> {
+pub fn vxlan(port: u16, vni: u8, frame: &[u8]) -> Vec<u8> {
     ported([50_000, port], &[&[8, 0, 0, 0, 0, 0, vni, 0], frame].concat())
 }
 
 /// A UDP datagram in two fragments, the first of which has 96 bytes of it.
-fn fragments(addresses: [&str; 2], id: u8, datagram: &[u8]) -> [Vec<u8>; 2] {
+pub fn fragments(addresses: [&str; 2], id: u8, datagram: &[u8]) -> [Vec<u8>; 2] {
     [(0, &datagram[..96]), (96, &datagram[96..])].map(|(offset, part): (u8, _)| {
         let more = u8::from(offset == 0);
         if addresses == V6 {
@@ -80,7 +80,7 @@ impl Ingress {
     fn send(&mut self, mut packet: Vec<u8>) -> (String, FlowId) {
         let packet = IpPacket::parse(&mut packet).unwrap();
         let packet = Dissection::of(&packet);
-        let placed = self.1.place(Time(0), NodeId(2), &packet, None);
+        let placed = self.1.place(Time(0), NodeId(2), &packet, Tenancy::NONE, None);
         self.1.count_flow(Time(0), placed, &packet, 100);
         self.1.flush();
         (self.0.classes.name(placed.class), placed.flow)

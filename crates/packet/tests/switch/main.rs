@@ -10,6 +10,8 @@ mod extended;
 mod mesh;
 mod queue;
 mod sources;
+mod tenants;
+mod weights;
 
 use std::sync::{Arc, LazyLock};
 

@@ -1,0 +1,49 @@
+//! What `neap status` prints about tenants.
+
+use neap_api::control::tenants::{Tenant, Tenants};
+use neap_api::text::Plain;
+
+use crate::columns::table;
+
+const NAMED: usize = 10;
+
+/// The tenants that have had traffic here.
+pub(super) fn used(tenants: &Tenants) -> String {
+    let row = |it: &Tenant| {
+        [
+            it.name.clone(),
+            it.weight.to_string(),
+            it.packets.to_string(),
+            it.bytes.to_string(),
+            it.refused.to_string(),
+        ]
+    };
+    let mut used = tenants.listed.iter().filter(|it| it.packets + it.refused > 0).peekable();
+    match used.peek() {
+        None => String::new(),
+        Some(_) => table(["TENANT", ">WEIGHT", ">PACKETS", ">BYTES", ">REFUSED"], used.map(row)),
+    }
+}
+
+pub(super) fn warnings(tenants: &Tenants) -> impl Iterator<Item = String> {
+    let differing = names(&tenants.differing_nodes).map(|nodes| match tenants.digest {
+        Some(_) => format!("Warning: these nodes have other tenants than this one: {nodes}."),
+        None => format!("Warning: this node has no tenants and keeps none apart, unlike {nodes}."),
+    });
+    let unenforcing = names(&tenants.unenforcing_nodes).map(|nodes| {
+        format!(
+            "Warning: these nodes are not known to enforce tenants: {nodes}. They have none, or they or a relay \
+             need an upgrade. Packets that pass only such nodes go unchecked."
+        )
+    });
+    differing.into_iter().chain(unenforcing)
+}
+
+fn names(nodes: &[String]) -> Option<String> {
+    let named = nodes.iter().take(NAMED).map(|it| Plain(it).to_string()).collect::<Vec<_>>().join(", ");
+    match nodes.len() {
+        0 => None,
+        1..=NAMED => Some(named),
+        all => Some(format!("{named} and {} more", all - NAMED)),
+    }
+}

@@ -1,0 +1,69 @@
+//! What the answers say of tenants.
+
+use std::net::IpAddr;
+
+use neap_api::control::tenants::{Tenant, Tenants, digest_text};
+use neap_api::text::Plain;
+use neap_packet::{Denial, FlowHeaders, TenantRules};
+
+use super::view::View;
+
+/// The position of a flow's tenant.
+pub fn tenant_of(rules: &TenantRules, flow: &FlowHeaders) -> Option<usize> {
+    let verdict = rules.between(flow.outer_addresses(), flow.wrapper.map(|it| it.vni));
+    verdict.unwrap_or_else(|denial| Some(denial.tenant()))
+}
+
+pub fn tenant_called(rules: &TenantRules, name: &str) -> Result<usize, String> {
+    let find = |same: fn(&str, &str) -> bool| rules.tenants().iter().position(|it| same(&it.name, name));
+    let found = find(|a, b| a == b).or_else(|| find(str::eq_ignore_ascii_case));
+    found.ok_or_else(|| format!("there is no tenant `{}`; `neap status --json` lists them", Plain(name)))
+}
+
+impl View<'_> {
+    pub fn tenants(&self) -> Tenants {
+        let in_force = &self.cx.plane.traffic.tenants;
+        let rules = in_force.rules();
+        let listed = rules.tenants().iter().zip(in_force.totals()).map(|(tenant, total)| Tenant {
+            name: tenant.name.clone(),
+            weight: tenant.weight,
+            packets: total.sent.packets,
+            bytes: total.sent.bytes,
+            refused: total.refused.packets,
+        });
+        let mut tenants = Tenants {
+            listed: listed.collect(),
+            digest: rules.digest().map(digest_text),
+            ..Tenants::default()
+        };
+        for (_, record) in self.cx.router.records().filter(|it| self.cx.routed.contains(&it.0)) {
+            match record.roles.and_then(|it| it.tenants) {
+                digest if digest == rules.digest() => {}
+                Some(_) => tenants.differing_nodes.push(record.name.clone()),
+                None => tenants.unenforcing_nodes.push(record.name.clone()),
+            }
+        }
+        tenants
+    }
+
+    /// Why this node's tenants refuse packets between the addresses. Without a `source` the question is about the node's
+    /// own addresses, and there is no refusal if one of them may pass.
+    pub fn tenants_refusal(&self, source: Option<IpAddr>, destination: IpAddr) -> Option<String> {
+        let rules = self.cx.plane.traffic.tenants.rules();
+        let own = self.cx.config.addresses.iter().map(|it| it.addr());
+        let sources = own.filter(|it| it.is_ipv4() == destination.is_ipv4());
+        let source =
+            source.or_else(|| sources.min_by_key(|&it| rules.between([it, destination], None).is_err()))?;
+        let Err(Denial::NotListed { tenant, address }) = rules.between([source, destination], None) else {
+            return None;
+        };
+        let name = |tenant: usize| format!("tenant `{}`", Plain(&rules.tenants()[tenant].name));
+        let owner = |address| rules.owner(address).map_or("no tenant".into(), name);
+        Some(format!(
+            "{source} is in {} and {destination} in {}, and the `may_reach` of {} does not open {address}",
+            owner(source),
+            owner(destination),
+            name(tenant)
+        ))
+    }
+}

@@ -1,0 +1,51 @@
+//! One thread's way to check packets against the tenants in force. It takes no lock, and remembers no verdict.
+
+use std::sync::Arc;
+
+use super::definition::Tenancy;
+use super::registry::Tenants;
+use super::rules::TenantRules;
+use crate::fragments::Fragment;
+use crate::ip::IpPacket;
+use crate::tally::Tally;
+
+pub(crate) struct Checker {
+    edition: u64,
+    rules: Arc<TenantRules>,
+    tally: Arc<Tally>,
+}
+
+impl Checker {
+    #[cold]
+    pub fn new(tenants: &Tenants) -> Self {
+        let (edition, rules, tally) = tenants.subscribe();
+        Self { edition, rules, tally }
+    }
+
+    /// Whose the packet is, or `None` if it is refused.
+    #[inline(always)]
+    pub fn check(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Option<Tenancy> {
+        if tenants.edition() == 0 { Some(Tenancy::NONE) } else { self.check_by_rules(tenants, packet) }
+    }
+
+    #[inline(never)]
+    fn check_by_rules(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Option<Tenancy> {
+        if tenants.edition() != self.edition {
+            *self = Self::new(tenants);
+        }
+        let verdict = self.rules.check(packet);
+        let tenant =
+            verdict.inspect_err(|it| self.tally.count(2 * it.tenant() + 1, packet.bytes().len())).ok()?;
+        let fragment = if self.rules.has_vnis() { Fragment::of(packet.view()) } else { None };
+        // Only the first fragment has the VNI. Without that one the others are of no use, so they may pass.
+        let of_first = fragment.map(|it| {
+            tenants.fragments.share([Some(it), None], self.rules.tenancy(tenant).position.into()) as usize
+        });
+        Some(self.rules.tenancy(tenant.or(of_first)))
+    }
+
+    #[inline]
+    pub fn count_sent(&self, tenancy: Tenancy, bytes: usize) {
+        self.tally.count(2 * usize::from(tenancy.position), bytes);
+    }
+}

@@ -1,0 +1,93 @@
+//! The tenants in force on a node, and their counts. Forwarding threads come here only when the tenants have changed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use neap_core::Count;
+use parking_lot::Mutex;
+
+use super::definition::Tenant;
+use super::rules::TenantRules;
+use crate::fragments::Fragments;
+use crate::tally::Tally;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TenantTotal {
+    /// What has entered the overlay at this node.
+    pub sent: Count,
+    /// What this node has refused, as the ingress, a relay or the egress.
+    pub refused: Count,
+}
+
+#[derive(Default)]
+struct State {
+    rules: Arc<TenantRules>,
+    /// What each of these tenants had counted when the rules came into force.
+    earlier: Vec<TenantTotal>,
+    /// Each thread's counts since then. A tenant has two places, in the order of [`TenantTotal`]'s fields.
+    tallies: Vec<Arc<Tally>>,
+}
+
+impl State {
+    fn totals(&self) -> Vec<TenantTotal> {
+        let mut totals = self.earlier.clone();
+        for tally in &self.tallies {
+            tally.add_to(totals.iter_mut().flat_map(|it| [&mut it.sent, &mut it.refused]));
+        }
+        totals
+    }
+}
+
+pub struct Tenants {
+    /// Counts the changes of the tenants.
+    edition: AtomicU64,
+    state: Mutex<State>,
+    /// Where the first fragment of a VXLAN or Geneve datagram leaves its tenant.
+    pub(super) fragments: Fragments,
+}
+
+impl Default for Tenants {
+    fn default() -> Self {
+        Self { edition: 0.into(), state: Mutex::default(), fragments: Fragments::new() }
+    }
+}
+
+impl Tenants {
+    /// Puts these tenants in force, from each thread's next packet on. The packet in hand may go uncounted.
+    pub fn configure(&self, tenants: &[Tenant]) {
+        if self.rules().tenants() == tenants {
+            return;
+        }
+        let rules = TenantRules::new(tenants).into();
+        let mut state = self.state.lock();
+        let totals: BTreeMap<_, _> =
+            state.rules.tenants().iter().map(|it| &it.name).zip(state.totals()).collect();
+        let earlier = tenants.iter().map(|it| totals.get(&it.name).copied().unwrap_or_default()).collect();
+        *state = State { rules, earlier, tallies: Vec::new() };
+        self.edition.fetch_add(1, Relaxed);
+    }
+
+    pub fn rules(&self) -> Arc<TenantRules> {
+        self.state.lock().rules.clone()
+    }
+
+    /// In the order of the tenants.
+    pub fn totals(&self) -> Vec<TenantTotal> {
+        self.state.lock().totals()
+    }
+
+    #[inline]
+    pub(super) fn edition(&self) -> u64 {
+        self.edition.load(Relaxed)
+    }
+
+    /// Gives a thread the edition and the rules in force, and a new tally for them.
+    pub(super) fn subscribe(&self) -> (u64, Arc<TenantRules>, Arc<Tally>) {
+        let mut state = self.state.lock();
+        let tally = Arc::new(Tally::new(2 * state.earlier.len()));
+        state.tallies.push(tally.clone());
+        (self.edition(), state.rules.clone(), tally)
+    }
+}

@@ -1,0 +1,200 @@
+//! Decides whether a packet may pass, and whose it is. The answer depends on nothing but the tenants and the packet.
+
+use std::net::IpAddr;
+
+use super::definition::{Tenancy, Tenant, name_key};
+use crate::dissect::{Vni, vni_of};
+use crate::filter::is_default;
+use crate::icmp;
+use crate::ip::{IpPacket, mix};
+use crate::ranges::{Ranges, number};
+
+/// Why a packet may not pass. Tenants are given by their positions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Denial {
+    /// The tenant has one end, and the other end's address is neither its own nor in its `may_reach`.
+    NotListed { tenant: usize, address: IpAddr },
+    /// The tenant has one end of a VXLAN or Geneve datagram, whose VNI is another tenant's or cannot be seen.
+    ForeignVni { tenant: usize },
+    /// The tenant has sent an ICMP error about a packet that was neither to it nor from it.
+    ForeignError { tenant: usize },
+}
+
+impl Denial {
+    pub fn tenant(self) -> usize {
+        let (Self::NotListed { tenant, .. } | Self::ForeignVni { tenant } | Self::ForeignError { tenant }) =
+            self;
+        tenant
+    }
+}
+
+/// The tenant that a packet belongs to, if any, or why it may not pass.
+type Verdict = Result<Option<usize>, Denial>;
+
+/// Finds the tenant that has a number.
+#[derive(Default)]
+struct Owners {
+    /// The last number of each range, in order.
+    lasts: Vec<u128>,
+    /// The first number of each range, and its tenant.
+    ranges: Vec<(u128, usize)>,
+}
+
+impl Owners {
+    fn new(sets: impl Iterator<Item = Ranges>) -> Self {
+        let owned =
+            |(tenant, set): (_, Ranges)| set.0.into_iter().map(move |(first, last)| (last, (first, tenant)));
+        let mut all: Vec<_> = sets.enumerate().flat_map(owned).collect();
+        all.sort_unstable();
+        let (lasts, ranges) = all.into_iter().unzip();
+        Self { lasts, ranges }
+    }
+
+    /// The first range that ends at `number` or later: its first and last number, and its tenant.
+    #[inline]
+    fn next_range(&self, number: u128) -> Option<(u128, u128, usize)> {
+        let at = self.lasts.partition_point(|&last| last < number);
+        self.ranges.get(at).map(|&(first, tenant)| (first, self.lasts[at], tenant))
+    }
+
+    #[inline]
+    fn of(&self, number: u128) -> Option<usize> {
+        self.next_range(number).filter(|it| it.0 <= number).map(|it| it.2)
+    }
+
+    /// Most packets stay within one prefix, and so need one search.
+    #[inline]
+    fn of_both(&self, [a, b]: [u128; 2]) -> [Option<usize>; 2] {
+        match self.next_range(a).filter(|it| it.0 <= a) {
+            Some((first, last, tenant)) if (first..=last).contains(&b) => [Some(tenant); 2],
+            range => [range.map(|it| it.2), self.of(b)],
+        }
+    }
+}
+
+/// A tenant's `may_reach`.
+struct Reach {
+    /// This holds for addresses in no tenant.
+    all: Ranges,
+    /// This holds for other tenants' addresses. It leaves default routes out, or all who may use an exit would reach
+    /// each other.
+    named: Ranges,
+}
+
+/// A set of tenants, ready for look-ups.
+#[derive(Default)]
+pub struct TenantRules {
+    tenants: Vec<Tenant>,
+    tenancies: Vec<Tenancy>,
+    reaches: Vec<Reach>,
+    addresses: Owners,
+    vnis: Owners,
+    digest: Option<u64>,
+}
+
+impl TenantRules {
+    pub fn new(tenants: &[Tenant]) -> Self {
+        let reach = |Tenant { may_reach, .. }: &Tenant| {
+            let named: Vec<_> = may_reach.iter().copied().filter(|&it| !is_default(it)).collect();
+            Reach { all: Ranges::of_prefixes(may_reach), named: Ranges::of_prefixes(&named) }
+        };
+        let tenancy =
+            |(it, position): (&Tenant, _)| Tenancy { key: name_key(&it.name), weight: it.weight, position };
+        let digest = |it: &Tenant| {
+            let Reach { all, named } = reach(it);
+            let sets = [Ranges::of_prefixes(&it.prefixes), Ranges::of(&it.vnis), all, named];
+            let numbers = sets.iter().flat_map(|set| [set.0.len() as u128].into_iter().chain(set.edges()));
+            numbers.flat_map(|it| [(it >> 64) as u64, it as u64]).fold(mix(1 << 16, it.weight.into()), mix)
+        };
+        Self {
+            tenants: tenants.to_vec(),
+            tenancies: tenants.iter().zip(0..).map(tenancy).collect(),
+            reaches: tenants.iter().map(reach).collect(),
+            addresses: Owners::new(tenants.iter().map(|it| Ranges::of_prefixes(&it.prefixes))),
+            vnis: Owners::new(tenants.iter().map(|it| Ranges::of(&it.vnis))),
+            digest: tenants.iter().map(digest).reduce(u64::wrapping_add),
+        }
+    }
+
+    pub fn tenants(&self) -> &[Tenant] {
+        &self.tenants
+    }
+
+    /// Nodes compare their tenants by this, so it must be the same in every version. It ignores names and order.
+    pub fn digest(&self) -> Option<u64> {
+        self.digest
+    }
+
+    #[inline]
+    pub fn tenancy(&self, tenant: Option<usize>) -> Tenancy {
+        tenant.and_then(|it| self.tenancies.get(it)).map_or(Tenancy::NONE, |&it| it)
+    }
+
+    pub fn owner(&self, address: IpAddr) -> Option<usize> {
+        self.addresses.of(number(address))
+    }
+
+    pub(super) fn has_vnis(&self) -> bool {
+        !self.vnis.lasts.is_empty()
+    }
+
+    #[inline]
+    pub fn check(&self, packet: &IpPacket<'_>) -> Verdict {
+        let ends = [packet.source(), packet.destination()];
+        if let Some(quoted) = icmp::quoted_addresses(packet) {
+            return self.check_error(ends, quoted);
+        }
+        match if self.has_vnis() { vni_of(packet) } else { Vni::None } {
+            Vni::None => self.between(ends, None),
+            Vni::Is(vni) => self.between(ends, Some(vni)),
+            Vni::CutOff => {
+                self.between(ends, None)?.map_or(Ok(None), |tenant| Err(Denial::ForeignVni { tenant }))
+            }
+        }
+    }
+
+    /// The verdict on a flow with this source and destination, and the VNI that they carry. It belongs to the source's
+    /// tenant, or else the destination's, or else the VNI's.
+    #[inline]
+    pub fn between(&self, ends: [IpAddr; 2], vni: Option<u32>) -> Verdict {
+        let owners @ [from, to] = self.addresses.of_both(ends.map(number));
+        if from != to {
+            self.check_listed(from, ends[1], to)?;
+            self.check_listed(to, ends[0], from)?;
+        }
+        match (from.or(to), vni.and_then(|vni| self.vnis.of(vni.into()))) {
+            // A tenant that may reach a host could otherwise put frames into another's network there.
+            (Some(tenant), Some(inside)) if owners.iter().flatten().any(|&it| it != inside) => {
+                Err(Denial::ForeignVni { tenant })
+            }
+            (outside, inside) => Ok(outside.or(inside)),
+        }
+    }
+
+    fn check_listed(
+        &self,
+        tenant: Option<usize>,
+        address: IpAddr,
+        owner: Option<usize>,
+    ) -> Result<(), Denial> {
+        let Some(tenant) = tenant else { return Ok(()) };
+        let Reach { all, named } = &self.reaches[tenant];
+        let is_listed = if owner.is_some() { named } else { all }.contains(number(address));
+        if is_listed { Ok(()) } else { Err(Denial::NotListed { tenant, address }) }
+    }
+
+    /// Any router on a packet's way may send an error about it, so an error goes by the packet that it quotes. That is
+    /// also all that its receiver acts on.
+    #[cold]
+    fn check_error(&self, [from, to]: [IpAddr; 2], quoted: [IpAddr; 2]) -> Verdict {
+        if quoted[0] != to {
+            self.between([from, to], None)?;
+        }
+        match self.owner(from) {
+            Some(tenant) if quoted.iter().all(|&it| self.owner(it) != Some(tenant)) => {
+                Err(Denial::ForeignError { tenant })
+            }
+            _ => self.between([quoted[1], quoted[0]], None),
+        }
+    }
+}
