@@ -27,6 +27,12 @@ pub fn is_piece(datagram: &[u8]) -> bool {
     matches!(datagram.first(), Some(&(CONTROL_PIECE | DATA_PIECE)))
 }
 
+/// The bytes that a piece carries, if it is its datagram's first.
+pub fn start_of_datagram(piece: &mut [u8]) -> Option<&mut [u8]> {
+    let ([.., 0, _count], bytes) = piece.split_first_chunk_mut::<HEADER>()? else { return None };
+    Some(bytes)
+}
+
 pub struct Piece<'a> {
     header: [u8; HEADER],
     bytes: &'a [u8],

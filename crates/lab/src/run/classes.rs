@@ -1,4 +1,4 @@
-//! The classes that give a scenario's flows their priorities on real daemons.
+//! The classes that give a scenario's flows their priorities and protection on real daemons.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,9 +9,10 @@ use super::{Lab, hosts, traffic};
 
 /// The `[[class]]` tables of one node. They tell its flows by protocol, far end and port.
 pub fn of(lab: &Lab, node: NodeIx) -> Vec<Table> {
-    let class = |(name, priority): (&str, Priority)| {
+    let class = |(name, priority, protect): (&str, Priority, bool)| {
         let mut ports = BTreeMap::<_, BTreeSet<_>>::new();
-        for (index, flow) in lab.scenario.flows.iter().enumerate().filter(|it| it.1.priority == priority) {
+        let flows = lab.scenario.flows.iter().enumerate();
+        for (index, flow) in flows.filter(|(_, it)| (it.priority, it.protect) == (priority, protect)) {
             let mut add =
                 |protocol, far, port: u16| ports.entry((protocol, far)).or_default().insert(u32::from(port));
             if flow.from == node {
@@ -31,11 +32,22 @@ pub fn of(lab: &Lab, node: NodeIx) -> Vec<Table> {
             ])
         });
         let entries = Some(Vec::from_iter(entries)).filter(|it| !it.is_empty())?;
-        Some(Table::from_iter([
-            ("name".into(), name.into()),
-            ("priority".into(), name.into()),
-            ("match".into(), entries.into()),
-        ]))
+        Some(Table::from_iter(
+            [
+                ("name".into(), format!("{name}{}", if protect { "-protected" } else { "" }).into()),
+                ("priority".into(), name.into()),
+                ("match".into(), entries.into()),
+            ]
+            .into_iter()
+            .chain(protect.then(|| ("protect".into(), true.into()))),
+        ))
     };
-    [("high", Priority::High), ("low", Priority::Low)].into_iter().filter_map(class).collect()
+    let kinds = [("high", Priority::High), ("normal", Priority::Normal), ("low", Priority::Low)]
+        .map(|(name, priority)| [(name, priority, true), (name, priority, false)]);
+    kinds
+        .into_iter()
+        .flatten()
+        .filter(|&kind| kind != ("normal", Priority::Normal, false))
+        .filter_map(class)
+        .collect()
 }

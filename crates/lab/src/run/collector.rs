@@ -6,6 +6,7 @@ use neap_judge::{Causes, Fate, Judge, Packet, Sample, TunnelSample};
 use neap_scenario::{FlowKind, MILLISECOND, Nanos, NodeIx};
 
 use super::Lab;
+use super::copies::Twins;
 use super::figures::Carried;
 use super::findings::{Finding, Logged, Outcome};
 use super::outage_probes::HitTracker;
@@ -23,6 +24,7 @@ pub struct Collector<'a> {
     tracker: HitTracker<'a>,
     /// Probes under way that have already been counted as lost. Only their paths still matter.
     stragglers: HashSet<(u32, Nanos)>,
+    twins: Twins,
     snapshots: Snapshots,
 }
 
@@ -35,6 +37,7 @@ impl<'a> Collector<'a> {
             carried: Carried::default(),
             tracker: HitTracker::new(&lab.scenario, &lab.probing, lab.outage_probes.budget),
             stragglers: HashSet::new(),
+            twins: Twins::default(),
             snapshots: Snapshots::default(),
         }
     }
@@ -57,13 +60,17 @@ impl<'a> Collector<'a> {
             for (time, finding) in waiting.drain(..waiting.partition_point(|finding| finding.0 < complete)) {
                 self.take(time, finding);
             }
+            let is_over = complete > busy_until + LONGEST_CROSSING;
+            for lost in self.twins.give_up(if is_over { Nanos::MAX } else { complete }) {
+                self.probe(lost, None);
+            }
             if let Some(hits) = self.tracker.news(self.lab.clock.time()) {
                 self.carried.longest_fast_gap =
                     self.carried.longest_fast_gap.max(self.lab.outage_probes.longest_gap(&hits));
                 coordinator.publish(hits);
             }
             *self.lab.progress.lock().unwrap() = self.carried;
-            if complete > busy_until + LONGEST_CROSSING {
+            if is_over {
                 return self;
             }
         }
@@ -71,7 +78,11 @@ impl<'a> Collector<'a> {
 
     fn take(&mut self, time: Nanos, finding: Finding) {
         match finding {
-            Finding::Probe(outcome) => self.probe(outcome),
+            Finding::Probe(outcome) => self.journey(outcome),
+            Finding::Duplicate { flow } => self.judge.duplicate(flow as usize, time),
+            Finding::ProtectedBytes([own, copies]) => {
+                self.judge.repair_sent(own as f64 * 8.0, copies as f64 * 8.0)
+            }
             Finding::Straggler { flow, sent } => _ = self.stragglers.insert((flow, sent)),
             Finding::Circled { flow, nodes } => self.judge.check_revisit(flow as usize, time, &nodes),
             Finding::Relayed { dir } => self.judge.relayed(dir as usize, time),
@@ -98,21 +109,40 @@ impl<'a> Collector<'a> {
         }
     }
 
-    fn probe(&mut self, outcome: Outcome) {
-        let Outcome { flow, sent, last_seen, nodes, detour, fate, regular, bytes, in_hosts } = outcome;
-        let straggler = self.stragglers.remove(&(flow, sent));
-        let fate = if straggler { Fate::Congested } else { fate };
-        let flow = flow as usize;
-        self.judge.packet(Packet { flow, sent, last_seen, nodes: &nodes, detour, fate });
-        if straggler {
-            return;
+    fn journey(&mut self, outcome: Outcome) {
+        let Outcome { flow: id, sent, last_seen, ref nodes, detour, copy, fate, .. } = outcome;
+        let (flow, is_delivered) = (id as usize, fate == Fate::Delivered);
+        if copy {
+            self.judge.check_revisit(flow, last_seen, nodes);
+        } else if self.stragglers.remove(&(id, sent)) {
+            return self.judge.packet(Packet { flow, sent, last_seen, nodes, detour, fate: Fate::Congested });
+        } else if is_delivered || !self.lab.scenario.flows[flow].protect {
+            return self.probe(outcome, None);
         }
+        if copy == is_delivered
+            && let Some((original, copy)) = self.twins.add(outcome)
+        {
+            self.probe(original, Some(copy));
+        }
+    }
 
+    /// Takes a probe's own journey, and that of its copy if only that was delivered.
+    fn probe(&mut self, outcome: Outcome, copy: Option<Outcome>) {
+        let Outcome { flow, sent, last_seen, ref nodes, detour, fate, .. } = outcome;
+        let (flow, fate) = (flow as usize, if copy.is_some() { Fate::Repaired } else { fate });
+        self.judge.packet(Packet { flow, sent, last_seen, nodes, detour, fate });
         match fate {
-            Fate::Delivered | Fate::Repaired => self.tracker.delivered(flow, nodes.clone()),
+            Fate::Delivered => self.tracker.delivered(flow, nodes.clone()),
             Fate::Lost => self.tracker.lost(flow, self.lab.clock.time()),
-            Fate::Random | Fate::Congested | Fate::Crowded => {}
+            Fate::Random | Fate::Congested | Fate::Crowded | Fate::Repaired => {}
         }
+        self.sample(copy.unwrap_or(outcome));
+    }
+
+    /// Tells the judge what the client got.
+    fn sample(&mut self, outcome: Outcome) {
+        let Outcome { flow, sent, last_seen, nodes, fate, regular, bytes, in_hosts, .. } = outcome;
+        let flow = flow as usize;
         let about = &self.lab.scenario.flows[flow];
         if !regular || about.kind == FlowKind::Bulk {
             self.carried.extra_probes += 1;

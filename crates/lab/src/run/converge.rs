@@ -83,7 +83,7 @@ fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> Result<bool>
         traffic::send(
             lab,
             flow,
-            Marker { flow: TRIAL_FLOW, sent, path: 0, detour: false, bytes, regular: false },
+            Marker { flow: TRIAL_FLOW, sent, path: 0, detour: false, copy: false, bytes, regular: false },
             &mut scratch,
         );
     }

@@ -41,6 +41,12 @@ pub enum Finding {
         arrives: Nanos,
     },
     ControlBytes(u64),
+    /// A client has received a probe for the second time.
+    Duplicate {
+        flow: u32,
+    },
+    /// The bytes that the ingresses of protected flows have put on tunnels: as originals, and as copies.
+    ProtectedBytes([u64; 2]),
     Load {
         dir: u32,
         span: Nanos,
@@ -71,6 +77,8 @@ pub struct Outcome {
     pub last_seen: Nanos,
     pub nodes: Nodes,
     pub detour: bool,
+    /// It is the journey of a protected probe's copy.
+    pub copy: bool,
     pub fate: Fate,
     pub regular: bool,
     pub bytes: u16,

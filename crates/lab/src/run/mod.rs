@@ -13,6 +13,7 @@ mod clock;
 mod collector;
 mod commands;
 mod converge;
+mod copies;
 mod crowding;
 mod daemon;
 mod figures;

@@ -37,8 +37,10 @@ impl Trail {
     const BYTES: usize = 8;
     /// Where it lies in a marker.
     const IN_MARKER: usize = 12;
-    /// The top bit of the number is [`Marker::detour`].
+    /// The top bits of the number are [`Marker::detour`] and [`Marker::copy`].
     const DETOUR: u32 = 1 << 31;
+    const COPY: u32 = 1 << 30;
+    const FLAGS: u32 = Self::DETOUR | Self::COPY;
 
     /// Of a probe that ends at `end`.
     pub fn of_probe(end: usize) -> Self {
@@ -61,11 +63,11 @@ impl Trail {
     }
 
     pub fn read(self, packet: &[u8]) -> Option<u32> {
-        Some(self.word(packet)? & !Self::DETOUR)
+        Some(self.word(packet)? & !Self::FLAGS)
     }
 
     pub fn write(self, packet: &mut [u8], path: u32) {
-        self.set_word(packet, path | self.word(packet).unwrap_or(0) & Self::DETOUR);
+        self.set_word(packet, path | self.word(packet).unwrap_or(0) & Self::FLAGS);
     }
 }
 
@@ -79,6 +81,8 @@ pub struct Marker {
     pub path: u32,
     /// It has been seen with waypoints in its header.
     pub detour: bool,
+    /// It has been seen as a protected probe's copy, which has a trail of its own.
+    pub copy: bool,
     /// The size of the whole probe.
     pub bytes: u16,
     /// It is one of its flow's regular probes, and no extra one.
@@ -96,6 +100,7 @@ impl Marker {
             sent: u64::from(word(4)) << 32 | u64::from(word(8)),
             path: Trail(Trail::IN_MARKER).read(tail).filter(|_| tail[22..] == MAGIC)?,
             detour: word(Trail::IN_MARKER) & Trail::DETOUR != 0,
+            copy: word(Trail::IN_MARKER) & Trail::COPY != 0,
             bytes: size & !1,
             regular: size & 1 == 1,
         })
@@ -116,7 +121,9 @@ impl Marker {
         let tail: &mut [u8; MARKER_BYTES] = bytes.last_chunk_mut().expect("a probe has room for its marker");
         tail[..4].copy_from_slice(&self.flow.to_be_bytes());
         tail[4..12].copy_from_slice(&self.sent.to_be_bytes());
-        Trail(Trail::IN_MARKER).set_word(tail, self.path | if self.detour { Trail::DETOUR } else { 0 });
+        let flag = |is_set, bit| if is_set { bit } else { 0 };
+        let flags = flag(self.detour, Trail::DETOUR) | flag(self.copy, Trail::COPY);
+        Trail(Trail::IN_MARKER).set_word(tail, self.path | flags);
         tail[20..22].copy_from_slice(&(self.bytes | u16::from(self.regular)).to_be_bytes());
         tail[22..].copy_from_slice(&MAGIC);
     }
@@ -276,8 +283,15 @@ pub fn starts_ipv6(bytes: &[u8], protocol: u8) -> bool {
 mod tests {
     use super::*;
 
-    const MARKER: Marker =
-        Marker { flow: 7, sent: 5_000_000_000, path: 3, detour: false, bytes: 100, regular: true };
+    const MARKER: Marker = Marker {
+        flow: 7,
+        sent: 5_000_000_000,
+        path: 3,
+        detour: false,
+        copy: false,
+        bytes: 100,
+        regular: true,
+    };
 
     fn probe() -> Vec<u8> {
         let mut packet = Vec::new();

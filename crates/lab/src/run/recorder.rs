@@ -11,6 +11,7 @@ use neap_judge::terms::STALL;
 use neap_scenario::{MILLISECOND, Nanos, SECOND};
 
 use super::Lab;
+use super::copies::Arrived;
 use super::crowding::Crowding;
 use super::findings::{Batch, Finding, Outcome};
 use super::packet::Marker;
@@ -33,7 +34,9 @@ struct Journey {
 pub struct Recorder<'a> {
     lab: &'a Lab,
     zero: Nanos,
-    journeys: HashMap<(u32, Nanos), Journey>,
+    /// By flow, time of sending, and whether it is a copy.
+    journeys: HashMap<(u32, Nanos, bool), Journey>,
+    arrived: Arrived,
     crowding: Crowding,
     findings: Vec<(Nanos, Finding)>,
     busy_until: Nanos,
@@ -42,7 +45,8 @@ pub struct Recorder<'a> {
 impl<'a> Recorder<'a> {
     pub fn new(lab: &'a Lab, zero: Nanos) -> Self {
         let crowding = Crowding::new(lab.scenario.dirs());
-        Self { lab, zero, journeys: HashMap::new(), crowding, findings: Vec::new(), busy_until: 0 }
+        let arrived = Arrived::new(lab.scenario.flows.len());
+        Self { lab, zero, journeys: HashMap::new(), arrived, crowding, findings: Vec::new(), busy_until: 0 }
     }
 
     pub fn run(mut self) {
@@ -111,7 +115,7 @@ impl<'a> Recorder<'a> {
                 if span > STALL {
                     self.find(at, Finding::Stalled { host: Some(from as u32), span });
                 }
-                if let Some(dest) = self.dest(marker) {
+                if let Some(dest) = self.dest(marker).filter(|_| !marker.copy) {
                     self.crowding.left((marker.flow, dest), from, dir as usize, reached..at);
                 }
                 if self.lab.division.is_here(to) {
@@ -123,6 +127,9 @@ impl<'a> Recorder<'a> {
                 let last_seen = self.reappeared(marker, at).unwrap_or(marker.sent);
                 self.conclude(at, marker, last_seen, fate, None);
             }
+            Seen::Delivered { marker, .. } if self.arrived.is_duplicate(marker.flow, marker.sent) => {
+                self.find(at, Finding::Duplicate { flow: marker.flow });
+            }
             Seen::Delivered { marker, arrived, in_hosts } => {
                 self.reappeared(marker, at);
                 self.conclude(at, marker, arrived, Fate::Delivered, in_hosts);
@@ -133,20 +140,21 @@ impl<'a> Recorder<'a> {
     }
 
     fn follow(&mut self, marker: Marker, last_seen: Nanos) {
-        self.journeys.insert((marker.flow, marker.sent), Journey { marker, last_seen });
+        self.journeys.insert((marker.flow, marker.sent, marker.copy), Journey { marker, last_seen });
     }
 
     /// A probe has come out of a node. Returns when it had reached that node, unless it was given up.
     fn reappeared(&mut self, marker: Marker, at: Nanos) -> Option<Nanos> {
-        let known = self.journeys.remove(&(marker.flow, marker.sent));
-        if known.is_none() {
+        let known = self.journeys.remove(&(marker.flow, marker.sent, marker.copy));
+        // A copy is first seen as it comes out of its ingress.
+        if known.is_none() && !marker.copy {
             self.find(at, Finding::Straggler { flow: marker.flow, sent: self.time(marker.sent) });
         }
         known.map(|journey| journey.last_seen)
     }
 
     fn conclude(&mut self, at: Nanos, marker: Marker, last_seen: Nanos, fate: Fate, in_hosts: Option<Nanos>) {
-        let Marker { flow, sent, path, detour, regular, bytes } = marker;
+        let Marker { flow, sent, path, detour, copy, regular, bytes } = marker;
         // A user's command can send anything, even something that looks like a probe.
         if sent >= self.zero && (flow as usize) < self.lab.scenario.flows.len() {
             let (sent, last_seen, nodes) =
@@ -159,6 +167,7 @@ impl<'a> Recorder<'a> {
                     last_seen,
                     nodes,
                     detour,
+                    copy,
                     fate,
                     regular,
                     bytes,

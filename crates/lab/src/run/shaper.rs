@@ -13,6 +13,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::fs::File;
 use std::io::{Read, Write};
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 
@@ -25,10 +26,11 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use super::copies::CopyReader;
 use super::figures::ShaperTally;
 use super::findings::Finding;
 use super::in_flight::{Frame, InFlight, LONGEST_FRAME};
-use super::packet::{Kind, Marker, TRIAL_FLOW, Timing, Trail, classify, classify_opened, unpadded};
+use super::packet::{HEADERS, Kind, Marker, TRIAL_FLOW, Timing, Trail, classify, classify_opened, unpadded};
 use super::parts::transport::Outgoing;
 use super::paths::Known;
 use super::records::{Outbox, Seen};
@@ -52,6 +54,7 @@ struct Direction<'a> {
     in_flight: VecDeque<InFlight>,
     load: Load,
     sending: Sending,
+    copies: CopyReader,
 }
 
 /// What a direction has been offered since the last sample.
@@ -76,6 +79,7 @@ pub struct Shaper<'a> {
     known_paths: Known,
     outbox: Outbox,
     control_bytes: u64,
+    protected_bytes: [u64; 2],
     control_counted: Nanos,
     load_sampled: Nanos,
     uplink_bytes: Vec<u64>,
@@ -110,6 +114,7 @@ impl<'a> Shaper<'a> {
                 in_flight: VecDeque::new(),
                 load: Load::default(),
                 sending: Sending::default(),
+                copies: CopyReader::default(),
             });
         }
         Ok(Self {
@@ -127,6 +132,7 @@ impl<'a> Shaper<'a> {
             known_paths: Known::default(),
             outbox: Outbox::default(),
             control_bytes: 0,
+            protected_bytes: [0; 2],
             control_counted: 0,
             load_sampled: 0,
             uplink_bytes: Vec::new(),
@@ -210,15 +216,16 @@ impl<'a> Shaper<'a> {
         let (lab, direction) = (self.lab, &mut self.directions[index]);
         let now = lab.clock.now();
         let tap = lab.wiretap.as_ref();
-        // What the sender had put in the packet ends at `end`.
-        let (kind, end, passes) = match tap.map(|tap| tap.enter(direction.dir, packet, &mut self.scratch)) {
-            Some(Entered::Opened(datagram)) => {
-                (classify_opened(&packet[datagram.clone()]), datagram.end, true)
-            }
-            Some(Entered::Overhead) => (Kind::Upkeep, 0, true),
-            Some(Entered::Refused) => (Kind::Other, 0, false),
-            Some(Entered::NotWireGuard) | None => (classify(packet), packet.len(), true),
+        // What the sender had put in the packet lies from `start` to `end`.
+        let (kind, Range { start, end }, passes) = match tap
+            .map(|tap| tap.enter(direction.dir, packet, &mut self.scratch))
+        {
+            Some(Entered::Opened(datagram)) => (classify_opened(&packet[datagram.clone()]), datagram, true),
+            Some(Entered::Overhead) => (Kind::Upkeep, 0..0, true),
+            Some(Entered::Refused) => (Kind::Other, 0..0, false),
+            Some(Entered::NotWireGuard) | None => (classify(packet), HEADERS..packet.len(), true),
         };
+        let copy = packet.get_mut(start..end).is_some_and(|datagram| direction.copies.is_copy(datagram));
         let payload = if let Kind::Control | Kind::Upkeep = kind { Payload::Control } else { Payload::Data };
         let waited = direction.pipe.queue_delay(now);
         let outcome = direction.pipe.try_offer(now, packet.len(), payload, &mut self.rng);
@@ -261,9 +268,16 @@ impl<'a> Shaper<'a> {
                     _ => Fate::Random,
                 };
                 let end = unpadded(&packet[..end]).len();
-                self.follow_probe(now, index, marker, &mut packet[..end], outcome.map_err(fate))
+                self.count_protected(index, marker.flow as usize, copy, end);
+                self.follow_probe(
+                    now,
+                    index,
+                    Marker { copy, ..marker },
+                    &mut packet[..end],
+                    outcome.map_err(fate),
+                )
             }
-            Kind::Other if outcome.is_ok() => self.follow_segment(now, index, &mut packet[..end]),
+            Kind::Other if outcome.is_ok() => self.follow_segment(now, index, copy, &mut packet[..end]),
             _ => None,
         };
 
@@ -308,10 +322,11 @@ impl<'a> Shaper<'a> {
     }
 
     /// TCP segments are too many to record, so only one that comes back to a node is.
-    fn follow_segment(&mut self, now: Nanos, index: usize, packet: &mut [u8]) -> Option<Trail> {
+    fn follow_segment(&mut self, now: Nanos, index: usize, copy: bool, packet: &mut [u8]) -> Option<Trail> {
         let lab = self.lab;
         let flow = lab.bulk.flow_of(&lab.scenario, packet)?;
         self.note_relaying(now, index, flow);
+        self.count_protected(index, flow, copy, packet.len());
         let (direction, trail) = (&self.directions[index], Trail::of_segment(packet.len()));
         let before = trail.read(packet).unwrap_or(direction.from as u32);
         let path = lab.paths.extend(&mut self.known_paths, before, lab.scenario.hop(direction.dir));
@@ -320,6 +335,18 @@ impl<'a> Shaper<'a> {
             self.outbox.push(now, Finding::Circled { flow: flow as u32, nodes: lab.paths.nodes(path) });
         }
         Some(trail)
+    }
+
+    fn count_protected(&mut self, index: usize, flow: usize, copy: bool, bytes: usize) {
+        if self
+            .lab
+            .scenario
+            .flows
+            .get(flow)
+            .is_some_and(|it| it.protect && it.from == self.directions[index].from)
+        {
+            self.protected_bytes[usize::from(copy)] += bytes as u64;
+        }
     }
 
     fn note_relaying(&mut self, now: Nanos, index: usize, flow: usize) {
@@ -372,6 +399,9 @@ impl<'a> Shaper<'a> {
         if now >= self.control_counted + 10 * MILLISECOND {
             self.control_counted = now;
             self.outbox.push(now, Finding::ControlBytes(std::mem::take(&mut self.control_bytes)));
+            if self.protected_bytes != [0; 2] {
+                self.outbox.push(now, Finding::ProtectedBytes(std::mem::take(&mut self.protected_bytes)));
+            }
         }
         let span = now.saturating_sub(self.load_sampled.max(zero));
         if span >= SECOND / 2 {

@@ -242,8 +242,15 @@ impl<'a> Clients<'a> {
         let train = &mut self.trains[index];
         train.last_sent = self.lab.clock.now().max(train.last_sent + 1);
         let path = self.lab.scenario.flows[train.flow].from as u32;
-        let marker =
-            Marker { flow: train.flow as u32, sent: train.last_sent, path, detour: false, bytes, regular };
+        let marker = Marker {
+            flow: train.flow as u32,
+            sent: train.last_sent,
+            path,
+            detour: false,
+            copy: false,
+            bytes,
+            regular,
+        };
         send(self.lab, train.flow, marker, &mut self.scratch);
         self.outbox.push(marker.sent, Seen::Sent { marker });
     }

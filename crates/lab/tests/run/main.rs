@@ -43,6 +43,17 @@ fn neap_routes_round_a_cut_and_restarts_safely() {
 }
 
 #[test]
+fn a_protected_flow_loses_nothing_at_a_cut_and_gets_nothing_twice() {
+    let flow = |protect| json!({"from": "a", "to": "d", "rate_mbit": 0.1, "protect": protect});
+    let cut = json!([{"at_s": 5, "do": "cut", "a": "b", "b": "d"}]);
+    let report = World::new(8, &DIAMOND, json!([flow(true), flow(false)]), cut).play("neap", &[]);
+    assert_eq!((&report["duplicates"], &report["revisits"]), (&json!(0), &json!(0)));
+    assert_eq!(report["protected"]["raw_loss"], 0.0);
+    assert_within(&report, "/protected/overhead", 0.2, 1.0);
+    assert_within(&report, "/protected/others/raw_loss", 0.001, 0.4);
+}
+
+#[test]
 fn packets_are_followed_through_encrypted_peers() {
     assert_eq!(cut_and_restart("neap --encrypted", &[])["run"]["encrypted"], true);
 }
