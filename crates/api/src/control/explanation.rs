@@ -7,6 +7,7 @@ use neap_core::{Cause, Priority, Standing};
 use serde::{Deserialize, Serialize};
 
 use super::flows::{Flow, Heaviest};
+use super::repair::RouteRepair;
 use super::{Detour, OwnTraffic};
 
 /// Why traffic to one node goes the way it does.
@@ -42,6 +43,9 @@ pub struct Explanation {
     /// The paths that flows are kept off because their packets did not arrive, each as the nodes after this one.
     #[serde(default)]
     pub dark_paths: Vec<Vec<String>>,
+    /// For each protected class that has sent to the node in the last minute.
+    #[serde(default)]
+    pub repairs: Vec<RouteRepair>,
     /// Every neighbour that announces the node, best first.
     pub alternatives: Vec<Alternative>,
     /// The latest first.

@@ -6,6 +6,7 @@ use neap_core::Priority;
 use serde::{Deserialize, Serialize};
 
 use super::history::Named;
+use super::repair::RouteRepair;
 
 /// A flow must meet every condition that is given.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +45,9 @@ pub struct Flows {
     pub own: Heaviest<Flow>,
     /// A relay knows no addresses, so there are none if the query has any, or a protocol, a class or a tenant.
     pub relayed: Heaviest<Relayed>,
+    /// For the classes and destinations of the protected flows among `own`.
+    #[serde(default)]
+    pub repairs: Vec<RouteRepair>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,6 +91,9 @@ pub struct Relayed {
     pub node: Named,
     #[serde(default)]
     pub priority: Priority,
+    /// They are the copies of protected packets.
+    #[serde(default)]
+    pub copies: bool,
     pub rate_mbit: f64,
     pub tunnel: String,
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use super::repair::Repair;
 use super::tenants::{Tenant, Tenants};
 use super::{Class, Conflicts, Peer, PeerState, Status};
 use crate::units::MBIT;
@@ -44,6 +45,15 @@ const PER_PEER: [(&str, &str, Reading); 23] = [
     ("sent_bytes_total", "Bytes of data sent.", |peer| Some(peer.sent_bytes as f64)),
     ("received_packets_total", "Data packets received.", |peer| Some(peer.received_packets as f64)),
     ("received_bytes_total", "Bytes of data received.", |peer| Some(peer.received_bytes as f64)),
+];
+
+type RepairCount = fn(Repair) -> u64;
+
+const PER_PROTECTED_CLASS: [(&str, &str, RepairCount); 4] = [
+    ("copy_bytes", "The bytes of a protected class's copies.", |it| it.copy_bytes),
+    ("reported_packets", "Its packets with a copy whose fate the far end has reported.", |it| it.reported),
+    ("saved_packets", "Those of them that arrived only as a copy.", |it| it.saved),
+    ("unrepaired_packets", "Those of them that did not arrive at all.", |it| it.lost),
 ];
 
 fn label(key: &str, value: &str) -> String {
@@ -122,12 +132,15 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
     page.single("flows", "The running flows that enter the overlay here.", status.flows as f64);
     page.single("detoured_flows", "Those of them that are on a detour.", status.detoured_flows as f64);
 
-    let by_class = |count: fn(&Class) -> u64| {
-        let labels = |it: &Class| format!("{},priority=\"{}\"", label("class", &it.name), it.priority);
-        status.classes.iter().map(move |it| (labels(it), count(it) as f64))
-    };
+    let labels = |it: &Class| format!("{},priority=\"{}\"", label("class", &it.name), it.priority);
+    let by_class =
+        |count: fn(&Class) -> u64| status.classes.iter().map(move |it| (labels(it), count(it) as f64));
     page.family("class_packets_total", "Packets that entered the overlay here.", by_class(|it| it.packets));
     page.family("class_bytes_total", "Their bytes, as on the first tunnel.", by_class(|it| it.bytes));
+    for (name, help, count) in PER_PROTECTED_CLASS {
+        let samples = status.classes.iter().filter_map(|it| Some((labels(it), count(it.repair?) as f64)));
+        page.family(&format!("class_{name}_total"), help, samples);
+    }
 
     page.tenants(&status.tenants);
 

@@ -11,6 +11,7 @@ pub mod flows;
 pub mod history;
 pub mod metrics;
 pub mod reading;
+pub mod repair;
 pub mod tenants;
 
 use std::collections::BTreeMap;
@@ -201,6 +202,8 @@ pub struct Class {
     pub priority: Priority,
     pub packets: u64,
     pub bytes: u64,
+    /// Only a protected class has this.
+    pub repair: Option<repair::Repair>,
 }
 
 /// Totals since the start, as one flat JSON object.

@@ -7,19 +7,22 @@ use neap_api::text;
 
 use crate::columns::{mbit, or_dash, table};
 
-pub fn flows(Flows { own, relayed }: &Flows) -> String {
+pub fn flows(Flows { own, relayed, repairs }: &Flows) -> String {
     let row = |it: &Relayed| {
         [
             it.ingress.name.clone(),
             it.node.name.clone(),
             mbit(Some(it.rate_mbit)),
-            it.priority.to_string(),
+            if it.copies { "copies".into() } else { it.priority.to_string() },
             it.tunnel.clone(),
         ]
     };
     let others = table(["RELAYED FROM", "TO", ">RATE", "PRIORITY", "VIA"], relayed.listed.iter().map(row));
-    let parts =
-        [(own.count > 0).then(|| own_flows(own)), (relayed.count > 0).then(|| with_rest(others, relayed))];
+    let parts = [
+        (own.count > 0).then(|| own_flows(own)),
+        super::repair::by_route(repairs),
+        (relayed.count > 0).then(|| with_rest(others, relayed)),
+    ];
     match parts.into_iter().flatten().collect::<Vec<_>>() {
         parts if parts.is_empty() => "No such flow is running here.".into(),
         parts => parts.join("\n\n"),

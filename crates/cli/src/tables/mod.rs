@@ -3,6 +3,7 @@
 mod deliveries;
 mod flows;
 mod history;
+mod repair;
 mod tenants;
 
 use ipnet::IpNet;
@@ -82,11 +83,18 @@ pub fn status(status: &Status) -> String {
         .chain(conflicts)
         .collect::<Vec<_>>()
         .join("\n");
-    [facts, notes, classes(&status.classes), tenants::used(&status.tenants), counters]
-        .into_iter()
-        .filter(|part| !part.is_empty())
-        .collect::<Vec<_>>()
-        .join("\n\n")
+    [
+        facts,
+        notes,
+        classes(&status.classes),
+        repair::by_class(&status.classes).unwrap_or_default(),
+        tenants::used(&status.tenants),
+        counters,
+    ]
+    .into_iter()
+    .filter(|part| !part.is_empty())
+    .collect::<Vec<_>>()
+    .join("\n\n")
 }
 
 /// The classes that have sent anything, unless that is only the default one.
@@ -299,6 +307,7 @@ pub fn why(why: &Explanation) -> String {
     }
     let mut parts = vec![opening];
     parts.extend(why.flows.as_ref().map(flows::asked_about));
+    parts.extend(repair::by_route(&why.repairs));
     if !why.alternatives.is_empty() {
         let row = |it: &Alternative| {
             [it.interface.clone(), it.neighbour_name.clone(), millis(it.metric_ms), standing(it, why)]

@@ -41,7 +41,7 @@ fn the_heaviest_flows_are_listed_where_they_enter_and_summed_at_a_relay() {
         world.until(&format!("`flows {filter}` is right"), || ends(filter) == expected);
     }
     world.until("the relay has their sum", || {
-        let Flows { own, relayed } = ask(&world, 2, "flows --tunnel to3");
+        let Flows { own, relayed, .. } = ask(&world, 2, "flows --tunnel to3");
         let rows =
             relayed.listed.iter().map(|it| (it.ingress.id, it.node.id, (8.5..11.5).contains(&it.rate_mbit)));
         own.count == 0 && rows.eq([(1, 3, true)])

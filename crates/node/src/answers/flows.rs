@@ -1,5 +1,6 @@
 //! Answers `neap flows`, and finds the flows that `neap why` is asked about.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
 use neap_api::control::Answer;
@@ -126,6 +127,8 @@ impl View<'_> {
                 && classes.as_ref().is_none_or(|it| it.contains(&flow.class))
                 && (tenant.is_none() || tenant == tenant_of(&rules, &flow.headers))
         });
+        let protected: BTreeSet<_> =
+            own.iter().filter(|it| it.class.is_protected()).map(|it| (it.dest, it.class)).collect();
         let mut relayed = self.cx.plane.traffic.all_senders(now);
         relayed.retain(|(link, sender)| {
             let wanted = pattern == Pattern::default() && dest.is_none_or(|dest| dest == sender.dest);
@@ -139,11 +142,16 @@ impl View<'_> {
             ingress: self.cx.named(sender.ingress),
             node: self.cx.named(sender.dest),
             priority: sender.priority,
+            copies: sender.repair,
             rate_mbit: sender.rate / MBIT,
             tunnel: self.peers.get(*link).name.clone(),
         };
         let relayed = heaviest(relayed, query.limit, |it| it.1.rate, describe);
-        Ok(Answer::Flows(Flows { own: self.heaviest_flows(now, own, query.limit), relayed }))
+        Ok(Answer::Flows(Flows {
+            repairs: self.repairs(query.limit, |dest, class| protected.contains(&(dest, class))),
+            own: self.heaviest_flows(now, own, query.limit),
+            relayed,
+        }))
     }
 
     /// A configured class may have the name of a built-in one.

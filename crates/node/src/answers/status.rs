@@ -10,6 +10,7 @@ use neap_core::{LinkId, NodeId, PathId, Time};
 use neap_packet::ClassTotal;
 
 use super::paths::FlowsByPath;
+use super::repair::repair;
 use super::view::View;
 
 impl View<'_> {
@@ -62,11 +63,13 @@ impl View<'_> {
         let detours = self.cx.routed.iter().filter_map(|&node| table.detours(node));
         let faults = self.host.faults.clone();
         let (conflicts, prefix_conflicts) = self.prefixes.conflicts(self.cx);
+        let repairs = self.cx.plane.traffic.sessions.by_class();
         let class = |ClassTotal { id, name, sent }| Class {
             name,
             priority: id.priority(),
             packets: sent.packets,
             bytes: sent.bytes,
+            repair: id.is_protected().then(|| repairs.get(&id).copied().map(repair).unwrap_or_default()),
         };
         Status {
             name: self.cx.config.name.clone(),

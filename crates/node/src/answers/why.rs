@@ -230,6 +230,7 @@ impl View<'_> {
             dark_paths: (self.cx.router.dark_paths(dest).iter())
                 .map(|path| path.iter().map(|&node| self.cx.name(node)).collect())
                 .collect(),
+            repairs: self.repairs(None, |node, _| node == dest),
             alternatives: view
                 .iter()
                 .flat_map(|view| &view.candidates)

@@ -24,7 +24,7 @@ fn fares<const N: usize>(network: &mut Network, streams: [StreamId; N]) -> [(f64
     })
 }
 
-fn flows(network: &mut Network, node: usize, class: Option<&str>) -> Flows {
+pub fn flows(network: &mut Network, node: usize, class: Option<&str>) -> Flows {
     let query = Query { class: class.map(Into::into), ..Query::default() };
     let Answer::Flows(flows) = network.ask(node, Request::Flows(query)) else { panic!("refused") };
     flows

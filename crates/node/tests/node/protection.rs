@@ -3,6 +3,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use neap_api::control::metrics;
+use neap_cli::tables;
 use neap_core::Span;
 use neap_core::wire::{Capabilities, Packet};
 use neap_io::memory::Datagram;
@@ -10,6 +12,7 @@ use neap_packet::{DataPacket, Sequence};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::classes::flows;
 use crate::network::{Network, StreamId};
 use crate::restarts::narrow;
 
@@ -103,6 +106,30 @@ fn a_sole_path_that_loses_2_percent_leaves_a_tenth_of_that() {
         let lost = network.lost(&[stream]) - before;
         assert!(lost < 20 && network.wire(1, 2).filtered > 300, "{lost} of 10,000 were lost");
     }
+}
+
+#[test]
+fn the_ingress_shows_exactly_what_was_saved_and_what_was_not() {
+    let (mut network, stream) = start(build(3, &[(1, 2, 20), (2, 3, 1)]), 3, 100);
+    network.wire(2, 3).drop_if(|it| {
+        sequence(it).is_some_and(|it| {
+            it.number % 100 == 0 && (500..if it.is_copy { 800 } else { 1500 }).contains(&it.number)
+        })
+    });
+    network.run_for(Span::secs(6));
+    assert_eq!(network.lost(&[stream]), 3);
+    let page = metrics::render(&network.status(1), &[]);
+    for (name, count) in [("saved", 7), ("unrepaired", 3)] {
+        let line =
+            format!("neap_class_{name}_packets_total{{class=\"games\",priority=\"normal\"}} {count}\n");
+        assert!(page.contains(&line), "{page}");
+    }
+    let [own, relayed] = [1, 2].map(|node| tables::flows(&flows(&mut network, node, None)));
+    for shown in [own, tables::status(&network.status(1)), tables::why(&network.why(1, "node3").unwrap())] {
+        let row = shown.lines().skip_while(|line| !line.starts_with("PROTECTED")).nth(1).unwrap_or_default();
+        assert_eq!(row.split_whitespace().nth_back(2), Some("7"), "{shown}");
+    }
+    assert!(relayed.contains(" copies "));
 }
 
 #[test]
