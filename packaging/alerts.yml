@@ -91,6 +91,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refused its configuration file; see neap status"
+      - alert: NeapPolicyBehind
+        expr: neap_policy_version < scalar(max(neap_policy_version)) or neap_policy_sound == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the fleet's policy, or cannot store it; see neap status"
       - alert: NeapLeftDrained
         expr: neap_drained == 1 or neap_peer_drained == 1
         for: 12h

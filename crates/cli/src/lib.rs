@@ -6,6 +6,7 @@ pub mod history;
 pub mod html;
 pub mod io;
 pub mod map;
+mod policy;
 pub mod tables;
 
-pub use commands::{Command, drain, execute};
+pub use commands::{Command, apply, drain, execute};

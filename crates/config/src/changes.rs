@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use neap_api::text::Plain;
 
-use super::{Config, PeerConfig};
+use crate::config::Config;
+use crate::peer::PeerConfig;
 
 impl Config {
     /// The differences from `old` in words, or why they need a restart.
@@ -34,6 +35,9 @@ impl Config {
             change_log,
             encryption,
             peers,
+            policy_keys,
+            policy: _,
+            version: _,
         } = self;
         let fixed = [
             ("id", *id != old.id),
@@ -52,7 +56,15 @@ impl Config {
                 "{key} cannot change while the daemon runs; put it back, or restart the daemon"
             ));
         }
+        // An outdated file must not lift the revocations.
+        if old.follows_policy() && !self.follows_policy() {
+            return Err(
+                "policy_keys cannot be removed while the daemon runs; put it back, or restart the daemon"
+                    .into(),
+            );
+        }
         let free = [
+            ("policy_keys", *policy_keys != old.policy_keys),
             ("name", *name != old.name),
             ("site", *site != old.site),
             ("addresses", *addresses != old.addresses),

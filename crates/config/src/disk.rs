@@ -4,31 +4,56 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{self, Path, PathBuf};
+use std::thread;
 
+use anyhow::Context;
 use neap_sys::sync;
+
+/// A disk commits the writes of so many threads together, where it would make each of thousands wait in turn.
+const WRITERS: usize = 32;
 
 /// Returns once the new contents are on the disk. Until then the file has its old ones.
 ///
 /// The draft is `FILE.new`, so that no crash leaves more than one behind. That suits only a directory of our own.
 pub fn replace(file: &Path, contents: &[u8]) -> io::Result<()> {
-    replace_by(&file.with_added_extension("new"), file, contents)
-}
-
-/// The same in a directory that other people's files may be in. The draft has a name that none of those has.
-pub fn replace_among_others(file: &Path, contents: &[u8]) -> io::Result<()> {
-    let mut drafts = tempfile::Builder::new();
-    let draft =
-        drafts.prefix(".neap-").permissions(Permissions::from_mode(0o666)).tempfile_in(directory(file)?)?;
-    replace_by(draft.path(), file, contents)
-}
-
-fn replace_by(draft: &Path, file: &Path, contents: &[u8]) -> io::Result<()> {
+    let draft = &file.with_added_extension("new");
     let mut written = File::create(draft)?;
     written.write_all(contents)?;
     // A file system may store the renaming before the contents, unless it is made to wait for them.
     sync(&written)?;
     fs::rename(draft, file)?;
     sync(&File::open(directory(file)?)?)
+}
+
+/// The same for several files of one directory, which other people's files may be in. Each draft has a name that none of
+/// those has. No file is replaced until all the drafts are written.
+pub fn replace_among_others(files: &[(PathBuf, &str)]) -> anyhow::Result<()> {
+    let failed = |file: &Path| format!("cannot write {}", file.display());
+    let draft = |(file, text): &(PathBuf, &str)| -> io::Result<_> {
+        let mut drafts = tempfile::Builder::new();
+        let mut draft = drafts
+            .prefix(".neap-")
+            .permissions(Permissions::from_mode(0o666))
+            .tempfile_in(directory(file)?)?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().sync_all().map(|()| draft.into_temp_path())
+    };
+    let draft_all = |share: &[(PathBuf, &str)]| -> anyhow::Result<Vec<_>> {
+        share.iter().map(|it| draft(it).with_context(|| failed(&it.0))).collect()
+    };
+    let drafts = thread::scope(|scope| {
+        let shares = files.chunks(files.len().div_ceil(WRITERS).max(1));
+        let writers: Vec<_> = shares.map(|share| scope.spawn(move || draft_all(share))).collect();
+        writers
+            .into_iter()
+            .map(|it| it.join().expect("a writer does not panic"))
+            .collect::<Result<Vec<_>, _>>()
+    })?;
+    for (draft, (file, _)) in drafts.into_iter().flatten().zip(files) {
+        draft.persist(file).map_err(|it| it.error).with_context(|| failed(file))?;
+    }
+    let Some((file, _)) = files.first() else { return Ok(()) };
+    File::open(directory(file)?).and_then(|it| it.sync_all()).with_context(|| failed(file))
 }
 
 fn directory(file: &Path) -> io::Result<PathBuf> {

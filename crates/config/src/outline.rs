@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use neap_core::NodeId;
 use serde::Deserialize;
 
-use super::Config;
+use super::config::Config;
 use super::source::MAX_FILE_MIB;
 
 impl Config {

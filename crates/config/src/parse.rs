@@ -12,12 +12,15 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::classes::RawClass;
+use super::config::{
+    Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_TCP_MTU, MAIN_TABLE, Metrics, PORT, history_dir,
+};
 use super::parse_peers::RawPeer;
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
+use super::policy::Signer;
 use super::source::{Error, Source, Text, read};
 use super::tenants::RawTenant;
 use super::values::{interface_name, network, node_name, path, prefix, routable, within};
-use super::{Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_TCP_MTU, MAIN_TABLE, Metrics, history_dir};
 use crate::keys::{PrivateKey, hide_keys};
 
 /// WireGuard's own time between handshakes.
@@ -44,6 +47,8 @@ struct RawConfig {
     #[serde(default)]
     accept_sources: Vec<Text>,
     may_announce: Option<BTreeMap<Text, Vec<Text>>>,
+    #[serde(default)]
+    policy_keys: Vec<Text>,
     device: Option<Text>,
     mtu: Option<Spanned<i64>>,
     copy_dscp: Option<bool>,
@@ -72,7 +77,8 @@ impl Config {
     }
 
     pub fn load_without_key(file: &Path) -> Result<Self, Error> {
-        Self::parse(file, &read(file, "name the configuration with --config")?)
+        let text = read(file, "name the configuration with --config")?;
+        Ok(Self { version: Self::version_of(&text), ..Self::parse(file, &text)? })
     }
 
     /// `file` only names the text in errors. The private key is not read.
@@ -122,7 +128,7 @@ impl Source<'_> {
         }
         let port = raw.listen_port.as_ref().map(|port| {
             self.check("listen_port", port, |port| match within(1..=u16::MAX)(port)? {
-                super::PORT => Err(format!("is the port of peers that are interfaces; use {DEFAULT_PORT}")),
+                PORT => Err(format!("is the port of peers that are interfaces; use {DEFAULT_PORT}")),
                 port => Ok(port),
             })
         });
@@ -132,7 +138,7 @@ impl Source<'_> {
         Ok(Encryption { key_file, key: None, port: port.unwrap_or(Ok(DEFAULT_PORT))?, rekey })
     }
 
-    fn origins(&self, raw: &BTreeMap<Text, Vec<Text>>) -> Result<Origins, Error> {
+    pub(crate) fn origins(&self, raw: &BTreeMap<Text, Vec<Text>>) -> Result<Origins, Error> {
         let mut origins = Origins::default();
         for (key, values) in raw {
             let problem = "is no node's id, nor `by_id`; a key for the whole file goes above every [table]";
@@ -174,6 +180,9 @@ impl Source<'_> {
             NodeId(self.check("id", &raw.id.ok_or_else(|| missing("id", "1"))?, within(1..=u16::MAX))?);
         let mtu = raw.mtu.as_ref().map(|mtu| self.check("mtu", mtu, within(1280..=9000))).transpose()?;
         let tenants = self.tenants(&raw.tenant)?;
+        let policy_keys =
+            raw.policy_keys.iter().map(|it| self.check("policy_keys", it, |it| Signer::parse(it)));
+        let policy_keys = policy_keys.collect::<Result<Vec<_>, _>>()?;
         let config = Config {
             encryption,
             name,
@@ -211,7 +220,7 @@ impl Source<'_> {
             transit: raw.transit.unwrap_or(true),
             drained: raw.drained,
             copy_dscp: raw.copy_dscp.unwrap_or(false),
-            classes: self.classes(&raw.class, &tenants)?,
+            classes: self.classes(&raw.class, policy_keys.is_empty().then_some(&tenants))?,
             tenants,
             state_dir: raw
                 .state_dir
@@ -220,7 +229,16 @@ impl Source<'_> {
             change_log: file("change_log", raw.change_log)?,
             peers: self.peers(&raw.peer, &device)?,
             device,
+            policy_keys,
+            policy: None,
+            version: 0,
         };
+        if config.follows_policy() && config.state_dir.is_none() {
+            let remedy = "add a line such as state_dir = \"/var/lib/neap\"";
+            return Err(
+                self.error(None, format!("policy_keys needs a directory to store the policy in; {remedy}"))
+            );
+        }
         if config.record().prefixes.len() > MAX_PREFIXES {
             let message =
                 format!("addresses and announce: over {MAX_PREFIXES} together; use shorter prefixes");

@@ -115,19 +115,23 @@ fn first_overlap<T, N: Ord + Copy>(
 
 /// What is allowed, but is unlikely to do what its writer meant, on a node that announces these `networks`.
 pub(crate) fn warnings(tenants: &[Tenant], networks: &[IpNet]) -> impl Iterator<Item = String> + use<> {
+    sharing_a_node(tenants, networks).into_iter().chain(one_sided(tenants))
+}
+
+/// The first two tenants that both have some of one node's networks.
+pub(crate) fn sharing_a_node(tenants: &[Tenant], networks: &[IpNet]) -> Option<String> {
     let is_here = |tenant: &&Tenant| networks.iter().any(|&it| !is_default(it) && tenant.has_part_of(it));
     let mut here = tenants.iter().filter(is_here).map(|it| Plain(&it.name));
-    let shared = here.next().zip(here.next()).map(|(one, other)| {
+    here.next().zip(here.next()).map(|(one, other)| {
         format!(
             "tenants `{one}` and `{other}` both have networks behind this node, and packets between those \
              never enter Neap; keep them apart with the host's firewall"
         )
-    });
-    shared.into_iter().chain(one_sided(tenants))
+    })
 }
 
 /// The first entry of a `may_reach` that lies within another tenant, which does not list this one in return.
-fn one_sided(tenants: &[Tenant]) -> Option<String> {
+pub(crate) fn one_sided(tenants: &[Tenant]) -> Option<String> {
     let owners = tenants.iter().flat_map(|tenant| tenant.prefixes.iter().map(move |&it| (it, tenant)));
     let owners: BTreeMap<_, _> = owners.collect();
     let mut entries = tenants.iter().flat_map(|tenant| tenant.may_reach.iter().map(move |&it| (tenant, it)));

@@ -28,7 +28,8 @@ impl Desk {
 
     fn write_with_warnings(&self, inventory: &str, warnings: &mut Vec<String>) -> Result<Written, String> {
         fs::write(self.path("fleet.toml"), inventory).unwrap();
-        fleet::write(&self.path("fleet.toml"), &self.path("out"), warnings)
+        fleet::plan(&self.path("fleet.toml"), &self.path("out"), warnings)
+            .and_then(|plan| plan.carry_out().map(|()| plan.counts()))
             .map_err(|error| format!("{error:#}"))
     }
 

@@ -188,6 +188,8 @@ impl ControlThread {
                     self.give(now, Input::Host(host.into()));
                 }
             }
+            Command::PolicyChecked(outcome) => self.give(now, Input::PolicyChecked(outcome)),
+            Command::PolicyStored(digest, outcome) => self.give(now, Input::PolicyStored(digest, outcome)),
             Command::Leave => self.give(now, Input::Stop),
             Command::Fail(error) => return Err(error),
         }
@@ -235,6 +237,7 @@ impl ControlThread {
                 };
                 self.history_reader.ask(recall, present, reply_to);
             }
+            Output::CheckPolicy(packed) => self.io.kernel.check_policy(packed),
             Output::Exit(handover) => {
                 let _ = (&self.io.notes.handover).write_all(&handover);
                 self.has_exited = true;

@@ -22,6 +22,9 @@ pub enum Command {
     Ask(Request, SyncSender<Answer>),
     /// The kernel thread has published a new view of the host.
     HostChanged,
+    /// These two are as in [`neap_node::Input`].
+    PolicyChecked(Result<(), String>),
+    PolicyStored(u64, Result<(), String>),
     Leave,
     /// Another thread cannot go on.
     Fail(anyhow::Error),

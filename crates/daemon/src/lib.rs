@@ -12,6 +12,7 @@ mod inbox;
 mod keeper;
 mod kernel;
 mod log;
+mod policy_file;
 mod recall;
 mod run;
 mod server;

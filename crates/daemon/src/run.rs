@@ -29,7 +29,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     kernel::signals().thread_block()?;
     let inbox = Arc::new(Inbox::default());
     crate::stop::on_signal(inbox.clone())?;
-    let config = Arc::new(Config::load(file)?);
+    let own = Config::load(file)?;
     // A daemon that has lost a thread must not go on looking alive to its neighbours.
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
@@ -38,6 +38,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     }));
 
     let _log = crate::log::start();
+    let settings = crate::policy_file::settings(own);
+    let config = settings.in_force.clone();
     let (_claim, listener) = control_socket(&config)?.unzip();
     let sockets = Sockets::bind().map(Arc::new).with_context(|| {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
@@ -63,7 +65,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let store = Arc::new(store);
     let kernel_thread = KernelThread::new(
         file,
-        config.clone(),
+        settings,
         device.index()?,
         inbox.clone(),
         store.clone(),

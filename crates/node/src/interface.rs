@@ -69,6 +69,10 @@ pub enum Input<'a> {
     HistoryAnswer(ErrandId, Answer),
     /// The history had no room for this [`Output::History`]. This needs no turn.
     HistoryRefused(Vec<Draft>),
+    /// The result of an [`Output::CheckPolicy`]. A policy that was accepted has come in an [`Input::Host`] before this.
+    PolicyChecked(Result<(), String>),
+    /// The policy with this digest is on the disk, or cannot be written.
+    PolicyStored(u64, Result<(), String>),
     /// Begins an orderly stop, which ends in [`Output::Exit`].
     Stop,
 }
@@ -92,6 +96,8 @@ pub enum Output {
     Readings(Entry, Vec<Entry>),
     /// Work that is too slow for a turn.
     QueryHistory(Box<HistoryQuery>),
+    /// A neighbour's policy, still packed, for [`neap_config::Settings::with_policy`].
+    CheckPolicy(Vec<u8>),
     /// The last output. Its bytes are for the next run's [`Start::handover`].
     Exit(Vec<u8>),
 }

@@ -9,6 +9,7 @@
 //! | `node` | the parts below, and the order of a turn |
 //! | `answers`, `drain` | the clients' requests that are under way; the node's drain |
 //! | `prefixes`, `records` | other nodes' prefixes and guards; what goes to the history and the change log |
+//! | `policy` | the spreading of the fleet's policy, and which neighbours it admits |
 //! | `restart` | the stages of this node's start and stop, and of other nodes' restarts |
 //! | `peers`, `host` | the tunnels and their handshakes; what the host has last reported |
 //! | `context` | the core, the configuration, the log and the queue of outputs, which every part is lent |
@@ -22,6 +23,7 @@ mod interface;
 mod log;
 mod node;
 mod peers;
+mod policy;
 mod prefixes;
 mod records;
 mod restart;

@@ -16,6 +16,7 @@ use crate::drain::{Drains, Wish};
 use crate::host::HostView;
 use crate::interface::{Asker, ClientId, HistoryQuery, Input, Now, Output, Start};
 use crate::peers::Peers;
+use crate::policy::Policies;
 use crate::prefixes::Prefixes;
 use crate::records::Records;
 use crate::restart::{CatchingUp, Handover, Restarts, Shutdown, Startup, ToRemember};
@@ -37,6 +38,7 @@ pub struct Node {
     peers: Peers,
     host: HostView,
     prefixes: Prefixes,
+    policies: Policies,
     drains: Drains,
     startup: Startup,
     shutdown: Shutdown,
@@ -70,9 +72,12 @@ impl Node {
         plane.traffic.tenants.configure(&config.tenants);
         plane.traffic.classes.configure(&config.classes);
         let (routed, log, out) = Default::default();
-        let cx = Context { config, router, routed, plane, started: now, wall, log, out };
+        let mut cx = Context { config, router, routed, plane, started: now, wall, log, out };
         let peers = Peers::new(device, std::mem::take(&mut saved.peers));
+        let mut handover = handover.and_then(Handover::parse);
+        let last_policy = handover.as_ref().filter(|it| !it.was_catching_up).map(|it| it.policy);
         let mut node = Self {
+            policies: Policies::new(&mut cx, now, last_policy),
             host: HostView::default(),
             drains: Drains::new(saved.drained),
             prefixes: Prefixes::new(now, &cx.config, &host.record, saved),
@@ -97,7 +102,6 @@ impl Node {
         node.follow_config(now);
         node.drains.log_inherited(&mut node.cx, now, &node.peers);
         node.prefixes.resume(&mut node.cx, now, is_restart, inherited, connections);
-        let mut handover = handover.and_then(Handover::parse);
         let windows = handover.as_mut().map(|it| std::mem::take(&mut it.windows));
         node.cx.plane.traffic.sessions.start(now, seed, windows.unwrap_or_default());
         if is_restart {
@@ -125,6 +129,7 @@ impl Node {
         }
         let parts = [
             self.prefixes.deadline(&self.cx),
+            self.policies.deadline(),
             self.startup.deadline(&self.cx),
             self.shutdown.deadline(self.last_turn),
             self.restarts.deadline(self.last_turn),
@@ -164,6 +169,8 @@ impl Node {
             Input::Saved => self.cx.out.is_saving = false,
             Input::HistoryAnswer(id, answer) => tell(&mut self.cx, now, Asker::Node(id), answer),
             Input::HistoryRefused(batch) => self.records.history_refused(batch),
+            Input::PolicyChecked(outcome) => self.policies.checked(now, &self.peers, outcome),
+            Input::PolicyStored(digest, outcome) => self.policies.stored(&mut self.cx, digest, outcome),
             Input::Stop => self.stop(now),
         }
     }
@@ -177,6 +184,7 @@ impl Node {
         if self.shutdown.has_said_goodbye() {
             return;
         }
+        self.policies.advance(&mut self.cx, now, &self.peers);
         self.cx.router.advance(now, &self.cx.plane.meters(now, self.peers.meters()));
         self.startup.advance(&mut self.cx, now, &self.peers);
         match self.shutdown.advance(&mut self.cx, now, &self.peers) {
@@ -205,7 +213,11 @@ impl Node {
             self.is_transmitting = false;
             self.end_turn(self.last_turn);
         }
-        self.cx.out.pop()
+        let mut output = self.cx.out.pop();
+        if let Some(Output::Transmit(packet)) = &mut output {
+            self.policies.introduce(&mut packet.datagram);
+        }
+        output
     }
 }
 
@@ -221,7 +233,9 @@ impl Node {
     }
 
     fn receive(&mut self, now: Time, envelope: Envelope, datagram: &[u8]) {
-        if !self.peers.hear(&mut self.cx, now, &self.prefixes, envelope, datagram) {
+        if !self.peers.hear(&mut self.cx, now, &self.prefixes, envelope, datagram)
+            || !self.policies.screen(&mut self.cx, now, &self.peers, envelope, datagram)
+        {
             return;
         }
         match self.peers.take(&mut self.cx, now, envelope, datagram) {
@@ -256,6 +270,7 @@ impl Node {
         self.cx.plane.traffic.classes.configure(&config.classes);
         self.cx.config = config;
         self.follow_config(now);
+        self.policies.reconfigure(&mut self.cx, now, &self.peers);
         self.peers.remember(&mut self.cx, now);
         self.cx.out.save();
     }
@@ -288,6 +303,11 @@ impl Node {
             roles.tenants = self.cx.plane.traffic.tenants.rules().digest();
             roles.drained = self.drains.is_node_drained() || self.shutdown.has_begun();
             roles.stopping = !self.drains.is_node_drained() && self.shutdown.has_begun();
+            // A node that has not been told its networks has not given them up, so the others keep their guards.
+            if self.cx.config.lacks_its_networks() {
+                (roles.suspended, roles.lost) = (true, None);
+                record.withdrawn.clear();
+            }
         }
         self.prefixes.announce(&mut self.cx, now, record);
     }
@@ -423,6 +443,9 @@ impl Node {
         self.prefixes.remember_connections(&mut self.cx, true);
         self.records.stop(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
         self.cx.out.save();
+        let policy = self.policies.handover();
+        let handover =
+            Handover { policy: policy.unwrap_or(0), was_catching_up: policy.is_none(), ..handover };
         self.cx
             .out
             .push(Output::Exit(Handover { restarting: self.restarts.restarting(), ..handover }.encode()));
@@ -432,8 +455,8 @@ impl Node {
 /// Clients' requests, and other nodes' errands.
 impl Node {
     fn view(&self) -> View<'_> {
-        let Self { cx, peers, prefixes, host, records, .. } = self;
-        View { cx, peers, prefixes, host, records, is_drained: self.drains.is_node_drained() }
+        let Self { cx, peers, prefixes, policies, host, records, .. } = self;
+        View { cx, peers, prefixes, policies, host, records, is_drained: self.drains.is_node_drained() }
     }
 
     fn take_request(&mut self, now: Time, client: ClientId, request: Request) {
@@ -513,6 +536,7 @@ impl Node {
             Errand::Senders { link, limit } => Answer::Senders(self.view().senders(now, link, limit)),
             Errand::Heirs { node } => Answer::Heirs(self.view().heirs(now, NodeId(node))),
             Errand::Replies => Answer::Replies(self.view().replies(now)),
+            Errand::Policy => Answer::PolicyStatus(self.policies.status(&self.peers)),
             Errand::Known => Answer::Known(self.view().known_ids()),
             Errand::Turn { drain, seconds } => {
                 Answer::Turn(self.errands.take_turn(now, drain, Span::secs(seconds.into())))

@@ -85,13 +85,30 @@ pub struct Origins {
     pub nodes: BTreeMap<NodeId, Vec<IpNet>>,
     /// And these themselves, but nothing inside them, as an exit node its default routes.
     pub exact: BTreeSet<(NodeId, IpNet)>,
+    /// These nodes may announce nothing at all.
+    pub revoked: BTreeSet<NodeId>,
 }
 
 impl Origins {
     pub fn allow(&self, node: NodeId, prefix: IpNet) -> bool {
+        if self.revoked.contains(&node) {
+            return false;
+        }
         self.by_id.iter().any(|&network| numbered(network, node).map(IpNet::from) == Some(prefix))
             || self.nodes.get(&node).is_some_and(|own| inside(prefix, own))
             || self.exact.contains(&(node, prefix))
+    }
+
+    /// Whether both allow the node the same.
+    pub fn agree_on(&self, other: &Self, node: NodeId) -> bool {
+        let exact = |it: &Self| {
+            let from_first = it.exact.range((node, v4(0, 0, 0, 0))..).copied();
+            Vec::from_iter(from_first.take_while(|&(owner, _)| owner == node))
+        };
+        self.by_id == other.by_id
+            && self.nodes.get(&node) == other.nodes.get(&node)
+            && self.revoked.contains(&node) == other.revoked.contains(&node)
+            && exact(self) == exact(other)
     }
 }
 

@@ -15,6 +15,8 @@ use super::{Daemon, Error, Request};
 
 /// How long a daemon waits for another's reply. A measurement may have to wait its turn.
 pub const PATIENCE: Duration = Duration::from_secs(20);
+/// A node's refusal of an errand that its release does not have. Every release uses these words.
+pub const UNKNOWN: &str = "it does not know this errand";
 /// So many errands of one command run at once, which leaves the socket room for other clients.
 const AT_ONCE: usize = 16;
 
@@ -37,6 +39,8 @@ pub enum Errand {
     Replies,
     /// Answered with the ids of the nodes that the node remembers, reachable or not.
     Known,
+    /// Answered with a [`PolicyStatus`](super::policy::PolicyStatus) or `null`, but refused by 0.3.0.
+    Policy,
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },
 }

@@ -110,6 +110,16 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
     page.single("drained", "Whether this node is drained.", status.drained);
     page.single("host_delay_seconds", "How long packets wait for a processor.", status.host_delay_ms / 1e3);
     page.single("last_reload_successful", "0 if the last reload was refused.", status.reload_error.is_none());
+    let policy = status.policy.as_ref();
+    page.single(
+        "policy_version",
+        "The version of the policy in force, or 0.",
+        policy.map_or(0, |it| it.version) as f64,
+    );
+    let is_sound = policy.is_none_or(|it| {
+        it.stored && !it.untrusted && it.refused.is_none() && it.conflicting_peers.is_empty()
+    });
+    page.single("policy_sound", "0 if a policy is wanted, but missing, unstored or disputed.", is_sound);
     page.single("announced_prefixes", "The prefixes that this node announces.", status.prefixes.len() as f64);
     page.single(
         "suspended_prefixes",

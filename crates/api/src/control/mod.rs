@@ -10,6 +10,7 @@ mod explanation;
 pub mod flows;
 pub mod history;
 pub mod metrics;
+pub mod policy;
 pub mod reading;
 pub mod repair;
 pub mod tenants;
@@ -67,6 +68,10 @@ pub enum Request {
     Connections,
     /// Reads the configuration file again. Answered with a [`Reloaded`], once it is in force.
     Reload,
+    /// Answered with the policy in force as [`policy::Packed`], or with `null`.
+    Policy,
+    /// Checks a policy, and puts it in force on this node, from which it spreads. Answered with a [`policy::PolicyStatus`].
+    Apply { policy: policy::Packed },
     /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
     Drain { peer: Option<String> },
     /// Ends that. With the ticket of a drain, it takes that request back, and ends what no other has asked for.
@@ -98,7 +103,12 @@ impl Request {
     pub fn only_reads(&self) -> bool {
         matches!(
             self,
-            Self::Status | Self::Peers | Self::Routes | Self::Flows(_) | Self::Why { local: true, .. }
+            Self::Status
+                | Self::Policy
+                | Self::Peers
+                | Self::Routes
+                | Self::Flows(_)
+                | Self::Why { local: true, .. }
         )
     }
 }
@@ -147,6 +157,10 @@ pub struct Status {
     pub name: String,
     pub id: u16,
     pub version: String,
+    /// The first 8 digits of the SHA-256 hash of the configuration file that is in force.
+    pub config_version: Option<String>,
+    /// Absent unless the node has `policy_keys`.
+    pub policy: Option<policy::PolicyStatus>,
     pub uptime_s: f64,
     pub device: String,
     pub public_key: Option<String>,
@@ -417,6 +431,12 @@ pub enum PeerState {
     Unresolved,
     /// No neighbour answers.
     Searching,
+    /// The neighbour answers, and the policy revokes its id.
+    Revoked,
+    /// The neighbour answers, but has yet to accept the revocations in this node's policy.
+    LacksPolicy,
+    /// The neighbour answers, but this node has just started, and waits to hear of any newer policy.
+    CatchingUp,
     Up,
 }
 
@@ -494,6 +514,8 @@ pub enum Answer {
     Replies(Vec<errand::Replies>),
     Known(Vec<u16>),
     Turn(String),
+    Policy(Option<policy::Packed>),
+    PolicyStatus(Option<policy::PolicyStatus>),
     /// Another node's answer to an errand.
     Relayed(serde_json::Value),
     Reloaded(Reloaded),

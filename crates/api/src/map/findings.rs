@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::OnceLock;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use neap_core::wire::{Adjacency, NodeFacts, TunnelFacts, TunnelState};
 use neap_core::{Answers, Condition, Metric, NodeId, Router};
 use serde::{Serialize, Serializer};
 
-use super::{FleetMap, Flows, Node, NodeState, Tunnel};
+use super::{FleetMap, Flows, Node, NodePolicy, NodeState, Tunnel};
+use crate::control::policy::hex;
 use crate::control::tenants::digest_text;
 use crate::units::{MBIT, excess_share, millis};
 
@@ -87,6 +89,7 @@ impl Findings {
         let usual = digests.into_iter().max_by_key(|it| it.1).map(|it| it.0);
         let node = |(id, Known { name, metric, tenants, .. }): (_, &Known)| {
             let facts = self.answers.get(id);
+            let versions = facts.and_then(|facts| facts.versions);
             Node {
                 id: id.0,
                 name: name.clone(),
@@ -107,6 +110,13 @@ impl Findings {
                 tenants_differ: metric.is_finite() && *tenants != usual,
                 host_delay_ms: facts.map_or(0.0, |facts| facts.host_delay.as_secs() * 1e3),
                 metric_ms: millis(*metric),
+                config_version: versions.map(|it| format!("{:08x}", it.config)),
+                key_start: versions.and_then(|it| it.key).map(|key| BASE64_STANDARD.encode(key)),
+                policy: versions.and_then(|it| it.policy).map(|it| NodePolicy {
+                    version: it.version,
+                    digest: (it.version > 0).then(|| hex(it.digest)),
+                    stored: it.is_stored,
+                }),
             }
         };
         let mut nodes: Vec<_> = self.known.iter().map(node).collect();

@@ -2,7 +2,7 @@
 
 mod findings;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,20 @@ pub struct Node {
     pub tenants_differ: bool,
     pub host_delay_ms: f64,
     pub metric_ms: Option<f64>,
+    /// As in its status. This and the rest are missing if it did not answer, or if 0.3.0 gave or relayed the answer.
+    pub config_version: Option<String>,
+    /// The first 8 characters of its public key.
+    pub key_start: Option<String>,
+    /// Missing too if it follows no policy.
+    pub policy: Option<NodePolicy>,
+}
+
+/// The policy that is in force on a node, as in its status.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodePolicy {
+    pub version: u64,
+    pub digest: Option<String>,
+    pub stored: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,6 +196,22 @@ impl FleetMap {
         self.nodes.retain(|node| ids.contains(&node.id));
         self.tunnels.retain(|it| ids.contains(&it.from_id) || it.to_id.is_some_and(|id| ids.contains(&id)));
         Ok(())
+    }
+
+    /// The ids of the nodes that working tunnels join to `start`, if only it and the `relays` pass anything on.
+    pub fn reach(&self, start: u16, relays: &BTreeSet<u16>) -> BTreeSet<u16> {
+        let mut neighbours = BTreeMap::<_, Vec<_>>::new();
+        for (a, b) in self.tunnels.iter().filter(|it| !it.down).filter_map(|it| Some((it.from_id, it.to_id?)))
+        {
+            neighbours.entry(a).or_default().push(b);
+            neighbours.entry(b).or_default().push(a);
+        }
+        let (mut reached, mut open) = (BTreeSet::from([start]), vec![start]);
+        while let Some(node) = open.pop() {
+            let next = neighbours.remove(&node).into_iter().flatten();
+            open.extend(next.filter(|&far| reached.insert(far) && relays.contains(&far)));
+        }
+        reached
     }
 
     /// Keeps the tunnels with any of these troubles. Nodes that gave no answer stay, as they may hide more,

@@ -1,10 +1,12 @@
 //! `neap drain` and `neap undrain`.
 
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use neap_api::control::{self, Connections, DEFAULT_TIMEOUT, Daemon, Drained, Peer, Request, Status};
 use neap_api::text::Plain;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::io::{DISK_TIMEOUT, warn};
@@ -52,22 +54,64 @@ pub struct Args {
     connections: Option<u32>,
 }
 
+/// What `--json` prints, whether the command succeeds or not.
+#[derive(Default, Serialize)]
+pub struct Report {
+    /// Whether the command exits with 0.
+    pub ok: bool,
+    /// Whether the node or the tunnels are drained afterwards, if the daemon says.
+    pub drained: Option<bool>,
+    /// What the check before the drain found. It is unknown without a check, and if a shaper may hold the traffic back.
+    pub fits: Option<bool>,
+    pub moved_mbit: Option<f64>,
+    pub obstacles: Vec<String>,
+    pub doubts: Vec<String>,
+    /// Why the drain will not outlast a restart, if it will not.
+    pub unsaved: Option<String>,
+    /// What the command would have printed, or its error.
+    pub message: String,
+}
+
 /// Gives what the command prints.
 pub fn drain(daemon: &dyn Daemon, args: &Args) -> anyhow::Result<String> {
+    drain_and_note(daemon, args, &mut Report::default())
+}
+
+/// Drains for a script.
+pub fn report(daemon: &dyn Daemon, args: &Args) -> (Report, anyhow::Result<()>) {
+    let mut report = Report::default();
+    let outcome = drain_and_note(daemon, args, &mut report);
+    let drained =
+        Target::named(daemon, &args.subject).and_then(|it| it.state()).ok().map(|(drained, _)| drained);
+    let message = outcome.as_ref().map_or_else(|error| format!("{error:#}"), String::clone);
+    (Report { ok: outcome.is_ok(), drained, message, ..report }, outcome.map(drop))
+}
+
+fn drain_and_note(daemon: &dyn Daemon, args: &Args, report: &mut Report) -> anyhow::Result<String> {
     let target = Target::resolve(daemon, &args.subject)?;
     if args.force || args.check {
-        return carry_out(&target, args, None);
+        return carry_out(&target, args, None, report);
     }
     let tell = |other: Plain<'_>| warn(format!("waiting for the drain of {other} to finish"));
+    let report = Mutex::new(report);
     Turn::hold(daemon, target.names.first().map(String::as_str), tell, |turn| {
-        carry_out(&target, args, Some(turn))
+        carry_out(&target, args, Some(turn), &mut report.lock().expect("the work runs once"))
     })?
 }
 
-fn carry_out(target: &Target<'_>, args: &Args, turn: Option<&Turn>) -> anyhow::Result<String> {
+fn carry_out(
+    target: &Target<'_>,
+    args: &Args,
+    turn: Option<&Turn>,
+    report: &mut Report,
+) -> anyhow::Result<String> {
     let (daemon, &Args { check, force, wait, connections, .. }) = (target.daemon, args);
     let verdict = (!force).then(|| survey::drain(daemon, &target.names, check)).transpose()?;
     let Verdict { moved_mbit, unknown_mbit, obstacles, doubts, watch, shared } = verdict.unwrap_or_default();
+    report.obstacles.clone_from(&obstacles);
+    report.doubts = doubts.clone().unwrap_or_default();
+    report.moved_mbit = (!force).then_some(moved_mbit);
+    report.fits = Some(obstacles.is_empty()).filter(|&fits| !force && (!fits || report.doubts.is_empty()));
     if unknown_mbit > 0.0 {
         warn(format!(
             "{unknown_mbit:.1} Mbit/s of this node's own traffic is not counted, as its far ends did not say whether it would move"
@@ -83,6 +127,7 @@ fn carry_out(target: &Target<'_>, args: &Args, turn: Option<&Turn>) -> anyhow::R
 
     let (drained, tickets) = target.change(|peer, _| Request::Drain { peer })?;
     turn.iter().for_each(|it| it.begin(daemon.now(), wait == 0 && watch.is_some()));
+    report.unsaved.clone_from(&drained.unsaved);
     // This is said at once, since the command may end early, and leave the drain in force.
     if let Some(why) = &drained.unsaved {
         warn(format!("the drain will not outlast a restart: {why}"));
@@ -168,6 +213,17 @@ impl<'a> Target<'a> {
     }
 
     fn resolve(daemon: &'a dyn Daemon, subject: &Subject) -> anyhow::Result<Self> {
+        let target = Self::named(daemon, subject)?;
+        if let [name, _, ..] = &target.names[..] {
+            let (name, count) = (Plain(name), target.names.len());
+            warn(format!(
+                "`{name}` stands for all {count} tunnels to that node; with --only it is the one of that name"
+            ));
+        }
+        Ok(target)
+    }
+
+    fn named(daemon: &'a dyn Daemon, subject: &Subject) -> anyhow::Result<Self> {
         let mut target = Self { daemon, names: Vec::new() };
         if let Some(name) = &subject.peer {
             target.add_tunnels(name.trim(), subject.only)?;
@@ -200,12 +256,6 @@ impl<'a> Target<'a> {
         );
         let others = peers.iter().filter(|it| it.interface != name && is_meant(it));
         self.names.extend(others.map(|it| it.interface.clone()));
-        if self.names.len() > 1 {
-            let (name, count) = (Plain(name), self.names.len());
-            warn(format!(
-                "`{name}` stands for all {count} tunnels to that node; with --only it is the one of that name"
-            ));
-        }
         Ok(())
     }
 
@@ -235,7 +285,14 @@ self.daemon.now() - began < DISK_TIMEOUT,
 
     /// The running count of the packets that have passed. It only reads, and fails unless the drain is in force.
     fn packets(&self) -> anyhow::Result<u64> {
-        let (drained, packets) = match self.names.first().map(String::as_str) {
+        let (drained, packets) = self.state()?;
+        ensure!(drained, "it was undrained meanwhile, so it is not drained");
+        Ok(packets)
+    }
+
+    /// Whether the drain is in force, and that count.
+    fn state(&self) -> anyhow::Result<(bool, u64)> {
+        Ok(match self.names.first().map(String::as_str) {
             None => self.ask(&Request::Status).map(|it: Status| (it.drained, it.counters.data.relayed))?,
             Some(name) => {
                 let peers: Vec<Peer> = self.ask(&Request::Peers)?;
@@ -250,9 +307,7 @@ self.daemon.now() - began < DISK_TIMEOUT,
                 let packets = called.iter().map(|it| it.sent_packets + it.received_packets).sum();
                 (!called.is_empty() && called.iter().all(|it| it.drained_here), packets)
             }
-        };
-        ensure!(drained, "it was undrained meanwhile, so it is not drained");
-        Ok(packets)
+        })
     }
 }
 

@@ -1,6 +1,8 @@
 //! The commands that an operator types, other than those that start the daemon.
 
+pub mod apply;
 pub mod drain;
+mod fleet;
 mod history;
 mod map;
 mod measure;
@@ -10,7 +12,8 @@ use std::path::PathBuf;
 use clap::Subcommand;
 use neap_api::control::flows::{self, Sender};
 use neap_api::control::{Explanation, Forgotten, Reloaded, Request, metrics};
-use neap_config::{Config, fleet};
+use neap_config::Config;
+use neap_config::policy::SigningKey;
 
 use crate::io::{File, Query, Socket, print, warn};
 use crate::tables;
@@ -24,6 +27,9 @@ pub enum Command {
         /// The private key's file
         #[arg(default_value = "/etc/neap/private.key")]
         file: PathBuf,
+        /// Make a key that signs the fleet's policy, instead of a node's
+        #[arg(long, requires = "file")]
+        signing: bool,
     },
     /// Show this node's state and counters
     Status(Query),
@@ -79,7 +85,7 @@ pub enum Command {
         #[command(flatten)]
         args: drain::Args,
         #[command(flatten)]
-        socket: Socket,
+        query: Query,
     },
     /// Let traffic back onto this node, or onto one tunnel
     Undrain {
@@ -96,12 +102,13 @@ pub enum Command {
         query: Query,
     },
     /// Write every node's configuration from one inventory
-    Fleet {
-        /// The nodes, sites and tunnels; the ids that they get are kept in INVENTORY.ids
-        inventory: PathBuf,
-        /// The directory that gets a NAME.toml for each node
-        #[arg(long, value_name = "DIR")]
-        out: PathBuf,
+    Fleet(fleet::Args),
+    /// Give the fleet a signed policy, and say which nodes lack it
+    Apply {
+        #[command(flatten)]
+        args: apply::Args,
+        #[command(flatten)]
+        query: Query,
     },
 }
 
@@ -117,7 +124,10 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
                 peers.len()
             ))
         }
-        Command::Keygen { file } => print(&neap_config::keys::keygen(&file)?.to_string()),
+        Command::Keygen { file, signing } => match neap_config::keys::keygen(&file)? {
+            _ if signing => print(&SigningKey::load(&file).map_err(anyhow::Error::msg)?.signer().to_string()),
+            key => print(&key.to_string()),
+        },
         Command::Status(query) => query.show(&Request::Status, |status| tables::status(&status)),
         Command::Peers(query) => query.show(&Request::Peers, |peers: Vec<_>| tables::peers(&peers)),
         Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),
@@ -142,20 +152,21 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
         Command::Reload(query) => query.show(&Request::Reload, |Reloaded { changes }| {
             if changes.is_empty() { "nothing changed".into() } else { changes.join("\n") }
         }),
-        Command::Drain { args, socket } => print(&drain::drain(&socket.socket, &args)?),
+        Command::Drain { args, query: Query { json: false, socket } } => {
+            print(&drain::drain(&socket.socket, &args)?)
+        }
+        Command::Drain { args, query: Query { json: true, socket } } => {
+            let (report, outcome) = drain::report(&socket.socket, &args);
+            print(&serde_json::to_string(&report)?).and(outcome)
+        }
         Command::Undrain { subject, socket } => print(&drain::undrain(&socket.socket, &subject)?),
         Command::Forget { node, query } => query.show(&Request::Forget { node }, |Forgotten { prefixes }| {
             let lines =
                 prefixes.iter().map(|prefix| format!("\n{prefix} now follows the host's other routes"));
             lines.fold("forgotten".into(), |all, line| all + &line)
         }),
-        Command::Fleet { inventory, out } => {
-            let mut warnings = Vec::new();
-            let fleet::Written { new, changed, unchanged, removed } =
-                fleet::write(&inventory, &out, &mut warnings)?;
-            warnings.iter().for_each(warn);
-            print(&format!("{new} new, {changed} changed, {unchanged} unchanged, {removed} removed"))
-        }
+        Command::Fleet(args) => fleet::fleet(&args),
+        Command::Apply { args, query } => apply::command(&args, &query),
     }
 }
 

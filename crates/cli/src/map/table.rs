@@ -4,11 +4,11 @@ use neap_api::map::{FleetMap, Node, NodeState, Trouble, Tunnel};
 
 use crate::columns::{mbit, millis, or_dash, table};
 
-pub(super) const NODE_HEADINGS: [&str; 5] = ["NODE", ">ID", "SITE", ">METRIC", "STATE"];
+pub(super) const NODE_HEADINGS: [&str; 7] = ["NODE", ">ID", "SITE", ">METRIC", "CONFIG", ">POLICY", "STATE"];
 pub(super) const TUNNEL_HEADINGS: [&str; 10] =
     ["FROM", "TO", ">DELAY", ">OUT", ">QUEUE", ">LOSS", ">LOAD", ">CAPACITY", ">USED", "STATE"];
 
-pub(super) fn node_row(node: &Node) -> [String; 5] {
+pub(super) fn node_row(node: &Node) -> [String; 7] {
     let state = match node.state {
         NodeState::Up => "up",
         NodeState::Reachable => "reachable",
@@ -21,8 +21,19 @@ pub(super) fn node_row(node: &Node) -> [String; 5] {
         (node.never_transit, "never transit"),
         (node.host_delay_ms > 0.0, "slow host"),
         (node.tenants_differ, if node.tenants.is_some() { "other tenants" } else { "no tenants known" }),
+        (node.policy.as_ref().is_some_and(|it| it.version > 0 && !it.stored), "policy not stored"),
     ];
-    [node.name.clone(), node.id.to_string(), node.site.clone(), millis(node.metric_ms), words(notes)]
+    let config = or_dash(node.config_version.clone());
+    let policy = or_dash(node.policy.as_ref().map(|it| it.version.to_string()));
+    [
+        node.name.clone(),
+        node.id.to_string(),
+        node.site.clone(),
+        millis(node.metric_ms),
+        config,
+        policy,
+        words(notes),
+    ]
 }
 
 pub(super) fn tunnel_row(it: &Tunnel) -> [String; 10] {

@@ -3,6 +3,7 @@
 mod deliveries;
 mod flows;
 mod history;
+mod policy;
 mod repair;
 mod tenants;
 
@@ -38,6 +39,8 @@ pub fn status(status: &Status) -> String {
     };
     let facts = [
         ("version", status.version.clone()),
+        ("configuration", or_dash(status.config_version.clone())),
+        ("policy", or_dash(status.policy.as_ref().map(policy::version))),
         ("running for", age(status.uptime_s)),
         ("device", status.device.clone()),
         ("public key", or_dash(status.public_key.clone())),
@@ -80,6 +83,7 @@ pub fn status(status: &Status) -> String {
         .into_iter()
         .flatten()
         .chain(tenants::warnings(&status.tenants))
+        .chain(status.policy.iter().flat_map(policy::notes))
         .chain(conflicts)
         .collect::<Vec<_>>()
         .join("\n");
@@ -115,6 +119,9 @@ pub fn peers(peers: &[Peer]) -> String {
             PeerState::Down => "interface down".into(),
             PeerState::NoAddress => "no link-local address".into(),
             PeerState::Unresolved => "unknown host name".into(),
+            PeerState::Revoked => "revoked".into(),
+            PeerState::LacksPolicy => "lacks the policy".into(),
+            PeerState::CatchingUp => "waits for this node to catch up".into(),
             PeerState::Searching => "no answer".into(),
             PeerState::Up if peer.condition == Condition::Suspended => "up, suspended".into(),
             PeerState::Up if peer.condition == Condition::Lossy => "up, lossy".into(),

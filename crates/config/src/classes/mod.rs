@@ -70,11 +70,18 @@ impl<'de> Deserialize<'de> for Entries {
 }
 
 impl Source<'_> {
-    pub(crate) fn classes(&self, raw: &[Spanned<RawClass>], tenants: &[Tenant]) -> Result<Vec<Class>, Error> {
+    /// Without `tenants`, a class may name any tenant, as a policy will bring them.
+    pub(crate) fn classes(
+        &self,
+        raw: &[Spanned<RawClass>],
+        tenants: Option<&[Tenant]>,
+    ) -> Result<Vec<Class>, Error> {
         let mut names = BTreeSet::new();
-        let tenants = tenants.iter().map(|it| it.name.as_str()).collect();
-        let classes =
-            raw.iter().map(|class| self.class(class, &mut names, &tenants)).collect::<Result<Vec<_>, _>>()?;
+        let tenants = tenants.map(|tenants| tenants.iter().map(|it| it.name.as_str()).collect());
+        let classes = raw
+            .iter()
+            .map(|class| self.class(class, &mut names, tenants.as_ref()))
+            .collect::<Result<Vec<_>, _>>()?;
         if classes.iter().map(|class| class.matches.len()).sum::<usize>() > MOST_ENTRIES {
             let remedy = "list several ports or prefixes in one entry";
             return Err(
@@ -100,7 +107,7 @@ impl Source<'_> {
         &self,
         raw: &Spanned<RawClass>,
         names: &mut BTreeSet<String>,
-        tenants: &BTreeSet<&str>,
+        tenants: Option<&BTreeSet<&str>>,
     ) -> Result<Class, Error> {
         let (start, RawClass { name, entries, priority, protect }) = (Some(raw.span().start), raw.get_ref());
         let nameless =
@@ -134,9 +141,9 @@ impl Source<'_> {
         Ok(Class { name, matches, priority, protect })
     }
 
-    fn entry(&self, class: &str, raw: &RawMatch, tenants: &BTreeSet<&str>) -> Result<Match, Error> {
+    fn entry(&self, class: &str, raw: &RawMatch, tenants: Option<&BTreeSet<&str>>) -> Result<Match, Error> {
         let at = |key: &Key, message: String| self.error(key.as_ref().map(|it| it.span().start), message);
-        let tenant = |name: &str| match tenants.contains(name) {
+        let tenant = |name: &str| match tenants.is_none_or(|known| known.contains(name)) {
             true => Ok(name.to_owned()),
             false => Err("is no tenant; check its spelling, or add a [[tenant]]".to_owned()),
         };

@@ -8,13 +8,13 @@ use neap_api::text::{self, Plain};
 use neap_core::NodeId;
 use neap_packet::{ConflictKind, Directory, Origins, is_default};
 
-use crate::Config;
+use crate::config::Config;
 
 /// A node's configuration, and what else the inventory lets it announce.
 pub type Claim = (Config, Option<Vec<IpNet>>);
 
 /// The `[may_announce]` table that every node gets.
-pub fn table(networks: &[IpNet], claims: &[Claim]) -> String {
+pub fn table(networks: &[IpNet], claims: &[&Claim]) -> String {
     let origins = Origins { by_id: networks.to_vec(), ..Origins::default() };
     let mut lists = BTreeMap::new();
     for (config, granted) in claims {
@@ -37,7 +37,7 @@ pub fn table(networks: &[IpNet], claims: &[Claim]) -> String {
 }
 
 /// The prefixes that are equal or overlap, in words. Fails, with the node, at one that the others would refuse.
-pub fn conflicts(claims: &[Claim]) -> Result<Vec<String>, (NodeId, String)> {
+pub fn conflicts(claims: &[&Claim]) -> Result<Vec<String>, (NodeId, String)> {
     let mut directory = Directory::new(NodeId(0));
     claims.iter().for_each(|(config, _)| directory.set_record(config.id, Some(&config.record()), |_| true));
     let name =

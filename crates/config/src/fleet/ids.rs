@@ -7,6 +7,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::signing::PastSigner;
 use crate::source::{Error, Source, read};
 
 const FORMAT: u32 = 1;
@@ -21,6 +22,9 @@ pub struct Ids {
     /// The ids of configurations that this file did not account for, as after it was lost.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     strays: BTreeSet<u16>,
+    /// The keys that have signed the fleet's policies, the oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signers: Vec<PastSigner>,
     /// The ids that were seen in use, though this file may not know of them.
     #[serde(skip)]
     pub seen: BTreeMap<String, u16>,
@@ -33,6 +37,7 @@ impl Default for Ids {
             ids: BTreeMap::new(),
             former: BTreeMap::new(),
             strays: BTreeSet::new(),
+            signers: Vec::new(),
             seen: BTreeMap::new(),
         }
     }

@@ -10,17 +10,22 @@ use neap_packet::{Filter, PRIVATE, numbered};
 use serde::Deserialize;
 use toml::{Spanned, Table, Value};
 
+use super::claims;
 use super::ids::Ids;
 use super::reach::{self, Joined};
-use super::{MARK, claims};
+use super::roster::Entry;
+use super::signing::{RawPolicy, Signing};
 use crate::classes::RawClass;
+use crate::config::Config;
+use crate::keys::PublicKey;
 use crate::parse_peers::RawEncrypted;
-use crate::peer::DEFAULT_PORT;
+use crate::peer::{DEFAULT_PORT, Endpoint};
 use crate::source::{Error, MAX_FILE_MIB, Source, Text};
-use crate::tenants::RawTenant;
+use crate::tenants::{self, RawTenant};
 use crate::values::{interface_name, network, node_name, routable, visible, within};
-use crate::{Config, Endpoint};
 
+/// A file is replaced or removed only if it begins like this, and has a name and an id that the ids file knows together.
+pub const MARK: &str = "# Written by `neap fleet`. Edit the inventory, not this file.\n";
 const DEFAULT_INTERFACE: &str = "wg-{name}";
 const DEFAULT_KEY_FILE: &str = "/etc/neap/private.key";
 /// A mesh of this many nodes already has 32,640 tunnels.
@@ -45,6 +50,15 @@ struct Inventory {
     class: Vec<Value>,
     #[serde(default)]
     tenant: Vec<Value>,
+    policy: Option<RawPolicy>,
+}
+
+/// What an inventory comes to.
+pub struct Fleet {
+    /// Each node's name and configuration.
+    pub configs: Vec<(String, String)>,
+    /// The policy's text and what signs it, if the inventory asks for one.
+    pub policy: Option<(String, Signing)>,
 }
 
 /// The inventory's classes and tenants once more, with their places in the text.
@@ -78,6 +92,8 @@ struct Node {
     public_key: Option<Text>,
     next_public_key: Option<Text>,
     endpoint: Option<Text>,
+    #[serde(default)]
+    revoked: bool,
     transit: Option<bool>,
     drained: Option<bool>,
     may_announce: Option<Vec<Text>>,
@@ -143,30 +159,39 @@ impl Index {
 }
 
 impl Source<'_> {
-    /// Each node's name and configuration. `warnings` gets what is allowed but looks like a slip.
-    pub(super) fn fleet(
-        &self,
-        ids: &mut Ids,
-        warnings: &mut Vec<String>,
-    ) -> Result<Vec<(String, String)>, Error> {
+    /// `warnings` gets what is allowed but looks like a slip.
+    pub(super) fn fleet(&self, ids: &mut Ids, warnings: &mut Vec<String>) -> Result<Fleet, Error> {
         let inventory: Inventory = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
         if inventory.node.is_empty() {
             return Err(self.error(None, "there are no nodes; add a [[node]] with a name".into()));
         }
         let Classes { class, tenant } = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
-        self.classes(&class, &self.tenants(&tenant)?)?;
+        let tenants = self.tenants(&tenant)?;
+        self.classes(&class, Some(&tenants))?;
+        let signing = inventory.policy.as_ref().map(|it| self.signing(it, &mut ids.signers)).transpose()?;
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;
+        let revoked_interfaces = self.disconnect_revoked(&inventory, &mut members)?;
         warnings.extend(oddities(&members));
         let numbering: Vec<_> = networks.iter().map(|&network| Network::new(network, &members)).collect();
         let (mut texts, mut claims) = (Vec::new(), Vec::new());
         for member in &members {
             let (text, config) = self.check("node", &member.node.name, |_| {
-                let text = inventory.configuration(member, &members, &numbering)?;
-                let config = Config::parse(self.file, &text)
+                let (text, in_policy) =
+                    inventory.configuration(member, &members, &numbering, signing.as_ref())?;
+                let config = Config::parse(self.file, &(in_policy + &text))
                     .map_err(|error| format!("would get a bad configuration: {}", error.message))?;
-                Ok((text, config))
+                let entries = config.classes.iter().flat_map(|class| &class.matches);
+                let mut named =
+                    entries.filter(|_| signing.is_some()).flat_map(|it| it.tenants.iter().flatten());
+                match named.find(|&name| tenants.iter().all(|tenant| tenant.name != *name)) {
+                    Some(name) => Err(format!(
+                        "has a class for `{}`, which is no tenant; check its spelling",
+                        Plain(name)
+                    )),
+                    None => Ok((text, config)),
+                }
             })?;
             let of_site = member.site.and_then(|site| inventory.site[site].may_announce.as_ref());
             let granted = member
@@ -187,20 +212,69 @@ impl Source<'_> {
             let member = members.iter().find(|member| member.id == id.0);
             self.error(member.map(|member| member.node.name.span().start), problem)
         };
-        warnings.extend(claims::conflicts(&claims).map_err(at_node)?);
+        let admitted = members.iter().zip(&claims).filter(|(member, _)| !member.node.revoked);
+        let admitted: Vec<_> = admitted.map(|(_, claim)| claim).collect();
+        warnings.extend(claims::conflicts(&admitted).map_err(at_node)?);
         let joined = members.iter().zip(&claims).map(|(member, (config, _))| Joined {
             config,
             far_ends: member.peers_in_order(&members).into_iter().map(|(far, ..)| far).collect(),
         });
         warnings.extend(reach::check(&joined.collect::<Vec<_>>(), &networks).map_err(at_node)?);
-        let table = claims::table(&networks, &claims);
+        let mut table = claims::table(&networks, &admitted);
+        let mut policy = None;
+        if let Some((raw, signing)) = inventory.policy.as_ref().zip(signing) {
+            let entries = members.iter().zip(&claims).zip(&revoked_interfaces);
+            let entries = entries.map(|((Member { node, .. }, (config, _)), revoked_interfaces)| {
+                let keys = [&node.public_key, &node.next_public_key].into_iter().flatten();
+                let keys = keys.filter_map(|key| PublicKey::parse(key.get_ref())).collect();
+                Entry { config, keys, is_revoked: node.revoked, revoked_interfaces }
+            });
+            let mut body = self.roster(raw, entries)?.to_string() + &std::mem::take(&mut table);
+            write_tables(&mut body, "class", &inventory.class)
+                .and_then(|()| write_tables(&mut body, "tenant", &inventory.tenant))
+                .map_err(|problem| self.error(None, format!("it {problem}")))?;
+            policy = Some((body, signing));
+            warnings.extend(tenants::one_sided(&tenants));
+            warnings.extend(admitted.iter().find_map(|(config, _)| {
+                let networks = [&config.announce[..], &config.announce_via_default].concat();
+                Some(format!("{}: {}", Plain(&config.name), tenants::sharing_a_node(&tenants, &networks)?))
+            }));
+        }
         if texts.iter().any(|text| (text.len() + table.len()) as u64 > MAX_FILE_MIB << 20) {
             return Err(self.error(
                 None,
                 format!("the configurations would be over {MAX_FILE_MIB} MiB; announce shorter prefixes"),
             ));
         }
-        Ok(members.iter().zip(texts).map(|(member, text)| (member.name.to_owned(), text + &table)).collect())
+        let configs = members.iter().zip(texts).filter(|(member, _)| !member.node.revoked);
+        Ok(Fleet {
+            configs: configs.map(|(member, text)| (member.name.to_owned(), text + &table)).collect(),
+            policy,
+        })
+    }
+
+    /// Removes the tunnels of the revoked nodes. Gives, for each node, the interfaces that it has lost by that.
+    fn disconnect_revoked(
+        &self,
+        inventory: &Inventory,
+        members: &mut [Member<'_>],
+    ) -> Result<Vec<Vec<String>>, Error> {
+        let mut interfaces = vec![Vec::new(); members.len()];
+        for revoked in (0..members.len()).filter(|&position| inventory.node[position].revoked) {
+            self.check("node", &inventory.node[revoked].name, |_| match inventory.policy {
+                Some(_) => Ok(()),
+                None => Err("is `revoked`, which takes a signed policy; add a [policy] table".into()),
+            })?;
+            for (near, name) in std::mem::take(&mut members[revoked].peers).into_keys() {
+                let Some(end) = members[near].peers.remove(&(revoked, name)) else { continue };
+                // A tunnel that could never be configured has no interface to close.
+                let peer =
+                    inventory.peer([&members[near], &members[revoked]], name, &end).unwrap_or_default();
+                interfaces[near].extend(peer.get("interface").and_then(Value::as_str).map(String::from));
+            }
+        }
+        interfaces.iter_mut().for_each(|names| names.sort());
+        Ok(interfaces)
     }
 
     fn index<'a>(&self, kind: &'static str, names: impl Iterator<Item = &'a Text>) -> Result<Index, Error> {
@@ -330,12 +404,14 @@ impl Source<'_> {
 }
 
 impl Inventory {
+    /// The text of a node's file. Beside it come the lines for its networks, if a policy carries those instead.
     fn configuration(
         &self,
         member: &Member<'_>,
         all: &[Member<'_>],
         networks: &[Network],
-    ) -> Result<String, String> {
+        signing: Option<&Signing>,
+    ) -> Result<(String, String), String> {
         let mut settings = self.config.clone();
         let site = member.site.map(|site| &self.site[site]).map(|it| (&it.config, [it.transit, it.drained]));
         let Node { config, transit, drained, .. } = member.node;
@@ -343,14 +419,15 @@ impl Inventory {
         let tables = [Some(config), site.map(|it| it.0), Some(&self.config)].into_iter().flatten();
         let lists = tables.filter_map(|table| table.get("class"));
         let own = lists.flat_map(|it| it.as_array().map_or(std::slice::from_ref(it), Vec::as_slice));
-        let classes: Vec<_> = own.chain(&self.class).collect();
+        let classes: Vec<_> = own.chain(self.class.iter().take_while(|_| signing.is_none())).collect();
         for (config, flags) in site.into_iter().chain([(config, [*transit, *drained])]) {
             settings.extend(config.clone());
             let flags = ["transit", "drained"].into_iter().zip(flags);
             settings.extend(flags.filter_map(|(key, flag)| Some((key.to_owned(), flag?.into()))));
         }
-        if let Some(key) =
-            ["name", "id", "peer", "may_announce"].iter().find(|key| settings.contains_key(**key))
+        if let Some(key) = ["name", "id", "peer", "may_announce", "policy_keys"]
+            .iter()
+            .find(|key| settings.contains_key(**key))
         {
             return Err(format!(
                 "has `{key}` in a config table, and the inventory itself sets that; remove it"
@@ -362,6 +439,14 @@ impl Inventory {
                 .into());
         }
         settings.remove("class");
+        let mut in_policy = Table::new();
+        if let Some(signing) = signing {
+            let keys: Vec<_> = signing.trusted.iter().map(ToString::to_string).collect();
+            settings.insert("policy_keys".into(), keys.into());
+            in_policy.extend(
+                ["announce", "announce_via_default"].into_iter().filter_map(|key| settings.remove_entry(key)),
+            );
+        }
         if let Some(site) = member.site {
             settings.entry("site").or_insert(self.site[site].name.get_ref().as_str().into());
         }
@@ -386,26 +471,14 @@ impl Inventory {
         let mut text =
             format!("{MARK}name = {name}\nid = {}\naddresses = {addresses}\n{settings}", member.id);
 
-        let tenants = self.tenant.iter().map(|it| ("tenant", it));
-        for (kind, table) in classes.into_iter().map(|it| ("class", it)).chain(tenants) {
-            let table = table
-                .as_table()
-                .ok_or_else(|| format!("has a `{kind}` that is no table; write it as [[{kind}]]"))?;
-            let _ = writeln!(text, "\n[[{kind}]]");
-            let mut keys: Vec<_> = table.iter().collect();
-            keys.sort_by_key(|(key, _)| *key != "name");
-            for (key, value) in keys {
-                // An inline table quotes its keys where they need it, and keeps `match` on one line.
-                let line = Value::from(Table::from_iter([(key.clone(), value.clone())])).to_string();
-                let _ = writeln!(text, "{}", line[1..line.len() - 1].trim());
-            }
-        }
+        write_tables(&mut text, "class", classes)?;
+        write_tables(&mut text, "tenant", self.tenant.iter().take_while(|_| signing.is_none()))?;
         for (far, name, end) in member.peers_in_order(all) {
             let mut peer = self.peer([member, &all[far]], name, &end)?;
             peer.extend(end.bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));
             let _ = write!(text, "\n[[peer]]\n{peer}");
         }
-        Ok(text)
+        Ok((text, in_policy.to_string()))
     }
 
     /// An endpoint that names no port has its node's `listen_port`. A bad one of either is refused later, by name.
@@ -461,9 +534,31 @@ impl Inventory {
     }
 }
 
+fn write_tables<'a>(
+    text: &mut String,
+    kind: &str,
+    tables: impl IntoIterator<Item = &'a Value>,
+) -> Result<(), String> {
+    for table in tables {
+        let table = table
+            .as_table()
+            .ok_or_else(|| format!("has a `{kind}` that is no table; write it as [[{kind}]]"))?;
+        let _ = writeln!(text, "\n[[{kind}]]");
+        let mut keys: Vec<_> = table.iter().collect();
+        keys.sort_by_key(|(key, _)| *key != "name");
+        for (key, value) in keys {
+            // An inline table quotes its keys where they need it, and keeps `match` on one line.
+            let line = Value::from(Table::from_iter([(key.clone(), value.clone())])).to_string();
+            let _ = writeln!(text, "{}", line[1..line.len() - 1].trim());
+        }
+    }
+    Ok(())
+}
+
 /// The first node without a tunnel, and the first tunnel with a key at one end only.
 fn oddities(members: &[Member<'_>]) -> impl Iterator<Item = String> {
-    let alone = members.iter().find(|member| member.peers.is_empty() && members.len() > 1);
+    let alone =
+        members.iter().find(|member| member.peers.is_empty() && !member.node.revoked && members.len() > 1);
     let alone = alone.map(|member| format!("{} has no tunnel", Plain(member.name)));
     let half_keyed = members.iter().filter(|near| near.node.public_key.is_some()).find_map(|near| {
         let far =

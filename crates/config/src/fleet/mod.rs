@@ -6,23 +6,30 @@ mod claims;
 mod ids;
 mod inventory;
 mod reach;
+mod roster;
+mod signing;
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
-use serde::Deserialize;
+use anyhow::{Context, anyhow, bail, ensure};
+use serde::{Deserialize, Serialize};
 
 use self::ids::Ids;
-use super::source::{Source, read, read_bytes};
+use self::inventory::{Fleet, MARK};
+use self::signing::Signing;
+use crate::config::Config;
+use crate::disk::replace_among_others;
+use crate::policy::Policy;
+use crate::source::{Source, read, read_bytes};
 
-/// A file is replaced or removed only if it begins like this, and has a name and an id that the ids file knows together.
-const MARK: &str = "# Written by `neap fleet`. Edit the inventory, not this file.\n";
+/// The policy's name in the directory that gets the configurations.
+pub const POLICY_FILE: &str = "fleet.policy";
 
-/// How many configurations came to what.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// How many files came to what.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Written {
     pub new: usize,
     pub changed: usize,
@@ -30,16 +37,108 @@ pub struct Written {
     pub removed: usize,
 }
 
-/// Makes `out` hold a `NAME.toml` for each node of the inventory, and keeps the nodes' ids in a file beside it.
-/// `warnings` gets what is allowed but looks like a slip.
-pub fn write(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow::Result<Written> {
+/// All that it takes to bring a directory in line with an inventory.
+pub struct Plan {
+    out: PathBuf,
+    /// The ids file and its text, if that changes.
+    ids: Option<(PathBuf, String)>,
+    pub changes: Vec<FileChange>,
+    unchanged: usize,
+    /// As it is once the plan is carried out.
+    pub policy: Option<Policy>,
+}
+
+pub struct FileChange {
+    pub file: PathBuf,
+    /// Whose configuration it is. The policy is nobody's.
+    pub node: Option<String>,
+    /// Its text before and after. A file that is made or removed lacks one.
+    pub old: Option<String>,
+    pub new: Option<String>,
+}
+
+impl FileChange {
+    /// For a configuration that changes: what a reload would do, or why a restart is needed.
+    pub fn reload(&self) -> Option<Result<Vec<String>, String>> {
+        let parse = |text: &Option<String>| text.as_ref().map(|text| Config::parse(&self.file, text));
+        self.node.as_ref()?;
+        Some(match (parse(&self.old)?, parse(&self.new)?) {
+            (Ok(old), Ok(new)) => new.changes_from(&old),
+            _ => Err("its old file has an error, so it is not known what its daemon runs by".into()),
+        })
+    }
+}
+
+impl Plan {
+    pub fn counts(&self) -> Written {
+        let new = self.changes.iter().filter(|it| it.old.is_none()).count();
+        let removed = self.changes.iter().filter(|it| it.new.is_none()).count();
+        Written { new, changed: self.changes.len() - new - removed, unchanged: self.unchanged, removed }
+    }
+
+    pub fn carry_out(&self) -> anyhow::Result<()> {
+        if let Some((file, text)) = &self.ids {
+            // It may be a link to a copy that others share.
+            replace_among_others(&[(file.canonicalize().unwrap_or(file.clone()), text)])?;
+        }
+        fs::create_dir_all(&self.out).with_context(|| format!("cannot make {}", self.out.display()))?;
+        let written = self.changes.iter().filter_map(|it| Some((it.file.clone(), it.new.as_deref()?)));
+        replace_among_others(&written.collect::<Vec<_>>())?;
+        for FileChange { file, .. } in self.changes.iter().filter(|it| it.new.is_none()) {
+            fs::remove_file(file).with_context(|| format!("cannot remove {}", file.display()))?;
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, node: Option<String>, old: Option<String>, new: Option<String>) {
+        let file = self.out.join(node.as_ref().map_or(POLICY_FILE.into(), |name| format!("{name}.toml")));
+        match old == new {
+            true => self.unchanged += 1,
+            false => self.changes.push(FileChange { file, node, old, new }),
+        }
+    }
+
+    /// The policy keeps the version of the one in the directory if it says the same, and otherwise gets the next.
+    fn add_policy(
+        &mut self,
+        body: &str,
+        signing: &Signing,
+        is_first: bool,
+        warnings: &mut Vec<String>,
+    ) -> anyhow::Result<()> {
+        let file = self.out.join(POLICY_FILE);
+        let last = file.symlink_metadata().is_ok().then(|| Policy::load(&file)).transpose().map_err(|error| {
+            anyhow!("the next version follows from that of {error}, or move it away and set `version` under [policy]")
+        })?;
+        let old = last.as_ref().map(Policy::text);
+        let version = last.as_ref().map_or(0, |last| last.version);
+        let mut text = signing.sign(version.max(signing.least_version), body);
+        if version >= signing.least_version && old.as_ref() != Some(&text) {
+            text = signing.sign(version + 1, body);
+        }
+        let policy = Policy::parse(&file, &text)?;
+        if last.is_none() && !is_first && policy.version == 1 {
+            let remedy = "if the fleet has a policy already, set a higher `version` under [policy]";
+            warnings.push(format!("there was no {}, so this is version 1; {remedy}", file.display()));
+        }
+        let reinstated = last.iter().flat_map(|last| policy.reinstated_since(last));
+        warnings.extend(reinstated.map(|who| format!("{who} is no longer revoked")));
+        self.add(None, old, Some(text));
+        self.policy = Some(policy);
+        Ok(())
+    }
+}
+
+/// Plans for `out` to hold a `NAME.toml` for each node of the inventory, and its policy if it asks for one. The nodes'
+/// ids are kept in a file beside the inventory. `warnings` gets what is allowed but looks like a slip.
+pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow::Result<Plan> {
     let text = read(inventory, "name the inventory, a TOML file")?;
     let ids_file = inventory.with_added_extension("ids");
     let known = Ids::load(&ids_file)?;
     let mut present = marked_files(out).with_context(|| format!("cannot read {}", out.display()))?;
     let mut ids = known.clone().unwrap_or_default();
     ids.seen = present.iter().map(|(name, old)| (name.clone(), old.id)).collect();
-    let configs = Source { file: inventory, text: &text }.fleet(&mut ids, warnings)?;
+    let Fleet { configs, policy } = Source { file: inventory, text: &text }.fleet(&mut ids, warnings)?;
 
     let is_known = |name: &str, old: &Marked| known.as_ref().is_some_and(|it| it.has_given(name, old.id));
     for (name, config) in &configs {
@@ -64,34 +163,26 @@ pub fn write(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow
         }
     }
 
-    if known.as_ref().map(Ids::to_text) != Some(ids.to_text()) {
-        // It may be a link to a copy that others share.
-        replace(&ids_file.canonicalize().unwrap_or(ids_file.clone()), &ids.to_text())?;
+    let ids = Some(ids.to_text()).filter(|text| known.as_ref().map(Ids::to_text).as_ref() != Some(text));
+    let ids = ids.map(|text| (ids_file.clone(), text));
+    let mut plan = Plan { out: out.to_owned(), ids, changes: Vec::new(), unchanged: 0, policy: None };
+    if let Some((body, signing)) = policy {
+        plan.add_policy(&body, &signing, known.as_ref().is_none_or(|it| it.signers.is_empty()), warnings)?;
     }
-    fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
-    let mut written = Written::default();
-    for (name, config) in &configs {
-        match present.remove(name) {
-            Some(old) if old.text == *config => {
-                written.unchanged += 1;
-                continue;
-            }
-            Some(_) => written.changed += 1,
-            None => written.new += 1,
-        }
-        replace(&out.join(format!("{name}.toml")), config)?;
+    for (name, config) in configs {
+        let old = present.remove(&name).map(|old| old.text);
+        plan.add(Some(name), old, Some(config));
     }
-    for (name, old) in &present {
-        let file = out.join(format!("{name}.toml"));
-        if !is_known(name, old) {
+    for (name, old) in present {
+        if is_known(&name, &old) {
+            plan.add(Some(name), Some(old.text), None);
+        } else {
+            let file = out.join(format!("{name}.toml"));
             let (file, ids_file) = (file.display(), ids_file.display());
             warnings.push(format!("{file} is left alone, as {ids_file} never gave its id to that node"));
-            continue;
         }
-        fs::remove_file(&file).with_context(|| format!("cannot remove {}", file.display()))?;
-        written.removed += 1;
     }
-    Ok(written)
+    Ok(plan)
 }
 
 /// A file that looks as if an earlier run had written it. So does a copy that someone has edited.
@@ -132,9 +223,4 @@ fn marked_files(out: &Path) -> io::Result<BTreeMap<String, Marked>> {
         Some((name, marked))
     };
     Ok(entries.collect::<io::Result<Vec<_>>>()?.into_iter().filter_map(generated).collect())
-}
-
-fn replace(file: &Path, text: &str) -> anyhow::Result<()> {
-    crate::disk::replace_among_others(file, text.as_bytes())
-        .with_context(|| format!("cannot write {}", file.display()))
 }

@@ -6,7 +6,8 @@ use ipnet::IpNet;
 use neap_api::text::Plain;
 use neap_core::NodeId;
 
-use crate::{Config, Endpoint, PeerKind};
+use crate::config::Config;
+use crate::peer::{Endpoint, PeerKind};
 
 /// A node's configuration, and the position of the node at the far end of each of its peers.
 pub struct Joined<'a> {

@@ -8,8 +8,8 @@ use crate::link::{Link, uplink_usage};
 use crate::wire::{FlowGroup, MAX_HOPS, NodeFacts, Parallel, TunnelFacts, TunnelReading, TunnelState};
 use crate::{Flow, LinkId, Span, Time, Usage};
 
-/// The bytes that a segment has left for tunnels, beside the longest header and site name.
-const TUNNEL_BYTES: usize = 1000;
+/// The bytes that a segment has left for tunnels, beside the longest header, site name and versions.
+const TUNNEL_BYTES: usize = 970;
 /// The most groups of flows in one node's answer. The lightest are left out.
 pub(super) const MOST_GROUPS: usize = 8192;
 /// The most tunnels in one node's answer, which is as many as a daemon can be configured with.
@@ -81,12 +81,13 @@ pub(crate) fn flow_groups(flows: &[Flow]) -> Vec<FlowGroup> {
 }
 
 pub(super) fn parts(facts: &NodeFacts) -> Vec<NodeFacts> {
-    let NodeFacts { drained, never_transit, host_delay, .. } = *facts;
+    let NodeFacts { drained, never_transit, host_delay, versions, .. } = *facts;
     let mut parts = vec![NodeFacts {
         site: facts.site.clone(),
         drained,
         never_transit,
         host_delay,
+        versions,
         ..NodeFacts::default()
     }];
     let mut bytes = 0;

@@ -19,7 +19,7 @@ use self::errands::Errands;
 pub use self::errands::{ErrandId, MAX_REPLY, MAX_REQUEST};
 use self::round::Round;
 use crate::routes::{MessageQueue, Routes};
-use crate::wire::{Census, CensusBody, MAX_HOPS, Message, NodeFacts};
+use crate::wire::{Census, CensusBody, MAX_HOPS, Message, NodeFacts, Versions};
 use crate::{LinkId, NodeId, Span, Time};
 
 /// Answers are paid for from an allowance of time, which grows by a second each second. Every answer costs
@@ -51,6 +51,7 @@ pub(crate) struct Question {
 #[derive(Clone, Default)]
 pub(crate) struct CensusAgent {
     pub names: LocalNames,
+    pub versions: Option<Versions>,
     pub errands: Errands,
     /// Who was last at the far end of each link that has been down.
     pub former: BTreeMap<LinkId, NodeId>,

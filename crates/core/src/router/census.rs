@@ -4,12 +4,16 @@ use rand::RngExt;
 
 use super::Router;
 use crate::census::{flow_groups, tunnels};
-use crate::wire::{Adjacency, NodeFacts};
+use crate::wire::{Adjacency, NodeFacts, Versions};
 use crate::{Answers, LinkId, LocalNames, Meter, NodeId, Time};
 
 impl Router {
     pub fn set_local_names(&mut self, names: LocalNames) {
         self.census.names = names;
+    }
+
+    pub fn set_versions(&mut self, versions: Versions) {
+        self.census.versions = Some(versions);
     }
 
     /// Asks every reachable node about its tunnels, and about its flows too if `flows` is set. Any earlier
@@ -33,6 +37,7 @@ impl Router {
             drained: self.drained,
             never_transit: self.routes.never_transit,
             host_delay: self.host_delay.charge(),
+            versions: self.census.versions,
             tunnels: tunnels(now, &self.census, &self.links),
             flows: if flows { flow_groups(&meter.flows()) } else { Vec::new() },
         }

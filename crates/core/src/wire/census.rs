@@ -49,6 +49,49 @@ pub struct NodeFacts {
     pub host_delay: Span,
     pub tunnels: Vec<TunnelFacts>,
     pub flows: Vec<FlowGroup>,
+    /// Version 0.3.0 sends none, and drops them as a relay.
+    pub versions: Option<Versions>,
+}
+
+/// What a node's daemon runs by. The core only passes it on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Versions {
+    /// A digest of its configuration file.
+    pub config: u32,
+    /// The start of its public key, if it has one.
+    pub key: Option<[u8; 6]>,
+    /// Absent unless it follows a policy.
+    pub policy: Option<HeldPolicy>,
+}
+
+/// The policy that is in force on a node. Its version is zero if there is none yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeldPolicy {
+    pub version: u64,
+    pub digest: u64,
+    pub is_stored: bool,
+}
+
+impl Versions {
+    fn encode(&self, out: &mut Vec<u8>) {
+        put_flags(
+            out,
+            [self.key.is_some(), self.policy.is_some(), self.policy.is_some_and(|it| it.is_stored)],
+        );
+        out.u32(self.config);
+        out.extend(self.key.iter().flatten());
+        if let Some(policy) = self.policy {
+            out.varint(policy.version);
+            out.u64(policy.digest);
+        }
+    }
+
+    fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
+        let ([has_key, has_policy, is_stored], config) = (flags(body)?, body.u32()?);
+        let key = has_key.then(|| body.array()).transpose()?;
+        let policy = || Ok(HeldPolicy { version: body.varint()?, digest: body.u64()?, is_stored });
+        Ok(Self { config, key, policy: has_policy.then(policy).transpose()? })
+    }
 }
 
 /// One direction of a tunnel, as its sender sees it.
@@ -258,6 +301,7 @@ impl Census {
                     out.varint(u32::from(group.flows) << 1 | u32::from(group.elastic));
                     put_rate(out, group.rate);
                 });
+                facts.versions.iter().for_each(|versions| versions.encode(out));
             }
         }
     }
@@ -285,6 +329,7 @@ impl Census {
                     host_delay: span(reader)?,
                     tunnels: list(reader, TunnelFacts::decode)?,
                     flows: list(reader, group)?,
+                    versions: Versions::decode(reader).ok(),
                 },
             },
         };

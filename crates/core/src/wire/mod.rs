@@ -12,12 +12,14 @@ mod notice;
 mod packet;
 mod padding;
 mod pause;
+mod policy;
 mod probe;
 mod receipt;
 
 pub use capabilities::Capabilities;
 pub use census::{
-    Census, CensusBody, FlowGroup, NodeFacts, Parallel, TunnelFacts, TunnelReading, TunnelState,
+    Census, CensusBody, FlowGroup, HeldPolicy, NodeFacts, Parallel, TunnelFacts, TunnelReading, TunnelState,
+    Versions,
 };
 pub use clock::{ClockState, Era};
 pub use codec::Malformed;
@@ -29,6 +31,7 @@ pub use notice::{Body, Growth, Lot, Notice, Offer, Release};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
 pub use padding::Padding;
 pub use pause::Pause;
+pub use policy::{Introduction, PolicyFrame, PolicySummary};
 pub use probe::{Claim, Detail, Elasticity, Hop, Probe, Purpose};
 pub use receipt::{Poll, Receipt};
 

@@ -15,7 +15,7 @@ const PING: u8 = 0x02;
 /// A flag: the sender has heard nothing from the receiver for longer than is usual.
 const SUSPECTS: u8 = 0x04;
 
-const GREETING: u8 = 1;
+pub(super) const GREETING: u8 = 1;
 const HELLO: u8 = 2;
 const ACK: u8 = 3;
 const SEGMENT: u8 = 4;

@@ -308,6 +308,15 @@ impl Dice {
             drained: it.flag(),
             never_transit: it.flag(),
             host_delay: Span(10) * it.u32().into(),
+            versions: it.maybe(|it| neap_core::wire::Versions {
+                config: it.u32(),
+                key: it.maybe(|it| [it.u16() as u8; 6]),
+                policy: it.maybe(|it| neap_core::wire::HeldPolicy {
+                    version: it.u32().into(),
+                    digest: it.u32().into(),
+                    is_stored: it.flag(),
+                }),
+            }),
             tunnels: it.list(7, Self::tunnel_facts),
             flows: it.list(MAX_HOPS, |it| FlowGroup {
                 dest: it.node(),

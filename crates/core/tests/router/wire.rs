@@ -120,7 +120,15 @@ fn facts() -> NodeFacts {
         TunnelFacts { link: LinkId(4), to: None, state: TunnelState::Down("w".into()) },
     ];
     let flows = vec![FlowGroup { dest: NODE, elastic: true, flows: 2, rate: 4.0 }];
-    NodeFacts { site: "ab".into(), drained: true, never_transit: true, host_delay: Span(50), tunnels, flows }
+    NodeFacts {
+        site: "ab".into(),
+        drained: true,
+        never_transit: true,
+        host_delay: Span(50),
+        tunnels,
+        flows,
+        versions: None,
+    }
 }
 
 fn packets() -> Vec<(Packet<'static>, &'static str)> {

@@ -7,6 +7,7 @@ use neap_config::{Config, Whereabouts};
 use neap_host::{Occasion, Reconciler};
 
 use super::inheritance::inheritance;
+use crate::policy_file;
 use crate::state::Store;
 
 /// Refuses the overlay's traffic until a daemon runs.
@@ -22,7 +23,7 @@ pub fn refit_guards(file: &Path) -> anyhow::Result<()> {
 /// A configuration with an error fails the command, but only after the last one that was in force has set the guards.
 fn put_back(file: &Path, occasion: Occasion) -> anyhow::Result<()> {
     match Config::load_without_key(file) {
-        Ok(config) => set_guards(config, occasion),
+        Ok(config) => set_guards(Config::clone(&policy_file::settings(config).in_force), occasion),
         Err(error) => {
             if let Some(config) = last_in_force(file) {
                 set_guards(config, occasion).with_context(|| error.to_string())?;

@@ -18,6 +18,9 @@ use parking_lot::Mutex;
 /// What a reload changed, or why nothing did.
 pub type Outcome = Result<Vec<String>, String>;
 
+/// A packed policy that is to be checked, and the client that waits for the outcome. The control thread waits for others.
+pub(super) type Candidate = (Vec<u8>, Option<SyncSender<Result<(), String>>>);
+
 /// Wakes the kernel thread, and shows whether it has woken.
 pub(super) struct Wake {
     event: EventFd,
@@ -57,7 +60,8 @@ pub struct Kernel {
     facts: Mutex<Option<Facts>>,
     /// The clients that wait for a reload.
     pub(super) reloads: Mutex<Vec<SyncSender<Outcome>>>,
-    /// Those that wait for the routes that they have asked for.
+    pub(super) policies: Mutex<Vec<Candidate>>,
+    /// The clients that wait for the routes that they have asked for.
     pub(super) settling: Mutex<Vec<SyncSender<()>>>,
     /// Why the last reload was refused, if it was.
     pub reload_error: Mutex<Option<String>>,
@@ -77,6 +81,7 @@ impl Kernel {
             host: Mutex::default(),
             facts: Mutex::default(),
             reloads: Mutex::default(),
+            policies: Mutex::default(),
             settling: Mutex::default(),
             reload_error: Mutex::default(),
         })
@@ -134,6 +139,20 @@ impl Kernel {
         self.settling.lock().push(reply);
         let _ = self.wake.write(1);
         done.recv().is_ok()
+    }
+
+    /// Has the kernel thread check a neighbour's policy, and put it in force. The outcome comes to the inbox.
+    pub fn check_policy(&self, packed: Vec<u8>) {
+        self.policies.lock().push((packed, None));
+        let _ = self.wake.write(1);
+    }
+
+    /// The same for a client's, and waits for the outcome.
+    pub fn apply_policy(&self, packed: Vec<u8>) -> Result<(), String> {
+        let (reply, outcome) = mpsc::sync_channel(1);
+        self.policies.lock().push((packed, Some(reply)));
+        let _ = self.wake.write(1);
+        outcome.recv().unwrap_or_else(|_| Err("the daemon is exiting".into()))
     }
 
     /// Has the kernel thread read the file again, and waits for it.

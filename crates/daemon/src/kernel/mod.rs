@@ -1,7 +1,7 @@
 //! The kernel thread: everything that may wait for the kernel's routing lock.
 //!
 //! It gathers what the other threads want into one [`Intent`] for the [`Reconciler`], and hands out the [`Facts`] that
-//! come back. It also reloads the configuration.
+//! come back. It also reloads the configuration, and takes up each new policy.
 
 mod boot;
 mod handle;
@@ -12,7 +12,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
-use neap_config::Config;
+use neap_config::policy::Policy;
+use neap_config::{Config, Settings};
 use neap_host::{Facts, Intent, Peers, Reconciler};
 pub use neap_host::{diversion, rename_former_device};
 use neap_packet::Change;
@@ -28,6 +29,7 @@ pub use self::handle::Kernel;
 use self::handle::Outcome;
 use self::inheritance::inheritance;
 use crate::inbox::{Command, Inbox};
+use crate::policy_file::PolicyWriter;
 use crate::state::{MAX_GUARDS, State, Store};
 
 /// The signals that the kernel thread handles. Block them before starting any thread.
@@ -39,6 +41,8 @@ pub struct KernelThread {
     pub shared: Arc<Kernel>,
     store: Arc<Store>,
     file: PathBuf,
+    settings: Settings,
+    policy_writer: PolicyWriter,
     inbox: Arc<Inbox>,
     signals: SignalFd,
     reconciler: Reconciler,
@@ -49,13 +53,15 @@ impl KernelThread {
     /// called between the move of the routes and its deletion.
     pub fn new(
         file: &Path,
-        config: Arc<Config>,
+        settings: Settings,
         device: u32,
         inbox: Arc<Inbox>,
         store: Arc<Store>,
         state: &State,
         empty_former: impl FnOnce(),
     ) -> anyhow::Result<Self> {
+        let (config, mut policy_writer) = (settings.in_force.clone(), PolicyWriter::new(inbox.clone()));
+        policy_writer.store(&config)?;
         let inheritance = inheritance(state, &config);
         let reached = inheritance.peers.reached.clone();
         store.update_host(|saved| saved.outline = config.outline());
@@ -70,6 +76,8 @@ impl KernelThread {
             shared: Arc::new(Kernel::new(device, inherited)?),
             store,
             file: file.to_owned(),
+            settings,
+            policy_writer,
             inbox,
             signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
             reconciler,
@@ -100,11 +108,21 @@ impl KernelThread {
             let settling = std::mem::take(&mut *self.shared.settling.lock());
             let reloading = std::mem::take(&mut *self.shared.reloads.lock());
             let outcome = (is_signalled || !reloading.is_empty()).then(|| self.reload(plane));
+            let candidates = std::mem::take(&mut *self.shared.policies.lock());
+            let checked =
+                candidates.into_iter().map(|(packed, client)| (self.adopt_policy(plane, &packed), client));
+            let checked: Vec<_> = checked.collect();
             let intent = Intent { settle: !settling.is_empty(), ..self.take_intent(plane) };
             let facts = self.reconciler.apply(sys::now(), intent)?;
             self.publish(facts);
             for (client, outcome) in reloading.iter().zip(outcome.iter().cycle()) {
                 let _ = client.send(outcome.clone());
+            }
+            for (outcome, client) in checked {
+                match client {
+                    Some(client) => drop(client.send(outcome)),
+                    None => self.inbox.command(Command::PolicyChecked(outcome)),
+                }
             }
             settling.iter().for_each(|client| _ = client.send(()));
         }
@@ -157,12 +175,44 @@ impl KernelThread {
     }
 
     fn adopt_file(&mut self, plane: &Plane) -> anyhow::Result<Vec<String>> {
-        let (new, file) = (Arc::new(Config::load(&self.file)?), self.file.display());
+        let settings = self.settings.with_file(Config::load(&self.file)?);
+        let (new, file) = (settings.in_force.clone(), self.file.display());
         let changes = new.changes_from(self.reconciler.config()).map_err(|why| anyhow!("{file}: {why}"))?;
         plane.listen(&new)?;
-        self.reconciler.reconfigure(sys::now(), new.clone()).with_context(|| file.to_string())?;
-        new.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
-        self.store.update_host(|saved| saved.outline = new.outline());
+        let file = file.to_string();
+        self.adopt(settings).context(file)?;
         Ok(changes)
+    }
+
+    /// A policy that is genuine and newer always takes effect, whatever else fails.
+    fn adopt_policy(&mut self, plane: &Plane, packed: &[u8]) -> Result<(), String> {
+        let policy = Policy::unpack(packed)?;
+        let (name, settings) = (format!("{policy:?}"), self.settings.with_policy(policy)?);
+        let new = settings.in_force.clone();
+        if new.policy == self.settings.in_force.policy {
+            return Ok(());
+        }
+        let changes = new.changes_from(&self.settings.in_force).unwrap_or_default();
+        tracing::info!(
+            "{name} is in force{}{}",
+            if changes.is_empty() { "" } else { ": " },
+            changes.join(", ")
+        );
+        let steps =
+            [self.policy_writer.store(&new).map_err(Into::into), plane.listen(&new), self.adopt(settings)];
+        steps.into_iter().filter_map(Result::err).for_each(|error| tracing::error!("{name}: {error:#}"));
+        Ok(())
+    }
+
+    fn adopt(&mut self, settings: Settings) -> anyhow::Result<()> {
+        let new = settings.in_force.clone();
+        let outcome = self.reconciler.reconfigure(sys::now(), new.clone());
+        // The reconciler keeps its old configuration only if it cannot change the node's addresses.
+        if self.reconciler.config().addresses == new.addresses {
+            self.settings = settings;
+            new.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
+            self.store.update_host(|saved| saved.outline = new.outline());
+        }
+        outcome
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use neap_api::control::errand::Errand;
 use neap_api::control::{Answer, Drained, Forgotten, Reloaded, Request, flows, history};
 use neap_history::Archive;
 use nix::unistd::Uid;
@@ -95,6 +96,11 @@ impl Daemon {
                     refusal => refusal,
                 },
                 Err(error) => Answer::refused(format_args!("the running configuration stays: {error}")),
+            },
+            // The control thread takes its commands in order, so it has the policy by the time that it answers.
+            Ok(Request::Apply { policy }) => match self.kernel.apply_policy(policy.0) {
+                Ok(()) => self.ask(Request::Errand { node: None, errand: Errand::Policy }),
+                Err(why) => Answer::refused(why),
             },
             Ok(Request::History(query)) => self.recall(query),
             Ok(request) => match self.ask_while_wanted(request, is_closed) {

@@ -42,8 +42,16 @@ pub fn serve(
 ) -> io::Result<()> {
     // Each listener has its own clients, so that scrapers cannot shut the operator out.
     let mut clients = [
-        Protocol { is_whole: |request| request.contains(&b'\n'), answer: serve_command },
-        Protocol { is_whole: |head| head.ends_with(b"\r\n\r\n") || head.ends_with(b"\n\n"), answer: scrape },
+        Protocol {
+            is_whole: |request| request.contains(&b'\n'),
+            takes_policies: true,
+            answer: serve_command,
+        },
+        Protocol {
+            is_whole: |head| head.ends_with(b"\r\n\r\n") || head.ends_with(b"\n\n"),
+            takes_policies: false,
+            answer: scrape,
+        },
     ]
     .map(Clients::new);
     let mut supervisor = Supervisor::greet();

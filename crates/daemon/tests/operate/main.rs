@@ -21,6 +21,7 @@ mod map;
 mod measuring;
 mod moving;
 mod owners;
+mod policy;
 mod purging;
 mod random_leaks;
 mod remembering;

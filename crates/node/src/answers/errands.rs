@@ -3,7 +3,7 @@
 use std::task::Poll;
 
 use neap_api::control::Answer;
-use neap_api::control::errand::{Errand, PATIENCE, Sender, Senders, Traffic};
+use neap_api::control::errand::{Errand, PATIENCE, Sender, Senders, Traffic, UNKNOWN};
 use neap_api::control::history::Path;
 use neap_core::{ErrandId, LinkId, MAX_REPLY, MAX_REQUEST, NodeId, Span, Time};
 use neap_history::Present;
@@ -50,7 +50,7 @@ impl Errands {
             let (id, request) = cx.router.poll_request()?;
             match serde_json::from_slice(&request) {
                 Ok(errand) => return Some((Asker::Node(id), errand)),
-                Err(_) => tell(cx, now, Asker::Node(id), Answer::refused("it does not know this errand")),
+                Err(_) => tell(cx, now, Asker::Node(id), Answer::refused(UNKNOWN)),
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use neap_api::control::policy::Packed;
 use neap_api::control::{
     Answer, Class, Connections, Counters, FlowCounters, NextHop, Peer, Request, Route, Status,
 };
@@ -31,7 +32,11 @@ impl View<'_> {
             Request::Why { destination, sender, .. } => self.explain_locally(now, destination, sender),
             Request::Flows(query) => self.list_flows(now, query).unwrap_or_else(Answer::refused),
             Request::Connections => Answer::Connections(self.connections(now)),
+            Request::Policy => {
+                Answer::Policy(self.cx.config.policy.as_ref().map(|it| Packed(it.packed.clone())))
+            }
             Request::History(_)
+            | Request::Apply { .. }
             | Request::Errand { .. }
             | Request::Reload
             | Request::Forget { .. }
@@ -75,6 +80,8 @@ impl View<'_> {
             name: self.cx.config.name.clone(),
             id: self.cx.config.id.0,
             version: env!("CARGO_PKG_VERSION").into(),
+            config_version: Some(format!("{:08x}", self.cx.config.version)),
+            policy: self.policies.status(self.peers),
             uptime_s: (now - self.cx.started).as_secs(),
             device: self.cx.config.device.clone(),
             public_key: self.cx.config.encryption.key.as_ref().map(|key| key.public.to_string()),
@@ -148,9 +155,10 @@ impl View<'_> {
         let uplink =
             self.cx.router.usage(now, link).and_then(|it| self.cx.router.uplink_usage(now, it.uplink?));
         let uplink_used = uplink.filter(|it| it.measured).map(|it| it.offered / it.capacity);
+        let refusal = self.policies.refusal(now, link).filter(|_| view.neighbour.is_none());
         Peer {
             interface: peer.name.clone(),
-            state: peer.state(view.neighbour.is_some()),
+            state: refusal.unwrap_or_else(|| peer.state(view.neighbour.is_some())),
             neighbour_id: view.neighbour.map(|node| node.0),
             neighbour_name: view.neighbour.and_then(|node| Some(self.cx.router.record(node)?.name.clone())),
             last_neighbour_name: self.peers.last_neighbour_name(&self.cx.router, link).map(str::to_owned),

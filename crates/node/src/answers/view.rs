@@ -3,6 +3,7 @@
 use crate::context::Context;
 use crate::host::HostView;
 use crate::peers::Peers;
+use crate::policy::Policies;
 use crate::prefixes::Prefixes;
 use crate::records::Records;
 
@@ -10,6 +11,7 @@ pub struct View<'a> {
     pub cx: &'a Context,
     pub peers: &'a Peers,
     pub prefixes: &'a Prefixes,
+    pub policies: &'a Policies,
     pub host: &'a HostView,
     pub records: &'a Records,
     pub is_drained: bool,

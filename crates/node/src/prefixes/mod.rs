@@ -184,8 +184,15 @@ impl Prefixes {
     fn set_filter(&mut self, cx: &mut Context, now: Time, filter: Filter) {
         if filter != self.filter {
             self.directory.set_filter(&filter);
-            self.filter = filter;
-            let nodes: Vec<_> = self.directory.guarded_nodes().collect();
+            let old = std::mem::replace(&mut self.filter, filter);
+            let mut nodes: Vec<_> = self.directory.guarded_nodes().collect();
+            // A new policy mostly concerns a few nodes, and reading thousands of records again would make a long turn.
+            if let Some((before, after)) = old.origins.clone().zip(self.filter.origins.as_ref()) {
+                if (Filter { origins: Some(after.clone()), ..old }) == self.filter {
+                    nodes.retain(|&node| !before.agree_on(after, node));
+                }
+                nodes.extend(before.revoked.difference(&after.revoked));
+            }
             nodes.into_iter().for_each(|node| self.read_record(cx, now, node));
         }
     }
@@ -218,7 +225,9 @@ impl Prefixes {
 
     /// Gives the directory those of the node's prefixes that pass the filter: its record's, or else the last run's.
     pub fn read_record(&mut self, cx: &mut Context, now: Time, node: NodeId) {
-        let record = cx.router.record(node).filter(|_| !self.forgotten.contains(&node));
+        // A revoked node may still be heard through nodes that hold no policy. Its word must neither add a guard nor lift one.
+        let is_revoked = self.filter.origins.as_ref().is_some_and(|it| it.revoked.contains(&node));
+        let record = cx.router.record(node).filter(|_| !self.forgotten.contains(&node) && !is_revoked);
         if record.is_some() {
             self.known.end_claims(node);
         }

@@ -40,6 +40,9 @@ pub struct Handover {
     pub windows: neap_packet::SavedWindows,
     /// When the daemon stopped reading the device.
     pub unread_since_us: Option<u64>,
+    /// The digest of the policy that was in force, or zero, and whether the daemon had yet to catch up.
+    pub policy: u64,
+    pub was_catching_up: bool,
     /// See [`neap_core::Router::memento`].
     #[serde(skip)]
     pub memento: Vec<u8>,

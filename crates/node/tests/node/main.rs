@@ -13,6 +13,7 @@ mod heirs;
 mod leaves;
 mod network;
 mod overloads;
+mod policies;
 mod protection;
 mod restarts;
 mod tenants;

@@ -7,10 +7,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ipnet::IpNet;
+use neap_api::control::errand::Errand;
 use neap_api::control::history::Event;
 use neap_api::control::{Answer, Request};
-use neap_config::Config;
 use neap_config::keys::PrivateKey;
+use neap_config::policy::Policy;
+use neap_config::{Config, Settings};
 use neap_core::{Span, Time};
 use neap_history::Subject;
 use neap_host::{Facts, Host, Interface};
@@ -51,6 +53,7 @@ struct Daemon {
     plane: Arc<Plane>,
     inbox: Arc<Inbox>,
     next_sweep: Time,
+    settings: Settings,
 }
 
 #[derive(Default)]
@@ -58,6 +61,7 @@ pub struct Disk {
     /// How long a write takes. With `None`, the host keeps no state.
     pub delay: Option<Span>,
     pub file: Option<String>,
+    pub policy: Option<String>,
     /// What the next write is to hold, and whether one is wanted.
     latest: Saved,
     is_due: bool,
@@ -134,9 +138,13 @@ impl Machine {
         }
     }
 
-    pub fn host(&self) -> Host {
+    fn file(&self) -> Config {
         let mut config = Config::parse("neap.toml".as_ref(), &self.config).unwrap();
         config.encryption.key = Some(self.key.clone());
+        Config { version: Config::version_of(&self.config), ..config }
+    }
+
+    fn host(&self, config: Arc<Config>) -> Host {
         let mut record = config.record();
         if self.has_lost_its_networks {
             record = config.record_with([].into_iter());
@@ -144,12 +152,42 @@ impl Machine {
             roles.lost.get_or_insert_default().extend(config.announce.iter().copied());
             roles.suspended = true;
         }
-        Host {
-            record,
-            filter: config.filter.clone(),
-            interfaces: self.interfaces.clone(),
-            config: config.into(),
+        Host { record, filter: config.filter.clone(), interfaces: self.interfaces.clone(), config }
+    }
+
+    fn settings(&self) -> &Settings {
+        &self.daemon.as_ref().expect("the daemon runs").settings
+    }
+
+    pub fn reload(&mut self, now: Now) {
+        self.adopt(now, self.settings().with_file(self.file()));
+    }
+
+    fn adopt(&mut self, now: Now, settings: Settings) {
+        self.give(now, Input::Host(self.host(settings.in_force.clone()).into()));
+        self.daemon.as_mut().unwrap().settings = settings;
+    }
+
+    fn adopt_policy(&mut self, now: Now, packed: &[u8]) -> Result<(), String> {
+        self.adopt(now, self.settings().with_policy(Policy::unpack(packed)?)?);
+        self.store_policy(now);
+        Ok(())
+    }
+
+    fn store_policy(&mut self, now: Now) {
+        let Some(policy) = self.settings().in_force.policy.clone() else { return };
+        let outcome = self.disk.delay.map(|_| self.disk.policy = Some(policy.text()));
+        self.give(now, Input::PolicyStored(policy.digest, outcome.ok_or("the disk is read-only".into())));
+    }
+
+    pub fn request(&mut self, now: Now, client: ClientId, mut request: Request) {
+        if let Request::Apply { policy } = &request {
+            if let Err(why) = self.adopt_policy(now, &policy.0) {
+                return drop(self.answers.insert(client, Answer::refused(why)));
+            }
+            request = Request::Errand { node: None, errand: Errand::Policy };
         }
+        self.give(now, Input::Request(client, request));
     }
 
     fn facts(&self, now: Time, changed: impl Iterator<Item = IpNet>) -> Facts {
@@ -168,13 +206,20 @@ impl Machine {
         (self.is_running() || now < self.kept_until) && longest.is_some_and(|(_, &until)| now < until)
     }
 
+    /// Whether the prefix is kept off the default route.
+    pub fn guards(&self, prefix: &str) -> bool {
+        self.routes.contains_key(&prefix.parse().unwrap())
+    }
+
     pub fn start(&mut self, now: Now, seed: u64) {
         assert!(!self.is_running());
         let is_kept = now.time < self.kept_until;
         self.io = if is_kept { self.io.restart() } else { Memory::new() };
         self.io.set_time(now.time);
         self.disk.latest = self.disk.read();
-        let (host, inbox) = (self.host(), Arc::<Inbox>::default());
+        let stored = self.disk.policy.as_ref().and_then(|text| Policy::parse("policy".as_ref(), text).ok());
+        let settings = Settings::new(self.file(), stored);
+        let (host, inbox) = (self.host(settings.in_force.clone()), Arc::<Inbox>::default());
         let plane = Arc::new(Plane::new(Snapshot::empty(&host.config), self.io.clone(), inbox.clone()));
         plane.listen(&host.config).unwrap();
         let (handover, connections) = (self.handover.take(), std::mem::take(&mut *self.connections.lock()));
@@ -197,7 +242,8 @@ impl Machine {
             connections: is_kept.then_some(&connections),
         };
         let (node, unsent) = Node::new(now, start);
-        self.daemon = Some(Daemon { node, plane: plane.clone(), inbox, next_sweep: now.time });
+        self.daemon = Some(Daemon { node, plane: plane.clone(), inbox, next_sweep: now.time, settings });
+        self.store_policy(now);
         self.carry_out_all(now);
         if let Some(unsent) = unsent {
             self.io.take_over(&plane, unsent);
@@ -233,7 +279,7 @@ impl Machine {
     }
 
     pub fn step(&mut self, now: Now) {
-        let Some(Daemon { node, plane, inbox, next_sweep }) = &mut self.daemon else { return };
+        let Some(Daemon { node, plane, inbox, next_sweep, .. }) = &mut self.daemon else { return };
         self.io.step(plane);
         if now.time >= *next_sweep {
             *next_sweep = now.time + Traffic::SWEEP_EVERY;
@@ -279,6 +325,10 @@ impl Machine {
                         Subject::Complete(event) => Some(event),
                         _ => None,
                     }));
+                }
+                Output::CheckPolicy(packed) => {
+                    let outcome = self.adopt_policy(now, &packed);
+                    self.give(now, Input::PolicyChecked(outcome));
                 }
                 Output::Exit(handover) => {
                     self.handover = Some(handover);

@@ -233,7 +233,8 @@ impl Network {
 
     /// Tells the node of its configuration and its interfaces as they are now.
     pub fn reload(&mut self, node: usize) {
-        self.give(node, Input::Host(self[node].host().into()));
+        let clocks = self.clocks();
+        self[node].reload(clocks);
         self.ask(node, Request::Reload);
     }
 
@@ -267,7 +268,8 @@ impl Network {
 impl Network {
     fn post(&mut self, node: usize, request: Request) -> ClientId {
         self.last_client.0 += 1;
-        self.give(node, Input::Request(self.last_client, request));
+        let (clocks, client) = (self.clocks(), self.last_client);
+        self[node].request(clocks, client, request);
         self.last_client
     }
 

@@ -1,0 +1,158 @@
+//! `neap apply`.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use neap_api::control::policy::{Packed, PolicyStatus, hex};
+use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Request, Status};
+use neap_api::text::Plain;
+use neap_config::policy::{Policy, Signer};
+use serde::Serialize;
+
+use crate::io::{DISK_TIMEOUT, Query, print};
+use crate::map::questions::census;
+use crate::policy::changes;
+use crate::policy::confirm::Confirmations;
+pub use crate::policy::confirm::{Reason, Unconfirmed};
+use crate::policy::hazards::Survey;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The fleet.policy that `neap fleet` wrote
+    file: PathBuf,
+    /// Only say what would change, and whether that would be refused
+    #[arg(long)]
+    check: bool,
+    /// Apply it even though it cuts live nodes or prefixes off
+    #[arg(long)]
+    force: bool,
+    /// Apply it even though it lets revoked nodes or keys back in
+    #[arg(long)]
+    reinstate: bool,
+    /// Wait at most this long for the nodes to confirm
+    #[arg(long, value_name = "SECONDS", default_value_t = 20)]
+    wait: u32,
+}
+
+/// What `--json` prints, whether the command succeeds or not.
+#[derive(Default, Serialize)]
+pub struct Report {
+    /// Whether the command exits with 0.
+    pub ok: bool,
+    /// The daemon has accepted the policy, so it spreads whatever the command goes on to find.
+    pub applied: bool,
+    pub version: Option<u64>,
+    pub digest: Option<String>,
+    pub changes: Vec<String>,
+    /// What needs `--force`, and what needs `--reinstate`.
+    pub hazards: Vec<String>,
+    pub reinstated: Vec<String>,
+    pub confirmed: Vec<String>,
+    pub unconfirmed: Vec<Unconfirmed>,
+    pub error: Option<String>,
+}
+
+pub(super) fn command(args: &Args, query: &Query) -> anyhow::Result<()> {
+    let report = apply(&query.socket.socket, args, &|text| drop((!query.json).then(|| print(text))));
+    if query.json {
+        print(&serde_json::to_string(&report)?)?;
+    }
+    report.error.map_or(Ok(()), |error| Err(anyhow!(error)))
+}
+
+/// `say` gets the words for an operator as they come.
+pub fn apply(daemon: &dyn Daemon, args: &Args, say: &dyn Fn(&str)) -> Report {
+    let mut report = Report::default();
+    let error = carry_out(daemon, args, say, &mut report).err().map(|error| format!("{error:#}"));
+    Report { ok: error.is_none(), error, ..report }
+}
+
+fn carry_out(
+    daemon: &dyn Daemon,
+    args: &Args,
+    say: &dyn Fn(&str),
+    report: &mut Report,
+) -> anyhow::Result<()> {
+    let policy = Policy::load(&args.file)?;
+    (report.version, report.digest) = (Some(policy.version), Some(hex(policy.digest)));
+    let survey = survey(daemon, &policy)?;
+    let here = Plain(&survey.status.name);
+    if survey.held.as_ref() == Some(&policy) {
+        say(&format!("{policy:?} is already in force on {here}"));
+    } else {
+        report.changes = changes::between(survey.held.as_ref(), &policy);
+        report.hazards = survey.hazards(&policy);
+        report.reinstated = survey.held.iter().flat_map(|held| policy.reinstated_since(held)).collect();
+        say(&match report.changes.is_empty() {
+            true => format!("{policy:?} changes only the version"),
+            false => format!("{policy:?}:{}", indented(&report.changes)),
+        });
+        ensure!(
+            !survey.revoked(&policy).contains(&survey.status.id),
+            "it revokes {here}; apply it on another node"
+        );
+        check_meant(args, report)?;
+    }
+    if args.check {
+        say("nothing was applied");
+        return Ok(());
+    }
+    let request = Request::Apply { policy: Packed(policy.packed.clone()) };
+    control::ask::<PolicyStatus>(daemon, &request, DISK_TIMEOUT)
+        .with_context(|| format!("{here} did not take the policy"))?;
+    report.applied = true;
+    let confirmations =
+        Confirmations::gather(daemon, &policy, &survey, Duration::from_secs(args.wait.into()))
+            .context("the policy is spreading, but it is not known who has it; run this again")?;
+    (report.confirmed, report.unconfirmed) = (confirmations.confirmed(), confirmations.unconfirmed());
+    let (lacking, all) = (report.unconfirmed.len(), report.unconfirmed.len() + report.confirmed.len());
+    say(&format!("in force and stored on {} of {all} nodes", all - lacking));
+    let mut by_reason = BTreeMap::<_, Vec<_>>::new();
+    for node in &report.unconfirmed {
+        by_reason.entry(&node.why).or_default().push(Plain(&node.name).to_string());
+    }
+    let lines: Vec<_> = by_reason.iter().map(|(why, names)| format!("{}: {why}", names.join(", "))).collect();
+    ensure!(lines.is_empty(), "the policy is applied, but not confirmed by:{}", indented(&lines));
+    Ok(())
+}
+
+/// Fails at once if the daemon would refuse the policy.
+fn survey(daemon: &dyn Daemon, policy: &Policy) -> anyhow::Result<Survey> {
+    let status: Status = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
+    let here = Plain(&status.name);
+    ensure!(status.config_version.is_some(), "the release of neap on {here} knows no policy; upgrade it");
+    let Some(PolicyStatus { keys, .. }) = &status.policy else {
+        bail!("{here} has no `policy_keys`; reload it with the file that `neap fleet` wrote for it");
+    };
+    let trusted: Vec<_> = keys.iter().filter_map(|key| Signer::parse(key).ok()).collect();
+    let held: Option<Packed> = control::ask(daemon, &Request::Policy, DEFAULT_TIMEOUT)?;
+    let held = held.map(|it| Policy::unpack(&it.0)).transpose();
+    let held = held.map_err(|why| anyhow!("cannot read the policy in force: {why}"))?;
+    policy
+        .check_succeeds(held.as_ref(), &trusted)
+        .map_err(|why| anyhow!("{here} refuses the policy: {why}"))?;
+    let (routes, map) = (control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?, census(daemon, false)?);
+    Ok(Survey { status, routes, map, held })
+}
+
+/// Each has its own option, since revoking a live node needs `--force`, and must not let another back in unnoticed.
+fn check_meant(args: &Args, report: &Report) -> anyhow::Result<()> {
+    let objections = [
+        (&report.hazards, args.force, "it may cut live traffic off", "--force"),
+        (&report.reinstated, args.reinstate, "it would lift the revocation of", "--reinstate"),
+    ];
+    let objections = objections.into_iter().filter(|(lines, is_meant, ..)| !lines.is_empty() && !is_meant);
+    let text: String = objections
+        .map(|(lines, _, what, option)| {
+            format!("{what}:{}\nIf that is meant, add {option}.\n", indented(lines))
+        })
+        .collect();
+    ensure!(text.is_empty(), "{text}Nothing has changed.");
+    Ok(())
+}
+
+fn indented(lines: &[String]) -> String {
+    lines.iter().map(|line| format!("\n  {line}")).collect()
+}

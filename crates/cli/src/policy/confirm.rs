@@ -1,0 +1,228 @@
+//! Finds out which nodes have a policy in force and stored, and why the others do not.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use neap_api::control::errand::{self, Errand};
+use neap_api::control::policy::{PolicyStatus, hex};
+use neap_api::control::{Daemon, Error};
+use neap_api::map::{FleetMap, NodePolicy, NodeState};
+use neap_api::text::Plain;
+use neap_config::policy::Policy;
+use neap_core::NodeId;
+use serde::Serialize;
+
+use super::hazards::Survey;
+use crate::map::questions::census;
+
+/// The daemon itself takes at most one census a second.
+const PAUSE: Duration = Duration::from_millis(100);
+/// How long after the end of the wait nodes are still asked for their reasons.
+const ASK_FOR: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Serialize)]
+pub struct Unconfirmed {
+    pub id: u16,
+    pub name: String,
+    pub reason: Reason,
+    pub why: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    Unreachable,
+    CutOff,
+    NotAnswering,
+    OldRelease,
+    NoKeys,
+    Refused,
+    Conflict,
+    Newer,
+    NotStored,
+    /// Every way to it is by nodes that do not pass the policy on.
+    Behind,
+    NotYet,
+}
+
+type Lack = (Reason, String);
+
+pub struct Confirmations<'a> {
+    policy: &'a Policy,
+    /// The node that was given the policy.
+    entry: u16,
+    /// The nodes that should come to have it: those in the policy, and any others that are live.
+    names: BTreeMap<u16, String>,
+    revoked: BTreeSet<u16>,
+    stranded: BTreeSet<u16>,
+    /// Those that have had a route at some time since the command began.
+    seen: BTreeSet<u16>,
+    confirmed: BTreeSet<u16>,
+    lacks: BTreeMap<u16, Lack>,
+}
+
+impl<'a> Confirmations<'a> {
+    /// Asks the fleet until every node has confirmed, waiting would change nothing, or the time is up.
+    pub fn gather(
+        daemon: &dyn Daemon,
+        policy: &'a Policy,
+        before: &Survey,
+        wait: Duration,
+    ) -> Result<Self, Error> {
+        let revoked = before.revoked(policy);
+        let mut this = Self {
+            policy,
+            entry: before.status.id,
+            names: policy.nodes.iter().map(|(id, member)| (id.0, member.name.clone())).collect(),
+            stranded: before.stranded(&revoked),
+            revoked,
+            seen: BTreeSet::new(),
+            confirmed: BTreeSet::new(),
+            lacks: BTreeMap::new(),
+        };
+        this.enlist(&before.map);
+        let end = daemon.now() + wait;
+        loop {
+            daemon.sleep(PAUSE);
+            this.judge(daemon, &census(daemon, false)?, end);
+            if daemon.now() >= end || this.lacks.iter().all(|(id, lack)| this.is_lasting(*id, lack.0)) {
+                return Ok(this);
+            }
+        }
+    }
+
+    pub fn confirmed(&self) -> Vec<String> {
+        self.confirmed.iter().map(|id| self.names[id].clone()).collect()
+    }
+
+    pub fn unconfirmed(&self) -> Vec<Unconfirmed> {
+        let describe = |(id, (reason, why))| Unconfirmed { id, name: self.names[&id].clone(), reason, why };
+        self.lacks.clone().into_iter().map(describe).collect()
+    }
+
+    fn enlist(&mut self, map: &FleetMap) {
+        let live = map.nodes.iter().filter(|node| node.state != NodeState::Unreachable);
+        for node in live.filter(|it| {
+            !self.policy.revoked_ids.contains_key(&NodeId(it.id)) && !self.revoked.contains(&it.id)
+        }) {
+            self.names.entry(node.id).or_insert_with(|| node.name.clone());
+            self.seen.insert(node.id);
+        }
+    }
+
+    /// A node that has only just lost its route, as by a revocation nearby, may soon have another.
+    fn is_lasting(&self, id: u16, reason: Reason) -> bool {
+        match reason {
+            Reason::NotYet | Reason::NotAnswering => false,
+            Reason::Unreachable => !self.seen.contains(&id),
+            _ => true,
+        }
+    }
+
+    fn judge(&mut self, daemon: &dyn Daemon, map: &FleetMap, end: Instant) {
+        self.enlist(map);
+        let wanted = Some(NodePolicy {
+            version: self.policy.version,
+            digest: Some(hex(self.policy.digest)),
+            stored: true,
+        });
+        let holders = map.nodes.iter().filter(|it| it.policy == wanted && self.names.contains_key(&it.id));
+        let had_confirmed = self.confirmed.len();
+        self.confirmed.extend(holders.map(|it| it.id));
+        // While the policy is spreading, asking thousands of nodes one by one would only hold the next census up.
+        let is_spreading = self.confirmed.len() > had_confirmed && daemon.now() < end;
+        let routed: BTreeSet<_> =
+            map.nodes.iter().filter(|it| it.state != NodeState::Unreachable).map(|it| it.id).collect();
+        let (earlier, mut asked) = (std::mem::take(&mut self.lacks), Vec::new());
+        for &id in self.names.keys().filter(|id| !self.confirmed.contains(id)) {
+            let lack = match earlier.get(&id) {
+                Some(lack @ (Reason::OldRelease | Reason::NoKeys, _)) => lack.clone(),
+                _ if routed.contains(&id) => {
+                    asked.extend((!is_spreading).then_some(id));
+                    (Reason::NotYet, "it has not confirmed yet".into())
+                }
+                _ if self.revoked.contains(&id) => {
+                    (Reason::CutOff, "it still uses a key that is revoked".into())
+                }
+                _ if self.stranded.contains(&id) => {
+                    (Reason::CutOff, "every path to it crossed a revoked node".into())
+                }
+                _ => {
+                    (Reason::Unreachable, "it is unreachable, and will get the policy when it returns".into())
+                }
+            };
+            self.lacks.insert(id, lack);
+        }
+        let ask =
+            |&id: &u16| (daemon.now() < end + ASK_FOR).then(|| errand::ask(daemon, Some(id), Errand::Policy));
+        for (&id, answer) in asked.iter().zip(errand::for_each(daemon, &asked, ask)) {
+            match answer.map(|answer| self.lack(answer)) {
+                Some(Some(lack)) => _ = self.lacks.insert(id, lack),
+                Some(None) => _ = (self.lacks.remove(&id), self.confirmed.insert(id)),
+                None => {}
+            }
+        }
+        self.find_the_shielded(map);
+    }
+
+    /// Why a node that has answered so does not count as having the policy.
+    fn lack(&self, answer: Result<Option<PolicyStatus>, Error>) -> Option<Lack> {
+        let status = match answer {
+            Ok(Some(status)) => status,
+            Ok(None) => {
+                return Some((
+                    Reason::NoKeys,
+                    "its configuration has no `policy_keys`; reload it with its new file".into(),
+                ));
+            }
+            Err(Error::Refused(why)) if why == errand::UNKNOWN => {
+                return Some((Reason::OldRelease, "its release of neap knows no policy; upgrade it".into()));
+            }
+            Err(error) => return Some((Reason::NotAnswering, Plain(&error.to_string()).to_string())),
+        };
+        let (version, ours) = (status.version, hex(self.policy.digest));
+        let theirs = Plain(status.digest.as_deref().unwrap_or_default()).to_string();
+        Some(match status {
+            PolicyStatus { stored: true, .. } if theirs == ours => return None,
+            PolicyStatus { unstored: Some(why), .. } if theirs == ours => {
+                (Reason::NotStored, format!("it is in force, but not stored in `state_dir`: {}", Plain(&why)))
+            }
+            _ if theirs == ours => {
+                (Reason::NotYet, "it is in force, but its disk has yet to store it".into())
+            }
+            PolicyStatus { refused: Some(it), .. } if it.digest == ours => {
+                (Reason::Refused, format!("it refuses the policy: {}", Plain(&it.why)))
+            }
+            PolicyStatus { untrusted: false, .. } if version == self.policy.version => (
+                Reason::Conflict,
+                format!("it holds a different policy of version {version} ({theirs}); apply a later one"),
+            ),
+            PolicyStatus { untrusted: false, .. } if version > self.policy.version => {
+                (Reason::Newer, format!("it holds version {version}, which is newer"))
+            }
+            _ if version == 0 => (Reason::NotYet, "it still has no policy".into()),
+            _ => (Reason::NotYet, format!("it still holds version {version}")),
+        })
+    }
+
+    /// Marks the nodes that wait in vain, because those around them do not pass the policy on.
+    fn find_the_shielded(&mut self, map: &FleetMap) {
+        use Reason::{Conflict, Newer, NoKeys, OldRelease, Refused};
+        let blocks = |id: &u16| {
+            !self.names.contains_key(id)
+                || matches!(self.lacks.get(id), Some((OldRelease | NoKeys | Refused | Conflict | Newer, _)))
+        };
+        let (blocking, passing): (BTreeSet<_>, _) = map.nodes.iter().map(|it| it.id).partition(blocks);
+        let reached = map.reach(self.entry, &passing);
+        let shielded = &map.reach(self.entry, &(&passing | &blocking)) - &reached;
+        let walls = map.nodes.iter().filter(|it| blocking.contains(&it.id) && reached.contains(&it.id));
+        let walls: Vec<_> = walls.take(4).map(|it| Plain(&it.name).to_string()).collect();
+        let why =
+            format!("it lies behind nodes that do not pass the policy on, such as {}", walls.join(", "));
+        for (_, lack) in
+            self.lacks.iter_mut().filter(|(id, lack)| lack.0 == Reason::NotYet && shielded.contains(id))
+        {
+            *lack = (Reason::Behind, why.clone());
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The live nodes and prefixes that a policy would cut off.
+
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
+
+use ipnet::IpNet;
+use neap_api::control::policy::hex;
+use neap_api::control::{Route, Status};
+use neap_api::map::{FleetMap, Node, NodeState};
+use neap_api::text::Plain;
+use neap_config::policy::Policy;
+use neap_core::NodeId;
+use neap_packet::{Tenant, is_default};
+
+/// The fleet as one daemon finds it.
+pub struct Survey {
+    pub status: Status,
+    pub routes: Vec<Route>,
+    pub map: FleetMap,
+    /// The policy that is in force on that daemon.
+    pub held: Option<Policy>,
+}
+
+impl Survey {
+    /// One line for each thing that should be meant.
+    pub fn hazards(&self, new: &Policy) -> Vec<String> {
+        let revoked = self.revoked(new);
+        let stranded = self.stranded(&revoked);
+        let mut lines = Vec::new();
+        for node in self.live() {
+            let name = Plain(&node.name);
+            if revoked.contains(&node.id) {
+                let is_news =
+                    self.held.as_ref().is_none_or(|it| !it.revoked_ids.contains_key(&NodeId(node.id)));
+                lines.extend(is_news.then(|| format!("{name} is live, and would be revoked")));
+            } else if stranded.contains(&node.id) {
+                lines.push(format!("{name} would be cut off, as every path to it crosses a revoked node"));
+            }
+        }
+        let announced = self.announced(new, |id| !revoked.contains(&id) && !stranded.contains(&id));
+        let kept: BTreeSet<_> = announced.iter().filter(|it| it.2).map(|it| it.1).collect();
+        let lost = announced.iter().filter(|(_, prefix, _)| !kept.contains(prefix));
+        lines.extend(
+            lost.map(|(name, prefix, _)| {
+                format!("{prefix} is live at {}, and would be cut off", Plain(name))
+            }),
+        );
+        lines.extend(isolated(self.held.as_ref().map_or(&[], |it| &it.tenants), &new.tenants, &kept));
+        lines.extend(self.rivals(new, &revoked));
+        lines
+    }
+
+    fn live(&self) -> impl Iterator<Item = &Node> {
+        self.map.nodes.iter().filter(|node| node.state != NodeState::Unreachable)
+    }
+
+    /// The live nodes whose ids or keys the policy revokes.
+    pub fn revoked(&self, new: &Policy) -> BTreeSet<u16> {
+        let keys: Vec<_> = new.revoked_keys.iter().map(ToString::to_string).collect();
+        let has_key = |node: &Node| {
+            node.key_start.as_ref().is_some_and(|start| keys.iter().any(|it| it.starts_with(start)))
+        };
+        self.live()
+            .filter(|it| new.revoked_ids.contains_key(&NodeId(it.id)) || has_key(it))
+            .map(|it| it.id)
+            .collect()
+    }
+
+    /// The nodes that the daemon reaches only by way of these.
+    pub fn stranded(&self, revoked: &BTreeSet<u16>) -> BTreeSet<u16> {
+        let relays: BTreeSet<_> = self.live().filter(|it| !it.never_transit).map(|it| it.id).collect();
+        let [before, after] =
+            [&relays, &(&relays - revoked)].map(|relays| self.map.reach(self.status.id, relays));
+        &(&before - &after) - revoked
+    }
+
+    /// Each prefix that a live node announces, with the node's name and whether it would go on doing so.
+    fn announced(&self, new: &Policy, stays: impl Fn(u16) -> bool) -> Vec<(&String, IpNet, bool)> {
+        let (own, held) = (&self.status, self.held.as_ref());
+        let theirs =
+            self.routes.iter().filter(|it| !it.next_hops.is_empty() && stays(it.id)).flat_map(|route| {
+                // What this host refuses for reasons of its own may be in use on others.
+                let is_allowed =
+                    move |prefix: &&IpNet| held.is_none_or(|it| it.origins.allow(NodeId(route.id), **prefix));
+                route
+                    .prefixes
+                    .iter()
+                    .chain(route.refused.iter().filter(is_allowed))
+                    .map(|prefix| (route.id, &route.name, prefix))
+            });
+        let judge = |(id, name, &prefix)| {
+            let lists = |policy: &Policy| {
+                policy.nodes.get(&NodeId(id)).is_some_and(|it| it.networks().any(|it| it == prefix))
+            };
+            (name, prefix, new.origins.allow(NodeId(id), prefix) && (lists(new) || !held.is_some_and(lists)))
+        };
+        own.prefixes.iter().map(|prefix| (own.id, &own.name, prefix)).chain(theirs).map(judge).collect()
+    }
+
+    /// The policies of other nodes that this one was not compared with. A node can claim to hold anything, so these
+    /// must not be more than hazards, or a stolen node could keep its own revocation from being applied.
+    fn rivals(&self, new: &Policy, revoked: &BTreeSet<u16>) -> Vec<String> {
+        let known: Vec<_> = self.held.iter().chain([new]).map(|it| hex(it.digest)).collect();
+        let mut holders = BTreeMap::<_, Vec<_>>::new();
+        for node in self.live().filter(|node| !revoked.contains(&node.id)) {
+            if let Some(policy) =
+                node.policy.as_ref().filter(|it| it.version >= self.held.as_ref().map_or(0, |it| it.version))
+                && let Some(digest) = policy.digest.as_ref().filter(|digest| !known.contains(digest))
+            {
+                holders.entry((policy.version, digest)).or_default().push(Plain(&node.name).to_string());
+            }
+        }
+        let describe = |((version, digest), names): ((u64, _), Vec<String>)| {
+            let problem = match version.cmp(&new.version) {
+                Ordering::Less => "which this node lacks, so what would change there is unknown",
+                Ordering::Equal => "so there are two different policies of that version",
+                Ordering::Greater => "which is newer",
+            };
+            format!("version {version} ({digest}) is in force elsewhere, {problem}: {}", names.join(", "))
+        };
+        holders.into_iter().map(describe).collect()
+    }
+}
+
+/// The live prefixes that a change of tenants would part from addresses which they can reach now.
+fn isolated(old: &[Tenant], new: &[Tenant], live: &BTreeSet<IpNet>) -> Vec<String> {
+    let starts: BTreeSet<_> = live.iter().filter(|&&it| !is_default(it)).map(IpNet::network).collect();
+    let around = |prefix: IpNet| std::iter::successors(Some(prefix), IpNet::supernet);
+    let is_live = |prefix: &IpNet| {
+        starts.range(prefix.network()..=prefix.broadcast()).next().is_some()
+            || around(*prefix).any(|it| live.contains(&it) && (it == *prefix || !is_default(it)))
+    };
+    let missing = |of: &[IpNet], from: &[IpNet]| {
+        let from: BTreeSet<_> = from.iter().collect();
+        Vec::from_iter(
+            of.iter().copied().filter(|&it| !around(it).any(|it| from.contains(&it))).filter(is_live),
+        )
+    };
+    let [old, new] = [old, new].map(|tenants| BTreeMap::from_iter(tenants.iter().map(|it| (&it.name, it))));
+    let mut lines = Vec::new();
+    for name in BTreeSet::from_iter(old.keys().chain(new.keys())) {
+        let [(had, reached), (has, reaches)] = [&old, &new]
+            .map(|it| it.get(name).map_or((&[][..], &[][..]), |it| (&it.prefixes, &it.may_reach)));
+        let name = Plain(name);
+        lines.extend(
+            missing(has, had)
+                .iter()
+                .map(|it| format!("{it} is live, and would be confined to tenant `{name}`")),
+        );
+        lines.extend(
+            missing(had, has).iter().map(|it| format!("{it} is live, and would leave tenant `{name}`")),
+        );
+        if has.iter().any(is_live) {
+            lines.extend(
+                missing(reached, reaches)
+                    .iter()
+                    .map(|it| format!("tenant `{name}` would no longer reach {it}")),
+            );
+        }
+    }
+    lines
+}

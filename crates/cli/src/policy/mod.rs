@@ -1,0 +1,5 @@
+//! What `neap apply` works out before and after it hands a policy over.
+
+pub mod changes;
+pub mod confirm;
+pub mod hazards;

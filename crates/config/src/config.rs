@@ -1,0 +1,159 @@
+//! What a configuration holds, and its defaults.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use neap_api::text::Plain;
+use neap_core::{NodeId, Record, Roles};
+use neap_packet::{Class, Filter, Refusal, Tenant};
+
+use crate::peer::{Encryption, PeerConfig, PeerKind};
+use crate::policy::{Policy, Signer};
+use crate::tenants;
+
+/// The UDP port at both ends of every tunnel that is an interface.
+pub const PORT: u16 = 6327;
+/// It carries IPv6's least MTU inside VXLAN over IPv6, and QUIC's first datagram. Over a tunnel of 1,420 bytes it leaves
+/// room for a trail of 6 nodes. Full packets cross later hops in pieces.
+pub const DEFAULT_MTU: u16 = 1350;
+/// TCP has no need of so much, and sends nearly all full packets. This leaves it room for a trail of 21 nodes.
+pub(crate) const DEFAULT_TCP_MTU: u16 = 1320;
+pub const DEFAULT_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 6327);
+pub const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
+
+/// The history's place in `state_dir`. It has the id in its name, since a disk may be cloned from another node's, or shared with it.
+pub fn history_dir(id: NodeId) -> String {
+    format!("history-{id}")
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Config {
+    pub name: String,
+    pub id: NodeId,
+    /// Empty if there is none. It only groups nodes for people.
+    pub site: String,
+    /// For the TUN device. Each is announced as one host, whatever its length.
+    pub addresses: Vec<IpNet>,
+    /// Networks behind this node.
+    pub announce: Vec<IpNet>,
+    /// More such networks, which lie behind the host's default route.
+    pub announce_via_default: Vec<IpNet>,
+    /// A kernel table whose routes are more such networks.
+    pub announce_table: Option<u32>,
+    /// Whether this node may relay other nodes' packets.
+    pub transit: bool,
+    /// Drained for as long as the configuration says so.
+    pub drained: bool,
+    pub filter: Filter,
+    /// The kernel table that takes the routes to other nodes.
+    pub table: u32,
+    pub metrics: Metrics,
+    pub device: String,
+    pub mtu: u16,
+    /// The size of packets to which TCP's handshakes are clamped.
+    pub tcp_mtu: u16,
+    /// Whether a tunnel's datagrams take the DSCP of the packets in them.
+    pub copy_dscp: bool,
+    /// In order: the first that matches a flow wins.
+    pub classes: Vec<Class>,
+    pub tenants: Vec<Tenant>,
+    pub state_dir: Option<PathBuf>,
+    pub control_socket: Option<PathBuf>,
+    pub change_log: Option<PathBuf>,
+    pub encryption: Encryption,
+    pub peers: Vec<PeerConfig>,
+    /// The keys whose policies this node accepts.
+    pub policy_keys: Vec<Signer>,
+    /// The policy that [`Settings`](crate::Settings) has worked into the other fields.
+    pub policy: Option<Arc<Policy>>,
+    /// The [version](Self::version_of) of the file that this was loaded from.
+    pub version: u32,
+}
+
+/// Where Prometheus finds the metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Metrics {
+    /// At [`DEFAULT_METRICS`], if that is free.
+    Default,
+    At(SocketAddr),
+    Off,
+}
+
+impl Config {
+    /// Names a configuration by its text: the first four bytes of the SHA-256 hash.
+    pub fn version_of(text: &str) -> u32 {
+        (crate::policy::digest(text.as_bytes()) >> 32) as u32
+    }
+
+    pub fn follows_policy(&self) -> bool {
+        !self.policy_keys.is_empty()
+    }
+
+    /// Whether this node is to get its networks from a policy, and has none that lists it.
+    pub fn lacks_its_networks(&self) -> bool {
+        self.follows_policy()
+            && !self.policy.as_ref().is_some_and(|policy| policy.nodes.contains_key(&self.id))
+    }
+
+    /// What is allowed, but is unlikely to do what its writer meant.
+    pub fn warnings(&self) -> Vec<String> {
+        let prefixes = self.record().prefixes;
+        let unaccepted = prefixes.iter().find(|&&it| self.filter.check(it) == Err(Refusal::NotAccepted));
+        let unaccepted = unaccepted.map(|prefix| {
+            format!(
+                "nodes with this one's `accept` will refuse its {prefix}; list the overlay's ranges in theirs"
+            )
+        });
+        let foreign =
+            prefixes.iter().find(|&&it| self.filter.check_from(self.id, it) == Err(Refusal::Origin));
+        let foreign = foreign.map(|prefix| {
+            format!("nodes with this one's `may_announce` will refuse its {prefix}; put it in the inventory")
+        });
+        let calls_itself = |peer: &&PeerConfig| {
+            let PeerKind::Encrypted { endpoint: Some(endpoint), .. } = &peer.kind else { return false };
+            endpoint.literal().is_some_and(|it| self.addresses.iter().any(|own| own.addr() == it.ip()))
+        };
+        let looped = self.peers.iter().find(calls_itself).map(|peer| {
+            format!(
+                "peer {} has this node's own address as its endpoint; use the peer's outside the overlay",
+                Plain(&peer.name)
+            )
+        });
+        let of_tenants =
+            tenants::warnings(&self.tenants, &[&self.announce[..], &self.announce_via_default].concat());
+        let excess = Some(self.unannounced()).filter(|&count| count > 0).map(|count| {
+            format!(
+                "{count} of this node's networks in the policy are not announced, as it has too many prefixes"
+            )
+        });
+        of_tenants.chain(unaccepted).chain(foreign).chain(looped).chain(excess).collect()
+    }
+
+    /// How many of the networks that the policy gives this node are over the limit, together with those in its file.
+    fn unannounced(&self) -> usize {
+        let present = BTreeSet::from_iter(self.record().prefixes);
+        let member = self.policy.as_ref().and_then(|policy| policy.nodes.get(&self.id));
+        member.map_or(0, |member| member.networks().filter(|network| !present.contains(network)).count())
+    }
+
+    /// What this node says about itself while it has a way to all its networks.
+    pub fn record(&self) -> Record {
+        self.record_with(self.announce.iter().copied())
+    }
+
+    /// The same, with `networks` in the place of `announce`.
+    pub fn record_with(&self, networks: impl Iterator<Item = IpNet>) -> Record {
+        let hosts: BTreeSet<_> = self.addresses.iter().map(|address| IpNet::from(address.addr())).collect();
+        let networks: BTreeSet<_> = networks.chain(self.announce_via_default.iter().copied()).collect();
+        Record {
+            name: self.name.clone(),
+            prefixes: hosts.iter().chain(networks.difference(&hosts)).copied().collect(),
+            roles: Some(Roles { addresses: hosts.len() as u16, ..Roles::default() }),
+            site: Some(self.site.clone()),
+            ..Record::default()
+        }
+    }
+}

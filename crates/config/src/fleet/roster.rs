@@ -1,0 +1,106 @@
+//! The part of a policy that lists the fleet's nodes, and those that are revoked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{self, Display};
+
+use neap_api::text::Plain;
+use toml::Value;
+
+use super::signing::RawPolicy;
+use crate::config::Config;
+use crate::keys::PublicKey;
+use crate::source::{Error, Source};
+use crate::values::within;
+
+/// A node of the inventory.
+pub struct Entry<'a> {
+    pub config: &'a Config,
+    pub keys: Vec<PublicKey>,
+    pub is_revoked: bool,
+    /// Its tunnels to revoked nodes, as far as those are interfaces.
+    pub revoked_interfaces: &'a [String],
+}
+
+pub struct Roster<'a> {
+    nodes: BTreeMap<u16, Entry<'a>>,
+    revoked_ids: BTreeMap<u16, &'a str>,
+    revoked_keys: BTreeSet<PublicKey>,
+}
+
+impl Source<'_> {
+    pub(super) fn roster<'a>(
+        &self,
+        raw: &RawPolicy,
+        entries: impl Iterator<Item = Entry<'a>>,
+    ) -> Result<Roster<'a>, Error> {
+        let (revoked, nodes): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            entries.map(|it| (it.config.id.0, it)).partition(|(_, it)| it.is_revoked);
+        let owners: BTreeMap<_, _> =
+            nodes.values().flat_map(|node| node.keys.iter().map(move |&key| (key, node))).collect();
+        let unused = |owner: Option<&Entry<'_>>| match owner {
+            Some(node) => Err(format!(
+                "belongs to {}; give that node another, or `revoked = true`",
+                Plain(&node.config.name)
+            )),
+            None => Ok(()),
+        };
+        let (mut revoked_ids, mut revoked_keys) = (BTreeMap::new(), BTreeSet::new());
+        for id in &raw.revoked_ids {
+            self.check("policy.revoked_ids", id, |id| {
+                let id = within(1..=u16::MAX)(id)?;
+                revoked_ids.insert(id, "");
+                unused(nodes.get(&id))
+            })?;
+        }
+        for key in &raw.revoked_keys {
+            self.check("policy.revoked_keys", key, |key| {
+                let key = PublicKey::parse(key).ok_or("is no node's public key")?;
+                revoked_keys.insert(key);
+                unused(owners.get(&key).copied())
+            })?;
+        }
+        for Entry { config, revoked_interfaces, .. } in nodes.values() {
+            if let Some(name) =
+                config.peers.iter().filter_map(|it| it.interface()).find(|it| revoked_interfaces.contains(it))
+            {
+                let (node, name) = (Plain(&config.name), Plain(name));
+                let problem =
+                    format!("{node}'s tunnel `{name}` also leads to a revoked node; remove that [[tunnel]]");
+                return Err(self.error(None, problem));
+            }
+        }
+        for (id, node) in revoked {
+            revoked_ids.insert(id, node.config.name.as_str());
+            revoked_keys.extend(node.keys);
+        }
+        Ok(Roster { nodes, revoked_ids, revoked_keys })
+    }
+}
+
+fn list<T: Display>(items: impl IntoIterator<Item = T>) -> Vec<String> {
+    items.into_iter().map(|it| it.to_string()).collect()
+}
+
+/// One line for each node, so that a change to one shows as one line in a diff.
+impl Display for Roster<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(out, "revoked_keys = {}\n\n[revoked_ids]", Value::from(list(&self.revoked_keys)))?;
+        for (id, &name) in &self.revoked_ids {
+            writeln!(out, "{id} = {}", Value::from(name))?;
+        }
+        writeln!(out, "\n[nodes]")?;
+        for (id, Entry { config, revoked_interfaces, .. }) in &self.nodes {
+            write!(out, "{id} = {{ name = {}", Value::from(config.name.as_str()))?;
+            let lists = [
+                ("announce", list(&config.announce)),
+                ("announce_via_default", list(&config.announce_via_default)),
+                ("revoked_interfaces", list(*revoked_interfaces)),
+            ];
+            for (key, items) in lists.into_iter().filter(|(_, items)| !items.is_empty()) {
+                write!(out, ", {key} = {}", Value::from(items))?;
+            }
+            writeln!(out, " }}")?;
+        }
+        Ok(())
+    }
+}

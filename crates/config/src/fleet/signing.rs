@@ -1,0 +1,91 @@
+//! The inventory's `[policy]` table, and the keys that it names.
+
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+
+use crate::policy::{Endorsement, Signer, SigningKey, seal};
+use crate::source::{Error, Source, Text};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [policy] table")]
+pub struct RawPolicy {
+    key: Text,
+    former_key: Option<Text>,
+    lost_key: Option<Signer>,
+    #[serde(default)]
+    spare_keys: Vec<Signer>,
+    version: Option<Spanned<i64>>,
+    #[serde(default)]
+    pub revoked_ids: Vec<Spanned<i64>>,
+    #[serde(default)]
+    pub revoked_keys: Vec<Text>,
+}
+
+/// One of the keys that have signed for the fleet. The ids file keeps them, so that a former key's file can be destroyed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PastSigner {
+    key: Signer,
+    /// The signature on this key of the one before it, unless that one was lost.
+    endorsement: Option<String>,
+}
+
+/// All that it takes to sign the fleet's policies.
+pub struct Signing {
+    key: SigningKey,
+    /// The oldest comes first, and the present key last.
+    history: Vec<PastSigner>,
+    /// The keys that the nodes' files trust.
+    pub trusted: Vec<Signer>,
+    pub least_version: u64,
+}
+
+impl Source<'_> {
+    /// Adds the inventory's key to the `history`, if it is new.
+    pub(super) fn signing(&self, raw: &RawPolicy, history: &mut Vec<PastSigner>) -> Result<Signing, Error> {
+        let load = |field, name: &Text| {
+            self.check(field, name, |name| SigningKey::load(&self.file.with_file_name("").join(name.trim())))
+        };
+        let (key, last) = (load("policy.key", &raw.key)?, history.last().map(|it| it.key));
+        if last != Some(key.signer()) {
+            let former = raw.former_key.as_ref().filter(|_| last.is_none() || raw.lost_key != last);
+            let former = former.map(|name| load("policy.former_key", name)).transpose()?;
+            let former = former.filter(|former| former.signer() != key.signer());
+            match (last, former.as_ref().map(SigningKey::signer)) {
+                (None, first) => history.extend(first.map(|key| PastSigner { key, endorsement: None })),
+                (_, former) if former.or(raw.lost_key) == last => {}
+                _ => {
+                    return self.check("policy.key", &raw.key, |_| {
+                        Err("did not sign the last policy; name the file of the key that did as `former_key`, \
+                             or if that is gone, copy the ids file's last `key` to `lost_key`"
+                            .into())
+                    });
+                }
+            }
+            let endorsement = former.map(|former| Endorsement::new(&former, key.signer()).signature);
+            history.push(PastSigner { key: key.signer(), endorsement });
+        }
+        let least_version = raw.version.as_ref().map_or(Ok(1), |version| {
+            self.check("policy.version", version, |&version| match version {
+                1..=0xffff_ffff_ffff => Ok(version as u64),
+                _ => Err("is out of range; use a number from 1, of up to 14 digits".into()),
+            })
+        })?;
+        let spare = raw.spare_keys.iter().copied().filter(|&spare| history.iter().all(|it| it.key != spare));
+        let trusted = std::iter::once(key.signer()).chain(spare).collect();
+        Ok(Signing { key, history: history.clone(), trusted, least_version })
+    }
+}
+
+impl Signing {
+    /// The policy's file, for a body that has all but the version and the retired keys.
+    pub fn sign(&self, version: u64, body: &str) -> String {
+        let endorsement = |pair: &[PastSigner]| {
+            Some(Endorsement { by: pair[0].key, signature: pair[1].endorsement.clone()? })
+        };
+        let mut endorsements: Vec<_> = self.history.windows(2).rev().map_while(endorsement).collect();
+        endorsements.reverse();
+        let retired = self.history.iter().map(|it| it.key).filter(|&key| key != self.key.signer());
+        let retired = toml::Value::from(Vec::from_iter(retired.map(String::from)));
+        seal(&format!("version = {version}\nretired_signers = {retired}\n{body}"), &endorsements, &self.key)
+    }
+}

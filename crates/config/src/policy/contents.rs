@@ -1,0 +1,218 @@
+//! What a policy says. One exists only if its signatures and its whole text have been checked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::path::Path;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use neap_core::NodeId;
+use neap_packet::{Class, Origins, Tenant};
+use serde::Deserialize;
+use toml::Spanned;
+
+use super::envelope::{digest, pack, unpack, verify};
+use super::signer::Signer;
+use crate::classes::RawClass;
+use crate::keys::PublicKey;
+use crate::source::{Error, Source, Text, read};
+use crate::tenants::RawTenant;
+use crate::values::{network, node_name, routable, within};
+
+pub struct Policy {
+    /// It rises with every change, from 1.
+    pub version: u64,
+    /// The [`digest`] of the file.
+    pub digest: u64,
+    /// The keys that have signed the fleet's policies, each endorsed by the one before. The last signed this one.
+    pub signers: Vec<Signer>,
+    /// The keys that may sign no later policy.
+    pub retired: Vec<Signer>,
+    /// Every node of the inventory that is not revoked.
+    pub nodes: BTreeMap<NodeId, Member>,
+    /// It allows the revoked nodes nothing.
+    pub origins: Arc<Origins>,
+    pub classes: Vec<Class>,
+    pub tenants: Vec<Tenant>,
+    /// Each with the node's name, which is empty if the inventory no longer has it.
+    pub revoked_ids: BTreeMap<NodeId, String>,
+    pub revoked_keys: BTreeSet<PublicKey>,
+    /// The same for two policies that revoke the same, and zero if that is nothing.
+    pub revocations: u64,
+    /// The file, compressed as it travels.
+    pub packed: Vec<u8>,
+}
+
+/// What a policy says to one node.
+#[derive(Debug, PartialEq)]
+pub struct Member {
+    pub name: String,
+    pub announce: Vec<IpNet>,
+    pub announce_via_default: Vec<IpNet>,
+    /// Its tunnels that lead to revoked nodes. Whoever has such a node can give it another id, but no other tunnel.
+    pub revoked_interfaces: Vec<String>,
+}
+
+impl Member {
+    pub fn networks(&self) -> impl Iterator<Item = IpNet> {
+        self.announce.iter().chain(&self.announce_via_default).copied()
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RawPolicy {
+    version: std::num::NonZeroU64,
+    #[serde(default)]
+    retired_signers: Vec<Signer>,
+    #[serde(default)]
+    revoked_keys: Vec<Text>,
+    #[serde(default)]
+    revoked_ids: BTreeMap<Text, String>,
+    nodes: BTreeMap<Text, RawMember>,
+    may_announce: BTreeMap<Text, Vec<Text>>,
+    #[serde(default)]
+    class: Vec<Spanned<RawClass>>,
+    #[serde(default)]
+    tenant: Vec<Spanned<RawTenant>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RawMember {
+    name: Text,
+    #[serde(default)]
+    announce: Vec<Text>,
+    #[serde(default)]
+    announce_via_default: Vec<Text>,
+    #[serde(default)]
+    revoked_interfaces: Vec<String>,
+}
+
+impl Policy {
+    pub fn load(file: &Path) -> Result<Self, Error> {
+        Self::parse(file, &read(file, "name the `fleet.policy` that `neap fleet` writes")?)
+    }
+
+    /// `file` only names the text in errors. Whether its signer is to be trusted is for the caller to judge.
+    pub fn parse(file: &Path, text: &str) -> Result<Self, Error> {
+        let source = Source { file, text };
+        let signers = verify(text).map_err(|problem| source.error(None, problem))?;
+        source.policy(toml::from_str(text).map_err(|error| source.syntax(&error))?, signers)
+    }
+
+    /// Reads what is [`Self::packed`]. The error is a sentence about the policy.
+    pub fn unpack(packed: &[u8]) -> Result<Self, String> {
+        Self::parse(Path::new(""), &unpack(packed)?).map_err(|error| error.message)
+    }
+
+    /// The file, byte for byte.
+    pub fn text(&self) -> String {
+        unpack(&self.packed).expect("it was packed here")
+    }
+
+    pub fn signer(&self) -> Signer {
+        *self.signers.last().expect("a policy has a signer")
+    }
+
+    /// Whether one of these keys signed it, or endorsed its signer through any number of others.
+    pub fn is_vouched_for_by(&self, keys: &[Signer]) -> bool {
+        self.signers.iter().any(|signer| keys.contains(signer))
+    }
+
+    /// Fails unless a node that trusts these keys may put this in the place of the policy that it holds.
+    ///
+    /// A held policy for which none of the keys vouches gives way to any for which one does. That is the way back
+    /// from a stolen signing key, whatever version its thief has signed.
+    pub fn check_succeeds(&self, held: Option<&Self>, trusted: &[Signer]) -> Result<(), String> {
+        let (version, signer) = (self.version, self.signer());
+        if !self.is_vouched_for_by(trusted) {
+            return Err(format!(
+                "it is signed by {signer}, which is neither in `policy_keys` nor endorsed by one there"
+            ));
+        }
+        let Some(held) = held.filter(|held| held.is_vouched_for_by(trusted) && *held != self) else {
+            return Ok(());
+        };
+        let mut current: Vec<_> = trusted.iter().copied().filter(|key| !held.retired.contains(key)).collect();
+        current.push(held.signer());
+        if version < held.version {
+            Err(format!("its version {version} is older than version {}, which is in force", held.version))
+        } else if !self.is_vouched_for_by(&current) {
+            Err(format!("it is signed by {signer}, and that key has been replaced by {}", held.signer()))
+        } else if version == held.version {
+            Err(format!(
+                "there are two different policies of version {version}: this is {:016x}, and {:016x} is in force",
+                self.digest, held.digest
+            ))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The ids and keys that `earlier` revokes and this does not, in words.
+    pub fn reinstated_since(&self, earlier: &Self) -> Vec<String> {
+        let ids = earlier.revoked_ids.iter().filter(|(id, _)| !self.revoked_ids.contains_key(id));
+        let ids = ids.map(|(id, name)| match name.as_str() {
+            "" => format!("id {id}"),
+            name => format!("{} (id {id})", neap_api::text::Plain(name)),
+        });
+        ids.chain(earlier.revoked_keys.difference(&self.revoked_keys).map(|key| format!("key {key}")))
+            .collect()
+    }
+}
+
+impl PartialEq for Policy {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl fmt::Debug for Policy {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(out, "policy {} ({:016x})", self.version, self.digest)
+    }
+}
+
+impl Source<'_> {
+    fn policy(&self, raw: RawPolicy, signers: Vec<Signer>) -> Result<Policy, Error> {
+        let id = |field, text: &Text| {
+            self.check(field, text, |it| within(1..=u16::MAX)(&it.parse().or(Err("is no id"))?).map(NodeId))
+        };
+        let networks = |field, list: &[Text]| self.list(field, list, |text| routable(network(text)?));
+        let mut nodes = BTreeMap::new();
+        for (key, raw) in raw.nodes {
+            let member = Member {
+                name: self.check("name", &raw.name, |name| node_name(name))?,
+                announce: networks("announce", &raw.announce)?,
+                announce_via_default: networks("announce_via_default", &raw.announce_via_default)?,
+                revoked_interfaces: raw.revoked_interfaces,
+            };
+            nodes.insert(id("nodes", &key)?, member);
+        }
+        let revoked_ids = raw.revoked_ids.into_iter().map(|(key, name)| Ok((id("revoked_ids", &key)?, name)));
+        let revoked_ids: BTreeMap<_, _> = revoked_ids.collect::<Result<_, _>>()?;
+        let key = |text| {
+            self.check("revoked_keys", text, |it: &String| PublicKey::parse(it).ok_or("is no key".into()))
+        };
+        let revoked_keys: BTreeSet<_> = raw.revoked_keys.iter().map(key).collect::<Result<_, _>>()?;
+        let listed = revoked_ids.keys().map(|id| format!("{id}\n"));
+        let listed: String = listed.chain(revoked_keys.iter().map(|key| format!("{key}\n"))).collect();
+        let revoked = revoked_ids.keys().copied().collect();
+        let tenants = self.tenants(&raw.tenant)?;
+        Ok(Policy {
+            version: raw.version.get(),
+            digest: digest(self.text.as_bytes()),
+            signers,
+            retired: raw.retired_signers,
+            nodes,
+            origins: Arc::new(Origins { revoked, ..self.origins(&raw.may_announce)? }),
+            classes: self.classes(&raw.class, Some(&tenants))?,
+            tenants,
+            revoked_ids,
+            revoked_keys,
+            revocations: if listed.is_empty() { 0 } else { digest(listed.as_bytes()) },
+            packed: pack(self.text),
+        })
+    }
+}

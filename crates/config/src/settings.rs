@@ -1,0 +1,99 @@
+//! Joins a node's own file and the fleet's policy into the configuration that is in force.
+//!
+//! Either can be replaced without the other being read again, and joining them never fails. So no mistake in a node's
+//! file can hold a policy up, and no reload can undo one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use neap_core::MAX_PREFIXES;
+use neap_packet::Class;
+
+use crate::config::Config;
+use crate::peer::{PeerConfig, PeerKind};
+use crate::policy::Policy;
+
+#[derive(Clone)]
+pub struct Settings {
+    file: Arc<Config>,
+    pub in_force: Arc<Config>,
+}
+
+impl Settings {
+    /// `stored` is the policy that the last run had accepted. It holds even if the file has other keys by now, as its
+    /// revocations must last until another policy comes.
+    pub fn new(file: Config, stored: Option<Policy>) -> Self {
+        let stored = stored.filter(|_| file.follows_policy());
+        Self::join(file.into(), stored.map(Arc::new))
+    }
+
+    /// The settings after a reload.
+    pub fn with_file(&self, file: Config) -> Self {
+        let (file, running) = (Arc::new(file), &self.in_force);
+        if !file.follows_policy() || running.policy.is_some() {
+            return Self::join(file, running.policy.clone());
+        }
+        // A fleet that takes up a policy reloads first. What has moved from the files into it must hold until it comes.
+        let mut config = Config::clone(&file);
+        if config.tenants.is_empty() {
+            config.tenants.clone_from(&running.tenants);
+        }
+        config.filter.origins = config.filter.origins.or_else(|| running.filter.origins.clone());
+        config.add_classes(&running.classes);
+        if file.announce.is_empty() && file.announce_via_default.is_empty() {
+            config.add_networks(&running.announce, &running.announce_via_default);
+        }
+        Self { file, in_force: config.into() }
+    }
+
+    /// The settings with a policy from outside, or why it is refused.
+    pub fn with_policy(&self, policy: Policy) -> Result<Self, String> {
+        policy.check_succeeds(self.in_force.policy.as_deref(), &self.file.policy_keys)?;
+        Ok(Self::join(self.file.clone(), Some(policy.into())))
+    }
+
+    fn join(file: Arc<Config>, policy: Option<Arc<Policy>>) -> Self {
+        let Some(policy) = policy else { return Self { in_force: file.clone(), file } };
+        let (mut config, member) = (Config::clone(&file), policy.nodes.get(&file.id));
+        config.filter.origins = Some(policy.origins.clone());
+        config.tenants.clone_from(&policy.tenants);
+        config.add_classes(&policy.classes);
+        if let Some(member) = member {
+            config.add_networks(&member.announce, &member.announce_via_default);
+        }
+        config.peers.retain_mut(|PeerConfig { kind, .. }| {
+            let mut valid = kind.keys().into_iter().filter(|key| !policy.revoked_keys.contains(key));
+            match (kind, valid.next()) {
+                (PeerKind::Interface(name), _) => {
+                    member.is_none_or(|it| !it.revoked_interfaces.contains(name))
+                }
+                (PeerKind::Encrypted { .. }, None) => false,
+                (PeerKind::Encrypted { key, next_key, .. }, Some(first)) => {
+                    (*key, *next_key) = (first, valid.next());
+                    true
+                }
+            }
+        });
+        config.policy = Some(policy);
+        Self { file, in_force: config.into() }
+    }
+}
+
+impl Config {
+    /// The node's own classes stay first, and stand in for those of the same name.
+    fn add_classes(&mut self, classes: &[Class]) {
+        let is_new = |class: &&Class| self.classes.iter().all(|own| own.name != class.name);
+        self.classes.extend(Vec::from_iter(classes.iter().filter(is_new).cloned()));
+    }
+
+    /// Adds as many as a node can announce. [`Self::warnings`] tells of the rest.
+    fn add_networks(&mut self, direct: &[IpNet], via_default: &[IpNet]) {
+        let mut present = BTreeSet::from_iter(self.record().prefixes);
+        for (own, added) in [(&mut self.announce, direct), (&mut self.announce_via_default, via_default)] {
+            own.extend(
+                added.iter().filter(|&&network| present.len() < MAX_PREFIXES && present.insert(network)),
+            );
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Inventories that ask for a policy, and the files that come of them.
+
+use std::fmt::Write;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use neap_config::fleet::{self, Plan, Written};
+use neap_config::keys::{PrivateKey, keygen};
+use neap_config::policy::Policy;
+use neap_config::{Config, Settings};
+
+struct Desk(tempfile::TempDir);
+
+impl Desk {
+    fn new() -> Self {
+        let desk = Self(tempfile::tempdir().unwrap());
+        for key in ["a", "b"] {
+            keygen(&desk.path(key)).unwrap();
+        }
+        desk
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn write(&self, inventory: &str) -> Result<Plan, String> {
+        fs::write(self.path("fleet.toml"), inventory).unwrap();
+        let plan = fleet::plan(&self.path("fleet.toml"), &self.path("out"), &mut Vec::new());
+        plan.and_then(|plan| plan.carry_out().map(|()| plan)).map_err(|error| format!("{error:#}"))
+    }
+
+    fn policy(&self, inventory: &str) -> Policy {
+        self.write(inventory).unwrap().policy.unwrap()
+    }
+
+    fn config(&self, node: &str) -> Config {
+        Config::load_without_key(&self.path(&format!("out/{node}.toml"))).unwrap()
+    }
+}
+
+/// A chain of nodes, each with a network.
+fn chain(nodes: usize) -> String {
+    let mut text =
+        "networks = ['10.126.0.0/16']\nconfig.state_dir = '/var/lib/neap'\n[policy]\nkey = 'a'\n".to_owned();
+    for node in 1..=nodes {
+        let _ = writeln!(
+            text,
+            "[[node]]\nname = 'n{node}'\nconfig.announce = ['10.{}.{}.0/24']",
+            node >> 8,
+            node & 255
+        );
+    }
+    (1..nodes).for_each(|node| _ = writeln!(text, "[[tunnel]]\na = 'n{node}'\nb = 'n{}'", node + 1));
+    text
+}
+
+#[test]
+fn a_new_network_changes_one_file() {
+    let (desk, inventory) = (Desk::new(), chain(300));
+    assert_eq!(desk.write(&inventory).unwrap().counts(), Written { new: 301, ..Written::default() });
+    assert_eq!(desk.write(&inventory).unwrap().counts(), Written { unchanged: 301, ..Written::default() });
+    let plan = desk.write(&inventory.replace("'10.0.7.0/24'", "'10.0.7.0/24', '172.16.0.0/24'")).unwrap();
+    assert!(plan.changes.iter().map(|it| it.file.clone()).eq([desk.path("out/fleet.policy")]));
+    assert_eq!(plan.policy.as_ref().unwrap().version, 2);
+    assert_eq!(Settings::new(desk.config("n7"), plan.policy).in_force.announce.len(), 2);
+}
+
+#[test]
+fn a_file_and_the_policy_together_are_the_file_that_a_fleet_without_one_gets() {
+    let more = "[[tenant]]\nname = 'acme'\nprefixes = ['10.0.1.0/24']\n[[class]]\nname = 'all'\nmatch = {}\n\
+                [[node]]\nname = 'x'\nmay_announce = ['10.5.0.0/16']\nconfig.announce_via_default = ['0.0.0.0/0']\n\
+                config.class = [{ name = 'own', match = { tenant = 'acme' } }]\n";
+    let ([with, without], inventory) = ([Desk::new(), Desk::new()], chain(2) + more);
+    without.write(&inventory.replace("[policy]\nkey = 'a'\n", "")).unwrap();
+    for node in ["n1", "x"] {
+        let policy = with.policy(&inventory);
+        let joined = Config::clone(&Settings::new(with.config(node), Some(policy)).in_force);
+        let plain = without.config(node);
+        assert_eq!(Config { policy: None, policy_keys: Vec::new(), version: plain.version, ..joined }, plain);
+    }
+}
+
+#[test]
+fn no_byte_of_a_policy_can_be_changed_added_or_cut_off() {
+    let desk = Desk::new();
+    desk.policy(&chain(1));
+    let text = desk.policy(&chain(1).replace("key = 'a'", "key = 'b'\nformer_key = 'a'")).text();
+    let problem = |text: &str| Policy::parse(Path::new("p"), text).unwrap_err().to_string();
+    for at in 0..text.len() {
+        let mut changed = text.clone().into_bytes();
+        changed[at] ^= 1;
+        problem(str::from_utf8(&changed).unwrap());
+        problem(&text[..at]);
+        problem(&format!("{}\n{}", &text[..=at], &text[at + 1..]));
+    }
+    assert!(problem(&text[..text.len() / 2]).contains("cut off"));
+    assert!(problem(&text.replace("format 1", "format 2")).contains("later release"));
+    assert!(problem(&text.repeat(10_000)).contains("over 4 MiB"));
+}
+
+#[test]
+fn a_peer_keeps_the_one_of_its_two_keys_that_is_not_revoked() {
+    let [one, old, new] = [1, 2, 3].map(|seed| PrivateKey::new([seed; 32]).public);
+    let inventory = |keys: String| {
+        let first = format!("name = 'n1'\npublic_key = '{one}'\nendpoint = '192.0.2.1'");
+        chain(2).replace("name = 'n1'", &first).replace("name = 'n2'", &format!("name = 'n2'\n{keys}"))
+    };
+    let desk = Desk::new();
+    desk.policy(&inventory(format!("public_key = '{old}'\nnext_public_key = '{new}'")));
+    let outdated = desk.config("n1");
+    let revoking = |key| {
+        inventory(format!("public_key = '{new}'"))
+            .replace("[policy]", &format!("[policy]\nrevoked_keys = ['{key}']"))
+    };
+    let settings = Settings::new(outdated.clone(), Some(desk.policy(&revoking(old))));
+    assert_eq!(settings.with_file(outdated).in_force.peers[0].kind.keys(), [new]);
+    assert!(desk.write(&revoking(new)).err().unwrap().contains("belongs to n2"));
+}
+
+#[test]
+fn slips_in_an_inventory_with_a_policy_are_named_and_change_nothing() {
+    let (desk, good) = (Desk::new(), chain(2));
+    desk.policy(&good);
+    for (right, wrong, problem) in [
+        ("key = 'a'", "key = 'c'", "fleet.toml:4: policy.key: `c` does not exist"),
+        ("key = 'a'", "key = 'b'", "did not sign the last policy"),
+        ("key = 'a'", "key = 'a'\nspare_keys = ['x']", "is no signing key"),
+        ("key = 'a'", "key = 'a'\nrevoked_ids = [2]", "belongs to n2"),
+        ("key = 'a'", "key = 'a'\nversion = 0", "out of range"),
+        ("config.state_dir", "#", "needs a directory to store the policy in"),
+        ("[policy]\nkey = 'a'\n[[node]]", "[[node]]\nrevoked = true", "takes a signed policy"),
+        (
+            "name = 'n1'",
+            "name = 'n1'\nconfig.class = [{ name = 'c', match = { tenant = 'x' } }]",
+            "is no tenant",
+        ),
+    ] {
+        let error = desk.write(&good.replace(right, wrong)).err().unwrap();
+        assert!(error.contains(problem), "{error}");
+    }
+    assert!(desk.write(&good).unwrap().changes.is_empty());
+}

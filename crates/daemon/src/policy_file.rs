@@ -1,0 +1,99 @@
+//! The fleet's policy in `state_dir`. It is stored as it was signed, so its first line gives its format, and any
+//! damage shows.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use neap_config::policy::Policy;
+use neap_config::{Config, Settings, disk, fleet};
+
+use crate::inbox::{Command, Inbox};
+
+/// How often a write that failed is tried again, and a file that was written is looked for.
+const CHECK_EVERY: Duration = Duration::from_secs(2);
+
+/// It has the id in its name, since a directory may be shared with another node.
+fn path(config: &Config) -> Option<PathBuf> {
+    Some(config.state_dir.as_ref()?.join(format!("policy-{}", config.id)))
+}
+
+/// Joins a node's file with the policy that its last run stored, or with a newer one that was put there for its start.
+pub fn settings(file: Config) -> Settings {
+    let read = |path: Option<PathBuf>| {
+        let path = path.filter(|path| file.follows_policy() && path.is_file())?;
+        Policy::load(&path).inspect_err(|error| tracing::error!("starting without {error}")).ok()
+    };
+    let stored = read(path(&file));
+    let provided = read(file.state_dir.as_ref().map(|dir| dir.join(fleet::POLICY_FILE)));
+    let settings = Settings::new(file, stored);
+    let with_provided = provided.map(|policy| settings.with_policy(policy)).transpose();
+    let with_provided =
+        with_provided.inspect_err(|why| tracing::info!("not using {}: {why}", fleet::POLICY_FILE));
+    with_provided.ok().flatten().unwrap_or(settings)
+}
+
+/// Hands policies to a thread that stores them, so that no slow disk holds up a revocation.
+pub struct PolicyWriter {
+    inbox: Arc<Inbox>,
+    /// The thread is started for the first policy.
+    policies: Option<mpsc::Sender<Arc<Policy>>>,
+}
+
+impl PolicyWriter {
+    pub fn new(inbox: Arc<Inbox>) -> Self {
+        Self { inbox, policies: None }
+    }
+
+    /// Has the configuration's policy stored. The control thread is told how that went.
+    pub fn store(&mut self, config: &Config) -> io::Result<()> {
+        let Some((policy, path)) = config.policy.clone().zip(path(config)) else { return Ok(()) };
+        if let Some(policies) = &self.policies {
+            return policies.send(policy).map_err(io::Error::other);
+        }
+        let ((policies, later), inbox) = (mpsc::channel(), self.inbox.clone());
+        thread::Builder::new()
+            .name("policy".into())
+            .spawn(move || keep_stored(&path, policy, &later, &inbox))?;
+        self.policies = Some(policies);
+        Ok(())
+    }
+}
+
+fn keep_stored(path: &Path, mut policy: Arc<Policy>, later: &mpsc::Receiver<Arc<Policy>>, inbox: &Inbox) {
+    let stamp = || fs::metadata(path).and_then(|it| Ok((it.len(), it.modified()?))).ok();
+    let (mut reported, mut written) = (None, None);
+    loop {
+        policy = later.try_iter().last().unwrap_or(policy);
+        if reported != Some((policy.digest, Ok(()))) || stamp() != written {
+            let outcome =
+                write(path, &policy).map_err(|error| format!("cannot write {}: {error}", path.display()));
+            written = stamp();
+            let report = Some((policy.digest, outcome.clone()));
+            if reported != report {
+                if let Err(why) = &outcome {
+                    tracing::error!("the policy will not outlast a restart: {why}");
+                }
+                inbox.command(Command::PolicyStored(policy.digest, outcome));
+                reported = report;
+            }
+        }
+        match later.recv_timeout(CHECK_EVERY) {
+            Ok(next) => policy = next,
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+    }
+}
+
+/// A file that is right already is left alone, so a disk that has since filled up still counts as having it.
+fn write(path: &Path, policy: &Policy) -> io::Result<()> {
+    let text = policy.text();
+    if path.is_file() && fs::read(path).is_ok_and(|present| present == text.as_bytes()) {
+        return Ok(());
+    }
+    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    disk::replace(path, text.as_bytes())
+}

@@ -1,0 +1,97 @@
+//! A signed policy from the inventory to the disks and the kernel. `crates/node` tests its spreading in virtual time.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::together;
+use crate::world::World;
+
+#[test]
+fn a_revocation_outlasts_a_bad_reload_a_restart_and_a_blank_disk() {
+    let _turn = together();
+    let tunnels = [(1, 2), (2, 3), (1, 3)];
+    let mut world = World::new(3, &tunnels);
+    let [key, file, out, policy] =
+        ["key", "inventory", "out", "out/fleet.policy"].map(|kind| world.path(0, kind));
+    let mut inventory =
+        format!("networks = ['10.9.0.0/24', 'fd00:9::/64']\ninterface = 'to{{id}}'\npolicy.key = {key:?}\n");
+    for (a, b) in tunnels {
+        world.plug(a, b);
+        inventory += &format!("[[tunnel]]\na = 'node{a}'\nb = 'node{b}'\n");
+    }
+    // These make the policy too large for one piece, and for an ordinary request.
+    let ranges = Vec::from_iter((1..1000_u64).map(|it| it.pow(3).wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    let ranges = Vec::from_iter(
+        ranges.iter().map(|&it| std::net::Ipv6Addr::from_bits(0xfd << 120 | u128::from(it)).to_string()),
+    );
+    for node in 1..=3 {
+        let [socket, state] = ["sock", "state"].map(|kind| world.path(node, kind));
+        inventory += &format!(
+            "[[node]]\nname = 'node{node}'\nmay_announce = {ranges:?}\nconfig.control_socket = {socket:?}\nconfig.state_dir = {state:?}\n"
+        );
+        world
+            .run(node, "ip link add up0 type veth peer name up1 && ip link set up0 up && ip link set up1 up");
+        world.run(node, "ip route add default dev up0");
+    }
+    inventory += "config.announce_via_default = ['10.50.0.0/24']\n";
+    let json = |text: String| {
+        serde_json::from_str::<Value>(text.lines().find(|it| it.starts_with('{')).unwrap()).unwrap()
+    };
+    let fleet = |world: &World, inventory: &str, options: &str| {
+        fs::write(&file, inventory).unwrap();
+        json(world.neap(1, &format!("fleet {file:?} --out {out:?} --json {options}")))
+    };
+    world.neap(1, &format!("keygen --signing {key:?}"));
+    let written = fleet(&world, &inventory, "");
+    fs::write(world.path(2, "state"), "in the way").unwrap();
+    for node in 1..=3 {
+        fs::copy(out.join(format!("node{node}.toml")), world.path(node, "toml")).unwrap();
+        world.start(node);
+    }
+    world.converge();
+    assert_eq!(written["files"][1]["config_version"], json!(world.status(1).unwrap().config_version));
+
+    let report = json(world.try_neap(1, &format!("apply {policy:?} --json")).unwrap_err());
+    assert_eq!(
+        (&report["confirmed"], &report["unconfirmed"][0]["reason"]),
+        (&json!(["node1", "node3"]), &json!("not_stored"))
+    );
+    fs::remove_file(world.path(2, "state")).unwrap();
+    world.until("it is stored after all", || world.status(2).unwrap().policy.unwrap().stored);
+    world.until("the network is routed", || world.way(2, "10.50.0.1") == "overlay");
+
+    let checked = fleet(&world, &format!("{inventory}transit = false"), "--check");
+    assert_eq!(
+        (&checked["files"][0]["node"], &checked["files"][0]["needs"]),
+        (&json!("node3"), &json!("restart"))
+    );
+    assert_eq!(fleet(&world, &inventory, "")["unchanged"], 4);
+
+    let outdated = world.read(2, "toml");
+    world.configure(2, "no such key");
+    world.try_neap(2, "reload").unwrap_err();
+    fleet(&world, &format!("{inventory}revoked = true"), "");
+    assert!(world.try_neap(1, &format!("apply {policy:?}")).unwrap_err().contains("node3 is live"));
+    assert!(world.neap(1, &format!("apply {policy:?} --force")).contains("on 2 of 2 nodes"));
+    world.until("node 3 is out", || world.status(3).unwrap().peers_up == 0);
+
+    fs::write(world.path(2, "toml"), outdated).unwrap();
+    for (node, is_blank) in [(1, false), (2, true)] {
+        world.crash(node);
+        if is_blank {
+            fs::remove_dir_all(world.path(node, "state")).unwrap();
+        }
+        world.start(node);
+        world.until("it is back", || world.status(node).is_some_and(|it| it.transit && it.reachable == 1));
+        world.until("the network is refused", || world.way(node, "10.50.0.1") == "refused");
+    }
+    world.ping(1, 2);
+    assert!(world.peers(3).iter().all(|peer| peer.downs == 1 && peer.neighbour_id.is_none()));
+    assert_eq!(json(world.neap(1, "map node2 --json"))["nodes"][0]["policy"]["version"], 2);
+    let drained = json(world.neap(1, "drain --force --wait 0 --json"));
+    assert_eq!(
+        (&drained["ok"], &drained["drained"], &drained["fits"]),
+        (&json!(true), &json!(true), &Value::Null)
+    );
+}

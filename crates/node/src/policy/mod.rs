@@ -1,0 +1,397 @@
+//! Spreads the fleet's policy from neighbour to neighbour, and admits only the neighbours that it allows.
+//!
+//! A node tells its neighbours which version it holds, in each greeting and whenever that changes, and pulls any newer
+//! one. Checking that is too slow for a turn, so it leaves as an output. It comes back as part of the configuration,
+//! and only then is it offered to others.
+//!
+//! A neighbour is refused by keeping its greetings from the core, which then begins no epoch with it. So no route and
+//! no data crosses the tunnel, while the policy still can. Peers with revoked keys are not even in the configuration.
+
+mod catch_up;
+mod fetch;
+mod neighbour;
+mod sending;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use neap_api::control::PeerState;
+use neap_api::control::policy::{PolicyStatus, Refused, hex};
+use neap_api::text::Plain;
+use neap_config::Config;
+use neap_core::wire::{HeldPolicy, Introduction, PolicyFrame, PolicySummary, Versions};
+use neap_core::{LinkId, Span, Time};
+use neap_plane::Envelope;
+
+use self::catch_up::CatchUp;
+use self::fetch::Fetch;
+use self::neighbour::Neighbour;
+use self::sending::Sending;
+use crate::context::Context;
+use crate::interface::Output;
+use crate::peers::Peers;
+use crate::transmit::Via;
+
+/// Several neighbours are asked at once only if they offer different policies, or are slow. So one that lies or stalls
+/// does not keep the true policy out.
+const MOST_FETCHES: usize = 4;
+/// How often the neighbours are looked over while one of them has a newer policy.
+const REVIEW_EVERY: Span = Span::millis(250);
+/// A node that is catching up stops waiting for a neighbour's newer policy once so many fetches of it have failed.
+const FAILURES_AWAITED: u32 = 2;
+/// A withheld greeting that is older than this is not worth handing to the core.
+const GREETING_LIFE: Span = Span::secs(1);
+
+pub struct Policies {
+    /// The configuration that `own` was made from.
+    config: Arc<Config>,
+    /// What this node tells its neighbours. With `None` it follows no policy, and nothing here does anything.
+    own: Option<PolicySummary>,
+    neighbours: BTreeMap<LinkId, Neighbour>,
+    catch_up: Option<CatchUp>,
+    fetches: BTreeMap<LinkId, Fetch>,
+    /// The fetched policy that the caller is checking, and the link that it came by.
+    checking: Option<(LinkId, PolicySummary)>,
+    sending: Sending,
+    refused: Option<Refused>,
+    /// The digest of the policy that was last written to the disk, and how that went.
+    stored: Option<(u64, Result<(), String>)>,
+    next_review: Time,
+}
+
+fn summary(config: &Config) -> Option<PolicySummary> {
+    config.follows_policy().then(|| match config.policy.as_deref() {
+        None => PolicySummary::default(),
+        Some(it) if it.is_vouched_for_by(&config.policy_keys) => PolicySummary {
+            version: it.version,
+            digest: it.digest,
+            revocations: it.revocations,
+            size: it.packed.len() as u32,
+        },
+        // The keys have been changed under it. It stays in force, but is offered to nobody, and any version may replace it.
+        Some(it) => PolicySummary { revocations: it.revocations, ..PolicySummary::default() },
+    })
+}
+
+fn send(cx: &mut Context, peers: &Peers, link: LinkId, frame: PolicyFrame<'_>) {
+    // A frame only ever follows the neighbour's own datagrams, so its address is known even outside an epoch.
+    if let Some(tunnel) = peers.get(link).open_tunnel(true) {
+        cx.out.transmit(Via::Tunnel(tunnel), frame.encode());
+    }
+}
+
+/// The node's own policy.
+impl Policies {
+    /// `handed_over` is what the last run gave as its [`Self::handover`], if it stopped in order a moment ago.
+    pub fn new(cx: &mut Context, now: Time, handed_over: Option<u64>) -> Self {
+        let own = summary(&cx.config);
+        let policies = Self {
+            config: cx.config.clone(),
+            own,
+            neighbours: BTreeMap::new(),
+            catch_up: own.map(|own| CatchUp::new(handed_over == Some(own.digest))),
+            fetches: BTreeMap::new(),
+            checking: None,
+            sending: Sending::default(),
+            refused: None,
+            stored: None,
+            next_review: own.map_or(Time::NEVER, |_| now),
+        };
+        policies.publish_versions(cx);
+        policies
+    }
+
+    /// The digest of the policy in force, or zero for none, unless the node has yet to catch up.
+    pub fn handover(&self) -> Option<u64> {
+        self.catch_up.is_none().then(|| self.own.unwrap_or_default().digest)
+    }
+
+    /// Follows a new configuration: ends the epochs of revoked neighbours, and tells the others of a new policy.
+    pub fn reconfigure(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
+        let old = std::mem::replace(&mut self.config, cx.config.clone());
+        self.own = summary(&cx.config);
+        self.publish_versions(cx);
+        let Some(own) = self.own else { return };
+        let serials: BTreeMap<_, _> = peers.iter().map(|(link, peer)| (link, peer.serial)).collect();
+        self.neighbours.retain(|link, it| serials.get(link) == Some(&it.serial));
+        self.fetches.retain(|link, it| self.neighbours.contains_key(link) && it.offer.version > own.version);
+        self.next_review = now;
+        if (&old.policy, &old.policy_keys) == (&self.config.policy, &self.config.policy_keys) {
+            return;
+        }
+        self.sending.clear();
+        self.refused = None;
+        for (link, serial) in serials {
+            let neighbour = self.neighbours.entry(link).or_insert_with(|| Neighbour::new(serial));
+            let in_epoch = cx.router.table().port(link).map(|port| port.neighbour);
+            neighbour.node = in_epoch.or(neighbour.node);
+            if old.policy_keys != self.config.policy_keys {
+                neighbour.forgive();
+            }
+            if !neighbour.is_revoked(self.config.policy.as_deref()) {
+                neighbour.tell_anew(now);
+            } else if in_epoch.is_some() {
+                tracing::warn!("{}: its neighbour is revoked", Plain(&peers.get(link).name));
+                cx.router.set_carrier(now, link, false);
+                cx.router.set_carrier(now, link, true);
+            }
+        }
+    }
+
+    /// The caller has checked the policy of an [`Output::CheckPolicy`]. One that it accepted is in force by now.
+    pub fn checked(&mut self, now: Time, peers: &Peers, outcome: Result<(), String>) {
+        let Some((link, offer)) = self.checking.take() else { return };
+        self.next_review = now;
+        // A neighbour can also offer one policy, and send another that is genuine but older.
+        if self.own.is_some_and(|own| own.version < offer.version) {
+            self.neighbours.entry(link).and_modify(|it| it.fail(now));
+        }
+        let Err(why) = outcome else { return };
+        if self.own.is_some_and(|own| own.version < offer.version) {
+            if self.refused.as_ref().is_none_or(|last| last.why != why) {
+                tracing::warn!("refusing a policy from {}: {why}", Plain(&peers.get(link).name));
+            }
+            self.refused = Some(Refused { digest: hex(offer.digest), why });
+        }
+    }
+
+    pub fn stored(&mut self, cx: &mut Context, digest: u64, outcome: Result<(), String>) {
+        self.stored = Some((digest, outcome));
+        self.publish_versions(cx);
+    }
+
+    /// How the writing of the policy in force went, once that has been tried.
+    fn storing(&self) -> Option<&Result<(), String>> {
+        let (digest, outcome) = self.stored.as_ref()?;
+        (self.config.policy.as_ref()?.digest == *digest).then_some(outcome)
+    }
+
+    fn publish_versions(&self, cx: &mut Context) {
+        let (version, digest) = self.config.policy.as_ref().map_or((0, 0), |it| (it.version, it.digest));
+        let held = HeldPolicy { version, digest, is_stored: self.storing() == Some(&Ok(())) };
+        let key = self.config.encryption.key.as_ref().and_then(|key| key.public.0.first_chunk().copied());
+        cx.router.set_versions(Versions { config: self.config.version, key, policy: self.own.map(|_| held) });
+    }
+
+    pub fn status(&self, peers: &Peers) -> Option<PolicyStatus> {
+        let (own, policy) = (self.own?, self.config.policy.as_ref());
+        let is_rival = |it: PolicySummary| it.version == own.version && it.digest != own.digest;
+        let rivals = self.neighbours.iter().filter(|(_, it)| it.offer.is_some_and(is_rival));
+        Some(PolicyStatus {
+            version: policy.map_or(0, |it| it.version),
+            digest: policy.map(|it| hex(it.digest)),
+            keys: self.config.policy_keys.iter().map(ToString::to_string).collect(),
+            stored: self.storing() == Some(&Ok(())),
+            unstored: self.storing().and_then(|it| it.clone().err()),
+            catching_up: self.catch_up.is_some(),
+            untrusted: policy.is_some() && own.version == 0,
+            refused: self.refused.clone(),
+            conflicting_peers: rivals.map(|(&link, _)| peers.get(link).name.clone()).collect(),
+        })
+    }
+}
+
+/// The exchange with the neighbours.
+impl Policies {
+    /// Has an outgoing greeting say which policy this node holds.
+    pub fn introduce(&self, datagram: &mut Vec<u8>) {
+        self.own.iter().for_each(|own| own.append_to_greeting(datagram));
+    }
+
+    /// Why the neighbour on a link that is down is not admitted, if it has just asked to be.
+    pub fn refusal(&self, now: Time, link: LinkId) -> Option<PeerState> {
+        let neighbour = self.neighbours.get(&link)?;
+        neighbour.withheld.as_ref().filter(|(arrival, _)| now - arrival.at < GREETING_LIFE * 5)?;
+        self.obstacle(neighbour)
+    }
+
+    fn obstacle(&self, neighbour: &Neighbour) -> Option<PeerState> {
+        let obstacle = neighbour.obstacle(self.config.policy.as_deref(), self.own?);
+        obstacle.or(self.catch_up.as_ref().map(|_| PeerState::CatchingUp))
+    }
+
+    /// Looks at a control packet. Says whether it may go on to the core.
+    pub fn screen(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        peers: &Peers,
+        envelope: Envelope,
+        datagram: &[u8],
+    ) -> bool {
+        let (Some(own), Envelope { link, serial, arrival, .. }) = (self.own, envelope) else {
+            return PolicyFrame::decode(datagram).is_none();
+        };
+        if let Some(frame) = PolicyFrame::decode(datagram) {
+            let neighbour = self.neighbours.entry(link).or_insert_with(|| Neighbour::new(serial));
+            if !neighbour.is_revoked(self.config.policy.as_deref()) {
+                self.take_frame(cx, now, peers, link, own, frame);
+            }
+            return false;
+        }
+        let Some(Introduction { node, is_opening, policy }) = Introduction::decode(datagram) else {
+            return true;
+        };
+        self.neighbours.entry(link).or_insert_with(|| Neighbour::new(serial)).node = Some(node);
+        if is_opening {
+            self.hear(now, link, policy);
+        }
+        // The greetings that complete an epoch were judged when it began.
+        let is_admitted = !is_opening
+            && cx.router.table().port(link).is_some_and(|port| port.neighbour == node)
+            || self.obstacle(&self.neighbours[&link]).is_none();
+        self.neighbours
+            .entry(link)
+            .and_modify(|it| it.withheld = (!is_admitted).then(|| (arrival, datagram.into())));
+        is_admitted
+    }
+
+    fn hear(&mut self, now: Time, link: LinkId, offer: Option<PolicySummary>) {
+        let Some(neighbour) = self.neighbours.get_mut(&link) else { return };
+        if neighbour.hear(now, offer) {
+            self.next_review = now;
+        }
+        if !neighbour.is_revoked(self.config.policy.as_deref()) {
+            self.catch_up.iter_mut().for_each(|it| it.hear_answer(now));
+        }
+    }
+
+    fn take_frame(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        peers: &Peers,
+        link: LinkId,
+        own: PolicySummary,
+        frame: PolicyFrame<'_>,
+    ) {
+        match frame {
+            PolicyFrame::Have(offer) => {
+                self.hear(now, link, Some(offer));
+                send(cx, peers, link, PolicyFrame::Heard { digest: offer.digest, own });
+            }
+            PolicyFrame::Heard { digest, own: offer } => {
+                self.hear(now, link, Some(offer));
+                if digest == own.digest {
+                    self.neighbours.entry(link).and_modify(|it| it.note_heard(now));
+                }
+            }
+            PolicyFrame::Want { digest, first, pieces } if digest == own.digest && own.version > 0 => {
+                self.sending.want(link, first, pieces);
+            }
+            PolicyFrame::Want { .. } => send(cx, peers, link, PolicyFrame::Have(own)),
+            PolicyFrame::Piece { digest, index, bytes } => {
+                if let Some(fetch) = self.fetches.get_mut(&link).filter(|it| it.offer.digest == digest) {
+                    fetch.take_piece(now, index, bytes);
+                }
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.fetches
+            .values()
+            .map(Fetch::deadline)
+            .fold(self.next_review.min(self.sending.deadline()), Time::min)
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
+        let Some(own) = self.own else { return };
+        if now >= self.next_review {
+            self.next_review = Time::NEVER;
+            self.review_fetches(now, own);
+            self.admit(cx, now, peers, own);
+            self.tell(cx, now, peers, own);
+        }
+        for (&link, fetch) in &mut self.fetches {
+            fetch.poll(now).into_iter().for_each(|request| send(cx, peers, link, request));
+        }
+        if self.checking.is_none()
+            && let Some((link, fetch)) = self.fetches.extract_if(.., |_, it| it.is_whole()).next()
+        {
+            self.checking = Some((link, fetch.offer));
+            cx.out.push(Output::CheckPolicy(fetch.into_bytes()));
+        }
+        let Some(policy) = &self.config.policy else { return };
+        while let Some((link, index)) =
+            self.sending.poll(now, |link| cx.router.control_time(now, link, PolicyFrame::PIECE_BYTES))
+        {
+            if let Some(bytes) = policy.packed.chunks(PolicyFrame::PIECE_BYTES).nth(index.into()) {
+                send(cx, peers, link, PolicyFrame::Piece { digest: policy.digest, index, bytes });
+            }
+        }
+    }
+
+    /// Ends the fetches that lead nowhere, and begins those that are worth it.
+    fn review_fetches(&mut self, now: Time, own: PolicySummary) {
+        let policy = self.config.policy.as_deref();
+        self.fetches.retain(|link, fetch| {
+            let Some(neighbour) = self.neighbours.get_mut(link) else { return false };
+            let goes_on = neighbour.newer(policy, own) == Some(fetch.offer) && !fetch.has_stalled(now);
+            if !goes_on {
+                neighbour.fail(now);
+            }
+            goes_on
+        });
+        let offers =
+            self.neighbours.iter().filter_map(|(&link, it)| Some((link, it, it.newer(policy, own)?)));
+        let mut offers: Vec<_> = offers.collect();
+        offers.sort_by_key(|(_, neighbour, offer)| (neighbour.failures(), std::cmp::Reverse(offer.version)));
+        for (link, neighbour, offer) in offers {
+            self.next_review = now + REVIEW_EVERY;
+            let is_coming = self.checking.is_some_and(|(by, it)| by == link || it == offer)
+                || self.fetches.iter().any(|(&by, it)| by == link || it.offer == offer && !it.is_slow(now));
+            if !is_coming && !neighbour.is_resting(now) && self.fetches.len() < MOST_FETCHES {
+                self.fetches.insert(link, Fetch::new(now, offer));
+            }
+        }
+    }
+
+    /// Ends the wait after a start when that is due, and hands the core the greetings that nothing holds back any more.
+    fn admit(&mut self, cx: &mut Context, now: Time, peers: &Peers, own: PolicySummary) {
+        let policy = self.config.policy.as_deref();
+        if let Some(catch_up) = &self.catch_up {
+            let silent =
+                peers.iter().filter(|(link, _)| !self.neighbours.get(link).is_some_and(|it| it.has_answered));
+            let silent = silent.count();
+            let is_offered = self
+                .neighbours
+                .values()
+                .any(|it| it.failures() < FAILURES_AWAITED && it.newer(policy, own).is_some());
+            if !catch_up.is_over(now, silent == 0, is_offered) {
+                self.next_review = self.next_review.min(catch_up.deadline(now));
+                return;
+            }
+            if silent > 0 {
+                tracing::info!(
+                    "admitting peers by policy version {}, with no answer from {silent} of them",
+                    own.version
+                );
+            }
+            self.catch_up = None;
+        }
+        for (&link, neighbour) in
+            self.neighbours.iter_mut().filter(|(_, it)| it.obstacle(policy, own).is_none())
+        {
+            if let Some((arrival, greeting)) =
+                neighbour.withheld.take().filter(|it| now - it.0.at < GREETING_LIFE)
+            {
+                cx.router.receive(now, link, arrival, &greeting);
+            }
+        }
+    }
+
+    fn tell(&mut self, cx: &mut Context, now: Time, peers: &Peers, own: PolicySummary) {
+        for (&link, neighbour) in &mut self.neighbours {
+            if now >= neighbour.tell_at {
+                // On a link that is down the greetings say it, but one that waits for this node should not wait for those.
+                let is_there = cx.is_up(link) || neighbour.offer.is_some();
+                if is_there && !neighbour.is_revoked(self.config.policy.as_deref()) {
+                    send(cx, peers, link, PolicyFrame::Have(own));
+                }
+                neighbour.note_told(now);
+            }
+            self.next_review = self.next_review.min(neighbour.tell_at);
+        }
+    }
+}

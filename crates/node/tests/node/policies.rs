@@ -1,0 +1,495 @@
+//! The fleet's policy: how it spreads, whom it keeps out, and what `neap apply` says.
+
+use std::fs;
+use std::path::PathBuf;
+
+use clap::Parser;
+use neap_api::control::policy::Packed;
+use neap_api::control::{Answer, PeerState, Request};
+use neap_cli::apply::{self, Reason, Report};
+use neap_config::fleet;
+use neap_config::keys::{PrivateKey, keygen};
+use neap_config::policy::{Policy, SigningKey, digest};
+use neap_core::Span;
+use neap_core::wire::{Introduction, PolicyFrame, PolicySummary};
+
+use crate::network::{Network, StreamId};
+
+/// Node 5 is the one that gets stolen. Its peers are 2, 3 and 4, which all have a tunnel to node 1 as well.
+const WHEEL: [(usize, usize); 6] = [(1, 2), (1, 3), (1, 4), (2, 5), (3, 5), (4, 5)];
+
+/// A network, and the desk at which its inventory is kept.
+struct Fleet {
+    network: Network,
+    desk: tempfile::TempDir,
+    /// The inventory, but for its `[policy]` table. `#N` marks the place for more lines about node N.
+    inventory: String,
+    signing: String,
+}
+
+impl Fleet {
+    /// No daemon runs yet. All trust the key in the file `a`.
+    fn new(nodes: usize, tunnels: &[(usize, usize)], is_encrypted: bool) -> Self {
+        let mut network = Network::new(nodes, if is_encrypted { &[] } else { tunnels });
+        let mut inventory =
+            "networks = ['10.9.0.0/24', 'fd00:9::/64']\ninterface = 'to{id}'\nconfig.state_dir = 'state'\n"
+                .to_owned();
+        for node in 1..=nodes {
+            network.keep_state(node);
+            inventory += &format!("[[node]]\nname = 'node{node}'\nid = {node}\n#{node}\n");
+            if is_encrypted {
+                inventory +=
+                    &format!("public_key = '{}'\nendpoint = '192.0.2.{node}'\n", network[node].key.public);
+            }
+        }
+        for &(a, b) in tunnels {
+            inventory += &format!("[[tunnel]]\na = 'node{a}'\nb = 'node{b}'\n");
+            if is_encrypted {
+                network.plug_delayed(&[(a, b, 10)]);
+            }
+        }
+        let mut fleet =
+            Self { network, desk: tempfile::tempdir().unwrap(), inventory, signing: "key = 'a'".into() };
+        for node in 1..=nodes {
+            fleet.network.configure(node, "state_dir = 'state'");
+            fleet.trust(node, Some("a"));
+        }
+        fleet
+    }
+
+    /// All nodes run, and have version 1.
+    fn running(nodes: usize, tunnels: &[(usize, usize)], is_encrypted: bool) -> Self {
+        let mut fleet = Self::new(nodes, tunnels, is_encrypted);
+        fleet.network.start_all();
+        fleet.applied("");
+        fleet
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.desk.path().join(name)
+    }
+
+    /// Makes the key, if it is new.
+    fn signer(&self, key: &str) -> String {
+        keygen(&self.path(key)).unwrap();
+        SigningKey::load(&self.path(key)).unwrap().signer().to_string()
+    }
+
+    fn trust(&mut self, node: usize, key: Option<&str>) {
+        let others =
+            self.network[node].config.split_inclusive('\n').filter(|it| !it.starts_with("policy_keys"));
+        let line = key.map(|key| format!("policy_keys = ['{}']\n", self.signer(key))).unwrap_or_default();
+        self.network[node].config = line + &String::from_iter(others);
+    }
+
+    fn set(&mut self, node: usize, line: &str) {
+        self.inventory = self.inventory.replace(&format!("#{node}\n"), &format!("#{node}\n{line}\n"));
+    }
+
+    fn unset(&mut self, line: &str) {
+        self.inventory = self.inventory.replace(line, "");
+    }
+
+    fn write(&self) -> Policy {
+        fs::write(self.path("fleet.toml"), format!("{}[policy]\n{}", self.inventory, self.signing)).unwrap();
+        let plan = fleet::plan(&self.path("fleet.toml"), &self.path("out"), &mut Vec::new()).unwrap();
+        plan.carry_out().unwrap();
+        plan.policy.unwrap()
+    }
+
+    /// Writes the policy, and runs `neap apply` on a node.
+    fn apply_on(&mut self, node: usize, options: &str) -> Report {
+        #[derive(Parser)]
+        struct Line {
+            #[command(flatten)]
+            args: apply::Args,
+        }
+        self.write();
+        let file = self.path("out/fleet.policy");
+        let line =
+            Line::parse_from(["apply", file.to_str().unwrap()].into_iter().chain(options.split_whitespace()));
+        let job = self.network.spawn(node, move |daemon| apply::apply(daemon, &line.args, &|_| {}));
+        self.network.finish(job)
+    }
+
+    #[track_caller]
+    fn applied(&mut self, options: &str) -> Report {
+        let report = self.apply_on(1, options);
+        assert_eq!(report.error, None);
+        report
+    }
+
+    /// Gives the error.
+    #[track_caller]
+    fn refused(&mut self, options: &str) -> String {
+        let (before, report) = (self.version(1), self.apply_on(1, options));
+        assert!(!report.applied && self.version(1) == before);
+        report.error.unwrap()
+    }
+
+    /// Applies the policy on node 1, and gives the nodes that have not confirmed it.
+    #[track_caller]
+    fn lacking(&mut self, options: &str) -> Vec<(u16, Reason)> {
+        let report = self.apply_on(1, options);
+        assert!(report.applied && !report.ok, "{:?}", report.error);
+        report.unconfirmed.iter().map(|it| (it.id, it.reason)).collect()
+    }
+
+    /// Hands a policy to a daemon without the command's checks.
+    fn hand_over(&mut self, node: usize, policy: &Policy) -> Result<(), String> {
+        match self.network.ask(node, Request::Apply { policy: Packed(policy.packed.clone()) }) {
+            Answer::Refused(refusal) => Err(refusal.error),
+            _ => Ok(()),
+        }
+    }
+
+    fn version(&self, node: usize) -> u64 {
+        self.network.status(node).policy.unwrap().version
+    }
+
+    #[track_caller]
+    fn until_version(&mut self, node: usize, version: u64) {
+        self.network.until("the policy has come", |it| it.status(node).policy.unwrap().version == version);
+    }
+
+    fn set_cut(&mut self, a: usize, b: usize, is_cut: bool) {
+        self.network.wire(a, b).drop_if(move |_| is_cut);
+        self.network.wire(b, a).drop_if(move |_| is_cut);
+    }
+
+    /// Starts streams from node 5 to these nodes, and back.
+    fn streams_of_the_stolen(&mut self, nodes: &[usize]) -> Vec<StreamId> {
+        nodes
+            .iter()
+            .flat_map(|&it| [(5, it), (it, 5)])
+            .map(|(from, to)| self.network.stream(from, to, 100))
+            .collect()
+    }
+
+    fn arrived(&self, streams: &[StreamId]) -> usize {
+        streams.iter().map(|&it| self.network[it].arrived.len()).sum()
+    }
+
+    /// Adds so many revoked keys, which no compression makes smaller.
+    fn inflate(&mut self, count: u32) {
+        let key = |number: u32| {
+            PrivateKey::new([digest(&number.to_be_bytes()).to_be_bytes(); 4].concat().try_into().unwrap())
+        };
+        self.signing += &format!(
+            "\nrevoked_keys = {:?}",
+            Vec::from_iter((0..count).map(|it| key(it).public.to_string()))
+        );
+    }
+}
+
+#[test]
+fn the_policy_alone_makes_a_new_network_reachable() {
+    let mut fleet = Fleet::running(4, &[(1, 2), (2, 3), (3, 4)], false);
+    fleet.set(4, "config.announce = ['10.1.0.0/24']");
+    fleet.inventory += "[[class]]\nname = 'games'\nmatch = { ports = 27000 }\npriority = 'high'\n";
+    assert_eq!(fleet.applied("--check").changes, ["gives 10.1.0.0/24 to node4", "adds class `games`"]);
+    assert_eq!(fleet.version(1), 1);
+    assert_eq!(fleet.applied("").confirmed.len(), 4);
+    assert_eq!(fleet.network.server_of(1, "10.1.0.7"), 4);
+    assert_eq!(fleet.network.status(3).classes[0].name, "games");
+}
+
+#[test]
+fn a_revocation_holds_though_a_peer_was_away_while_it_spread() {
+    for (is_encrypted, is_blank) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut fleet = Fleet::running(5, &WHEEL, is_encrypted);
+        fleet.network.crash(4);
+        fleet.network.run_for(Span::secs(15));
+        fleet.set(5, "revoked = true");
+        assert_eq!(fleet.lacking("--force"), [(4, Reason::Unreachable)]);
+        if is_blank {
+            (fleet.network[4].disk.file, fleet.network[4].disk.policy) = (None, None);
+        }
+        // The stolen node is the first to answer, and knows of nothing newer.
+        fleet.network.wire(1, 4).delay = Span::millis(300);
+        let streams = fleet.streams_of_the_stolen(&[1, 2, 4]);
+        fleet.network.start(4);
+        fleet.network.until("node 4 relays", |it| it.status(4).transit && it.status(4).reachable == 3);
+        fleet.network.restart(2);
+        fleet.network.crash(3);
+        fleet.network.start(3);
+        fleet.network.run_for(Span::secs(10));
+        assert_eq!((fleet.arrived(&streams), fleet.network.status(5).peers_up), (0, 0));
+        assert_eq!(fleet.applied("").confirmed.len(), 4);
+    }
+}
+
+#[test]
+fn a_node_that_only_the_stolen_one_answers_never_leads_it_back_into_the_fleet() {
+    for (is_encrypted, restarts_blank) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut fleet = Fleet::running(5, &WHEEL, is_encrypted);
+        fleet.set_cut(1, 4, true);
+        fleet.network.run_for(Span::secs(15));
+        fleet.set(5, "revoked = true");
+        // So the policy takes longer to cross a tunnel than routes do.
+        fleet.inflate(6000);
+        assert_eq!(fleet.lacking("--force"), [(4, Reason::CutOff)]);
+        let streams = fleet.streams_of_the_stolen(&[1, 2]);
+        if restarts_blank {
+            fleet.network.crash(4);
+            fleet.network[4].disk.policy = None;
+            fleet.network.start(4);
+        }
+        fleet.network.run_for(Span::secs(8));
+        assert!(fleet.network.status(4).transit, "a node with a dead peer must not wait for ever");
+        fleet.set_cut(1, 4, false);
+        fleet.until_version(4, 2);
+        fleet.network.run_for(Span::secs(10));
+        assert_eq!((fleet.arrived(&streams), fleet.network.status(5).peers_up), (0, 0));
+        assert_eq!(fleet.network.status(4).reachable, 3);
+    }
+}
+
+#[test]
+fn a_stolen_node_gains_nothing_by_another_id_nor_by_a_reload_of_its_peer() {
+    let mut fleet = Fleet::running(5, &WHEEL, false);
+    fleet.set(5, "revoked = true");
+    fleet.applied("--force");
+    fleet.network.crash(5);
+    fleet.network[5].config = fleet.network[5].config.replace("id = 5", "id = 9");
+    fleet.trust(5, None);
+    fleet.network.start(5);
+    fleet.trust(2, Some("typo"));
+    fleet.network.reload(2);
+    fleet.network.restart(2);
+    fleet.network.run_for(Span::secs(10));
+    assert_eq!(fleet.network.status(5).peers_up, 0);
+    assert_eq!(fleet.network.status(1).reachable, 3);
+}
+
+#[test]
+fn a_revoked_id_stays_guarded_even_where_nodes_without_a_policy_still_reach_it() {
+    let mut fleet = Fleet::new(3, &[(1, 2), (2, 3), (1, 3)], false);
+    for node in [2, 3] {
+        fleet.trust(node, None);
+    }
+    fleet.network.configure(3, "announce = ['10.1.0.0/24']");
+    fleet.network.start_all();
+    fleet.inventory.truncate(fleet.inventory.find("[[node]]\nname = 'node3'").unwrap());
+    fleet.signing += "\nrevoked_ids = [3]";
+    assert_eq!(fleet.lacking("--force"), [(2, Reason::NoKeys)]);
+    let streams = [fleet.network.stream(3, 1, 100), fleet.network.stream_to(1, 3, "10.1.0.7")];
+    fleet.network.run_for(Span::secs(3));
+    fleet.network[3].config = fleet.network[3].config.replace("'10.1.0.0/24'", "");
+    fleet.network.reload(3);
+    fleet.network.run_for(Span::secs(3));
+    assert_eq!(fleet.network.peer(1, "to3").state, PeerState::Revoked);
+    assert_eq!(fleet.arrived(&streams), 0);
+    assert!(fleet.network[1].guards("10.1.0.0/24") && !fleet.network[2].guards("10.1.0.0/24"));
+}
+
+#[test]
+fn a_cut_off_and_a_forgotten_revocation_must_each_be_meant() {
+    let mut fleet = Fleet::running(4, &[(1, 2), (2, 3), (1, 4)], true);
+    let network = "config.announce = ['10.1.0.0/24']";
+    fleet.set(4, network);
+    fleet.applied("");
+    let tenant = "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";
+    fleet.inventory += tenant;
+    assert!(fleet.refused("").contains("10.1.0.0/16 is live, and would be confined to tenant `acme`"));
+    fleet.unset(tenant);
+    fleet.unset(network);
+    assert!(fleet.refused("").contains("10.1.0.0/24 is live at node4, and would be cut off"));
+    fleet.set(4, network);
+    fleet.set(2, "revoked = true");
+    let error = fleet.refused("");
+    assert!(
+        error.contains("node2 is live")
+            && error.contains("node3 would be cut off")
+            && !error.contains("node4"),
+        "{error}"
+    );
+    assert!(fleet.apply_on(2, "--force").error.unwrap().contains("apply it on another node"));
+    assert_eq!(fleet.lacking("--force"), [(3, Reason::CutOff)]);
+    fleet.unset("revoked = true");
+    assert!(fleet.refused("--force").contains("node2 (id 2)"));
+    assert!(fleet.apply_on(1, "--reinstate").applied);
+    fleet.network.converge();
+    assert_eq!(fleet.network.server_of(4, "10.9.0.2"), 2);
+    assert_eq!(fleet.applied("").confirmed.len(), 4);
+}
+
+#[test]
+fn revoking_a_key_that_a_live_node_still_uses_must_be_meant() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+    let (old, new) = (fleet.network[3].key.public.to_string(), PrivateKey::new([99; 32]).public.to_string());
+    fleet.inventory = fleet.inventory.replace(&old, &new);
+    fleet.signing += &format!("\nrevoked_keys = ['{old}']");
+    assert!(fleet.refused("").contains("node3 is live"));
+}
+
+#[test]
+fn each_node_that_lacks_the_policy_is_named_with_its_reason() {
+    let mut fleet = Fleet::new(7, &[(1, 2), (2, 3), (1, 4), (1, 5), (5, 6), (1, 7)], false);
+    fleet.trust(2, None);
+    fleet.trust(4, Some("other"));
+    fleet.network[5].disk.delay = None;
+    (1..=6).for_each(|node| fleet.network.start(node));
+    fleet.network.converge();
+    use Reason::*;
+    assert_eq!(fleet.lacking(""), [(2, NoKeys), (3, Behind), (4, Refused), (5, NotStored), (7, Unreachable)]);
+    for node in [2, 4] {
+        fleet.trust(node, Some("a"));
+        fleet.network.reload(node);
+    }
+    fleet.network.start(7);
+    fleet.network.converge();
+    assert_eq!(fleet.lacking(""), [(5, NotStored)]);
+}
+
+#[test]
+fn two_policies_of_one_version_are_named_and_neither_replaces_the_other() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], false);
+    let first = fleet.write().text();
+    fleet.set_cut(2, 3, true);
+    fleet.set(3, "config.announce = ['10.3.0.0/24']");
+    fleet.hand_over(3, &fleet.write()).unwrap();
+    fs::write(fleet.path("out/fleet.policy"), first).unwrap();
+    fleet.set(1, "config.announce = ['10.1.0.0/24']");
+    fleet.hand_over(1, &fleet.write()).unwrap();
+    fleet.until_version(2, 2);
+    fleet.set_cut(2, 3, false);
+    fleet.network.run_for(Span::secs(5));
+    assert_eq!(fleet.lacking(""), [(3, Reason::Conflict)]);
+    assert_eq!(fleet.network.status(2).policy.unwrap().conflicting_peers, ["to3"]);
+    assert!(fleet.apply_on(3, "--force").error.unwrap().contains("two different policies of version 2"));
+    fleet.signing += "\nversion = 3";
+    fleet.applied("--force");
+}
+
+#[test]
+fn forged_replayed_and_damaged_policies_change_nothing() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], false);
+    let first = fleet.write();
+    fleet.signing += "\nversion = 2";
+    fleet.applied("");
+    assert!(fleet.hand_over(1, &first).unwrap_err().contains("older than version 2"));
+
+    // Node 3 has been given another key, and offers a policy that was signed with it.
+    let mut forger = Fleet::new(3, &[], false);
+    forger.signing += "\nversion = 99";
+    assert!(fleet.hand_over(1, &forger.write()).unwrap_err().contains("neither in `policy_keys`"));
+    fleet.trust(3, forger.path("a").to_str());
+    fleet.network.reload(3);
+    fleet.hand_over(3, &forger.write()).unwrap();
+    fleet.network.until("it is refused", |it| it.status(2).policy.unwrap().refused.is_some());
+
+    fleet.network.wire(1, 2).alter(|datagram| {
+        if matches!(PolicyFrame::decode(&datagram.bytes), Some(PolicyFrame::Piece { .. })) {
+            datagram.bytes[200] ^= 1;
+        }
+    });
+    fleet.set(1, "config.announce = ['10.1.0.0/24']");
+    fleet.hand_over(1, &fleet.write()).unwrap();
+    fleet.network.run_for(Span::secs(5));
+    assert_eq!(fleet.version(2), 2);
+    fleet.network.wire(1, 2).alter(|_| {});
+    fleet.until_version(2, 3);
+}
+
+#[test]
+fn a_peer_that_claims_a_newer_policy_and_never_sends_it_only_delays_a_start() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], false);
+    fleet.network.crash(2);
+    fleet.network[2].disk.policy = None;
+    fleet.network.wire(3, 2).drop_if(|datagram| Introduction::decode(&datagram.bytes).is_none());
+    let claim = PolicySummary { version: u64::MAX, digest: 7, revocations: 0, size: 4 << 20 };
+    fleet.network.wire(3, 2).alter(move |datagram| claim.append_to_greeting(&mut datagram.bytes));
+    fleet.network.start(2);
+    fleet.network.run_for(Span::secs(1));
+    assert_eq!(fleet.version(2), 1);
+    fleet.network.until("node 1 is admitted", |it| it.peer(2, "to1").state == PeerState::Up);
+}
+
+#[test]
+fn a_node_that_slept_through_two_new_signing_keys_catches_up_and_the_old_ones_are_void() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], false);
+    let mut thief = Fleet::new(3, &[], false);
+    fs::copy(fleet.path("a"), thief.path("a")).unwrap();
+    thief.signing += "\nversion = 99";
+    fleet.network.stop(3);
+    for (key, former) in [("b", "a"), ("c", "b")] {
+        fleet.signer(key);
+        fleet.signing = format!("key = '{key}'\nformer_key = '{former}'");
+        assert_eq!(fleet.lacking(""), [(3, Reason::Unreachable)]);
+        fs::remove_file(fleet.path(former)).unwrap();
+    }
+    fleet.network.start(3);
+    fleet.until_version(3, 3);
+    assert!(fleet.hand_over(3, &thief.write()).unwrap_err().contains("has been replaced"));
+}
+
+#[test]
+fn new_keys_in_the_files_undo_whatever_the_thief_of_a_signing_key_has_signed() {
+    let mut fleet = Fleet::running(2, &[(1, 2)], false);
+    let mut thief = Fleet::new(2, &[], false);
+    fs::copy(fleet.path("a"), thief.path("a")).unwrap();
+    thief.signing += "\nversion = 99";
+    fleet.hand_over(1, &thief.write()).unwrap();
+    fleet.until_version(2, 99);
+    fleet.signing = format!("key = 'b'\nlost_key = '{}'", fleet.signer("a"));
+    for node in [1, 2] {
+        fleet.trust(node, Some("b"));
+        fleet.network.reload(node);
+    }
+    assert_eq!(fleet.applied("").version, Some(2));
+}
+
+#[test]
+fn a_large_policy_crosses_lossy_tunnels_and_fails_none() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+    [(1, 2), (2, 1), (2, 3), (3, 2)]
+        .into_iter()
+        .for_each(|(from, to)| fleet.network.lose_at_random(from, to, 0.1));
+    fleet.inflate(6000);
+    let policy = fleet.write();
+    assert!(policy.packed.len() > 190_000);
+    fleet.hand_over(1, &policy).unwrap();
+    fleet.until_version(3, 2);
+    assert!(fleet.network.peers(2).iter().all(|peer| peer.downs == 0));
+}
+
+#[test]
+fn taking_up_a_policy_and_restarting_beside_a_dead_peer_lose_nothing() {
+    for is_encrypted in [false, true] {
+        let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], is_encrypted);
+        (1..=3).for_each(|node| fleet.trust(node, None));
+        fleet.network.configure(2, "announce = ['10.1.0.0/24']");
+        fleet.set(2, "config.announce = ['10.1.0.0/24']");
+        fleet.network.start_all();
+        let mut streams = Vec::from(fleet.network.streams_between(1, 2));
+        streams.push(fleet.network.stream_to(1, 2, "10.1.0.7"));
+        fleet.network[2].config = fleet.network[2].config.replace("'10.1.0.0/24'", "");
+        for node in 1..=3 {
+            fleet.trust(node, Some("a"));
+            fleet.network.reload(node);
+            fleet.network.run_for(Span::secs(1));
+        }
+        fleet.applied("");
+        fleet.network.crash(3);
+        fleet.network.run_for(Span::secs(12));
+        fleet.network.restart(2);
+        assert_eq!(fleet.network.lost(&streams), 0);
+        assert!(streams.iter().all(|&it| fleet.network[it].longest_wait() < Span::secs(1)));
+    }
+}
+
+#[test]
+fn a_blank_node_that_cannot_get_the_policy_does_not_give_its_networks_up() {
+    let mut fleet = Fleet::running(2, &[(1, 2)], false);
+    fleet.set(2, "config.announce = ['10.1.0.0/24']");
+    fleet.applied("");
+    fleet.network.crash(2);
+    fleet.network[2].disk.policy = None;
+    fleet.trust(2, Some("typo"));
+    fleet.network.start(2);
+    fleet.network.converge();
+    fleet.network.run_for(Span::secs(5));
+    assert_eq!(fleet.network.status(2).prefixes.len(), 2);
+    assert!(fleet.network[1].guards("10.1.0.0/24"));
+}
