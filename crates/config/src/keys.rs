@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use boringtun::x25519;
+use curve25519_dalek::MontgomeryPoint;
 
 /// The characters of a key before its `=`.
 const DIGITS: usize = 43;
@@ -35,10 +36,9 @@ impl PublicKey {
     /// Refuses the few values that would make every shared secret zero.
     pub fn parse(text: &str) -> Option<Self> {
         let key = decode(text)?;
-        x25519::StaticSecret::from([1; 32])
-            .diffie_hellman(&key.into())
-            .was_contributory()
-            .then_some(Self(key))
+        // They are the points whose order divides eight. A whole key exchange would show that too, at ten times the cost.
+        let eightfold = MontgomeryPoint(key).mul_bits_be([true, false, false, false].into_iter());
+        (eightfold.0 != [0; 32]).then_some(Self(key))
     }
 }
 

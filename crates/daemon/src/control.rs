@@ -20,6 +20,7 @@ use crate::change_log::ChangeLog;
 use crate::inbox::{Command, Inbox, Inputs};
 use crate::keeper::{Inheritance, Notes};
 use crate::kernel::Kernel;
+use crate::key_workers::KeyWorkers;
 use crate::recall::{HistoryReader, ReplyTo};
 use crate::state::Store;
 
@@ -47,6 +48,7 @@ pub struct ControlThread {
     io: Channels,
     history_writer: Writer,
     history_reader: HistoryReader,
+    key_workers: Arc<KeyWorkers>,
     /// The requests that the node has yet to answer.
     clients: BTreeMap<ClientId, SyncSender<Answer>>,
     last_client: ClientId,
@@ -72,6 +74,7 @@ impl ControlThread {
         let store = io.store.clone();
         let history_writer = io.history.clone().writer(move |node| store.name(node))?;
         let history_reader = HistoryReader::start(io.history.clone())?;
+        let key_workers = KeyWorkers::start(io.inbox.clone())?;
         let notes = io.notes.clone();
         // The file is in memory, so this waits for no disk.
         let mirror = move |offset, bytes: &[u8]| drop(notes.connections.write_all_at(bytes, offset));
@@ -93,6 +96,7 @@ impl ControlThread {
             io,
             history_writer,
             history_reader,
+            key_workers,
             clients: BTreeMap::new(),
             last_client: ClientId(0),
             is_saving: false,
@@ -154,6 +158,9 @@ impl ControlThread {
             self.is_saving = false;
             self.give(now, Input::Saved);
         }
+        for done in inputs.key_work.drain(..) {
+            self.give(now, Input::KeyWorkDone(done));
+        }
         for (envelope, datagram) in inputs.packets() {
             self.give(now, Input::Packet(envelope, datagram));
         }
@@ -210,6 +217,7 @@ impl ControlThread {
     fn carry_out(&mut self, output: Output) {
         match output {
             Output::Transmit(transmit) => transmit.send(&self.io.plane),
+            Output::KeyWork(work) => self.key_workers.add(work),
             Output::Host(request) => self.io.kernel.request(request),
             Output::Answer(client, answer) => drop(self.take_client(client).send(answer)),
             Output::Update(update) => self.io.store.update_node(update),

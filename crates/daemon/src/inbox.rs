@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use neap_api::control::{Answer, Request};
 use neap_core::Span;
+use neap_node::KeyWorkDone;
 use neap_plane::{Envelope, Mailbox};
 use neap_tunnel::Handshake;
 use parking_lot::{Condvar, Mutex};
@@ -15,7 +16,8 @@ const WAKE_AT: usize = 256;
 /// Past this many, a link may only have its reserve, so one neighbour's flood cannot crowd out the rest.
 const SHARED: usize = 1024;
 const RESERVE: u32 = 16;
-const HANDSHAKES: usize = 1024;
+/// Two for each of the most peers that a node may have. They only pass through here, to the node's fair queue.
+const HANDSHAKES: usize = 8192;
 
 /// Each sender has a bounded number of these outstanding.
 pub enum Command {
@@ -36,6 +38,7 @@ pub struct Inputs {
     packets: Vec<(Envelope, Range<usize>)>,
     per_link: Vec<u32>,
     pub handshakes: Vec<Handshake>,
+    pub key_work: Vec<KeyWorkDone>,
     pub commands: Vec<Command>,
     urgent: bool,
 }
@@ -89,6 +92,14 @@ impl Inbox {
     pub fn command(&self, command: Command) {
         let mut inputs = self.inputs.lock();
         inputs.commands.push(command);
+        inputs.urgent = true;
+        drop(inputs);
+        self.wake.notify_one();
+    }
+
+    pub fn key_work_done(&self, done: KeyWorkDone) {
+        let mut inputs = self.inputs.lock();
+        inputs.key_work.push(done);
         inputs.urgent = true;
         drop(inputs);
         self.wake.notify_one();

@@ -11,6 +11,7 @@ mod control;
 mod inbox;
 mod keeper;
 mod kernel;
+mod key_workers;
 mod log;
 mod policy_file;
 mod recall;

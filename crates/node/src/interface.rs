@@ -16,6 +16,7 @@ use neap_packet::Change;
 use neap_plane::{Envelope, Plane};
 use neap_tunnel::Handshake;
 
+use crate::key_work::{KeyWork, KeyWorkDone};
 use crate::saved::{Saved, Update};
 use crate::transmit::ControlPacket;
 
@@ -57,6 +58,7 @@ pub enum Input<'a> {
     /// A control packet from a tunnel.
     Packet(Envelope, &'a [u8]),
     Handshake(&'a Handshake),
+    KeyWorkDone(KeyWorkDone),
     /// It is answered at the end of the turn, or later if other nodes must be asked.
     Request(ClientId, Request),
     /// The configuration, the interfaces or the networks to announce have changed.
@@ -80,6 +82,8 @@ pub enum Input<'a> {
 /// Carry these out in the order in which they come.
 pub enum Output {
     Transmit(ControlPacket),
+    /// Work that is too slow for a turn. Each piece must come back as an [`Input::KeyWorkDone`].
+    KeyWork(KeyWork),
     Host(HostRequest),
     Answer(ClientId, Answer),
     /// A change to what the next run is to start from. It need not be written before the next [`Self::Save`].

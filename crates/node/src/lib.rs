@@ -13,13 +13,14 @@
 //! | `restart` | the stages of this node's start and stop, and of other nodes' restarts |
 //! | `peers`, `host` | the tunnels and their handshakes; what the host has last reported |
 //! | `context` | the core, the configuration, the log and the queue of outputs, which every part is lent |
-//! | `interface`, `transmit`, `saved`, `log` | what goes in and out |
+//! | `interface`, `transmit`, `key_work`, `saved`, `log` | what goes in and out |
 
 mod answers;
 mod context;
 mod drain;
 mod host;
 mod interface;
+mod key_work;
 mod log;
 mod node;
 mod peers;
@@ -31,6 +32,7 @@ pub mod saved;
 mod transmit;
 
 pub use interface::{Asker, ClientId, HistoryQuery, HostRequest, Input, Now, Output, Start};
+pub use key_work::{KeyWork, KeyWorkDone};
 pub use node::Node;
 pub use restart::STOP_WITHIN;
 pub use transmit::ControlPacket;

@@ -160,9 +160,8 @@ impl Node {
         self.cx.wall = wall;
         match input {
             Input::Packet(envelope, datagram) => self.receive(now, envelope, datagram),
-            Input::Handshake(message) => {
-                self.peers.handle_handshake(&mut self.cx, now, &self.prefixes, message)
-            }
+            Input::Handshake(message) => self.peers.handle_handshake(&mut self.cx, now, message),
+            Input::KeyWorkDone(done) => self.peers.finish_key_work(&mut self.cx, now, &self.prefixes, done),
             Input::Request(client, request) => self.requests.push((client, request)),
             Input::Host(host) => self.set_host(now, *host),
             Input::Facts(facts) => self.host.update(*facts),
@@ -228,7 +227,7 @@ impl Node {
         self.restarts.resume(now, &handover.restarting);
         self.peers.resume_faults(&mut self.cx, now, &handover.faults);
         for initiation in handover.initiations(now) {
-            self.peers.handle_handshake(&mut self.cx, now, &self.prefixes, &initiation);
+            self.peers.handle_handshake(&mut self.cx, now, &initiation);
         }
     }
 
@@ -371,10 +370,10 @@ impl Node {
     fn publish(&mut self, now: Time) {
         let Self { cx, peers, prefixes, restarts, host, .. } = self;
         prefixes.review(cx, now, peers, host, restarts, self.shutdown.has_begun());
-        let tunnels = peers.take_tunnels().map(Arc::new);
-        if let Some(tunnels) = &tunnels {
-            prefixes.follow_tunnels(cx, now, peers, host, tunnels.endpoints.clone());
+        if let Some(endpoints) = peers.take_endpoints() {
+            prefixes.follow_tunnels(cx, now, peers, host, endpoints);
         }
+        let tunnels = peers.take_tunnels().map(Arc::new);
         restarts.expire(cx, now).into_iter().for_each(|node| prefixes.give_up(node));
         let old = cx.plane.snapshot.load_full();
         let mut awaited = self.startup.awaited(cx, now);

@@ -1,85 +1,59 @@
-//! Keeps one encrypted peer in reach: when to shake hands with it, and with which keys.
+//! Keeps one encrypted peer in reach, and its session supplied with keys.
 //!
-//! The library's own timers wait 15 s on a silent peer and 5 s between tries, so the dialer starts handshakes
-//! itself. Both ends dial. That is what joins a node whose clock was set back, as its own initiations look like replays.
-//!
-//! The library forgets an initiation once it has made or answered two more. So all tries are a round trip apart, and
-//! an end that has answered the other waits for that handshake before it starts its own.
+//! Making or taking a handshake message costs up to five key exchanges, and a hub may have thousands of them due at once.
+//! So the dialer only prepares each as a [`Step`], which any thread may run, and then takes its result. It has one step
+//! out at a time, and its handshakes' timers stand still meanwhile.
 
 use std::net::SocketAddrV6;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use boringtun::noise::TunnResult;
-use boringtun::noise::errors::WireGuardError;
 use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::path::Path;
 
 use super::data_keys::DataKeys;
-use super::duplicate::Duplicate;
-use super::handshake::{Budget, Handshake, HandshakeGuard, Identity, LONGEST, Vetted};
+use super::handshake::{Budget, Handshake, HandshakeGuard, Identity, Vetted};
+use super::handshaker::{Handshaker, Promotion, Transmit};
 use super::locator::Locator;
 use super::message::{Index, Refused};
-use super::pairing::{Pairing, TimerAction};
 use super::session::Session;
-
-/// The time between tries to reach a lost peer, unless its round trip is known to be longer.
-const RETRY: Span = Span::millis(750);
-const QUICK_TRIES: usize = 12;
-/// A spare port is also tried once the link has been down for this long, which leaves time to repair it within 10 s.
-const SPARE_AFTER: Span = Span::secs(3);
-const SLOW_RETRY: Span = Span::secs(2);
-/// The time between tries while the old keys still work, and the longest. At 5 s the library would try by itself.
-const PATIENT_RETRY: Span = Span::secs(4);
-/// A peer that is heard, and whose link has not come up in this long and two round trips, does not hear us.
-const ONE_WAY: Span = Span::secs(2);
-/// An initiation that looks replayed makes us dial a peer that is not quiet at most this often.
-const NUDGE: Span = Span::secs(10);
-/// What was sealed for a key that we have given up is opened for this long after the next one took over.
-const OVERLAP: Span = Span::secs(5);
-/// The session of a peer's key that a reload has withdrawn serves for this long, so that its next key can take over.
-const GRACE: Span = Span::secs(10);
-/// The library drops all keys once its initiations have gone unanswered for 90 s, even if the link has just come back
-/// on them. So from the first of these times we try quickly, and from the second no link comes back on those keys.
-const HURRY_AFTER: Span = Span::secs(60);
-const ABANDON_AFTER: Span = Span::secs(80);
-
-/// Sends a message from one of the sockets for encrypted peers.
-pub type Transmit<'a> = &'a mut dyn FnMut(&[u8], Path);
 
 pub struct Dialer {
     pub session: Arc<Session>,
     pub locator: Locator,
     /// For handshake messages from the peer's addresses.
     pub budget: Budget,
-    pub handshakes: u64,
-    link: LinkId,
-    identity: Identity,
-    ours: PublicKey,
-    /// The one in use, which has the newest session keys, is first.
-    pairings: Vec<Pairing>,
-    /// When it became that.
-    promoted: Time,
-    /// When our own key last changed.
-    rekeyed: Time,
-    serial: u32,
-    /// When a handshake last moved on. The next try is counted from then.
-    progressed: Option<Time>,
-    /// That was an answer of ours. Further ones put nothing off, as they may all be getting lost.
-    gave_way: bool,
-    /// Our last try has not been repeated with a cookie yet.
-    may_repeat: bool,
-    round_trip: Span,
-    /// When the link was last in an epoch, and our tries since then.
-    last_up: Time,
-    tries: usize,
-    /// The first of them that could have used a spare port.
-    afresh_since: Option<usize>,
-    duplicate: Duplicate,
-    /// The peer's end of the last handshake that moved on.
-    far_end: Option<Index>,
+    handshaker: Handshaker,
+    /// A step has a copy of the handshaker, which will take the place of this one.
+    is_busy: bool,
+    /// The keys that a reload has brought since that copy was made.
+    reloaded: Option<(Identity, Vec<PublicKey>)>,
     data_keys: DataKeys,
+}
+
+/// The making of one initiation, or the taking of one of the peer's handshake messages.
+pub struct Step {
+    now: Time,
+    handshaker: Handshaker,
+    locator: Locator,
+    received: Option<(Handshake, Vetted)>,
+    to_send: Vec<(Vec<u8>, Path)>,
+    has_agreed: Result<bool, Refused>,
+}
+
+impl Step {
+    /// Does the costly part. Call it once, and then [`Dialer::finish`].
+    pub fn run(&mut self) {
+        let Self { now, handshaker, locator, to_send, .. } = self;
+        let transmit = &mut |message: &[u8], path| to_send.push((message.into(), path));
+        match &self.received {
+            Some((message, vetted)) => {
+                self.has_agreed = handshaker.shake(*now, locator, transmit, message, *vetted)
+            }
+            None => handshaker.dial(*now, locator, transmit),
+        }
+    }
 }
 
 impl Dialer {
@@ -91,29 +65,14 @@ impl Dialer {
         keys: &[PublicKey],
         locator: Locator,
     ) -> Self {
-        // This only keeps our indices apart from those of an earlier run.
         let random = getrandom::u32().unwrap_or_default();
         let mut dialer = Self {
             session: Arc::default(),
             locator,
             budget: Budget::new(20, Span::millis(100)),
-            handshakes: 0,
-            link,
-            identity: guard.identity(),
-            ours: guard.key.public,
-            pairings: Vec::new(),
-            promoted: now,
-            rekeyed: now,
-            serial: random,
-            progressed: None,
-            gave_way: false,
-            may_repeat: false,
-            round_trip: Span::ZERO,
-            last_up: now,
-            tries: 0,
-            afresh_since: None,
-            duplicate: Duplicate::default(),
-            far_end: None,
+            handshaker: Handshaker::new(now, guard.identity(), link, random),
+            is_busy: false,
+            reloaded: None,
             data_keys: DataKeys::new(link, random >> 16),
         };
         dialer.set_keys(now, guard, keys);
@@ -122,299 +81,116 @@ impl Dialer {
 
     /// The peer's key that is in use.
     pub fn key(&self) -> PublicKey {
-        self.pairings[0].theirs
+        self.handshaker.key()
     }
 
-    /// The keys with which the peer may call.
-    pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
-        self.pairings.iter().filter(|pairing| pairing.withdrawn.is_none()).map(|pairing| pairing.theirs)
+    pub fn handshakes(&self) -> u64 {
+        self.handshaker.handshakes
     }
 
-    /// Follows a reload that keeps one of the peer's keys. Whichever end's key has changed, the session that the
-    /// old one agreed serves until the new one has agreed another, or for [`GRACE`] if the peer's was withdrawn.
+    /// Follows a reload that keeps one of the peer's keys.
     pub fn set_keys(&mut self, now: Time, guard: &HandshakeGuard, keys: &[PublicKey]) {
-        self.identity = guard.identity();
-        if std::mem::replace(&mut self.ours, guard.key.public) != self.ours {
-            (self.progressed, self.rekeyed) = (None, now);
-        }
-        for pairing in &mut self.pairings {
-            pairing.withdrawn = pairing.withdrawn.or(Some(now)).filter(|_| !keys.contains(&pairing.theirs));
-        }
-        for &key in keys {
-            if !self.pairings.iter().any(|pairing| (pairing.ours, pairing.theirs) == (self.ours, key)) {
-                let pairing = self.pair_with(now, key);
-                self.pairings.push(pairing);
-            }
-        }
+        self.reloaded = self.is_busy.then(|| (guard.identity(), keys.into()));
+        self.handshaker.set_keys(now, guard.identity(), keys);
         self.publish();
     }
 
-    fn pair_with(&mut self, now: Time, key: PublicKey) -> Pairing {
-        // Challenges use up the indices, so they come round.
-        loop {
-            self.serial = self.serial.wrapping_add(1);
-            let index = Index::main(self.link, self.identity.tag, self.serial);
-            if self.pairings.iter().all(|it| it.main.index != index) {
-                return Pairing::new(now, &self.identity, key, index);
-            }
-        }
-    }
-
     fn publish(&self) {
-        let mains = self.pairings.iter().map(|pairing| &pairing.main).chain(self.duplicate.challenger());
-        self.session.mains.store(Arc::new(mains.cloned().collect()));
+        self.session.mains.store(Arc::new(self.handshaker.mains()));
     }
 
-    /// Seals with the pairing that has the newest keys, and forgets those whose keys are past use.
-    fn promote(&mut self, now: Time) {
-        let newest = |pairing: &Pairing| pairing.ring.renewed_at() > self.renewed_at();
-        let (newest, count) = (self.pairings.iter().position(newest), self.pairings.len());
-        if let Some(index) = newest {
-            self.pairings.swap(0, index);
-            self.promoted = now;
-            self.data_keys.close(&self.session);
-        } else if now - self.promoted.max(self.rekeyed) >= OVERLAP {
-            self.pairings.extract_if(1.., |pairing| pairing.ours != self.ours).for_each(drop);
-        }
-        let is_revoked = |pairing: &Pairing| pairing.withdrawn.is_some_and(|at| now - at >= GRACE);
-        if is_revoked(&self.pairings[0]) {
-            self.promoted = now;
+    /// Keys for data do not outlast the pairing that agreed them.
+    fn follow_promotion(&mut self, Promotion { has_new_first, has_dropped_any }: Promotion) {
+        if has_new_first {
             self.data_keys.close(&self.session);
         }
-        self.pairings.retain(|pairing| !is_revoked(pairing));
-        if newest.is_some() || self.pairings.len() != count {
-            self.data_keys.revoke(&self.session, |key| self.pairings.iter().any(|it| it.theirs == key));
+        if has_new_first || has_dropped_any {
+            let pairings = self.handshaker.pairings();
+            self.data_keys.revoke(&self.session, |key| pairings.iter().any(|it| it.theirs == key));
             self.publish();
         }
     }
 
     /// When the keys in use were agreed.
     pub fn renewed_at(&self) -> Option<Time> {
-        self.pairings[0].ring.renewed_at()
+        self.handshaker.renewed_at()
     }
 
     /// Where another machine with the peer's key is calling from, while the peer is up.
     pub fn duplicate(&self, now: Time) -> Option<SocketAddrV6> {
-        self.duplicate.named(now)
+        self.handshaker.duplicate.named(now)
     }
 
-    /// The path by which to send a scout now, if any.
-    pub fn scout(&mut self, now: Time) -> Option<Path> {
-        self.locator.scout(now)
+    /// The path by which to send a scout now, if one is due and the node `can_afford` it.
+    pub fn scout(&mut self, now: Time, can_afford: impl FnOnce() -> bool) -> Option<Path> {
+        self.locator.scout(now, can_afford)
     }
 
     /// Whether the next tries would use a spare port.
     pub fn wants_spare(&self, now: Time) -> bool {
-        self.tries > 0 && now - self.last_up >= SPARE_AFTER && !self.locator.configured.is_empty()
+        self.handshaker.wants_spare(now, &self.locator)
     }
 
-    fn has_rested(&self, now: Time, rest: Span) -> bool {
-        let answer_is_due = (self.round_trip + self.round_trip / 4).min(PATIENT_RETRY);
-        self.progressed.is_none_or(|at| now - at >= rest.max(answer_is_due))
-    }
-
-    /// Keys are to be replaced within `life`. The end with the lower key starts after half of it, and the other takes
-    /// over after five eighths. Both go on until new keys are in use.
-    ///
-    /// Both must be under 90 s. The library drops all keys, however new, when its initiations have gone unanswered for
-    /// that long and the peer has sent none.
-    fn must_renew(&self, now: Time, life: Span) -> bool {
-        if !self.pairings[0].is_current(self.ours) {
-            return self
-                .has_rested(now, if self.pairings[0].withdrawn.is_some() { RETRY } else { PATIENT_RETRY });
-        }
-        if self.pairings[0].unanswered_since.is_some_and(|at| now - at >= HURRY_AFTER) {
-            return self.has_rested(now, RETRY);
-        }
-        self.renewed_at().is_some_and(|at| {
-            now - at >= life * if self.ours < self.key() { 4 } else { 5 } / 8
-                && (self.progressed <= Some(at) || self.has_rested(now, PATIENT_RETRY))
-        })
-    }
-
-    fn is_lost(&self, now: Time) -> bool {
-        let waited = now - self.last_up.max(self.locator.since());
-        !self.locator.up
-            && !self.locator.is_homing()
-            && (self.locator.is_quiet(now) || waited >= ONE_WAY + self.round_trip * 2)
-    }
-
-    /// Sends a new initiation: to a lost peer by the next path, and for each key that it may have.
-    fn dial(&mut self, now: Time, transmit: Transmit<'_>) {
-        let lost = self.is_lost(now);
-        if lost && self.wants_spare(now) && self.locator.spare.is_some() {
-            self.afresh_since.get_or_insert(self.tries);
-        }
-        let to = if lost { self.locator.attempt(self.tries, self.afresh_since) } else { self.locator.path() };
-        let count = if lost || !self.pairings[0].is_current(self.ours) { usize::MAX } else { 1 };
-        for pairing in self.pairings.iter_mut().filter(|pairing| pairing.is_current(self.ours)).take(count) {
-            let initiation = pairing.initiate(now, to.map(|to| to.remote));
-            to.into_iter().for_each(|to| transmit(initiation, to));
-        }
-        (self.tries, self.progressed, self.gave_way) = (self.tries + 1, Some(now), false);
-        self.may_repeat = true;
-    }
-
-    /// An initiation for a peer that is about to restart, which passes it to its next run.
+    /// An initiation for a peer that is about to restart, which passes it to its next run. Without one, that run calls us.
     pub fn call_ahead(&mut self, now: Time) -> Option<Vec<u8>> {
-        let pairing = self.pairings.iter_mut().find(|pairing| pairing.is_current(self.ours))?;
-        (self.progressed, self.gave_way) = (Some(now), false);
-        Some(pairing.initiate(now, self.locator.path().map(|to| to.remote)).into())
+        if self.is_busy { None } else { self.handshaker.call_ahead(now, &self.locator) }
     }
 
-    /// Brings the library up to date, and does what it wishes for the pairing in use.
     fn catch_up(&mut self, now: Time, transmit: Transmit<'_>) {
-        let (before, opened_with) = (self.renewed_at(), self.session.opened_with.load(Relaxed));
-        for pairing in &mut self.pairings[1..] {
-            pairing.catch_up(now, opened_with, &mut [0; LONGEST]);
-        }
-        let out = &mut [0; LONGEST];
-        let action = self.pairings[0].catch_up(now, opened_with, out);
-        self.promote(now);
-        self.gave_way &= before == self.renewed_at();
-        match (action, self.locator.path()) {
-            (TimerAction::Handshake, _) => self.dial(now, transmit),
-            (TimerAction::Keepalive(keepalive), Some(to)) => transmit(keepalive, to),
-            _ => {}
-        }
+        let opened_with = self.session.opened_with.load(Relaxed);
+        let promotion = self.handshaker.catch_up(now, &self.locator, opened_with, transmit);
+        self.follow_promotion(promotion);
     }
 
-    /// Runs the timers. `up` says that the link is in an epoch, and `life` how long keys are used.
-    /// Says whether the peer's path or addresses have changed.
-    pub fn poll(&mut self, now: Time, transmit: Transmit<'_>, up: bool, life: Span) -> bool {
+    /// Runs the timers. `up` says that the link is in an epoch. Says whether the peer's path or addresses have changed.
+    pub fn poll(&mut self, now: Time, transmit: Transmit<'_>, up: bool) -> bool {
         self.locator.up = up;
-        if up {
-            (self.last_up, self.tries, self.afresh_since) = (now, 0, None);
+        if !self.is_busy {
+            self.tend_keys(now, transmit);
         }
-        let moved = self.locator.poll(now, self.is_lost(now), self.round_trip);
-        let lost = self.is_lost(now);
-        self.catch_up(now, transmit);
-        for pairing in self.pairings.iter_mut().filter(|_| !up) {
-            if pairing.unanswered_since.is_some_and(|at| now - at >= ABANDON_AFTER) && pairing.ring.forget() {
-                self.identity.drop_keys(&mut pairing.main.tunnel.lock());
-            }
-        }
-        let rest = if self.tries < QUICK_TRIES { RETRY } else { SLOW_RETRY };
-        let due = if lost { self.has_rested(now, rest) } else { self.must_renew(now, life) };
-        if due && self.locator.addresses().next().is_some() {
-            self.dial(now, transmit);
-        }
-        moved
+        let lost = self.handshaker.is_lost(now, &self.locator);
+        self.locator.poll(now, lost, self.handshaker.round_trip)
     }
 
-    /// Takes a handshake message that the guard let through. Says whether we can now send with new keys.
-    pub fn shake(
+    fn tend_keys(&mut self, now: Time, transmit: Transmit<'_>) {
+        self.catch_up(now, transmit);
+        if self.locator.up { self.handshaker.link_is_up(now) } else { self.handshaker.abandon_old_keys(now) }
+    }
+
+    /// Whether it is time for an initiation. Keys are used for `life`.
+    pub fn wants_to_dial(&self, now: Time, life: Span) -> bool {
+        self.handshaker.is_due(now, &self.locator, life)
+    }
+
+    /// Prepares to take a message that the guard let through, or without one to dial.
+    ///
+    /// # Panics
+    /// If the last step has not been finished.
+    pub fn begin(
         &mut self,
         now: Time,
         transmit: Transmit<'_>,
-        message: &Handshake,
-        vetted: Vetted,
-    ) -> Result<bool, Refused> {
-        self.catch_up(now, transmit);
-        let is_foreign = self.locator.is_held_against(now, &message.path);
-        let is_parallel = self.locator.may_be_parallel(&message.path)
-            || self.far_end.is_some_and(|it| it.is_sibling_of(message.sender()));
-        let may_be_clone = is_foreign && self.locator.up && !is_parallel;
-        if let Vetted::For(index) = vetted {
-            if self.duplicate.challenger().is_some_and(|it| it.index == index) {
-                if self.duplicate.is_answered_by(message) {
-                    self.publish();
-                    if may_be_clone {
-                        self.duplicate.count(now, message.path.remote, self.locator.heard());
-                    }
-                }
-                return Ok(false);
-            }
-            // The library would go over to the keys of this answer at once, and the holder does not have them.
-            if is_foreign && self.locator.up {
-                return Ok(false);
-            }
-        }
-        let is_for = |pairing: &&mut Pairing| match vetted {
-            Vetted::From(key) => pairing.is_current(self.ours) && pairing.theirs == key,
-            Vetted::For(index) => pairing.main.index == index,
-        };
-        let pairing = self.pairings.iter_mut().find(is_for).filter(|_| self.locator.admits(&message.path));
-        let (pairing, back) = (pairing.ok_or(Refused::Unauthentic)?, self.locator.reply(&message.path));
-        if matches!(vetted, Vetted::From(_)) {
-            pairing.spare_keys(now);
-        }
-        let out = &mut [0; LONGEST];
-        let result = pairing.main.tunnel.lock().decapsulate(None, message.bytes(), out);
-        let is_response = message.is_response();
-        if is_response {
-            // One that comes too late to be accepted shows that our tries are too close together.
-            let accepted = matches!(result, TunnResult::WriteToNetwork(_));
-            pairing.unanswered_since.take_if(|_| accepted && pairing.ring.answers_last(message.bytes()));
-            self.round_trip =
-                pairing.ring.answered(now, message.bytes(), accepted).unwrap_or(self.round_trip);
-        } else if message.is_cookie() {
-            // The library takes a cookie only for the last message that it made, so the same holds for these.
-            let delay = pairing.ring.cookie_delay(now, message.bytes());
-            self.round_trip = delay.filter(|&delay| delay < PATIENT_RETRY).unwrap_or(self.round_trip);
-        }
-        match result {
-            TunnResult::WriteToNetwork(reply) => {
-                if !is_response {
-                    pairing.ring.made(now, reply);
-                    pairing.unanswered_since = None;
-                    if may_be_clone {
-                        self.duplicate.count(now, back.remote, self.locator.heard());
-                    }
-                    if is_foreign {
-                        return Ok(false);
-                    }
-                }
-                transmit(reply, back);
-                if is_response || !self.gave_way {
-                    (self.progressed, self.gave_way) = (Some(now), !is_response);
-                }
-                (self.handshakes, self.far_end) = (self.handshakes + 1, Some(message.sender()));
-                self.promote(now);
-                Ok(is_response)
-            }
-            TunnResult::Err(WireGuardError::WrongTai64nTimestamp) => {
-                let key = pairing.theirs;
-                if may_be_clone {
-                    self.challenge(now, transmit, key, back);
-                } else if !is_foreign {
-                    self.call_back(now, transmit, back);
-                }
-                Err(Refused::Replayed)
-            }
-            TunnResult::Err(error) => Err(error.into()),
-            // A cookie is good only from the address that it came to, and the next try may take another path.
-            _ if message.is_cookie() && std::mem::take(&mut self.may_repeat) => {
-                transmit(pairing.initiate(now, Some(back.remote)), back);
-                self.progressed = Some(now);
-                Ok(false)
-            }
-            _ => Ok(false),
-        }
+        received: Option<(Handshake, Vetted)>,
+    ) -> Step {
+        assert!(!std::mem::replace(&mut self.is_busy, true), "a dialer takes one step at a time");
+        self.tend_keys(now, transmit);
+        let (handshaker, locator) = (self.handshaker.clone(), self.locator.clone());
+        Step { now, handshaker, locator, received, to_send: Vec::new(), has_agreed: Ok(false) }
     }
 
-    /// Asks whoever sent a call that looks replayed to prove that it has the peer's key.
-    fn challenge(&mut self, now: Time, transmit: Transmit<'_>, key: PublicKey, back: Path) {
-        if self.duplicate.doubt(now, back.remote, self.locator.heard()) {
-            let pairing = self.pair_with(now, key);
-            let initiation = self.duplicate.challenge(now, pairing);
-            self.publish();
-            transmit(&initiation, back);
+    /// Takes a step that has run. If we can now send with new keys, gives the path by which they were agreed.
+    pub fn finish(&mut self, now: Time, transmit: Transmit<'_>, step: Step) -> Result<Option<Path>, Refused> {
+        (self.handshaker, self.is_busy) = (step.handshaker, false);
+        if let Some((identity, keys)) = self.reloaded.take() {
+            self.handshaker.set_keys(now, identity, &keys);
         }
-    }
-
-    /// An initiation was a replay, or else the peer has restarted with its clock set back and needs us to dial.
-    fn call_back(&mut self, now: Time, transmit: Transmit<'_>, back: Path) {
-        let quiet = self.locator.is_quiet(now);
-        if self.has_rested(now, if quiet { RETRY } else { NUDGE }) {
-            self.dial(now, transmit);
-        }
-        // A second copy would look replayed in turn, and the two ends would echo each other.
-        for (initiation, to) in self.pairings.iter_mut().filter_map(|pairing| pairing.dialled.as_mut()) {
-            if quiet && to.replace(back.remote) != Some(back.remote) {
-                transmit(initiation, back);
-            }
-        }
+        let promotion = self.handshaker.promote(now);
+        self.follow_promotion(promotion);
+        // A challenge may have begun or ended.
+        self.publish();
+        step.to_send.iter().for_each(|(message, path)| transmit(message, *path));
+        step.has_agreed
+            .map(|has_agreed| step.received.filter(|_| has_agreed).map(|(message, _)| message.path))
     }
 
     /// Gives the offers of keys for data that are to be sent. `sent` counts the link's packets.
@@ -439,12 +215,49 @@ impl Dialer {
         keys: u32,
         datagram: &[u8],
     ) -> Option<Vec<u8>> {
-        let theirs = self.pairings.iter().find(|it| it.main.index == Index::of_keys(keys))?.theirs;
+        let theirs =
+            self.handshaker.pairings().iter().find(|it| it.main.index == Index::of_keys(keys))?.theirs;
         self.data_keys.receive(now, guard, theirs, &self.session, datagram)
     }
 
     /// Call this when the link's epoch ends. The far end may have restarted, and lost its keys for our data.
     pub fn close_data_keys(&mut self) {
         self.data_keys.close(&self.session);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use neap_config::keys::PrivateKey;
+
+    use super::*;
+
+    fn dialer(guard: &HandshakeGuard, key: PublicKey) -> Dialer {
+        Dialer::new(Time(0), guard, LinkId(0), &[key], Locator::new(None, None))
+    }
+
+    #[test]
+    fn a_peer_costs_no_key_exchange_until_a_step_runs() {
+        let mut dialer =
+            dialer(&HandshakeGuard::new(PrivateKey::new([1; 32])), PrivateKey::new([2; 32]).public);
+        dialer.poll(Time(0), &mut |_, _| {}, false);
+        let mut step = dialer.begin(Time(0), &mut |_, _| {}, None);
+        let has_tunnel = || dialer.session.mains.load()[0].tunnel.get().is_some();
+        assert!(!has_tunnel());
+        step.run();
+        assert!(has_tunnel());
+    }
+
+    #[test]
+    fn a_step_that_was_out_during_a_reload_does_not_bring_a_withdrawn_key_back() {
+        let guard = HandshakeGuard::new(PrivateKey::new([1; 32]));
+        let [old, new] = [2, 3].map(|it| PrivateKey::new([it; 32]).public);
+        let mut dialer = dialer(&guard, old);
+        let mut step = dialer.begin(Time(0), &mut |_, _| {}, None);
+        dialer.set_keys(Time(0), &guard, &[new]);
+        step.run();
+        dialer.finish(Time(0), &mut |_, _| {}, step).unwrap();
+        let current = dialer.handshaker.pairings().iter().filter(|it| it.is_current(guard.key.public));
+        assert!(current.map(|it| it.theirs).eq([new]));
     }
 }

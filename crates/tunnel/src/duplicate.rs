@@ -10,7 +10,6 @@ use neap_core::{Span, Time};
 
 use super::handshake::{Handshake, LONGEST};
 use super::pairing::Pairing;
-use super::session::Lane;
 
 /// Another holder of the peer's key is named after so many calls, each within [`LAPSE`] of the last.
 const CALLS: u32 = 3;
@@ -42,11 +41,12 @@ impl Calls {
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Duplicate {
     fresh: Option<Calls>,
     doubtful: Option<Calls>,
-    challenge: Option<Lane>,
+    /// When the last challenge was sent, and from which tunnel.
+    challenge: Option<(Time, Box<Pairing>)>,
 }
 
 impl Duplicate {
@@ -63,29 +63,26 @@ impl Duplicate {
     /// The same for one that looks replayed. Says whether to challenge its sender.
     pub fn doubt(&mut self, now: Time, from: SocketAddrV6, heard: Time) -> bool {
         Calls::add(&mut self.doubtful, now, from, heard).is_another
-            && self.challenge.as_ref().is_none_or(|it| now - it.born >= PATIENCE)
+            && self.challenge.as_ref().is_none_or(|&(sent, _)| now - sent >= PATIENCE)
     }
 
     /// Takes a new pairing for a challenge, and gives the initiation to send.
     pub fn challenge(&mut self, now: Time, mut pairing: Pairing) -> Vec<u8> {
         let initiation = pairing.initiate(now, None).into();
-        self.challenge = Some(pairing.main);
+        self.challenge = Some((now, pairing.into()));
         initiation
     }
 
     /// The tunnel whose answer is awaited.
-    pub fn challenger(&self) -> Option<&Lane> {
-        self.challenge.as_ref()
+    pub fn challenger(&self) -> Option<&Pairing> {
+        self.challenge.as_ref().map(|(_, pairing)| &**pairing)
     }
 
     /// Takes a message for that tunnel. An authentic answer ends the challenge.
     pub fn is_answered_by(&mut self, message: &Handshake) -> bool {
-        let accepts = |lane: &mut Lane| {
+        let accepts = |(_, pairing): &mut (Time, Box<Pairing>)| {
             let out = &mut [0; LONGEST];
-            matches!(
-                lane.tunnel.lock().decapsulate(None, message.bytes(), out),
-                TunnResult::WriteToNetwork(_)
-            )
+            matches!(pairing.tunnel().decapsulate(None, message.bytes(), out), TunnResult::WriteToNetwork(_))
         };
         self.challenge.take_if(accepts).is_some()
     }

@@ -1,6 +1,6 @@
 //! This node's identity, and the checks that a handshake message passes before any peer's state sees it.
 //!
-//! Each message costs the control thread a key exchange, so each address has a budget. Anyone can bear another's
+//! Each message costs a key exchange, so each address has a budget. Anyone can bear another's
 //! address, and spend that. A message over the budget is therefore answered with a cookie, and those that show one
 //! have another budget, which only the address's true holder can spend (the WireGuard paper, 5.3).
 
@@ -48,8 +48,13 @@ impl Handshake {
         matches!(Tunn::parse_incoming_packet(self.bytes()), Ok(Packet::HandshakeResponse(_)))
     }
 
-    pub(super) fn is_cookie(&self) -> bool {
+    pub fn is_cookie(&self) -> bool {
         matches!(Tunn::parse_incoming_packet(self.bytes()), Ok(Packet::PacketCookieReply(_)))
+    }
+
+    /// The link and the tunnel that an answer names. An initiation names none.
+    pub fn addressee(&self) -> Option<(LinkId, Vetted)> {
+        Index::of(self.bytes()).map(|index| (index.link(), Vetted::For(index)))
     }
 
     /// The tunnel that made an initiation or a response.
@@ -90,8 +95,8 @@ pub enum Vetted {
 }
 
 /// What a message shows of where it came from. Each kind has its own budget, which the weaker ones cannot spend.
-#[derive(Clone, Copy)]
-enum Evidence {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Evidence {
     None,
     /// A response names one of our handshakes, which is hard to guess without having seen it.
     Index,
@@ -114,19 +119,28 @@ impl Budget {
 
 /// What it takes to make this node's end of a tunnel.
 #[derive(Clone)]
-pub(super) struct Identity {
-    pub key: PrivateKey,
-    pub tag: u32,
+pub struct Identity {
+    pub(super) key: PrivateKey,
+    pub(super) tag: u32,
     limiter: Arc<RateLimiter>,
 }
 
 impl Identity {
-    pub fn tunnel(&self, peer: PublicKey, index: Index) -> Tunn {
+    /// Finds out whom a message is from or for. For an initiation that takes a key exchange.
+    pub fn identify(&self, message: &Handshake) -> Result<Vetted, Refused> {
+        let Packet::HandshakeInit(initiation) = Tunn::parse_incoming_packet(message.bytes())? else {
+            return message.addressee().map(|(_, vetted)| vetted).ok_or(Refused::Unauthentic);
+        };
+        let half = parse_handshake_anon(&self.key.secret, &self.key.public.0.into(), &initiation)?;
+        Ok(Vetted::From(PublicKey(half.peer_static_public)))
+    }
+
+    pub(super) fn tunnel(&self, peer: PublicKey, index: Index) -> Tunn {
         Tunn::new(self.key.secret.clone(), peer.0.into(), None, None, index.0, Some(self.limiter.clone()))
     }
 
     /// Drops the session keys of one of its tunnels, which still knows replayed initiations.
-    pub fn drop_keys(&self, tunnel: &mut Tunn) {
+    pub(super) fn drop_keys(&self, tunnel: &mut Tunn) {
         tunnel.set_static_private(
             self.key.secret.clone(),
             self.key.public.0.into(),
@@ -173,7 +187,7 @@ impl HandshakeGuard {
         }
     }
 
-    pub(super) fn identity(&self) -> Identity {
+    pub fn identity(&self) -> Identity {
         Identity { key: self.key.clone(), tag: self.tag, limiter: self.mac_filter.0.clone() }
     }
 
@@ -181,11 +195,16 @@ impl HandshakeGuard {
         self.identity().tunnel(peer, index)
     }
 
-    fn allows_stranger(&mut self, now: Time, from: Ipv6Addr, evidence: Evidence) -> bool {
+    /// The share of the strangers' budget that an address draws on.
+    pub fn share_of(&self, from: Ipv6Addr) -> usize {
         // One IPv6 host has a whole /64 to choose from.
         let host = if from.to_ipv4_mapped().is_some() { from.to_bits() } else { from.to_bits() >> 64 };
-        self.shares[self.hasher.hash_one(host) as usize % SHARES].allow(now, evidence)
-            && self.strangers.allow(now, evidence)
+        self.hasher.hash_one(host) as usize % SHARES
+    }
+
+    fn allows_stranger(&mut self, now: Time, from: Ipv6Addr, evidence: Evidence) -> bool {
+        let share = self.share_of(from);
+        self.shares[share].allow(now, evidence) && self.strangers.allow(now, evidence)
     }
 
     /// `None` if there are too many handshakes to look at this one. `budget` is that of the peer at the sender's
@@ -196,7 +215,7 @@ impl HandshakeGuard {
         message: &Handshake,
         budget: Option<&mut Budget>,
         reply: impl FnOnce(&[u8]),
-    ) -> Result<Option<Vetted>, Refused> {
+    ) -> Result<Option<Evidence>, Refused> {
         let (from, out) = (*message.path.remote.ip(), &mut [0; LONGEST]);
         let cookie = match self.cookies.verify_packet(Some(from.into()), message.bytes(), out) {
             Ok(_) => None,
@@ -221,12 +240,7 @@ impl HandshakeGuard {
             }
             return Ok(None);
         }
-        let packet = Tunn::parse_incoming_packet(message.bytes())?;
-        let Packet::HandshakeInit(initiation) = packet else {
-            return Ok(Index::of(message.bytes()).map(Vetted::For));
-        };
-        let half = parse_handshake_anon(&self.key.secret, &self.key.public.0.into(), &initiation)?;
-        Ok(Some(Vetted::From(PublicKey(half.peer_static_public))))
+        Ok(Some(evidence))
     }
 }
 

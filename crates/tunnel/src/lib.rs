@@ -2,6 +2,7 @@
 //!
 //! Forwarding threads only seal and open, with a peer's [`Session`]. The control thread does the rest: the
 //! [`HandshakeGuard`] vets handshakes, and each peer's [`Dialer`] finds it, starts handshakes and agrees on keys for data.
+//! It leaves the handshakes' key exchanges, [`Identity::identify`] and [`Step::run`], to other threads.
 
 mod aes;
 mod counter_span;
@@ -9,6 +10,7 @@ mod data_keys;
 mod dialer;
 mod duplicate;
 mod handshake;
+mod handshaker;
 mod key_list;
 mod lanes;
 mod locator;
@@ -23,9 +25,9 @@ mod tests;
 
 pub use self::aes::SealingKey;
 pub use self::counter_span::CounterSpan;
-pub use self::dialer::Dialer;
-pub use self::handshake::{Handshake, HandshakeGuard, MacFilter, Vetted};
+pub use self::dialer::{Dialer, Step};
+pub use self::handshake::{Evidence, Handshake, HandshakeGuard, Identity, MacFilter, Vetted};
 pub use self::locator::{Locator, Verdict};
 pub use self::message::{MOST_OVERHEAD, Refused, SEAL, begin_frame, end_frame, frame, link_of, room};
-pub use self::parallel::{Parallel, SCOUT};
+pub use self::parallel::{Parallel, SCOUT, Siblings};
 pub use self::session::{Lease, MainLease, Session};

@@ -18,7 +18,7 @@ use neap_core::{Span, Time};
 use neap_packet::path::{LISTENING, Path, mapped};
 
 use super::lookup::Lookup;
-use super::parallel::{Parallel, SCOUT, Scouting, Seat, is_same_family, unlikeness, usual_source};
+use super::parallel::{Parallel, SCOUT, Scouting, Seat, Sibling, is_same_family, unlikeness, usual_source};
 
 /// A link that is not up has five hellos a second, so a peer that is then silent for this long may have lost its keys.
 pub(super) const QUIET: Span = Span::millis(500);
@@ -62,6 +62,7 @@ struct Found {
     fallback: Option<u8>,
 }
 
+#[derive(Clone)]
 pub struct Locator {
     /// Where the configuration says that it is.
     pub configured: Vec<SocketAddrV6>,
@@ -92,20 +93,6 @@ fn is_private(address: Ipv6Addr) -> bool {
     match address.to_canonical() {
         IpAddr::V4(it) => it.is_private() || it.is_link_local() || it.is_loopback(),
         IpAddr::V6(it) => it.is_unique_local() || it.is_unicast_link_local() || it.is_loopback(),
-    }
-}
-
-impl Parallel {
-    /// `siblings` are the other tunnels with whether each is up, and `own` the host's addresses.
-    pub fn new<'a>(siblings: impl Iterator<Item = (&'a Locator, bool)> + Clone, own: &[Ipv6Addr]) -> Self {
-        let up = siblings.clone().filter(|&(_, up)| up).map(|(locator, _)| locator);
-        let taken: Vec<_> = up.clone().filter_map(Locator::source).collect();
-        Self {
-            remotes: siblings.flat_map(|(locator, _)| &locator.configured).map(|it| *it.ip()).collect(),
-            sources: own.iter().copied().filter(|it| !taken.contains(it)).collect(),
-            taken,
-            seats: up.filter_map(Locator::seat).collect(),
-        }
     }
 }
 
@@ -140,24 +127,33 @@ impl Locator {
         self.found?.inward.local
     }
 
-    pub(super) fn seat(&self) -> Option<Seat> {
+    /// What the other tunnels to the same peer must know of this one.
+    pub fn as_sibling(&self, up: bool) -> Sibling {
+        Sibling {
+            remotes: self.configured.clone(),
+            source: self.source().filter(|_| up),
+            seat: self.seat().filter(|_| up),
+        }
+    }
+
+    fn seat(&self) -> Option<Seat> {
         let Path { local, remote, .. } = self.found.filter(|_| self.bind.is_none())?.inward;
         Some(Seat { local: local?, remote, home: self.home })
     }
 
     /// Whether a parallel tunnel is up from this address.
     fn is_taken(&self, local: Option<Ipv6Addr>) -> bool {
-        self.parallel.as_ref().zip(local).is_some_and(|(it, local)| it.taken.contains(&local))
+        self.parallel.as_ref().zip(local).is_some_and(|(it, local)| it.is_taken(local))
     }
 
     /// A path from an address that no parallel tunnel has, if this one shares its own and it is time to try that.
-    pub(super) fn scout(&mut self, now: Time) -> Option<Path> {
+    pub(super) fn scout(&mut self, now: Time, can_afford: impl FnOnce() -> bool) -> Option<Path> {
         let seat = self.seat().filter(|_| self.up);
         let Some(seat) = seat.filter(|it| self.is_taken(Some(it.local))) else {
             (self.home, self.scouting) = (seat.map(|it| it.local).or(self.home), Scouting::default());
             return None;
         };
-        let local = self.scouting.poll(now, self.parallel.as_ref()?, seat)?;
+        let local = self.scouting.poll(now, self.parallel.as_ref()?, seat, can_afford)?;
         self.may_have_scouted |= Some(local) != self.home;
         Some(Path { local: Some(local), ..Path::to(seat.remote, LISTENING) })
     }
@@ -195,7 +191,7 @@ impl Locator {
             Some(Bind::Address(_)) => path.local == self.bound_address(),
             Some(Bind::Device(_)) => self.device.is_some() && path.device == self.device,
         };
-        let anothers = self.parallel.as_ref().is_some_and(|it| it.remotes.contains(path.remote.ip()));
+        let anothers = self.parallel.as_ref().is_some_and(|it| it.any_lists(path.remote.ip()));
         bound && (!anothers || self.lists(path.remote))
     }
 
@@ -244,7 +240,7 @@ impl Locator {
     pub fn may_be_parallel(&self, path: &Path) -> bool {
         let (Some(Found { inward, .. }), from) = (self.found, path.remote.ip()) else { return false };
         match &self.parallel {
-            Some(parallel) => parallel.remotes.contains(from) || self.addresses().any(|it| it.ip() == from),
+            Some(parallel) => parallel.any_lists(from) || self.addresses().any(|it| it.ip() == from),
             None => inward.remote.ip() == from && inward.local != path.local,
         }
     }
@@ -332,17 +328,15 @@ impl Locator {
 
     /// The addresses from which to call `remote`, the likeliest first.
     fn sources(&self, remote: SocketAddrV6) -> Vec<Option<Ipv6Addr>> {
-        let Some(Parallel { remotes, sources, .. }) = self.parallel.as_ref().filter(|_| self.bind.is_none())
-        else {
+        let Some(parallel) = self.parallel.as_ref().filter(|_| self.bind.is_none()) else {
             let bound = self.bound_address();
             return Vec::from_iter(bound.is_none_or(|it| is_same_family(it, *remote.ip())).then_some(bound));
         };
         // Where the routing table has one source for several tunnels, the likest address is the best guess at a provider.
         let pick = |ip| usual_source(SocketAddrV6::new(ip, remote.port(), 0, 0));
-        let usual =
-            pick(*remote.ip()).filter(|&usual| remotes.iter().all(|&other| pick(other) != Some(usual)));
-        let mut sources: Vec<_> =
-            sources.iter().copied().filter(|&it| is_same_family(it, *remote.ip())).collect();
+        let mut remotes = parallel.others().flat_map(|it| &it.remotes);
+        let usual = pick(*remote.ip()).filter(|&usual| remotes.all(|other| pick(*other.ip()) != Some(usual)));
+        let mut sources: Vec<_> = parallel.sources().filter(|&it| is_same_family(it, *remote.ip())).collect();
         sources.sort_by_key(|&source| (Some(source) != usual, unlikeness(source, remote)));
         sources.into_iter().map(Some).collect()
     }
@@ -358,7 +352,12 @@ impl Locator {
     pub fn attempt(&self, nth: usize, afresh_since: Option<usize>) -> Option<Path> {
         let afresh = afresh_since.is_some();
         let (mut usual, mut spare) = (Vec::from_iter(self.path()), Vec::new());
-        let taken = self.parallel.iter().filter(|_| self.bind.is_none()).flat_map(|it| &it.taken);
+        let taken = self
+            .parallel
+            .iter()
+            .filter(|_| self.bind.is_none())
+            .flat_map(Parallel::others)
+            .filter_map(|it| it.source);
         for remote in self.addresses().filter(|_| self.is_ready()) {
             let from = |local, socket| Path { remote, local, device: self.device, socket };
             let sources = self.sources(remote);
@@ -368,8 +367,7 @@ impl Locator {
                 // So is one that a scout found, which may have worked only through the host's own NAT.
                 let home = self.home.filter(|_| !self.may_have_scouted);
                 let has_own = sources.iter().flatten().any(|&it| Some(it) == home || !is_private(it));
-                let shared =
-                    taken.clone().copied().filter(|&it| is_same_family(it, *remote.ip()) && !has_own);
+                let shared = taken.clone().filter(|&it| is_same_family(it, *remote.ip()) && !has_own);
                 let locals = sources.iter().copied().take(1).chain(shared.map(Some));
                 spare.extend(locals.map(|local| from(local, socket)));
             }

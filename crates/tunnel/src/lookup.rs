@@ -27,6 +27,7 @@ struct Queue {
 static QUEUES: [Mutex<Queue>; 2] = [const { Mutex::new(Queue { waiting: VecDeque::new(), threads: 0 }) }; 2];
 
 /// One that is dropped while it waits is never made.
+#[derive(Clone)]
 pub(super) struct Lookup(Arc<Answer>);
 
 impl Lookup {

@@ -3,21 +3,24 @@
 use std::net::SocketAddrV6;
 use std::sync::Arc;
 
-use boringtun::noise::TunnResult;
+use boringtun::noise::{Tunn, TunnResult};
 use neap_config::keys::PublicKey;
 use neap_core::Time;
+use parking_lot::MutexGuard;
 
 use super::handshake::{Identity, LONGEST};
 use super::message::Index;
 use super::ring::Ring;
-use super::session::Lane;
+use super::session::Main;
 
+#[derive(Clone)]
 pub(super) struct Pairing {
+    identity: Identity,
     pub ours: PublicKey,
     pub theirs: PublicKey,
     /// When a reload took their key away. It starts no new sessions from then on.
     pub withdrawn: Option<Time>,
-    pub main: Lane,
+    pub main: Main,
     pub ring: Ring,
     /// Our latest initiation, and where it was last sent.
     pub dialled: Option<([u8; LONGEST], Option<SocketAddrV6>)>,
@@ -33,9 +36,10 @@ pub(super) enum TimerAction<'a> {
 }
 
 impl Pairing {
-    pub fn new(now: Time, ours: &Identity, theirs: PublicKey, index: Index) -> Self {
-        let main = Lane { index, born: now, theirs, tunnel: Arc::new(ours.tunnel(theirs, index).into()) };
+    pub fn new(ours: &Identity, theirs: PublicKey, index: Index) -> Self {
+        let main = Main { index, tunnel: Arc::default() };
         Self {
+            identity: ours.clone(),
             ours: ours.key.public,
             theirs,
             withdrawn: None,
@@ -46,6 +50,11 @@ impl Pairing {
         }
     }
 
+    /// The first call makes the tunnel.
+    pub fn tunnel(&self) -> MutexGuard<'_, Tunn> {
+        self.main.tunnel.get_or_init(|| self.identity.tunnel(self.theirs, self.main.index).into()).lock()
+    }
+
     /// Whether both keys are still configured, given our own.
     pub fn is_current(&self, ours: PublicKey) -> bool {
         self.ours == ours && self.withdrawn.is_none()
@@ -53,7 +62,7 @@ impl Pairing {
 
     fn make_initiation(&mut self, now: Time) -> [u8; LONGEST] {
         let mut initiation = [0; LONGEST];
-        self.main.tunnel.lock().format_handshake_initiation(&mut initiation, true);
+        self.tunnel().format_handshake_initiation(&mut initiation, true);
         self.ring.made(now, &initiation);
         self.unanswered_since.get_or_insert(now);
         initiation
@@ -83,7 +92,8 @@ impl Pairing {
         if Index::of_keys(opened_with) == self.main.index {
             self.ring.opened_with(opened_with);
         }
-        match self.main.tunnel.lock().update_timers(out) {
+        let Some(tunnel) = self.main.tunnel.get() else { return TimerAction::Nothing };
+        match tunnel.lock().update_timers(out) {
             // As after a pause. Its own is not sent, as that could take the place of the keys in use.
             TunnResult::WriteToNetwork(initiation) if initiation.len() == LONGEST => {
                 self.ring.made(now, initiation);

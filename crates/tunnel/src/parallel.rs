@@ -4,7 +4,9 @@
 //! when they called. One of them then *scouts*: it sends a datagram from a free address, and moves there if the peer's
 //! answer arrives. The peer stays on the old path until the tunnel has moved, so a lost scout or answer costs nothing.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv6Addr, SocketAddrV6};
+use std::sync::{Arc, OnceLock};
 
 use neap_core::{Span, Time};
 use neap_packet::kind::SIZE_PROBE;
@@ -15,22 +17,44 @@ pub const SCOUT: [u8; 4] = [SIZE_PROBE, 0, 0, 0];
 /// The time between scouts doubles from the first of these to the second.
 const FIRST_PAUSE: Span = Span::secs(1);
 const LONGEST_PAUSE: Span = Span::secs(8);
+/// A view of the siblings asks the routing table about each of them, so it is kept for this long for each.
+const KEPT_PER_SIBLING: Span = Span::millis(100);
 
-/// What the other tunnels to the same peer leave for this one. The peer tells them apart by our address.
-#[derive(Clone, Default)]
+/// What one of several tunnels to a peer means to the others.
+#[derive(PartialEq)]
+pub struct Sibling {
+    /// The peer's addresses that it is configured to call.
+    pub(super) remotes: Vec<SocketAddrV6>,
+    /// The host's address from which it is up.
+    pub(super) source: Option<Ipv6Addr>,
+    /// It has one if it is up and has no `bind`.
+    pub(super) seat: Option<Seat>,
+}
+
+/// A view of all the tunnels to one peer, which they share. The peer tells them apart by our address.
+pub struct Siblings {
+    made: Time,
+    members: Vec<Sibling>,
+    /// The host's addresses, and those of them from which no member is up.
+    own: Vec<Ipv6Addr>,
+    free: Arc<[Ipv6Addr]>,
+    remotes: BTreeSet<Ipv6Addr>,
+    /// How many members are up from each source.
+    users: BTreeMap<Ipv6Addr, usize>,
+    /// The free addresses that are due to each seat, by its two ends. The first scout works them out.
+    due: OnceLock<BTreeMap<(Ipv6Addr, SocketAddrV6), Vec<Ipv6Addr>>>,
+}
+
+/// What the other tunnels to the same peer leave for this one.
+#[derive(Clone)]
 pub struct Parallel {
-    /// The peer's addresses that they are configured to call.
-    pub remotes: Vec<Ipv6Addr>,
-    /// The host's addresses from which none of them is up.
-    pub sources: Vec<Ipv6Addr>,
-    /// Those from which one is.
-    pub taken: Vec<Ipv6Addr>,
-    /// Those of the tunnels that are up and have no `bind`.
-    pub(super) seats: Vec<Seat>,
+    pub siblings: Arc<Siblings>,
+    /// This tunnel's place among the members.
+    pub place: usize,
 }
 
 /// Where a tunnel is that could leave from another address.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Seat {
     pub local: Ipv6Addr,
     pub remote: SocketAddrV6,
@@ -38,21 +62,75 @@ pub(super) struct Seat {
     pub home: Option<Ipv6Addr>,
 }
 
-impl Parallel {
-    /// The free addresses that suit this tunnel better than any other that shares its source.
+impl Siblings {
+    /// `own` are the host's addresses.
+    pub fn new(now: Time, members: Vec<Sibling>, own: &[Ipv6Addr]) -> Self {
+        let mut users = BTreeMap::new();
+        members.iter().filter_map(|it| it.source).for_each(|source| *users.entry(source).or_default() += 1);
+        Self {
+            made: now,
+            own: own.into(),
+            free: own.iter().copied().filter(|it| !users.contains_key(it)).collect(),
+            remotes: members.iter().flat_map(|it| &it.remotes).map(|it| *it.ip()).collect(),
+            users,
+            members,
+            due: OnceLock::new(),
+        }
+    }
+
+    /// Whether this view can stand for one that is made now.
+    pub fn is_current(&self, now: Time, members: &[Sibling], own: &[Ipv6Addr]) -> bool {
+        now - self.made < KEPT_PER_SIBLING * members.len() as u64
+            && self.members == members
+            && self.own == own
+    }
+
+    /// The free addresses that suit this seat better than any other that shares its source.
     fn due_to(&self, seat: Seat) -> Vec<Ipv6Addr> {
-        let sharers = self.seats.iter().filter(|it| it.local == seat.local).chain([&seat]);
-        let sharers: Vec<_> = sharers.map(|it| (it, usual_source(it.remote))).collect();
-        let suits_best = |free: Ipv6Addr| {
-            let misfit = |&&(it, usual): &&(&Seat, _)| {
+        self.due.get_or_init(|| self.allot()).get(&(seat.local, seat.remote)).cloned().unwrap_or_default()
+    }
+
+    fn allot(&self) -> BTreeMap<(Ipv6Addr, SocketAddrV6), Vec<Ipv6Addr>> {
+        let mut by_source = BTreeMap::<_, Vec<_>>::new();
+        for seat in self.members.iter().filter_map(|it| it.seat).filter(|it| self.users[&it.local] > 1) {
+            by_source.entry(seat.local).or_default().push((seat, usual_source(seat.remote)));
+        }
+        let mut due = BTreeMap::<_, Vec<_>>::new();
+        for &free in
+            self.free.iter().filter(|it| !it.to_canonical().is_loopback() && !it.is_unicast_link_local())
+        {
+            let misfit = |&&(it, usual): &&(Seat, _)| {
                 (usual != Some(free), it.home != Some(free), unlikeness(free, it.remote), it.remote)
             };
-            sharers.iter().min_by_key(misfit).is_some_and(|(it, _)| it.remote == seat.remote)
-        };
-        let free = self.sources.iter().copied().filter(|&it| is_same_family(it, seat.local));
-        free.filter(|it| !it.to_canonical().is_loopback() && !it.is_unicast_link_local())
-            .filter(|&it| suits_best(it))
-            .collect()
+            let sharers = by_source.iter().filter(|&(&source, _)| is_same_family(free, source));
+            for (best, _) in sharers.filter_map(|(_, seats)| seats.iter().min_by_key(misfit)) {
+                due.entry((best.local, best.remote)).or_default().push(free);
+            }
+        }
+        due
+    }
+}
+
+impl Parallel {
+    pub(super) fn others(&self) -> impl Iterator<Item = &Sibling> + Clone {
+        let members = &self.siblings.members;
+        members[..self.place].iter().chain(&members[self.place + 1..])
+    }
+
+    /// Whether another tunnel is up from this address.
+    pub(super) fn is_taken(&self, local: Ipv6Addr) -> bool {
+        let is_ours = self.siblings.members[self.place].source == Some(local);
+        self.siblings.users.get(&local).is_some_and(|&users| users > usize::from(is_ours))
+    }
+
+    /// The host's addresses from which no other tunnel is up.
+    pub(super) fn sources(&self) -> impl Iterator<Item = Ipv6Addr> {
+        self.siblings.own.iter().copied().filter(|&it| !self.is_taken(it))
+    }
+
+    /// Whether any of the tunnels, this one too, is configured to call the address.
+    pub(super) fn any_lists(&self, remote: &Ipv6Addr) -> bool {
+        self.siblings.remotes.contains(remote)
     }
 }
 
@@ -71,24 +149,30 @@ pub(super) fn unlikeness(source: Ipv6Addr, remote: SocketAddrV6) -> u128 {
 }
 
 /// The timer of a tunnel's scouts.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Scouting {
     /// The free addresses when it was started, when the next scout is due, and how many have been.
-    free: Vec<Ipv6Addr>,
+    free: Arc<[Ipv6Addr]>,
     next: Time,
     sent: usize,
 }
 
 impl Scouting {
     /// The address from which to scout now, for a tunnel that is up and shares its source.
-    pub fn poll(&mut self, now: Time, parallel: &Parallel, seat: Seat) -> Option<Ipv6Addr> {
-        if self.free != parallel.sources {
-            *self = Self { free: parallel.sources.clone(), next: now + FIRST_PAUSE, sent: 0 };
+    pub fn poll(
+        &mut self,
+        now: Time,
+        parallel: &Parallel,
+        seat: Seat,
+        can_afford: impl FnOnce() -> bool,
+    ) -> Option<Ipv6Addr> {
+        if self.free != parallel.siblings.free {
+            *self = Self { free: parallel.siblings.free.clone(), next: now + FIRST_PAUSE, sent: 0 };
         }
-        if now < self.next || self.free.is_empty() {
+        if now < self.next || self.free.is_empty() || !can_afford() {
             return None;
         }
-        let mut due = parallel.due_to(seat);
+        let mut due = parallel.siblings.due_to(seat);
         due.sort_by_key(|&it| (Some(it) != seat.home, unlikeness(it, seat.remote)));
         let nth = self.sent;
         self.sent += 1;

@@ -13,7 +13,7 @@ struct Keys {
     born: Time,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Ring {
     /// The handshakes that we started or answered, by place.
     begun: [Option<Keys>; PLACES],

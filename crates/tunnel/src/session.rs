@@ -8,9 +8,9 @@
 //! that lost its core could fall so far behind that the peer took them for replays.
 
 use std::cell::RefCell;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 
 use arc_swap::{ArcSwap, Guard};
 use boringtun::noise::{Packet, Tunn, TunnResult};
@@ -30,10 +30,17 @@ pub(super) struct Lane {
     pub tunnel: Arc<Mutex<Tunn>>,
 }
 
+/// A main tunnel. Making it takes a key exchange, which is put off until its first handshake.
+#[derive(Clone)]
+pub(super) struct Main {
+    pub index: Index,
+    pub tunnel: Arc<OnceLock<Mutex<Tunn>>>,
+}
+
 #[derive(Default)]
 pub struct Session {
     /// One for each pair of keys that the two ends may have. The first seals.
-    pub(super) mains: ArcSwap<Vec<Lane>>,
+    pub(super) mains: ArcSwap<Vec<Main>>,
     pub(super) outbound: ArcSwap<Vec<Lane>>,
     pub(super) inbound: ArcSwap<Vec<Lane>>,
     pub(super) aes: AesKeys,
@@ -72,7 +79,8 @@ impl MainLease<'_> {
             .mains
             .load()
             .first()
-            .is_some_and(|main| seal(&mut main.tunnel.lock(), messages, stride));
+            .and_then(|main| main.tunnel.get())
+            .is_some_and(|tunnel| seal(&mut tunnel.lock(), messages, stride));
         if is_sealed && let Some(index) = first_index(messages) {
             self.session.sealed_for.store(index.0, Relaxed);
         }
@@ -127,9 +135,12 @@ impl Session {
             return false;
         };
         match message {
-            [1 | 2, 0, 0, 0, ..] => [&self.mains, &self.outbound, &self.inbound]
-                .iter()
-                .any(|all| all.load().iter().any(|it| it.index == index)),
+            [1 | 2, 0, 0, 0, ..] => {
+                self.mains.load().iter().any(|it| it.index == index)
+                    || [&self.outbound, &self.inbound]
+                        .iter()
+                        .any(|all| all.load().iter().any(|it| it.index == index))
+            }
             [4, 0, 0, 0, ..] => {
                 index == theirs || is_for_peer && index.link() == theirs.link() && index.0 & Index::LANE != 0
             }
@@ -161,9 +172,15 @@ impl Session {
             return Ok(unframe(key.open(message)?).map(|datagram| (keys, datagram)));
         }
         let index = Index::of_keys(keys);
-        let lanes = if index.0 & Index::LANE == 0 { &self.mains } else { &self.inbound }.load();
-        let lane = lanes.iter().rfind(|lane| lane.index == index).ok_or(Refused::Unauthentic)?;
-        let frame = match lane.tunnel.lock().decapsulate(None, message, out) {
+        let (mains, lanes);
+        let tunnel = if index.0 & Index::LANE == 0 {
+            mains = self.mains.load();
+            mains.iter().rfind(|main| main.index == index).and_then(|main| main.tunnel.get())
+        } else {
+            lanes = self.inbound.load();
+            lanes.iter().rfind(|lane| lane.index == index).map(|lane| &*lane.tunnel)
+        };
+        let frame = match tunnel.ok_or(Refused::Unauthentic)?.lock().decapsulate(None, message, out) {
             TunnResult::WriteToTunnelV4(frame, _) => Some(frame),
             TunnResult::Err(error) => return Err(error.into()),
             _ => None,

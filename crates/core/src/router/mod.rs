@@ -165,7 +165,9 @@ impl Router {
     /// Adds a link. `capacity` is a hint from the configuration or the state file, which stands until the
     /// link has been measured.
     pub fn add_link(&mut self, now: Time, capacity: Option<Rate>) -> LinkId {
-        let index = self.links.iter().position(Option::is_none).unwrap_or_else(|| {
+        let has_gap = self.links_in_use < self.links.len();
+        let gap = has_gap.then(|| self.links.iter().position(Option::is_none)).flatten();
+        let index = gap.unwrap_or_else(|| {
             self.links.push(None);
             self.routes.widen();
             self.links.len() - 1

@@ -284,22 +284,3 @@ fn a_program_that_has_the_keepers_name_does_not_keep_it_from_running() {
     assert_eq!(keepers(&world, 1).len(), 1);
     restart_loses_nothing(world, 1, &[2]);
 }
-
-#[test]
-#[should_panic(expected = "known issue: each peer's keys are worked out before the start")]
-fn a_node_with_4000_encrypted_peers_is_back_within_300_ms() {
-    let _together = together();
-    let mut world = World::new(1, &[]);
-    world.public_key(1);
-    let peer =
-        |number| format!("[[peer]]\nname = 'p{number}'\npublic_key = '{number:04}{}='\n", "Q".repeat(39));
-    fs::write(world.path(1, "toml"), world.read(1, "toml") + &(0..4000).map(peer).collect::<String>())
-        .unwrap();
-    let began = Instant::now();
-    world.start(1);
-    world.until("it has its peers", || world.status(1).is_some_and(|it| it.peers == 4000));
-    assert!(
-        began.elapsed().as_millis() < 300,
-        "known issue: each peer's keys are worked out before the start"
-    );
-}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use neap_config::Endpoint;
 use neap_config::keys::PrivateKey;
-use neap_core::{LinkId, NodeId, Span, Table, Time};
+use neap_core::{LinkId, NodeId, Table, Time};
 use neap_io::memory::Memory;
 use neap_packet::path::{LISTENING, Path};
 use neap_plane::{
@@ -22,17 +22,18 @@ const NOW: Time = Time(100_000_000);
 fn sessions(path: Path) -> [Arc<Session>; 2] {
     let keys = [1, 2].map(|it| PrivateKey::new([it; 32]));
     let publics = keys.each_ref().map(|key| key.public);
-    let mut guards = keys.map(HandshakeGuard::new);
+    let guards = keys.map(HandshakeGuard::new);
     let mut ends = [0, 1].map(|end| {
         let locator = Locator::new(Some(Endpoint { host: path.remote.ip().to_string(), port: 6328 }), None);
         Dialer::new(NOW, &guards[end], LinkId(0), &[publics[1 - end]], locator)
     });
     let mut sent = Vec::new();
-    ends[0].poll(NOW, &mut |message, _| sent = message.into(), false, Span::secs(120));
-    for end in [1, 0] {
-        let message = Handshake::parse(path, &sent).unwrap();
-        let vetted = guards[end].vet(NOW, &message, Some(&mut ends[end].budget), |_| {}).unwrap().unwrap();
-        ends[end].shake(NOW, &mut |message, _| sent = message.into(), &message, vetted).unwrap();
+    for end in [0, 1, 0] {
+        let received =
+            Handshake::parse(path, &sent).map(|it| (it, guards[end].identity().identify(&it).unwrap()));
+        let mut step = ends[end].begin(NOW, &mut |_, _| {}, received);
+        step.run();
+        ends[end].finish(NOW, &mut |message, _| sent = message.into(), step).unwrap();
     }
     ends.map(|end| end.session)
 }

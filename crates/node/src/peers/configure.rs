@@ -72,7 +72,8 @@ impl Peers {
     pub fn add_all(&mut self, cx: &mut Context, now: Time, overlay: &impl Overlay, new: &[PeerConfig]) {
         new.iter().for_each(|peer| self.add(now, &mut cx.router, peer));
         self.group_parallels();
-        self.share_out_addresses(cx, overlay);
+        self.share_out_addresses(cx, now, overlay);
+        self.addresses.have_changed = true;
         self.next_tend = now;
         let peers = self.iter().map(|(link, peer)| (link, peer.name.clone())).collect();
         cx.router.set_local_names(LocalNames { site: cx.config.site.clone(), peers });
@@ -96,7 +97,7 @@ impl Peers {
                 Way::Encrypted(Dialer::new(now, guard, link, &config.kind.keys(), locator).into())
             }
         };
-        (self.serial, self.changed) = (self.serial + 1, true);
+        self.serial += 1;
         let meter = Arc::<LinkMeter>::default();
         let peer = Peer {
             link,
@@ -107,7 +108,7 @@ impl Peers {
             serial: self.serial,
             way,
             downs: 0,
-            siblings: Vec::new(),
+            siblings: Arc::default(),
             sizing: Sizing::default(),
             mark_tests: MarkTests::default(),
             next_sizing: Time(0),
@@ -124,23 +125,30 @@ impl Peers {
         } else {
             (self.peers[link.index()], self.meters[link.index()]) = (peer, meter);
         }
+        self.moved(link);
     }
 
     pub fn remove(&mut self, now: Time, router: &mut Router, link: LinkId) {
         router.remove_link(now, link);
-        (self.peers[link.index()].way, self.changed) = (Way::Removed, true);
+        self.peers[link.index()].way = Way::Removed;
+        self.moved(link);
     }
 
     /// Finds the tunnels that lead to the same peer.
     fn group_parallels(&mut self) {
-        let mut by_key = BTreeMap::<_, Vec<_>>::new();
-        for (link, peer) in self.iter() {
-            peer.kind.keys().into_iter().for_each(|key| by_key.entry(key).or_default().push(link));
-        }
+        let (mut by_key, mut alike) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for (link, peer) in self.iter_mut() {
-            let same = peer.kind.keys().into_iter().flat_map(|key| &by_key[&key]);
-            peer.siblings = same.copied().filter(|&other| other != link).collect();
+            peer.kind.keys().into_iter().for_each(|key| by_key.entry(key).or_default().push(link));
+            alike.entry(peer.kind.keys()).or_default().push(link);
             peer.dialer_mut().into_iter().for_each(|dialer| dialer.locator.parallel = None);
         }
+        self.groups.clear();
+        for (keys, links) in alike {
+            let siblings: BTreeSet<_> = keys.iter().flat_map(|key| &by_key[key]).copied().collect();
+            let siblings: Arc<[_]> = siblings.into_iter().collect();
+            links.iter().for_each(|&link| self.get_mut(link).siblings = siblings.clone());
+            self.groups.extend((siblings.len() > 1).then_some(links));
+        }
+        self.by_key = by_key;
     }
 }

@@ -1,103 +1,192 @@
-//! Encrypted peers: hands each handshake to its dialer, follows peers that move, and shares out what their tunnels must
-//! not have in common.
+//! Queues the handshakes, hands their key exchanges out as [`KeyWork`], and takes the results.
+//!
+//! Peers take turns, so a peer's handshake waits for at most one message from each other, however many those send.
 
-use neap_api::control;
 use neap_api::text::Plain;
 use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Time};
-use neap_packet::path::{Path, mapped, unmapped};
+use neap_packet::path::{Path, unmapped};
 use neap_plane::bump;
-use neap_tunnel::{Dialer, Handshake, Parallel, Refused, Vetted};
+use neap_tunnel::{Dialer, Handshake, Refused, Step, Vetted};
 
+use super::peer::sender;
 use super::{Overlay, Peers};
-use crate::context::{Context, Outputs};
-use crate::transmit::Via;
+use crate::context::Context;
+use crate::interface::Output;
+use crate::key_work::{Admitted, KeyWork, KeyWorkDone, Party, Task};
 
-fn sender(out: &mut Outputs, link: LinkId) -> impl FnMut(&[u8], Path) {
-    move |message, path| out.transmit(Via::Bare(link, path), message)
+/// So many pieces of work may be out at once. They keep several cores busy for a long turn, and take one about 60 ms.
+const MOST_AT_WORK: usize = 512;
+/// So many messages of one kind may wait for a peer, and for a share of the strangers. Later ones push out the oldest.
+const WAITING_PER_PEER: usize = 8;
+const WAITING_PER_SHARE: usize = 50;
+
+pub enum Pending {
+    Message(Box<Admitted>),
+    /// An initiation of ours, unless the peer's own has made it needless by then.
+    Dial,
+}
+
+/// Only messages that drew on the same budget push each other out, so forged ones cannot displace one with a cookie.
+fn kind(it: &Admitted) -> impl PartialEq + use<> {
+    (it.evidence, it.is_from_stranger, it.message.is_cookie())
 }
 
 impl Peers {
-    /// Follows a peer to the path of an authentic datagram, unless the way there is the overlay itself.
-    pub(super) fn follow(
+    fn party(&self, link: LinkId) -> Option<Party> {
+        self.peers.get(link.index()).map(|peer| Party::Peer { link, serial: peer.serial })
+    }
+
+    /// Gives nothing if the peer has been removed meanwhile.
+    fn dialer_of(&mut self, party: Party) -> Option<(LinkId, &mut Dialer)> {
+        let Party::Peer { link, serial } = party else { return None };
+        Some((link, Some(self.get_mut(link)).filter(|peer| peer.serial == serial)?.dialer_mut()?))
+    }
+
+    pub fn handle_handshake(&mut self, cx: &mut Context, now: Time, message: &Handshake) {
+        match self.vet(cx, now, message) {
+            Ok(Some((party, admitted))) => self.queue_message(cx, party, admitted.into()),
+            Ok(None) => bump(&cx.plane.totals.overload_drops, 1),
+            Err(why) => cx.plane.totals.refuse(why),
+        }
+        self.start_key_work(cx, now);
+    }
+
+    /// The peer at the sender's address. Of several tunnels there, it is the one that the message seems to be for, so that
+    /// each has a budget of its own.
+    fn peer_at(&self, message: &Handshake) -> Option<LinkId> {
+        let (mut there, addressee) = (self.addresses.links_at(message.path.remote), message.addressee());
+        let is_meant = |&link: &LinkId| match addressee {
+            Some((named, _)) => named == link,
+            None => self.get(link).dialer().is_some_and(|it| it.locator.admits(&message.path)),
+        };
+        there.clone().find(is_meant).or_else(|| there.next())
+    }
+
+    /// Finds out whose turn a message takes. Gives nothing if the node cannot afford to look at it now.
+    fn vet(
         &mut self,
         cx: &mut Context,
         now: Time,
-        overlay: &impl Overlay,
-        link: LinkId,
-        path: &Path,
-        keys: Option<u32>,
-    ) {
-        let ip = path.remote.ip().to_canonical();
-        let came_outside = path.device.is_some_and(|it| it.get() != self.device);
-        let may_have_moved = came_outside && overlay.is_bypassed(&self.get(link).name, ip);
-        let (is_nested, peer) = (overlay.would_nest(ip), self.get_mut(link));
-        if let Some(dialer) = peer.dialer_mut().filter(|_| is_nested && may_have_moved) {
-            return dialer.locator.follow_unless_heard(now, path);
-        }
-        if is_nested {
-            let name = Plain(&peer.name);
-            return cx
-                .log
-                .refusal(now, format_args!("{name}: not answering at {ip}, which is in the overlay"));
-        }
-        if let Some(Dialer { locator, .. }) = peer.dialer_mut() {
-            let before = locator.path();
-            locator.follow(now, path, keys);
-            self.changed |= before != locator.path();
+        message: &Handshake,
+    ) -> Result<Option<(Party, Admitted)>, Refused> {
+        let (path, there) = (message.path, self.peer_at(message));
+        let guard = self.handshake_guard.as_mut().ok_or(Refused::Unauthentic)?;
+        let budget = there.and_then(|link| self.peers[link.index()].dialer_mut()).map(|it| &mut it.budget);
+        let reply = |cookie: &[u8]| sender(&mut cx.out, LinkId(0))(cookie, Path { device: None, ..path });
+        let Some(evidence) = guard.vet(now, message, budget, reply)? else { return Ok(None) };
+        let (named, vetted) = message.addressee().unzip();
+        let party = match named.or(there) {
+            Some(link) => self.party(link).ok_or(Refused::Unauthentic)?,
+            None => Party::Strangers(guard.share_of(*path.remote.ip())),
+        };
+        Ok(Some((party, Admitted { message: *message, evidence, is_from_stranger: there.is_none(), vetted })))
+    }
+
+    fn queue_message(&mut self, cx: &Context, party: Party, admitted: Box<Admitted>) {
+        let most = if matches!(party, Party::Peer { .. }) { WAITING_PER_PEER } else { WAITING_PER_SHARE };
+        let its_kind = kind(&admitted);
+        let alike = |other: &Pending| matches!(other, Pending::Message(other) if kind(other) == its_kind);
+        if self.handshakes.push(party, Pending::Message(admitted), most, alike).is_some() {
+            bump(&cx.plane.totals.overload_drops, 1);
         }
     }
 
-    pub fn handle_handshake(
+    pub(super) fn queue_dial(&mut self, link: LinkId) {
+        let is_dial = |it: &Pending| matches!(it, Pending::Dial);
+        if let Some(party) = self.party(link).filter(|&party| !self.handshakes.waiting(party).any(is_dial)) {
+            self.handshakes.push(party, Pending::Dial, 1, is_dial);
+        }
+    }
+
+    /// Hands out work for as long as there is room for it.
+    pub(super) fn start_key_work(&mut self, cx: &mut Context, now: Time) {
+        while self.handshakes.in_service() < MOST_AT_WORK
+            && let Some((party, pending)) = self.handshakes.pop()
+        {
+            match self.prepare(cx, now, party, pending) {
+                Some(task) => cx.out.push(Output::KeyWork(KeyWork { party, task })),
+                None => self.handshakes.served(party),
+            }
+        }
+    }
+
+    fn prepare(&mut self, cx: &mut Context, now: Time, party: Party, pending: Pending) -> Option<Task> {
+        let received = match pending {
+            Pending::Message(call) if call.vetted.is_none() => {
+                let identity = self.handshake_guard.as_ref()?.identity();
+                return Some(Task::Identify { identity, call, caller: Err(Refused::Unauthentic) });
+            }
+            Pending::Message(admitted) => Some(admitted.message).zip(admitted.vetted),
+            Pending::Dial => None,
+        };
+        let (link, dialer) = self.dialer_of(party)?;
+        dialer.locator.up = cx.is_up(link);
+        (received.is_some() || dialer.wants_to_dial(now, cx.config.encryption.rekey))
+            .then(|| Task::Step(dialer.begin(now, &mut sender(&mut cx.out, link), received).into()))
+    }
+
+    pub fn finish_key_work(
         &mut self,
         cx: &mut Context,
         now: Time,
         overlay: &impl Overlay,
-        message: &Handshake,
+        done: KeyWorkDone,
     ) {
-        let outcome = self.vet(&mut cx.out, now, message).and_then(|vetted| match vetted {
-            Some(vetted) => self.shake(cx, now, overlay, message, vetted),
-            None => {
-                bump(&cx.plane.totals.overload_drops, 1);
-                Ok(())
+        let KeyWork { party, task } = done.0;
+        let outcome = match task {
+            Task::Identify { call, caller, .. } => self.pass_on(cx, now, party, call, caller),
+            Task::Step(step) => {
+                self.handshakes.served(party);
+                self.finish_step(cx, now, overlay, party, *step)
             }
-        });
+        };
         if let Err(why) = outcome {
             cx.plane.totals.refuse(why);
         }
+        self.start_key_work(cx, now);
     }
 
-    /// Finds out whom a message is from or for. Gives nothing if the node cannot afford that now.
-    fn vet(&mut self, out: &mut Outputs, now: Time, message: &Handshake) -> Result<Option<Vetted>, Refused> {
-        let path = message.path;
-        let guard = self.handshake_guard.as_mut().ok_or(Refused::Unauthentic)?;
-        let is_there = |dialer: &&mut Dialer| dialer.locator.addresses().any(|it| it == path.remote);
-        let there = self.peers.iter_mut().filter_map(|peer| peer.dialer_mut()).find(is_there);
-        let reply = |cookie: &[u8]| sender(out, LinkId(0))(cookie, Path { device: None, ..path });
-        guard.vet(now, message, there.map(|dialer| &mut dialer.budget), reply)
+    /// Queues an initiation for the peer whose key it has turned out to bear.
+    fn pass_on(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        party: Party,
+        mut call: Box<Admitted>,
+        caller: Result<Vetted, Refused>,
+    ) -> Result<(), Refused> {
+        call.vetted = caller.as_ref().ok().copied();
+        let owner = match call.vetted {
+            Some(Vetted::From(key)) => {
+                self.caller(cx, now, key, &call.message.path).and_then(|link| self.party(link))
+            }
+            _ => None,
+        };
+        if owner == Some(party) {
+            self.handshakes.go_on(party, Pending::Message(call));
+        } else {
+            self.handshakes.served(party);
+            self.queue_message(cx, caller.and(owner.ok_or(Refused::Unauthentic))?, call);
+        }
+        Ok(())
     }
 
-    /// Gives a vetted message to its dialer, and brings the link up if they agree on keys.
-    fn shake(
+    /// Gives a step back to its dialer, and brings the link up if keys have been agreed.
+    fn finish_step(
         &mut self,
         cx: &mut Context,
         now: Time,
         overlay: &impl Overlay,
-        message: &Handshake,
-        vetted: Vetted,
+        party: Party,
+        step: Step,
     ) -> Result<(), Refused> {
-        let path = message.path;
-        let link = match vetted {
-            Vetted::For(index) => Some(index.link()),
-            Vetted::From(key) => self.caller(cx, now, key, &path),
-        };
-        let (link, peer) = self.iter_mut().find(|(it, _)| Some(*it) == link).ok_or(Refused::Unauthentic)?;
-        let dialer = peer.dialer_mut().ok_or(Refused::Unauthentic)?;
+        let Some((link, dialer)) = self.dialer_of(party) else { return Ok(()) };
         dialer.locator.up = cx.is_up(link);
         let was_named = dialer.duplicate(now).is_some();
-        let agreed = dialer.shake(now, &mut sender(&mut cx.out, link), message, vetted)?;
+        let agreed = dialer.finish(now, &mut sender(&mut cx.out, link), step)?;
         if let Some(address) = dialer.duplicate(now).filter(|_| !was_named).map(unmapped) {
-            let name = Plain(&peer.name);
+            let name = Plain(&self.get(link).name);
             let remedy = "if that machine is a clone, give it a key and an id of its own; \
                           if it is the peer with a new tunnel, add a [[peer]] for that";
             cx.log.refusal(
@@ -105,7 +194,7 @@ impl Peers {
                 format_args!("{name}: turning away a duplicate at {address} with the same key; {remedy}"),
             );
         }
-        if agreed {
+        if let Some(path) = agreed {
             self.follow(cx, now, overlay, link, &path, None);
             cx.router.set_carrier(now, link, true);
         }
@@ -114,9 +203,13 @@ impl Peers {
 
     /// The peer that an initiation claims to be from. Parallel tunnels share a key, and go by the addresses.
     fn caller(&self, cx: &mut Context, now: Time, key: PublicKey, path: &Path) -> Option<LinkId> {
-        let may_be =
-            |(_, dialer): &(_, &Dialer)| dialer.keys().any(|it| it == key) && dialer.locator.admits(path);
-        let keyed: Vec<_> = self.dialers().filter(may_be).collect();
+        let keyed = self
+            .by_key
+            .get(&key)
+            .into_iter()
+            .flatten()
+            .filter_map(|&link| Some((link, self.get(link).dialer()?)));
+        let keyed: Vec<_> = keyed.filter(|(_, dialer)| dialer.locator.admits(path)).collect();
         let there = keyed.iter().find(|(_, dialer)| dialer.locator.lists(path.remote));
         // If all are up, any of them turns the call away, and finds out whether it is a clone's.
         let is_clear = keyed.len() == 1 || keyed.iter().all(|&(link, _)| cx.is_up(link));
@@ -126,63 +219,5 @@ impl Peers {
             cx.log.refusal(now, format_args!("{from} calls with the key {key}, and no peer there has it"));
         }
         link
-    }
-
-    /// What a tunnel's siblings leave for it.
-    fn parallel(&self, cx: &Context, overlay: &impl Overlay, siblings: &[LinkId]) -> Parallel {
-        let sibling = |&link| Some((&self.get(link).dialer()?.locator, cx.is_up(link)));
-        let own: Vec<_> = overlay.host_addresses().map(|ip| *mapped((ip, 0).into()).ip()).collect();
-        Parallel::new(siblings.iter().filter_map(sibling), &own)
-    }
-
-    pub(super) fn share_out_addresses(&mut self, cx: &Context, overlay: &impl Overlay) {
-        let parallel = self.iter().filter(|(_, peer)| !peer.siblings.is_empty());
-        let shares: Vec<_> =
-            parallel.map(|(link, peer)| (link, self.parallel(cx, overlay, &peer.siblings))).collect();
-        for (link, share) in shares {
-            self.get_mut(link).dialer_mut().expect("it has keys").locator.parallel = Some(share);
-        }
-    }
-
-    /// Runs the dialers' timers. Says whether a tunnel has moved to a spare port.
-    pub(super) fn tend_dialers(&mut self, cx: &mut Context, now: Time, overlay: &impl Overlay) -> bool {
-        self.share_out_addresses(cx, overlay);
-        let spare = self.spare.renew(now, &cx.plane, self.peers.iter().filter_map(|peer| peer.dialer()));
-        let (mut moved, mut took_spare) = (false, false);
-        for (link, peer) in self.iter_mut() {
-            let Some(dialer) = peer.dialer_mut() else { continue };
-            let (up, resolved) = (cx.is_up(link), dialer.locator.unresolved.is_none());
-            dialer.locator.spare = spare;
-            let was_homing = dialer.locator.is_homing();
-            moved |= dialer.poll(now, &mut sender(&mut cx.out, link), up, cx.config.encryption.rekey);
-            took_spare |= was_homing && !up && !dialer.locator.is_homing();
-            if let Some(why) = dialer.locator.unresolved.as_ref().filter(|_| resolved).cloned() {
-                cx.log.link(now, format_args!("{}: no address for its endpoint: {why}", Plain(&peer.name)));
-            }
-        }
-        self.changed |= moved;
-        took_spare
-    }
-
-    /// The initiation of a handshake, for a neighbour that is stopping to leave with its next daemon.
-    pub fn call_ahead(&mut self, now: Time, link: LinkId) -> Option<Vec<u8>> {
-        self.get_mut(link).dialer_mut()?.call_ahead(now)
-    }
-
-    pub fn encryption(&self, now: Time, link: LinkId) -> Option<control::Encryption> {
-        let dialer = self.get(link).dialer()?;
-        Some(control::Encryption {
-            public_key: dialer.key().to_string(),
-            endpoint: dialer.locator.addresses().next().map(unmapped),
-            duplicate: dialer.duplicate(now).map(unmapped),
-            handshakes: dialer.handshakes,
-            handshake_age_s: dialer.renewed_at().map(|at| (now - at).as_secs()),
-            lanes: dialer.session.lanes(),
-            bundles: dialer.session.bundles(),
-            cipher: match *dialer.session.aes_key() {
-                Some(_) => control::Cipher::Aes256Gcm,
-                None => control::Cipher::ChaCha20Poly1305,
-            },
-        })
     }
 }

@@ -193,7 +193,7 @@ impl Peers {
                 let offers = dialer.offer_data_keys(now, guard, life, sent);
                 peer.send_whole(&mut cx.out, up, offers);
             }
-            peer.scout(now, &mut cx.out);
+            peer.scout(now, &mut cx.out, &mut self.scouts);
             peer.fragmenter.count_lost(now, &cx.plane);
             if up {
                 let largest = peer.fragmenter.largest.swap(0, Relaxed);

@@ -1,6 +1,9 @@
 //! The configured peers: each one's link in the core, and all that lies beneath the routing protocol.
 
+mod addresses;
 mod configure;
+mod dialers;
+mod fair_queue;
 mod handshakes;
 mod links;
 mod peer;
@@ -13,6 +16,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use neap_api::text::Plain;
+use neap_config::keys::PublicKey;
 use neap_config::{Bind, PeerKind};
 use neap_core::{LinkId, Router, Span, Time};
 use neap_host::Interface;
@@ -21,8 +25,12 @@ use neap_packet::sizing::ProbeBudget;
 use neap_plane::{LinkMeter, Tunnels};
 use neap_tunnel::{Dialer, HandshakeGuard};
 
+use self::addresses::Addresses;
+use self::fair_queue::FairQueue;
+use self::handshakes::Pending;
 use self::peer::{Peer, Way, working};
 use self::spare::SparePort;
+use crate::key_work::Party;
 use crate::saved::SavedPeers;
 
 /// The node answers so many size probes at once, and then one in each interval, whatever its neighbours ask.
@@ -31,6 +39,9 @@ const SIZE_ANSWER_EVERY: Span = Span::millis(5);
 /// The same for the node's own tries of TOS values, each of which is one or two tiny probes.
 const MARK_TRIES_AT_ONCE: u64 = 200;
 const MARK_TRY_EVERY: Span = Span::millis(10);
+/// The same for scouts, which may each have to ask the routing table.
+const SCOUTS_AT_ONCE: u64 = 200;
+const SCOUT_EVERY: Span = Span::millis(1);
 
 /// What the tunnels must know of the overlay's routes, so that none comes to run inside the overlay.
 pub trait Overlay {
@@ -53,6 +64,15 @@ pub struct Peers {
     device: u32,
     /// There is one if there is a private key.
     handshake_guard: Option<HandshakeGuard>,
+    handshakes: FairQueue<Party, Pending>,
+    addresses: Addresses,
+    /// Those addresses, as of the last [`Self::take_endpoints`].
+    endpoints: BTreeSet<IpAddr>,
+    /// The encrypted peers that may call with each key.
+    by_key: BTreeMap<PublicKey, Vec<LinkId>>,
+    /// The tunnels that are not the only one to their peer, in groups that have the same siblings.
+    groups: Vec<Vec<LinkId>>,
+    scouts: RateLimit,
     spare: SparePort,
     saved: SavedPeers,
     size_probes: ProbeBudget,
@@ -72,6 +92,12 @@ impl Peers {
             changed: false,
             device,
             handshake_guard: None,
+            handshakes: FairQueue::default(),
+            addresses: Addresses::default(),
+            endpoints: BTreeSet::new(),
+            by_key: BTreeMap::new(),
+            groups: Vec::new(),
+            scouts: RateLimit::new(SCOUTS_AT_ONCE, SCOUT_EVERY),
             spare: SparePort::default(),
             saved,
             size_probes: ProbeBudget::default(),
@@ -135,10 +161,6 @@ impl Peers {
         }
     }
 
-    fn dialers(&self) -> impl Iterator<Item = (LinkId, &Dialer)> {
-        self.iter().filter_map(|(link, peer)| Some((link, peer.dialer()?)))
-    }
-
     pub fn link_down(&mut self, link: LinkId) {
         let peer = self.get_mut(link);
         peer.downs += 1;
@@ -180,16 +202,17 @@ impl Peers {
             .ok_or_else(|| format!("there is no peer `{}`; see `neap peers`", Plain(name)))
     }
 
-    /// The addresses of the encrypted peers.
-    fn endpoints(&self) -> BTreeSet<IpAddr> {
-        self.peers.iter().filter_map(Peer::dialer).flat_map(|dialer| dialer.locator.ips()).collect()
+    /// The addresses of the encrypted peers, if they changed since the last call.
+    pub fn take_endpoints(&mut self) -> Option<BTreeSet<IpAddr>> {
+        (self.endpoints, self.changed) = (self.addresses.take_endpoints()?, true);
+        Some(self.endpoints.clone())
     }
 
-    /// The forwarding plane's view, if it changed since the last call.
+    /// The forwarding plane's view, if it changed since the last call. Take the endpoints first.
     pub fn take_tunnels(&mut self) -> Option<Tunnels> {
         let tunnels = |peers: &[Peer]| peers.iter().map(|peer| peer.tunnel(true)).collect();
         let mac_filter = || self.handshake_guard.as_ref().map(|guard| guard.mac_filter.clone());
         std::mem::take(&mut self.changed)
-            .then(|| Tunnels::new(tunnels(&self.peers), self.endpoints(), mac_filter()))
+            .then(|| Tunnels::new(tunnels(&self.peers), self.endpoints.clone(), mac_filter()))
     }
 }

@@ -8,6 +8,7 @@ use neap_api::control::PeerState;
 use neap_config::{PORT, PeerKind};
 use neap_core::{LinkId, Rate, Time};
 use neap_host::Interface;
+use neap_packet::RateLimit;
 use neap_packet::path::{PLAIN, Path};
 use neap_packet::sizing::{self, Sizing};
 use neap_plane::{DscpAllowance, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, Tunnel};
@@ -41,8 +42,8 @@ pub struct Peer {
     pub downs: u64,
     pub serial: u64,
     pub way: Way,
-    /// The other tunnels to the same encrypted peer.
-    pub siblings: Vec<LinkId>,
+    /// All the tunnels to the same encrypted peer, in order.
+    pub siblings: Arc<[LinkId]>,
     pub sizing: Sizing,
     pub mark_tests: MarkTests,
     /// When its last probes will have passed. More before then would flood a slow tunnel, and make it look narrow.
@@ -59,6 +60,11 @@ pub struct Peer {
 
 pub fn working(interface: Option<Interface>) -> Option<u32> {
     interface.filter(|interface| interface.running && interface.addressed).map(|interface| interface.index)
+}
+
+/// Sends a dialer's handshake messages.
+pub fn sender(out: &mut Outputs, link: LinkId) -> impl FnMut(&[u8], Path) {
+    move |message, path| out.transmit(Via::Bare(link, path), message)
 }
 
 impl Peer {
@@ -145,8 +151,8 @@ impl Peer {
     }
 
     /// Has the peer answer by another path, if an encrypted tunnel wants to try one.
-    pub fn scout(&mut self, now: Time, out: &mut Outputs) {
-        let Some(path) = self.dialer_mut().and_then(|dialer| dialer.scout(now)) else { return };
+    pub fn scout(&mut self, now: Time, out: &mut Outputs, budget: &mut RateLimit) {
+        let Some(path) = self.dialer_mut().and_then(|it| it.scout(now, || budget.allow(now))) else { return };
         if let Some(tunnel) = self.open_tunnel(true) {
             out.transmit(Via::OtherPath(tunnel, path), SCOUT);
             self.send_whole(out, true, [SCOUT.into()]);

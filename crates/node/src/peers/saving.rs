@@ -49,13 +49,15 @@ impl Peers {
     /// After a restart, calls the peers that have no address in the configuration. They would take a second to call us.
     /// A tunnel that was on a spare port gets a new one.
     pub fn resume_paths(&mut self, cx: &Context, now: Time) {
-        for peer in &mut self.peers {
+        for link in (0..).map(LinkId).take(self.peers.len()) {
+            let peer = &mut self.peers[link.index()];
             let Some(known) = self.saved.paths.get(&peer.name) else { continue };
             let spare = known.spare.then(|| self.spare.open(now, &cx.plane)).flatten();
             let Some(Dialer { locator, .. }) = peer.dialer_mut() else { continue };
             if locator.configured.is_empty() || spare.is_some() && locator.lists(known.remote) {
                 let path = Path::to(known.remote, spare.unwrap_or(LISTENING));
                 locator.resume(now, &Path { local: known.local, ..path });
+                self.moved(link);
             }
         }
     }

@@ -10,6 +10,7 @@ mod drain_checks;
 mod drains;
 mod gateways;
 mod heirs;
+mod hubs;
 mod leaves;
 mod network;
 mod overloads;

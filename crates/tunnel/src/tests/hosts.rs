@@ -11,9 +11,11 @@ use neap_packet::path::{LISTENING, Path, SPARES};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::clock;
+use super::{clock, steps};
 use crate::SCOUT;
-use crate::{Dialer, Handshake, HandshakeGuard, Locator, Parallel, Verdict, Vetted, frame, link_of};
+use crate::{
+    Dialer, Handshake, HandshakeGuard, Locator, Parallel, Siblings, Verdict, Vetted, frame, link_of,
+};
 
 const TICK: Span = Span::millis(150);
 const LIFE: Span = Span::secs(120);
@@ -190,9 +192,9 @@ impl Hosts {
         host.next_tick = now + TICK;
         let dead_after = Span::millis(if self.rests { 2500 } else { 700 });
         for link in 0..host.tunnels.len() {
-            let siblings = host.tunnels.iter().enumerate().filter(|it| it.0 != link);
-            let siblings = siblings.map(|(_, it)| (&it.dialer.locator, it.up));
-            let parallel = (host.tunnels.len() > 1).then(|| Parallel::new(siblings, &host.addresses));
+            let members = host.tunnels.iter().map(|it| it.dialer.locator.as_sibling(it.up)).collect();
+            let siblings = Siblings::new(now, members, &host.addresses).into();
+            let parallel = (host.tunnels.len() > 1).then_some(Parallel { siblings, place: link });
             let tunnel = &mut host.tunnels[link];
             let (at, from, is_heard) = tunnel.heard;
             let hears = now - at < dead_after;
@@ -200,12 +202,12 @@ impl Hosts {
             tunnel.up = hears && is_heard;
             let dialer = &mut tunnel.dialer;
             (dialer.locator.parallel, dialer.locator.spare) = (parallel, Some(SPARES.start));
-            dialer.poll(now, &mut |message, path| sent.push((message.into(), path)), tunnel.up, LIFE);
+            steps::poll(dialer, now, &mut |message, path| sent.push((message.into(), path)), tunnel.up, LIFE);
             if now >= tunnel.next_hello || !tunnel.up {
                 tunnel.next_hello = now + if self.rests { Span::millis(1500) } else { TICK };
                 seal(dialer, &[HELLO, index as u8, link as u8, hears.into(), from[0], from[1]], &mut sent);
             }
-            if let Some(path) = dialer.scout(now) {
+            if let Some(path) = dialer.scout(now, || true) {
                 seal_for(Some(path), dialer, &SCOUT, &mut sent);
                 seal(dialer, &SCOUT, &mut sent);
             }
@@ -237,7 +239,8 @@ impl Hosts {
         let (now, Host { guard, tunnels, .. }, mut sent) = (self.now, &mut self.hosts[index], Sent::new());
         let path = Path { remote, local: Some(*to.ip()), device: None, socket: to.port() as u8 };
         if let Some(message) = Handshake::parse(path, message) {
-            let Ok(Some(vetted)) = guard.vet(now, &message, None, |_| {}) else { return };
+            let Ok(Some(_)) = guard.vet(now, &message, None, |_| {}) else { return };
+            let Ok(vetted) = guard.identity().identify(&message) else { return };
             let admitting: Vec<_> = tunnels.iter().filter(|it| it.dialer.locator.admits(&path)).collect();
             let is_only =
                 admitting.len() == 1 || admitting.iter().all(|it| it.up && !it.dialer.locator.lists(remote));
@@ -250,7 +253,7 @@ impl Hosts {
                 return;
             };
             let transmit = &mut |message: &[u8], path| sent.push((message.into(), path));
-            if dialer.shake(now, transmit, &message, vetted) == Ok(true) {
+            if steps::take(dialer, now, transmit, Some((message, vetted))) {
                 dialer.locator.follow(now, &path, None);
             }
         } else if let Some(link) = link_of(message).map(LinkId::index).filter(|&it| it < tunnels.len()) {

@@ -5,6 +5,7 @@ mod holding;
 mod hosts;
 mod pair;
 mod providers;
+mod steps;
 
 use neap_config::keys::PrivateKey;
 use neap_core::{Span, Time};

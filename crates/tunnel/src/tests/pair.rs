@@ -10,7 +10,7 @@ use neap_packet::path::{self, LISTENING};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::clock;
+use super::{clock, steps};
 use crate::message::Index;
 use crate::{Dialer, Handshake, HandshakeGuard, Locator, Verdict, frame};
 
@@ -161,7 +161,7 @@ impl Pair {
         end.next_hello = now + HELLO_EVERY + Span(self.rng.random_range(0..2000));
         let hears = now - end.heard < DEAD_AFTER;
         let transmit = &mut |message: &[u8], _| sent.push(message.to_vec());
-        end.dialer.poll(now, transmit, hears && end.is_heard, end.life);
+        steps::poll(&mut end.dialer, now, transmit, hears && end.is_heard, end.life);
         let mut hello = Vec::new();
         frame(&mut hello, |out| out.extend([u8::from(hears); 20]));
         let size = hello.len();
@@ -186,7 +186,8 @@ impl Pair {
                 vetted
                     .ok()
                     .flatten()
-                    .is_some_and(|it| end.dialer.shake(now, transmit, &message, it) == Ok(true))
+                    .and_then(|_| end.guard.identity().identify(&message).ok())
+                    .is_some_and(|it| steps::take(&mut end.dialer, now, transmit, Some((message, it))))
             }
             None => match end.dialer.session.open(&mut message.to_vec(), &mut [0; 100]) {
                 Ok(Some((index, hello))) => {

@@ -1,6 +1,6 @@
 //! One host: its daemon, and all that outlasts a daemon. It does for a node what the threads of `neap run` do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -18,7 +18,7 @@ use neap_history::Subject;
 use neap_host::{Facts, Host, Interface};
 use neap_io::memory::{Mail, Memory};
 use neap_node::saved::Saved;
-use neap_node::{ClientId, HostRequest, Input, Node, Now, Output, Start};
+use neap_node::{ClientId, HostRequest, Input, KeyWork, Node, Now, Output, Start};
 use neap_packet::{Change, Traffic};
 use neap_plane::{Envelope, Mailbox, Plane, Snapshot};
 use neap_tunnel::Handshake;
@@ -54,6 +54,8 @@ struct Daemon {
     inbox: Arc<Inbox>,
     next_sweep: Time,
     settings: Settings,
+    /// Each piece with the time at which it is done.
+    key_work: VecDeque<(Time, KeyWork)>,
 }
 
 #[derive(Default)]
@@ -101,6 +103,9 @@ pub struct Machine {
     /// The host has no way to any network in `announce`.
     pub has_lost_its_networks: bool,
     pub disk: Disk,
+    /// How long the host takes for a piece of key work, and how many pieces its daemons have asked for.
+    pub key_work_takes: Span,
+    pub key_work_count: usize,
     pub change_log: String,
     /// What the history was told, but for changes of routes.
     pub events: Vec<Event>,
@@ -126,6 +131,8 @@ impl Machine {
             interfaces: BTreeMap::new(),
             has_lost_its_networks: false,
             disk: Disk::default(),
+            key_work_takes: Span::ZERO,
+            key_work_count: 0,
             change_log: String::new(),
             events: Vec::new(),
             io: Memory::new(),
@@ -242,7 +249,14 @@ impl Machine {
             connections: is_kept.then_some(&connections),
         };
         let (node, unsent) = Node::new(now, start);
-        self.daemon = Some(Daemon { node, plane: plane.clone(), inbox, next_sweep: now.time, settings });
+        self.daemon = Some(Daemon {
+            node,
+            plane: plane.clone(),
+            inbox,
+            settings,
+            next_sweep: now.time,
+            key_work: VecDeque::new(),
+        });
         self.store_policy(now);
         self.carry_out_all(now);
         if let Some(unsent) = unsent {
@@ -274,16 +288,24 @@ impl Machine {
         match &self.daemon {
             None => Time::NEVER,
             Some(daemon) if daemon.inbox.is_urgent.load(Relaxed) => Time(0),
-            Some(daemon) => daemon.node.deadline().min(daemon.plane.due()),
+            Some(daemon) => daemon
+                .node
+                .deadline()
+                .min(daemon.plane.due())
+                .min(daemon.key_work.front().map_or(Time::NEVER, |it| it.0)),
         }
     }
 
     pub fn step(&mut self, now: Now) {
-        let Some(Daemon { node, plane, inbox, next_sweep, .. }) = &mut self.daemon else { return };
+        let Some(Daemon { node, plane, inbox, next_sweep, key_work, .. }) = &mut self.daemon else { return };
         self.io.step(plane);
         if now.time >= *next_sweep {
             *next_sweep = now.time + Traffic::SWEEP_EVERY;
             plane.traffic.sweep(now.time);
+        }
+        while let Some((_, work)) = key_work.pop_front_if(|(done, _)| *done <= now.time) {
+            inbox.is_urgent.store(true, Relaxed);
+            node.handle(now, Input::KeyWorkDone(work.run()));
         }
         if !inbox.is_urgent.swap(false, Relaxed) && now.time < node.deadline() {
             return;
@@ -307,6 +329,11 @@ impl Machine {
         {
             match output {
                 Output::Transmit(packet) => packet.send(&daemon.plane),
+                Output::KeyWork(work) => {
+                    let begins = daemon.key_work.back().map_or(now.time, |it| it.0);
+                    daemon.key_work.push_back((begins + self.key_work_takes, work));
+                    self.key_work_count += 1;
+                }
                 Output::Host(HostRequest::Routes(changes)) => self.change_routes(now, changes),
                 Output::Answer(client, answer) => {
                     // The daemon writes a drain before it passes the answer on.

@@ -13,7 +13,7 @@ const LISTEN_PORT: u16 = 6328;
 /// What Ethernet adds to each packet, which a shaper counts.
 const FRAME: usize = 14;
 
-/// The address at which a host's encrypted peers find it.
+/// The address at which a host's encrypted peers find it. For a `bind`, it also has all others that end in its number.
 pub fn underlay_address(node: usize) -> Ipv4Addr {
     Ipv4Addr::new(192, 0, 2, node as u8)
 }
@@ -93,7 +93,7 @@ impl Wire {
     pub fn is_on(&self, path: &Path) -> bool {
         match self.interface {
             Some(index) => path.socket == PLAIN && path.remote.scope_id() == index,
-            None => path.remote.ip().to_ipv4_mapped() == Some(underlay_address(self.to)),
+            None => usize::from(path.remote.ip().octets()[15]) == self.to,
         }
     }
 
@@ -120,7 +120,9 @@ impl Wire {
         }
         let port = LISTEN_PORT + u16::from(path.socket - LISTENING);
         let socket = LISTENING + (path.remote.port() - LISTEN_PORT) as u8;
-        Path::to(SocketAddrV6::new(underlay_address(self.from).to_ipv6_mapped(), port, 0, 0), socket)
+        let [source, usual] = [self.from, self.to].map(|node| underlay_address(node).to_ipv6_mapped());
+        let local = Some(*path.remote.ip()).filter(|&it| it != usual);
+        Path { local, ..Path::to(SocketAddrV6::new(path.local.unwrap_or(source), port, 0, 0), socket) }
     }
 
     pub fn due(&self) -> Time {

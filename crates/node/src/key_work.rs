@@ -1,0 +1,47 @@
+//! The key exchanges of one handshake message, which are too slow for a turn.
+
+use neap_core::LinkId;
+use neap_tunnel::{Evidence, Handshake, Identity, Refused, Step, Vetted};
+
+/// Whose turn the work takes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Party {
+    /// The serial number tells the peer from an earlier one on the same link.
+    Peer { link: LinkId, serial: u64 },
+    /// The addresses that no peer has, and that draw on this share of the strangers' budget.
+    Strangers(usize),
+}
+
+/// A handshake message that the guard has let through.
+#[derive(Clone, Copy)]
+pub(crate) struct Admitted {
+    pub message: Handshake,
+    pub evidence: Evidence,
+    pub is_from_stranger: bool,
+    /// Whom it is from or for, once that is known.
+    pub vetted: Option<Vetted>,
+}
+
+pub(crate) enum Task {
+    Identify { identity: Identity, call: Box<Admitted>, caller: Result<Vetted, Refused> },
+    Step(Box<Step>),
+}
+
+pub struct KeyWork {
+    pub(crate) party: Party,
+    pub(crate) task: Task,
+}
+
+/// The result of [`KeyWork`], for [`Input::KeyWorkDone`](crate::Input::KeyWorkDone).
+pub struct KeyWorkDone(pub(crate) KeyWork);
+
+impl KeyWork {
+    /// Takes 0.05 to 0.2 ms. Any thread may call it, and pieces of work may run together or in any order.
+    pub fn run(mut self) -> KeyWorkDone {
+        match &mut self.task {
+            Task::Identify { identity, call, caller } => *caller = identity.identify(&call.message),
+            Task::Step(step) => step.run(),
+        }
+        KeyWorkDone(self)
+    }
+}

@@ -1,0 +1,114 @@
+//! A node with many encrypted tunnels: what its handshakes cost, and that they hold up neither routing nor each other.
+
+use std::cell::RefCell;
+use std::net::{Ipv4Addr, SocketAddrV6};
+use std::rc::Rc;
+
+use neap_core::Span;
+use neap_io::memory::Datagram;
+use neap_packet::path::{LISTENING, Path};
+
+use crate::network::Network;
+
+const TUNNELS: usize = 100;
+
+/// Node 2 calls the hub, node 1, from each of many addresses.
+fn parallel_tunnels() -> Network {
+    let mut network = Network::new(2, &[]);
+    let before = [1, 2].map(|node| network[node].config.clone());
+    network.plug_delayed(&[(1, 2, 1)]);
+    [network[1].config, network[2].config] = before;
+    let [hub, spoke] = [1, 2].map(|node| network[node].key.public);
+    for nth in 0..TUNNELS {
+        network[1].config +=
+            &format!("[[peer]]\npublic_key = '{spoke}'\nendpoint = '198.19.{nth}.2'\nbind = '198.18.0.1'\n");
+        network[2].config +=
+            &format!("[[peer]]\npublic_key = '{hub}'\nendpoint = '198.18.0.1'\nbind = '198.19.{nth}.2'\n");
+    }
+    (1..=2).for_each(|node| network[node].key_work_takes = Span(200));
+    network
+}
+
+fn time_until_all_are_up(network: &mut Network) -> Span {
+    let began = network.now;
+    network.until("all tunnels are up", |network| network.status(1).peers_up == TUNNELS);
+    network.now - began
+}
+
+#[test]
+fn tunnels_that_share_the_peers_address_come_up_together() {
+    let mut network = parallel_tunnels();
+    network.start(2);
+    network.run_for(Span::secs(1));
+    network.start(1);
+    assert!(time_until_all_are_up(&mut network) < Span::millis(300));
+}
+
+#[test]
+fn an_orderly_restart_costs_the_hub_one_answer_for_each_tunnel() {
+    let mut network = parallel_tunnels();
+    network.start_all();
+    network.run_for(Span::secs(3));
+    network[1].key_work_count = 0;
+    network.restart(1);
+    assert!(time_until_all_are_up(&mut network) < Span::millis(100));
+    network.run_for(Span::secs(2));
+    assert_eq!(network[1].key_work_count, 2 * TUNNELS, "it identifies each caller, and answers it");
+}
+
+#[test]
+fn tunnels_that_came_up_together_renew_their_keys_apart() {
+    let mut network = parallel_tunnels();
+    network.start_all();
+    network.run_for(Span::secs(55));
+    let mut work_in_a_second = |_| {
+        let before = network[1].key_work_count;
+        network.run_for(Span::secs(1));
+        network[1].key_work_count - before
+    };
+    let work: Vec<_> = (0..12).map(&mut work_in_a_second).collect();
+    assert_eq!(work.iter().sum::<usize>(), 2 * TUNNELS, "{work:?}");
+    assert!(work.iter().all(|&pieces| pieces < TUNNELS), "{work:?}");
+}
+
+#[test]
+fn a_storm_of_handshakes_that_the_hub_cannot_keep_up_with_holds_up_neither_traffic_nor_a_lone_peer() {
+    let mut network = Network::new(4, &[]);
+    network.plug_delayed(&[(2, 1, 1), (3, 1, 1), (4, 1, 1)]);
+    let call = Rc::<RefCell<Option<Datagram>>>::default();
+    let seen = call.clone();
+    network.wire(4, 1).alter(move |datagram| _ = seen.borrow_mut().get_or_insert_with(|| datagram.clone()));
+    network.start_all();
+    network.crash(3);
+    let (call, streams) = (call.take().unwrap(), network.streams_between(1, 2));
+    network[1].key_work_takes = Span::millis(10);
+    let storm = |network: &mut Network| {
+        for nth in 0..20 {
+            let from = SocketAddrV6::new(Ipv4Addr::new(198, 18, nth, 4).to_ipv6_mapped(), 6328, 0, 0);
+            network[1].io.arrive(Datagram { path: Path::to(from, LISTENING), ..call.clone() });
+        }
+        network.run_for(Span::millis(20));
+    };
+    (0..250).for_each(|_| storm(&mut network));
+    network.start(3);
+    (0..50).for_each(|_| storm(&mut network));
+    assert_eq!(network.status(3).peers_up, 1);
+    assert_eq!(network.lost(&streams), 0);
+}
+
+#[test]
+fn a_handshake_that_is_under_way_when_its_peer_is_replaced_is_not_taken_for_the_new_ones() {
+    let mut network = Network::new(3, &[]);
+    let alone = network[1].config.clone();
+    network.plug_delayed(&[(1, 3, 1)]);
+    let later = std::mem::replace(&mut network[1].config, alone);
+    network.plug_delayed(&[(1, 2, 1)]);
+    network[1].key_work_takes = Span::millis(100);
+    [1, 3].into_iter().for_each(|node| network.start(node));
+    network.wire(1, 2).drop_if(|_| true);
+    network.until("it dials", |network| network[1].key_work_count == 1);
+    network[1].config = later;
+    network.reload(1);
+    network.converge();
+    assert_eq!(network.wire(1, 2).filtered, 0);
+}
