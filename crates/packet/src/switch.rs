@@ -368,9 +368,6 @@ impl Switch {
             Ok(None) if header.options.has_unknown_critical() => Fate::Malformed,
             Ok(None) => {
                 let ingress = trail.nodes().next().unwrap_or(me);
-                if header.options.is_copy() && crate::protection::Carried::is_in(&inner) {
-                    return self.rebuild(now, view, ingress, inner, output);
-                }
                 let Some((header, mut inner)) = self.unwrap(ingress, header, inner) else {
                     return Fate::Ignored;
                 };

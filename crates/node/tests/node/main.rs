@@ -17,5 +17,4 @@ mod overloads;
 mod policies;
 mod protection;
 mod restarts;
-mod sole_path;
 mod tenants;

@@ -8,7 +8,6 @@ use std::net::Ipv4Addr;
 use etherparse::{IpHeaders, Ipv4Header, PacketBuilder};
 use neap_core::NodeId;
 
-use super::parity::Place;
 use super::window::Outcome;
 use crate::ip::V4_HEADER;
 use crate::{IpPacket, Options};
@@ -20,7 +19,6 @@ const PORT: u16 = 9;
 const REPORT: u8 = 1;
 const REFUSAL: u8 = 2;
 const ORIGINAL: u8 = 3;
-const PARITY: u8 = 4;
 
 /// The egress's answer to a request. The first grants a session, and later ones renew it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,8 +38,6 @@ pub(crate) enum Carried<'a> {
     },
     /// An original with these options follows. It crosses a relay of version 0.3.0, which takes none in the header.
     Original(Options<'a>),
-    /// A parity shard follows.
-    Parity(Place),
 }
 
 impl<'a> Carried<'a> {
@@ -53,10 +49,6 @@ impl<'a> Carried<'a> {
                 (REPORT, words(&[session, request, it.packets, it.lost_originals, it.lost]))
             }
             Self::Refusal { egress, session } => (REFUSAL, words(&[session, egress.0.into()])),
-            Self::Parity(it) => (
-                PARITY,
-                words(&[it.session, it.first, u32::from_be_bytes([0, it.originals, it.parities, it.index])]),
-            ),
             Self::Original(options) => (ORIGINAL, options.bytes().into()),
         };
         let payload = [&[kind, value.len() as u8], &value[..], rest].concat();
@@ -84,10 +76,6 @@ impl<'a> Carried<'a> {
             }
             REFUSAL => Self::Refusal { session: word(0)?, egress: NodeId(word(1)?.try_into().ok()?) },
             ORIGINAL => Self::Original(Options::parse(value).ok().filter(|it| !it.has_unknown_critical())?),
-            PARITY => {
-                let [_, originals, parities, index] = word(2)?.to_be_bytes();
-                Self::Parity(Place { session: word(0)?, first: word(1)?, originals, parities, index })
-            }
             _ => return None,
         };
         Some((message, rest))

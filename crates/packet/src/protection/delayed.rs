@@ -49,7 +49,7 @@ impl Delayed {
         }
         *bytes += copy.datagram.len();
         // Those of one millisecond leave together, which bounds wake-ups.
-        copies.push_back((Time((now + super::parity::SCHEME.delay).0.next_multiple_of(1000)), copy));
+        copies.push_back((Time((now + COPY_DELAY).0.next_multiple_of(1000)), copy));
         self.due.store(copies[0].0.0, SeqCst);
         true
     }

@@ -15,7 +15,6 @@ mod delayed;
 mod gaps;
 mod inbound;
 mod outbound;
-pub(crate) mod parity;
 mod shards;
 mod window;
 
@@ -38,7 +37,6 @@ pub struct Sessions {
     pub(crate) outbound: Outbound,
     pub(crate) inbound: Inbound,
     pub(crate) delayed: Delayed,
-    pub(crate) parity: parity::Parity,
 }
 
 impl Sessions {
@@ -61,13 +59,12 @@ impl Sessions {
 
     /// When the next delayed copy is to leave.
     pub fn due(&self) -> Time {
-        self.delayed.due().min(self.parity.due())
+        self.delayed.due()
     }
 
     pub(crate) fn sweep(&self, now: Time) {
         self.outbound.sweep(now);
         self.inbound.sweep(now);
-        self.parity.sweep(now);
     }
 
     /// The counts for each destination and protected class that has sent in the last minute.

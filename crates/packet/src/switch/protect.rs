@@ -4,7 +4,6 @@
 use neap_core::{Capabilities, LinkId, NodeId, PathLabel, Priority, Protection, Time, Verdict};
 
 use super::{Fate, Outgoing, Output, Switch, View, for_neighbour};
-use crate::protection::parity::{ParityPacket, SCHEME};
 use crate::protection::{Arrival, Carried, DelayedCopy};
 use crate::tenant::Tenancy;
 use crate::{
@@ -92,13 +91,6 @@ impl Switch {
         let copy_size = original.header.options.for_copy().and_then(|options| {
             let header = Header { options: options.as_options(), ..original.header };
             let Some((path, links)) = &protection(view, placed.dest)?.second else {
-                if SCHEME.block > neap_core::Span::ZERO {
-                    let links =
-                        std::iter::successors(Some((link, original.waypoints)), |it| it.1.split_first());
-                    let (links, sequence) = (links.map(|it| it.0).collect(), header.options.sequence()?);
-                    self.recorder.sessions().parity.sent(now, placed.dest, links, sequence, original.inner);
-                    return None;
-                }
                 let (copy, mut datagram) = (Outgoing { header, ..*original }, Vec::with_capacity(size));
                 copy.encode(&mut datagram);
                 let is_kept = self.recorder.sessions().delayed.add(now, DelayedCopy { link, datagram });
@@ -121,16 +113,6 @@ impl Switch {
                 links.extend(
                     std::iter::successors(Some((*link, waypoints)), |it| it.1.split_first()).map(|it| it.0),
                 );
-                self.send_copy(now, view, header, &links, &inner, output);
-            }
-        }
-        for ParityPacket { dest, links, place, shard } in self.recorder.sessions().parity.take_due(now) {
-            let (mut carrier, mut options) =
-                (Carried::Parity(place).wrap(0, &shard).unwrap_or_default(), OptionsBuffer::default());
-            options.add_sequence(Sequence { session: place.session, number: place.first, is_copy: true });
-            let header =
-                Header { options: options.as_options(), ..Header::basic(neap_core::EpochTag(0), dest) };
-            if let Ok(inner) = IpPacket::parse(&mut carrier) {
                 self.send_copy(now, view, header, &links, &inner, output);
             }
         }
@@ -222,32 +204,11 @@ impl Switch {
         match Carried::read(carrier)? {
             (Carried::Report(report), _) => outbound.take_report(from, report),
             (Carried::Refusal { egress, session }, _) => outbound.end(egress, session),
-            (Carried::Parity(_), _) => {}
             (Carried::Original(options), rest) => {
                 return Some((Header { options, ..header }, IpPacket::parse(rest).ok()?));
             }
         }
         None
-    }
-
-    /// Delivers the packets that a parity packet lets the egress rebuild, as if they were copies.
-    pub(super) fn rebuild(
-        &mut self,
-        now: Time,
-        view: View<'_>,
-        ingress: NodeId,
-        carrier: IpPacket<'_>,
-        output: &mut impl Output,
-    ) -> Fate {
-        let Some((Carried::Parity(place), shard)) = Carried::read(carrier) else { return Fate::Malformed };
-        for (number, mut bytes) in self.recorder.sessions().parity.rebuild(now, ingress, place, shard) {
-            let mut options = OptionsBuffer::default();
-            options.add_sequence(Sequence { session: place.session, number, is_copy: true });
-            if let Ok(mut inner) = IpPacket::parse(&mut bytes) {
-                self.deliver(now, view, ingress, options.as_options(), &mut inner, output);
-            }
-        }
-        Fate::Eliminated
     }
 
     /// Acts on the options of a packet that the host would accept. Gives its fate, if the host is not to have it.
@@ -266,9 +227,6 @@ impl Switch {
             // A damaged packet must not use up the number that its twin needs.
             if inner.is_damaged() {
                 return Some(Fate::Malformed);
-            }
-            if SCHEME.block > neap_core::Span::ZERO {
-                self.recorder.sessions().parity.arrived(now, ingress, sequence, inner);
             }
             match inbound.admit(now, ingress, sequence) {
                 Arrival::First => {}
