@@ -80,3 +80,6 @@ which deletes them comes to an end. With half a second between the two faults, n
 
 The wait now starts at 5 ms, and doubles up to 0.2 s while repairs follow each other, so such a script still ends. Seed 296 then leaked in none of eight replays. The window cannot be closed from user space, as both defences are down in it.
 A table with the `owner` flag would survive the flush, but makes the reload of a saved firewall fail, and a BPF netfilter link needs Linux 6.4.
+
+The shorter wait showed another leak, in one of 40 further seeds (1007). Routes could now come back before the rules were looked at, and the exit's route is a part of IPv6's proof. So a socket from the gap got out until then.
+The fixed wait had only hidden that order. Gaps are now looked for before any route is put back. One more of those seeds (1033) had both defences down at once, on a machine with twice as much work as cores.

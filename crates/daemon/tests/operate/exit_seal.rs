@@ -70,6 +70,17 @@ fn nor_does_one_with_a_table_of_the_operators() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: both defences can be down at once")]
+fn nor_does_one_together_with_a_flush_of_the_firewall() {
+    let _together = together();
+    let world = client("");
+    world.pause(1);
+    world.run(1, &format!("{FLUSH_RULES}; nft flush ruleset"));
+    let way = world.connects(Type::DGRAM, None, SERVERS[0]);
+    assert_ne!(way, "default", "known issue: both defences can be down at once");
+}
+
+#[test]
 fn a_socket_that_connects_while_the_rules_are_gone_stays_refused_until_it_is_closed() {
     let _together = together();
     let mut world = client("");

@@ -233,6 +233,7 @@ impl Reconciler {
         if self.notices.is_some() {
             self.on_link.invalidate();
         } else {
+            self.seal_gaps(now)?;
             self.routes.put_back(&mut self.requests)?;
             self.fence.audit(&mut self.requests)?;
             self.stale.fence = true;
@@ -299,6 +300,7 @@ impl Reconciler {
         device.check(now, setting)?;
         if self.device.take_need_of_audit() || now >= self.next_audit {
             self.next_audit = now + AUDIT_EVERY;
+            self.seal_gaps(now)?;
             self.routes.audit(now, &mut self.requests, false)?;
             self.fence.audit(&mut self.requests)?;
             self.stale.fence = true;
@@ -441,6 +443,16 @@ impl Reconciler {
         }
         if self.stale.memory {
             self.neighbours.route(&mut self.requests, &self.peers.far_ends, false)?;
+        }
+        Ok(())
+    }
+
+    /// Call it before routes are put back. The exit's route is a part of the seal's proof, so a socket that connected while
+    /// it was gone must be in doubt by then.
+    fn seal_gaps(&mut self, now: Time) -> io::Result<()> {
+        if !self.keeps_old_table && self.steering.find_gaps(&mut self.requests, &self.config)? {
+            (self.stale.rules, self.stale.memory) = (true, true);
+            self.write_nftables(now, true)?;
         }
         Ok(())
     }

@@ -130,7 +130,7 @@ impl Steering {
     }
 
     /// Says whether a socket may have got the uplink's address for want of the rules or the sink. It tells of each gap once.
-    fn find_gaps(&mut self, netlink: &mut Netlink, config: &Config) -> io::Result<bool> {
+    pub fn find_gaps(&mut self, netlink: &mut Netlink, config: &Config) -> io::Result<bool> {
         let known = self.gaps.len();
         let was_in_force = |it: &IpNet| {
             config.table == MAIN_TABLE && self.mended.as_ref().is_none_or(|all| all.contains(it))
