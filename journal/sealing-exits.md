@@ -83,3 +83,6 @@ A table with the `owner` flag would survive the flush, but makes the reload of a
 
 The shorter wait showed another leak, in one of 40 further seeds (1007). Routes could now come back before the rules were looked at, and the exit's route is a part of IPv6's proof. So a socket from the gap got out until then.
 The fixed wait had only hidden that order. Gaps are now looked for before any route is put back. One more of those seeds (1033) had both defences down at once, on a machine with twice as much work as cores.
+
+**640** (seed 1015, two packets) is the kernel's. It unlinks a rule, tells the listeners, and only then empties its cache of routes. If the exit's routes are gone too, a lookup in that instant finds the route that a bound socket left in the cache, with its realm.
+A bare namespace with three rules showed it for 13 packets in 300 deletions. A second gate to a copy without realms would close it for deletions in the usual order only, at twice the rules, and was not built.
