@@ -8,18 +8,11 @@ use std::net::IpAddr;
 
 use neap_core::NodeId;
 
-use crate::ip::mix;
+use crate::pair_cache::PairCache;
 use crate::{Fate, IpPacket, View, icmp, is_routable};
 
 /// They take 96 bytes each.
 const PLACES: usize = 2048;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Question {
-    addresses: [u64; 4],
-    /// The table's version, the ingress and the IP version.
-    context: u64,
-}
 
 /// The node that serves a packet's destination.
 #[derive(Clone, Copy)]
@@ -31,18 +24,17 @@ pub(crate) struct Server {
 
 type Answer = Result<Server, Fate>;
 
-/// The last two answers whose addresses have the same hash.
-type Place = [Option<(Question, Answer)>; 2];
+/// The last destination that was searched for, with the table's version. Many sources may send to one.
+type LastLookup = Option<((u64, IpAddr), Option<Server>)>;
 
 pub(crate) struct Border {
-    answers: Box<[Place; PLACES]>,
-    /// The last destination that was searched for, with the table's version. Many sources may send to one.
-    last_lookup: Option<((u64, IpAddr), Option<Server>)>,
+    answers: PairCache<Answer, PLACES>,
+    last_lookup: LastLookup,
 }
 
 impl Border {
     pub fn new() -> Self {
-        Self { answers: Box::new([[None; 2]; PLACES]), last_lookup: None }
+        Self { answers: PairCache::new(), last_lookup: None }
     }
 
     /// The node that a packet from the host is for.
@@ -71,33 +63,28 @@ impl Border {
     #[inline(always)]
     fn recall(&mut self, view: View<'_>, ingress: Option<NodeId>, packet: &IpPacket<'_>) -> Answer {
         let from = ingress.map_or(0, |node| 1 << 16 | u64::from(node.0));
-        let context = view.prefixes.version() << 18 | from << 1 | u64::from(packet.is_v4());
-        let addresses @ [a, b, c, d] = packet.address_words();
-        let question = Question { addresses, context };
-        let place = mix(a ^ b.rotate_left(32), (c ^ d.rotate_left(32)).swap_bytes()) as usize % PLACES;
-        match self.answers[place] {
-            [Some((asked, answer)), _] | [_, Some((asked, answer))] if asked == question => answer,
-            _ => {
-                let answer = self.work_out(view, ingress, packet);
-                self.answers[place] = [Some((question, answer)), self.answers[place][0]];
-                answer
-            }
-        }
+        let work_out = || Self::work_out(&mut self.last_lookup, view, ingress, packet);
+        self.answers.recall(view.prefixes.version() << 17 | from, packet, work_out)
     }
 
     #[inline(never)]
-    fn work_out(&mut self, view: View<'_>, ingress: Option<NodeId>, packet: &IpPacket<'_>) -> Answer {
+    fn work_out(
+        last_lookup: &mut LastLookup,
+        view: View<'_>,
+        ingress: Option<NodeId>,
+        packet: &IpPacket<'_>,
+    ) -> Answer {
         let (me, source, destination) = (view.table.me(), packet.source(), packet.destination());
         if !is_routable(source.into()) || !is_routable(destination.into()) {
             return Err(if ingress.is_some() { Fate::LinkLocal } else { Fate::Ignored });
         }
         let key = (view.prefixes.version(), destination);
-        let known = self.last_lookup.filter(|(last, _)| *last == key);
+        let known = last_lookup.filter(|(last, _)| *last == key);
         let search = || {
             let is_anycast = view.prefixes.anycast(destination).is_some();
             (key, view.prefixes.lookup(destination).map(|node| Server { node, is_anycast }))
         };
-        let server = self.last_lookup.insert(known.unwrap_or_else(search)).1;
+        let server = last_lookup.insert(known.unwrap_or_else(search)).1;
         let Some(ingress) = ingress else {
             view.prefixes.note_entering(source, destination);
             return server.ok_or(Fate::NoRoute);

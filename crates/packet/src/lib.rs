@@ -20,6 +20,7 @@ mod limit;
 mod mss;
 pub mod offload;
 mod options;
+mod pair_cache;
 pub mod path;
 pub mod pieces;
 mod prefix_map;

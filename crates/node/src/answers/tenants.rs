@@ -54,9 +54,10 @@ impl View<'_> {
         let sources = own.filter(|it| it.is_ipv4() == destination.is_ipv4());
         let source =
             source.or_else(|| sources.min_by_key(|&it| rules.between([it, destination], None).is_err()))?;
-        let Err(Denial::NotListed { tenant, address }) = rules.between([source, destination], None) else {
+        let Err(Denial::NotListed { tenant }) = rules.between([source, destination], None) else {
             return None;
         };
+        let address = if rules.owner(source) == Some(tenant) { destination } else { source };
         let name = |tenant: usize| format!("tenant `{}`", Plain(&rules.tenants()[tenant].name));
         let owner = |address| rules.owner(address).map_or("no tenant".into(), name);
         Some(format!(

@@ -1,25 +1,28 @@
-//! One thread's way to check packets against the tenants in force. It takes no lock, and remembers no verdict.
+//! One thread's way to check packets against the tenants in force. It takes no lock.
 
 use std::sync::Arc;
 
 use super::definition::Tenancy;
 use super::registry::Tenants;
-use super::rules::TenantRules;
+use super::rules::{TenantRules, Verdict};
 use crate::fragments::Fragment;
 use crate::ip::IpPacket;
+use crate::pair_cache::PairCache;
 use crate::tally::Tally;
 
 pub(crate) struct Checker {
     edition: u64,
     rules: Arc<TenantRules>,
     tally: Arc<Tally>,
+    /// It is made with the first packet that these rules check, and takes about 1 MB.
+    verdicts: Option<PairCache<Verdict, 8192>>,
 }
 
 impl Checker {
     #[cold]
     pub fn new(tenants: &Tenants) -> Self {
         let (edition, rules, tally) = tenants.subscribe();
-        Self { edition, rules, tally }
+        Self { edition, rules, tally, verdicts: None }
     }
 
     /// Whose the packet is, or `None` if it is refused.
@@ -33,7 +36,11 @@ impl Checker {
         if tenants.edition() != self.edition {
             *self = Self::new(tenants);
         }
-        let verdict = self.rules.check(packet);
+        let verdicts = self.verdicts.get_or_insert_with(PairCache::new);
+        let verdict = self.rules.check_with(packet, |vni| {
+            let work_out = || self.rules.between([packet.source(), packet.destination()], vni);
+            verdicts.recall(vni.unwrap_or(u32::MAX).into(), packet, work_out)
+        });
         let tenant =
             verdict.inspect_err(|it| self.tally.count(2 * it.tenant() + 1, packet.bytes().len())).ok()?;
         let fragment = if self.rules.has_vnis() { Fragment::of(packet.view()) } else { None };

@@ -13,7 +13,7 @@ use crate::ranges::{Ranges, number};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Denial {
     /// The tenant has one end, and the other end's address is neither its own nor in its `may_reach`.
-    NotListed { tenant: usize, address: IpAddr },
+    NotListed { tenant: usize },
     /// The tenant has one end of a VXLAN or Geneve datagram, whose VNI is another tenant's or cannot be seen.
     ForeignVni { tenant: usize },
     /// The tenant has sent an ICMP error about a packet that was neither to it nor from it.
@@ -22,14 +22,13 @@ pub enum Denial {
 
 impl Denial {
     pub fn tenant(self) -> usize {
-        let (Self::NotListed { tenant, .. } | Self::ForeignVni { tenant } | Self::ForeignError { tenant }) =
-            self;
+        let (Self::NotListed { tenant } | Self::ForeignVni { tenant } | Self::ForeignError { tenant }) = self;
         tenant
     }
 }
 
 /// The tenant that a packet belongs to, if any, or why it may not pass.
-type Verdict = Result<Option<usize>, Denial>;
+pub(super) type Verdict = Result<Option<usize>, Denial>;
 
 /// Finds the tenant that has a number.
 #[derive(Default)]
@@ -50,25 +49,9 @@ impl Owners {
         Self { lasts, ranges }
     }
 
-    /// The first range that ends at `number` or later: its first and last number, and its tenant.
-    #[inline]
-    fn next_range(&self, number: u128) -> Option<(u128, u128, usize)> {
-        let at = self.lasts.partition_point(|&last| last < number);
-        self.ranges.get(at).map(|&(first, tenant)| (first, self.lasts[at], tenant))
-    }
-
-    #[inline]
     fn of(&self, number: u128) -> Option<usize> {
-        self.next_range(number).filter(|it| it.0 <= number).map(|it| it.2)
-    }
-
-    /// Most packets stay within one prefix, and so need one search.
-    #[inline]
-    fn of_both(&self, [a, b]: [u128; 2]) -> [Option<usize>; 2] {
-        match self.next_range(a).filter(|it| it.0 <= a) {
-            Some((first, last, tenant)) if (first..=last).contains(&b) => [Some(tenant); 2],
-            range => [range.map(|it| it.2), self.of(b)],
-        }
+        let &(first, tenant) = self.ranges.get(self.lasts.partition_point(|&last| last < number))?;
+        (first <= number).then_some(tenant)
     }
 }
 
@@ -138,36 +121,40 @@ impl TenantRules {
         !self.vnis.lasts.is_empty()
     }
 
-    #[inline]
     pub fn check(&self, packet: &IpPacket<'_>) -> Verdict {
-        let ends = [packet.source(), packet.destination()];
+        self.check_with(packet, |vni| self.between([packet.source(), packet.destination()], vni))
+    }
+
+    /// The same, for a caller that may remember what [`Self::between`] says of the packet's addresses and a VNI.
+    #[inline(always)]
+    pub(super) fn check_with(
+        &self,
+        packet: &IpPacket<'_>,
+        between: impl FnOnce(Option<u32>) -> Verdict,
+    ) -> Verdict {
         if let Some(quoted) = icmp::quoted_addresses(packet) {
-            return self.check_error(ends, quoted);
+            return self.check_error([packet.source(), packet.destination()], quoted);
         }
-        match if self.has_vnis() { vni_of(packet) } else { Vni::None } {
-            Vni::None => self.between(ends, None),
-            Vni::Is(vni) => self.between(ends, Some(vni)),
-            Vni::CutOff => {
-                self.between(ends, None)?.map_or(Ok(None), |tenant| Err(Denial::ForeignVni { tenant }))
-            }
+        let vni = if self.has_vnis() { vni_of(packet) } else { Vni::None };
+        match (between(if let Vni::Is(vni) = vni { Some(vni) } else { None })?, vni) {
+            (Some(tenant), Vni::CutOff) => Err(Denial::ForeignVni { tenant }),
+            (tenant, _) => Ok(tenant),
         }
     }
 
     /// The verdict on a flow with this source and destination, and the VNI that they carry. It belongs to the source's
     /// tenant, or else the destination's, or else the VNI's.
-    #[inline]
     pub fn between(&self, ends: [IpAddr; 2], vni: Option<u32>) -> Verdict {
-        let owners @ [from, to] = self.addresses.of_both(ends.map(number));
+        let owners @ [from, to] = ends.map(|it| self.owner(it));
         if from != to {
             self.check_listed(from, ends[1], to)?;
             self.check_listed(to, ends[0], from)?;
         }
-        match (from.or(to), vni.and_then(|vni| self.vnis.of(vni.into()))) {
-            // A tenant that may reach a host could otherwise put frames into another's network there.
-            (Some(tenant), Some(inside)) if owners.iter().flatten().any(|&it| it != inside) => {
-                Err(Denial::ForeignVni { tenant })
-            }
-            (outside, inside) => Ok(outside.or(inside)),
+        let inside = vni.and_then(|vni| self.vnis.of(vni.into()));
+        // A tenant that may reach a host could otherwise put frames into another's network there.
+        match owners.into_iter().flatten().find(|&it| inside.is_some_and(|inside| it != inside)) {
+            Some(tenant) => Err(Denial::ForeignVni { tenant }),
+            None => Ok(from.or(to).or(inside)),
         }
     }
 
@@ -180,7 +167,7 @@ impl TenantRules {
         let Some(tenant) = tenant else { return Ok(()) };
         let Reach { all, named } = &self.reaches[tenant];
         let is_listed = if owner.is_some() { named } else { all }.contains(number(address));
-        if is_listed { Ok(()) } else { Err(Denial::NotListed { tenant, address }) }
+        if is_listed { Ok(()) } else { Err(Denial::NotListed { tenant }) }
     }
 
     /// Any router on a packet's way may send an error about it, so an error goes by the packet that it quotes. That is
