@@ -79,6 +79,25 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.peer }} on {{ $labels.instance }} is full"
+      # Set `le` to the one-way delay that you promise.
+      - alert: NeapPathSlow
+        expr: rate(neap_sla_delay_seconds_bucket{le="0.2"}[5m]) / ignoring (le) rate(neap_sla_delay_seconds_count[5m]) < 0.99
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.class }} from {{ $labels.instance }} to {{ $labels.far_site }} has a p99 of over 200 ms; see neap sla"
+      - alert: NeapPathLossy
+        expr: rate(neap_sla_lost_packets_total[5m]) / rate(neap_sla_packets_total[5m]) > 0.01
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.class }} from {{ $labels.instance }} to {{ $labels.far_site }} loses over 1%; see neap sla"
+      - alert: NeapPathUnmeasured
+        expr: rate(neap_sla_unknown_packets_total[5m]) > rate(neap_sla_packets_total[5m])
+        for: 10m
+        labels: {severity: info}
+        annotations:
+          summary: "Most of {{ $labels.class }} from {{ $labels.instance }} to {{ $labels.far_site }} goes unmeasured; see neap sla"
       - alert: NeapOverloaded
         expr: rate(neap_dropped_packets_total{reason=~"overload|device"}[5m]) > 0
         for: 10m

@@ -14,9 +14,11 @@
 //! `docs/design/developing.md` has a glossary.
 
 mod admission;
+mod blocks;
 mod census;
 mod event;
 mod gate;
+mod histogram;
 mod ingress;
 mod label;
 mod law;
@@ -37,8 +39,10 @@ mod units;
 mod view;
 pub mod wire;
 
+pub use blocks::{BlockId, BlockQuery, BlockReport, BlockReports, InStep, Survivors, Ticks, Uncounted};
 pub use census::{Answers, ErrandId, LocalNames, MAX_REPLY, MAX_REQUEST};
 pub use event::{Cause, Condition, DownReason, Event};
+pub use histogram::Histogram;
 pub use ingress::SavedPath;
 pub use label::Label;
 pub use law::Law;
@@ -59,7 +63,7 @@ pub use router::Router;
 pub use routes::exposed;
 #[cfg(feature = "sabotage")]
 pub use sabotage::Sabotage;
-pub use streams::{CopyCount, Delivery, FlowSent, Stamps, StreamCount, StreamId, StreamMeter};
+pub use streams::{CopyCount, FlowSent, StreamCount, StreamId, StreamMeter};
 pub use table::{Detours, PathTest, Port, Protection, Table, Verdict};
 pub use units::{
     ByPriority, EpochTag, FlowId, LinkId, Metric, NodeId, PathId, PathLabel, Priority, Rate, Span, Time,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::link::{Allowances, Link};
 use crate::routes::Routes;
-use crate::wire::{Body, MAX_HOPS, Message, Notice, Probe, Purpose};
+use crate::wire::{Body, Era, MAX_HOPS, Message, Notice, Probe, Purpose};
 use crate::{Ended, Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
 
 /// How long a reading of the flows or of a link's senders is reused. Each reading scans a table of the
@@ -53,6 +53,8 @@ pub(crate) struct Node<'a> {
     pub allowances: &'a mut Allowances,
     /// The host has lately dropped data unread, or come near to it.
     pub runs_late: bool,
+    /// The virtual clock's era, and for how long it has not jumped.
+    pub clock: Option<(Era, Span)>,
 }
 
 /// The mean rate of the flows that are not elastic, since an elastic flow may be bulk and take any rate. If

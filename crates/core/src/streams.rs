@@ -2,7 +2,7 @@
 //!
 //! A *stream* is the packets from one ingress to one destination that have the same path label and priority.
 
-use crate::{FlowId, NodeId, PathLabel, Priority, Span, Time};
+use crate::{BlockQuery, BlockReports, FlowId, InStep, NodeId, PathLabel, Priority, Span, Time};
 
 /// Tells apart the streams between two nodes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,25 +28,6 @@ pub struct StreamCount {
     pub id: StreamId,
     /// The packets that were not found to have a wrong checksum.
     pub intact: u32,
-    /// At the egress, if any stamps have arrived since the last reading.
-    pub stamps: Option<Stamps>,
-}
-
-/// What a stream's stamps have shown at the egress.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Stamps {
-    /// The latest stamp's sequence number.
-    pub number: u32,
-    /// That number less the packets that had arrived with it. It grows by one for each packet that is lost.
-    pub missing: u32,
-    /// The least of the egress's clock at a stamp's arrival less the time in that stamp, in wrapping microseconds.
-    /// This field and the later ones cover the time since the last reading.
-    pub least_delay: u32,
-    /// By how much the mean delay and the longest were over the least.
-    pub mean_excess: Span,
-    pub most_excess: Span,
-    /// The longest time between two packets, counted only where some were lost.
-    pub longest_gap: Span,
 }
 
 /// What one of this node's flows has sent.
@@ -85,7 +66,7 @@ pub struct CopyCount {
     pub delivered: u32,
 }
 
-/// Read access to the counts of streams, and to the last packet of each flow.
+/// Access to the counts of streams and blocks, and to the last packet of each flow.
 pub trait StreamMeter {
     /// The nodes that this one has lately sent its own traffic to.
     fn destinations(&self) -> Vec<NodeId>;
@@ -100,6 +81,13 @@ pub trait StreamMeter {
     /// For at least how long nothing has arrived of the flows that have this [`FlowId::digest`].
     fn flow_silence(&self, ingress: NodeId, digest: u16) -> Span;
 
+    /// The blocks that have ended and have no report yet, the oldest first.
+    fn block_queries(&self, dest: NodeId) -> Vec<BlockQuery>;
+
+    fn report_blocks(&self, ingress: NodeId, queries: &[BlockQuery]) -> BlockReports;
+
+    fn hear_block_reports(&self, dest: NodeId, reports: &BlockReports, clocks: Option<InStep>);
+
     fn copies_from(&self, _ingress: NodeId) -> Option<CopyCount> {
         None
     }
@@ -110,17 +98,4 @@ impl FlowId {
     pub const fn digest(self) -> u16 {
         self.0 as u16
     }
-}
-
-/// What the far end has last reported of one of this node's streams.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Delivery {
-    pub id: StreamId,
-    /// The interval that the figures cover.
-    pub from: Time,
-    pub until: Time,
-    pub sent: u32,
-    /// The packets that did not arrive intact. `None` if some arrived, but no stamp that would tell the number.
-    pub lost: Option<u32>,
-    pub stamps: Option<Stamps>,
 }

@@ -237,6 +237,7 @@ impl ControlThread {
                 }
             }
             Output::Readings(host, tunnels) => self.io.history.note_readings(host, tunnels),
+            Output::Sla(update) => self.io.history.sla.note(update),
             Output::QueryHistory(query) => {
                 let HistoryQuery { asker, recall, present } = *query;
                 let reply_to = match asker {

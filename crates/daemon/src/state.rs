@@ -237,6 +237,7 @@ mod tests {
         let node = Saved {
             anycast: serde_json::from_str(anycast).unwrap(),
             drained: true,
+            far_sites: [("7".into(), "lon".into())].into(),
             reached: [("lon".into(), ([10, 4, 0, 1].into(), [10, 5, 0, 1].into()))].into(),
             nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
             chosen: [("0.0.0.0/0".parse().unwrap(), 7)].into(),

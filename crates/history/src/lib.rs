@@ -11,6 +11,7 @@ mod readings;
 mod recall;
 mod ring;
 mod servers;
+pub mod sla;
 pub mod steps;
 
 use std::io;
@@ -43,6 +44,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const RETRY_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Archive {
+    pub sla: sla::Store,
     kept: Mutex<Kept>,
     /// The control thread takes this lock, so it is never held while a file is used.
     latest: Mutex<Latest>,
@@ -104,7 +106,11 @@ impl Archive {
         let rings = Topic::ALL.map(|topic| Ring::new(dir, topic));
         let kept =
             Kept { rings, clock: Clock::new(sys::now(), Timestamp::now()), summary: Summary::default() };
-        Self { kept: kept.into(), latest: Mutex::default() }
+        Self {
+            sla: sla::Store::new(dir.map(|dir| dir.join("sla"))),
+            kept: kept.into(),
+            latest: Mutex::default(),
+        }
     }
 
     pub fn writer(self: Arc<Self>, name: impl Fn(NodeId) -> String + Send + 'static) -> io::Result<Writer> {
@@ -117,6 +123,7 @@ impl Archive {
                     Err(RecvTimeoutError::Timeout) => self.save(&[]),
                     Err(RecvTimeoutError::Disconnected) => return self.finish(),
                 }
+                self.sla.save(false);
             }
         })?;
         Ok(Writer { batches: Some(sender), ended })
@@ -144,6 +151,7 @@ impl Archive {
 
     /// Saves the period and the summary that are under way.
     fn finish(&self) {
+        self.sla.save(true);
         self.latest.lock().close();
         self.save(&[]);
         let mut kept = self.kept.lock();

@@ -98,6 +98,8 @@ pub enum Output {
     History(Vec<Draft>),
     /// Readings for the history: the host's, and those of the tunnels that carry traffic.
     Readings(Entry, Vec<Entry>),
+    /// Figures for `neap sla`.
+    Sla(neap_history::sla::Update),
     /// Work that is too slow for a turn.
     QueryHistory(Box<HistoryQuery>),
     /// A neighbour's policy, still packed, for [`neap_config::Settings::with_policy`].

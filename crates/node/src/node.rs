@@ -18,7 +18,7 @@ use crate::interface::{Asker, ClientId, HistoryQuery, Input, Now, Output, Start}
 use crate::peers::Peers;
 use crate::policy::Policies;
 use crate::prefixes::Prefixes;
-use crate::records::Records;
+use crate::records::{Records, Sla};
 use crate::restart::{CatchingUp, Handover, Restarts, Shutdown, Startup, ToRemember};
 
 const SAVE_EVERY: Span = Span::secs(60);
@@ -45,6 +45,7 @@ pub struct Node {
     restarts: Restarts,
     catching_up: CatchingUp,
     records: Records,
+    sla: Sla,
     /// They are answered at the end of the turn.
     requests: Vec<(ClientId, Request)>,
     whys: Whys,
@@ -78,6 +79,7 @@ impl Node {
         let last_policy = handover.as_ref().filter(|it| !it.was_catching_up).map(|it| it.policy);
         let mut node = Self {
             policies: Policies::new(&mut cx, now, last_policy),
+            sla: Sla::new(&mut cx, now, std::mem::take(&mut saved.far_sites)),
             host: HostView::default(),
             drains: Drains::new(saved.drained),
             prefixes: Prefixes::new(now, &cx.config, &host.record, saved),
@@ -358,6 +360,7 @@ impl Node {
                     };
                     if has_come_or_gone {
                         prefixes.reach_changed(cx, now, dest);
+                        self.sla.far_ends.reach_changed(cx, now, dest);
                         restarts.review(cx, now, dest);
                     }
                 }
@@ -384,6 +387,7 @@ impl Node {
             self.records.prefixes_changed(cx, now, peers, prefixes.directory(), &refresh.changes);
             Arc::new(prefixes.directory().table().clone())
         });
+        self.sla.far_ends.publish(cx, prefixes);
         let version = Some(cx.router.table_version());
         if version != self.published_version
             || prefix_table.is_some()
@@ -422,6 +426,9 @@ impl Node {
         self.census.poll(&mut self.cx, now, &self.peers, self.prefixes.forgotten());
         self.take_events(now);
         self.records.end_turn(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
+        if self.sla.tend(&self.cx, now) {
+            self.sla.update(&mut self.cx, now, &self.prefixes, self.records.take_device_overflow());
+        }
         for (client, request) in std::mem::take(&mut self.requests) {
             self.take_request(now, client, request);
         }
@@ -441,6 +448,7 @@ impl Node {
         let Some(handover) = self.shutdown.finish(&self.cx, now, &self.peers) else { return };
         self.prefixes.remember_connections(&mut self.cx, true);
         self.records.stop(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
+        self.sla.update(&mut self.cx, now, &self.prefixes, self.records.take_device_overflow());
         self.cx.out.save();
         let policy = self.policies.handover();
         let handover =
@@ -454,8 +462,8 @@ impl Node {
 /// Clients' requests, and other nodes' errands.
 impl Node {
     fn view(&self) -> View<'_> {
-        let Self { cx, peers, prefixes, policies, host, records, .. } = self;
-        View { cx, peers, prefixes, policies, host, records, is_drained: self.drains.is_node_drained() }
+        let Self { cx, peers, prefixes, policies, host, records, sla, .. } = self;
+        View { cx, peers, prefixes, policies, host, records, sla, is_drained: self.drains.is_node_drained() }
     }
 
     fn take_request(&mut self, now: Time, client: ClientId, request: Request) {

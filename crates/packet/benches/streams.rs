@@ -4,8 +4,8 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::time::Instant;
 
-use neap_core::{EpochTag, NodeId, Time};
-use neap_packet::{Dissection, Header, IpPacket, Recorder, Tenancy, Traffic};
+use neap_core::{BlockId, EpochTag, NodeId, Time};
+use neap_packet::{Dissection, Fate, Header, IpPacket, Recorder, Stamp, Tenancy, Traffic};
 
 const PACKETS: u32 = 4_000_000;
 const BATCH: u32 = 64;
@@ -22,10 +22,13 @@ fn cost(traffic: &Arc<Traffic>, thread: u8, nodes: u32, is_egress: bool) -> f64 
     let mut placed = recorder.place(Time(0), NodeId(1), &Dissection::of(&packet), Tenancy::NONE, None);
     let (header, start) = (Header::basic(EpochTag(1), NodeId(1)), Instant::now());
     for number in 0..PACKETS {
-        let (now, packet) = (Time(number.into()), black_box(&packet));
+        let (now, packet) = (Time((number - number % BATCH).into()), black_box(&packet));
         placed.dest = NodeId((number & (nodes - 1)) as u16);
         if is_egress {
-            recorder.count_arrival(now, placed.dest, header, packet);
+            let (block, mut room) = (BlockId { class: 0, number: (now.0 >> 21) as u16 }, [0; Stamp::SIZE]);
+            let header =
+                Header { options: Stamp { block, sent: now.0 as u32 / 32 }.write(&mut room), ..header };
+            recorder.count_arrival(now, placed.dest, header, packet, Fate::Delivered);
         } else {
             black_box(recorder.count_departure(now, &placed, packet, true));
         }

@@ -4,6 +4,8 @@
 //! value. Kinds from 8 up are *critical*: the packet must not be delivered by a node that does not act on them. Any
 //! other option may be skipped or left out.
 
+use neap_core::BlockId;
+
 use crate::Malformed;
 
 const STAMP: u8 = 1;
@@ -89,8 +91,11 @@ impl<'a> Options<'a> {
 
     pub fn stamp(self) -> Option<Stamp> {
         let (_, value) = self.iter().find(|&(kind, _)| kind == STAMP)?;
-        let (&[number, sent, ..], _) = value.as_chunks() else { return None };
-        Some(Stamp { number: u32::from_be_bytes(number), sent: u32::from_be_bytes(sent) })
+        let (&bits, class) = value.split_first_chunk()?;
+        let (bits, class) =
+            (u32::from_be_bytes(bits), class.iter().fold(0, |sum, &it| sum << 8 | u16::from(it)));
+        let block = BlockId { class, number: (bits >> Stamp::TIME_BITS) as u16 };
+        Some(Stamp { block, sent: bits % (1 << Stamp::TIME_BITS) })
     }
 }
 
@@ -137,22 +142,28 @@ pub struct Sequence {
     pub is_copy: bool,
 }
 
-/// The option by which the egress measures a path's loss and delay. A few packets a second carry one.
+/// The option by which the egress measures loss, delay and gaps. Every packet that has room carries one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
-    /// The packet's sequence number among all those of its ingress, destination, path label and priority. It wraps.
-    pub number: u32,
-    /// The ingress's clock, in wrapping microseconds.
+    pub block: BlockId,
+    /// When the ingress read the packet, by its virtual clock, in wrapping units of 32 µs.
     pub sent: u32,
 }
 
 impl Stamp {
-    pub const SIZE: usize = 9;
+    /// The most that it takes. The class is written without its leading zero bytes.
+    pub const SIZE: usize = 7;
+    pub(crate) const TIME_BITS: u32 = 20;
 
     /// Writes the stamp into `room`, as a header's only option.
+    #[inline]
     pub fn write(self, room: &mut [u8; Self::SIZE]) -> Options<'_> {
-        room[0] = STAMP << 4 | (Self::SIZE as u8 - 1);
-        room[1..].copy_from_slice([self.number, self.sent].map(u32::to_be_bytes).as_flattened());
-        Options(room)
+        let BlockId { class, number } = self.block;
+        let unused = class.leading_zeros() / 8;
+        let size = Self::SIZE - unused as usize;
+        room[0] = STAMP << 4 | (size as u8 - 1);
+        room[1..5].copy_from_slice(&(u32::from(number) << Self::TIME_BITS | self.sent).to_be_bytes());
+        room[5..].copy_from_slice(&class.unbounded_shl(8 * unused).to_be_bytes());
+        Options(&room[..size])
     }
 }

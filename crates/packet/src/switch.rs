@@ -137,6 +137,22 @@ impl Switch {
         self.recorder.flush();
     }
 
+    /// Says when the next packets were `read`, and what time it is `now`. Their waits in this node are then part of
+    /// their measured delay.
+    #[inline]
+    pub fn set_times(&mut self, read: Time, now: Time) {
+        self.recorder.blocks.set_times(read, now);
+    }
+
+    /// Counts a packet of the host's as lost, because it is dropped here without having been sent.
+    pub fn count_unsent(&mut self, now: Time, view: View<'_>, packet: &mut [u8]) {
+        if let Ok(inner) = IpPacket::parse(packet)
+            && view.prefixes.lookup(inner.destination()) != Some(view.table.me())
+        {
+            self.recorder.count_unsent(now, view.prefixes, &inner);
+        }
+    }
+
     /// Takes an IP packet from the host.
     pub fn ingress(
         &mut self,
@@ -276,7 +292,9 @@ impl Switch {
         let Some((header, mut inner)) = self.unwrap(ingress, packet.header, inner) else {
             return Fate::Ignored;
         };
-        self.deliver(now, view, ingress, header.options, &mut inner, output)
+        let fate = self.deliver(now, view, ingress, header.options, &mut inner, output);
+        self.recorder.count_second_try(now, ingress, header, fate);
+        fate
     }
 
     #[inline]
@@ -371,13 +389,12 @@ impl Switch {
                 let Some((header, mut inner)) = self.unwrap(ingress, header, inner) else {
                     return Fate::Ignored;
                 };
-                if !header.options.is_copy() {
-                    self.recorder.count_arrival(now, ingress, header, &inner);
-                }
-                if header.path == PathLabel::TEST {
-                    return Fate::Ignored;
-                }
-                self.deliver(now, view, ingress, header.options, &mut inner, output)
+                let fate = match header.path {
+                    PathLabel::TEST => Fate::Ignored,
+                    _ => self.deliver(now, view, ingress, header.options, &mut inner, output),
+                };
+                self.recorder.count_arrival(now, ingress, header, &inner, fate);
+                fate
             }
             Err(fate) => fate,
         }

@@ -5,7 +5,7 @@ mod common;
 use std::collections::BTreeSet;
 
 use common::{udp4, udp6};
-use neap_core::{EpochTag, LinkId, NodeId, PathId, Priority, Span, Time};
+use neap_core::{BlockId, EpochTag, LinkId, NodeId, PathId, Priority, Span, Time};
 use neap_packet::{DataPacket, Header, IpPacket, Malformed, RateLimit, Stamp, Trail, Waypoints};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -46,7 +46,7 @@ fn a_header_with_waypoints_has_these_bytes() {
 #[test]
 fn a_header_with_a_priority_a_path_and_a_stamp_has_these_bytes() {
     let (stamp, mut room, mut out) =
-        (Stamp { number: 0x0105, sent: 0x0a0b_0c0d }, [0; Stamp::SIZE], Vec::new());
+        (Stamp { block: BlockId { class: 5, number: 0x123 }, sent: 0xb_0c0d }, [0; Stamp::SIZE], Vec::new());
     let header = Header {
         priority: Priority::High,
         path: PathId::VECTOR.label(),
@@ -55,7 +55,7 @@ fn a_header_with_a_priority_a_path_and_a_stamp_has_these_bytes() {
     };
     header.encode(Trail::default(), NodeId(7), Waypoints::NONE, &mut out);
     assert_eq!(out[..11], [0x80, 0xa1, 0xde, 0xad, 0xbe, 0xef, 1, 2, 1, 0, 7]);
-    assert_eq!(out[11..], [9, 0x18, 0, 0, 1, 5, 0x0a, 0x0b, 0x0c, 0x0d]);
+    assert_eq!(out[11..], [6, 0x15, 0x12, 0x3b, 0x0c, 0x0d, 5]);
     assert_eq!(out.len(), Header::size(1) + header.options.size());
 
     out.push(0x45);
@@ -64,6 +64,11 @@ fn a_header_with_a_priority_a_path_and_a_stamp_has_these_bytes() {
         (packet.header, packet.header.options.stamp(), &*packet.inner),
         (header, Some(stamp), &[0x45][..])
     );
+    for (class, size) in [(0, 6), (255, 7), (256, 8)] {
+        let stamp = Stamp { block: BlockId { class, ..stamp.block }, ..stamp };
+        let options = stamp.write(&mut room);
+        assert_eq!((options.stamp(), options.size()), (Some(stamp), size));
+    }
 }
 
 #[test]

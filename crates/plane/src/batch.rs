@@ -194,17 +194,20 @@ impl Filler<'_> {
             return bump(&self.plane.totals.nested_drops, 1);
         }
         if self.now > self.batch.good_until {
+            switch.count_unsent(self.now, self.snapshot.view(), packet);
             return self.count(Fate::Stale);
         }
         if self.plane.waiting.may_be_ahead(self.snapshot) && self.queues_behind(Source::Host, packet, switch)
         {
             return;
         }
+        switch.set_times(self.read, self.now);
         let fate = self.ingress(packet, switch);
         if fate == Fate::NoRoute {
             if self.awaits_route(packet, switch) {
                 return self.wait(fate, Source::Host, packet, switch);
             }
+            switch.count_unsent(self.now, self.snapshot.view(), packet);
             switch.refuse(self.now, self.snapshot.view(), packet, self);
         }
         self.count(fate);
@@ -225,6 +228,7 @@ impl Filler<'_> {
         if !held.is_empty() && held.contains(&packet.header.dest) {
             return Fate::NoRoute;
         }
+        switch.set_times(self.now, self.now);
         switch.transit(at, self.snapshot.view(), packet, self)
     }
 
@@ -247,6 +251,7 @@ impl Filler<'_> {
     pub fn take_waiting(&mut self, lines: &mut Serving<'_>, switch: &mut Switch) {
         let (snapshot, now) = (self.snapshot, self.now);
         let (fates, expired) = lines.serve(now, snapshot, |packet| {
+            switch.set_times(packet.since, now);
             let was_refused = packet.fate == Fate::ForeignSource;
             let mut relay = |is_direct: bool| {
                 let admitted = match packet.source {
@@ -276,8 +281,16 @@ impl Filler<'_> {
         fates.into_iter().for_each(|fate| self.count(fate));
         for mut packet in expired {
             note_foreign_source(self.plane, &mut packet);
-            self.count(packet.fate);
+            self.give_up(packet.fate, packet.source, &mut packet.bytes, switch);
         }
+    }
+
+    /// Drops a packet that cannot wait, or can wait no longer.
+    fn give_up(&mut self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) {
+        if source == Source::Host {
+            switch.count_unsent(self.now, self.snapshot.view(), bytes);
+        }
+        self.count(fate);
     }
 
     /// Whether a packet of the host's has no route only because of a restart. The prefixes of a node that is awaited
@@ -302,7 +315,7 @@ impl Filler<'_> {
     fn wait(&mut self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) {
         let key = self.line_key(source, bytes, switch);
         if !self.plane.waiting.add(self.now, key, self.to_wait(fate, source, bytes, switch), self.snapshot) {
-            self.count(fate);
+            self.give_up(fate, source, bytes, switch);
         }
     }
 

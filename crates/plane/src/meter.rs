@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use neap_api::control::DataCounters;
 use neap_core::{
-    Count, Flow, FlowId, FlowSent, LinkId, Meter, NodeId, Queued, Sender, Span, StreamCount, StreamMeter,
-    Time, Waited,
+    BlockQuery, BlockReports, Count, Flow, FlowId, FlowSent, InStep, LinkId, Meter, NodeId, Queued, Sender,
+    Span, StreamCount, StreamMeter, Time, Waited,
 };
 use neap_packet::{Fate, Traffic};
 use neap_tunnel::Refused;
@@ -197,6 +197,18 @@ impl StreamMeter for Meters<'_> {
 
     fn flow_silence(&self, _: NodeId, digest: u16) -> Span {
         self.traffic.flow_silence(self.now, digest)
+    }
+
+    fn block_queries(&self, dest: NodeId) -> Vec<BlockQuery> {
+        self.traffic.blocks.sent.queries(self.now, dest)
+    }
+
+    fn report_blocks(&self, ingress: NodeId, queries: &[BlockQuery]) -> BlockReports {
+        self.traffic.blocks.arrived.report(self.now, ingress, queries)
+    }
+
+    fn hear_block_reports(&self, dest: NodeId, reports: &BlockReports, clocks: Option<InStep>) {
+        self.traffic.blocks.sent.hear(self.now, dest, reports, clocks);
     }
 }
 

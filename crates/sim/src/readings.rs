@@ -1,8 +1,8 @@
 //! What a router reads of its node's counters and meters.
 
 use neap_core::{
-    Count, Flow, FlowId, FlowSent, LinkId, Meter, NodeId, Queued, Sender, Span, StreamCount, StreamMeter,
-    Time, Waited,
+    BlockQuery, BlockReport, BlockReports, Count, Flow, FlowId, FlowSent, InStep, LinkId, Meter, NodeId,
+    Queued, Sender, Span, StreamCount, StreamMeter, Time, Waited,
 };
 use neap_scenario::{DirIx, Nanos, NodeIx};
 
@@ -90,4 +90,16 @@ impl StreamMeter for Readings<'_> {
         let ends = self.meters.read().streams.flow(self.now, ingress, node_id(self.node), digest);
         Span(ends.map_or(0, |[_, (_, silence)]| silence / 1000))
     }
+
+    /// Fluid traffic has no blocks.
+    fn block_queries(&self, _: NodeId) -> Vec<BlockQuery> {
+        Vec::new()
+    }
+
+    /// Two blank reports stand for the bytes that one class's blocks add to a real poll and its receipt.
+    fn report_blocks(&self, _: NodeId, _: &[BlockQuery]) -> BlockReports {
+        BlockReports { blocks: vec![BlockReport::default(); 2], uncounted: None }
+    }
+
+    fn hear_block_reports(&self, _: NodeId, _: &BlockReports, _: Option<InStep>) {}
 }

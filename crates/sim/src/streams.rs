@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use neap_core::{FlowId, NodeId, Stamps, StreamCount, StreamId};
+use neap_core::{FlowId, NodeId, StreamCount, StreamId};
 use neap_scenario::{FlowIx, Nanos, SECOND};
 use rustc_hash::FxHashMap;
 
@@ -119,17 +119,13 @@ impl Streams {
 
     pub fn sent(&self, now: Nanos, ingress: NodeId, dest: NodeId) -> Vec<StreamCount> {
         let streams = self.totals.between(ingress, [dest; 2]);
-        streams
-            .map(|(_, id, [sent, _])| StreamCount { id, intact: sent.at(now) as u32, stamps: None })
-            .collect()
+        streams.map(|(_, id, [sent, _])| StreamCount { id, intact: sent.at(now) as u32 }).collect()
     }
 
-    /// The stamps tell of loss and make receipts about as long as real ones. Their delays are not simulated.
     pub fn arrived(&self, now: Nanos, ingress: NodeId, dest: NodeId) -> Vec<StreamCount> {
-        let count = |(_, id, ends): (NodeId, StreamId, &[Packets; 2])| {
-            let [number, intact] = ends.map(|end| end.at(now) as u32);
-            let stamps = Stamps { number, missing: number.wrapping_sub(intact), ..Stamps::default() };
-            StreamCount { id, intact, stamps: (ends[1].micro_pps > 0).then_some(stamps) }
+        let count = |(_, id, [_, arrived]): (NodeId, StreamId, &[Packets; 2])| StreamCount {
+            id,
+            intact: arrived.at(now) as u32,
         };
         self.totals.between(ingress, [dest; 2]).map(count).collect()
     }

@@ -3,7 +3,7 @@
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_core::{Cause, Priority, Standing};
+use neap_core::{Cause, Standing};
 use serde::{Deserialize, Serialize};
 
 use super::flows::{Flow, Heaviest};
@@ -77,20 +77,19 @@ pub struct Path {
     pub deliveries: Vec<Delivery>,
 }
 
-/// The far end's last report on this node's own traffic on one path.
+/// The far end's last report on this node's own traffic of one class on one path.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delivery {
-    pub priority: Priority,
+    pub class: String,
     /// When the interval ended that the report covers, and how long it was.
     pub ago_s: f64,
     pub span_s: f64,
-    /// Packets. The number lost and the figures below need stamps, for which full-size packets have no room.
-    pub sent: u32,
-    pub lost: Option<u32>,
-    /// By how much the stamped packets were slower than the fastest of them.
-    pub mean_excess_ms: Option<f64>,
-    pub most_excess_ms: Option<f64>,
-    /// The longest time between two packets, counted only where some were lost.
+    /// Packets, and those of them that the path lost.
+    pub sent: u64,
+    pub lost: u64,
+    /// These are as in [`Row`](super::sla::Row). They are known only if the class took no other path.
+    pub p50_ms: Option<f64>,
+    pub worst_ms: Option<f64>,
     pub longest_gap_ms: Option<f64>,
 }
 

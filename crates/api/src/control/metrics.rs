@@ -1,8 +1,10 @@
-//! The metrics, in Prometheus's text format. Their number grows with this node's peers, classes and tenants, never with the network.
+//! The metrics, in Prometheus's text format. Their number grows with this node's peers, classes and tenants, and only
+//! up to a bound with the sites that it sends to.
 
 use std::fmt::Write;
 
 use super::repair::Repair;
+use super::sla::{Buckets, Series};
 use super::tenants::{Tenant, Tenants};
 use super::{Class, Conflicts, Peer, PeerState, Status};
 use crate::units::MBIT;
@@ -99,9 +101,65 @@ impl Page {
     fn single(&mut self, name: &str, help: &str, value: impl Into<f64>) {
         self.family(name, help, [(String::new(), value.into())]);
     }
+
+    fn histogram<'a>(
+        &mut self,
+        name: &str,
+        help: &str,
+        bounds: &[f64],
+        all: impl Iterator<Item = (String, &'a Buckets)>,
+    ) {
+        let _ = writeln!(self.0, "# HELP neap_{name} {help}\n# TYPE neap_{name} histogram");
+        for (labels, Buckets { counts, sum }) in all {
+            let mut count = 0;
+            for (index, bound) in bounds.iter().map(f64::to_string).chain(["+Inf".into()]).enumerate() {
+                count += counts.get(index).unwrap_or(&0);
+                let _ = writeln!(self.0, "neap_{name}_bucket{{{labels},le=\"{bound}\"}} {count}");
+            }
+            let _ =
+                writeln!(self.0, "neap_{name}_sum{{{labels}}} {sum}\nneap_{name}_count{{{labels}}} {count}");
+        }
+    }
+
+    fn sla(&mut self, series: &[Series]) {
+        let labelled = || {
+            series
+                .iter()
+                .map(|it| (format!("{},{}", label("far_site", &it.site), label("class", &it.class)), it))
+        };
+        let counts =
+            |count: fn(&Series) -> u64| labelled().map(move |(labels, it)| (labels, count(it) as f64));
+        let (delays, gaps) = (
+            labelled().map(|(labels, it)| (labels, &it.delays)),
+            labelled().map(|(labels, it)| (labels, &it.gaps)),
+        );
+        self.histogram(
+            "sla_delay_seconds",
+            "The one-way delay of this node's own packets.",
+            &Series::DELAY_BOUNDS,
+            delays,
+        );
+        self.histogram("sla_gap_seconds", "The longest gap in each 2 s of them.", &Series::GAP_BOUNDS, gaps);
+        self.family(
+            "sla_packets_total",
+            "This node's own packets whose fate is known.",
+            counts(|it| it.packets),
+        );
+        self.family("sla_lost_packets_total", "Those that were never delivered.", counts(|it| it.lost));
+        self.family(
+            "sla_raw_lost_packets_total",
+            "Those that were lost before repair.",
+            counts(|it| it.lost_before_repair),
+        );
+        self.family(
+            "sla_unknown_packets_total",
+            "This node's own packets whose fate is unknown.",
+            counts(|it| it.unknown_packets),
+        );
+    }
 }
 
-pub fn render(status: &Status, peers: &[Peer]) -> String {
+pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
     let mut page = Page::default();
     let about = [("name", &status.name), ("id", &status.id.to_string()), ("version", &status.version)];
     page.family("info", "This node.", [(about.map(|(key, value)| label(key, value)).join(","), 1.0)]);
@@ -153,6 +211,7 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
     }
 
     page.tenants(&status.tenants);
+    page.sla(sla);
 
     let mut drops = Vec::new();
     for (name, total) in status.counters.named() {

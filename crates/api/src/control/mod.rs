@@ -13,6 +13,7 @@ pub mod metrics;
 pub mod policy;
 pub mod reading;
 pub mod repair;
+pub mod sla;
 pub mod tenants;
 
 use std::collections::BTreeMap;
@@ -55,6 +56,12 @@ pub enum Request {
     Flows(flows::Query),
     /// Answered with a [`history::History`].
     History(history::Query),
+    /// Answered with an [`sla::Sla`].
+    Sla(sla::Query),
+    /// Answered with an array of [`sla::Series`].
+    SlaSeries,
+    /// Answered with the name of the site that a node or an address is in.
+    Site { destination: String },
     /// Answered with a [`FleetMap`](crate::map::FleetMap). With `local` no other node is asked, and there are no flows.
     Map {
         #[serde(default)]
@@ -108,6 +115,7 @@ impl Request {
                 | Self::Peers
                 | Self::Routes
                 | Self::Flows(_)
+                | Self::Site { .. }
                 | Self::Why { local: true, .. }
         )
     }
@@ -504,6 +512,9 @@ pub enum Answer {
     Explained(Box<Explanation>),
     Flows(flows::Flows),
     History(history::History),
+    Sla(sla::Sla),
+    SlaSeries(Vec<sla::Series>),
+    Site(String),
     Map(Arc<Findings>),
     Recalled(errand::Recalled),
     Measured(errand::Measured),

@@ -1,12 +1,13 @@
 //! `neap history`: its options, and whom it asks.
 
-use anyhow::{anyhow, ensure};
 use jiff::SignedDuration;
 use neap_api::control::history::{self, History};
+use neap_api::control::sla::Sla;
 use neap_api::control::{Explanation, Request};
 use serde::Serialize;
 
 use crate::history::journey::{self, Journey};
+use crate::history::time;
 use crate::io::{Query, print};
 use crate::tables;
 
@@ -42,6 +43,8 @@ pub struct Args {
 
 #[derive(Serialize)]
 struct Told {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sla: Option<Sla>,
     #[serde(flatten)]
     own: History,
     #[serde(flatten)]
@@ -51,19 +54,10 @@ struct Told {
 pub fn history(args: Args) -> anyhow::Result<()> {
     let Args { destination, tunnel, at, since, until, limit, local, query: Query { json, socket } } = args;
     let now = jiff::ZonedDateTime::now();
-    let time = |option, text: Option<String>, after| {
-        let parse = |text: String| {
-            crate::history::time::parse(&text, &now, after).map_err(|why| anyhow!("{option}: {text:?} {why}"))
-        };
-        text.map(parse).transpose()
+    let (since, until) = match time::option("--at", at, &now, None)? {
+        Some(at) => (Some(at.checked_sub(BEFORE)?), Some(at.checked_add(AFTER)?)),
+        None => time::span(since, until, &now)?,
     };
-    let at = time("--at", at, None)?;
-    let since = time("--since", since, None)?.or(at.map(|at| at.checked_sub(BEFORE)).transpose()?);
-    let until = time("--until", until, since)?.or(at.map(|at| at.checked_add(AFTER)).transpose()?);
-    ensure!(
-        since.zip(until).is_none_or(|(since, until)| since <= until),
-        "--until is before --since; swap them"
-    );
     // The history knows no flows, so a port says nothing more.
     let without_port =
         |text: String| text.trim().parse().map_or(text, |it: std::net::SocketAddr| it.ip().to_string());
@@ -80,10 +74,17 @@ pub fn history(args: Args) -> anyhow::Result<()> {
         let today: Option<Explanation> = socket.ask(&why).ok();
         journey::follow(&socket.socket, &query, &destination, today.as_ref())
     });
-    let told = Told { own, journey: journey.transpose()? };
+    let sla = query.tunnel.is_none().then(|| super::sla::for_history(&socket, &query)).flatten();
+    let told = Told { sla, own, journey: journey.transpose()? };
+    let had_traffic = |sla: &&Sla| !sla.rows.is_empty() || sla.lacking.iter().any(|it| it.site.is_some());
+    let figures = told
+        .sla
+        .as_ref()
+        .filter(had_traffic)
+        .map_or(String::new(), |it| tables::sla(it, now.time_zone()) + "\n\n");
     print(&match &told.journey {
         _ if json => serde_json::to_string(&told)?,
-        Some(journey) => tables::journey(&told.own, journey, now.time_zone()),
-        None => tables::history(&told.own, now.time_zone()),
+        Some(journey) => figures + &tables::journey(&told.own, journey, now.time_zone()),
+        None => figures + &tables::history(&told.own, now.time_zone()),
     })
 }

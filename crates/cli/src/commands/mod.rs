@@ -6,6 +6,7 @@ mod fleet;
 mod history;
 mod map;
 mod measure;
+mod sla;
 
 use std::path::PathBuf;
 
@@ -72,6 +73,8 @@ pub enum Command {
     },
     /// Show what happened to this node's routes and tunnels, or on the way to a destination and back
     History(history::Args),
+    /// Show the delay, loss and gaps that this node's traffic has met, by far site and class
+    Sla(sla::Args),
     /// Show every node and tunnel of the fleet, with their present load and loss
     Map(map::Args),
     /// Find the capacity of any tunnel now, in both directions
@@ -144,10 +147,14 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
             query.show(&request, |flows| tables::flows(&flows))
         }
         Command::History(args) => history::history(args),
+        Command::Sla(args) => sla::sla(args),
         Command::Map(args) => map::map(&args),
         Command::Measure(args) => measure::measure(&args),
         Command::Metrics(socket) => {
-            print(&metrics::render(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
+            let (status, peers) = (socket.ask(&Request::Status)?, socket.ask::<Vec<_>>(&Request::Peers)?);
+            // A daemon of version 0.3.0 has none of these.
+            let sla: Vec<_> = socket.ask(&Request::SlaSeries).unwrap_or_default();
+            print(&metrics::render(&status, &peers, &sla))
         }
         Command::Reload(query) => query.show(&Request::Reload, |Reloaded { changes }| {
             if changes.is_empty() { "nothing changed".into() } else { changes.join("\n") }

@@ -1,7 +1,33 @@
 //! Times as an operator types them.
 
+use anyhow::{anyhow, ensure};
 use jiff::tz::{Offset, TimeZone};
 use jiff::{SignedDuration, Span, Timestamp, ZonedDateTime, civil};
+
+/// Reads the time that the option of this `name` was given.
+pub fn option(
+    name: &str,
+    text: Option<String>,
+    now: &ZonedDateTime,
+    after: Option<Timestamp>,
+) -> anyhow::Result<Option<Timestamp>> {
+    text.map(|text| parse(&text, now, after).map_err(|why| anyhow!("{name}: {text:?} {why}"))).transpose()
+}
+
+/// Reads `--since` and `--until`.
+pub fn span(
+    since: Option<String>,
+    until: Option<String>,
+    now: &ZonedDateTime,
+) -> anyhow::Result<(Option<Timestamp>, Option<Timestamp>)> {
+    let since = option("--since", since, now, None)?;
+    let until = option("--until", until, now, since)?;
+    ensure!(
+        since.zip(until).is_none_or(|(since, until)| since <= until),
+        "--until is before --since; swap them"
+    );
+    Ok((since, until))
+}
 
 /// A span before `now`, or a time, which is in the zone of `now` unless it names another. A time of day is the last
 /// such, or the first `after` a given time.

@@ -5,6 +5,7 @@ mod flows;
 mod history;
 mod policy;
 mod repair;
+mod sla;
 mod tenants;
 
 use ipnet::IpNet;
@@ -18,6 +19,7 @@ use neap_core::{Condition, Standing};
 
 pub use self::flows::flows;
 pub use self::history::{history, journey};
+pub use self::sla::sla;
 use crate::columns::{age, host_delay, mbit, millis, or_dash, table};
 
 fn joined(items: impl IntoIterator<Item = String>) -> String {

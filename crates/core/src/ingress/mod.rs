@@ -38,7 +38,7 @@ use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::node::Node;
 use crate::routes::{Routes, spans_last_resort};
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release};
-use crate::{Delivery, DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
+use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
 
 /// How often the paths of a route with few flows are probed. A detour then survives the loss of one probe,
 /// since it is dropped only after 7 s without an answer.
@@ -418,9 +418,8 @@ impl Ingress {
         }
     }
 
-    /// What `dest` has last reported of each stream that this node sends it.
-    pub fn deliveries(&self, dest: NodeId) -> Vec<Delivery> {
-        self.monitor.watches.get(&dest).map_or(Vec::new(), |watch| watch.deliveries().collect())
+    pub fn ignores_polls(&self, dest: NodeId) -> bool {
+        self.monitor.watches.get(&dest).is_some_and(|watch| watch.is_ignored())
     }
 
     pub fn dark_paths(&self, dest: NodeId) -> Vec<Vec<NodeId>> {

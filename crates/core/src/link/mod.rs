@@ -577,6 +577,11 @@ impl Link {
         self.skew.get(self.epoch.as_ref().filter(|_| self.rival.is_none())?.cost.half_trip())
     }
 
+    /// See [`Skew::measured`].
+    pub fn measured_skew(&self, now: Time) -> Option<i32> {
+        self.skew.measured(now)
+    }
+
     /// An extra cost for a link whose two directions cannot be told apart, while those of other links are.
     /// Either direction may be the longer one. Without this, the link would attract just the traffic for
     /// which half its round trip is most misleading.

@@ -7,7 +7,7 @@ use crate::map::{DARK, RECENT_MAP};
 use crate::node::Node;
 use crate::reroute::Rerouter;
 use crate::wire::{Body, Hop, MAX_HOPS, Message, Notice, Poll, Probe, Receipt};
-use crate::{Delivery, FAILED, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Span, Time};
+use crate::{FAILED, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Span, Time};
 
 /// On its first so many hops, a routine poll or receipt waits to travel with a hello.
 const LEISURELY_HOPS: u8 = 6;
@@ -81,6 +81,10 @@ impl Traffic {
             };
             if let Some(link) = link.filter(|_| may_send) {
                 let hops_left = hops_left.min(MAX_HOPS as u8) - 1;
+                if let Body::Poll(poll) = &mut notice.body {
+                    let skew = node.links[link.index()].as_ref().and_then(|it| it.measured_skew(node.now));
+                    poll.skew = poll.skew.zip(skew).and_then(|(sum, more)| sum.checked_add(more));
+                }
                 let is_routine = matches!(
                     notice.body,
                     Body::Poll(Poll { urgent: false, .. }) | Body::Receipt(Receipt { urgent: false, .. })
@@ -112,8 +116,9 @@ impl Router {
     pub(super) fn traffic<'a>(&'a mut self, now: Time, meter: &'a dyn Meter) -> (&'a mut Traffic, Node<'a>) {
         let host = self.host_delay.host(now);
         let runs_late = host.overrun || host.paused || host.lateness > RUNS_LATE;
+        let clock = self.clock.steadiness(now);
         let Self { traffic, routes, links, scratch, allowances, .. } = self;
-        (traffic, Node { now, routes, links, scratch, meter, allowances, runs_late })
+        (traffic, Node { now, routes, links, scratch, meter, allowances, runs_late, clock })
     }
 
     /// Returns a function that gives half the round trip to any node, penalties included. Use it to compare
@@ -142,9 +147,9 @@ impl Router {
         }
     }
 
-    /// What `dest` has last reported of each stream that this node sends it.
-    pub fn deliveries(&self, dest: NodeId) -> Vec<Delivery> {
-        self.traffic.ingress.deliveries(dest)
+    /// Whether the last polls to `dest` have had no receipt.
+    pub fn ignores_polls(&self, dest: NodeId) -> bool {
+        self.traffic.ingress.ignores_polls(dest)
     }
 
     /// The paths to `dest` that flows are kept off because they were dark, each as the nodes after this one.

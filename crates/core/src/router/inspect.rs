@@ -112,6 +112,11 @@ impl Router {
         self.host_delay.delay()
     }
 
+    /// What to add to this node's clock to get its virtual clock, in wrapping microseconds.
+    pub fn clock_shift(&self) -> u32 {
+        self.clock.shift()
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.routes.counters
     }

@@ -1,5 +1,6 @@
 //! The format of control packets. Decoding only validates: nothing here changes protocol state.
 
+mod blocks;
 mod capabilities;
 mod census;
 mod clock;
@@ -33,7 +34,7 @@ pub use padding::Padding;
 pub use pause::Pause;
 pub use policy::{Introduction, PolicyFrame, PolicySummary};
 pub use probe::{Claim, Detail, Elasticity, Hop, Probe, Purpose};
-pub use receipt::{Poll, Receipt};
+pub use receipt::{FarClock, Poll, Receipt};
 
 use crate::NodeId;
 

@@ -1,13 +1,18 @@
 //! The two notices by which an ingress learns what has arrived of its traffic.
 
+use super::Era;
+use super::blocks::{count, put_count, put_query, put_report, query, report, unzigzag, zigzag};
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{MAX_HOPS, list, put_list};
-use crate::{Span, Stamps, StreamCount, StreamId};
+use crate::{BlockQuery, BlockReports, Histogram, Span, StreamCount, StreamId, Uncounted};
 
 const SILENCE_STEP: Span = Span::millis(125);
-const DELAY_STEP: Span = Span(50);
+const AGE_STEP: Span = Span::millis(125);
+const CAUSES: [Uncounted; 3] = [Uncounted::Restart, Uncounted::NoRoom, Uncounted::OldRelay];
+/// What a segment holds of a receipt, after the headers of its message and its notice.
+const MOST_BYTES: usize = super::MAX_SEGMENT - 16;
 
-/// To an egress: what has arrived of these streams and flows?
+/// To an egress: what has arrived of these streams, flows and blocks?
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Poll {
     /// Under 64. The receipt repeats it.
@@ -17,6 +22,9 @@ pub struct Poll {
     pub streams: Vec<StreamId>,
     /// Each flow's [digest](crate::FlowId::digest).
     pub flows: Vec<u16>,
+    pub blocks: Vec<BlockQuery>,
+    /// The sum of the skews of the links so far, in microseconds. It is `None` once a link has had none.
+    pub skew: Option<i32>,
 }
 
 /// To an ingress, in answer to its poll.
@@ -30,18 +38,38 @@ pub struct Receipt {
     pub streams: Vec<StreamCount>,
     /// For some of the poll's flows: the index there, and for how long nothing has arrived.
     pub silent: Vec<(u16, Span)>,
+    pub reports: BlockReports,
+    /// Some reports did not fit.
+    pub is_truncated: bool,
+    /// `None` if the egress has no virtual clock, or the poll no skew.
+    pub clock: Option<FarClock>,
+}
+
+/// What a receipt says of the egress's virtual clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FarClock {
+    pub era: Era,
+    /// For at least this long it has not jumped.
+    pub steady_for: Span,
+    /// [`Poll::skew`] as it arrived.
+    pub skew: i32,
 }
 
 impl Poll {
     /// With these bounds, a poll and its receipt each fit a segment.
     pub const MOST_STREAMS: usize = 24;
     pub const MOST_FLOWS: usize = 400;
+    pub const MOST_BLOCKS: usize = 24;
+    /// A poll that names no stream or flow has room for more blocks.
+    pub const MOST_BLOCKS_ALONE: usize = MAX_HOPS;
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.number << 2 | u8::from(self.urgent));
         put_list(out, &self.streams, |id, out| out.push(id.bits()));
         out.varint(self.flows.len() as u64);
         out.extend(self.flows.iter().flat_map(|digest| digest.to_be_bytes()));
+        put_list(out, &self.blocks, put_query);
+        out.varint(self.skew.map_or(0, |skew| zigzag(skew).saturating_add(1)));
     }
 
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
@@ -51,12 +79,31 @@ impl Poll {
             return Err(Malformed::Range);
         }
         let flows = (0..count).map(|_| body.array().map(u16::from_be_bytes)).collect::<Decoded<_>>()?;
-        Ok(Self { number: first >> 2, urgent: first & 1 != 0, streams, flows })
+        let (blocks, skew) = (list(body, query)?, body.varint::<u32>()?.checked_sub(1).map(unzigzag));
+        if blocks.len() > Self::MOST_BLOCKS && count > 0 {
+            return Err(Malformed::Range);
+        }
+        Ok(Self { number: first >> 2, urgent: first & 1 != 0, streams, flows, blocks, skew })
     }
 }
 
 impl Receipt {
     pub const MOST_SILENT: usize = MAX_HOPS;
+
+    /// Leaves out the last reports until the receipt fits a segment. If even the first is too long, it loses its histogram.
+    pub(crate) fn truncate(&mut self) {
+        let (mut blocks, mut bytes) = (std::mem::take(&mut self.reports.blocks), Vec::new());
+        self.encode(&mut bytes);
+        let excess = blocks.iter().position(|report| {
+            put_report(report, &mut bytes);
+            bytes.len() > MOST_BYTES
+        });
+        if excess == Some(0) {
+            blocks[0].delays = Histogram::default();
+        }
+        blocks.truncate(excess.unwrap_or(usize::MAX).max(1));
+        (self.reports.blocks, self.is_truncated) = (blocks, excess.is_some());
+    }
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.number << 2 | u8::from(self.unsure) << 1 | u8::from(self.urgent));
@@ -65,6 +112,19 @@ impl Receipt {
             out.varint(index);
             out.push((silence.0 / SILENCE_STEP.0).min(255) as u8);
         });
+        let steps = |age: Span| (age.0 / AGE_STEP.0).min((1 << 14) - 1);
+        let cause = self.reports.uncounted.map_or(0, |(_, cause)| cause as u8 + 1);
+        out.push(cause << 2 | u8::from(self.clock.is_some()) << 1 | u8::from(self.is_truncated));
+        if let Some((age, _)) = self.reports.uncounted {
+            out.varint(steps(age));
+        }
+        if let Some(FarClock { era, steady_for, skew }) = self.clock {
+            out.push(era.generation);
+            out.node(era.founder);
+            out.varint(steps(steady_for));
+            out.varint(zigzag(skew));
+        }
+        put_list(out, &self.reports.blocks, put_report);
     }
 
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
@@ -73,37 +133,25 @@ impl Receipt {
             return Err(Malformed::Range);
         }
         let silent = list(body, |it| Ok((it.varint()?, SILENCE_STEP * it.u8()?.into())))?;
-        Ok(Self { number: first >> 2, urgent: first & 1 != 0, unsure: first & 2 != 0, streams, silent })
-    }
-}
-
-fn put_count(count: &StreamCount, out: &mut Vec<u8>) {
-    out.push(u8::from(count.stamps.is_some()) << 7 | count.id.bits());
-    out.varint(count.intact);
-    if let Some(stamps) = count.stamps {
-        out.varint(stamps.missing);
-        // This is the count of packets since the stamp, which is shorter than the stamp's number.
-        out.varint(count.intact.wrapping_add(stamps.missing).wrapping_sub(stamps.number));
-        out.u32(stamps.least_delay);
-        for span in [stamps.mean_excess, stamps.most_excess, stamps.longest_gap] {
-            out.varint((span.0 / DELAY_STEP.0).min((1 << 21) - 1));
+        let age =
+            |body: &mut Reader<'_>| body.varint::<u16>().map(|steps| AGE_STEP * u64::from(steps % (1 << 14)));
+        let (flags, mut uncounted, mut clock) = (body.u8()?, None, None);
+        if let Some(cause) = (flags >> 2 & 3).checked_sub(1) {
+            uncounted = Some((age(body)?, CAUSES[usize::from(cause)]));
         }
+        if flags & 2 != 0 {
+            let era = Era { generation: body.u8()?, founder: body.node()? };
+            clock = Some(FarClock { era, steady_for: age(body)?, skew: unzigzag(body.varint()?) });
+        }
+        Ok(Self {
+            number: first >> 2,
+            urgent: first & 1 != 0,
+            unsure: first & 2 != 0,
+            streams,
+            silent,
+            reports: BlockReports { blocks: list(body, report)?, uncounted },
+            is_truncated: flags & 1 != 0,
+            clock,
+        })
     }
-}
-
-fn count(body: &mut Reader<'_>) -> Decoded<StreamCount> {
-    let (first, intact, mut stamps) = (body.u8()?, body.varint::<u32>()?, None);
-    if first & 0x80 != 0 {
-        let (missing, since, least_delay) = (body.varint()?, body.varint()?, body.u32()?);
-        let mut span = || body.varint::<u64>().map(|steps| DELAY_STEP * steps.min((1 << 21) - 1));
-        stamps = Some(Stamps {
-            number: intact.wrapping_add(missing).wrapping_sub(since),
-            missing,
-            least_delay,
-            mean_excess: span()?,
-            most_excess: span()?,
-            longest_gap: span()?,
-        });
-    }
-    Ok(StreamCount { id: StreamId::from_bits(first), intact, stamps })
 }

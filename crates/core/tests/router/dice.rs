@@ -5,13 +5,13 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use neap_core::wire::{
     Ack, Adjacency, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
-    Elasticity, Era, FlowGroup, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members, Message, NodeFacts,
-    Notice, Offer, Packet, Parallel, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request,
-    Scope, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
+    Elasticity, Era, FarClock, FlowGroup, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members, Message,
+    NodeFacts, Notice, Offer, Packet, Parallel, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release,
+    Request, Scope, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
 };
 use neap_core::{
-    Condition, Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Priority, Rate, Roles, Span, Stamps,
-    StreamCount, StreamId,
+    BlockId, BlockQuery, BlockReport, BlockReports, Condition, Edition, Histogram, Label, LinkId, MAX_NAME,
+    Metric, NodeId, Priority, Rate, Roles, Span, StreamCount, StreamId, Survivors, Ticks, Uncounted,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -160,27 +160,52 @@ impl Dice {
         Release { link: self.link(), dest: self.node(), rate: self.rate(), clearing_harm: self.rate() }
     }
 
+    fn block(&mut self) -> BlockId {
+        BlockId { class: self.u16(), number: self.u16() % BlockId::NUMBERS }
+    }
+
+    fn stream_count(&mut self) -> StreamCount {
+        StreamCount { id: StreamId::from_bits(self.up_to(255) as u8), intact: self.u32() }
+    }
+
+    fn block_report(&mut self) -> BlockReport {
+        let mut delays = Histogram::default();
+        for (micros, packets) in self.list(8, |it| (it.u32(), it.u16())) {
+            delays.add(Span(micros.into()), packets.into());
+        }
+        BlockReport {
+            id: self.block(),
+            delivered: self.u32(),
+            delays,
+            worst: Span(50) * self.u32().into(),
+            stall: Span::millis(self.u32().into()),
+            silence: Span::millis(self.u32().into()),
+            resumed: (self.up_to(255) as u8, self.u32().cast_signed()),
+            survivors: self.maybe(|it| Survivors {
+                ticks: Ticks([it.up_to(255) as u8; 32]),
+                streams: it.list(3, Self::stream_count),
+            }),
+        }
+    }
+
     fn receipt(&mut self) -> Receipt {
-        let span = |it: &mut Self| Span(50) * it.up_to((1 << 21) - 1);
-        let stamps = |it: &mut Self| Stamps {
-            number: it.u32(),
-            missing: it.u32(),
-            least_delay: it.u32(),
-            mean_excess: span(it),
-            most_excess: span(it),
-            longest_gap: span(it),
-        };
-        let count = |it: &mut Self| StreamCount {
-            id: StreamId::from_bits(it.up_to(255) as u8),
-            intact: it.u32(),
-            stamps: it.maybe(stamps),
-        };
+        let age = |it: &mut Self| Span::millis(125) * it.up_to((1 << 14) - 1);
         Receipt {
             number: self.up_to(63) as u8,
             urgent: self.flag(),
             unsure: self.flag(),
-            streams: self.list(Poll::MOST_STREAMS + 1, count),
+            streams: self.list(Poll::MOST_STREAMS + 1, Self::stream_count),
             silent: self.list(Receipt::MOST_SILENT, |it| (it.u16(), Span::millis(125) * it.up_to(255))),
+            reports: BlockReports {
+                blocks: self.list(3, Self::block_report),
+                uncounted: self.maybe(|it| (age(it), Uncounted::OldRelay)),
+            },
+            is_truncated: self.flag(),
+            clock: self.maybe(|it| FarClock {
+                era: Era { generation: 3, founder: it.node() },
+                steady_for: age(it),
+                skew: it.u32().cast_signed(),
+            }),
         }
     }
 
@@ -195,6 +220,12 @@ impl Dice {
                 urgent: self.flag(),
                 streams: self.list(Poll::MOST_STREAMS, |it| StreamId::from_bits(it.up_to(255) as u8)),
                 flows: self.list(Poll::MOST_FLOWS, Self::u16),
+                blocks: self.list(Poll::MOST_BLOCKS, |it| BlockQuery {
+                    id: it.block(),
+                    sent: it.u32(),
+                    is_overdue: it.flag(),
+                }),
+                skew: self.maybe(|it| it.u32().cast_signed() / 2),
             }),
             5 => Body::Receipt(self.receipt()),
             _ => Body::Amend { link: self.link(), dest: self.node(), rate: self.rate() },

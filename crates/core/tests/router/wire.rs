@@ -2,14 +2,15 @@
 
 use neap_core::wire::{
     Ack, Adjacency, Annex, Attachment, Body, Capabilities, Car, Census, CensusBody, Claim, ClockState,
-    Detail, Echo, Elasticity, Era, FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT,
-    Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding, Parallel, Poll, Probe,
-    Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment, TunnelFacts, TunnelReading,
-    TunnelState, Update, WantMembers,
+    Detail, Echo, Elasticity, Era, FarClock, FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS,
+    MAX_SEGMENT, Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding, Parallel,
+    Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment, TunnelFacts,
+    TunnelReading, TunnelState, Update, WantMembers,
 };
 use neap_core::{
-    Condition, Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Priority,
-    Roles, Span, Stamps, StreamCount, StreamId, can_wait, is_control,
+    BlockId, BlockQuery, BlockReport, BlockReports, Condition, Edition, EpochTag, Histogram, Label, LinkId,
+    MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Priority, Roles, Span, StreamCount, StreamId, Uncounted,
+    can_wait, is_control,
 };
 use proptest::prelude::*;
 
@@ -98,6 +99,22 @@ fn notice(body: Body) -> Message {
 
 fn census(body: CensusBody) -> Message {
     Message::Census(Census { from: NodeId(9), to: NODE, hops_left: 64, ticket: 7, body }.into())
+}
+
+fn block_report() -> BlockReport {
+    let (id, mut delays) = (BlockId { class: 5, number: 0x123 }, Histogram::default());
+    delays.add(Span(300), 99);
+    delays.add(Span(700), 1);
+    BlockReport {
+        id,
+        delivered: 100,
+        delays,
+        worst: Span(700),
+        stall: Span::millis(3),
+        silence: Span::millis(20),
+        resumed: (9, -1),
+        survivors: None,
+    }
 }
 
 fn facts() -> NodeFacts {
@@ -309,29 +326,34 @@ fn messages() -> Vec<(Message, &'static str)> {
                 urgent: true,
                 streams: vec![StreamId::from_bits(0x21)],
                 flows: vec![0x0a0b],
+                blocks: vec![BlockQuery {
+                    id: BlockId { class: 5, number: 0x123 },
+                    sent: 100,
+                    is_overdue: true,
+                }],
+                skew: Some(-1),
             })),
-            "13 0c 0009 0102 40 05 09 01 21 01 0a0b",
+            "13 12 0009 0102 40 05 09 01 21 01 0a0b 01 8123 05 64 02",
         ),
         (
             notice(Body::Receipt(Receipt {
                 number: 2,
                 urgent: false,
                 unsure: true,
-                streams: vec![StreamCount {
-                    id: StreamId::from_bits(0x21),
-                    intact: 100,
-                    stamps: Some(Stamps {
-                        number: 101,
-                        missing: 3,
-                        least_delay: 7,
-                        mean_excess: Span(50),
-                        most_excess: Span(100),
-                        longest_gap: Span(200),
-                    }),
-                }],
+                streams: vec![StreamCount { id: StreamId::from_bits(0x21), intact: 100 }],
                 silent: vec![(5, Span::secs(2))],
+                reports: BlockReports {
+                    blocks: vec![block_report()],
+                    uncounted: Some((Span::secs(1), Uncounted::Restart)),
+                },
+                is_truncated: true,
+                clock: Some(FarClock {
+                    era: Era { generation: 1, founder: dest },
+                    steady_for: Span::secs(3),
+                    skew: 2,
+                }),
             })),
-            "13 16 0009 0102 40 06 0a 01 a1 64 03 02 00000007 01 02 04 01 05 10",
+            "13 24 0009 0102 40 06 0a 01 21 64 01 05 10 07 08 01 0102 18 04 01 0123 05 64 02 04 63 00 01 01 0e 03 14 09 01",
         ),
         (census(CensusBody::Question { flows: true }), "18 07 0009 0102 40 07 02"),
         (

@@ -103,6 +103,10 @@ impl Daemon {
                 Err(why) => Answer::refused(why),
             },
             Ok(Request::History(query)) => self.recall(query),
+            Ok(Request::Sla(query)) => {
+                self.history.sla.answer(&query, |it| self.ask(Request::Site { destination: it.into() }))
+            }
+            Ok(Request::SlaSeries) => Answer::SlaSeries(self.history.sla.series()),
             Ok(request) => match self.ask_while_wanted(request, is_closed) {
                 Answer::Drained(drained) => {
                     let unsaved = self.store.save_drains().err().map(|error| format!("{error:#}"));

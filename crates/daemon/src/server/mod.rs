@@ -85,7 +85,9 @@ fn serve_command(stream: &Socket, request: &[u8], daemon: &Daemon) -> io::Result
 fn scrape(mut stream: &Socket, head: &[u8], daemon: &Daemon) -> io::Result<()> {
     let wanted = head.starts_with(b"GET /metrics ") || head.starts_with(b"GET /metrics?");
     let (code, body) = match wanted.then(|| (daemon.ask(Request::Status), daemon.ask(Request::Peers))) {
-        Some((Answer::Status(status), Answer::Peers(peers))) => ("200 OK", metrics::render(&status, &peers)),
+        Some((Answer::Status(status), Answer::Peers(peers))) => {
+            ("200 OK", metrics::render(&status, &peers, &daemon.history.sla.series()))
+        }
         Some(_) => ("503 Service Unavailable", "The daemon is exiting.\n".into()),
         None => ("404 Not Found", "Try GET /metrics.\n".into()),
     };

@@ -31,6 +31,7 @@ mod room;
 mod seal;
 mod seeing;
 mod serving;
+mod sla;
 mod sources;
 mod standby;
 mod standing_aside;

@@ -105,7 +105,9 @@ fn metrics_are_on_loopback_and_have_all_that_the_alerts_and_the_dashboard_name()
     let alerts = include_str!("../../../../packaging/alerts.yml");
     let both = format!("{alerts}{DASHBOARD}");
     for name in both.split(|c: char| c != '_' && !c.is_alphanumeric()).filter(|it| it.starts_with("neap_")) {
-        assert!(page.contains(&format!("# TYPE {name} ")), "{name}");
+        let histogram = ["_bucket", "_count"].into_iter().find_map(|suffix| name.strip_suffix(suffix));
+        let declared = histogram.map_or(format!("# TYPE {name} "), |it| format!("# TYPE {it} histogram"));
+        assert!(page.contains(&declared), "{name}");
     }
 }
 
@@ -113,8 +115,14 @@ fn metrics_are_on_loopback_and_have_all_that_the_alerts_and_the_dashboard_name()
 #[ignore = "needs promtool"]
 fn promtool_accepts_the_metrics_the_alerts_and_the_dashboards_queries() {
     let _together = together();
-    let (world, page) = scrape();
-    std::fs::write(world.path(1, "metrics"), page).unwrap();
+    let (world, _) = scrape();
+    world.ping(1, 2);
+    world.until("the histograms have samples", || world.neap(1, "metrics").contains("_bucket{"));
+    std::fs::write(world.path(1, "metrics"), world.neap(1, "metrics")).unwrap();
+    world.run(
+        1,
+        concat!("promtool test rules '", env!("CARGO_MANIFEST_DIR"), "/../../packaging/alerts.test.yml'"),
+    );
     world.run(1, &format!("promtool check metrics <{:?}", world.path(1, "metrics")));
     world.run(
         1,

@@ -35,7 +35,12 @@ impl View<'_> {
             Request::Policy => {
                 Answer::Policy(self.cx.config.policy.as_ref().map(|it| Packed(it.packed.clone())))
             }
+            Request::Site { destination } => {
+                self.site(destination.trim()).map_or_else(Answer::refused, Answer::Site)
+            }
             Request::History(_)
+            | Request::Sla(_)
+            | Request::SlaSeries
             | Request::Apply { .. }
             | Request::Errand { .. }
             | Request::Reload

@@ -5,7 +5,7 @@ use crate::host::HostView;
 use crate::peers::Peers;
 use crate::policy::Policies;
 use crate::prefixes::Prefixes;
-use crate::records::Records;
+use crate::records::{Records, Sla};
 
 pub struct View<'a> {
     pub cx: &'a Context,
@@ -14,5 +14,6 @@ pub struct View<'a> {
     pub policies: &'a Policies,
     pub host: &'a HostView,
     pub records: &'a Records,
+    pub sla: &'a Sla,
     pub is_drained: bool,
 }

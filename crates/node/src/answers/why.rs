@@ -11,7 +11,6 @@ use neap_api::units::{MBIT, millis};
 use neap_core::{CandidateView, NodeId, PathId, Span, Time, wire};
 use neap_packet::is_default;
 
-use super::deliveries::deliveries;
 use super::flows::Pattern;
 use super::view::View;
 use crate::context::Context;
@@ -210,7 +209,7 @@ impl View<'_> {
             detour,
             traffic: self.own_traffic(&flows, dest, id),
             hops: seen.get(&id).into_iter().flatten().map(|hop| self.hop(hop)).collect(),
-            deliveries: deliveries(&self.cx.router, now, dest, id),
+            deliveries: self.deliveries(now, dest, id),
         };
         Answer::Explained(Box::new(Explanation {
             id: dest.0,

@@ -28,6 +28,7 @@ pub struct Gauges {
     /// The device outlives a daemon, so its count is `None` until it has been read once.
     device_drops: Option<u64>,
     other_drops: u64,
+    pub has_device_overflowed: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -51,7 +52,14 @@ fn fullness(usage: Usage) -> Option<f64> {
 
 impl Gauges {
     pub fn new(now: Time) -> Self {
-        Self { read: now, tunnels: BTreeMap::new(), through_device: 0, device_drops: None, other_drops: 0 }
+        Self {
+            read: now,
+            tunnels: BTreeMap::new(),
+            through_device: 0,
+            device_drops: None,
+            other_drops: 0,
+            has_device_overflowed: false,
+        }
     }
 
     pub fn are_due(&self, now: Time) -> bool {
@@ -146,7 +154,9 @@ impl Gauges {
         let is_used = std::mem::replace(&mut self.through_device, through_device) != through_device;
         if is_used || self.device_drops.is_none() {
             let drops = seen.device_drops();
-            dropped += self.device_drops.replace(drops).map_or(0, |before| drops.saturating_sub(before));
+            let new = self.device_drops.replace(drops).map_or(0, |before| drops.saturating_sub(before));
+            self.has_device_overflowed |= new > 0;
+            dropped += new;
         }
         let wait = Some(seen.plane.waits.take_longest()).filter(|&wait| carries_traffic || wait >= LONG_WAIT);
         HostReading {

@@ -1,11 +1,13 @@
 //! What the node writes down: the history, the logs, and the last changes of each route. No decision depends on any of it.
 
 mod event_log;
+mod far_ends;
 mod gauges;
 mod observed;
 mod overloads;
 mod recent;
 mod recorder;
+mod sla;
 
 use ipnet::IpNet;
 use neap_api::control::errand::Traffic;
@@ -20,6 +22,7 @@ use self::observed::Observed;
 use self::recent::Recent;
 pub use self::recent::RouteChange;
 use self::recorder::Recorder;
+pub use self::sla::Sla;
 use crate::context::Context;
 use crate::interface::Output;
 use crate::peers::Peers;
@@ -127,6 +130,11 @@ impl Records {
         self.read_gauges(cx, now, peers, is_drained);
         let batch = self.recorder.stop(Observed::new(cx, now, peers));
         cx.out.push(Output::History(batch));
+    }
+
+    /// Whether the host has dropped packets at the device since the last call.
+    pub fn take_device_overflow(&mut self) -> bool {
+        std::mem::take(&mut self.gauges.has_device_overflowed)
     }
 
     pub fn history_refused(&mut self, batch: Vec<Draft>) {

@@ -32,6 +32,9 @@ pub struct Saved {
     /// Which node has which of the connections that enter here for each anycast address.
     pub anycast: BTreeMap<IpAddr, SavedAnycast>,
     pub reached: Reached,
+    /// By id, the site of each node that this one has lately sent its own traffic to.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub far_sites: BTreeMap<String, String>,
 }
 
 /// A new value for one field of [`Saved`], or for one of its nodes.
@@ -42,6 +45,7 @@ pub enum Update {
     Chosen(BTreeMap<IpNet, u16>),
     Anycast(BTreeMap<IpAddr, SavedAnycast>),
     Reached(Reached),
+    FarSites(BTreeMap<String, String>),
 }
 
 impl Saved {
@@ -54,6 +58,7 @@ impl Saved {
             Update::Chosen(chosen) => self.chosen = chosen,
             Update::Anycast(anycast) => self.anycast = anycast,
             Update::Reached(reached) => self.reached = reached,
+            Update::FarSites(sites) => self.far_sites = sites,
         }
     }
 }

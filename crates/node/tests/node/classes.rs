@@ -51,7 +51,7 @@ fn a_relay_honours_the_ingresss_classes_and_a_reload_changes_them_for_running_fl
         assert!(drops.normal > drops.low && drops.low > 1000 + drops.high, "{drops:?}");
         let sent = network[streams[0]].sent.len();
         let line = format!("neap_class_packets_total{{class=\"games\",priority=\"high\"}} {sent}\n");
-        assert!(metrics::render(&network.status(1), &[]).contains(&line));
+        assert!(metrics::render(&network.status(1), &[], &[]).contains(&line));
 
         network[1].config = network[1].config.replace("[5000]", "[5001]");
         network.reload(1);

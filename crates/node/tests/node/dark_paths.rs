@@ -48,12 +48,21 @@ fn is_data_for_3(datagram: &Datagram) -> bool {
 }
 
 /// Does to the header what a relay of version 0.3.0 does.
-fn strip_label(datagram: &mut Datagram) {
+pub fn strip_label(datagram: &mut Datagram) {
     if let Ok(packet) = DataPacket::parse(&mut datagram.bytes.clone()) {
         let end = datagram.bytes.len() - packet.inner.len();
         datagram.bytes.drain(end - packet.header.options.size()..end);
         datagram.bytes[1] = 0;
     }
+}
+
+pub fn remove_receipts(datagram: &mut Datagram) {
+    let (bytes, mut messages, mut kept) = (datagram.bytes.clone(), Vec::new(), vec![99, 0]);
+    let Ok(packet @ Packet { segment: Some(segment), .. }) = Packet::decode(&bytes) else { return };
+    Message::decode_all(segment.messages, &mut messages).unwrap();
+    messages.retain(|it| !matches!(it, Message::Notice(it) if matches!(it.body, Body::Receipt(_))));
+    messages.iter().for_each(|message| message.encode(&mut kept));
+    Packet { segment: Some(Segment { messages: &kept, ..segment }), ..packet }.encode(&mut datagram.bytes);
 }
 
 /// For how long in all the stream's packets have been lost.
@@ -135,7 +144,7 @@ fn a_thin_flow_whose_one_size_is_dropped_leaves_by_itself() {
     }
     let thin = stream_every(&mut network, 3, 500, 1000);
     network.run_for(Span::secs(5));
-    network.wire(1, 2).drop_if(|datagram| datagram.bytes.len() == 11 + 28 + 500);
+    network.wire(1, 2).drop_if(|datagram| datagram.bytes.len() == 17 + 28 + 500);
     network.run_for(MINUTE);
     assert_repaired(&network, thin);
     assert!(network[other].longest_wait() < Span::millis(1));
@@ -170,21 +179,14 @@ fn packets_that_lose_their_label_on_the_way_count_as_arrived() {
     let (mut network, _) = diamond();
     network.wire(2, 3).alter(strip_label);
     network.run_for(REPAIR * 2);
-    assert_eq!((moves(&network), delivery(&network).lost), (0, None));
+    assert_eq!((moves(&network), delivery(&network).lost), (0, 0));
+    assert!(delivery(&network).ago_s > 19.0);
 }
 
 #[test]
 fn lost_receipts_move_nothing() {
     let (mut network, _) = diamond();
-    network.wire(3, 2).alter(|datagram| {
-        let (bytes, mut messages, mut kept) = (datagram.bytes.clone(), Vec::new(), vec![99, 0]);
-        let Ok(packet @ Packet { segment: Some(segment), .. }) = Packet::decode(&bytes) else { return };
-        Message::decode_all(segment.messages, &mut messages).unwrap();
-        messages.retain(|it| !matches!(it, Message::Notice(it) if matches!(it.body, Body::Receipt(_))));
-        messages.iter().for_each(|message| message.encode(&mut kept));
-        Packet { segment: Some(Segment { messages: &kept, ..segment }), ..packet }
-            .encode(&mut datagram.bytes);
-    });
+    network.wire(3, 2).alter(remove_receipts);
     network.run_for(REPAIR * 3);
     assert!(moves(&network) == 0 && delivery(&network).ago_s > 29.0);
 }
@@ -235,13 +237,10 @@ fn the_far_end_reports_loss_gaps_and_delay() {
     let (mut network, stream) = diamond();
     network[stream].every = Span::millis(10);
     network.run_for(Span::secs(4));
-    let next_report = |network: &mut Network| {
-        network.until("the report is old", |network| delivery(network).ago_s > 2.0);
-        network.until("a report has come", |network| delivery(network).ago_s < 1.0);
-        delivery(network)
-    };
-    assert_eq!(next_report(&mut network).lost, Some(0));
+    assert_eq!(delivery(&network).lost, 0);
 
+    // Blocks begin at even seconds, and all that follows is to be in one.
+    network.run_for(Span(2_100_000 - network.now.0 % 2_000_000));
     network.wire(2, 3).drop_if(is_data_for_3);
     network.run_for(Span::millis(50));
     network.wire(2, 3).drop_if(|_| false);
@@ -249,21 +248,20 @@ fn the_far_end_reports_loss_gaps_and_delay() {
     network.wire(2, 3).delay = Span::millis(12);
     network.run_for(Span::millis(200));
     network.wire(2, 3).delay = Span::millis(5);
-    let Delivery { lost, longest_gap_ms, most_excess_ms, .. } = next_report(&mut network);
-    assert_eq!(
-        (lost, [longest_gap_ms, most_excess_ms].map(|ms| ms.unwrap().round())),
-        (Some(5), [60.0, 7.0])
-    );
+    network.until("the loss is reported", |network| delivery(network).lost > 0);
+    let Delivery { lost, longest_gap_ms, p50_ms, worst_ms, .. } = delivery(&network);
+    assert_eq!((lost, [p50_ms, worst_ms].map(|ms| ms.unwrap().round())), (5, [10.0, 17.0]));
+    assert!((longest_gap_ms.unwrap() - 60.0).abs() < 8.2);
 }
 
 #[test]
 fn a_stamp_never_makes_a_datagram_larger_than_that_of_a_full_packet() {
     let mut network = Network::running(2, &[(1, 2)]);
-    let streams = [1312, 1313, 1322].map(|size| network.stream(1, 2, size));
+    let streams = [1314, 1315, 1322].map(|size| network.stream(1, 2, size));
     network.wire(1, 2).drop_if(|datagram| datagram.bytes[0] == 0x80 && datagram.bytes.len() > 11 + 1350);
     network.run_for(Span::secs(9));
     assert_eq!(network.lost(&streams), 0);
-    assert!(network.why(1, "node2").unwrap().paths[0].deliveries[0].mean_excess_ms.is_some());
+    assert!(network.why(1, "node2").unwrap().paths[0].deliveries[0].p50_ms.is_some());
 }
 
 /// Has the stream wait twice as long after each packet, as TCP does while nothing is acknowledged. It takes 12.6 s.
@@ -324,7 +322,7 @@ fn packets_that_had_lost_their_label_are_not_reported_lost_once_labels_return() 
     network.wire(2, 3).alter(|_| {});
     for _ in 0..8 {
         network.run_for(Span::secs(1));
-        assert_eq!(delivery(&network).lost.unwrap_or(0), 0);
+        assert_eq!(delivery(&network).lost, 0);
     }
 }
 
@@ -337,7 +335,7 @@ fn packets_that_wait_for_their_source_to_be_announced_are_counted_once() {
         network.run_for(Span::secs(1));
         network.restart(5);
         let delivery = delivery(&network);
-        assert!(delivery.lost == Some(0) && delivery.most_excess_ms < Some(5.0), "{delivery:?}");
+        assert!(delivery.lost == 0 && delivery.worst_ms < Some(15.0), "{delivery:?}");
     }
 }
 

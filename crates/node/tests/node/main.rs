@@ -17,4 +17,5 @@ mod overloads;
 mod policies;
 mod protection;
 mod restarts;
+mod sla;
 mod tenants;

@@ -118,7 +118,7 @@ fn the_ingress_shows_exactly_what_was_saved_and_what_was_not() {
     });
     network.run_for(Span::secs(6));
     assert_eq!(network.lost(&[stream]), 3);
-    let page = metrics::render(&network.status(1), &[]);
+    let page = metrics::render(&network.status(1), &[], &[]);
     for (name, count) in [("saved", 7), ("unrepaired", 3)] {
         let line =
             format!("neap_class_{name}_packets_total{{class=\"games\",priority=\"normal\"}} {count}\n");

@@ -55,7 +55,7 @@ fn any_one_node_on_the_path_keeps_tenants_apart_and_names_those_that_do_not() {
             "neap_tenant_refused_packets_total{{tenant=\"acme\"}} {}\n",
             status.counters.data.tenant_drops
         );
-        let page = metrics::render(&status, &[]);
+        let page = metrics::render(&status, &[], &[]);
         assert!(
             page.contains(&line) && page.contains("other_tenants 2\n") && !page.contains("bolt"),
             "{page}"

@@ -43,6 +43,11 @@ impl ClassId {
         (self.0 >> 3) as usize
     }
 
+    /// Names the class in a stamp. After very many changes of the classes, the newest all share the last number.
+    pub(crate) fn number(self) -> u16 {
+        u16::try_from(self.place()).unwrap_or(u16::MAX)
+    }
+
     pub const fn priority(self) -> Priority {
         Priority::from_bits(self.0 as u8)
     }
@@ -165,6 +170,16 @@ impl Classes {
 
     pub fn name(&self, class: ClassId) -> String {
         self.state.lock().known[class.place()].name.clone()
+    }
+
+    /// The name of the class that has this number in a stamp, unless several share it.
+    pub fn name_by_number(&self, number: u16) -> Option<String> {
+        self.state
+            .lock()
+            .known
+            .get(usize::from(number))
+            .filter(|_| number < u16::MAX)
+            .map(|it| it.name.clone())
     }
 
     /// The classes in force: the configured ones in their order, and then the built-in ones.

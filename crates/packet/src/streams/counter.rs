@@ -1,4 +1,4 @@
-//! One thread's counts of streams, and its choice of the packets that are stamped or checked for damage.
+//! One thread's counts of streams, and its choice of the packets that are checked for damage.
 
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use neap_core::{NodeId, PathLabel, PathTest, Span, StreamId, Time};
 
 use super::{FORGET_AFTER, Stream, Streams};
-use crate::{IpPacket, Stamp};
+use crate::IpPacket;
 
 /// Samples are at least this far apart, in time and in packets.
 const SAMPLE_GAP: (Span, u32) = (Span::millis(100), 8);
@@ -25,12 +25,12 @@ struct Sampler {
 }
 
 impl Sampler {
-    /// Takes a packet, and says whether it is the next sample. Only one that `is_fit` can be.
+    /// Takes a packet, and says whether it is the next sample.
     #[inline]
-    fn picks(&mut self, now: Time, is_fit: bool) -> bool {
+    fn picks(&mut self, now: Time) -> bool {
         self.skipped = self.skipped.saturating_add(1);
         let gap = if self.skipped >= SAMPLE_GAP.1 { SAMPLE_GAP.0 } else { LONGEST_SAMPLE_GAP };
-        let picks = now - self.last >= gap && is_fit;
+        let picks = now - self.last >= gap;
         if picks {
             *self = Self { last: now, skipped: 0 };
         }
@@ -43,18 +43,13 @@ struct Local {
     /// The intact packets that are yet to be added to the shared count.
     pending: u32,
     checks: Sampler,
-    stamps: Sampler,
     wary_until: Time,
     last_packet: Time,
-    /// The longest time between two packets since the last stamp.
-    gap: Span,
 }
 
 impl Local {
-    /// Returns the stream's total.
-    fn settle(&mut self) -> u32 {
-        let pending = std::mem::take(&mut self.pending);
-        self.shared.intact.fetch_add(pending, Relaxed).wrapping_add(pending)
+    fn settle(&mut self) {
+        self.shared.intact.fetch_add(std::mem::take(&mut self.pending), Relaxed);
     }
 }
 
@@ -76,72 +71,45 @@ impl Counter {
         Self { streams, locals: HashMap::default(), pending: Vec::new(), pruned: Time(0) }
     }
 
-    /// Counts a packet, and returns its stream. A damaged packet is not counted at either end, so the path is blamed
-    /// only for those that it has damaged itself.
+    /// Counts a packet, and says whether it may be intact. A damaged one is not counted at either end, so the path is
+    /// blamed only for those that it has damaged itself.
     #[inline]
-    fn count(&mut self, now: Time, node: NodeId, id: StreamId, packet: &IpPacket<'_>) -> Option<&mut Local> {
+    pub fn count(&mut self, now: Time, (node, id): (NodeId, StreamId), packet: &IpPacket<'_>) -> bool {
         if now - self.pruned >= FORGET_AFTER {
             self.pruned = now;
             self.locals.retain(|_, local| !local.shared.forgotten.load(Relaxed));
         }
         let local = match self.locals.entry(key(node, id)) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => place.insert(Local {
-                shared: self.streams.open(now, node, id)?,
-                pending: 0,
-                checks: Sampler::default(),
-                stamps: Sampler::default(),
-                wary_until: if id.path == PathLabel::TEST { Time::NEVER } else { Time(0) },
-                last_packet: now,
-                gap: Span::ZERO,
-            }),
+            Entry::Vacant(place) => {
+                let Some(shared) = self.streams.open(now, node, id) else { return true };
+                let wary_until = if id.path == PathLabel::TEST { Time::NEVER } else { Time(0) };
+                place.insert(Local {
+                    shared,
+                    pending: 0,
+                    checks: Sampler::default(),
+                    wary_until,
+                    last_packet: now,
+                })
+            }
         };
-        if local.checks.picks(now, true) || now < local.wary_until {
+        if local.checks.picks(now) || now < local.wary_until {
             if local.shared.forgotten.load(Relaxed) {
-                local.shared = self.streams.open(now, node, id)?;
+                let Some(shared) = self.streams.open(now, node, id) else { return true };
+                local.shared = shared;
             }
             local.shared.used.store(now.0, Relaxed);
             if packet.is_damaged() {
                 local.wary_until = local.wary_until.max(now + WARY_FOR);
-                return None;
+                return false;
             }
         }
         if local.pending == 0 {
             self.pending.push(key(node, id));
         }
         local.pending += 1;
-        (local.gap, local.last_packet) = (local.gap.max(now - local.last_packet), now);
-        Some(local)
-    }
-
-    /// Counts a packet that enters the overlay here. Returns its stamp, if one is due and it `has_room`.
-    #[inline]
-    pub fn send(
-        &mut self,
-        now: Time,
-        (dest, id): (NodeId, StreamId),
-        packet: &IpPacket<'_>,
-        has_room: bool,
-    ) -> Option<Stamp> {
-        let local = self.count(now, dest, id, packet)?;
-        local.stamps.picks(now, has_room).then(|| Stamp { number: local.settle(), sent: now.0 as u32 })
-    }
-
-    /// Counts a packet that leaves the overlay here.
-    #[inline]
-    pub fn receive(
-        &mut self,
-        now: Time,
-        (ingress, id): (NodeId, StreamId),
-        packet: &IpPacket<'_>,
-        stamp: Option<Stamp>,
-    ) {
-        if let Some((local, stamp)) = self.count(now, ingress, id, packet).zip(stamp) {
-            let arrived = local.settle();
-            if let Some(mut timing) = local.shared.timing.try_lock() {
-                timing.add(now, stamp, arrived, std::mem::take(&mut local.gap));
-            }
-        }
+        local.last_packet = now;
+        true
     }
 
     /// Whether the stream of a [`PathTest`] may have its next packet.

@@ -1,5 +1,5 @@
-//! Feeds the counts of [streams](crate::streams) from the packets that enter and leave the overlay here, and shows
-//! them to the core.
+//! Feeds the counts of [streams](crate::streams) and [blocks](crate::blocks) from the packets that enter and leave the
+//! overlay here, and shows the streams to the core.
 
 use std::sync::Arc;
 
@@ -7,8 +7,9 @@ use neap_core::{FlowId, FlowSent, NodeId, PathLabel, Span, StreamCount, StreamId
 
 use super::table::Key;
 use super::{Placement, Recorder, Traffic, flow_of};
+use crate::blocks::{Arrival, Departure};
 use crate::streams::{LastSeen, Streams};
-use crate::{Dissection, Header, IpPacket, Stamp};
+use crate::{Dissection, Fate, Header, IpPacket, PrefixTable, Stamp};
 
 /// A packet with a lower TTL may be meant to expire on the way, as those of `traceroute` are. Its loss says nothing.
 const LEAST_TTL: u8 = 32;
@@ -48,7 +49,7 @@ impl Traffic {
 }
 
 impl Recorder {
-    /// Counts a packet that enters the overlay here. Returns its label, and its stamp if one is due and it `has_room`.
+    /// Counts a packet that enters the overlay here. Returns its label, and its stamp if it `has_room`.
     #[inline]
     pub fn count_departure(
         &mut self,
@@ -62,7 +63,25 @@ impl Recorder {
             return (PathLabel::UNKNOWN, None);
         }
         let id = StreamId { path: placed.path.label(), priority: placed.class.priority() };
-        (id.path, self.sent.send(now, (placed.dest, id), packet, has_room))
+        if !self.sent.count(now, (placed.dest, id), packet) {
+            return (id.path, None);
+        }
+        let departure = if has_room { Departure::Stamped(id) } else { Departure::Unstamped };
+        let stamp =
+            self.blocks.depart(&self.traffic.blocks, now, (placed.dest, placed.class.number()), departure);
+        (id.path, has_room.then_some(stamp))
+    }
+
+    /// Counts a packet of the host's that is dropped here for want of a route.
+    #[cold]
+    pub(crate) fn count_unsent(&mut self, now: Time, prefixes: &PrefixTable, packet: &IpPacket<'_>) {
+        let (blocks, address) = (&self.traffic.blocks, packet.destination());
+        if let Some(dest) = prefixes.lookup(address).or_else(|| blocks.lost_node(address))
+            && let Some(tenancy) = self.check_tenants(packet)
+        {
+            let class = self.place(now, dest, &Dissection::of(packet), tenancy, None).class;
+            self.blocks.depart(&self.traffic.blocks, now, (dest, class.number()), Departure::Dropped);
+        }
     }
 
     /// Says whether this packet is to be followed by one that tests a path, and if so counts that.
@@ -74,19 +93,44 @@ impl Recorder {
             && !packet.transport().bytes.is_empty()
             && !packet.is_damaged();
         if is_due {
-            self.sent.send(now, stream, packet, false);
+            self.sent.count(now, stream, packet);
         }
         is_due
     }
 
-    /// Counts a packet that has reached its destination.
-    #[inline]
-    pub fn count_arrival(&mut self, now: Time, ingress: NodeId, header: Header<'_>, packet: &IpPacket<'_>) {
-        let id = StreamId { path: header.path, priority: header.priority };
-        if id.path == PathLabel::TEST {
-            return self.arrived.receive(now, (ingress, id), packet, None);
+    /// Counts a copy, or a packet that has arrived before and waited here. Neither is a new packet of its stream.
+    pub(crate) fn count_second_try(&mut self, now: Time, ingress: NodeId, header: Header<'_>, fate: Fate) {
+        if let (Some(stamp), Fate::Delivered) = (header.options.stamp(), fate) {
+            self.blocks.arrive(now, ingress, stamp, Arrival { stream: None, is_delivered: true });
         }
-        self.arrived.receive(now, (ingress, id), packet, header.options.stamp());
+    }
+
+    /// Counts a packet that has reached its destination, and met this `fate` there.
+    #[inline]
+    pub fn count_arrival(
+        &mut self,
+        now: Time,
+        ingress: NodeId,
+        header: Header<'_>,
+        packet: &IpPacket<'_>,
+        fate: Fate,
+    ) {
+        if header.options.is_copy() {
+            return self.count_second_try(now, ingress, header, fate);
+        }
+        let id = StreamId { path: header.path, priority: header.priority };
+        let is_intact = self.arrived.count(now, (ingress, id), packet);
+        match header.options.stamp() {
+            _ if id.path == PathLabel::TEST => return,
+            Some(stamp) if is_intact && fate != Fate::Malformed => {
+                let is_delivered = fate == Fate::Delivered;
+                self.blocks.arrive(now, ingress, stamp, Arrival { stream: Some(id), is_delivered });
+            }
+            None if id.path == PathLabel::UNKNOWN && packet.ttl() >= LEAST_TTL => {
+                self.blocks.arrive_stripped(now, ingress)
+            }
+            _ => {}
+        }
         let flow = flow_of(&self.traffic.fragments, &Dissection::of(packet));
         self.traffic.ends.arrived_flows.note(now, flow.digest());
     }

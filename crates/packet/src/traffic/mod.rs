@@ -26,6 +26,7 @@ use self::ends::Ends;
 use self::quotas::Quotas;
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, Key, RateTable, Writer, drain};
+use crate::blocks::{Blocks, Tally};
 use crate::class::Classifier;
 use crate::directory::Anycast;
 use crate::fragments::Fragments;
@@ -54,6 +55,7 @@ impl Key for SenderKey {
 }
 
 pub struct Traffic {
+    pub blocks: Blocks,
     pub classes: Classes,
     pub tenants: Tenants,
     pub connections: Connections,
@@ -119,6 +121,7 @@ impl Traffic {
 
     pub fn with_limit(limit: usize) -> Self {
         Self {
+            blocks: Blocks::default(),
             classes: Classes::default(),
             tenants: Tenants::default(),
             connections: Connections::new(limit * Self::CONNECTIONS_PER_FLOW),
@@ -259,6 +262,7 @@ pub struct Recorder {
     senders: Writer<SenderKey>,
     sent: Counter,
     arrived: Counter,
+    pub(crate) blocks: Tally,
     detoured: u64,
     fallbacks: u64,
 }
@@ -286,6 +290,7 @@ impl Recorder {
             checker: Checker::new(&traffic.tenants),
             sent: Counter::new(traffic.ends.sent.clone()),
             arrived: Counter::new(traffic.ends.arrived.clone()),
+            blocks: Tally::default(),
             traffic,
             flows,
             senders,
@@ -425,6 +430,7 @@ impl Recorder {
         self.senders.flush();
         self.sent.flush();
         self.arrived.flush();
+        self.blocks.flush(&self.traffic.blocks);
         drain(&mut self.detoured, &self.traffic.detoured);
         drain(&mut self.fallbacks, &self.traffic.fallbacks);
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use neap_core::{LinkId, NodeId, Priority, Span, Time, UNHINDERED};
 use neap_packet::{
     DataPacket, Dissection, FlowQueue, IpPacket, LONGEST_WAIT, Offer, Outgoing, Output, STALE_AFTER, Switch,
+    View,
 };
 
 use crate::common::{udp4, udp6};
@@ -91,7 +92,8 @@ fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Lef
                 paced.2 = flow.ingress;
                 (packet[1], packet[6]) = (if flow.ecn { 0x20 } else { 0 }, flow.protocol);
                 packet[4..6].copy_from_slice(&(flow.bytes as u16 - 40).to_be_bytes());
-                switch.ingress(now, view(), &mut packet, &mut paced);
+                // No packet has room for a stamp, so each has the size that its flow says.
+                switch.ingress(now, View { mtu: 0, ..view() }, &mut packet, &mut paced);
                 due = Some(now);
             }
         }

@@ -3,7 +3,7 @@
 //! A poll and the data take different times to reach the egress, so one interval's counts can be far off. A verdict
 //! therefore needs several bad intervals in a row, and any good one ends the suspicion.
 
-use crate::{Delivery, Span, Stamps, StreamCount, Time};
+use crate::{Span, StreamCount, Time};
 
 /// Loss must go on for this long after it was first seen. That outlasts a burst, and gives the tunnels' own
 /// checks the first turn.
@@ -50,7 +50,6 @@ struct Reading {
     at: Time,
     sent: u32,
     arrived: u32,
-    unlabelled: u32,
     /// By how much the arrivals ran ahead in the interval before, as they do when a poll is slow.
     surplus: u32,
 }
@@ -59,21 +58,18 @@ struct Reading {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Account {
     last: Option<Reading>,
-    stamps: Option<Stamps>,
     streak: Option<Streak>,
     /// Decaying sums of the packets that were sent and lost before the streak.
     usual: (f64, f64),
     /// The last good intervals in those sums, the latest first.
     recent: [Interval; 4],
-    pub delivery: Option<Delivery>,
 }
 
 impl Account {
     /// Takes the counts for the poll that left `at` that time. `unlabelled` counts the packets that may be of any
     /// stream. Returns the packets that were sent and lost since the last poll, if that is known.
     pub fn observe(&mut self, at: Time, sent: u32, far: StreamCount, unlabelled: u32) -> Option<(u32, u32)> {
-        let now = Reading { at, sent, arrived: far.intact.wrapping_add(unlabelled), unlabelled, surplus: 0 };
-        let earlier = std::mem::replace(&mut self.stamps, far.stamps);
+        let now = Reading { at, sent, arrived: far.intact.wrapping_add(unlabelled), surplus: 0 };
         let last = self.last.replace(now)?;
         // A count that has gone back has started again.
         let growth = |new: u32, old: u32| u32::try_from(new.wrapping_sub(old).cast_signed()).ok();
@@ -84,23 +80,6 @@ impl Account {
         self.last = Some(Reading { surplus: arrived.saturating_sub(sent), ..now });
         let lost = sent.saturating_sub(arrived + last.surplus);
         self.weigh(Interval { from: last.at, until: at, sent: sent.into(), lost: lost.into() });
-
-        let between_stamps = far.stamps.zip(earlier).and_then(|(new, old)| {
-            let (sent, lost) =
-                (growth(new.number, old.number)?, growth(new.missing, old.missing).unwrap_or(0));
-            // A packet that has only lost its label is missing between stamps too.
-            let is_exact = lost == 0 || unlabelled == last.unlabelled;
-            (lost <= sent).then_some((sent, is_exact.then_some(lost)))
-        });
-        let exact = between_stamps.unwrap_or((sent, (lost == sent).then_some(lost)));
-        self.delivery = Some(Delivery {
-            id: far.id,
-            from: last.at,
-            until: at,
-            sent: exact.0,
-            lost: exact.1,
-            stamps: far.stamps,
-        });
         Some((sent, lost))
     }
 
@@ -125,11 +104,6 @@ impl Account {
         self.streak.take_if(|_| self.last.is_none_or(|it| now - it.at > SUSPECTED_FOR));
     }
 
-    /// Leaves the present interval without an exact figure for its loss.
-    pub fn forget_stamps(&mut self) {
-        self.stamps = None;
-    }
-
     /// Drops the present interval and any suspicion.
     pub fn start_over(&mut self) {
         (self.last, self.streak) = (None, None);
@@ -138,6 +112,10 @@ impl Account {
     /// Whether a poll at this time or later has found new packets in the stream.
     pub fn has_sent_since(&self, time: Time) -> bool {
         self.last.is_some_and(|it| it.at >= time)
+    }
+
+    pub fn polled(&self) -> Option<Time> {
+        self.last.map(|it| it.at)
     }
 
     pub fn sent(&self) -> Option<u32> {

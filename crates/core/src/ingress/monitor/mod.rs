@@ -13,7 +13,7 @@ pub(super) use self::watch::DarkPath;
 use self::watch::Watch;
 use super::probes::Probes;
 use crate::node::Node;
-use crate::wire::{Body, Poll, Receipt};
+use crate::wire::{Body, FarClock, Poll, Receipt};
 use crate::{NodeId, PathLabel, Span, Time};
 
 /// How often the meter is read for new destinations.
@@ -40,7 +40,8 @@ impl Monitor {
                 self.watches.entry(dest).or_insert_with(|| Watch::new(node, dest));
             }
         }
-        let mut due: Vec<_> = self.watches.values_mut().filter(|watch| watch.due <= now).collect();
+        let mut due: Vec<_> =
+            self.watches.values_mut().filter(|watch| watch.due <= now || watch.has_backlog).collect();
         due.sort_by_key(|watch| watch.due);
         for watch in due {
             // Half of the allowance is left for the padding that tests this node's own tunnels.
@@ -48,7 +49,7 @@ impl Monitor {
             if node.runs_late || !allowance.has(now, allowance.most() as usize / 2) {
                 return;
             }
-            watch.poll(node, probes);
+            if watch.due <= now { watch.poll(node, probes) } else { watch.poll_backlog(node) }
         }
     }
 }
@@ -63,6 +64,12 @@ pub(crate) fn answer_poll(node: &mut Node<'_>, ingress: NodeId, poll: &Poll) {
     streams.truncate(Poll::MOST_STREAMS + 1);
     let silences = (0..).zip(poll.flows.iter().map(|&digest| meter.flow_silence(ingress, digest)));
     let silent = silences.filter(|it| it.1 >= LEAST_SILENCE).take(Receipt::MOST_SILENT).collect();
-    let receipt = Receipt { number: poll.number, urgent: poll.urgent, unsure, streams, silent };
+    let reports = meter.report_blocks(ingress, &poll.blocks);
+    let clock = node.clock.zip(poll.skew).filter(|_| !reports.blocks.is_empty());
+    let clock = clock.map(|((era, steady_for), skew)| FarClock { era, steady_for, skew });
+    let (number, urgent) = (poll.number, poll.urgent);
+    let mut receipt =
+        Receipt { number, urgent, unsure, streams, silent, reports, is_truncated: false, clock };
+    receipt.truncate();
     node.notify(ingress, Body::Receipt(receipt));
 }

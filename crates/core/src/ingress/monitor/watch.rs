@@ -12,8 +12,8 @@ use crate::map::Step;
 use crate::node::Node;
 use crate::wire::{Body, Hop, Poll, Probe, Purpose, Receipt};
 use crate::{
-    Delivery, FlowId, FlowSent, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId,
-    StreamMeter, Time,
+    FlowId, FlowSent, InStep, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId, StreamMeter,
+    Time,
 };
 
 /// The time between routine polls. With a poll's journey and the time that a verdict takes, Repair has 2 s to spare.
@@ -82,6 +82,8 @@ pub(in crate::ingress) struct Watch {
     traces: BTreeMap<PathId, Traced>,
     /// Flows take turns if one poll cannot name them all. This one is next.
     next_flow: FlowId,
+    /// The last receipt was full, so more blocks may await their reports.
+    pub(super) has_backlog: bool,
 }
 
 fn explains_loss(hop: &Hop) -> bool {
@@ -108,11 +110,13 @@ impl Watch {
             silences: BTreeMap::new(),
             traces: BTreeMap::new(),
             next_flow: FlowId(0),
+            has_backlog: false,
         }
     }
 
-    pub fn deliveries(&self) -> impl Iterator<Item = Delivery> {
-        self.accounts.values().filter_map(|account| account.delivery)
+    /// Whether two polls in a row have had no receipt.
+    pub fn is_ignored(&self) -> bool {
+        self.unanswered > 2
     }
 
     /// The label of each path that is under a suspicion, and when that began.
@@ -131,8 +135,8 @@ impl Watch {
         self.suspicions().any(|(label, since)| now - since < URGENT_FOR && !is_explained(label))
     }
 
-    /// Polls the destination, if anything has been sent to it since the last receipt, or a flow has lately fallen
-    /// silent there.
+    /// Polls the destination, if anything has been sent to it since the last receipt, a block awaits its report,
+    /// or a flow has lately fallen silent there.
     pub(super) fn poll(&mut self, node: &mut Node<'_>, probes: &mut Probes) {
         let (now, dest) = (node.now, self.dest);
         self.due = now + URGENT_EVERY;
@@ -141,11 +145,14 @@ impl Watch {
         self.accounts.retain(|id, _| streams.iter().any(|it| it.id == *id));
         self.accounts.values_mut().for_each(|account| account.expire(now));
         streams.retain(|it| self.accounts.get(&it.id).and_then(Account::sent) != Some(it.intact));
-        let is_needed = !streams.is_empty() || !self.silences.is_empty() && self.is_urgent(now);
+        let mut blocks = meter.block_queries(dest);
+        blocks.truncate(Poll::MOST_BLOCKS);
+        let is_needed =
+            !streams.is_empty() || !blocks.is_empty() || !self.silences.is_empty() && self.is_urgent(now);
         if !is_needed || node.routes.table.next_hop(dest).is_none() {
             return;
         }
-        streams.sort_by_key(|it| self.accounts.get(&it.id).and_then(|it| Some(it.delivery?.until)));
+        streams.sort_by_key(|it| self.accounts.get(&it.id).and_then(Account::polled));
         streams.truncate(Poll::MOST_STREAMS);
         let flows = self.flows_to_poll(node, meter);
 
@@ -155,6 +162,8 @@ impl Watch {
             urgent: self.is_urgent(now),
             streams: streams.iter().map(|it| it.id).collect(),
             flows: flows.iter().map(|it| it.id.digest()).collect(),
+            blocks,
+            skew: Some(0),
         };
         node.allowances.troubled.spend(now, 2 * flows.len());
         node.notify(dest, Body::Poll(poll));
@@ -162,6 +171,34 @@ impl Watch {
         self.polled = Some(Polled { at: now, streams, flows });
         self.due = now + ANSWERED_WITHIN * (1 << self.unanswered.saturating_sub(2).min(2));
         self.unanswered = self.unanswered.saturating_add(1);
+    }
+
+    /// Asks about the blocks that the last poll or its receipt had no room for. The poll has a number that is not
+    /// awaited, so its receipt has no bearing on a verdict.
+    pub(super) fn poll_backlog(&mut self, node: &mut Node<'_>) {
+        self.has_backlog = false;
+        let mut blocks = node.meter.streams().map_or(Vec::new(), |meter| meter.block_queries(self.dest));
+        blocks.truncate(Poll::MOST_BLOCKS_ALONE);
+        if !blocks.is_empty() {
+            let (number, streams, flows) = (self.number ^ 32, Vec::new(), Vec::new());
+            node.allowances.troubled.spend(node.now, 8 * blocks.len());
+            node.notify(
+                self.dest,
+                Body::Poll(Poll { number, urgent: true, streams, flows, blocks, skew: Some(0) }),
+            );
+        }
+    }
+
+    fn hear_block_reports(&mut self, node: &Node<'_>, receipt: &Receipt) {
+        let clocks = receipt.clock.zip(node.clock).filter(|(far, (era, _))| far.era == *era);
+        let clocks = clocks.map(|(far, (_, steady_for))| InStep {
+            since: Time(node.now.0.saturating_sub(steady_for.min(far.steady_for).0)),
+            skew: Span(far.skew.unsigned_abs().into()),
+        });
+        if let Some(meter) = node.meter.streams() {
+            meter.hear_block_reports(self.dest, &receipt.reports, clocks);
+        }
+        self.has_backlog |= receipt.is_truncated || receipt.reports.blocks.len() >= Poll::MOST_BLOCKS / 2;
     }
 
     /// The silent flows first, and then the others in turn.
@@ -203,10 +240,10 @@ impl Watch {
 
     /// Takes a receipt. Returns how many packets of a [`PathTest`] were sent and lost since the last one.
     pub fn hear_receipt(&mut self, node: &mut Node<'_>, receipt: &Receipt) -> Option<(u32, u32)> {
+        self.hear_block_reports(node, receipt);
         let polled = self.polled.take_if(|_| receipt.number == self.number)?;
         // An egress that has missed a poll may have restarted, and its counts may have passed the old ones since.
         if self.unanswered > 1 {
-            self.accounts.values_mut().for_each(Account::forget_stamps);
             self.steady_since = node.now;
         }
         (self.unanswered, self.answered, self.due) = (0, polled.at, polled.at + POLL_EVERY);

@@ -111,7 +111,12 @@ impl Clock {
         links.into_iter().for_each(|link| (link.ours, link.wanted) = (state, skewed));
     }
 
-    fn shift(&self) -> u32 {
+    /// The clock's era, and for how long it has not jumped.
+    pub fn steadiness(&self, now: Time) -> Option<(Era, Span)> {
+        self.era.map(|(era, _)| (era, now - self.jumped))
+    }
+
+    pub fn shift(&self) -> u32 {
         self.shift as i64 as u32
     }
 

@@ -215,6 +215,11 @@ impl Skew {
             && self.disagreeing_since.is_some_and(|since| now - since > CLOCK_EXPECTED_IN)
     }
 
+    /// The skew as measured, in microseconds, whether or not costs use it. `None` if the neighbour's clock is in doubt.
+    pub fn measured(&self, now: Time) -> Option<i32> {
+        self.measured.filter(|_| !self.is_doubted(now)).map(|it| it.skew as i32)
+    }
+
     pub(super) fn is_heard(&self) -> bool {
         self.offset.is_some()
     }

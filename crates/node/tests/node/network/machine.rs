@@ -24,6 +24,8 @@ use neap_plane::{Envelope, Mailbox, Plane, Snapshot};
 use neap_tunnel::Handshake;
 use parking_lot::Mutex;
 
+use super::HostClock;
+
 /// How long the keeper holds the device and the handover for the next daemon.
 const KEPT_FOR: Span = Span::millis(3500);
 /// How long the host goes on routing a lost prefix into the device.
@@ -106,6 +108,8 @@ pub struct Machine {
     /// How long the host takes for a piece of key work, and how many pieces its daemons have asked for.
     pub key_work_takes: Span,
     pub key_work_count: usize,
+    pub clock: HostClock,
+    pub sla: neap_history::sla::Store,
     pub change_log: String,
     /// What the history was told, but for changes of routes.
     pub events: Vec<Event>,
@@ -133,6 +137,8 @@ impl Machine {
             disk: Disk::default(),
             key_work_takes: Span::ZERO,
             key_work_count: 0,
+            clock: HostClock::default(),
+            sla: neap_history::sla::Store::new(None),
             change_log: String::new(),
             events: Vec::new(),
             io: Memory::new(),
@@ -208,6 +214,7 @@ impl Machine {
 
     /// Whether a program's packet for the address goes into the device.
     pub fn routes_to(&self, now: Time, address: IpAddr) -> bool {
+        let now = self.clock.at(now);
         let matches = self.routes.iter().filter(|(prefix, _)| prefix.contains(&address));
         let longest = matches.max_by_key(|(prefix, _)| prefix.prefix_len());
         (self.is_running() || now < self.kept_until) && longest.is_some_and(|(_, &until)| now < until)
@@ -220,6 +227,7 @@ impl Machine {
 
     pub fn start(&mut self, now: Now, seed: u64) {
         assert!(!self.is_running());
+        let now = self.clock.both_at(now);
         let is_kept = now.time < self.kept_until;
         self.io = if is_kept { self.io.restart() } else { Memory::new() };
         self.io.set_time(now.time);
@@ -274,29 +282,32 @@ impl Machine {
     }
 
     pub fn read(&self, now: Time, question: &Request) -> Answer {
-        self.daemon.as_ref().expect("the daemon runs").node.read(now, question)
+        self.daemon.as_ref().expect("the daemon runs").node.read(self.clock.at(now), question)
     }
 
     /// The next step will be a turn.
     pub fn give(&mut self, now: Now, input: Input<'_>) {
         let daemon = self.daemon.as_mut().expect("the daemon runs");
         daemon.inbox.is_urgent.store(true, Relaxed);
-        daemon.node.handle(now, input);
+        daemon.node.handle(self.clock.both_at(now), input);
     }
 
     pub fn due(&self) -> Time {
         match &self.daemon {
             None => Time::NEVER,
             Some(daemon) if daemon.inbox.is_urgent.load(Relaxed) => Time(0),
-            Some(daemon) => daemon
-                .node
-                .deadline()
-                .min(daemon.plane.due())
-                .min(daemon.key_work.front().map_or(Time::NEVER, |it| it.0)),
+            Some(daemon) => self.clock.reaches(
+                daemon
+                    .node
+                    .deadline()
+                    .min(daemon.plane.due())
+                    .min(daemon.key_work.front().map_or(Time::NEVER, |it| it.0)),
+            ),
         }
     }
 
     pub fn step(&mut self, now: Now) {
+        let now = self.clock.both_at(now);
         let Some(Daemon { node, plane, inbox, next_sweep, key_work, .. }) = &mut self.daemon else { return };
         self.io.step(plane);
         if now.time >= *next_sweep {
@@ -343,6 +354,10 @@ impl Machine {
                     self.answers.insert(client, answer);
                 }
                 Output::Update(update) => self.disk.latest.apply(update),
+                Output::Sla(update) => {
+                    self.sla.note(update);
+                    self.sla.save(false);
+                }
                 Output::Save => self.disk.save(now.time),
                 Output::Change(time, line) => {
                     self.change_log += &format!("{} {line}\n", time.as_microsecond())

@@ -3,6 +3,7 @@
 #[path = "../../../../tunnel/src/tests/clock.rs"]
 mod clock;
 mod commands;
+mod host_clock;
 mod machine;
 mod stream;
 mod wire;
@@ -20,6 +21,7 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::commands::Outcome;
 use self::commands::{Job, Threads, Wait};
+pub use self::host_clock::HostClock;
 use self::machine::Machine;
 pub use self::stream::{Stream, StreamId};
 pub use self::wire::{Shaper, length};
@@ -129,7 +131,7 @@ impl Network {
     fn set_time(&mut self, now: Time) {
         self.now = now;
         clock::set(now, now + BOOTED);
-        self.machines.iter().for_each(|machine| machine.io.set_time(now));
+        self.machines.iter().for_each(|machine| machine.io.set_time(machine.clock.at(now)));
     }
 
     pub fn run_for(&mut self, span: Span) {
@@ -254,7 +256,8 @@ impl Network {
     }
 
     pub fn crash(&mut self, node: usize) {
-        self.machines[node - 1].kill(self.now);
+        let now = self[node].clock.at(self.now);
+        self[node].kill(now);
         self.run_for(START_TAKES);
     }
 

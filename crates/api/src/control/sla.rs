@@ -1,0 +1,144 @@
+//! What this node's own traffic has met on its way to each far site.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// Stands for the sites or classes that had no room of their own.
+pub const OTHER: &str = "(other)";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Query {
+    /// A site, or a node or an address in one.
+    pub destination: Option<String>,
+    /// Without it the span is a day, or as much of one as has passed since the first record.
+    pub since: Option<Timestamp>,
+    pub until: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sla {
+    /// The span, widened to whole minutes.
+    pub since: Timestamp,
+    pub until: Timestamp,
+    /// Some packets since this time still await their reports, and are in no row.
+    pub awaited_since: Option<Timestamp>,
+    pub rows: Vec<Row>,
+    /// The minutes that are in any of the `lacking`.
+    pub lacking_minutes: u64,
+    /// The earliest first. Only the latest thousand are listed.
+    pub lacking: Vec<Lacking>,
+    pub earlier_lacking: usize,
+    /// Why the latest figures will not outlast a restart, if they will not.
+    pub unsaved: Option<String>,
+}
+
+/// One class's packets to one site.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Row {
+    pub site: String,
+    pub class: String,
+    /// The packets whose fate is known. All figures below are of these.
+    pub packets: u64,
+    /// Further packets, whose fate is not.
+    pub unknown_packets: u64,
+    /// The packets that were never delivered, and those that would not have been without repair.
+    pub lost: u64,
+    pub lost_before_repair: u64,
+    /// The same as shares of `packets`.
+    pub loss: Option<f64>,
+    pub loss_before_repair: Option<f64>,
+    /// The delivered packets whose one-way delay is known.
+    pub timed_packets: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+    pub worst_ms: Option<f64>,
+    /// The delays of so many packets rest on the estimate that their path was longer one way. They are out by up to
+    /// `skew_ms` if it was not.
+    pub skewed_packets: u64,
+    pub skew_ms: f64,
+    pub longest_gap_ms: Option<f64>,
+    /// The minutes in which something is lacking for the site.
+    pub lacking_minutes: u64,
+}
+
+/// Minutes in a row whose figures are missing or incomplete.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lacking {
+    pub since: Timestamp,
+    pub until: Timestamp,
+    /// `None` for all.
+    pub site: Option<String>,
+    pub reason: Reason,
+}
+
+/// Stored files know each by its position, so add new ones at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    Down,
+    Restart,
+    Unreachable,
+    NoReport,
+    OldVersion,
+    ClocksUnsteady,
+    ClockStep,
+    HostDrops,
+    TooLarge,
+    TooMany,
+}
+
+impl Reason {
+    pub fn explanation(self) -> &'static str {
+        match self {
+            Self::Down => "this daemon was not running, or its record is gone",
+            Self::Restart => "one end restarted before some packets were reported",
+            Self::Unreachable => {
+                "a node there was unreachable; packets that the host refused are not counted"
+            }
+            Self::NoReport => "the far end sent no report",
+            Self::OldVersion => "the far end or a relay runs the old version 0.3.0",
+            Self::ClocksUnsteady => "some delays are unknown, as the two ends' clocks were not in step",
+            Self::ClockStep => "this host's clock was set",
+            Self::HostDrops => "this host dropped packets before the daemon could read them",
+            Self::TooLarge => "most of a class's packets had no room for a stamp",
+            Self::TooMany => "there were too many sites and classes to keep apart",
+        }
+    }
+}
+
+/// The running totals of one site and class, for Prometheus.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Series {
+    pub site: String,
+    pub class: String,
+    pub packets: u64,
+    pub unknown_packets: u64,
+    pub lost: u64,
+    pub lost_before_repair: u64,
+    pub delays: Buckets,
+    /// Each observation is the longest gap in a report.
+    pub gaps: Buckets,
+}
+
+impl Series {
+    /// In seconds.
+    pub const DELAY_BOUNDS: [f64; 14] =
+        [0.001, 0.002, 0.005, 0.01, 0.02, 0.03, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0];
+    pub const GAP_BOUNDS: [f64; 5] = [0.05, 0.1, 0.3, 1.0, 10.0];
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Buckets {
+    /// For each bound and then for infinity, the values between it and the bound before. Zeros at the end may be left out.
+    pub counts: Vec<u64>,
+    pub sum: f64,
+}
+
+impl Buckets {
+    pub fn observe(&mut self, bounds: &[f64], value: f64, times: u64) {
+        self.counts.resize(bounds.len() + 1, 0);
+        self.counts[bounds.partition_point(|&bound| bound < value)] += times;
+        self.sum += value * times as f64;
+    }
+}

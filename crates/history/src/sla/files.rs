@@ -1,0 +1,93 @@
+//! The directory of the figures.
+//!
+//! | file | contents |
+//! |---|---|
+//! | `HOUR.minutes` | the records of one hour, which is counted from 1970 |
+//! | `HOUR.summary` | their sum, which only makes long queries quick |
+//! | `open` | the minutes that are still under way, in case of a crash |
+//!
+//! Nothing is synced, since a stopping daemon would wait for that. What a power cut takes shows as lacking.
+
+use std::collections::BTreeSet;
+use std::fs::{self, OpenOptions};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use super::record;
+
+/// Hours are counted and not dated, so a clock that jumps far ahead deletes nothing. They make 36 days.
+const KEPT_HOURS: usize = 36 * 24;
+/// An hour has room for a few more records than minutes.
+const MOST_IN_AN_HOUR: usize = 64 * record::MOST_BYTES;
+
+pub(super) struct Files(pub PathBuf);
+
+/// A file that is not there is empty.
+fn or_empty<T: Default>(result: io::Result<T>) -> io::Result<T> {
+    use io::ErrorKind::{NotADirectory, NotFound};
+    result.or_else(|error| {
+        if matches!(error.kind(), NotFound | NotADirectory) { Ok(T::default()) } else { Err(error) }
+    })
+}
+
+pub(super) fn read(file: &Path) -> io::Result<Vec<u8>> {
+    or_empty(fs::read(file))
+}
+
+pub(super) fn length(file: &Path) -> io::Result<u64> {
+    or_empty(fs::metadata(file).map(|it| it.len()))
+}
+
+impl Files {
+    pub fn minutes(&self, hour: i64) -> PathBuf {
+        self.0.join(format!("{hour}.minutes"))
+    }
+
+    pub fn summary(&self, hour: i64) -> PathBuf {
+        self.0.join(format!("{hour}.summary"))
+    }
+
+    pub fn open(&self) -> PathBuf {
+        self.0.join("open")
+    }
+
+    pub fn hours(&self) -> io::Result<BTreeSet<i64>> {
+        let hour =
+            |entry: fs::DirEntry| entry.file_name().to_str()?.strip_suffix(".minutes")?.parse::<i32>().ok();
+        or_empty(
+            fs::read_dir(&self.0).map(|entries| entries.flatten().filter_map(hour).map(i64::from).collect()),
+        )
+    }
+
+    /// A frame that would overfill its hour is dropped.
+    pub fn append(&self, hour: i64, frame: &[u8]) -> io::Result<()> {
+        fs::create_dir_all(&self.0)?;
+        let mut file = OpenOptions::new().create(true).append(true).open(self.minutes(hour))?;
+        let before = file.metadata()?.len();
+        if before as usize + frame.len() > MOST_IN_AN_HOUR {
+            return Ok(());
+        }
+        file.write_all(frame).inspect_err(|_| _ = file.set_len(before))
+    }
+
+    pub fn replace(&self, file: &Path, contents: &[u8]) -> io::Result<()> {
+        if contents.is_empty() {
+            return or_empty(fs::remove_file(file));
+        }
+        let draft = self.0.join("draft");
+        fs::create_dir_all(&self.0)?;
+        fs::write(&draft, contents)?;
+        fs::rename(draft, file)
+    }
+
+    /// Deletes the oldest hours. Those after the `present` one are counted apart, as the clock may be wrong now.
+    pub fn prune(&self, present: i64) -> io::Result<()> {
+        let hours = self.hours()?;
+        let sides = [hours.range(..=present), hours.range(present + 1..)];
+        for &hour in sides.into_iter().flat_map(|side| side.rev().skip(KEPT_HOURS)) {
+            self.replace(&self.summary(hour), &[])?;
+            self.replace(&self.minutes(hour), &[])?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,173 @@
+//! Keeps the delay, loss and gaps of this node's traffic for each minute, far site and class, for 35 days.
+//!
+//! The control thread adds to the minutes in memory, the history's thread writes them, and clients' threads read both.
+//! A minute is complete only if its records say that the daemon watched all of it. So whatever is lost on the way to
+//! the disk, or on it, shows as lacking.
+
+mod files;
+mod query;
+mod recent;
+mod record;
+mod series;
+#[cfg(test)]
+mod tests;
+mod totals;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::PathBuf;
+use std::sync::{Arc, Once};
+
+use jiff::Timestamp;
+use neap_api::control::sla::{Reason, Series};
+use neap_core::Span;
+use parking_lot::Mutex;
+
+use self::files::Files;
+use self::recent::Recent;
+use self::record::{Record, records};
+use self::series::AllSeries;
+pub use self::totals::Figures;
+use self::totals::{MOST_ROWS, Totals};
+
+const MINUTE_US: i64 = 60_000_000;
+/// How often the minutes that are under way are written.
+const SAVE_EVERY_S: u64 = 4;
+/// A larger summary is not kept.
+const MOST_SUMMARY_BYTES: usize = 8 * record::MOST_BYTES;
+
+fn minute_of(time: Timestamp) -> i64 {
+    time.as_microsecond().div_euclid(MINUTE_US)
+}
+
+fn hour_of(minute: i64) -> i64 {
+    minute.div_euclid(60)
+}
+
+/// What the node has learned since its last update.
+#[derive(Default)]
+pub struct Update {
+    pub time: Timestamp,
+    /// For how long before that the daemon has been running.
+    pub watched: Span,
+    /// When the packets were sent, their far site and their class.
+    pub figures: Vec<(Timestamp, String, String, Figures)>,
+    /// The minutes that are incomplete for a site, or for all.
+    pub lacking: Vec<(Timestamp, Option<String>, Reason)>,
+    /// By site, when the oldest packets were sent that have no report yet.
+    pub awaited: BTreeMap<String, Timestamp>,
+}
+
+/// What the thread that writes remembers.
+#[derive(Default)]
+struct Written {
+    time: Timestamp,
+    /// The hour in which old files were last deleted.
+    pruned: Option<i64>,
+    /// The hours that may need a new summary.
+    changed: BTreeSet<i64>,
+}
+
+pub struct Store {
+    /// The control thread takes these two locks, so they are never held while a file is used.
+    recent: Mutex<Recent>,
+    series: Mutex<AllSeries>,
+    files: Option<Files>,
+    recovered: Once,
+    written: Mutex<Written>,
+}
+
+impl Store {
+    /// Without a directory, the latest figures stay in memory.
+    pub fn new(dir: Option<PathBuf>) -> Self {
+        let (recent, series, written) = Default::default();
+        Self { recent, series, files: dir.map(Files), recovered: Once::new(), written }
+    }
+
+    /// It never waits for the disk.
+    pub fn note(&self, update: Update) {
+        let (mut series, minute) = (self.series.lock(), minute_of(update.time));
+        series.expire(minute);
+        update.figures.iter().for_each(|(_, site, class, figures)| series.add(minute, site, class, figures));
+        self.recent.lock().note(update);
+    }
+
+    pub fn series(&self) -> Vec<Series> {
+        self.series.lock().read()
+    }
+
+    /// Takes up the minutes that were under way when the last run ended.
+    fn recover(&self) {
+        self.recovered.call_once(|| {
+            let bytes = self.files.as_ref().and_then(|it| files::read(&it.open()).ok()).unwrap_or_default();
+            let frames = records(&bytes).map(|it| (it.minute, it.frame().into())).collect();
+            self.recent.lock().closed(frames);
+        });
+    }
+
+    /// Writes what is due. Call it every few seconds, and once more as the daemon `ends`.
+    pub fn save(&self, ends: bool) {
+        self.recover();
+        let (written, time) = (&mut *self.written.lock(), self.recent.lock().time);
+        if !ends && time.as_second().abs_diff(written.time.as_second()) < SAVE_EVERY_S {
+            return;
+        }
+        written.time = time;
+        let closing = self.recent.lock().close();
+        let frames = closing
+            .into_iter()
+            .map(|it| (it.minute, Arc::unwrap_or_clone(it).bounded_frame().into()))
+            .collect();
+        self.recent.lock().closed(frames);
+        let Some(files) = &self.files else { return };
+        // Old files go first, since that may be what a full disk needs.
+        let tidied = if ends { Ok(()) } else { written.tidy(files) };
+        let failure = self
+            .write(files, written, ends)
+            .and(tidied)
+            .err()
+            .map(|error| format!("{}: {error}", files.0.display()));
+        let earlier = std::mem::replace(&mut self.recent.lock().failure, failure.clone());
+        if let (None, Some(failure)) = (earlier, failure) {
+            tracing::warn!("cannot save the figures for `neap sla`: {failure}");
+        }
+    }
+
+    fn write(&self, files: &Files, written: &mut Written, ends: bool) -> io::Result<()> {
+        let oldest = || self.recent.lock().unsaved.front().cloned();
+        while let Some((minute, frame)) = oldest() {
+            files.append(hour_of(minute), &frame)?;
+            self.recent.lock().drop_oldest_frame();
+            written.changed.insert(hour_of(minute));
+        }
+        let mut recent = self.recent.lock().clone();
+        recent.give_up(true);
+        // An idle node writes only once a minute.
+        let open = recent.open.into_values().filter(|it| ends || !it.totals.sites.is_empty());
+        files.replace(
+            &files.open(),
+            &Vec::from_iter(open.flat_map(|it| Arc::unwrap_or_clone(it).bounded_frame())),
+        )
+    }
+}
+
+impl Written {
+    /// Deletes old hours, and sums up those that are over.
+    fn tidy(&mut self, files: &Files) -> io::Result<()> {
+        let present = hour_of(minute_of(self.time));
+        if self.pruned != Some(present) {
+            files.prune(present)?;
+            self.pruned = Some(present);
+        }
+        for hour in self.changed.extract_if(..present, |_| true) {
+            let (bytes, mut totals) = (files::read(&files.minutes(hour))?, Totals::default());
+            query::sum_minutes(&mut totals, records(&bytes), hour * 60..hour * 60 + 60, None, Timestamp::MAX);
+            let summary = Record { minute: hour * 60, id: bytes.len() as u64, watched_us: 0, totals };
+            let frame = summary.frame();
+            if summary.totals.rows < MOST_ROWS && frame.len() <= MOST_SUMMARY_BYTES {
+                files.replace(&files.summary(hour), &frame)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,194 @@
+//! Sums up the minutes of a span, from the files and from memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::Range;
+
+use jiff::Timestamp;
+use neap_api::control::Answer;
+use neap_api::control::sla::{Lacking, Query, Reason, Row, Sla};
+
+use super::recent::Recent;
+use super::record::{Record, records};
+use super::totals::{Figures, Minutes, Site, Totals};
+use super::{MINUTE_US, Store, files, hour_of, minute_of};
+
+const DAY: i64 = 24 * 60;
+const LONGEST_SPAN: i64 = 400 * DAY;
+const MOST_LACKING: usize = 1000;
+/// A slewed clock, or one that is read a little late, makes a minute seem shorter by up to this.
+const WATCHED_WITHIN_US: i64 = 1_000_000;
+
+fn start_of(minute: i64) -> Timestamp {
+    Timestamp::from_second(minute * 60).unwrap_or(Timestamp::MIN)
+}
+
+/// Adds the records of these minutes to `totals`, and marks the minutes that they do not cover up to `now`. Of a
+/// record's versions, the first counts.
+pub(super) fn sum_minutes(
+    totals: &mut Totals,
+    records: impl Iterator<Item = Record>,
+    minutes: Range<i64>,
+    site: Option<&str>,
+    now: Timestamp,
+) {
+    let (mut seen, mut watched) = (BTreeSet::new(), BTreeMap::<_, i64>::new());
+    for record in records.filter(|it| minutes.contains(&it.minute) && seen.insert((it.minute, it.id))) {
+        totals.merge(&record.totals, site);
+        *watched.entry(record.minute).or_default() += record.watched_us.cast_signed();
+    }
+    for minute in minutes {
+        let passed = (now.as_microsecond() - minute * MINUTE_US).min(MINUTE_US);
+        if watched.get(&minute).unwrap_or(&0) + WATCHED_WITHIN_US < passed {
+            totals.lack("", Reason::Down, minute);
+        }
+    }
+}
+
+/// The minutes in which any of these sites lacks something.
+fn lacking_minutes<'a>(sites: impl Iterator<Item = &'a Site>) -> u64 {
+    let mut all = Minutes::default();
+    sites.flat_map(|site| site.lacking.values()).for_each(|minutes| all.merge(minutes));
+    all.count()
+}
+
+fn row(site: &str, class: &str, figures: &Figures, lacking_minutes: u64) -> Row {
+    let &Figures { packets, unknown_packets, lost, lost_before_repair, skewed_packets, .. } = figures;
+    let (millis, timed_packets) = (|micros: u64| micros as f64 / 1e3, figures.delays.packets());
+    let quantile = |share| figures.delays.quantile(share).map(|it| millis(it.0.min(figures.worst_us)));
+    let share = |part: u64| (packets > 0).then(|| part as f64 / packets as f64);
+    Row {
+        site: site.into(),
+        class: class.into(),
+        packets,
+        unknown_packets,
+        lost,
+        lost_before_repair,
+        loss: share(lost),
+        loss_before_repair: share(lost_before_repair),
+        timed_packets,
+        p50_ms: quantile(0.5),
+        p99_ms: quantile(0.99),
+        worst_ms: (timed_packets > 0).then(|| millis(figures.worst_us)),
+        skewed_packets,
+        skew_ms: millis(figures.skew_us),
+        longest_gap_ms: (packets > 0).then_some(figures.longest_gap_ms as f64),
+        lacking_minutes,
+    }
+}
+
+impl Store {
+    /// `site_of` gives the site of a destination that the node knows. Any other is taken for a site that is gone.
+    pub fn answer(&self, query: &Query, site_of: impl FnOnce(&str) -> Answer) -> Answer {
+        let (site, refusal) = match query.destination.as_deref().map(|it| (it, site_of(it))) {
+            None => (None, None),
+            Some((_, Answer::Site(site))) => (Some(site), None),
+            Some((destination, refusal)) => (Some(destination.trim().into()), Some(refusal)),
+        };
+        match (self.read(query, site.as_deref()), refusal) {
+            (Err(why), _) => Answer::refused(why),
+            // A misspelt name must not pass for a quiet month.
+            (Ok(sla), Some(refusal))
+                if sla.rows.is_empty() && sla.lacking.iter().all(|it| it.site.is_none()) =>
+            {
+                refusal
+            }
+            (Ok(sla), _) => Answer::Sla(sla),
+        }
+    }
+
+    pub(super) fn read(&self, query: &Query, site: Option<&str>) -> Result<Sla, String> {
+        self.recover();
+        // Memory is read first, since a record leaves it only once it is in a file.
+        let mut recent = self.recent.lock().clone();
+        recent.give_up(false);
+        let unreadable = |error| format!("cannot read the figures: {error}");
+        // The last update may be a second or two old.
+        let present = (recent.time.as_microsecond() + 2 * WATCHED_WITHIN_US).div_euclid(MINUTE_US);
+        let last = query
+            .until
+            .map_or(present, |until| (until.as_microsecond() - 1).div_euclid(MINUTE_US).min(present));
+        let first = match query.since {
+            Some(since) => minute_of(since),
+            None => self.first_minute(&recent).map_err(unreadable)?.clamp(last + 1 - DAY, last),
+        };
+        if first > present {
+            return Err("the span lies in the future".into());
+        } else if last - first > LONGEST_SPAN {
+            return Err("the span is over 400 days long, and figures are kept for 35".into());
+        }
+        let minutes = first..last.max(first) + 1;
+        let totals = self.sum(&recent, minutes.clone(), site).map_err(unreadable)?;
+
+        let (mut rows, mut lacking, mut earlier_lacking) = (Vec::new(), Vec::new(), 0);
+        for (name, site) in &totals.sites {
+            let incomplete = lacking_minutes(totals.sites.get("").into_iter().chain([site]));
+            rows.extend(site.classes.iter().map(|(class, figures)| row(name, class, figures, incomplete)));
+            for (&reason, minutes) in &site.lacking {
+                lacking.extend(minutes.spans().into_iter().map(|span| Lacking {
+                    since: start_of(span.start),
+                    until: start_of(span.end),
+                    site: Some(name.clone()).filter(|it| !it.is_empty()),
+                    reason,
+                }));
+                lacking.sort_by_key(|it| it.since);
+                earlier_lacking += lacking.drain(..lacking.len().saturating_sub(MOST_LACKING)).count();
+            }
+        }
+        let (since, until) = (start_of(minutes.start), start_of(minutes.end));
+        let awaited = recent.awaited.iter().filter(|(name, _)| site.is_none_or(|it| it == *name));
+        Ok(Sla {
+            since,
+            until,
+            awaited_since: awaited.map(|it| *it.1).min().filter(|&it| it < until),
+            rows,
+            lacking_minutes: lacking_minutes(totals.sites.values()),
+            lacking,
+            earlier_lacking,
+            unsaved: if self.files.is_some() { recent.failure } else { Some("there is no state_dir".into()) },
+        })
+    }
+
+    fn first_minute(&self, recent: &Recent) -> io::Result<i64> {
+        let mut stored = None;
+        if let Some(files) = &self.files
+            && let Some(&hour) = files.hours()?.first()
+        {
+            stored = Some(
+                records(&files::read(&files.minutes(hour))?).map(|it| it.minute).min().unwrap_or(hour * 60),
+            );
+        }
+        let in_memory = recent.open.keys().copied().chain(recent.closing.iter().map(|it| it.minute));
+        Ok(in_memory.chain(recent.unsaved.iter().map(|it| it.0)).chain(stored).min().unwrap_or(i64::MAX))
+    }
+
+    fn sum(&self, recent: &Recent, minutes: Range<i64>, site: Option<&str>) -> io::Result<Totals> {
+        let (mut totals, mut unsaved) = (Totals::default(), BTreeMap::<_, Vec<u8>>::new());
+        recent
+            .unsaved
+            .iter()
+            .for_each(|(minute, frame)| unsaved.entry(hour_of(*minute)).or_default().extend(&frame[..]));
+        for hour in hour_of(minutes.start)..=hour_of(minutes.end - 1) {
+            let part = minutes.start.max(hour * 60)..minutes.end.min(hour * 60 + 60);
+            let open = recent.open.values().chain(&recent.closing).filter(|it| part.contains(&it.minute));
+            let (open, unsaved) =
+                (Vec::from_iter(open.map(|it| Record::clone(it))), unsaved.remove(&hour).unwrap_or_default());
+            let mut stored = Vec::new();
+            if let Some(files) = &self.files {
+                if part.end - part.start == 60
+                    && open.is_empty()
+                    && unsaved.is_empty()
+                    && let Some(summary) = records(&files::read(&files.summary(hour))?).next()
+                    && summary.id == files::length(&files.minutes(hour))?
+                {
+                    totals.merge(&summary.totals, site);
+                    continue;
+                }
+                stored = files::read(&files.minutes(hour))?;
+            }
+            let all = records(&stored).chain(records(&unsaved)).chain(open);
+            sum_minutes(&mut totals, all, part, site, recent.time);
+        }
+        Ok(totals)
+    }
+}

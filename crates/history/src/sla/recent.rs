@@ -1,0 +1,110 @@
+//! The minutes that are not in their hour's file yet.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use jiff::Timestamp;
+use neap_api::control::sla::Reason;
+use neap_core::Span;
+
+use super::record::Record;
+use super::totals::MOST_ROWS;
+use super::{MINUTE_US, Update, minute_of};
+
+/// Bounds the memory that waits for a stuck disk.
+const MOST_OPEN: usize = 10;
+/// Bounds that which waits for a failing disk, or stands in for a missing one.
+const MOST_UNSAVED_BYTES: usize = 8 << 20;
+const MOST_UNSAVED: usize = 36 * 24 * 60;
+/// On a working path, every report comes within this time.
+const REPORTED_WITHIN: Span = Span::secs(12);
+
+#[derive(Clone, Default)]
+pub(super) struct Recent {
+    /// The time of the last update.
+    pub time: Timestamp,
+    pub awaited: BTreeMap<String, Timestamp>,
+    /// By minute. They are shared, so that a copy of them all is quick.
+    pub open: BTreeMap<i64, Arc<Record>>,
+    /// The minutes that have ended, while their frames are being made.
+    pub closing: Vec<Arc<Record>>,
+    /// Then their frames, each with its minute.
+    pub unsaved: VecDeque<(i64, Arc<[u8]>)>,
+    unsaved_bytes: usize,
+    last_id: Option<u64>,
+    pub failure: Option<String>,
+}
+
+impl Recent {
+    fn record(&mut self, minute: i64) -> &mut Record {
+        let new = || {
+            // The first id is the time, so that no other run has it, and the later ones count up whatever the clock does.
+            let id = self.last_id.map_or(self.time.as_microsecond().cast_unsigned(), |id| id.wrapping_add(1));
+            self.last_id = Some(id);
+            Record { minute, id, ..Record::default() }.into()
+        };
+        Arc::make_mut(self.open.entry(minute).or_insert_with(new))
+    }
+
+    pub fn note(&mut self, update: Update) {
+        (self.time, self.awaited) = (update.time, update.awaited);
+        let until = update.time.as_microsecond();
+        let since = until.saturating_sub_unsigned(update.watched.0);
+        for minute in since.div_euclid(MINUTE_US)..=minute_of(update.time) {
+            self.record(minute).watched_us +=
+                until.min((minute + 1) * MINUTE_US).abs_diff(since.max(minute * MINUTE_US));
+        }
+        for (time, site, class, figures) in &update.figures {
+            let Record { minute, totals, .. } = self.record(minute_of(*time));
+            if totals.rows >= MOST_ROWS {
+                totals.shrink(MOST_ROWS / 2, *minute);
+            }
+            totals.add(site, class, figures);
+        }
+        for (time, site, reason) in &update.lacking {
+            self.record(minute_of(*time)).totals.lack(
+                site.as_deref().unwrap_or_default(),
+                *reason,
+                minute_of(*time),
+            );
+        }
+        while self.open.len() > MOST_OPEN {
+            self.open.pop_first();
+        }
+    }
+
+    /// Marks as lacking the minutes with packets that await their reports: all of them if the daemon `ends` now, and
+    /// otherwise those that have waited for too long. It is meant for a copy.
+    pub fn give_up(&mut self, ends: bool) {
+        let (reason, patience) =
+            if ends { (Reason::Restart, Span::ZERO) } else { (Reason::NoReport, REPORTED_WITHIN) };
+        let due = self.time.as_microsecond().saturating_sub_unsigned(patience.0);
+        for (site, &since) in self.awaited.iter().filter(|(_, since)| since.as_microsecond() <= due) {
+            for (&minute, record) in self.open.range_mut(minute_of(since)..) {
+                Arc::make_mut(record).totals.lack(site, reason, minute);
+            }
+        }
+    }
+
+    /// Gives the minutes that will get no more figures. Pass their frames to [`Self::closed`].
+    pub fn close(&mut self) -> Vec<Arc<Record>> {
+        let under_way =
+            minute_of(self.awaited.values().copied().fold(self.time, Ord::min))..=minute_of(self.time);
+        self.closing =
+            self.open.extract_if(.., |minute, _| !under_way.contains(minute)).map(|it| it.1).collect();
+        self.closing.clone()
+    }
+
+    pub fn closed(&mut self, frames: Vec<(i64, Arc<[u8]>)>) {
+        self.closing.clear();
+        self.unsaved_bytes += frames.iter().map(|it| it.1.len()).sum::<usize>();
+        self.unsaved.extend(frames);
+        while self.unsaved_bytes > MOST_UNSAVED_BYTES || self.unsaved.len() > MOST_UNSAVED {
+            self.drop_oldest_frame();
+        }
+    }
+
+    pub fn drop_oldest_frame(&mut self) {
+        self.unsaved_bytes -= self.unsaved.pop_front().map_or(0, |it| it.1.len());
+    }
+}

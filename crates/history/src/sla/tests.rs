@@ -1,0 +1,172 @@
+use std::fs;
+use std::ops::Range;
+use std::path::Path;
+
+use neap_api::control::sla::{OTHER, Query, Sla};
+
+use super::*;
+
+/// The tests' minutes count from the start of this hour.
+const HOUR: i64 = 500_000;
+
+fn at(minute: i64) -> Timestamp {
+    Timestamp::from_second((HOUR * 60 + minute) * 60).unwrap()
+}
+
+fn figures(packets: u64, delay_ms: u64) -> Figures {
+    let mut figures = Figures { packets, worst_us: delay_ms * 1000, ..Figures::default() };
+    figures.delays.add(Span::millis(delay_ms), packets);
+    figures
+}
+
+/// An update for a whole minute, which comes at its end.
+fn update(minute: i64, rows: impl IntoIterator<Item = (String, String, Figures)>) -> Update {
+    let figures = rows.into_iter().map(|(site, class, figures)| (at(minute), site, class, figures)).collect();
+    Update { time: at(minute + 1), watched: Span::secs(60), figures, ..Update::default() }
+}
+
+/// Sends 100 packets in each minute. They take 10 ms, and 80 ms in every fiftieth minute.
+fn run(store: &Store, minutes: Range<i64>) {
+    for minute in minutes {
+        store.note(update(
+            minute,
+            [("lon".into(), "games".into(), figures(100, if minute % 50 == 7 { 80 } else { 10 }))],
+        ));
+        store.save(false);
+    }
+}
+
+fn open(dir: &Path) -> Store {
+    Store::new(Some(dir.join("sla")))
+}
+
+fn ask(store: &Store, minutes: Range<i64>) -> Sla {
+    let query = Query { since: Some(at(minutes.start)), until: Some(at(minutes.end)), destination: None };
+    store.read(&query, None).unwrap()
+}
+
+/// The packets, and the spans that are lacking.
+fn counted(store: &Store, minutes: Range<i64>) -> (u64, Vec<[i64; 2]>) {
+    let Sla { rows, lacking, .. } = ask(store, minutes);
+    let spans = lacking.iter().map(|it| [it.since, it.until].map(|time| minute_of(time) - HOUR * 60));
+    (rows.iter().map(|it| it.packets).sum(), spans.collect())
+}
+
+#[test]
+fn a_span_has_the_percentiles_of_all_its_packets_with_summaries_or_without() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    run(&store, 0..200);
+    let delays = |minutes| {
+        ask(&store, minutes)
+            .rows
+            .pop()
+            .map(|it| [it.p50_ms, it.p99_ms, it.worst_ms].map(|ms| ms.unwrap().round()))
+    };
+    assert_eq!([0..200, 8..57, 7..8].map(delays), [[10.0, 80.0, 80.0], [10.0; 3], [80.0; 3]].map(Some));
+    let summarised = ask(&store, 30..190).rows;
+    fs::remove_file(store.files.as_ref().unwrap().summary(HOUR + 1)).unwrap();
+    assert_eq!((ask(&store, 30..190).rows, counted(&store, 30..190)), (summarised, (16_000, vec![])));
+}
+
+#[test]
+fn idle_minutes_are_complete_and_those_without_a_daemon_are_lacking() {
+    let dir = tempfile::tempdir().unwrap();
+    run(&open(dir.path()), 0..10);
+    let store = open(dir.path());
+    store.note(update(130, []));
+    run(&store, 131..140);
+    assert_eq!(counted(&store, -5..140), (1900, vec![[-5, 0], [10, 130]]));
+}
+
+#[test]
+fn a_crash_keeps_the_minute_under_way_and_never_counts_it_twice() {
+    for is_closed in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, file) = (open(dir.path()), dir.path().join("sla/open"));
+        let awaited = [("lon".into(), at(0))].into();
+        store.note(Update { awaited, ..update(0, [("lon".into(), "games".into(), figures(7, 10))]) });
+        store.save(false);
+        if is_closed {
+            let left_over = fs::read(&file).unwrap();
+            store.note(update(1, []));
+            store.save(false);
+            fs::write(&file, left_over).unwrap();
+        }
+        let store = open(dir.path());
+        run(&store, 2..3);
+        assert_eq!(counted(&store, 0..1), (7, if is_closed { vec![] } else { vec![[0, 1]] }));
+    }
+}
+
+#[test]
+fn a_torn_or_damaged_frame_costs_only_its_own_minute() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    let file = store.files.as_ref().unwrap().minutes(HOUR);
+    run(&store, 0..5);
+    let mut bytes = fs::read(&file).unwrap();
+    bytes[20] ^= 1;
+    fs::write(&file, &bytes[..bytes.len() - 9]).unwrap();
+    run(&store, 5..10);
+    assert_eq!(counted(&store, 0..10), (800, vec![[0, 1], [4, 5]]));
+}
+
+#[test]
+fn minutes_wait_in_memory_while_the_disk_fails() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("sla"), "").unwrap();
+    let store = open(dir.path());
+    run(&store, 0..70);
+    assert!(ask(&store, 0..70).unsaved.is_some() && counted(&store, 0..70) == (7000, vec![]));
+    fs::remove_file(dir.path().join("sla")).unwrap();
+    run(&store, 70..71);
+    assert_eq!(ask(&store, 0..70).unsaved, None);
+    let store = open(dir.path());
+    run(&store, 71..72);
+    assert_eq!(counted(&store, 0..72), (7200, vec![]));
+}
+
+#[test]
+fn steps_of_the_clock_lose_nothing_and_only_the_37th_day_is_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    for minutes in [0..130, 9_000_000..9_000_002, -9_000_002..-9_000_000, 50..140] {
+        run(&store, minutes);
+    }
+    assert_eq!(counted(&store, 0..140), (22_000, vec![]));
+    (3..=36 * 24).for_each(|hour| run(&store, hour * 60..hour * 60 + 1));
+    run(&store, 36 * 24 * 60 + 60..36 * 24 * 60 + 61);
+    assert_eq!([0..60, 60..120].map(|minutes| counted(&store, minutes).0), [0, 12_000]);
+}
+
+#[test]
+fn every_class_to_every_site_stays_within_the_bounds_and_keeps_the_busiest_apart() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    let row = |it: u64| {
+        (format!("site{}", it % 300), format!("class{}", it / 300), figures(1 + it % 97, it * it % 251))
+    };
+    let rows =
+        Vec::from_iter((0..300_000).map(row).chain([("lon".into(), "games".into(), figures(5000, 10))]));
+    let packets: u64 = rows.iter().map(|it| it.2.packets).sum();
+    store.note(update(0, rows));
+    store.save(false);
+    assert!(
+        files::length(&store.files.as_ref().unwrap().minutes(HOUR)).unwrap() <= record::MOST_BYTES as u64
+    );
+    let Sla { rows, lacking, .. } = ask(&store, 0..1);
+    assert_eq!(counted(&store, 0..1).0, packets);
+    assert!(rows.iter().any(|it| it.site == "lon" && it.packets == 5000) && rows[0].site == OTHER);
+    assert!(lacking.iter().any(|it| it.reason == Reason::TooMany && it.site.as_deref() == Some("site7")));
+    let series = store.series();
+    assert_eq!((series.len(), series.iter().map(|it| it.packets).sum()), (81, packets));
+}
+
+#[test]
+fn a_stored_frame_of_the_first_version_is_read() {
+    let record = records(include_bytes!("version-1.minutes")).nth(7).unwrap();
+    let figures = &record.totals.sites["lon"].classes["games"];
+    assert_eq!((record.minute, record.watched_us), (HOUR * 60 + 7, 60_000_000));
+    assert_eq!((figures.packets, figures.delays.packets(), figures.worst_us), (100, 100, 80_000));
+}

@@ -1,0 +1,142 @@
+//! The figures of any number of minutes. A minute, an hour and the answer to a query are all sums of this one kind.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use neap_api::control::sla::{OTHER, Reason};
+use neap_core::Histogram;
+use serde::{Deserialize, Serialize};
+
+/// The most pairs of a site and a class that a sum keeps apart.
+pub(super) const MOST_ROWS: usize = 1 << 14;
+
+/// One class's packets to one site. [`Row`](neap_api::control::sla::Row) explains each.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Figures {
+    pub packets: u64,
+    pub unknown_packets: u64,
+    pub lost: u64,
+    pub lost_before_repair: u64,
+    pub delays: Histogram,
+    pub worst_us: u64,
+    pub skewed_packets: u64,
+    pub skew_us: u64,
+    pub longest_gap_ms: u64,
+}
+
+impl Figures {
+    pub fn merge(&mut self, other: &Self) {
+        self.packets += other.packets;
+        self.unknown_packets += other.unknown_packets;
+        self.lost += other.lost;
+        self.lost_before_repair += other.lost_before_repair;
+        self.delays.merge(&other.delays);
+        self.worst_us = self.worst_us.max(other.worst_us);
+        self.skewed_packets += other.skewed_packets;
+        self.skew_us = self.skew_us.max(other.skew_us);
+        self.longest_gap_ms = self.longest_gap_ms.max(other.longest_gap_ms);
+    }
+}
+
+/// A set of minutes since 1970, with a bit for each.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Minutes(BTreeMap<i64, u64>);
+
+impl Extend<i64> for Minutes {
+    fn extend<I: IntoIterator<Item = i64>>(&mut self, minutes: I) {
+        minutes.into_iter().for_each(|minute| *self.0.entry(minute >> 6).or_default() |= 1 << (minute & 63));
+    }
+}
+
+impl Minutes {
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&word, bits)| *self.0.entry(word).or_default() |= bits);
+    }
+
+    pub fn count(&self) -> u64 {
+        self.0.values().map(|bits| u64::from(bits.count_ones())).sum()
+    }
+
+    pub fn spans(&self) -> Vec<Range<i64>> {
+        let minutes = self.0.iter().flat_map(|(word, bits)| {
+            (0..64).filter(move |bit| bits >> bit & 1 == 1).map(move |bit| word << 6 | bit)
+        });
+        Vec::from_iter(minutes)
+            .chunk_by(|a, b| a + 1 == *b)
+            .map(|run| run[0]..run[0] + run.len() as i64)
+            .collect()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Site {
+    pub classes: BTreeMap<String, Figures>,
+    pub lacking: BTreeMap<Reason, Minutes>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Totals {
+    /// The empty name has what is lacking for all sites.
+    pub sites: BTreeMap<String, Site>,
+    pub rows: usize,
+}
+
+/// Allocates a name only when it is new.
+fn named<'a, T: Default>(map: &'a mut BTreeMap<String, T>, name: &str) -> &'a mut T {
+    if !map.contains_key(name) {
+        map.insert(name.into(), T::default());
+    }
+    map.get_mut(name).expect("it has just been added")
+}
+
+impl Totals {
+    /// Once there are [`MOST_ROWS`], new pairs all share one more. Those that have a row stay complete.
+    pub fn add(&mut self, site: &str, class: &str, figures: &Figures) {
+        match self.sites.get_mut(site).and_then(|it| it.classes.get_mut(class)) {
+            Some(row) => row.merge(figures),
+            None if self.rows >= MOST_ROWS && (site, class) != (OTHER, OTHER) => {
+                self.add(OTHER, OTHER, figures)
+            }
+            None => {
+                self.rows += 1;
+                named(&mut self.sites, site).classes.insert(class.into(), figures.clone());
+            }
+        }
+    }
+
+    pub fn lack(&mut self, site: &str, reason: Reason, minute: i64) {
+        named(&mut self.sites, site).lacking.entry(reason).or_default().extend([minute]);
+    }
+
+    /// Adds all of `other`, or what bears on `only` one site.
+    pub fn merge(&mut self, other: &Self, only: Option<&str>) {
+        for (name, site) in
+            other.sites.iter().filter(|(name, _)| name.is_empty() || only.is_none_or(|it| it == *name))
+        {
+            site.classes.iter().for_each(|(class, figures)| self.add(name, class, figures));
+            for (&reason, minutes) in &site.lacking {
+                named(&mut self.sites, name).lacking.entry(reason).or_default().merge(minutes);
+            }
+        }
+    }
+
+    /// Cuts one minute's totals down to its `most` busiest rows, and one for all the rest. The minute is then lacking
+    /// for their sites, or for all sites if those are too many to name.
+    pub fn shrink(&mut self, most: usize, minute: i64) {
+        let sites = std::mem::take(self).sites;
+        let mut rows = Vec::from_iter(
+            sites.iter().flat_map(|(name, site)| site.classes.iter().map(move |it| (name, it))),
+        );
+        rows.sort_by_key(|(_, (_, figures))| Reverse(figures.packets + figures.unknown_packets));
+        let (kept, rest) = rows.split_at(most.min(rows.len()));
+        kept.iter().for_each(|(site, (class, figures))| self.add(site, class, figures));
+        rest.iter().for_each(|(_, (_, figures))| self.add(OTHER, OTHER, figures));
+        let lacking =
+            sites.iter().flat_map(|(name, site)| site.lacking.keys().map(move |&reason| (name, reason)));
+        for (site, reason) in lacking.chain(rest.iter().map(|it| (it.0, Reason::TooMany))) {
+            let has_room = self.sites.len() < most || self.sites.contains_key(site);
+            self.lack(if has_room { site } else { "" }, reason, minute);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The nodes that this one sends its own traffic to: their sites, and when they have had no route.
+//!
+//! The host soon refuses packets for a node that is lost, and the daemon then sees none. Without this list, such a time
+//! would pass for an idle one.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use neap_core::{NodeId, Span, Time};
+use neap_packet::blocks::FarEnd;
+
+use crate::context::Context;
+use crate::prefixes::Prefixes;
+use crate::saved::Update;
+
+/// A node that has a route is taken off the list when it has had no traffic for this long.
+const IDLE_AFTER: Span = Span::secs(24 * 3600);
+/// The host goes on handing over packets through a shorter loss of a route, so all of those are counted.
+const BRIDGED_FOR: Span = Span::secs(3);
+/// A poll has been sent and answered within this time of a route's return.
+const STEADY_AFTER: Span = Span::secs(18);
+
+struct Used {
+    site: String,
+    last: Time,
+    /// As in [`FarEnd`].
+    unrouted: Option<Range<Time>>,
+}
+
+impl Used {
+    fn lost_at(&self) -> Option<Time> {
+        self.unrouted.as_ref().filter(|it| it.end == Time::NEVER).map(|it| it.start)
+    }
+}
+
+pub struct FarEnds {
+    used: BTreeMap<NodeId, Used>,
+    is_saved: bool,
+    /// The forwarding plane has the prefixes of those that are lost.
+    is_published: bool,
+}
+
+impl FarEnds {
+    /// Takes [`Saved::far_sites`](crate::saved::Saved::far_sites).
+    pub fn new(now: Time, sites: BTreeMap<String, String>) -> Self {
+        let used = sites.into_iter().filter_map(|(id, site)| {
+            Some((NodeId(id.parse().ok()?), Used { site, last: now, unrouted: Some(now..Time::NEVER) }))
+        });
+        Self { used: used.collect(), is_saved: true, is_published: false }
+    }
+
+    pub fn get(&self, cx: &Context, now: Time, node: NodeId) -> FarEnd {
+        let unrouted = self.used.get(&node).and_then(|it| it.unrouted.clone());
+        // Version 0.3.0 ignores polls, and neither sends nor relays a token. Nothing else loses polls on a steady route.
+        let seems_old = cx.router.ignores_polls(node)
+            && unrouted.as_ref().is_none_or(|it| now - it.end > STEADY_AFTER)
+            && cx.router.record(node).is_some_and(|it| it.roles.is_none_or(|roles| roles.token.is_none()));
+        FarEnd { unrouted, seems_old }
+    }
+
+    /// A node without a site is a site of its own.
+    pub fn site(&self, cx: &Context, node: NodeId) -> String {
+        let told = cx
+            .router
+            .record(node)
+            .map(|it| it.site.as_ref().filter(|site| !site.is_empty()).unwrap_or(&it.name));
+        told.or(self.used.get(&node).map(|it| &it.site)).cloned().unwrap_or_else(|| cx.name(node))
+    }
+
+    /// Gives the node's site.
+    pub fn note_traffic(&mut self, cx: &Context, now: Time, node: NodeId) -> String {
+        let site = self.site(cx, node);
+        let used = self.used.entry(node).or_insert(Used { site: String::new(), last: now, unrouted: None });
+        self.is_saved &= used.site == site;
+        used.site.clone_from(&site);
+        used.last = now;
+        self.reach_changed(cx, now, node);
+        site
+    }
+
+    pub fn reach_changed(&mut self, cx: &Context, now: Time, node: NodeId) {
+        let Some(used) = self.used.get_mut(&node) else { return };
+        match (used.lost_at(), cx.routed.contains(&node)) {
+            (None, false) => used.unrouted = Some(now..Time::NEVER),
+            (Some(lost_at), true) => used.unrouted = Some(lost_at..now),
+            _ => return,
+        }
+        self.is_published = false;
+    }
+
+    /// Call it before the forwarding plane gets a table without the routes that have gone.
+    pub fn publish(&mut self, cx: &Context, prefixes: &Prefixes) {
+        if !std::mem::replace(&mut self.is_published, true) {
+            let lost = self.used.iter().filter(|it| it.1.lost_at().is_some());
+            let known = lost.filter_map(|(node, _)| prefixes.known_nodes().get_key_value(node));
+            let all =
+                known.flat_map(|(&node, known)| known.prefixes.iter().map(move |&prefix| (prefix, node)));
+            cx.plane.traffic.blocks.set_lost_nodes(all);
+        }
+    }
+
+    /// The sites for which the host may be refusing packets.
+    pub fn unreachable(&self, now: Time) -> impl Iterator<Item = &str> {
+        self.used
+            .values()
+            .filter(move |it| it.lost_at().is_some_and(|at| now - at > BRIDGED_FOR))
+            .map(|it| &*it.site)
+    }
+
+    /// Drops the nodes that are idle, or that the operator has had forgotten.
+    pub fn tidy(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes) {
+        let before = self.used.len();
+        self.used.retain(|node, it| match it.lost_at() {
+            Some(_) => prefixes.known_nodes().contains_key(node),
+            None => now - it.last < IDLE_AFTER,
+        });
+        self.is_published &= self.used.len() == before;
+        if !std::mem::replace(&mut self.is_saved, true) || self.used.len() < before {
+            cx.out.update(Update::FarSites(
+                self.used.iter().map(|(node, it)| (node.to_string(), it.site.clone())).collect(),
+            ));
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Names and dates the outcomes of this node's blocks for `neap sla`, and tells it which minutes are incomplete.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use jiff::{SignedDuration, Timestamp};
+use neap_api::control::sla::{OTHER, Reason};
+use neap_core::{NodeId, Span, StreamId, Time, Uncounted};
+use neap_history::sla::{Figures, Update};
+use neap_packet::blocks::{Outcome, Unknown};
+
+use super::far_ends::FarEnds;
+use crate::context::Context;
+use crate::interface::Output;
+use crate::prefixes::Prefixes;
+
+const UPDATE_EVERY: Span = Span::secs(1);
+/// A daemon that takes longer than this from one update to the next has been paused.
+const PAUSED_AFTER: Span = Span::secs(5);
+const LEAST_CLOCK_STEP: SignedDuration = SignedDuration::from_secs(1);
+/// A skew is worth telling if it is over this, and over a twentieth of the delay.
+const LEAST_SKEW: Span = Span::millis(1);
+const LATEST_KEPT_FOR: Span = Span::secs(60);
+
+/// The outcomes of one class on one path that were settled last.
+pub struct Latest {
+    settled: Time,
+    pub period: Range<Time>,
+    /// They have delays and gaps only from blocks that took no other path.
+    pub figures: Figures,
+}
+
+pub struct Sla {
+    pub far_ends: FarEnds,
+    /// For `neap why`, by destination, stream and the class's name.
+    pub latest: BTreeMap<(NodeId, StreamId, String), Latest>,
+    /// Both clocks at the last update.
+    updated: (Time, Timestamp),
+}
+
+fn duration(span: Span) -> SignedDuration {
+    SignedDuration::from_micros(span.0.cast_signed())
+}
+
+fn reasons(outcome: &Outcome) -> impl Iterator<Item = Reason> {
+    let unknown = outcome.unknown.map(|(_, why)| match why {
+        Unknown::NoReport => Reason::NoReport,
+        Unknown::Uncounted(Uncounted::Restart) => Reason::Restart,
+        Unknown::Uncounted(Uncounted::NoRoom) => Reason::TooMany,
+        Unknown::Uncounted(Uncounted::OldRelay) => Reason::OldVersion,
+    });
+    let is_untimed = outcome.delays.packets() < (outcome.packets - outcome.lost).into();
+    let others =
+        [(is_untimed, Reason::ClocksUnsteady), (outcome.unstamped > outcome.packets, Reason::TooLarge)];
+    others.into_iter().filter_map(|(holds, reason)| holds.then_some(reason)).chain(unknown)
+}
+
+fn figures(outcome: &Outcome) -> Figures {
+    let is_skewed =
+        outcome.delays.quantile(0.5).is_some_and(|median| outcome.skew > LEAST_SKEW.max(median / 20));
+    Figures {
+        packets: outcome.packets.into(),
+        unknown_packets: u64::from(outcome.unstamped) + outcome.unknown.map_or(0, |it| u64::from(it.0)),
+        lost: outcome.lost.into(),
+        lost_before_repair: outcome.lost_before_repair.into(),
+        worst_us: outcome.worst.0,
+        skewed_packets: if is_skewed { outcome.delays.packets() } else { 0 },
+        skew_us: if is_skewed { outcome.skew.0 } else { 0 },
+        longest_gap_ms: outcome.longest_gap.0 / 1000,
+        delays: outcome.delays.clone(),
+    }
+}
+
+impl Sla {
+    pub fn new(cx: &mut Context, now: Time, far_sites: BTreeMap<String, String>) -> Self {
+        let blocks = &cx.plane.traffic.blocks;
+        blocks.clock.restart(now);
+        blocks.clock.set(now, cx.router.clock_shift(), cx.wall.as_microsecond());
+        blocks.arrived.start(now);
+        cx.out.push(Output::Sla(Update { time: cx.wall, ..Update::default() }));
+        Self { far_ends: FarEnds::new(now, far_sites), latest: BTreeMap::new(), updated: (now, cx.wall) }
+    }
+
+    /// Gives the forwarding plane the clocks, and says whether an [update](Self::update) is due.
+    pub fn tend(&self, cx: &Context, now: Time) -> bool {
+        cx.plane.traffic.blocks.clock.set(now, cx.router.clock_shift(), cx.wall.as_microsecond());
+        now - self.updated.0 >= UPDATE_EVERY
+    }
+
+    /// `has_host_dropped` says that packets have overflowed the device since the last update, unseen.
+    pub fn update(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes, has_host_dropped: bool) {
+        let ((then, wall_then), time) = (std::mem::replace(&mut self.updated, (now, cx.wall)), cx.wall);
+        let date = |at: Time| time.checked_sub(duration(now - at)).unwrap_or(time);
+        let watched = if now - then > PAUSED_AFTER { Span::ZERO } else { now - then };
+        let mut update = Update { time, watched, ..Update::default() };
+        if (time.duration_since(wall_then) - duration(now - then)).abs() >= LEAST_CLOCK_STEP {
+            update.lacking.extend([wall_then, time].map(|at| (at, None, Reason::ClockStep)));
+        }
+        if has_host_dropped {
+            update.lacking.extend([date(then), time].map(|at| (at, None, Reason::HostDrops)));
+        }
+        let (outcomes, awaited) =
+            cx.plane.traffic.blocks.sent.settle(now, |dest| self.far_ends.get(cx, now, dest));
+        for (dest, outcome) in outcomes {
+            let site = self.far_ends.note_traffic(cx, now, dest);
+            let class =
+                cx.plane.traffic.classes.name_by_number(outcome.class).unwrap_or_else(|| OTHER.into());
+            let sent = date(outcome.period.start + (outcome.period.end - outcome.period.start) / 2);
+            self.note_latest(now, (dest, &class), &outcome);
+            update.lacking.extend(reasons(&outcome).map(|reason| (sent, Some(site.clone()), reason)));
+            update.figures.push((sent, site, class, figures(&outcome)));
+        }
+        for (dest, since) in awaited {
+            let earliest = update.awaited.entry(self.far_ends.note_traffic(cx, now, dest)).or_insert(time);
+            *earliest = date(since).min(*earliest);
+        }
+        update.lacking.extend(
+            self.far_ends.unreachable(now).map(|site| (time, Some(site.into()), Reason::Unreachable)),
+        );
+        self.far_ends.tidy(cx, now, prefixes);
+        self.latest.retain(|_, it| now - it.period.end < LATEST_KEPT_FOR);
+        cx.out.push(Output::Sla(update));
+    }
+
+    fn note_latest(&mut self, now: Time, (dest, class): (NodeId, &str), outcome: &Outcome) {
+        let times = if outcome.streams.len() == 1 { figures(outcome) } else { Figures::default() };
+        for &(stream, sent, lost) in &outcome.streams {
+            let new = || Latest { settled: now, period: outcome.period.clone(), figures: Figures::default() };
+            let latest = self.latest.entry((dest, stream, class.into())).or_insert_with(new);
+            if latest.settled < now {
+                *latest = new();
+            }
+            latest.period.end = outcome.period.end;
+            latest.figures.merge(&Figures { packets: sent.into(), lost: lost.into(), ..times.clone() });
+        }
+    }
+}

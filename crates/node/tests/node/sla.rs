@@ -1,0 +1,285 @@
+//! The figures of `neap sla`, beside what a game's two ends saw for themselves.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use neap_api::control::sla::{Query, Reason, Row, Sla};
+use neap_api::control::{Answer, Request};
+use neap_core::{Span, Time};
+use neap_io::memory::Datagram;
+use neap_packet::DataPacket;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::dark_paths::{remove_receipts, strip_label};
+use crate::network::{HostClock, Network, StreamId};
+use crate::restarts::narrow;
+
+/// Node 1 sends a game of 50 packets a second to node 3, which is in `lon` and 20 ms away.
+fn line_with(configure: impl FnOnce(&mut Network)) -> (Network, StreamId) {
+    let mut network = Network::new(3, &[(1, 2), (2, 3)]);
+    for (from, to) in [(1, 2), (2, 1), (2, 3), (3, 2)] {
+        network.wire(from, to).delay = Span::millis(10);
+    }
+    network.configure(3, "site = 'lon'");
+    network[1].config += "[[class]]\nname = 'games'\nmatch = [{ protocol = 'udp', ports = ['5000'] }]\n";
+    network.keep_state(1);
+    configure(&mut network);
+    network.start_all();
+    network.run_for(Span::secs(30));
+    let game = network.stream(1, 3, 100);
+    network[game].every = Span::millis(20);
+    network.run_for(Span::secs(10));
+    (network, game)
+}
+
+fn line() -> (Network, StreamId) {
+    line_with(|_| {})
+}
+
+fn unsynchronise(network: &mut Network) {
+    network[1].clock = HostClock { ahead_us: 987_654_321, fast_ppm: 0 };
+    network[2].clock = HostClock { ahead_us: 5_555_555, fast_ppm: 60 };
+    network[3].clock = HostClock { ahead_us: 0, fast_ppm: 200 };
+}
+
+/// It leaves out the minute in which the daemons started.
+fn ask(network: &Network, destination: &str) -> Sla {
+    let since = Some(jiff::Timestamp::from_second(1_800_001_020).unwrap());
+    let site_of = |it: &str| network[1].read(network.now, &Request::Site { destination: it.into() });
+    match network[1].sla.answer(&Query { destination: Some(destination.into()), since, until: None }, site_of)
+    {
+        Answer::Sla(sla) => sla,
+        other => panic!("{}", serde_json::to_string(&other).unwrap()),
+    }
+}
+
+fn reasons(sla: &Sla) -> Vec<Reason> {
+    BTreeSet::from_iter(sla.lacking.iter().map(|it| it.reason)).into_iter().collect()
+}
+
+/// Ends the game, and gives its row and why any minutes are lacking.
+fn finish(network: &mut Network, game: StreamId) -> (Row, Vec<Reason>) {
+    network[game].next = Time::NEVER;
+    network.run_for(Span::secs(15));
+    let sla = ask(network, "node3");
+    assert_eq!(sla.awaited_since, None);
+    (sla.rows.iter().find(|it| (&*it.site, &*it.class) == ("lon", "games")).unwrap().clone(), reasons(&sla))
+}
+
+fn is_data(datagram: &Datagram) -> bool {
+    DataPacket::parse(&mut datagram.bytes.clone()).is_ok()
+}
+
+fn cut_for(network: &mut Network, span: Span) {
+    [(2, 3), (3, 2)].into_iter().for_each(|(from, to)| network.wire(from, to).drop_if(|_| true));
+    network.run_for(span);
+    [(2, 3), (3, 2)].into_iter().for_each(|(from, to)| network.wire(from, to).drop_if(|_| false));
+}
+
+fn lost(network: &Network, game: StreamId) -> u64 {
+    (network[game].sent.len() - network[game].arrived.len()) as u64
+}
+
+#[track_caller]
+fn assert_delays(network: &Network, game: StreamId, row: &Row) {
+    let mut delays = Vec::from_iter(network[game].arrived.values().map(|it| it.delay));
+    delays.sort();
+    for (share, told) in [(0.5, row.p50_ms), (0.99, row.p99_ms), (1.0, row.worst_ms)] {
+        let seen = delays[(delays.len() as f64 * share).ceil() as usize - 1].as_secs() * 1e3;
+        assert!((told.unwrap() - seen).abs() <= (seen / 20.0).max(1.0), "{seen} ms at {share}: {row:?}");
+    }
+}
+
+#[track_caller]
+fn assert_gap(network: &Network, game: StreamId, row: &Row) {
+    let mut arrivals = Vec::from_iter(
+        network[game].arrived.iter().map(|(&number, it)| network[game].sent[number] + it.delay),
+    );
+    arrivals.sort();
+    let seen = arrivals.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap().as_secs() * 1e3;
+    assert!((row.longest_gap_ms.unwrap() - seen).abs() <= 30.0, "a gap of {seen} ms: {row:?}");
+}
+
+#[track_caller]
+fn assert_exact(network: &Network, game: StreamId, row: &Row) {
+    assert_eq!((row.packets, row.lost), (network[game].sent.len() as u64, lost(network, game)), "{row:?}");
+    assert_delays(network, game, row);
+    assert_gap(network, game, row);
+}
+
+#[test]
+fn spikes_and_a_lasting_rise_in_one_direction_are_measured_by_unsynchronised_clocks() {
+    for lasts_ms in [30, 900, 40_000] {
+        let (mut network, game) = line_with(unsynchronise);
+        network.wire(2, 3).delay = Span::millis(90);
+        network.run_for(Span::millis(lasts_ms));
+        network.wire(2, 3).delay = Span::millis(10);
+        network.run_for(Span::secs(20));
+        let (row, lacking) = finish(&mut network, game);
+        assert_exact(&network, game, &row);
+        assert_eq!((lacking, row.skewed_packets > 0), (vec![], lasts_ms > 1000));
+    }
+}
+
+#[test]
+fn bursts_of_loss_are_counted_exactly_and_the_senders_pause_is_no_gap() {
+    let (mut network, game) = line_with(unsynchronise);
+    for burst_ms in [20, 140, 300, 60] {
+        network.wire(1, 2).drop_if(is_data);
+        network.run_for(Span::millis(burst_ms));
+        network.wire(1, 2).drop_if(|_| false);
+        network.run_for(Span::millis(3850));
+    }
+    let (before, _) = finish(&mut network, game);
+    assert_exact(&network, game, &before);
+    network.wire(1, 2).drop_if(is_data);
+    network[game].next = network.now;
+    network.run_for(Span::millis(30));
+    network.wire(1, 2).drop_if(|_| false);
+    network.run_for(Span::secs(3));
+    let (after, lacking) = finish(&mut network, game);
+    assert_eq!((after.lost, after.longest_gap_ms, lacking), (before.lost + 2, before.longest_gap_ms, vec![]));
+}
+
+#[test]
+fn a_protected_class_has_its_loss_before_and_after_repair_and_the_delays_of_what_was_delivered() {
+    let (mut network, game) = line_with(|network| network[1].config += "protect = true\n");
+    let (originals, mut rng) = (Rc::new(Cell::new(0)), ChaCha8Rng::seed_from_u64(1));
+    let dropped = originals.clone();
+    network.wire(1, 2).drop_if(move |datagram| {
+        let drops = rng.random_bool(0.1);
+        let is_original = DataPacket::parse(&mut datagram.bytes.clone())
+            .is_ok_and(|it| it.header.options.stamp().is_some() && !it.header.options.is_copy());
+        dropped.update(|count| count + u64::from(drops && is_original));
+        drops
+    });
+    network.run_for(Span::secs(60));
+    let (row, lacking) = finish(&mut network, game);
+    assert_exact(&network, game, &row);
+    assert_eq!((row.lost_before_repair, lacking), (originals.get(), vec![]));
+    assert!((1..row.lost_before_repair / 4).contains(&row.lost), "{row:?}");
+}
+
+#[test]
+fn a_cut_is_measured_with_a_way_round_or_without() {
+    for has_way_round in [true, false] {
+        let (mut network, game) = line_with(|network| {
+            unsynchronise(network);
+            if has_way_round {
+                network.plug((1, "to3"), (3, "to1"));
+                [(1, 3), (3, 1)]
+                    .into_iter()
+                    .for_each(|(from, to)| network.wire(from, to).delay = Span::millis(90));
+            }
+        });
+        cut_for(&mut network, Span::secs(6));
+        network.run_for(Span::secs(10));
+        let (row, lacking) = finish(&mut network, game);
+        assert_exact(&network, game, &row);
+        assert!(row.lost > 5 && lacking.is_empty() == has_way_round, "{row:?} {lacking:?}");
+    }
+}
+
+#[test]
+fn the_wait_in_the_ingresss_own_queue_and_its_drops_are_included() {
+    let (mut network, game) = line();
+    narrow(&mut network, 1, 2, 4.0, 50);
+    (network[game].size, network[game].every) = (1000, Span::millis(1));
+    network.run_for(Span::secs(20));
+    assert!(network.peer(1, "to2").pace_drops > 1000);
+    let (row, _) = finish(&mut network, game);
+    assert_exact(&network, game, &row);
+}
+
+#[test]
+fn a_long_outage_is_lacking_although_the_host_refuses_the_packets() {
+    let (mut network, game) = line();
+    cut_for(&mut network, Span::secs(300));
+    assert!(network[game].errors > 10_000 && ask(&network, "lon").lacking_minutes == 6);
+    network.run_for(Span::secs(10));
+    let (row, lacking) = finish(&mut network, game);
+    // The last block before the cut is never reported, so the gap begins only when the route goes.
+    assert!((300_000.0..300_300.0).contains(&row.longest_gap_ms.unwrap()) && row.lost > 450, "{row:?}");
+    assert_eq!(lacking, [Reason::Unreachable, Reason::NoReport]);
+}
+
+#[test]
+fn a_dead_far_end_stays_lacking_after_a_restart_until_it_is_forgotten() {
+    let (mut network, _) = line();
+    network.crash(3);
+    network.run_for(Span::secs(30));
+    network.restart(1);
+    network.run_for(Span::secs(270));
+    assert_eq!(ask(&network, "lon").lacking_minutes, 6);
+    network.ask(1, Request::Forget { node: "node3".into() });
+    network.run_for(Span::secs(180));
+    assert_eq!(ask(&network, "lon").lacking_minutes, 6);
+}
+
+#[test]
+fn restarts_of_the_egress_neither_invent_loss_nor_hide_it() {
+    for crashes in [false, true] {
+        let (mut network, game) = line();
+        for pause_ms in [300, 4100, 7700, 12_000] {
+            if crashes {
+                network.crash(3)
+            } else {
+                network.stop(3)
+            }
+            network.start(3);
+            network.run_for(Span::millis(pause_ms));
+        }
+        let (row, lacking) = finish(&mut network, game);
+        assert_eq!(row.packets + row.unknown_packets, network[game].sent.len() as u64);
+        assert!((row.lost..=row.lost + row.unknown_packets).contains(&lost(&network, game)), "{row:?}");
+        assert!(lacking.contains(&Reason::Restart) && row.packets > row.unknown_packets, "{row:?}");
+    }
+}
+
+#[test]
+fn a_step_of_any_hosts_clock_makes_delays_unknown_and_never_wrong() {
+    for (node, step_us) in [1, 2, 3].into_iter().flat_map(|node| [(node, 4000), (node, 70_000)]) {
+        let (mut network, game) = line_with(unsynchronise);
+        network[node].clock.ahead_us += step_us;
+        network.run_for(Span::secs(60));
+        let (row, lacking) = finish(&mut network, game);
+        assert_exact(&network, game, &row);
+        assert!(lacking == [Reason::ClocksUnsteady] && row.timed_packets > row.packets / 2, "{row:?}");
+    }
+}
+
+#[test]
+fn a_relay_or_a_far_end_of_the_old_version_is_named_and_loses_nothing() {
+    let changes: [(_, _, fn(&mut Datagram)); 2] = [(2, 3, strip_label), (3, 2, remove_receipts)];
+    for (from, to, change) in changes {
+        let (mut network, game) = line_with(|network| network.wire(from, to).alter(change));
+        let (row, lacking) = finish(&mut network, game);
+        assert_eq!((row.loss, row.p99_ms, row.longest_gap_ms), (None, None, None));
+        assert_eq!(
+            (row.unknown_packets, lacking),
+            (network[game].sent.len() as u64, vec![Reason::OldVersion])
+        );
+    }
+}
+
+#[test]
+fn hundreds_of_classes_to_one_node_are_each_counted() {
+    let (mut network, game) = line_with(|network| {
+        for port in 5001..5300 {
+            network[1].config += &format!(
+                "[[class]]\nname = 'c{port}'\nmatch = [{{ protocol = 'udp', ports = ['{port}'] }}]\n"
+            );
+        }
+    });
+    let others = Vec::from_iter((1..300).map(|_| network.stream(1, 3, 100)));
+    others.iter().for_each(|&stream| network[stream].every = Span::millis(500));
+    network.run_for(Span::millis(89_900));
+    others.iter().for_each(|&stream| network[stream].next = Time::NEVER);
+    assert_eq!(finish(&mut network, game).1, []);
+    assert_eq!(
+        ask(&network, "10.9.0.3").rows.iter().filter(|it| (it.timed_packets, it.lost) == (180, 0)).count(),
+        299
+    );
+}

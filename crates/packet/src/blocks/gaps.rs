@@ -1,0 +1,151 @@
+//! Finds how long the far end went without packets through the network's fault, and not through the sender's.
+
+use std::ops::Range;
+
+use neap_core::{Span, Time};
+
+/// A sender that is silent for no longer than this has not paused.
+const STEADY: Span = Span::millis(130);
+/// Nor has one that keeps to its own rhythm, if that is no slower than this.
+pub(super) const SLOWEST: Span = Span::millis(1100);
+/// A packet that is this much slower than the one before has interrupted its stream.
+const INTERRUPTS: Span = Span::millis(10);
+
+/// Follows one class's packets to one destination, in the order in which they were sent.
+#[derive(Default)]
+pub(super) struct Gaps {
+    last_sent: Option<Time>,
+    /// The time between the last two packets.
+    rhythm: Span,
+    /// If the last packet was lost, how long the outage had lasted by then.
+    outage: Option<Span>,
+}
+
+impl Gaps {
+    /// Takes the next packet, and gives the length of the outage that it ends. `unrouted` is the last time
+    /// in which the destination had no route. The host then refuses packets itself, so the sender only seems to pause.
+    pub fn take(&mut self, sent: Time, is_lost: bool, unrouted: Option<&Range<Time>>) -> Option<Span> {
+        let last = self.last_sent.replace(sent).unwrap_or(sent);
+        let silence = sent - last;
+        let rhythm = std::mem::replace(&mut self.rhythm, silence);
+        // A connection doubles its silence after each loss.
+        let retries = self.outage.filter(|_| is_lost).map_or(Span::ZERO, |outage| SLOWEST + outage * 2);
+        let counted = match unrouted {
+            _ if silence <= (rhythm * 5 / 4).clamp(STEADY, SLOWEST).max(retries) => Some(silence),
+            Some(unrouted) if unrouted.contains(&last) && sent - unrouted.end <= SLOWEST => {
+                Some(silence - (sent - unrouted.end - STEADY))
+            }
+            _ => None,
+        };
+        match counted {
+            Some(more) if is_lost => {
+                self.outage = Some(self.outage.unwrap_or_default() + more);
+                None
+            }
+            None if is_lost => self.outage.replace(Span::ZERO),
+            _ => Some(self.outage.take()? + counted.unwrap_or_default()),
+        }
+    }
+
+    /// How long the outage has lasted that no packet has ended yet.
+    pub fn unended(&self) -> Option<Span> {
+        self.outage
+    }
+}
+
+/// Follows one class's packets from one ingress, in the order in which they are delivered.
+#[derive(Default)]
+pub(super) struct Stalls {
+    /// When the last packet was delivered, and the latest microsecond at which any was sent.
+    last: Option<(Time, i64)>,
+    /// The longest silence of the last second or so: when it ended, its length, and between which packets it fell.
+    longest: (Time, Span, Range<i64>),
+}
+
+/// The time from one delivery to the next.
+pub(super) struct Interval {
+    pub silence: Span,
+    /// The same at the sender.
+    pub spacing: Span,
+    /// For how long nothing arrived because this packet was late.
+    pub stall: Span,
+}
+
+impl Stalls {
+    /// Takes a packet that was `sent` at that microsecond. Gives nothing for the first.
+    #[inline]
+    pub fn take(&mut self, at: Time, sent: i64) -> Option<Interval> {
+        let after = |earlier: i64| Span((sent - earlier).max(0).cast_unsigned());
+        let latest = self.last.map_or((at, sent), |last| (at.max(last.0), sent.max(last.1)));
+        let (last_at, last_sent) = self.last.replace(latest)?;
+        let (silence, spacing) = (at - last_at, after(last_sent));
+        let (ended, longest, between) = &self.longest;
+        let stall = match () {
+            // The packet has been overtaken, so the silence in which it was due was no pause of the sender's.
+            () if between.start < sent && sent < between.end => {
+                *longest - Some(after(between.start)).filter(|&it| it > STEADY).unwrap_or_default()
+            }
+            () if spacing <= STEADY && silence - spacing >= INTERRUPTS => silence,
+            () if spacing <= SLOWEST => silence - spacing,
+            () => Span::ZERO,
+        };
+        if silence > *longest || at - *ended > SLOWEST {
+            self.longest = (at, silence, last_sent..sent);
+        }
+        Some(Interval { silence, spacing, stall })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// All times are in milliseconds.
+    fn longest(sent: impl IntoIterator<Item = u64>, lost: Range<u64>, unrouted: Range<u64>) -> u64 {
+        let (mut gaps, time) = (Gaps::default(), |ms| Time(ms * 1000));
+        let unrouted = time(unrouted.start)..time(unrouted.end);
+        let all = sent.into_iter().filter_map(|ms| gaps.take(time(ms), lost.contains(&ms), Some(&unrouted)));
+        all.max().unwrap_or_default().0 / 1000
+    }
+
+    #[test]
+    fn a_gap_runs_from_the_last_packet_that_arrived_to_the_next() {
+        assert_eq!(longest((0..5000).step_by(20), 1000..1500, 0..0), 520);
+        assert_eq!(longest((0..20_000).step_by(1000), 5000..9000, 0..0), 5000);
+    }
+
+    #[test]
+    fn a_senders_pause_is_no_gap_even_if_the_packets_around_it_are_lost() {
+        let sent = || (0..1000).step_by(20).chain((4000..5000).step_by(20));
+        assert_eq!(
+            [0..0, 980..1000, 4000..4020, 980..4020].map(|lost| longest(sent(), lost, 0..0)),
+            [0, 20, 20, 20]
+        );
+    }
+
+    #[test]
+    fn an_outage_lasts_while_a_connection_backs_off_or_the_host_refuses_packets() {
+        assert_eq!(longest([0, 20, 220, 620, 1420, 3020, 6220, 12_620], 20..7000, 0..0), 6220);
+        let sent = |resumes| (0..11_000).step_by(20).chain((resumes..50_000).step_by(20));
+        assert_eq!(
+            [30_020, 40_000].map(|at| longest(sent(at), 1000..30_000, 1300..30_000)),
+            [29_040, 10_000]
+        );
+    }
+
+    #[test]
+    fn packets_that_are_late_make_a_gap_even_if_later_ones_overtake_them() {
+        let longest = |slow: Range<u64>| {
+            let sent = (0..1000).step_by(20).chain((4000..5000).step_by(20));
+            let mut arrivals =
+                Vec::from_iter(sent.map(|ms| (ms + if slow.contains(&ms) { 210 } else { 10 }, ms)));
+            arrivals.sort_unstable();
+            let mut stalls = Stalls::default();
+            let all = arrivals
+                .into_iter()
+                .filter_map(|(at, sent)| stalls.take(Time(at * 1000), sent as i64 * 1000));
+            all.map(|it| it.stall.0 / 1000).max().unwrap()
+        };
+        assert_eq!([0..0, 200..300, 200..900].map(longest), [0, 120, 220]);
+    }
+}

@@ -1,0 +1,305 @@
+//! The ingress's blocks, from their first packet until they are settled.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use neap_core::{
+    BlockId, BlockQuery, BlockReport, BlockReports, Histogram, InStep, NodeId, Span, StreamCount, StreamId,
+    Ticks, Time, Uncounted,
+};
+use parking_lot::Mutex;
+
+use super::arrived::KEPT_FOR;
+use super::clock::{Period, tick};
+use super::gaps::{Gaps, SLOWEST};
+use super::table::{ByStream, Key, Table};
+
+/// By this long after its end, every forwarding thread has counted its part of a block.
+const COUNTED_WITHIN: Span = Span::millis(50);
+/// A packet that has not arrived this long after the end of its block is lost.
+const LOST_AFTER: Span = Span::secs(4);
+/// A block without a report is given up after this long, or sooner if none is to be expected.
+const AWAITED_FOR: Span = Span::secs(60);
+const AWAITED_FROM_OLD_VERSION: Span = Span::secs(10);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Departure {
+    Stamped(StreamId),
+    /// It had no room for a stamp.
+    Unstamped,
+    /// It had no route.
+    Dropped,
+}
+
+/// What the packets of one run have in common.
+#[derive(Clone, Copy)]
+pub(super) struct Departures {
+    pub key: Key,
+    pub period: Period,
+    pub stamped: u32,
+    pub departure: Departure,
+}
+
+/// What the node knows of a destination.
+#[derive(Clone, Default)]
+pub struct FarEnd {
+    /// The last time in which it had no route. That ends at [`Time::NEVER`] while it lasts.
+    pub unrouted: Option<Range<Time>>,
+    /// It runs version 0.3.0, or lies behind a relay that does.
+    pub seems_old: bool,
+}
+
+/// Why it is not known what became of some packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unknown {
+    NoReport,
+    Uncounted(Uncounted),
+}
+
+/// What became of a block.
+#[derive(Clone, Debug, Default)]
+pub struct Outcome {
+    /// The number of the class in a stamp.
+    pub class: u16,
+    pub period: Range<Time>,
+    /// The packets whose fate is known, and those of them that were not delivered.
+    pub packets: u32,
+    pub lost: u32,
+    pub lost_before_repair: u32,
+    /// For each stream, the packets that were sent on it and those that it lost.
+    pub streams: Vec<(StreamId, u32, u32)>,
+    /// Further packets, which were too large for a stamp.
+    pub unstamped: u32,
+    pub unknown: Option<(u32, Unknown)>,
+    /// It lacks some delivered packets if the clocks were not in step.
+    pub delays: Histogram,
+    pub worst: Span,
+    /// See [`InStep::skew`].
+    pub skew: Span,
+    pub longest_gap: Span,
+}
+
+struct Reported {
+    report: BlockReport,
+    /// Why the egress may have missed some of the packets.
+    uncounted: Option<Uncounted>,
+    /// `None` if the report's times are not to be trusted.
+    clocks: Option<InStep>,
+}
+
+struct Block {
+    period: Period,
+    stamped: ByStream,
+    stamped_ticks: Ticks,
+    dropped: u32,
+    dropped_ticks: Ticks,
+    unstamped: u32,
+    reported: Option<Box<Reported>>,
+}
+
+/// One class to one destination.
+#[derive(Default)]
+struct Outbound {
+    /// The oldest first.
+    blocks: VecDeque<Block>,
+    /// When the last block to be settled began.
+    settled: Option<Time>,
+    gaps: Gaps,
+}
+
+#[derive(Default)]
+pub struct SentBlocks {
+    table: Table<Outbound>,
+    /// By destination, the packets that found no room in the table or came after their block was settled.
+    uncounted: Mutex<BTreeMap<NodeId, (Period, u32)>>,
+}
+
+impl Block {
+    fn awaits_report(&self) -> bool {
+        self.reported.is_none() && !self.stamped.0.is_empty()
+    }
+
+    /// `reported` is `None` if the fate of the stamped packets is unknown. They then end a gap, and begin none.
+    fn longest_gap(&self, reported: Option<&Reported>, gaps: &mut Gaps, far: &FarEnd) -> Span {
+        let survivors = reported.and_then(|it| it.report.survivors.as_ref());
+        let delivered = survivors.map_or(&self.stamped_ticks, |it| &it.ticks);
+        let timed = reported.filter(|it| it.clocks.is_some()).map(|it| &it.report);
+        let sent =
+            |&(tick, _): &(u8, Time)| self.stamped_ticks.contains(tick) || self.dropped_ticks.contains(tick);
+        let outages = self.period.ticks().filter(sent).filter_map(|(tick, time)| {
+            let outage = gaps.take(time, !delivered.contains(tick), far.unrouted.as_ref())?;
+            let late_ms = timed.filter(|it| it.resumed.0 == tick).map_or(0, |it| it.resumed.1);
+            Some(Span(outage.0.saturating_add_signed(i64::from(late_ms) * 1000)))
+        });
+        // A queue that drops its oldest packets goes on delivering, so its outages are shorter than they seem from here.
+        let most = timed.map(|it| it.silence).filter(|&it| it < KEPT_FOR && delivered != &Ticks::default());
+        outages
+            .map(|outage| most.unwrap_or(outage).min(outage))
+            .fold(timed.map_or(Span::ZERO, |it| it.stall), Span::max)
+    }
+
+    fn settle(mut self, class: u16, gaps: &mut Gaps, far: &FarEnd) -> Outcome {
+        let stamped = self.stamped.total();
+        let reported = match self.reported.take() {
+            Some(it) => match it.uncounted.filter(|_| it.report.survivors.is_some()) {
+                Some(cause) => Err(Unknown::Uncounted(cause)),
+                None => Ok(it),
+            },
+            None if far.seems_old => Err(Unknown::Uncounted(Uncounted::OldRelay)),
+            None => Err(Unknown::NoReport),
+        };
+        let mut outcome = Outcome {
+            class,
+            period: self.period.from..self.period.until,
+            packets: self.dropped,
+            lost: self.dropped,
+            lost_before_repair: self.dropped,
+            unstamped: self.unstamped,
+            longest_gap: self.longest_gap(reported.as_deref().ok(), gaps, far),
+            ..Outcome::default()
+        };
+        let Reported { report, clocks, .. } = match reported {
+            Ok(reported) => *reported,
+            Err(why) => return Outcome { unknown: (stamped > 0).then_some((stamped, why)), ..outcome },
+        };
+        let (delivered, arrived) = match &report.survivors {
+            Some(survivors) => (report.delivered, ByStream(survivors.streams[..].into())),
+            None => (stamped, ByStream(self.stamped.0.clone())),
+        };
+        let (lost, unarrived) = (stamped.saturating_sub(delivered), stamped.saturating_sub(arrived.total()));
+        // A packet that has only lost its label is missing from its stream, but not from the total.
+        let missing = |it: &StreamCount| it.intact.saturating_sub(arrived.of(it.id)).min(unarrived);
+        outcome.streams = self.stamped.0.iter().map(|it| (it.id, it.intact, missing(it))).collect();
+        outcome.packets += stamped;
+        outcome.lost += lost;
+        outcome.lost_before_repair += lost.max(unarrived);
+        match clocks {
+            Some(InStep { skew, .. }) => {
+                Outcome { delays: report.delays, worst: report.worst, skew, ..outcome }
+            }
+            None => outcome,
+        }
+    }
+}
+
+impl SentBlocks {
+    #[cold]
+    fn note_uncounted(&self, run: Departures, packets: u32) {
+        let mut uncounted = self.uncounted.lock();
+        let (_, sum) = uncounted.entry(run.key.0).or_insert((run.period, 0));
+        *sum = sum.saturating_add(packets);
+    }
+
+    pub(super) fn add(&self, run: Departures, packets: u32) {
+        let Departures { key, period, stamped, departure } = run;
+        let mut shard = self.table.lock(key.0);
+        let Outbound { blocks, settled, .. } = match shard.entry(key) {
+            Entry::Vacant(_) if !self.table.reserve() => return self.note_uncounted(run, packets),
+            entry => entry.or_default(),
+        };
+        let index = match blocks.iter().rposition(|it| it.period.number == period.number) {
+            Some(index) => index,
+            None if Some(period.from) > *settled && self.table.reserve() => {
+                let (stamped, stamped_ticks, dropped, dropped_ticks, unstamped, reported) =
+                    Default::default();
+                let index = blocks.partition_point(|it| it.period.from < period.from);
+                blocks.insert(
+                    index,
+                    Block { period, stamped, stamped_ticks, dropped, dropped_ticks, unstamped, reported },
+                );
+                index
+            }
+            None => return self.note_uncounted(run, packets),
+        };
+        let block = &mut blocks[index];
+        match departure {
+            Departure::Stamped(stream) => {
+                block.stamped.add(stream, packets);
+                block.stamped_ticks.insert(tick(stamped));
+            }
+            Departure::Unstamped => block.unstamped += packets,
+            Departure::Dropped => {
+                block.dropped += packets;
+                block.dropped_ticks.insert(tick(stamped));
+            }
+        }
+    }
+
+    /// For [`StreamMeter::block_queries`](neap_core::StreamMeter::block_queries).
+    pub fn queries(&self, now: Time, dest: NodeId) -> Vec<BlockQuery> {
+        let mut queries = Vec::new();
+        for (&(_, class), outbound) in self.table.lock(dest).range((dest, 0)..=(dest, u16::MAX)) {
+            for block in outbound.blocks.iter().filter(|it| it.awaits_report()) {
+                let (id, age) = (BlockId { class, number: block.period.number }, now - block.period.until);
+                let query = BlockQuery { id, sent: block.stamped.total(), is_overdue: age >= LOST_AFTER };
+                queries.extend(
+                    (COUNTED_WITHIN..AWAITED_FOR).contains(&age).then_some((block.period.from, query)),
+                );
+            }
+        }
+        queries.sort_by_key(|it| it.0);
+        queries.into_iter().map(|it| it.1).collect()
+    }
+
+    /// For [`StreamMeter::hear_block_reports`](neap_core::StreamMeter::hear_block_reports).
+    pub fn hear(&self, now: Time, dest: NodeId, reports: &BlockReports, clocks: Option<InStep>) {
+        for report in &reports.blocks {
+            let mut shard = self.table.lock(dest);
+            let mut blocks =
+                shard.get_mut(&(dest, report.id.class)).into_iter().flat_map(|it| &mut it.blocks);
+            if let Some(block) = blocks.find(|it| it.period.number == report.id.number && it.awaits_report())
+            {
+                let from = block.period.from;
+                block.reported = Some(Box::new(Reported {
+                    report: report.clone(),
+                    uncounted: reports.uncounted.filter(|(ago, _)| *ago <= now - from).map(|it| it.1),
+                    clocks: clocks.filter(|it| it.since <= from),
+                }));
+            }
+        }
+    }
+
+    /// Takes out the blocks that have their reports, or have waited too long. It also gives, for each destination that
+    /// has any left, when the oldest of those began.
+    pub fn settle(
+        &self,
+        now: Time,
+        far_end: impl Fn(NodeId) -> FarEnd,
+    ) -> (Vec<(NodeId, Outcome)>, BTreeMap<NodeId, Time>) {
+        let (mut outcomes, mut awaited) = (Vec::new(), BTreeMap::new());
+        for mut shard in self.table.shards() {
+            let (entries, settled_before) = (shard.len(), outcomes.len());
+            shard.retain(|&(dest, class), Outbound { blocks, settled, gaps }| {
+                let far = far_end(dest);
+                let patience = if far.seems_old { AWAITED_FROM_OLD_VERSION } else { AWAITED_FOR };
+                let is_done = |it: &mut Block| {
+                    now - it.period.until >= if it.awaits_report() { patience } else { COUNTED_WITHIN }
+                };
+                while let Some(block) = blocks.pop_front_if(is_done) {
+                    *settled = Some(block.period.from);
+                    let mut outcome = block.settle(class, gaps, &far);
+                    // An outage is measured best by the packet that ends it, but there may never be one.
+                    let unended = gaps.unended().filter(|&it| it > SLOWEST || blocks.is_empty());
+                    outcome.longest_gap = outcome.longest_gap.max(unended.unwrap_or_default());
+                    outcomes.push((dest, outcome));
+                }
+                if let Some(oldest) = blocks.front() {
+                    let since = awaited.entry(dest).or_insert(Time::NEVER);
+                    *since = oldest.period.from.min(*since);
+                }
+                let resumable = far.unrouted.filter(|_| gaps.unended().is_some()).map(|it| it.end);
+                !blocks.is_empty() || resumable.max(*settled).is_some_and(|last| now - last < AWAITED_FOR)
+            });
+            self.table.release(entries - shard.len() + outcomes.len() - settled_before);
+        }
+        for (dest, (period, packets)) in std::mem::take(&mut *self.uncounted.lock()) {
+            let unknown = Some((packets, Unknown::Uncounted(Uncounted::NoRoom)));
+            outcomes.push((
+                dest,
+                Outcome { class: u16::MAX, period: period.from..period.until, unknown, ..Outcome::default() },
+            ));
+        }
+        (outcomes, awaited)
+    }
+}
