@@ -14,9 +14,9 @@ const UNKNOWN: [u8; 4] = [3, 0x72, 8, 9];
 const CRITICAL: [u8; 4] = [3, 0xf2, 8, 9];
 
 /// For each node that a packet from 1 to 4 reaches: the header's second byte, its options, and the packet's fate.
-fn journey(mesh: &Mesh, options: [u8; 4]) -> Vec<(u8, Vec<u8>, Fate)> {
+fn journey(mesh: &Mesh, options: impl AsRef<[u8]>) -> Vec<(u8, Vec<u8>, Fate)> {
     let inner = udp4(1, 4, 64, 9);
-    let datagram = [&[0x80, SECOND, 0, 0, 0, 0, 0, 4, 1, 0, 1][..], &options, &inner].concat();
+    let datagram = [&[0x80, SECOND, 0, 0, 0, 0, 0, 4, 1, 0, 1][..], options.as_ref(), &inner].concat();
     let hops = mesh.follow(datagram, &Arc::default()).into_iter();
     hops.map(|(node, it, fate)| (it[1], it[7 + 2 * node..it.len() - inner.len()].to_vec(), fate)).collect()
 }
@@ -35,4 +35,20 @@ fn an_old_neighbour_gets_the_basic_header_and_no_packet_with_a_critical_option()
     let mesh = Mesh::with_old_nodes(4, &CHAIN, &[3]);
     assert_eq!(journey(&mesh, UNKNOWN)[1..], [(0, vec![], Fate::Relayed), (0, vec![], Fate::Delivered)]);
     assert_eq!(journey(&mesh, CRITICAL), [(SECOND, CRITICAL.to_vec(), Fate::NoRoute)]);
+}
+
+#[test]
+fn a_request_is_delivered_and_a_number_of_no_session_is_not() {
+    let mesh = Mesh::new(4, &CHAIN);
+    for (options, fate) in [
+        (&[5, 0x24, 0, 0, 0, 1][..], Fate::Delivered),
+        (&[2, 0x21, 0], Fate::Delivered),
+        (&[9, 0x88, 0, 0, 0, 1, 0, 0, 0, 2], Fate::NoSession),
+        (&[9, 0x98, 0, 0, 0, 1, 0, 0, 0, 2], Fate::CopyDropped),
+        // A number that is cut short, or is not the first option, must not be overlooked.
+        (&[5, 0x84, 0, 0, 0, 1], Fate::Malformed),
+        (&[10, 0x70, 0x98, 0, 0, 0, 1, 0, 0, 0, 2], Fate::Malformed),
+    ] {
+        assert_eq!(journey(&mesh, options)[2].2, fate, "{options:?}");
+    }
 }

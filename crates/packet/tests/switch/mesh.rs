@@ -111,6 +111,12 @@ impl Mesh {
             let fate = Switch::admit(view, at.1, &mut datagram)
                 .map_or_else(|fate| fate, |packet| switch.transit(Time(0), view, packet, &mut seen));
             switch.flush();
+            // An egress may answer a protected packet with one short message.
+            let is_answer = |it: &Sent| it.0.is_some() && !matches!(fate, Fate::Relayed | Fate::Expired);
+            if let Some(answer) = seen.0.iter().position(is_answer) {
+                let asked = DataPacket::parse(&mut datagram).unwrap().header;
+                assert!(asked.options.is_protected() && seen.0.remove(answer).1.len() < 64);
+            }
             assert!(seen.0.len() <= 1 && journey.len() < 2 * self.nodes.len());
             journey.push((node, arrived, fate));
             let Some((Some(link), mut sent)) = seen.0.pop() else { return journey };
