@@ -12,6 +12,7 @@ pub fn cause(cause: Cause) -> &'static str {
         Cause::Repair => "the way in use was lost or fell silent",
         Cause::Settle => "a faster path, just after a change of topology",
         Cause::Better => "a faster path had room",
+        Cause::Protect => "protected flows and their copies need fast paths that lie apart",
         Cause::Spill => "the path was overloaded",
     }
 }

@@ -90,4 +90,6 @@ pub enum Cause {
     Better,
     /// Traffic left an overloaded path.
     Spill,
+    /// Protected flows or their copies took another path, to be faster or further apart.
+    Protect,
 }

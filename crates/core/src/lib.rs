@@ -68,5 +68,8 @@ pub use table::{Detours, PathTest, Port, Protection, Table, Verdict};
 pub use units::{
     ByPriority, EpochTag, FlowId, LinkId, Metric, NodeId, PathId, PathLabel, Priority, Rate, Span, Time,
 };
-pub use view::{CandidateView, Counters, DetourView, Directions, LinkView, NextHopView, RouteView, Standing};
+pub use view::{
+    CandidateView, Counters, DetourView, Directions, LinkView, NextHopView, NoSecondPath, ProtectionView,
+    RouteView, Standing,
+};
 pub use wire::{Announced, Capabilities, MAX_CONTROL_PACKET, announced, can_wait, is_control};

@@ -116,6 +116,11 @@ pub trait Meter {
     /// Data that has gone into the link, including any that the socket or the tunnel then dropped.
     fn sent(&self, link: LinkId) -> Count;
 
+    /// The bytes of [`Self::sent`] that were repair packets.
+    fn repair_sent(&self, _: LinkId) -> u64 {
+        0
+    }
+
     /// The counts of the link's queue in the node. The core asks only about a link that is paced, or is about to be.
     fn queued(&self, _: LinkId) -> Queued {
         Queued::default()
@@ -147,6 +152,11 @@ pub trait Meter {
     /// The running flows, in any order. Many light ones may be counted together, and are then moved as one.
     fn flows(&self) -> Vec<Flow> {
         Vec::new()
+    }
+
+    /// Whether any of this node's flows could be protected. Only then are new flows looked for promptly.
+    fn protects(&self) -> bool {
+        false
     }
 
     /// The flows that have ended lately, in any order. Many were too short ever to show in [`Self::flows`].

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use crate::admission::RepairLoad;
 use crate::link::{Allowances, Link};
 use crate::routes::Routes;
 use crate::wire::{Body, Era, MAX_HOPS, Message, Notice, Probe, Purpose};
@@ -42,6 +43,8 @@ pub(crate) struct Scratch {
     senders: BTreeMap<LinkId, Arc<[Sender]>>,
     /// This node's flows that have ended, sorted by destination, and when they were read.
     ended: Option<(Arc<[Ended]>, Time)>,
+    /// For each link that has ever sent repair packets, their load.
+    pub repair: BTreeMap<LinkId, RepairLoad>,
 }
 
 pub(crate) struct Node<'a> {
@@ -148,7 +151,11 @@ impl Node<'_> {
     /// includes the traffic for the other leaves whose routes follow the same group's.
     pub fn vector_rate(&mut self, dest: NodeId) -> Rate {
         let Some(link) = self.routes.table.next_hop(dest) else { return 0.0 };
-        self.senders(link).iter().filter(|it| self.routes.share_route(dest, it.dest)).map(|it| it.rate).sum()
+        self.senders(link)
+            .iter()
+            .filter(|it| !it.repair && self.routes.share_route(dest, it.dest))
+            .map(|it| it.rate)
+            .sum()
     }
 
     /// Our flows to `dest`, the heaviest first, each with the path that its next packet will take.

@@ -80,6 +80,27 @@ pub struct DetourView {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ProtectionView {
+    /// Repair packets are being sent. Without a `second` path they take each flow's own.
+    pub is_repaired: bool,
+    pub second: Result<DetourView, NoSecondPath>,
+    /// The relays that both paths pass.
+    pub shared_relays: Vec<NodeId>,
+}
+
+/// Why a route has no path for copies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NoSecondPath {
+    #[default]
+    Searching,
+    /// The route's hold forbids adding one.
+    OnHold,
+    /// Every other path is too slow, has no room, or passes a node of version 0.3.0.
+    NoneFound,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CandidateView {
     pub link: LinkId,
     /// The neighbour's metric plus the link's cost.

@@ -190,7 +190,10 @@ impl<'a> Judge<'a> {
             self.locality.add(&self.timeline, &sample, self.tracks[flow].paths.latest());
             if !bulk {
                 self.delivery.add(&sample, spread, best, self.scenario.flows[flow].protect);
-                if self.setup.mode == Mode::Sim && delivered_bits < sent_bits * (1.0 - ROUNDING) {
+                if self.setup.mode == Mode::Sim
+                    && !self.scenario.flows[flow].protect
+                    && delivered_bits < sent_bits * (1.0 - ROUNDING)
+                {
                     self.drops.add(flow, at, to_seconds(span) * (1.0 - delivered_bits / sent_bits));
                 }
             }
@@ -200,6 +203,17 @@ impl<'a> Judge<'a> {
     /// In [`Mode::Run`]: the packet of a steady flow's [`Self::sample`] was lost, and not as [`Fate::Random`].
     pub fn dropped(&mut self, sample: &Sample) {
         self.drops.add(sample.flow, sample.at, to_seconds(sample.span));
+    }
+
+    /// In [`Mode::Sim`]: the originals in a protected flow's [`Self::sample`] would have lost this `share`, had each tunnel
+    /// lost just its mean. The sample itself has the bursts as they came, which would pass for losses to queues.
+    pub fn originals_lost(&mut self, sample: &Sample, share: f64) {
+        let lost = share.min(1.0 - sample.delivered_bits / sample.sent_bits);
+        let &Sample { flow, at, span, .. } = sample;
+        let is_steady = self.scenario.flows[flow].kind == FlowKind::Steady;
+        if lost > ROUNDING && is_steady && at < self.scenario.duration && self.timeline.connected(flow, at) {
+            self.drops.add(flow, at, to_seconds(span) * lost);
+        }
     }
 
     /// What a bulk flow delivered in the second or less from `at`, if its samples do not say.

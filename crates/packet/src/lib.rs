@@ -47,7 +47,7 @@ pub use ip::{FiveTuple, IpPacket};
 pub use limit::RateLimit;
 pub use options::{Options, OptionsBuffer, Sequence, Stamp};
 pub use prefix_table::PrefixTable;
-pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions};
+pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions, Window};
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
 pub use tenant::{Denial, Tenancy, Tenant, TenantRules, TenantTotal, Tenants};

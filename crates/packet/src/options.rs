@@ -142,6 +142,11 @@ pub struct Sequence {
     pub is_copy: bool,
 }
 
+impl Sequence {
+    /// The most that it adds to a header.
+    pub const SIZE: usize = 10;
+}
+
 /// The option by which the egress measures loss, delay and gaps. Every packet that has room carries one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {

@@ -33,6 +33,10 @@ impl Backlog {
         self.queue.lock().as_ref().map(|queue| queue.totals()).unwrap_or_default()
     }
 
+    pub fn released_copy_bytes(&self) -> u64 {
+        self.queue.lock().as_ref().map_or(0, |queue| queue.released_copy_bytes())
+    }
+
     pub fn priority_drops(&self) -> ByPriority<u64> {
         let dropped = self.queue.lock().as_ref().map(|queue| queue.dropped()).unwrap_or_default();
         ByPriority::from_fn(|priority| dropped[priority].packets)

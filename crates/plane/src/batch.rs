@@ -532,6 +532,9 @@ impl Output for Filler<'_> {
             packet.encode(held.add());
         } else {
             outbox.push(tunnel, packet.size(), packet.inner.tos(), |out| packet.encode(out));
+            if packet.header.options.is_copy() {
+                bump(&tunnel.meter.unqueued_copy_bytes, packet.size() + tunnel.overhead());
+            }
         }
         if pace.is_some() {
             let mut offer =

@@ -95,6 +95,8 @@ pub struct LinkMeter {
     pub received: Counter,
     /// The packets that were sent in bundles, less one for each of those.
     pub(crate) bundled: AtomicU64,
+    /// The copies of protected packets that were sent without passing the `backlog`.
+    pub(crate) unqueued_copy_bytes: AtomicU64,
     pub backlog: Backlog,
     pub marks: Marks,
     /// The longest datagram sent, and what each counts as beyond its length.
@@ -129,6 +131,15 @@ pub struct Meters<'a> {
 impl Meter for Meters<'_> {
     fn sent(&self, link: LinkId) -> Count {
         self.links[link.index()].sent.get()
+    }
+
+    fn repair_sent(&self, link: LinkId) -> u64 {
+        let LinkMeter { unqueued_copy_bytes, backlog, .. } = &*self.links[link.index()];
+        unqueued_copy_bytes.load(Relaxed) + backlog.released_copy_bytes()
+    }
+
+    fn protects(&self) -> bool {
+        self.traffic.classes.protects()
     }
 
     fn queued(&self, link: LinkId) -> Queued {

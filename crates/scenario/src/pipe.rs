@@ -240,6 +240,11 @@ impl Pipe {
         self.fluid_spared() / if self.overflows(now) { self.queue_load() } else { 1.0 }
     }
 
+    /// The same with bursts as they are at this moment.
+    pub fn fluid_passing_now(&self, now: Nanos) -> f64 {
+        self.fluid_spared_now() / if self.overflows(now) { self.queue_load() } else { 1.0 }
+    }
+
     /// The fluid's rate out over its rate in. Unlike a policer, a queue holds it to the rate while it still fills.
     pub fn fluid_onward(&self, now: Nanos) -> f64 {
         let is_held = !self.params.policed || self.overflows(now);

@@ -3,7 +3,7 @@
 //! A count is a straight line in time, replaced whenever its rate changes, so reading one costs a
 //! multiplication. Readings are whole packets, so a thin flow shows as one packet now and then.
 
-use neap_core::{Count, Unyielding};
+use neap_core::{CopyCount, Count, Unyielding};
 use neap_scenario::Nanos;
 
 /// A number of bits that grows steadily from `since`.
@@ -32,6 +32,27 @@ impl Ramp {
 
 fn seconds_since(since: Nanos, now: Nanos) -> f64 {
     1e-9 * now.saturating_sub(since) as i64 as f64
+}
+
+/// The protected packets from one ingress to one egress: all of them, and those that lost only their original, only their
+/// copy, and both. Each kind of loss is rounded by itself, so that rounding never passes for a loss.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CopyTally([Ramp; 4]);
+
+impl CopyTally {
+    /// One flow's packets a second of each kind change.
+    pub fn replace(&mut self, now: Nanos, old: [f64; 4], new: [f64; 4]) {
+        for (kind, ramp) in self.0.iter_mut().enumerate() {
+            ramp.set_rate(now, (ramp.bps - old[kind] + new[kind]).max(0.0));
+        }
+    }
+
+    pub fn at(&self, now: Nanos) -> CopyCount {
+        let [all, original, copy, both] = self.0.map(|ramp| ramp.bits_at(now) as u64);
+        let [numbered, originals, copies, delivered] =
+            [0, original + both, copy + both, both].map(|lost| all.saturating_sub(lost) as u32);
+        CopyCount { numbered, originals, copies, delivered }
+    }
 }
 
 /// A fluid's packets a second, and their mean size.
@@ -159,6 +180,8 @@ pub struct LinkCounts {
     pub bulk_flows: f64,
     pub unyielding: Unyielding,
     pub is_mixed: bool,
+    /// The repair packets that have gone into the link.
+    pub repair: Ramp,
 }
 
 impl LinkCounts {

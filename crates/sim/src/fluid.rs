@@ -3,14 +3,20 @@
 //! A flow's path is found again only when something on it changes, and its rates only when a tunnel on it
 //! passes a different share. A change takes effect along the whole path at once.
 
+mod repair;
+
 use std::collections::BTreeSet;
 
-use neap_core::{FlowId, LinkId, NodeId, PathId, PathLabel, PathTest, Priority, StreamId, Table, Verdict};
+use neap_core::{
+    Detours, FlowId, LinkId, NodeId, PathId, PathLabel, PathTest, Priority, StreamId, Table, Verdict,
+};
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::repair::Repairs;
+pub use self::repair::Role;
 use crate::counts::{Ramp, Stream};
 use crate::meters::Meters;
 use crate::queue::{Offer, Queue};
@@ -23,7 +29,9 @@ const SHARE_TOLERANCE: f64 = 0.002;
 
 #[derive(Clone)]
 pub struct Fluid<'a> {
+    /// The scenario's flows, and after them the copies of those that are protected.
     pub flows: Vec<Flow>,
+    repairs: Repairs,
     loads: Vec<Load>,
     meters: &'a Meters,
     /// For each node, the running flows that start there, by destination.
@@ -44,6 +52,7 @@ pub struct Fluid<'a> {
 
 #[derive(Clone)]
 pub struct Flow {
+    pub role: Role,
     id: FlowId,
     source: u32,
     dest: u32,
@@ -130,6 +139,8 @@ struct Load {
     shares: Shares,
     flows: Vec<u32>,
     tcp_flows: u32,
+    /// The part of `sums` that is repair packets.
+    repair_bps: u64,
     queue: Queue,
     /// The flows or the pace have changed since `queue` was worked out.
     stale: bool,
@@ -191,6 +202,7 @@ impl<'a> Fluid<'a> {
         for (index, flow) in scenario.flows.iter().enumerate() {
             let bytes = flow.tunnel_bytes(PACKET_BYTES);
             flows.push(Flow {
+                role: Role::Plain,
                 bytes,
                 inflation: flow.inflation(),
                 id: FlowId((index as u32).wrapping_mul(scatter)),
@@ -212,12 +224,14 @@ impl<'a> Fluid<'a> {
                 delivered: Ramp::default(),
             });
         }
+        let repairs = Repairs::new(scenario, &mut flows);
         let idle = || Load {
             sums: [Sum::default(); 2],
             max_bytes: usize::MAX,
             shares: Shares::NONE,
             flows: Vec::new(),
             tcp_flows: 0,
+            repair_bps: 0,
             queue: Queue::UNPACED,
             stale: false,
         };
@@ -227,6 +241,7 @@ impl<'a> Fluid<'a> {
             to_time: WorkList::new(flows.len()),
             changed_dirs: WorkList::new(scenario.dirs()),
             flows,
+            repairs,
             loads: (0..scenario.dirs()).map(|_| idle()).collect(),
             meters,
             sourced: vec![BTreeSet::new(); scenario.nodes.len()],
@@ -238,6 +253,10 @@ impl<'a> Fluid<'a> {
 
     pub fn load_bps(&self, dir: DirIx) -> f64 {
         self.loads[dir].bps()
+    }
+
+    pub fn repair_bps(&self, dir: DirIx) -> f64 {
+        self.loads[dir].repair_bps as f64
     }
 
     /// What is offered to a direction: the packets that fit its size limit, and the others.
@@ -328,6 +347,7 @@ impl<'a> Fluid<'a> {
 
     pub fn set_rate(&mut self, now: Nanos, flow: FlowIx, bps: f64) {
         self.flows[flow].sent.set_rate(now, bps);
+        self.flows[flow].role.copy().into_iter().for_each(|copy| self.to_rate.add(copy as u32));
         self.to_rate.add(flow as u32);
     }
 
@@ -361,6 +381,14 @@ impl<'a> Fluid<'a> {
             let mut change =
                 PathChange { dest: dest as NodeIx, left: BTreeSet::new(), taken: BTreeSet::new() };
             for &(_, index) in self.sourced[node].range((dest, 0)..(next_dest, 0)) {
+                if self.flows[index as usize].role.is_copy() {
+                    continue;
+                }
+                self.flows[index as usize]
+                    .role
+                    .copy()
+                    .into_iter()
+                    .for_each(|copy| self.to_route.add(copy as u32));
                 let [from, to] = [old, new].map(|table| self.flows[index as usize].waypoints(table));
                 if after
                     .and_then(|it| it.test.as_ref())
@@ -375,6 +403,12 @@ impl<'a> Fluid<'a> {
                     change.left.insert(from.1);
                     change.taken.insert(to.1);
                 }
+            }
+            let second =
+                |detours: Option<&'t Detours>| Some(&detours?.protection.as_ref()?.second.as_ref()?.1[..]);
+            if let Some(taken) = second(after).filter(|&it| Some(it) != second(before)) {
+                change.left.extend(second(before));
+                change.taken.insert(taken);
             }
             let [before, after] = [before, after].map(|detours| detours.map_or(&[][..], |all| &all.paths));
             let added = after.iter().filter(|path| before.iter().all(|known| known.1 != path.1));
@@ -422,6 +456,7 @@ impl<'a> Fluid<'a> {
         let Flow { source, dest, .. } = self.flows[index];
         let load = |path| -> f64 {
             let others = self.sourced[source as usize].range((dest, 0)..=(dest, u32::MAX));
+            let others = others.filter(|it| !self.flows[it.1 as usize].role.is_copy());
             let others = others.map(|it| (&self.flows[it.1 as usize], &scenario.flows[it.1 as usize]));
             let on_path = others.filter(|(flow, _)| flow.path_id == Some(path));
             on_path.map(|(flow, spec)| if flow.tcp { flow.sent.bps } else { spec.rate_bps } * flow.inflation / 8.0).sum()
@@ -432,13 +467,14 @@ impl<'a> Fluid<'a> {
 
     /// Follows the tables from the flow's source. Returns whether its path changed.
     pub fn route(&mut self, now: Nanos, index: FlowIx, scenario: &Scenario, tables: &Tables) -> bool {
+        self.prepare_repair(index, tables);
         let Flow { source, dest, running, bytes, .. } = self.flows[index];
         let (mut at, mut length, mut changed, mut lit) = (source as NodeIx, 0, false, false);
         if self.flows[index].path_id.is_none() {
             self.flows[index].path_id =
                 tables.table(at).and_then(|table| self.path_with_room(index, scenario, table));
         }
-        let chosen = tables.table(at).map(|table| self.flows[index].waypoints(table));
+        let chosen = tables.table(at).map(|table| self.waypoints(index, table));
         self.flows[index].path_id = chosen.map(|chosen| chosen.0);
         let mut waypoints = chosen.map_or(&[][..], |chosen| chosen.1);
         while let Some(table) = tables.forwarding(at).filter(|_| running) {
@@ -479,12 +515,14 @@ impl<'a> Fluid<'a> {
     /// Brings the rate on every hop up to date.
     pub fn rate_flows(&mut self, now: Nanos) {
         while let Some(index) = self.to_rate.pop() {
+            self.follow_original(now, index);
             self.meter_flow(now, index);
             self.to_time.add(index as u32);
             let Flow { sent: Ramp { bps: sent_bps, .. }, inflation, bytes, lit, source, .. } =
                 self.flows[index];
             let read = 1.0 - self.daemons[source as usize].dropped;
             let (mut onward_bps, mut kept) = (read * sent_bps * inflation, read * f64::from(lit));
+            let mut kept_now = kept;
             for hop in 0..self.flows[index].hops.len() {
                 let Some(dir) = self.flows[index].hops[hop].dir else { break };
                 self.set_hop_rate(now, index, hop, onward_bps.round() as u64);
@@ -493,9 +531,20 @@ impl<'a> Fluid<'a> {
                     (load.queue.passing(self.flows[index].offer(onward_bps)), load.shares_for(bytes));
                 onward_bps *= passing * shares.onward;
                 kept *= passing * shares.kept;
+                kept_now *= passing * shares.kept_now;
             }
-            let flow = &mut self.flows[index];
-            flow.delivered.set_rate(now, sent_bps * kept);
+            match self.flows[index].role {
+                Role::Plain => self.flows[index].delivered.set_rate(now, sent_bps * kept),
+                Role::Original { copy } => {
+                    self.expected(copy as FlowIx).set_rate(now, sent_bps * kept);
+                    self.note_arriving(now, index, kept_now);
+                }
+                Role::Copy { .. } => {
+                    self.note_arriving(now, index, kept_now);
+                    continue;
+                }
+            }
+            let flow = &self.flows[index];
             let (stream, pps) = (flow.stream(flow.metered.0.label()), flow.metered_pps());
             self.meters.write().streams.set_flow(now, (index, flow.id), stream, [read * pps, kept * pps]);
         }
@@ -551,25 +600,30 @@ impl<'a> Fluid<'a> {
         let bps = if flow.hops.is_empty() { 0 } else { (flow.sent.bps * flow.inflation).round() as u64 };
         let new = (flow.path_id.unwrap_or(PathId::VECTOR), bps);
         let old = std::mem::replace(&mut flow.metered, new);
-        if old != new {
-            self.daemons[flow.source as usize].own.replace(old.1, bps, flow.bytes);
-            let (key, label) =
-                ((flow.ends().1, flow.id), (new.0, flow.tcp, flow.priority, flow.bytes as u16));
+        self.daemons[flow.source as usize].own.replace(old.1, bps, flow.bytes);
+        if old != new && !flow.role.is_copy() {
+            let (key, label) = (
+                (flow.ends().1, flow.id),
+                (new.0, flow.tcp, flow.priority, flow.bytes as u16, flow.role != Role::Plain),
+            );
             self.meters.write().flows.change(now, flow.source as usize, key, label, [old.1, bps]);
         }
     }
 
     fn set_hop_rate(&mut self, now: Nanos, flow: FlowIx, hop: usize, bps: u64) {
-        let ((ingress, dest), Flow { hops, bytes, priority, .. }) =
+        let ((ingress, dest), Flow { hops, bytes, priority, role, .. }) =
             (self.flows[flow].ends(), &mut self.flows[flow]);
         let hop = &mut hops[hop];
         if let Some(dir) = hop.dir.filter(|_| hop.bps != bps) {
             let load = &mut self.loads[dir as usize];
             load.sum_for(*bytes).replace(hop.bps, bps, *bytes);
+            if role.is_copy() {
+                load.repair_bps = load.repair_bps - hop.bps + bps;
+            }
             self.meters.write().senders.change(
                 now,
                 dir as usize,
-                (ingress, dest, *priority),
+                (ingress, dest, *priority, role.is_copy()),
                 (),
                 [hop.bps, bps],
             );
@@ -610,11 +664,17 @@ impl<'a> Fluid<'a> {
 impl Flow {
     /// The flow as a paced tunnel's queue sees it, where it has this rate. The flow must have a path.
     pub fn offer(&self, bps: f64) -> Offer {
-        Offer { ingress: self.hops[0].node, bps, tcp: self.tcp, priority: self.priority }
+        Offer {
+            ingress: self.hops[0].node,
+            bps,
+            tcp: self.tcp,
+            priority: self.priority,
+            repair: self.role.is_copy(),
+        }
     }
 
     /// The path that an ingress with this table gives the flow's next packet.
-    pub fn waypoints<'t>(&self, table: &'t Table) -> (PathId, &'t [LinkId]) {
+    fn waypoints<'t>(&self, table: &'t Table) -> (PathId, &'t [LinkId]) {
         let detours = table.detours(self.ends().1);
         detours.map_or((PathId::VECTOR, &[]), |detours| detours.path_of(self.id, self.path_id))
     }

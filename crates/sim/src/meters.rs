@@ -10,7 +10,7 @@ use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 use neap_core::{Flow, FlowId, NodeId, PathId, Priority, Rate, Sender, Time};
 use neap_scenario::{DirIx, MILLISECOND, Nanos, NodeIx, Scenario, to_seconds};
 
-use crate::counts::Ramp;
+use crate::counts::{CopyTally, Ramp};
 use crate::streams::Streams;
 
 /// A rate covers the present slot and the `SLOTS - 1` before it.
@@ -23,19 +23,34 @@ const FORGOTTEN_AFTER: Nanos = 300 * MILLISECOND;
 /// Nodes read it during a window and flows write it between windows, so nobody ever waits for the lock.
 pub struct Meters(RwLock<Gauges>);
 
+/// A flow's path, whether it is elastic, its priority, its packets' size, and whether it is protected.
+type FlowLabel = (PathId, bool, Priority, u16, bool);
+
 #[derive(Clone)]
 pub struct Gauges {
-    /// For each node, by destination and flow, with the flow's path, whether it is elastic, its priority, and its packets' size.
-    pub flows: GaugeTable<(NodeId, FlowId), (PathId, bool, Priority, u16)>,
-    /// For each direction, by ingress, destination and priority.
-    pub senders: GaugeTable<(NodeId, NodeId, Priority), ()>,
+    /// For each node, by destination and flow.
+    pub flows: GaugeTable<(NodeId, FlowId), FlowLabel>,
+    /// For each direction, by ingress, destination, priority and whether the packets are repair.
+    pub senders: GaugeTable<(NodeId, NodeId, Priority, bool), ()>,
     pub streams: Streams,
+    /// By ingress and egress.
+    pub copies: BTreeMap<(NodeId, NodeId), CopyTally>,
+    /// For each node, whether it has a protected class.
+    pub protects: Vec<bool>,
 }
 
 impl Meters {
     pub fn new(scenario: &Scenario) -> Self {
         let (flows, senders) = (GaugeTable::new(scenario.nodes.len()), GaugeTable::new(scenario.dirs()));
-        Self(RwLock::new(Gauges { flows, senders, streams: Streams::default() }))
+        let mut protects = vec![false; scenario.nodes.len()];
+        scenario.flows.iter().for_each(|flow| protects[flow.from] |= flow.protect);
+        Self(RwLock::new(Gauges {
+            flows,
+            senders,
+            copies: BTreeMap::new(),
+            protects,
+            streams: Streams::default(),
+        }))
     }
 
     pub fn fork(&self) -> Self {
@@ -49,17 +64,17 @@ impl Meters {
     /// `local` is the node's own time at `now`.
     pub fn flows(&self, (now, local): (Nanos, Time), node: NodeIx) -> Vec<Flow> {
         let flows = &self.read().flows;
-        let flow = |((dest, id), (path, elastic, priority, largest), rate)| {
+        let flow = |((dest, id), (path, elastic, priority, largest, protected), rate)| {
             let age = now - flows.places[node][&(dest, id)].0.began;
             let began = Time(local.0.saturating_sub(age / 1000));
-            Flow { dest, id, path, rate, began, elastic, priority, protected: false, largest }
+            Flow { dest, id, path, rate, began, elastic, priority, protected, largest }
         };
         flows.rates(now, node).map(flow).collect()
     }
 
     pub fn senders(&self, now: Nanos, dir: DirIx) -> Vec<Sender> {
         let sender =
-            |((ingress, dest, priority), (), rate)| Sender { ingress, dest, priority, repair: false, rate };
+            |((ingress, dest, priority, repair), (), rate)| Sender { ingress, dest, priority, repair, rate };
         self.read().senders.rates(now, dir).map(sender).collect()
     }
 

@@ -26,6 +26,7 @@ pub struct Offer {
     pub bps: f64,
     pub tcp: bool,
     pub priority: Priority,
+    pub repair: bool,
 }
 
 /// A priority and a sender, and the most that one of their flows gets.
@@ -44,6 +45,8 @@ pub struct Queue {
     pub bulk_flows: f64,
     pub unyielding: Unyielding,
     pub is_mixed: bool,
+    /// The share of the repair packets that passes. They get only what all others leave.
+    pub repair_passing: f64,
 }
 
 /// The most that any of the demands gets of `total`. Infinite if all fit.
@@ -103,10 +106,12 @@ impl Queue {
             bulk_flows: 0.0,
             unyielding: Unyielding { to_any: 0.0, to_low: 0.0 },
             is_mixed: false,
+            repair_passing: 1.0,
         }
     }
 
-    pub fn new(pace_bps: f64, flows: Vec<Offer>) -> Self {
+    pub fn new(pace_bps: f64, mut flows: Vec<Offer>) -> Self {
+        let repair_bps: f64 = flows.extract_if(.., |flow| flow.repair).map(|flow| flow.bps).sum();
         let all_bps: f64 = rates(&flows).sum();
         let is_bulk = |flow: &&Offer| flow.tcp && flow.bps > BULK_SHARE * all_bps;
         let bulk = flows.iter().filter(is_bulk);
@@ -131,6 +136,11 @@ impl Queue {
             bulk_flows: bulk_bps * bulk_bps / f64::max(squares, 1.0),
             unyielding: Unyielding { to_any: to_any / 8.0, to_low: to_low / 8.0 },
             is_mixed: flows.iter().any(|flow| flow.priority != flows[0].priority),
+            repair_passing: if repair_bps > 0.0 {
+                ((pace_bps - all_bps) / repair_bps).clamp(0.0, 1.0)
+            } else {
+                1.0
+            },
         }
     }
 
@@ -139,10 +149,12 @@ impl Queue {
         let alike =
             |(new, old): (&Level, &Level)| new.0 == old.0 && (new.1 - old.1).abs() <= LEVEL_TOLERANCE * old.1;
         let moved = self.firm_first != old.firm_first
+            || (self.repair_passing - old.repair_passing).abs() > LEVEL_TOLERANCE
             || self.levels.len() != old.levels.len()
             || !self.levels.iter().zip(&old.levels).all(alike);
         if !moved {
             self.levels.clone_from(&old.levels);
+            self.repair_passing = old.repair_passing;
         }
         moved
     }
@@ -159,6 +171,9 @@ impl Queue {
 
     /// The share of a flow that passes.
     pub fn passing(&self, flow: Offer) -> f64 {
+        if flow.repair {
+            return self.repair_passing;
+        }
         let level_bps =
             if flow.tcp || !self.firm_first[flow.priority] { self.level_bps(flow) } else { f64::INFINITY };
         if flow.bps > level_bps { level_bps / flow.bps } else { 1.0 }
@@ -210,7 +225,7 @@ mod tests {
     }
 
     fn offer(ingress: u8, bps: f64, tcp: bool) -> Offer {
-        Offer { ingress: ingress.into(), bps, tcp, priority: priority(ingress) }
+        Offer { ingress: ingress.into(), bps, tcp, priority: priority(ingress), repair: false }
     }
 
     fn datagram(port: u16, (ingress, _, tcp): Stream, now: Time) -> Vec<u8> {

@@ -1,8 +1,8 @@
 //! What a router reads of its node's counters and meters.
 
 use neap_core::{
-    BlockQuery, BlockReport, BlockReports, Count, Flow, FlowId, FlowSent, InStep, LinkId, Meter, NodeId,
-    Queued, Sender, Span, StreamCount, StreamMeter, Time, Waited,
+    BlockQuery, BlockReport, BlockReports, CopyCount, Count, Flow, FlowId, FlowSent, InStep, LinkId, Meter,
+    NodeId, Queued, Sender, Span, StreamCount, StreamMeter, Time, Waited,
 };
 use neap_scenario::{DirIx, Nanos, NodeIx};
 
@@ -26,6 +26,14 @@ impl Meter for Readings<'_> {
     fn sent(&self, link: LinkId) -> Count {
         let Link { wire, counts, .. } = &self.links[link.index()];
         minus(wire.sent(self.now), counts.sent_before)
+    }
+
+    fn repair_sent(&self, link: LinkId) -> u64 {
+        self.links[link.index()].counts.repair.bits_at(self.now) as u64 / 8
+    }
+
+    fn protects(&self) -> bool {
+        self.meters.read().protects[self.node]
     }
 
     fn queued(&self, link: LinkId) -> Queued {
@@ -84,6 +92,10 @@ impl StreamMeter for Readings<'_> {
             self.meters.read().streams.flow(self.now, node_id(self.node), dest, flow.digest())?;
         // A fluid flow never backs off, so only its last tick is given.
         Some(FlowSent { packets, last_packet: Time(self.local.0.saturating_sub(silence / 1000)), ticks: 1 })
+    }
+
+    fn copies_from(&self, ingress: NodeId) -> Option<CopyCount> {
+        Some(self.meters.read().copies.get(&(ingress, node_id(self.node)))?.at(self.now))
     }
 
     fn flow_silence(&self, ingress: NodeId, digest: u16) -> Span {

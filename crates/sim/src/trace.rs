@@ -60,7 +60,8 @@ impl<'a> Trace<'a> {
         let state = match (was_lit, flow.lit) {
             (true, true) => "moved",
             (false, true) => "lit",
-            (_, false) => "dark",
+            (_, false) if flow.running => "dark",
+            (_, false) => "stopped",
         };
         let mut path = String::new();
         for hop in &flow.hops {
@@ -68,7 +69,8 @@ impl<'a> Trace<'a> {
             _ = write!(path, " {}{mark}", scenario.nodes[hop.node as NodeIx].name);
         }
         let (dest, mbit) = (&scenario.nodes[spec.to].name, flow.sent.bps / 1e6);
-        self.line(Some(time), format_args!("flow {index} to {dest} {mbit:.2}M {state}{path}"));
+        let what = if flow.role.is_copy() { "copies" } else { "flow" };
+        self.line(Some(time), format_args!("{what} {index} to {dest} {mbit:.2}M {state}{path}"));
     }
 
     /// Sets what each notable tunnel really does beside what its sender believes.
@@ -108,7 +110,7 @@ impl<'a> Trace<'a> {
     /// Explains, hop by hop, the flows that end the run dark or with the most excess delay.
     pub(crate) fn slowest_flows(&mut self, scenario: &Scenario, now: Nanos, fleet: &Fleet, fluid: &Fluid) {
         let (network, time) = (Network::at(scenario, scenario.duration), Some(scenario.duration));
-        let mut flows: Vec<_> = (0..fluid.flows.len()).filter(|&flow| fluid.flows[flow].running).collect();
+        let mut flows: Vec<_> = (0..scenario.flows.len()).filter(|&flow| fluid.flows[flow].running).collect();
         flows.sort_by_key(|&flow| scenario.flows[flow].to);
         let mut excesses = Vec::new();
         for group in flows.chunk_by(|&a, &b| scenario.flows[a].to == scenario.flows[b].to) {

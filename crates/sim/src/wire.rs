@@ -49,12 +49,14 @@ pub struct Wire {
 pub struct Shares {
     /// The share that will arrive some time.
     pub kept: f64,
+    /// The same for the packets of this moment, which is none during a burst of loss.
+    pub kept_now: f64,
     /// The rate out over the rate in. It is less than `kept` while the queue fills.
     pub onward: f64,
 }
 
 impl Shares {
-    pub const NONE: Self = Self { kept: 0.0, onward: 0.0 };
+    pub const NONE: Self = Self { kept: 0.0, kept_now: 0.0, onward: 0.0 };
 }
 
 impl Wire {
@@ -97,6 +99,7 @@ impl Wire {
         }
         Shares {
             kept: self.read * self.pipe.fluid_passing(now),
+            kept_now: self.read * self.pipe.fluid_passing_now(now),
             onward: self.read * self.pipe.fluid_onward(now),
         }
     }

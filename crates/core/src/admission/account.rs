@@ -64,6 +64,10 @@ pub(super) struct Account {
     pub clearing_harm: f64,
     /// The bulk that counts as firm load.
     pub unyielding: Unyielding,
+    /// The rate of repair packets, which `usage` leaves out, and what has been granted to more of them.
+    pub repair: Rate,
+    repair_grants: Ledger,
+    pub next_eviction: Time,
 }
 
 impl Account {
@@ -111,6 +115,11 @@ impl Account {
         for ledger in [&mut self.grants, &mut self.bulk_grants, &mut self.releases, &mut self.bulk_releases] {
             ledger.expire(now);
         }
+        self.repair_grants.expire(now);
+    }
+
+    pub fn has_new_policer(&self) -> bool {
+        self.usage.policed
     }
 
     pub fn line_rate(&self) -> Rate {
@@ -123,10 +132,11 @@ impl Account {
     }
 
     pub fn is_needed(&self) -> bool {
-        Self::is_needed_for(&Usage { offered: self.usage.offered.max(self.firm), ..self.usage })
+        Self::is_needed_for(&Usage { offered: self.usage.offered.max(self.firm) + self.repair, ..self.usage })
             || self.bulk > 0.0
             || !self.grants.is_empty()
             || !self.bulk_grants.is_empty()
+            || !self.repair_grants.is_empty()
     }
 
     fn headroom(&self) -> Rate {
@@ -140,6 +150,18 @@ impl Account {
         let staying = self.releases.lowest(self.firm) + self.headroom();
         let full = self.usage.measured && staying - self.noise > FULL * self.usage.capacity;
         if full { staying - FILL * self.usage.capacity } else { 0.0 }
+    }
+
+    /// By how much the firm load, its grants and the repair packets together exceed this share of the capacity.
+    pub fn excess_with_repair(&self, share: f64) -> Rate {
+        // The smoothed load could count new repair packets twice, since their own rate lags.
+        let load = self.grants.highest(self.usage.offered - self.usage.bulk) + self.repair;
+        if self.usage.measured { load - share * self.usage.capacity } else { 0.0 }
+    }
+
+    /// The rate of repair packets once all that has been granted has come, given that it is `present` now.
+    pub fn repair_with_grants(&self, present: Rate) -> Rate {
+        self.repair_grants.highest(present)
     }
 
     /// Fills in `hop` with the queue's figures as a newcomer would find them, with all grants counted as load.
@@ -175,7 +197,9 @@ impl Account {
 
     /// Whether the ledgers have space for another grant or release.
     pub fn can_agree(&self) -> bool {
-        ![&self.grants, &self.bulk_grants, &self.releases, &self.bulk_releases].iter().any(|it| it.is_full())
+        ![&self.grants, &self.bulk_grants, &self.repair_grants, &self.releases, &self.bulk_releases]
+            .iter()
+            .any(|it| it.is_full())
     }
 
     pub fn has_granted_to_others(&self, ingress: NodeId) -> bool {
@@ -185,6 +209,7 @@ impl Account {
     pub fn grant(&mut self, now: Time, key: Key, elasticity: Elasticity, rate: Rate) {
         match elasticity {
             Elasticity::Bulk => self.bulk_grants.enter(now, key, self.bulk_flows, 1.0),
+            Elasticity::Repair => self.repair_grants.enter(now, key, self.repair, rate),
             _ => self.grants.enter(now, key, self.firm, rate),
         }
     }
@@ -192,6 +217,7 @@ impl Account {
     pub fn amend_grant(&mut self, key: Key, rate: Rate) {
         self.grants.amend(key, rate);
         self.bulk_grants.amend(key, rate);
+        self.repair_grants.amend(key, rate);
     }
 
     pub fn release(&mut self, now: Time, key: Key, (rate, bulk_flows): (Rate, u16)) {

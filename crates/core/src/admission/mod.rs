@@ -12,6 +12,7 @@ mod account;
 mod auction;
 mod ledger;
 mod relay;
+mod repair;
 pub(crate) mod room;
 mod shedding;
 
@@ -23,6 +24,7 @@ use self::account::Account;
 pub(crate) use self::ledger::GRANT_LASTS;
 use self::relay::Watchers;
 pub(crate) use self::relay::has_jumped;
+pub(crate) use self::repair::RepairLoad;
 pub(crate) use self::room::FILL;
 use self::shedding::Shedding;
 use crate::link::uplink_usage;
@@ -48,13 +50,15 @@ pub(crate) struct Admission {
 }
 
 /// The queues that the link's traffic passes: its uplink, if it shares one, and its own. A link that is down has none.
+/// Their loads leave out repair packets.
 fn queues(node: &Node<'_>, link: LinkId) -> SmallVec<[(Queue, Usage, Unyielding); 2]> {
     let Some(usage) = node.usage(link) else { return SmallVec::new() };
     let uplink =
         usage.uplink.and_then(|id| Some((Queue::Uplink(id), uplink_usage(node.links, node.now, id)?)));
     let with_firm_bulk = |(queue, usage): (Queue, Usage)| {
         let unyielding = unyielding(node, queue, usage.bulk);
-        (queue, Usage { bulk: (usage.bulk - unyielding.total()).max(0.0), ..usage }, unyielding)
+        let offered = usage.offered - repair::rate(node, queue).min(usage.offered - usage.bulk).max(0.0);
+        (queue, Usage { offered, bulk: (usage.bulk - unyielding.total()).max(0.0), ..usage }, unyielding)
     };
     uplink.into_iter().chain([(Queue::Link(link), usage)]).map(with_firm_bulk).collect()
 }
@@ -92,13 +96,27 @@ impl Admission {
     /// Picks the queue that limits the link: one that is full, or else the one with the least room. Also
     /// returns the link's report with that queue's figures.
     fn tightest(&self, node: &Node<'_>, link: LinkId) -> (Option<Queue>, Hop) {
+        self.tightest_for(node, link, Elasticity::Steady)
+    }
+
+    /// The same as traffic of this kind finds it. Only repair packets find other repair packets in their way.
+    fn tightest_for(&self, node: &Node<'_>, link: LinkId, kind: Elasticity) -> (Option<Queue>, Hop) {
         let mut hop = Hop { window: node.window(link), ..Hop::dead(node.me(), link) };
         if let Some(port) = node.routes.table.port(link) {
             (hop.to, (hop.cost, hop.fits)) = (port.neighbour, node.routes.cost_if_fitting(link));
         }
+        let describe = |queue, account: &Account| {
+            let hop = account.describe(hop);
+            let repair = if kind == Elasticity::Repair {
+                account.repair_with_grants(repair::rate(node, queue))
+            } else {
+                0.0
+            };
+            (Some(queue), Hop { firm: hop.firm + repair, ..hop })
+        };
         let views = queues(node, link).into_iter().map(|(queue, usage, _)| match self.accounts.get(&queue) {
-            Some(account) => (Some(queue), account.describe(hop)),
-            None => (Some(queue), Account::new(node.now, usage).describe(hop)),
+            Some(account) => describe(queue, account),
+            None => describe(queue, &Account::new(node.now, usage)),
         });
         let tightness =
             |hop: &Hop| (hop.full, hop.measured, -hop.room(Elasticity::Elastic, room::FILL) as i64);
@@ -113,11 +131,14 @@ impl Admission {
     /// Updates each queue's load, and starts a round of shedding on those that are full.
     pub fn tick(&mut self, node: &mut Node<'_>) {
         let (now, mut busy) = (node.now, BTreeSet::new());
+        repair::read_loads(node);
         for (queue, usage, unyielding) in node.link_ids().flat_map(|link| queues(node, link)) {
-            if (Account::is_needed_for(&usage) || self.accounts.contains_key(&queue)) && busy.insert(queue) {
+            let repair = repair::rate(node, queue);
+            let is_busy = Account::is_needed_for(&Usage { offered: usage.offered + repair, ..usage });
+            if (is_busy || self.accounts.contains_key(&queue)) && busy.insert(queue) {
                 let account = self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage));
                 account.observe(now, usage);
-                account.unyielding = unyielding;
+                (account.unyielding, account.repair) = (unyielding, repair);
             }
         }
         self.accounts.retain(|queue, account| busy.contains(queue) && account.is_needed());
@@ -125,6 +146,7 @@ impl Admission {
             shedding.cancel(node);
         }
         for queue in busy {
+            self.evict(node, queue);
             self.begin_round(node, queue, false);
         }
         self.resume_claims(node);
@@ -144,7 +166,8 @@ impl Admission {
         for link in node.link_ids() {
             if queues(node, link).iter().any(|&(passed, ..)| passed == queue) {
                 let hop = self.describe(node, link);
-                senders.extend(node.senders(link).iter().map(|&sender| (sender, hop)));
+                senders
+                    .extend(node.senders(link).iter().filter(|it| !it.repair).map(|&sender| (sender, hop)));
             }
         }
         self.rounds.entry(queue).or_default().solicit(node, &state, excess, senders);

@@ -6,11 +6,11 @@
 use std::collections::BTreeMap;
 
 use super::account::Account;
-use super::room::FILL;
-use super::{Admission, queues};
+use super::room::{FILL, REPAIR_FILL};
+use super::{Admission, queues, repair};
 use crate::node::Node;
 use crate::wire::{Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
-use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
+use crate::{Capabilities, LinkId, Metric, NodeId, Rate, Span, Time};
 
 /// The longest that a claim waits for its link's capacity to be measured. The ingress moves its flows 1.8 s
 /// after its first grant, so a claim that waits this long can still join that change.
@@ -68,7 +68,7 @@ impl Admission {
             hop.window = hop.window.max(node.routes.spill_window(node.now, probe.dest));
         }
         match probe.purpose {
-            Purpose::Query(rate) => self.measure(node, link, rate),
+            Purpose::Query(rate) => self.measure(node, link, rate, Elasticity::Steady),
             Purpose::Survey | Purpose::Refresh => {
                 if !by_vector {
                     self.watch(node, &hop, &probe);
@@ -113,12 +113,13 @@ impl Admission {
     }
 
     /// Asks for the link's capacity to be measured, unless it is known to have room for `rate` more.
-    fn measure(&self, node: &mut Node<'_>, link: LinkId, rate: Rate) {
-        let hop = self.describe(node, link);
+    fn measure(&self, node: &mut Node<'_>, link: LinkId, rate: Rate, kind: Elasticity) {
+        let (_, hop) = self.tightest_for(node, link, kind);
+        let fill = if kind == Elasticity::Repair { REPAIR_FILL } else { FILL };
         if let Some(link) = node.links.get_mut(link.index()).and_then(Option::as_mut)
-            && hop.room(Elasticity::Elastic, FILL) < rate
+            && hop.room(Elasticity::Elastic, fill) < rate
         {
-            link.measure(node.now, (hop.firm + hop.bulk + rate) / FILL);
+            link.measure(node.now, (hop.firm + hop.bulk + rate) / fill);
         }
     }
 
@@ -130,9 +131,9 @@ impl Admission {
         for (queue, ..) in queues(node, link) {
             self.accounts.entry(queue).and_modify(|it| it.amend_grant((probe.ingress, probe.ticket), 0.0));
         }
-        self.measure(node, link, claim.rate);
+        self.measure(node, link, claim.rate, claim.elasticity);
         let (now, queues) = (node.now, queues(node, link));
-        let hop = self.describe(node, link);
+        let (_, hop) = self.tightest_for(node, link, claim.elasticity);
         let in_doubt = !hop.measured || queues.iter().any(|(_, usage, _)| usage.left.is_some());
         let mut grant = granted(&hop, claim);
         // If every ingress could bet on an unmeasured tunnel, they would all move there as a herd.
@@ -155,11 +156,18 @@ impl Admission {
         }
         // Flows that have just followed the vector off this link must not come back to it by a detour, which
         // would be a flap. An ingress that sends nothing by this node's route has no such flows.
-        let barred = node.routes.has_left(now, probe.dest, link, claim.gain == 0.0)
-            && follows_vector(node, probe.ingress, probe.dest);
+        let barred = if claim.elasticity == Elasticity::Repair {
+            // Repair packets have left no link, but version 0.3.0 would drop them.
+            node.routes.table.port(link).is_none_or(|it| !it.capabilities.has(Capabilities::EXTENDED_HEADER))
+        } else {
+            node.routes.has_left(now, probe.dest, link, claim.gain == 0.0)
+                && follows_vector(node, probe.ingress, probe.dest)
+        };
         claim.rate = if barred { 0.0 } else { grant };
         for &(queue, usage, _) in &queues {
-            if !self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage)).can_agree() {
+            let account = self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage));
+            account.repair = repair::rate(node, queue);
+            if !account.can_agree() {
                 node.routes.counters.overflows += 1;
                 claim.rate = 0.0;
             }
@@ -228,7 +236,9 @@ impl Admission {
 /// Whether traffic from `ingress` to `dest` leaves by this node's next hop.
 fn follows_vector(node: &mut Node<'_>, ingress: NodeId, dest: NodeId) -> bool {
     let next_hop = node.routes.table.next_hop(dest);
-    next_hop.is_some_and(|link| node.senders(link).iter().any(|it| (it.ingress, it.dest) == (ingress, dest)))
+    next_hop.is_some_and(|link| {
+        node.senders(link).iter().any(|it| (it.ingress, it.dest) == (ingress, dest) && !it.repair)
+    })
 }
 
 /// Shortens a report for a refresh probe. A tunnel under half full leaves out its load, and says only that it works.
@@ -245,6 +255,7 @@ fn granted(hop: &Hop, claim: &Claim) -> Rate {
     let most = match claim.elasticity {
         Elasticity::Bulk if hop.worth(hop.bulk_flows.saturating_add(1)) >= claim.least => return claim.rate,
         Elasticity::Bulk => return 0.0,
+        Elasticity::Repair => hop.room(Elasticity::Repair, REPAIR_FILL),
         elasticity => hop.room(elasticity, hop.ceiling(claim.pressing, claim.gain, claim.least)),
     };
     if most >= claim.least.min(claim.rate) && hop.cost.is_finite() { most.min(claim.rate) } else { 0.0 }

@@ -12,6 +12,8 @@ use crate::wire::{Elasticity, Hop};
 
 /// Grants fill a tunnel to this share of its capacity, and releases bring a full tunnel down to it.
 pub(crate) const FILL: f64 = 0.87;
+/// Repair packets are granted room only up to this share, so that they seldom have to give it up again.
+pub(crate) const REPAIR_FILL: f64 = 0.8;
 /// Above this share of the capacity a tunnel is full, and its owner asks its senders for offers.
 pub(crate) const FULL: f64 = 0.92;
 /// A shortcut may push into a tunnel that has no room if it gains this many times the tunnel's clearing harm.

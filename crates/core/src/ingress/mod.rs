@@ -2,7 +2,7 @@
 //!
 //! The *ingress* is the node at which a flow enters the overlay. A *route* is its way to one destination: the
 //! path of the distance vector ("the vector"), a few detours, and an assignment of its flows to them. A route
-//! changes in only three ways:
+//! changes in only four ways:
 //!
 //! - A [`Negotiation`] moves running flows onto tunnels that have granted them room. It moves them all at one
 //!   instant and starts the route's *hold*: a minute without further changes, which also binds the vector's
@@ -10,6 +10,7 @@
 //! - A detour that has failed or goes unconfirmed is dropped, and its flows follow the vector. So the promise
 //!   of Repair needs nothing from the map or from any other node.
 //! - Flows leave a path that the [`Monitor`] has found dark from end to end.
+//! - A [`Protector`] gives protected flows and their copies two paths, under the same hold.
 //!
 //! A route with a flow that could be faster negotiates whenever its hold allows, and needs no other node to
 //! move. So the promise of Locality is met within one hold. A new flow starts on the cheapest path that the
@@ -20,6 +21,7 @@ mod monitor;
 mod negotiation;
 mod plan;
 mod probes;
+mod protection;
 mod refusals;
 mod route;
 
@@ -31,6 +33,8 @@ pub(crate) use self::monitor::answer_poll;
 use self::negotiation::Negotiation;
 use self::plan::worth_taking;
 use self::probes::Probes;
+use self::protection::Protector;
+pub(crate) use self::protection::answer_copy_poll;
 pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
 use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
@@ -82,13 +86,15 @@ pub(crate) struct Context {
     next_path: u16,
     /// The routes that are testing a path.
     testing: BTreeSet<NodeId>,
+    protection: protection::Shared,
 }
 
-/// A route with its timers. Only a route that has detours or dark paths, is negotiating or is on hold has an entry.
+/// A route with its timers. Only a route that has detours, dark paths or protected flows, is negotiating or is on hold has an entry.
 #[derive(Clone)]
 struct Entry {
     route: Route,
     negotiation: Option<Negotiation>,
+    protector: Option<Box<Protector>>,
     /// An overflowing tunnel whose request for an offer came too late for the running negotiation. It is
     /// answered when that negotiation ends.
     unanswered: Option<Tunnel>,
@@ -191,11 +197,13 @@ impl Entry {
             route.note_calls(node);
             route.review_faults(node, cx);
             route.expire(node);
-            let flows = route.flows_and_next_call(node, cx);
+            let mut flows = route.flows_and_next_call(node, cx);
             let period =
                 (SLOWEST_REFRESH * FEW_FLOWS as u64 / flows.len().max(FEW_FLOWS) as u64).max(FASTEST_REFRESH);
             self.next_refresh = now + period;
 
+            let settled = route.settled_first(&cx.map.graph(node, RECENT_MAP));
+            flows.retain(|flow| !flow.protected || Some(flow.path) != settled);
             let slowest = flows.iter().map(|flow| route.length_of(node, flow.path)).max().unwrap_or_default();
             let shortest = cx.map.graph(node, RECENT_MAP).distance(route.dest);
             let (held, urgent) = (route.hold_left(node), is_longer(slowest, URGENT, shortest));
@@ -235,7 +243,7 @@ impl Entry {
             } else if self.negotiation.is_none()
                 && held == Span::ZERO
                 && route.faults.is_empty()
-                && route.protection.is_none()
+                && self.protector.is_none()
             {
                 return None;
             }
@@ -261,6 +269,11 @@ impl Entry {
         let silence = self.route.check_silence(node, &mut cx.probes);
         let escape = self.route.stay_off_dark_paths(node, cx);
         let route = self.route.finish_baseline(node).min(self.route.watch_births(node)).min(escape);
+        let is_negotiating = self.negotiation.is_some();
+        let protector =
+            self.protector.as_mut().and_then(|it| it.tend(node, cx, &mut self.route, is_negotiating));
+        self.protector.take_if(|_| protector.is_none());
+        let route = route.min(protector.unwrap_or(Time::NEVER));
         Some(negotiation.min(self.next_refresh).min(silence).min(route).min(absence).min(vacated))
     }
 }
@@ -285,6 +298,7 @@ impl Ingress {
         let new = || Entry {
             route: route(),
             negotiation: None,
+            protector: None,
             unanswered: None,
             next_refresh,
             reviewed: Time(0),
@@ -319,6 +333,7 @@ impl Ingress {
         self.traces.retain(|_, trace| now - trace.at < TRACE_KEEPS * 2);
         if node.routes.law.detours {
             self.monitor.tick(node, &mut self.cx.probes);
+            self.find_protected(node);
         }
         if now < self.next_comparison || !node.routes.law.detours {
             return;
@@ -327,10 +342,6 @@ impl Ingress {
         let mut dests: BTreeSet<_> = node.all_flows().iter().map(|flow| flow.dest).collect();
         dests.extend(node.all_ended().iter().map(|ended| ended.dest));
         for dest in dests {
-            if node.flows(dest).iter().any(|flow| flow.protected) {
-                let graph = self.cx.map.graph(node, RECENT_MAP);
-                self.with(node, dest, |entry, node, cx| entry.route.protect(node, &graph, &mut cx.next_path));
-            }
             let metric = node.routes.metric(dest);
             let slow = metric.is_finite()
                 && is_longer(metric, 1.5, self.cx.map.graph(node, RECENT_MAP).distance(dest));
@@ -357,12 +368,18 @@ impl Ingress {
 
     /// The paths of each route that has detours.
     pub fn save(&self, node: &mut Node<'_>) -> Vec<(NodeId, Vec<SavedPath>)> {
-        let entries = self.entries.iter().filter(|(_, entry)| entry.route.has_detours());
+        let entries =
+            self.entries.iter().filter(|(_, it)| it.route.has_detours() || it.route.second().is_some());
         entries.map(|(&dest, entry)| (dest, entry.route.save(node))).collect()
     }
 
     pub fn resume(&mut self, node: &mut Node<'_>, dest: NodeId, paths: &[SavedPath]) {
-        self.with(node, dest, |entry, node, cx| entry.route.resume(node, paths, &mut cx.next_path));
+        self.with(node, dest, |entry, node, cx| {
+            entry.route.resume(node, paths, &mut cx.next_path);
+            if entry.route.second().is_some() {
+                entry.protector = Some(Protector::new(node.now).into());
+            }
+        });
     }
 
     /// Call it before a node's record is replaced.
@@ -385,8 +402,9 @@ impl Ingress {
                 self.leave_dark_paths(node, sent.dest);
             }
         } else if self.entries.contains_key(&sent.dest) {
-            self.with(node, sent.dest, |entry, node, _| {
+            self.with(node, sent.dest, |entry, node, cx| {
                 sent.path.into_iter().for_each(|path| entry.route.confirm(node, path, sent.at, &probe.hops));
+                entry.protector.iter_mut().for_each(|it| it.hear_probe(node.now, cx, sent.path, probe));
                 entry
                     .negotiation
                     .iter_mut()

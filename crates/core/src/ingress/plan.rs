@@ -22,6 +22,8 @@ const BULK_DETOUR: Metric = Metric(15_000);
 /// A bulk flow first looks for a path that is worth this many times its present one. It can move only once a
 /// minute, so it should not spend the move on the nearest small gain.
 const FAR_BETTER: f64 = 8.0;
+/// A protected flow's harm counts so many times, because its detour is often the path that its copies take.
+const PROTECTED_HARM: f64 = 8.0;
 /// The most bulk flows that one plan searches for. Each needs up to three searches and a claim of its own.
 const MOST_BULK_MOVES: usize = 16;
 
@@ -78,13 +80,15 @@ pub(super) struct Planner<'a> {
     pub avoids_holes: bool,
     /// Nor may a flow go to a tunnel that is suspected of being dark for it.
     pub faults: Option<&'a Faults>,
+    /// Protected flows take no shortcut from this path.
+    pub settled: Option<PathId>,
 }
 
 pub(super) fn crosses(path: &[Step], tunnel: Tunnel) -> bool {
     path.iter().any(|step| step.tunnel == tunnel)
 }
 
-fn elasticity(flow: &Flow) -> Elasticity {
+pub(super) fn elasticity(flow: &Flow) -> Elasticity {
     if flow.elastic || flow.priority == Priority::Low { Elasticity::Elastic } else { Elasticity::Steady }
 }
 
@@ -118,6 +122,7 @@ impl<'a> Planner<'a> {
             moves: Vec::new(),
             avoids_holes: false,
             faults: None,
+            settled: None,
         }
     }
 
@@ -240,6 +245,7 @@ impl<'a> Planner<'a> {
                 return None;
             };
             let value = f64::from((length(&to).plain() - length(from).plain()).0.max(1)) * 1e6 / flow.rate;
+            let value = if flow.protected { PROTECTED_HARM * value } else { value };
             let relieves: Vec<_> = full.into_iter().filter(|&tunnel| !crosses(&to, tunnel)).collect();
             if relieves.iter().all(|tunnel| value > wanted[tunnel].most_harm) {
                 return None;
@@ -331,7 +337,7 @@ impl<'a> Planner<'a> {
         self.flows.sort_by_key(|flow| flow.priority);
         self.flows.reverse();
         self.place_each(|this, flow| {
-            if stuck.contains(&this.kind(&flow)) {
+            if stuck.contains(&this.kind(&flow)) || flow.protected && Some(flow.path) == this.settled {
                 return None;
             }
             let present = this.length_now(&this.paths[&flow.path]);

@@ -614,6 +614,12 @@ impl Link {
         }
     }
 
+    /// What the link's loss adds to its cost, short of making it a last resort.
+    pub fn loss_price(&self) -> Metric {
+        let penalty = self.epoch.as_ref().map(|epoch| self.health.penalty(epoch.cost.half_trip()));
+        penalty.filter(|&it| it < SHUNNED).unwrap_or_default()
+    }
+
     /// The link's capacity and load. It is `None` outside an epoch.
     pub fn usage(&self, now: Time) -> Option<Usage> {
         self.wary(self.capacity.usage(now))

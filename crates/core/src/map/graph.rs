@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::OnceLock;
 
 use crate::link::{FAILED, LAST_RESORT};
-use crate::wire::{Adjacency, MAX_HOPS};
+use crate::wire::{Adjacency, MAX_HOPS, Traits};
 use crate::{LinkId, Metric, NodeId};
 
 /// One direction of a tunnel.
@@ -54,6 +55,9 @@ pub(crate) struct Graph {
     members: BTreeMap<NodeId, Vec<Step>>,
     /// The tunnels that drop large packets, with the largest that each carries.
     pub holes: BTreeMap<Tunnel, u16>,
+    traits: BTreeMap<Tunnel, Traits>,
+    /// What `distances` would be if loss cost nothing. Only a node with protected flows works them out.
+    lossless: OnceLock<Vec<Metric>>,
 }
 
 fn index(node: NodeId) -> usize {
@@ -146,7 +150,38 @@ impl Graph {
             unshunned,
             members: BTreeMap::new(),
             holes,
+            traits: BTreeMap::new(),
+            lossless: OnceLock::new(),
         }
+    }
+
+    pub fn with_traits(self, traits: BTreeMap<Tunnel, Traits>) -> Self {
+        Self { traits, ..self }
+    }
+
+    pub fn traits(&self, tunnel: Tunnel) -> Traits {
+        self.traits.get(&tunnel).copied().unwrap_or_default()
+    }
+
+    /// The cost of one of the map's steps, less the price of its loss.
+    pub fn delay(&self, step: &Step) -> Metric {
+        step.cost - self.traits(step.tunnel).loss_price
+    }
+
+    fn lossless(&self) -> &[Metric] {
+        if self.traits.is_empty() {
+            return &self.distances;
+        }
+        self.lossless.get_or_init(|| {
+            let mut from = vec![Vec::new(); self.distances.len()];
+            self.steps.iter().for_each(|it| from[index(it.tunnel.owner)].push((it.to, self.delay(it))));
+            lengths(dijkstra(self.me, |node| from[index(node)].iter().copied()), self.distances.len())
+        })
+    }
+
+    /// The sum of the [delays](Self::delay) on the fastest path.
+    pub fn least_delay(&self, dest: NodeId) -> Metric {
+        self.distance_in(self.lossless(), dest, |cost| cost)
     }
 
     /// Replaces the members of groups, each given with its inward tunnels. No path leads through a member, so
@@ -213,23 +248,50 @@ impl Graph {
     /// The shortest path to `dest` that is shorter than `under`. The `cost` callback gives each step's cost,
     /// which may correct the map's, or `None` to forbid the step. The path has only as many last resorts as
     /// cannot be avoided, as when this node or a gateway on the way is drained.
-    ///
-    /// This is A* backwards from `dest`, with the distance from this node as its estimate.
     pub fn shortest(
         &self,
         dest: NodeId,
         under: Metric,
         cost: impl Fn(&Step) -> Option<Metric>,
     ) -> Option<Vec<Step>> {
-        let under = under.min(last_resort_limit(self.distance(dest)));
-        if self.distance(dest) >= under {
+        self.search(dest, under, &self.distances, |step| step.cost, cost)
+    }
+
+    /// As [`Self::shortest`], but by the [delay](Self::delay) of each step. The `surcharge` adds to that, or forbids the step.
+    pub fn fastest(
+        &self,
+        dest: NodeId,
+        under: Metric,
+        surcharge: impl Fn(&Step) -> Option<Metric>,
+    ) -> Option<Vec<Step>> {
+        self.search(
+            dest,
+            under,
+            self.lossless(),
+            |step| self.delay(step),
+            |step| Some(self.delay(step) + surcharge(step)?),
+        )
+    }
+
+    /// A* backwards from `dest`. No step costs less than its `floor`, and the `distances` from this node by those are the estimate.
+    fn search(
+        &self,
+        dest: NodeId,
+        under: Metric,
+        distances: &[Metric],
+        floor: impl Fn(&Step) -> Metric,
+        cost: impl Fn(&Step) -> Option<Metric>,
+    ) -> Option<Vec<Step>> {
+        let distance = |node| self.distance_in(distances, node, |cost| cost);
+        let under = under.min(last_resort_limit(distance(dest)));
+        if distance(dest) >= under {
             return None;
         }
         // For each node reached: the cost from there to `dest`, and the first step on that way.
         let mut onward: Vec<(Metric, Option<Step>)> =
             vec![(Metric::INFINITE, None); self.distances.len().max(index(dest) + 1)];
         onward[index(dest)].0 = Metric::ZERO;
-        let mut heap = BinaryHeap::from([Reverse((self.distance(dest), dest))]);
+        let mut heap = BinaryHeap::from([Reverse((distance(dest), dest))]);
         while let Some(Reverse((estimate, node))) = heap.pop() {
             if node == self.me {
                 let path = std::iter::successors(onward[index(node)].1, |step| onward[index(step.to)].1);
@@ -237,14 +299,14 @@ impl Graph {
                     .filter(|path| path.len() <= MAX_HOPS);
             }
             let rest = onward[index(node)].0;
-            if estimate > rest + self.distance(node) {
+            if estimate > rest + distance(node) {
                 continue;
             }
             for step in self.steps_to(node) {
-                let (from, before) = (step.tunnel.owner, self.distances[index(step.tunnel.owner)]);
+                let (from, before) = (step.tunnel.owner, distances[index(step.tunnel.owner)]);
                 let helps =
                     |cost: &Metric| rest + *cost < onward[index(from)].0 && before + *cost + rest < under;
-                if let Some(cost) = Some(step.cost).filter(helps).and_then(|_| cost(step)).filter(helps) {
+                if let Some(cost) = Some(floor(step)).filter(helps).and_then(|_| cost(step)).filter(helps) {
                     onward[index(from)] = (rest + cost, Some(Step { cost, ..*step }));
                     heap.push(Reverse((before + cost + rest, from)));
                 }

@@ -34,6 +34,7 @@ pub(super) fn own_annex(now: Time, routes: &Routes) -> Annex {
         needs_all_routes: routes.has_neighbour_without_groups(),
         groups: served.chain(divided).take(MAX_HOPS).collect(),
         inward: routes.inward_tunnels().take(if routes.is_in_group() { MAX_HOPS } else { 0 }).collect(),
+        ..Annex::default()
     }
 }
 
@@ -48,6 +49,8 @@ impl Map {
         old.groups.iter().for_each(|&(group, _)| _ = self.gateways.remove(&(group, node)));
         self.gateways.extend(new.groups.iter().map(|&(group, is_divided)| ((group, node), is_divided)));
         self.in_need = self.in_need + usize::from(new.needs_all_routes) - usize::from(old.needs_all_routes);
+        self.traits.askers =
+            self.traits.askers + usize::from(new.wants_traits) - usize::from(old.wants_traits);
         if (&old.groups, old.needs_all_routes) != (&new.groups, new.needs_all_routes) {
             self.reach.outdated = true;
             self.pressing.insert(node.0.into());

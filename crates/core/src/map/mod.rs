@@ -11,6 +11,7 @@ mod groups;
 mod mute;
 mod reach;
 mod snapshot;
+mod traits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -112,6 +113,7 @@ pub(crate) struct Map {
     next_reading: Time,
     /// The ids of the origins that some neighbour may be subscribed to.
     asked: SlotSet,
+    traits: traits::OwnTraits,
 }
 
 /// A hash of a list (FNV-1a), which is zero only if there is no list. A subscriber sends it, so that it is
@@ -122,7 +124,16 @@ fn digest(list: Option<&[Adjacency]>, annex: &Annex) -> u32 {
     let words = tunnels
         .flat_map(|it| [it.link.0.into(), it.to.0.into(), it.cost.0, it.fits.unwrap_or(0).into()])
         .chain(annex.groups.iter().flat_map(|&(group, is_divided)| [group.0.into(), is_divided.into()]))
-        .chain(annex.needs_all_routes.then_some(1));
+        .chain(annex.needs_all_routes.then_some(1))
+        .chain(annex.wants_traits.then_some(2))
+        .chain(annex.traits.iter().flat_map(|&(link, it)| {
+            [
+                link.0.into(),
+                it.loss_price.0,
+                it.uplink.map_or(u32::MAX, |it| it.0.into()),
+                it.drops_repair.into(),
+            ]
+        }));
     words.fold(0x811c_9dc5_u32, |hash, word| (hash ^ word).wrapping_mul(0x0100_0193)).max(1)
 }
 
@@ -163,7 +174,13 @@ fn surcharge(routes: &Routes) -> Metric {
     if routes.never_transit { FAILED } else { Metric::ZERO }
 }
 
-static NO_ANNEX: Annex = Annex { needs_all_routes: false, groups: Vec::new(), inward: Vec::new() };
+static NO_ANNEX: Annex = Annex {
+    needs_all_routes: false,
+    groups: Vec::new(),
+    inward: Vec::new(),
+    wants_traits: false,
+    traits: Vec::new(),
+};
 
 /// The messages that carry a list. An annex has the last to itself, so that it always fits.
 fn parts(node: NodeId, list: &[Adjacency], annex: Option<&Annex>) -> impl Iterator<Item = Message> {
@@ -234,7 +251,10 @@ impl Map {
             let lists = self.origins.iter().filter(|it| !it.1.is_member).filter_map(|(&id, origin)| {
                 Some((id, if id == me { &own } else { origin.list.as_deref()? }))
             });
-            (Arc::new(Graph::new(me, lists)), node.now)
+            let traits = self.annexes.iter().flat_map(|(&owner, annex)| {
+                annex.traits.iter().map(move |&(link, traits)| (Tunnel { owner, link }, traits))
+            });
+            (Arc::new(Graph::new(me, lists).with_traits(traits.collect())), node.now)
         };
         let (graph, _) = self.graph.get_or_insert_with(lay_out);
         if std::mem::take(&mut self.members_changed) {
@@ -375,12 +395,15 @@ impl Map {
         let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
         let listed = self.list(routes.me()).unwrap_or_default();
         let may_correct = now - self.issued >= correction_gap(routes.me(), self.origins.len());
-        let (annex, told) = (groups::own_annex(now, routes), self.annex(routes.me()));
+        let annex = self.with_traits(routes.me(), &own, groups::own_annex(now, routes));
+        let told = self.annex(routes.me());
         let is_regrouped = (&annex.groups, annex.needs_all_routes) != (&told.groups, told.needs_all_routes);
         let has_lost = own.len() < listed.len();
         let is_due = has_lost || now >= self.next_issue;
         let slack = if may_correct { noise } else { correction };
-        let is_same = is_alike(listed, &own, slack) && is_alike(&told.inward, &annex.inward, slack);
+        let is_same = is_alike(listed, &own, slack)
+            && is_alike(&told.inward, &annex.inward, slack)
+            && traits::are_alike([told, &annex], &own, slack);
         if is_regrouped || is_due && !is_same {
             // A list that has lost a tunnel, or was empty, may be followed at once by the next. A tunnel that
             // has just come back is needed by whatever traffic overflowed without it.

@@ -2,12 +2,12 @@
 
 use super::Router;
 use crate::admission::Admission;
-use crate::ingress::{Ingress, answer_poll};
-use crate::map::{DARK, RECENT_MAP};
+use crate::ingress::{Ingress, answer_copy_poll, answer_poll};
+use crate::map::{DARK, RECENT_MAP, Tunnel};
 use crate::node::Node;
 use crate::reroute::Rerouter;
-use crate::wire::{Body, Hop, MAX_HOPS, Message, Notice, Poll, Probe, Receipt};
-use crate::{FAILED, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Span, Time};
+use crate::wire::{Body, Elasticity, Hop, MAX_HOPS, Message, Notice, Poll, Probe, Purpose, Receipt};
+use crate::{FAILED, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, ProtectionView, Span, Time};
 
 /// On its first so many hops, a routine poll or receipt waits to travel with a hello.
 const LEISURELY_HOPS: u8 = 6;
@@ -32,6 +32,7 @@ impl Traffic {
         if hello {
             self.admission.forget_watchers(node.now);
             self.ingress.cx.map.want_destinations(node);
+            self.ingress.cx.map.note_traits(node);
             self.ingress.cx.map.tend(node.now, node.routes);
             self.ingress.tick(node);
             node.routes.flush(node.now);
@@ -64,6 +65,10 @@ impl Traffic {
                 if probe.back.len() + usize::from(from.is_some()) == probe.hops.len()
                     && probe.hops.len() < MAX_HOPS =>
             {
+                if matches!(probe.purpose, Purpose::Reserve(claim) if claim.elasticity == Elasticity::Repair)
+                {
+                    self.ingress.cx.map.need_traits();
+                }
                 probe.back.extend(from);
                 self.admission.pass(node, probe);
             }
@@ -87,7 +92,10 @@ impl Traffic {
                 }
                 let is_routine = matches!(
                     notice.body,
-                    Body::Poll(Poll { urgent: false, .. }) | Body::Receipt(Receipt { urgent: false, .. })
+                    Body::Poll(Poll { urgent: false, .. })
+                        | Body::Receipt(Receipt { urgent: false, .. })
+                        | Body::CopyPoll
+                        | Body::CopyCount(_)
                 );
                 let message = Message::Notice(Notice { hops_left, ..notice }.into());
                 if is_routine && hops_left >= MAX_HOPS as u8 - LEISURELY_HOPS {
@@ -104,6 +112,11 @@ impl Traffic {
             Body::Release(release) => self.ingress.hear_release(node, from, release),
             Body::Poll(poll) => answer_poll(node, from, &poll),
             Body::Receipt(receipt) => self.ingress.hear_receipt(node, from, &receipt),
+            Body::Evict { link, dest } => {
+                self.ingress.hear_eviction(node, Tunnel { owner: from, link }, dest)
+            }
+            Body::CopyPoll => answer_copy_poll(node, from),
+            Body::CopyCount(count) => self.ingress.hear_copy_count(node, from, count),
             Body::Offer(offer) => self.admission.hear_offer(node, from, offer),
             Body::Amend { link, dest, rate } => {
                 self.admission.complete_release(node, link, (from, dest), rate)
@@ -150,6 +163,11 @@ impl Router {
     /// Whether the last polls to `dest` have had no receipt.
     pub fn ignores_polls(&self, dest: NodeId) -> bool {
         self.traffic.ingress.ignores_polls(dest)
+    }
+
+    /// How this node's protected flows to `dest` are repaired. It is `None` unless there have lately been some.
+    pub fn protection(&self, dest: NodeId) -> Option<ProtectionView> {
+        self.traffic.ingress.protection(dest)
     }
 
     /// The paths to `dest` that flows are kept off because they were dark, each as the nodes after this one.

@@ -1,7 +1,7 @@
 //! The messages that spread each node's list of tunnels.
 
 use super::codec::{Decoded, Reader, Writer};
-use super::fields::{list, put_list, put_sized_link, sized_link};
+use super::fields::{link, list, put_list, put_sized_link, sized_link};
 use crate::{LinkId, Metric, NodeId};
 
 /// One of a node's links that is up.
@@ -26,7 +26,7 @@ pub struct MapPart {
     pub annex: Annex,
 }
 
-/// What a list says about groups of leaves. Version 0.3.0 sends none, and drops it as a relay.
+/// What a list says about groups of leaves, and for protected flows. Version 0.3.0 sends none, and drops it as a relay.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Annex {
     /// The node has a neighbour that knows no groups, and so needs a route to every leaf.
@@ -35,6 +35,36 @@ pub struct Annex {
     pub groups: Vec<(NodeId, bool)>,
     /// For a leaf in a group, the tunnels that lead to it, as in [`Attachment::tunnel`](super::Attachment::tunnel).
     pub inward: Vec<Adjacency>,
+    /// The network has protected flows, so all nodes are to list their `traits`.
+    pub wants_traits: bool,
+    /// Those of the listed links that have any, in order.
+    pub traits: Vec<(LinkId, Traits)>,
+}
+
+/// What only the paths of protected flows depend on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traits {
+    /// The part of the link's cost that stands for its loss.
+    pub loss_price: Metric,
+    /// The lowest of the links that share an uplink with this one, which may be itself.
+    pub uplink: Option<LinkId>,
+    /// The far end is of version 0.3.0.
+    pub drops_repair: bool,
+}
+
+impl Traits {
+    fn encode(&(link, it): &(LinkId, Self), out: &mut Vec<u8>) {
+        out.varint(link.0);
+        out.push(u8::from(it.drops_repair) | u8::from(it.uplink.is_some()) << 1);
+        out.varint(it.loss_price.0);
+        it.uplink.into_iter().for_each(|uplink| out.varint(uplink.0));
+    }
+
+    fn decode(body: &mut Reader<'_>) -> Decoded<(LinkId, Self)> {
+        let (own, flags, loss_price) = (link(body)?, body.u8()?, Metric(body.varint()?));
+        let uplink = (flags & 2 != 0).then(|| link(body)).transpose()?;
+        Ok((own, Self { loss_price, uplink, drops_repair: flags & 1 != 0 }))
+    }
 }
 
 impl Adjacency {
@@ -57,12 +87,20 @@ impl MapPart {
         out.push(u8::from(self.first) | u8::from(self.last) << 1 | u8::from(has_annex) << 2);
         put_list(out, &self.adjacencies, Adjacency::encode);
         if has_annex {
-            out.push(self.annex.needs_all_routes.into());
+            let has_traits = !self.annex.traits.is_empty();
+            out.push(
+                u8::from(self.annex.needs_all_routes)
+                    | u8::from(self.annex.wants_traits) << 1
+                    | u8::from(has_traits) << 2,
+            );
             put_list(out, &self.annex.groups, |&(group, is_divided), out| {
                 out.node(group);
                 out.push(is_divided.into());
             });
             put_list(out, &self.annex.inward, Adjacency::encode);
+            if has_traits {
+                put_list(out, &self.annex.traits, Traits::encode);
+            }
         }
     }
 
@@ -70,9 +108,13 @@ impl MapPart {
         let (node, flags, adjacencies) = (body.node()?, body.u8()?, list(body, Adjacency::decode)?);
         let mut annex = Annex::default();
         if flags & 4 != 0 {
-            annex.needs_all_routes = body.u8()? & 1 != 0;
+            let flags = body.u8()?;
+            (annex.needs_all_routes, annex.wants_traits) = (flags & 1 != 0, flags & 2 != 0);
             annex.groups = list(body, |it| Ok((it.node()?, it.u8()? & 1 != 0)))?;
             annex.inward = list(body, Adjacency::decode)?;
+            if flags & 4 != 0 {
+                annex.traits = list(body, Traits::decode)?;
+            }
         }
         Ok(Self { node, first: flags & 1 != 0, last: flags & 2 != 0, adjacencies, annex })
     }

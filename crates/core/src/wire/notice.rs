@@ -5,7 +5,7 @@ use super::codec::{Decoded, Reader, Writer};
 use super::fields::{MAX_HOPS, link, list, put_list, put_rate, rate};
 use super::probe::Hop;
 use super::receipt::{Poll, Receipt};
-use crate::{LinkId, NodeId, Priority, Rate};
+use crate::{CopyCount, LinkId, NodeId, Priority, Rate};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Notice {
@@ -32,6 +32,12 @@ pub enum Body {
     Poll(Poll),
     /// To an ingress: this has.
     Receipt(Receipt),
+    /// To an ingress: this tunnel has no more room for its repair packets to `dest`.
+    Evict { link: LinkId, dest: NodeId },
+    /// To an egress: what has arrived of the protected packets?
+    CopyPoll,
+    /// To an ingress: this has.
+    CopyCount(CopyCount),
 }
 
 /// Flows that an ingress could move off a tunnel. With no lots, it declines.
@@ -141,6 +147,18 @@ impl Notice {
                 put_rate(out, release.clearing_harm);
             }
             Body::Amend { link, dest, rate } => begin(4, *dest, *link, *rate),
+            Body::Evict { link, dest } => {
+                out.push(12);
+                out.node(*dest);
+                out.varint(link.0);
+            }
+            Body::CopyPoll => out.push(13),
+            Body::CopyCount(it) => {
+                out.push(14);
+                [it.numbered, it.originals, it.copies, it.delivered]
+                    .into_iter()
+                    .for_each(|count| out.varint(count));
+            }
             Body::Poll(poll) => {
                 out.push(5);
                 poll.encode(out);
@@ -192,6 +210,14 @@ impl Notice {
             4 => Body::Amend { dest: reader.node()?, link: link(reader)?, rate: rate(reader)? },
             5 => Body::Poll(Poll::decode(reader)?),
             6 => Body::Receipt(Receipt::decode(reader)?),
+            12 => Body::Evict { dest: reader.node()?, link: link(reader)? },
+            13 => Body::CopyPoll,
+            14 => Body::CopyCount(CopyCount {
+                numbered: reader.varint()?,
+                originals: reader.varint()?,
+                copies: reader.varint()?,
+                delivered: reader.varint()?,
+            }),
             _ => return Ok(None),
         };
         Ok(Some(Self { from, to, hops_left, body }))

@@ -78,6 +78,8 @@ pub enum Elasticity {
     Elastic,
     /// One heavy TCP or QUIC flow, which takes whatever rate it is given.
     Bulk,
+    /// The repair packets of protected flows. They must fit beside all other traffic, and are in the way of none.
+    Repair,
 }
 
 /// A report on one direction of a tunnel, made by its owner, the node that sends into it.
@@ -285,8 +287,8 @@ impl Probe {
             1 => Purpose::Survey,
             3 => Purpose::Refresh,
             2 => Purpose::Trace,
-            claim @ 4..10 => Purpose::Reserve(Claim {
-                elasticity: [Elasticity::Steady, Elasticity::Elastic, Elasticity::Bulk]
+            claim @ 4..12 => Purpose::Reserve(Claim {
+                elasticity: [Elasticity::Steady, Elasticity::Elastic, Elasticity::Bulk, Elasticity::Repair]
                     [usize::from(claim / 2 - 2)],
                 pressing: claim % 2 == 1,
                 hasty: false,

@@ -7,11 +7,12 @@ use neap_core::wire::{
     Ack, Adjacency, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
     Elasticity, Era, FarClock, FlowGroup, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members, Message,
     NodeFacts, Notice, Offer, Packet, Parallel, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release,
-    Request, Scope, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
+    Request, Scope, Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
 };
 use neap_core::{
-    BlockId, BlockQuery, BlockReport, BlockReports, Condition, Edition, Histogram, Label, LinkId, MAX_NAME,
-    Metric, NodeId, Priority, Rate, Roles, Span, StreamCount, StreamId, Survivors, Ticks, Uncounted,
+    BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, Histogram, Label, LinkId,
+    MAX_NAME, Metric, NodeId, Priority, Rate, Roles, Span, StreamCount, StreamId, Survivors, Ticks,
+    Uncounted,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -107,7 +108,8 @@ impl Dice {
 
     pub fn claim(&mut self) -> Claim {
         Claim {
-            elasticity: [Elasticity::Steady, Elasticity::Elastic, Elasticity::Bulk][self.below(3) as usize],
+            elasticity: [Elasticity::Steady, Elasticity::Elastic, Elasticity::Bulk, Elasticity::Repair]
+                [self.below(4) as usize],
             pressing: self.flag(),
             rate: self.rate(),
             least: self.rate(),
@@ -210,7 +212,7 @@ impl Dice {
     }
 
     fn notice(&mut self) -> Notice {
-        let body = match self.below(7) {
+        let body = match self.below(10) {
             0 => Body::Report { hop: self.hop(), back: self.list(MAX_HOPS, |it| LinkId(it.up_to(3) as u16)) },
             1 => Body::Solicit { dest: self.node(), hop: self.hop() },
             2 => Body::Offer(self.offer()),
@@ -228,6 +230,14 @@ impl Dice {
                 skew: self.maybe(|it| it.u32().cast_signed() / 2),
             }),
             5 => Body::Receipt(self.receipt()),
+            6 => Body::Evict { link: self.link(), dest: self.node() },
+            7 => Body::CopyPoll,
+            8 => Body::CopyCount(CopyCount {
+                numbered: self.u32(),
+                originals: self.u32(),
+                copies: self.u32(),
+                delivered: self.u32(),
+            }),
             _ => Body::Amend { link: self.link(), dest: self.node(), rate: self.rate() },
         };
         Notice { from: self.node(), to: self.node(), hops_left: self.up_to(255) as u8, body }
@@ -254,6 +264,17 @@ impl Dice {
                 needs_all_routes: self.flag(),
                 groups,
                 inward: std::mem::take(&mut part.adjacencies),
+                wants_traits: self.flag(),
+                traits: self.list(4, |it| {
+                    (
+                        it.link(),
+                        Traits {
+                            loss_price: Metric(it.u32()),
+                            uplink: it.maybe(Self::link),
+                            drops_repair: it.flag(),
+                        },
+                    )
+                }),
             };
         }
         part

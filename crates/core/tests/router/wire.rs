@@ -4,13 +4,13 @@ use neap_core::wire::{
     Ack, Adjacency, Annex, Attachment, Body, Capabilities, Car, Census, CensusBody, Claim, ClockState,
     Detail, Echo, Elasticity, Era, FarClock, FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS,
     MAX_SEGMENT, Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding, Parallel,
-    Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment, TunnelFacts,
+    Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment, Traits, TunnelFacts,
     TunnelReading, TunnelState, Update, WantMembers,
 };
 use neap_core::{
-    BlockId, BlockQuery, BlockReport, BlockReports, Condition, Edition, EpochTag, Histogram, Label, LinkId,
-    MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Priority, Roles, Span, StreamCount, StreamId, Uncounted,
-    can_wait, is_control,
+    BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, EpochTag, Histogram,
+    Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Priority, Roles, Span, StreamCount,
+    StreamId, Uncounted, can_wait, is_control,
 };
 use proptest::prelude::*;
 
@@ -228,7 +228,15 @@ fn messages() -> Vec<(Message, &'static str)> {
         Message::Map(MapPart { node: NODE, first, last, adjacencies, annex: Annex::default() })
     };
     let (group, tunnel) = (NodeId(7), Adjacency { link, to: NodeId(8), cost: Metric(100), fits: None });
-    let annex = Annex { needs_all_routes: true, groups: vec![(group, true)], inward: vec![tunnel] };
+    let annex = Annex {
+        needs_all_routes: true,
+        groups: vec![(group, true)],
+        inward: vec![tunnel],
+        ..Annex::default()
+    };
+    let traits =
+        vec![(link, Traits { loss_price: Metric(100), uplink: Some(LinkId(2)), drops_repair: true })];
+    let with_traits = Annex { wants_traits: true, traits, ..Annex::default() };
     let leaves = vec![(NODE, Some(Edition(9))), (NodeId(8), None)];
     vec![
         (Message::Scoped(Scope::Group, UPDATE), "20 07 0000 0102 9403 0a"),
@@ -253,6 +261,16 @@ fn messages() -> Vec<(Message, &'static str)> {
         (
             Message::Map(MapPart { node: NODE, first: false, last: true, adjacencies: Vec::new(), annex }),
             "11 0e 0102 06 00 01 01 0007 01 01 06 0008 64",
+        ),
+        (
+            Message::Map(MapPart {
+                node: NODE,
+                first: false,
+                last: true,
+                adjacencies: Vec::new(),
+                annex: with_traits,
+            }),
+            "11 0c 0102 06 00 06 00 00 01 03 03 64 02",
         ),
         (Message::Update(UPDATE), "01 05 0102 9403 0a"),
         (Message::Update(full), "01 0b 0102 9703 0b 03 02 00000009"),
@@ -318,6 +336,12 @@ fn messages() -> Vec<(Message, &'static str)> {
         (
             notice(Body::Release(Release { link, dest, rate: 2.0, clearing_harm: 4.0 })),
             "13 0d 0009 0102 40 03 0102 03 8000 8100",
+        ),
+        (notice(Body::Evict { link, dest }), "13 09 0009 0102 40 0c 0102 03"),
+        (notice(Body::CopyPoll), "13 06 0009 0102 40 0d"),
+        (
+            notice(Body::CopyCount(CopyCount { numbered: 9, originals: 7, copies: 6, delivered: 8 })),
+            "13 0a 0009 0102 40 0e 09 07 06 08",
         ),
         (notice(Body::Amend { link, dest, rate: 1.0 }), "13 0b 0009 0102 40 04 0102 03 7f00"),
         (

@@ -265,17 +265,17 @@ fn both_copies_for_an_anycast_address_go_to_one_node_while_that_changes() {
 
 /// The originals take 7 Mbit/s of the tunnel's 10, and the copies would take 4 more.
 #[test]
-fn a_full_tunnel_drops_copies_and_no_original() {
+fn a_full_tunnel_stops_the_copies_and_drops_no_original() {
     let (mut network, game) = start(build(3, &[(1, 2, 1), (2, 3, 1)]), 3, 900);
     let [.., other] = [4, 4, 4, 650].map(|size| network.stream(1, 3, size));
     (1..4).for_each(|idle| network[StreamId(idle)].every = Span::secs(100));
     network[other].tos = 8 << 2;
     narrow(&mut network, 2, 3, 10.0, 100);
     network.run_for(Span::secs(5));
-    let before = network.lost(&[game, other]);
+    let (before, copies) = (network.lost(&[game, other]), network.status(3).counters.data.eliminated);
     network.run_for(Span::secs(10));
     assert_eq!(network.lost(&[game, other]), before);
-    assert!(network.status(2).counters.data.copy_drops > 0);
+    assert_eq!(network.status(3).counters.data.eliminated, copies);
 }
 
 #[test]

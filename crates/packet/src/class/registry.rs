@@ -98,6 +98,7 @@ pub(super) struct Compiled {
 #[derive(Default)]
 struct State {
     configured: Vec<Class>,
+    protects: bool,
     compiled: Arc<Compiled>,
     /// Every class that has ever been in force, by [`ClassId::place`], with the counts of the tallies that are gone.
     known: Vec<ClassTotal>,
@@ -148,9 +149,15 @@ impl Classes {
             });
             classes.extend(matches.iter().map(|_| *id));
         }
+        state.protects = configured.iter().any(|class| class.protect);
         let edition = state.compiled.edition + 1;
         (state.configured, state.compiled) = (copy, Compiled { edition, index, classes }.into());
         self.edition.store(edition, Relaxed);
+    }
+
+    /// Whether any class in force is protected.
+    pub fn protects(&self) -> bool {
+        self.state.lock().protects
     }
 
     pub(super) fn edition(&self) -> u64 {

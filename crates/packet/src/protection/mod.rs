@@ -29,6 +29,7 @@ use self::inbound::Inbound;
 pub use self::inbound::SavedWindows;
 use self::outbound::Outbound;
 pub use self::outbound::{RepairCounts, RepairTotal};
+pub use self::window::Window;
 use crate::ClassId;
 
 /// All that a node keeps for protected packets, at both ends of the overlay.

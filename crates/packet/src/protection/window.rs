@@ -22,7 +22,7 @@ pub(crate) struct Outcome {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Window {
+pub struct Window {
     undelivered: Gaps,
     missing_originals: Gaps,
     outcome: Outcome,
@@ -57,7 +57,7 @@ impl Window {
     }
 
     /// Counts the packets whose fate is known by now, and forgets those that are long overdue.
-    pub fn settle(&mut self, now: Time) -> Outcome {
+    pub(crate) fn settle(&mut self, now: Time) -> Outcome {
         if now - self.settled_at >= SETTLES_AFTER {
             let (from, limit) = (self.outcome.packets, self.to_settle);
             let after_the_last_original = limit.saturating_sub(self.missing_originals.next().max(from));

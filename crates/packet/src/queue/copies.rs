@@ -15,6 +15,8 @@ pub(super) struct Copies {
     bytes: usize,
     overhead: usize,
     pub dropped: u64,
+    /// The size on the tunnel of all that have ever left for it.
+    pub released_bytes: u64,
 }
 
 impl Copies {
@@ -44,6 +46,7 @@ impl Copies {
             let (since, datagram) = self.pop()?;
             if now - since <= LONGEST_WAIT {
                 let size = datagram.len() + self.overhead;
+                self.released_bytes += size as u64;
                 return Some((datagram, size));
             }
             self.dropped += 1;

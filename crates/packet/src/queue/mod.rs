@@ -100,6 +100,10 @@ impl FlowQueue {
         std::mem::take(&mut self.copies.dropped)
     }
 
+    pub fn released_copy_bytes(&self) -> u64 {
+        self.copies.released_bytes
+    }
+
     pub fn is_empty(&self) -> bool {
         self.copies.is_empty() && self.tenants.is_empty()
     }

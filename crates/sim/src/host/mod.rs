@@ -56,9 +56,14 @@ pub struct Environment<'a> {
 }
 
 pub fn records(scenario: &Scenario) -> Vec<Arc<Record>> {
+    // Only the paths of protected flows depend on sites.
+    let has_sites = scenario.flows.iter().any(|flow| flow.protect);
     let record = |(at, name): (NodeIx, &String)| Record {
         name: name[..name.floor_char_boundary(MAX_NAME)].to_owned(),
         prefixes: vec![IpAddr::from(Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, node_id(at).0)).into()],
+        site: has_sites
+            .then(|| &scenario.nodes[at].site)
+            .map(|site| site[..site.floor_char_boundary(MAX_NAME)].to_owned()),
         ..Record::default()
     };
     scenario.nodes.iter().map(|node| &node.name).enumerate().map(record).map(Arc::new).collect()

@@ -34,16 +34,19 @@ pub enum Family {
     Hosts,
     /// The faults and overloads of the first, in sites whose leaves lie behind gateways.
     Leaves,
+    /// The scenarios of the first and the third in turn, with a tenth of their flows protected.
+    Protected,
 }
 
 impl Family {
-    pub const ALL: [Self; 3] = [Self::Faults, Self::Hosts, Self::Leaves];
+    pub const ALL: [Self; 4] = [Self::Faults, Self::Hosts, Self::Leaves, Self::Protected];
 
     pub fn name(self) -> &'static str {
         match self {
             Self::Faults => "faults",
             Self::Hosts => "hosts",
             Self::Leaves => "leaves",
+            Self::Protected => "protected",
         }
     }
 
@@ -51,6 +54,12 @@ impl Family {
     pub fn scenario(self, seed: u64) -> ScenarioFile {
         match self {
             Self::Faults => scenario(seed),
+            Self::Protected => {
+                let mut file =
+                    if seed.is_multiple_of(2) { Self::Faults } else { Self::Leaves }.scenario(seed);
+                file.flows.iter_mut().step_by(10).for_each(|flow| flow.protect = Some(true));
+                ScenarioFile { name: format!("search-protected-{seed}"), ..file }
+            }
             Self::Hosts => {
                 // The same seed of the other family has nothing in common with it.
                 let rng = &mut side_stream(&ChaCha8Rng::seed_from_u64(seed), u64::MAX);

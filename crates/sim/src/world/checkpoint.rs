@@ -64,7 +64,7 @@ impl<'a> Checkpoint<'a> {
                 invalid: Vec::new(),
             };
             world.judge.converged(self.now);
-            (0..scenario.flows.len())
+            (0..self.fluid.flows.len())
                 .filter(|&flow| self.fluid.flows[flow].running)
                 .for_each(|flow| world.report_path(flow));
             world.play(observer);

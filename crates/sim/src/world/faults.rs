@@ -93,7 +93,7 @@ impl World<'_, '_> {
             }
         };
         for &flow in dirs.into_iter().flat_map(|dir| self.fluid.flows_on(dir)) {
-            self.tracers.take_interest(self.now, flow);
+            self.tracers.take_interest(self.now, self.fluid.original(flow as usize) as u32);
         }
     }
 

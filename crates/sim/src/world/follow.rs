@@ -190,13 +190,17 @@ impl World<'_, '_> {
     fn route_flows(&mut self) {
         while let Some(index) = self.fluid.to_route.pop() {
             let was_lit = self.fluid.flows[index].lit;
-            if self.fluid.route(self.front, index, self.scenario, &self.tables)
-                && self.fluid.flows[index].running
-            {
+            let has_changed = self.fluid.route(self.front, index, self.scenario, &self.tables);
+            let (flow, original) = (&self.fluid.flows[index], self.fluid.original(index));
+            let is_news = has_changed && self.fluid.flows[original].running;
+            if is_news {
                 if let Some(trace) = &mut self.trace {
-                    trace.flow(self.scenario, self.now - self.zero, index, &self.fluid.flows[index], was_lit);
+                    trace.flow(self.scenario, self.now - self.zero, original, flow, was_lit);
                 }
-                self.tracers.take_interest(self.now, index as u32);
+                self.tracers.take_interest(self.now, original as u32);
+            }
+            // Copies may cease to cover their originals without a change of path.
+            if is_news || flow.role.is_copy() {
                 self.report_path(index);
             }
         }
@@ -204,11 +208,17 @@ impl World<'_, '_> {
 
     pub fn report_path(&mut self, index: FlowIx) {
         let (time, flow) = (self.time(), &self.fluid.flows[index]);
+        flow.dirs().skip(1).for_each(|dir| self.judge.relayed(dir, time));
+        if flow.role.is_copy() {
+            let is_covered = flow.lit
+                && self.fluid.held_back(index) == 0
+                && flow.dirs().all(|dir| self.fleet.wire(dir).pipe().fluid_spared() >= 0.5);
+            return self.judge.flow_covered(self.fluid.original(index), time, is_covered);
+        }
         let onward = flow.dirs().map(|dir| self.scenario.hop(dir));
         let nodes: SmallVec<[_; 16]> =
             [self.scenario.flows[index].from.into()].into_iter().chain(onward).collect();
         self.judge.flow_path(index, time, &nodes, flow.lit);
-        flow.dirs().skip(1).for_each(|dir| self.judge.relayed(dir, time));
     }
 
     /// Tells the tunnels and the counters of their new loads.
@@ -223,7 +233,10 @@ impl World<'_, '_> {
             let offered = Stream::new(offered_bps, offered_bps / 8.0 / (fitting.pps + too_big.pps));
             let (sender, link) = self.fleet.sender(dir);
             let Link { counts, wire, .. } = &mut sender.links[link];
-            counts.dropped.set_stream(now, offered.thinned(1.0 - passing));
+            let repair_bps = self.fluid.repair_bps(dir);
+            let repair_dropped = (repair_bps / offered_bps.max(1.0)).min(1.0 - passing);
+            counts.repair.set_rate(now, (repair_bps - repair_dropped * offered_bps).max(0.0));
+            counts.dropped.set_stream(now, offered.thinned(1.0 - passing - repair_dropped));
             counts.bulk.set_rate(now, queue.bulk_bps);
             (counts.bulk_flows, counts.unyielding) = (queue.bulk_flows, queue.unyielding);
             counts.is_mixed = queue.is_mixed;

@@ -235,6 +235,7 @@ impl<'a, 'o> World<'a, 'o> {
             bulk.tick(tick, self.now, scenario, &mut self.fluid, &mut self.fleet);
             self.settle_flows();
             self.follow_queues();
+            self.fluid.follow_delayed(self.front);
             self.fluid.follow_tests(self.front, scenario, &self.tables);
             self.sample_moved(observer);
             self.launch_tracers();

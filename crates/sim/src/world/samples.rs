@@ -68,6 +68,9 @@ impl World<'_, '_> {
         }
         while let Some(index) = self.fluid.to_time.pop() {
             let flow = &self.fluid.flows[index];
+            if flow.role.is_copy() {
+                continue;
+            }
             let (old, new) = (self.samples.flows[index].1, self.delay(index, |_| None));
             let least = flow.dirs().map(|dir| self.fleet.wire(dir).pipe().params().delay).sum();
             let moved = old.zip(new).map_or(old != new, |(old, new)| has_moved(old, new, least));
@@ -120,11 +123,51 @@ impl World<'_, '_> {
         let at = std::mem::replace(&mut self.samples.flows[index].0, now) - self.zero;
         let (sent_bits, delivered_bits) = (flow.sent.take(now), flow.delivered.take(now));
         if sent_bits > 0.0 {
+            let copy = flow.role.copy();
             let span = self.scenario.flows[index].stop.min(self.time()).saturating_sub(at);
             let sample = Sample { flow: index, at, span, sent_bits, delivered_bits, delay };
+            if let Some(copy) = copy {
+                return self.sample_protected(sample, copy, observer);
+            }
             observer.flow(&sample);
             let held_back = delivered_bits < sent_bits;
             self.judge.spread_sample(sample, if held_back { self.fluid.spread(index) } else { 0 });
+        }
+    }
+
+    /// Reports a protected flow's sample in two parts, of which the second has the packets that only the slower of its paths
+    /// has delivered. The sample comes with the delay of the originals.
+    fn sample_protected(&mut self, sample: Sample, copy: FlowIx, observer: &mut dyn Observer) {
+        self.judge.repair_sent(sample.sent_bits, self.fluid.flows[copy].sent.take(self.now));
+        self.judge.originals_lost(&sample, 1.0 - self.fluid.expected(copy).take(self.now) / sample.sent_bits);
+        // Copies that have stopped or gone dark since may have delivered a part.
+        let copy_delay = self.delay(copy, |_| None).map(|delay| delay + self.fluid.held_back(copy));
+        let last_delay = &mut self.fluid.flows[copy].last_delay;
+        *last_delay = copy_delay.or(*last_delay);
+        let (delays, arrived) = ([sample.delay, *last_delay], self.fluid.take_arrived(self.now, copy));
+        let faster =
+            usize::from(delays[1].is_some_and(|copies| delays[0].is_none_or(|originals| copies < originals)));
+        let late_bits = (sample.delivered_bits - arrived[faster]).clamp(0.0, sample.sent_bits);
+        let late_span = (sample.span as f64 * late_bits / sample.sent_bits) as Nanos;
+        let (span, sent_bits) = (sample.span - late_span, sample.sent_bits - late_bits);
+        let early = Sample {
+            span,
+            sent_bits,
+            delivered_bits: sample.delivered_bits - late_bits,
+            delay: delays[faster],
+            ..sample
+        };
+        let late = Sample {
+            at: sample.at + span,
+            span: late_span,
+            sent_bits: late_bits,
+            delivered_bits: late_bits,
+            delay: delays[1 - faster],
+            ..sample
+        };
+        for part in [early, late].into_iter().filter(|part| part.span > 0) {
+            observer.flow(&part);
+            self.judge.sample(part);
         }
     }
 }

@@ -3,11 +3,15 @@
 //! A fluid cannot revisit a node; only a packet in flight can. Tracers take each tunnel's present delay, but add
 //! no load and are spared random loss, so that as many as possible finish their journey. Every flow sends a few,
 //! and a flow that is about to be hit by an event, or has just changed its path, sends many.
+//!
+//! A protected flow's tracer has a copy, and the two meet in the forwarding plane's own [`Window`]. Unlike a daemon's, that
+//! outlasts a restart.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use neap_core::{EpochTag, LinkId, Verdict};
 use neap_judge::{Fate, Packet};
+use neap_packet::Window;
 use neap_scenario::{DirIx, FlowIx, Hop, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -27,12 +31,16 @@ const INTEREST_LASTS: Nanos = 1_500 * MILLISECOND;
 const INTERESTING_PER_TICK: usize = 60;
 /// How long before an event its flows become of interest, so that tracers are in flight when it comes.
 pub const LEAD: Nanos = 500 * MILLISECOND;
+/// How many runs of missing tracers a window waits for.
+const MOST_GAPS: usize = 64;
 /// How many tracers a paused node's sockets hold.
 const HELD_IN_PAUSE: usize = 256;
 
 #[derive(Default)]
 struct Tracer {
+    /// The fluid that it belongs to, which may be a copy, and its number if that is protected.
     flow: FlowIx,
+    number: Option<u32>,
     sent: Nanos,
     last_seen: Nanos,
     /// The nodes that it has reached, and the one that it is bound for.
@@ -62,6 +70,8 @@ pub struct Tracers {
     interesting: VecDeque<u32>,
     /// Zero for a flow that is not in `interesting`.
     interest_ends: Vec<Nanos>,
+    /// For each protected flow, the window at its egress, and whether each of its tracers has been handed over.
+    windows: BTreeMap<FlowIx, (Window, Vec<bool>)>,
 }
 
 impl Tracers {
@@ -78,6 +88,7 @@ impl Tracers {
             routine_credit: 0.0,
             interesting: VecDeque::new(),
             interest_ends: vec![0; scenario.flows.len()],
+            windows: BTreeMap::new(),
         }
     }
 
@@ -133,12 +144,25 @@ impl World<'_, '_> {
         if !self.scenario.flows[flow].runs_at(sent - self.zero) || self.tables.forwarding(source).is_none() {
             return;
         }
+        let copy = self.fluid.flows[flow].role.copy().filter(|&copy| self.fluid.flows[copy].running);
+        let number = copy.map(|copy| {
+            let (_, handed_over) = self.tracers.windows.entry(flow).or_default();
+            let number = handed_over.len() as u32;
+            handed_over.push(false);
+            self.send_tracer(copy, source, sent + self.fluid.held_back(copy), Some(number));
+            number
+        });
+        self.send_tracer(flow, source, sent, number);
+    }
+
+    fn send_tracer(&mut self, flow: FlowIx, source: NodeIx, sent: Nanos, number: Option<u32>) {
         let slot = self.tracers.free.pop().unwrap_or_else(|| {
             self.tracers.slots.push(Tracer::default());
             self.tracers.slots.len() as u32 - 1
         });
         let tracer = &mut self.tracers.slots[slot as usize];
         (tracer.flow, tracer.sent, tracer.entry, tracer.had_waypoints) = (flow, sent, None, false);
+        tracer.number = number;
         tracer.nodes.clear();
         tracer.nodes.push(source.into());
         self.tracers.events.add(sent, slot);
@@ -179,10 +203,11 @@ impl World<'_, '_> {
         };
         if trail.is_empty() {
             tracer.waypoints.clear();
-            tracer.waypoints.extend(self.fluid.flows[tracer.flow].waypoints(table).1.iter().rev());
+            tracer.waypoints.extend(self.fluid.waypoints(tracer.flow, table).1.iter().rev());
             tracer.had_waypoints = !tracer.waypoints.is_empty();
         }
-        let (dest, waypoint) = (self.scenario.flows[tracer.flow].to, tracer.waypoints.pop());
+        let (dest, waypoint) =
+            (self.scenario.flows[self.fluid.original(tracer.flow)].to, tracer.waypoints.pop());
         let ((_, dir), tag) =
             match table.forward(node_id(dest), waypoint, trail.iter().map(|hop| node_id(hop.node()))) {
                 Verdict::Deliver => return self.end_tracer(slot, Fate::Delivered),
@@ -210,8 +235,20 @@ impl World<'_, '_> {
     }
 
     pub fn end_tracer(&mut self, slot: u32, fate: Fate) {
-        let Tracer { flow, sent, last_seen, ref nodes, had_waypoints, .. } =
+        let Tracer { flow: index, number, sent, last_seen, ref nodes, had_waypoints, .. } =
             self.tracers.slots[slot as usize];
+        let flow = self.fluid.original(index);
+        self.tracers.free.push(slot);
+        if let Some(number) = number.filter(|_| fate == Fate::Delivered)
+            && let Some((window, handed_over)) = self.tracers.windows.get_mut(&flow)
+            && window.admit(number, flow != index, MOST_GAPS)
+            && std::mem::replace(&mut handed_over[number as usize], true)
+        {
+            self.judge.duplicate(flow, last_seen - self.zero);
+        }
+        if flow != index {
+            return self.judge.check_revisit(flow, sent - self.zero, nodes);
+        }
         self.judge.packet(Packet {
             flow,
             sent: sent - self.zero,
@@ -220,6 +257,5 @@ impl World<'_, '_> {
             detour: had_waypoints,
             fate,
         });
-        self.tracers.free.push(slot);
     }
 }

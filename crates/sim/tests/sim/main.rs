@@ -14,6 +14,7 @@ mod model;
 mod pacing;
 mod parallel;
 mod priorities;
+mod protection;
 mod rates;
 mod relief;
 mod repeated;

@@ -57,6 +57,11 @@ fn random_sites_with_leaves_never_loop_restart_unsafely_or_panic_and_fail_no_mor
 }
 
 #[test]
+fn with_a_tenth_of_the_flows_protected_nothing_is_delivered_twice_and_no_verdict_fails_more_often() {
+    Rates { known: RATES, batch: 300 }.assert(|seeds| search(Family::Protected, seeds));
+}
+
+#[test]
 fn random_networks_on_troubled_hosts_never_loop_restart_unsafely_or_panic_and_seldom_fail_otherwise() {
     Rates { known: RATES_WITH_HOSTS, batch: 150 }.assert(|seeds| search(Family::Hosts, seeds));
 }

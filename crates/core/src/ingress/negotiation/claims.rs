@@ -33,10 +33,10 @@ const LOOKS_AGAIN_WITHIN: Span = Span::secs(1);
 const HANDLED_WITHIN: Span = Span::millis(800);
 /// The flows move at most this long after the first grant is heard. The other 0.7 s of the grant's life are
 /// for the grant to travel home and the traffic to reach the tunnel.
-pub(super) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
+pub(in crate::ingress) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
 /// Rates on the wire are rounded by up to 0.4%. A grant or a relief counts as whole from this share on, so
 /// that rounding neither costs a flow its path nor moves one flow too many.
-pub(super) const ROUNDING: f64 = 0.99;
+pub(in crate::ingress) const ROUNDING: f64 = 0.99;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Claims {
@@ -235,7 +235,7 @@ fn lightest(moves: &[Move]) -> Rate {
 
 /// A mask with a bit for each step of `to`, set if `from` does not cross that tunnel. Only those tunnels are
 /// asked for room.
-pub(super) fn fresh(from: &[Step], to: &[Step]) -> u64 {
+pub(in crate::ingress) fn fresh(from: &[Step], to: &[Step]) -> u64 {
     to.iter().rev().fold(0, |bits, step| bits << 1 | u64::from(!crosses(from, step.tunnel)))
 }
 

@@ -19,7 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use self::claims::{Claims, MOVE_WITHIN, batches, claim_for};
+use self::claims::{Claims, batches, claim_for};
+pub(super) use self::claims::{MOVE_WITHIN, ROUNDING, fresh};
 use self::offers::Offers;
 use self::vector::Reroute;
 use super::plan::Planner;
@@ -379,6 +380,7 @@ impl Negotiation {
         );
         planner.avoids_holes = self.survey.avoids_holes;
         planner.faults = Some(&route.faults);
+        planner.settled = route.settled_first(&graph);
         let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
         self.offers.carry_out(&mut planner, (&self.survey, reports), relief);
         let changing = !planner.moves.is_empty() || !self.claims.secured.is_empty();

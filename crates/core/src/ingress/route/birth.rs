@@ -7,6 +7,7 @@
 use super::{Path, Route, carried};
 use crate::admission::room::OVERFLOWING;
 use crate::ingress::plan::crosses;
+use crate::ingress::probes::is_same;
 use crate::map::length;
 use crate::node::{Node, typical_rate};
 use crate::wire::Hop;
@@ -107,7 +108,10 @@ impl Route {
         let open = |&(&id, path): &(&PathId, &Path)| {
             // The size of a new flow's packets is unknown, so it avoids a detour that drops large ones.
             let whole = path.hops.iter().all(|hop| hop.fits.is_none());
-            id == PathId::VECTOR || whole && node.now - path.used < self.kept_unused(node, path)
+            let copies_vector =
+                Some(id) == self.first && is_same(&path.steps, &self.paths[&PathId::VECTOR].steps);
+            id == PathId::VECTOR
+                || whole && !copies_vector && node.now - path.used < self.kept_unused(node, path)
         };
         let mut costs: Vec<_> = self.paths.iter().filter(open).map(cost).collect();
         costs.sort_unstable();

@@ -6,6 +6,7 @@ mod dark;
 mod drain;
 mod hold;
 mod quota;
+mod repair;
 mod restart;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use self::calls::Calls;
 pub(super) use self::calls::NEXT_CALL;
 pub(super) use self::dark::Faults;
 use self::hold::Hold;
+pub(super) use self::repair::{Granted, Repair};
 use self::restart::Absence;
 pub use self::restart::SavedPath;
 use super::plan::{Move, crosses};
@@ -26,9 +28,7 @@ use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::spans_last_resort;
 use crate::wire::{Elasticity, Hop, Purpose};
-use crate::{
-    Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Protection, Rate, Span, Time,
-};
+use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
 
 /// The most paths that a route may have besides the vector's. Each one costs regular probes.
 pub(super) const MOST_DETOURS: usize = 15;
@@ -92,7 +92,9 @@ pub(super) struct Route {
     absence: Absence,
     calls: Option<Calls>,
     pub faults: Faults,
-    pub protection: Option<Protection>,
+    pub repair: Repair,
+    /// The detour that keeps the protected flows apart from their copies. See [`repair`].
+    first: Option<PathId>,
 }
 
 fn narrowest(hops: &[Hop]) -> Option<Rate> {
@@ -101,6 +103,10 @@ fn narrowest(hops: &[Hop]) -> Option<Rate> {
 
 fn nodes(steps: &[Step]) -> Vec<NodeId> {
     steps.iter().map(|step| step.to).collect()
+}
+
+fn view(id: PathId, steps: &[Step]) -> DetourView {
+    DetourView { id, link: steps[0].tunnel.link, nodes: nodes(steps), metric: length(steps) }
 }
 
 impl Route {
@@ -117,7 +123,8 @@ impl Route {
             absence: Absence::default(),
             calls: None,
             faults: Faults::default(),
-            protection: None,
+            repair: Repair::None,
+            first: None,
         }
     }
 
@@ -131,7 +138,8 @@ impl Route {
             *next_id = next_id.checked_add(1).unwrap_or(1);
             PathId(*next_id)
         });
-        let unused = ids.take(32).find(|id| self.paths.keys().all(|used| used.label() != id.label()));
+        let used = self.paths.keys().chain(self.second().map(|it| &it.id));
+        let unused = ids.take(32).find(|id| used.clone().all(|used| used.label() != id.label()));
         unused.unwrap_or(PathId(*next_id))
     }
 
@@ -144,13 +152,7 @@ impl Route {
     }
 
     pub fn views(&self) -> Vec<DetourView> {
-        let view = |(id, path): (PathId, &Path)| DetourView {
-            id,
-            link: path.steps[0].tunnel.link,
-            nodes: nodes(&path.steps),
-            metric: length(&path.steps),
-        };
-        self.detours().map(view).collect()
+        self.detours().map(|(id, path)| view(id, &path.steps)).collect()
     }
 
     /// Returns whether one of the route's paths crosses the tunnel. If none is known to, but the map's
@@ -215,6 +217,7 @@ impl Route {
     /// Takes the reports in a probe of path `id` that was sent at `sent`. A detour is dropped if the probe
     /// did not follow it to the destination.
     pub fn confirm(&mut self, node: &mut Node<'_>, id: PathId, sent: Time, hops: &[Hop]) {
+        self.confirm_second(node, id, sent, hops);
         let Some(path) = self.paths.get_mut(&id).filter(|path| sent >= path.confirmed) else { return };
         let seen = steps(node.me(), hops);
         let whole = length(&seen).is_finite() && seen.last().is_some_and(|last| last.to == self.dest);
@@ -259,6 +262,7 @@ impl Route {
     /// avoids, or that its delay has jumped and makes the detour longer than that path. The report was made no earlier than `since`.
     pub fn hear_report(&mut self, node: &mut Node<'_>, since: Time, owner: NodeId, hop: &Hop) {
         let (vector, tunnel) = (node.routes.metric(self.dest), Tunnel { owner, link: hop.link });
+        self.hear_of_second(since, tunnel, hop);
         if self.awaits_destination(node, tunnel, hop) {
             return;
         }
@@ -306,7 +310,11 @@ impl Route {
     pub fn expire(&mut self, node: &mut Node<'_>) {
         let now = node.now;
         let is_retired = |path: &Path| now - path.used >= self.kept_unused(node, path) + RETIRED_FOR;
-        let retired: Vec<_> = self.detours().filter(|(_, path)| is_retired(path)).map(|(id, _)| id).collect();
+        let retired: Vec<_> = self
+            .detours()
+            .filter(|&(id, path)| is_retired(path) && Some(id) != self.first)
+            .map(|(id, _)| id)
+            .collect();
         self.retain(node, |id, _| !retired.contains(&id));
         self.choose_newborn(node);
     }
@@ -346,34 +354,20 @@ impl Route {
         }
     }
 
-    /// Gives the copies of protected flows the shortest path that shares no relay with the map's shortest.
-    pub fn protect(&mut self, node: &mut Node<'_>, graph: &Graph, next_id: &mut u16) {
-        let Some(first) = graph.shortest(self.dest, Metric::INFINITE, |step| Some(step.cost)) else { return };
-        let is_apart = |step: &Step| {
-            first.iter().all(|it| it.tunnel != step.tunnel && (it.to != step.to || it.to == self.dest))
-        };
-        let second = graph.shortest(self.dest, Metric::INFINITE, |step| is_apart(step).then_some(step.cost));
-        if self.protection.as_ref().is_none_or(|it| it.second.is_none() && second.is_some()) {
-            let second = second.map(|steps| (self.fresh_id(next_id), links(&steps)));
-            self.protection = Some(Protection { first: None, second });
-            self.publish(node);
-        }
-    }
-
     fn publish(&mut self, node: &mut Node<'_>) {
         if !self.has_detours() {
             // A flow that has come back to the vector must stay there for its hold, even if new detours are made.
             self.moved.retain(|_, (path, stays_until)| *path == PathId::VECTOR && node.now < *stays_until);
         }
-        let test = self.faults.test();
-        let detours = (self.has_detours() || test.is_some() || self.protection.is_some()).then(|| Detours {
+        let (test, protection) = (self.faults.test(), self.protection());
+        let detours = (self.has_detours() || test.is_some() || protection.is_some()).then(|| Detours {
             paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
             moved: self.moved.iter().map(|(&flow, &(path, _))| (flow, path)).collect(),
             newborn: self.newborn,
             quotas: self.quotas.clone(),
             expected: self.expected,
             test,
-            protection: self.protection.clone(),
+            protection,
         });
         node.routes.set_detours(self.dest, detours);
     }
@@ -424,8 +418,10 @@ impl Route {
             self.publish(node);
         }
         // The vector may now follow the same tunnels as a detour, which is then no longer needed.
-        let vector = self.paths[&PathId::VECTOR].steps.clone();
-        self.retain(node, |_, path| path.pinned_until > Some(now) || !is_same(&path.steps, &vector));
+        let (vector, first) = (self.paths[&PathId::VECTOR].steps.clone(), self.first);
+        self.retain(node, |id, path| {
+            Some(id) == first || path.pinned_until > Some(now) || !is_same(&path.steps, &vector)
+        });
         self.note_change(node);
     }
 }

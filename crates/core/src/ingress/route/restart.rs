@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Path, Route, nodes};
+use super::{Path, Repair, Route, nodes};
 use crate::ingress::probes::{Probes, steps};
 use crate::map::{Tunnel, length};
 use crate::node::Node;
@@ -32,6 +32,9 @@ pub struct SavedPath {
     onward: Vec<(LinkId, NodeId, u32)>,
     flows: Vec<u32>,
     is_detour: bool,
+    /// The path is that of the copies of protected flows, and has no flows of its own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_second: bool,
 }
 
 /// A route's wait for its destination to restart.
@@ -46,7 +49,7 @@ pub(super) struct Absence {
 }
 
 /// A node that is about to stop says in its record that it is drained.
-fn may_stop(routes: &Routes, node: NodeId) -> bool {
+pub(super) fn may_stop(routes: &Routes, node: NodeId) -> bool {
     routes.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained)
 }
 
@@ -104,7 +107,7 @@ impl Route {
         self.absence.next_probe
     }
 
-    /// The paths that have flows.
+    /// The paths that have flows or copies.
     pub fn save(&self, node: &mut Node<'_>) -> Vec<SavedPath> {
         let flows = node.flows(self.dest);
         let save = |(&id, path): (&PathId, &Path)| {
@@ -115,9 +118,11 @@ impl Route {
                 onward: onward.iter().map(|step| (step.tunnel.link, step.to, step.cost.0)).collect(),
                 flows: flows.iter().filter(|flow| flow.path == id).map(|flow| flow.id.0).collect(),
                 is_detour: id != PathId::VECTOR,
+                is_second: !self.paths.contains_key(&id),
             })
         };
-        self.paths.iter().filter_map(save).filter(|path| !path.flows.is_empty()).collect()
+        let paths = self.paths.iter().chain(self.second().map(|it| (&it.id, &it.path)));
+        paths.filter_map(save).filter(|path| path.is_second || !path.flows.is_empty()).collect()
     }
 
     /// Puts flows back on the paths that they had in the last run. A path is taken only if its first neighbour has
@@ -125,7 +130,7 @@ impl Route {
     /// chosen another next hop this time, which may well be that of a detour, its flows keep their old path as a detour too.
     pub fn resume(&mut self, node: &mut Node<'_>, saved: &[SavedPath], next_id: &mut u16) {
         let (now, mut joined) = (node.now, Vec::new());
-        for SavedPath { link, neighbour, onward, flows, is_detour } in saved {
+        for SavedPath { link, neighbour, onward, flows, is_detour, is_second } in saved {
             if node.routes.table.open_port(*link).is_none_or(|port| port.neighbour != *neighbour) {
                 continue;
             }
@@ -139,7 +144,12 @@ impl Route {
                 }
                 id = self.fresh_id(next_id);
                 joined.push(nodes(&steps));
-                self.paths.insert(id, Path { steps, confirmed: now, used: now, ..Path::default() });
+                let path = Path { steps, confirmed: now, used: now, ..Path::default() };
+                if *is_second {
+                    self.repair = Repair::apart(id, path);
+                    continue;
+                }
+                self.paths.insert(id, path);
                 self.absence.paths.insert(id);
             }
             self.moved.extend(flows.iter().map(|&flow| (FlowId(flow), (id, now))));

@@ -1,0 +1,446 @@
+//! Finds and keeps two paths for a route's protected flows.
+//!
+//! A route's [`Protector`] [chooses a pair](pair) from the map, claims room on both paths, and then changes the route once.
+//! It looks again when either path changes or fails, when the two turn out to [lose together](together), and every few
+//! seconds. A change obeys the route's hold, and waits for any negotiation of the route's originals. A route that can have
+//! no second path claims room for repair packets on the first.
+
+mod pair;
+mod together;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use self::pair::{Chooser, Pair, Present, joint_elasticity};
+use self::together::{Evidence, Finding, Suspects};
+use super::negotiation::{MOVE_WITHIN, ROUNDING, fresh};
+use super::plan::crosses;
+use super::probes::{is_same, links, steps};
+use super::route::{Granted, Repair, Route};
+use super::{Context, Ingress, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
+use crate::admission::has_jumped;
+use crate::map::{RECENT_MAP, Step, Tunnel};
+use crate::node::Node;
+use crate::wire::{Body, Claim, Elasticity, Hop, Probe, Purpose};
+use crate::{CopyCount, Flow, NoSecondPath, NodeId, PathId, ProtectionView, Rate, Span, Time};
+
+/// How long the paths wait for another protected flow. The hold that adding them has started is over by then.
+const KEPT_IDLE: Span = Span::secs(60);
+/// How often the pair is chosen again while a change of topology excuses changes, and the map is still catching up.
+const REVIEW_WHILE_SETTLING: Span = Span::secs(2);
+/// How long a new first path is left to settle. After a failure the vector may pass through several.
+const SETTLES_IN: Span = Span::secs(1);
+/// A probe of the vector's path that is older than this does not tell where the flows are.
+const SURVEY_KEEPS: Span = Span::millis(1500);
+/// How long a claim or a survey is waited for.
+const ANSWERED_WITHIN: Span = Span::millis(2300);
+/// After so many refusals in a row, a route waits for its next review.
+const MOST_REFUSALS: u8 = 5;
+/// After so many, it stops looking for a faster first path, and only wants a second.
+const REFUSALS_OF_FIRST: u8 = 2;
+/// How long a tunnel that has refused a claim is not asked for as much again, by any route.
+const REFUSAL_KEEPS: Span = Span::secs(15);
+/// The same for one that has turned out worse than the map says.
+const MAP_LAGS_BY: Span = Span::secs(2);
+/// A node chooses at most one pair in this time on average, however many of its routes have failed at once.
+const CHOICE_TAKES: Span = Span::millis(20);
+/// It may be ahead of that by this long for routes that have just lost a path, and by half as long for reviews.
+const CHOICES_AHEAD: Span = Span::millis(320);
+
+/// What all of a node's protected routes share.
+#[derive(Clone, Default)]
+pub(super) struct Shared {
+    suspects: Suspects,
+    /// For each tunnel and kind of traffic, the rate that has lately been refused, and until when that counts.
+    refusals: BTreeMap<(Tunnel, Elasticity), (Rate, Time)>,
+    /// When the choices made so far will have had their [time](CHOICE_TAKES).
+    busy_until: Time,
+}
+
+impl Shared {
+    fn note_refusal(&mut self, now: Time, tunnel: Tunnel, kind: Elasticity, (rate, keeps): (Rate, Span)) {
+        self.refusals.retain(|_, (_, until)| now < *until);
+        self.refusals.insert((tunnel, kind), (rate, now + keeps));
+    }
+
+    fn has_refused(&self, now: Time, tunnel: Tunnel, kind: Elasticity, rate: Rate) -> bool {
+        self.refusals
+            .get(&(tunnel, kind))
+            .is_some_and(|&(refused, until)| now < until && rate >= refused / 2.0)
+    }
+
+    fn take_turn(&mut self, now: Time, is_urgent: bool) -> bool {
+        let has_turn = self.busy_until - now < if is_urgent { CHOICES_AHEAD } else { CHOICES_AHEAD / 2 };
+        if has_turn {
+            self.busy_until = self.busy_until.max(now) + CHOICE_TAKES;
+        }
+        has_turn
+    }
+}
+
+/// One claim for room, and its answer once it has been granted.
+#[derive(Clone, Debug)]
+struct Request {
+    ticket: u16,
+    steps: Vec<Step>,
+    claim: Claim,
+    granted: Option<Granted>,
+}
+
+/// The claims for one change.
+#[derive(Clone, Debug)]
+struct Attempt {
+    /// For a pair, that of the originals and then that of the copies. For repair on the flows' own path, only the latter.
+    requests: Vec<Request>,
+    until: Time,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Protector {
+    /// When the route last had a protected flow.
+    needed: Time,
+    /// The path that most of them took then, if it is known.
+    first: Vec<Step>,
+    /// Until when they stay on it, having moved there. A failure ends the route's hold, but is no reason to go back soon.
+    stays_until: Time,
+    attempt: Option<Attempt>,
+    refusals: u8,
+    next_choice: Time,
+    /// When the second path's failure was last acted on.
+    failure_seen: Option<Time>,
+    next_survey: Time,
+    next_poll: Time,
+    evidence: Evidence,
+    /// Until when copies that are dark excuse no further change. If all paths seem dark, the fault is hardly theirs.
+    condemned_until: Time,
+    lack: NoSecondPath,
+}
+
+impl Protector {
+    pub fn new(now: Time) -> Self {
+        Self { needed: now, ..Self::default() }
+    }
+
+    /// Does what is due. Returns when more is, or `None` once the route has long had no protected flow.
+    pub fn tend(
+        &mut self,
+        node: &mut Node<'_>,
+        cx: &mut Context,
+        route: &mut Route,
+        is_negotiating: bool,
+    ) -> Option<Time> {
+        let (now, flows) = (node.now, route.protected_flows(node));
+        if !flows.is_empty() {
+            self.needed = now;
+        } else if now - self.needed >= KEPT_IDLE {
+            route.set_repair(node, Repair::None);
+            return None;
+        }
+        let silence = route.check_second(node, &mut cx.probes);
+        let mut hops = route.second().into_iter().flat_map(|it| it.path.steps.iter().zip(&it.path.hops));
+        // Such a tunnel drops all copies, and its notice of that may have been lost.
+        let starved = hops.find(|(_, hop)| hop.full || hop.is_crowded()).map(|it| it.0.tunnel);
+        drop(hops);
+        starved.into_iter().for_each(|tunnel| self.evict(node, cx, route, tunnel));
+        let first = route.follow_protected(node, &flows);
+        self.note_paths(node, route, first);
+        if now >= self.next_poll {
+            self.next_poll = now + SLOWEST_REFRESH;
+            route.probe_second(node, &mut cx.probes, true);
+            if route.second().is_some() && !flows.is_empty() {
+                node.notify(route.dest, Body::CopyPoll);
+            }
+        }
+        let is_over = |it: &mut Attempt| now >= it.until || it.requests.iter().all(|it| it.granted.is_some());
+        if let Some((attempt, first)) = self.attempt.take_if(is_over).zip(first) {
+            self.finish(node, cx, route, (first, &flows), attempt, is_negotiating);
+        }
+        let mut due = Time::NEVER;
+        if let Some(first) = first.filter(|_| self.attempt.is_none() && !is_negotiating) {
+            if now >= self.next_choice {
+                self.next_choice = now + self.choose(node, cx, route, first, &flows);
+            }
+            due = self.next_choice;
+        }
+        Some(self.attempt.as_ref().map_or(due, |it| it.until).min(silence).min(self.next_poll))
+    }
+
+    /// Has the pair chosen again if the flows have left their path, or that of the copies has failed.
+    fn note_paths(&mut self, node: &Node<'_>, route: &Route, first: Option<PathId>) {
+        let (now, steps) = (node.now, first.map_or(&[][..], |id| &route.paths[&id].steps));
+        if !steps.is_empty() && !is_same(steps, &self.first) {
+            if !self.first.is_empty() {
+                (self.next_choice, self.stays_until) = (now + SETTLES_IN, now + node.routes.law.hold);
+            }
+            (self.first, self.attempt, self.evidence) = (steps.to_vec(), None, Evidence::default());
+        }
+        let failed = route.second().and_then(|it| it.failed);
+        if std::mem::replace(&mut self.failure_seen, failed) != failed && failed.is_some() {
+            (self.next_choice, self.attempt, self.refusals) = (now, None, 0);
+        }
+    }
+
+    /// Chooses the paths, and claims room on them if they are not the present ones. Returns how soon to choose again.
+    fn choose(
+        &mut self,
+        node: &mut Node<'_>,
+        cx: &mut Context,
+        route: &mut Route,
+        first: PathId,
+        flows: &[Flow],
+    ) -> Span {
+        let (now, dest) = (node.now, route.dest);
+        // A flow that has only just begun would pass for a light one.
+        if flows.iter().all(|flow| node.flows_read() - flow.began < Flow::LEAST_METERED) {
+            return Flow::LEAST_METERED;
+        }
+        let (held, is_excused) = (route.hold_left(node), route.repair_excused_for(node) > Span::ZERO);
+        let has_news = is_excused || cx.map.has_mended(ago(now, MEND_IS_NEWS.end));
+        let (may_change, has_repair) =
+            (held == Span::ZERO || has_news, !matches!(route.repair, Repair::None));
+        let review = if has_news {
+            REVIEW_WHILE_SETTLING
+        } else if may_change {
+            REVIEW_EVERY
+        } else {
+            held.min(SLOWEST_REFRESH)
+        };
+        if !may_change && has_repair || !node.routes.metric(dest).is_finite() {
+            return review.min(SLOWEST_REFRESH);
+        }
+        let path = &route.paths[&first];
+        if first == PathId::VECTOR
+            && (path.steps.is_empty() || now - path.confirmed > SURVEY_KEEPS + round_trip(&path.steps))
+        {
+            if now >= self.next_survey {
+                self.next_survey = now + SURVEY_KEEPS;
+                route.probe(node, &mut cx.probes, first, Purpose::Survey);
+            }
+            return self.next_survey - now;
+        }
+        let working = route.second().filter(|it| it.failed.is_none()).map(|it| it.path.steps.clone());
+        if route.is_restarting(node)
+            || cx.map.awaits(now, dest)
+            || !cx.protection.take_turn(now, is_excused && working.is_none())
+        {
+            return CHOICES_AHEAD / 2;
+        }
+
+        let graph = cx.map.graph(node, if has_news { SETTLES_IN } else { RECENT_MAP });
+        let present = Present { first: &self.first, second: working.as_deref() };
+        let (reports, shared, faults) = (&cx.probes.reports, &cx.protection, &route.faults);
+        let chooser = Chooser { node, graph: &graph, reports, shared, faults, dest, flows, present };
+        let may_move = self.refusals < REFUSALS_OF_FIRST && (has_news || now >= self.stays_until);
+        let is_allowed = |pair: &Pair| {
+            let is_free =
+                held == Span::ZERO && (now >= self.stays_until || is_same(&pair.first, &self.first));
+            is_free || is_excused || is_mended(now, cx, &pair.first) || is_mended(now, cx, &pair.second)
+        };
+        let choose = || chooser.choose(may_move, !is_excused).filter(is_allowed);
+        let pair = (may_change && route.has_space_for_detour()).then(choose).flatten();
+        self.lack =
+            if held == Span::ZERO || is_excused { NoSecondPath::NoneFound } else { NoSecondPath::OnHold };
+
+        let rate = |flows: &[Flow]| flows.iter().map(|flow| flow.rate).sum();
+        let (moving, copies) = (on_path(flows, first), working.clone().unwrap_or_default());
+        let wanted = match pair {
+            // Leaving the vector for a detour along the same path is no change, unless the vector has just moved.
+            Some(it)
+                if is_same(&it.first, &self.first)
+                    && is_same(&it.second, &copies)
+                    && (first != PathId::VECTOR || !is_excused) =>
+            {
+                Vec::new()
+            }
+            Some(it) => vec![
+                (it.first, &self.first, joint_elasticity(&moving), rate(&moving)),
+                (it.second, &copies, Elasticity::Repair, rate(flows)),
+            ],
+            None if !has_repair && chooser.may_repair_on_first() => {
+                vec![(self.first.clone(), &copies, Elasticity::Repair, rate(flows))]
+            }
+            None => Vec::new(),
+        };
+        if wanted.is_empty() && is_same(&copies, &self.first) {
+            route.set_repair(node, Repair::OwnPath);
+        }
+        let request = |(steps, from, elasticity, rate): (Vec<Step>, &Vec<Step>, Elasticity, Rate)| {
+            let fresh = fresh(from, &steps);
+            let claim =
+                Claim { elasticity, pressing: false, hasty: false, rate, least: rate, gain: 0.0, fresh };
+            let ticket = cx.probes.send(node, (dest, None), links(&steps), Purpose::Reserve(claim));
+            Request { ticket, steps, claim, granted: None }
+        };
+        let requests: Vec<_> = wanted.into_iter().map(request).collect();
+        self.attempt = (!requests.is_empty()).then_some(Attempt { requests, until: now + ANSWERED_WITHIN });
+        self.refusals *= u8::from(self.attempt.is_some());
+        review
+    }
+
+    /// Makes the change that an attempt was for, if all its claims were granted and the route may still change.
+    fn finish(
+        &mut self,
+        node: &mut Node<'_>,
+        cx: &mut Context,
+        route: &mut Route,
+        (first, flows): (PathId, &[Flow]),
+        attempt: Attempt,
+        is_negotiating: bool,
+    ) {
+        let now = node.now;
+        let Some(granted) = attempt.requests.into_iter().map(|it| it.granted).collect::<Option<Vec<_>>>()
+        else {
+            return;
+        };
+        self.refusals = 0;
+        let Ok(pair) = <[Granted; 2]>::try_from(granted) else {
+            return route.set_repair(node, Repair::OwnPath);
+        };
+        // The originals may need the route's one change.
+        if is_negotiating {
+            return self.next_choice = now;
+        }
+        let is_back = |it: &Granted| {
+            is_mended(now, cx, &it.steps) && it.hops.iter().any(|hop| hop.window > MOVE_WITHIN)
+        };
+        let is_kept = is_same(&pair[0].steps, &self.first)
+            && route.second().is_some_and(|it| is_same(&it.path.steps, &pair[1].steps));
+        if is_kept || route.begin_repair_change(node, pair.iter().any(is_back)) {
+            if !is_same(&pair[0].steps, &self.first) {
+                (self.first, self.stays_until) = (pair[0].steps.clone(), now + node.routes.law.hold);
+            }
+            route.change_repair(node, &on_path(flows, first), pair, &mut cx.next_path);
+            // A count that is read any sooner may be of packets that took the old paths.
+            (self.evidence, self.next_poll) = (Evidence::default(), now + SETTLES_IN);
+        }
+    }
+
+    /// Takes a probe that has come back. `path` is the route's path that it followed, if any.
+    pub fn hear_probe(&mut self, now: Time, cx: &mut Context, path: Option<PathId>, probe: &Probe) {
+        if path == Some(PathId::VECTOR) && self.next_choice == self.next_survey {
+            self.next_choice = now;
+        }
+        let mut requests = self.attempt.iter_mut().flat_map(|attempt| &mut attempt.requests);
+        let Some(request) = requests.find(|it| it.ticket == probe.ticket) else { return };
+        let (seen, Claim { elasticity, rate, .. }) = (steps(probe.ingress, &probe.hops), request.claim);
+        let is_worse = |(step, hop): &(&Step, &Hop)| {
+            step.to != hop.to || hop.fits.is_some() || has_jumped(step.cost, hop.cost)
+        };
+        let worse = request.steps.iter().zip(&probe.hops).find(is_worse).map(|it| it.0);
+        match worse.or(seen.last().filter(|_| probe.granted() < ROUNDING * rate)) {
+            None if is_same(&seen, &request.steps) => {
+                request.granted = Some(Granted { steps: seen, hops: probe.hops.clone() })
+            }
+            None => {}
+            Some(step) => {
+                let refusal = if worse.is_some() { (0.0, MAP_LAGS_BY) } else { (rate, REFUSAL_KEEPS) };
+                cx.protection.note_refusal(now, step.tunnel, elasticity, refusal);
+                (self.attempt, self.refusals) = (None, (self.refusals + 1) % MOST_REFUSALS);
+                if self.refusals > 0 {
+                    self.next_choice = now;
+                }
+            }
+        }
+    }
+
+    /// Stops the route's repair packets, if they may cross this tunnel, and looks for other room.
+    fn evict(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route, tunnel: Tunnel) {
+        let is_meant = match &route.repair {
+            Repair::None => false,
+            Repair::OwnPath => {
+                !cx.protection.has_refused(node.now, tunnel, Elasticity::Repair, 0.0)
+                    || crosses(&self.first, tunnel)
+            }
+            Repair::Apart(second) => second.failed.is_some() || crosses(&second.path.steps, tunnel),
+        };
+        if is_meant {
+            cx.protection.note_refusal(node.now, tunnel, Elasticity::Repair, (0.0, REFUSAL_KEEPS));
+            route.set_repair(node, Repair::None);
+            (self.attempt, self.next_choice) = (None, node.now);
+        }
+    }
+
+    fn hear_count(&mut self, node: &Node<'_>, cx: &mut Context, route: &mut Route, count: CopyCount) {
+        let (now, Some(second)) = (node.now, route.second().filter(|it| it.failed.is_none())) else { return };
+        let (second, Some(finding)) = (&second.path.steps, self.evidence.hear(count)) else { return };
+        self.evidence = Evidence::default();
+        // A tunnel that both paths cross explains any loss that they have together.
+        if finding == Finding::CopiesDark || second.iter().all(|step| !crosses(&self.first, step.tunnel)) {
+            cx.protection.suspects.add(now, &self.first, second);
+            self.next_choice = now;
+        }
+        if finding == Finding::CopiesDark && now >= self.condemned_until {
+            self.condemned_until = now + node.routes.law.hold;
+            route.condemn_second(now);
+        }
+    }
+}
+
+fn ago(now: Time, span: Span) -> Time {
+    Time(now.0.saturating_sub(span.0))
+}
+
+fn round_trip(path: &[Step]) -> Span {
+    Span(crate::map::length(path).plain().0.into()) * 2
+}
+
+fn on_path(flows: &[Flow], path: PathId) -> Vec<Flow> {
+    flows.iter().copied().filter(|flow| flow.path == path).collect()
+}
+
+/// Whether a node on the path has just had a tunnel come back.
+fn is_mended(now: Time, cx: &Context, path: &[Step]) -> bool {
+    cx.map.has_returned_on(&(ago(now, MEND_IS_NEWS.end)..now), path)
+}
+
+/// Tells an ingress what has arrived here of its protected packets.
+pub(crate) fn answer_copy_poll(node: &mut Node<'_>, ingress: NodeId) {
+    if let Some(count) = node.meter.streams().and_then(|meter| meter.copies_from(ingress)) {
+        node.notify(ingress, Body::CopyCount(count));
+    }
+}
+
+impl Ingress {
+    /// Gives a protector to each route that has a protected flow. Call it with every round of hellos.
+    pub(super) fn find_protected(&mut self, node: &mut Node<'_>) {
+        if !node.meter.protects() {
+            return;
+        }
+        self.cx.map.need_traits();
+        let is_new = |dest: &NodeId| self.entries.get(dest).is_none_or(|entry| entry.protector.is_none());
+        let dests: BTreeSet<_> =
+            node.all_flows().iter().filter(|it| it.protected).map(|it| it.dest).filter(is_new).collect();
+        for dest in dests {
+            self.with(node, dest, |entry, node, _| entry.protector = Some(Protector::new(node.now).into()));
+        }
+    }
+
+    fn with_protector(
+        &mut self,
+        node: &mut Node<'_>,
+        dest: NodeId,
+        act: impl FnOnce(&mut Protector, &mut Node<'_>, &mut Context, &mut Route),
+    ) {
+        if self.entries.contains_key(&dest) {
+            self.with(node, dest, |entry, node, cx| {
+                _ = entry.protector.as_mut().map(|it| act(it, node, cx, &mut entry.route))
+            });
+        }
+    }
+
+    pub fn hear_eviction(&mut self, node: &mut Node<'_>, tunnel: Tunnel, dest: NodeId) {
+        self.with_protector(node, dest, |protector, node, cx, route| {
+            protector.evict(node, cx, route, tunnel)
+        });
+    }
+
+    pub fn hear_copy_count(&mut self, node: &mut Node<'_>, dest: NodeId, count: CopyCount) {
+        self.with_protector(node, dest, |protector, node, cx, route| {
+            protector.hear_count(node, cx, route, count)
+        });
+    }
+
+    pub fn protection(&self, dest: NodeId) -> Option<ProtectionView> {
+        let entry = self.entries.get(&dest)?;
+        entry.protector.as_ref().map(|it| entry.route.protection_view(&it.first, it.lack))
+    }
+}

@@ -1,0 +1,222 @@
+//! Chooses the two paths of a route's protected flows, from the map. Nothing here sends a message.
+//!
+//! The first is the fastest with room, whatever it loses. The second is the shortest once each thing that it has in
+//! common with the first has been counted as a delay. A choice takes at most five searches.
+
+use std::collections::BTreeSet;
+
+use super::Shared;
+use crate::admission::room::{FILL, REPAIR_FILL};
+use crate::ingress::plan::{crosses, elasticity, worth_taking};
+use crate::ingress::probes::{Reports, is_same};
+use crate::ingress::route::Faults;
+use crate::link::SHUNNED;
+use crate::map::{Graph, Step, Tunnel, length};
+use crate::node::Node;
+use crate::wire::Elasticity;
+use crate::{Flow, Metric, NodeId, Rate};
+
+/// A copy that comes later than this after its original is of no use to a game or a call.
+const LATEST: Metric = Metric(150_000);
+/// How much later the copies may come for the sake of not sharing each of these with the originals.
+const TUNNEL: Metric = LATEST;
+const RELAY: Metric = Metric(60_000);
+/// A tunnel that has lost packets together with one of the first path's.
+const SUSPECT: Metric = Metric(40_000);
+const UPLINK: Metric = Metric(30_000);
+/// This one counts for each relay in a site that the first path passes, other than those of the two ends.
+const SITE: Metric = Metric(10_000);
+/// The first path's delay counts so many times as much as the second's, which only lost packets have.
+const FIRST_WEIGHT: u64 = 8;
+/// How much slower the first path may be made, to leave a relay to the second.
+const UNTANGLING: Metric = Metric(1_000);
+
+#[derive(Clone, Debug)]
+pub(super) struct Pair {
+    pub first: Vec<Step>,
+    pub second: Vec<Step>,
+}
+
+/// The paths that the flows and their copies have now. A second path that has failed is left out.
+#[derive(Clone, Copy)]
+pub(super) struct Present<'a> {
+    pub first: &'a [Step],
+    pub second: Option<&'a [Step]>,
+}
+
+pub(super) struct Chooser<'a> {
+    pub node: &'a Node<'a>,
+    pub graph: &'a Graph,
+    pub reports: &'a Reports,
+    pub shared: &'a Shared,
+    pub faults: &'a Faults,
+    pub dest: NodeId,
+    /// All the route's protected flows.
+    pub flows: &'a [Flow],
+    pub present: Present<'a>,
+}
+
+/// What one path has that another should not share.
+struct Fate<'a> {
+    chooser: &'a Chooser<'a>,
+    path: &'a [Step],
+    sites: Vec<&'a str>,
+    suspects: BTreeSet<Tunnel>,
+}
+
+impl Fate<'_> {
+    /// What another path's step is charged for having in common with this path.
+    fn charge(&self, step: &Step) -> Metric {
+        let Chooser { graph, dest, .. } = *self.chooser;
+        let uplink = |tunnel| graph.traits(tunnel).uplink;
+        let beside = self.path.iter().map(|it| it.tunnel).find(|it| it.owner == step.tunnel.owner);
+        let charges = [
+            (TUNNEL, beside == Some(step.tunnel)),
+            (RELAY, step.to != dest && self.path.iter().any(|it| it.to == step.to)),
+            (SUSPECT, self.suspects.contains(&step.tunnel)),
+            (UPLINK, beside.and_then(uplink).is_some_and(|it| Some(it) == uplink(step.tunnel))),
+            (
+                SITE,
+                !self.sites.is_empty()
+                    && self.chooser.site(step.to).is_some_and(|it| self.sites.contains(&it)),
+            ),
+        ];
+        Metric(charges.iter().filter(|it| it.1).map(|it| it.0.0).sum())
+    }
+
+    fn total(&self, other: &[Step]) -> Metric {
+        other.iter().fold(Metric::ZERO, |sum, step| sum + self.charge(step))
+    }
+}
+
+/// The kind of room that all these flows need.
+pub(super) fn joint_elasticity(flows: &[Flow]) -> Elasticity {
+    flows.iter().map(elasticity).max().unwrap_or(Elasticity::Steady)
+}
+
+impl<'a> Chooser<'a> {
+    fn site(&self, node: NodeId) -> Option<&'a str> {
+        self.node.routes.record(node)?.site.as_deref().filter(|site| !site.is_empty())
+    }
+
+    fn fate(&'a self, path: &'a [Step]) -> Fate<'a> {
+        let ends = [self.node.me(), self.dest].map(|end| self.site(end));
+        let sites = path.iter().map(|step| self.site(step.to)).filter(|site| !ends.contains(site));
+        let suspects = self.shared.suspects.beside(self.node.now, path).collect();
+        Fate { chooser: self, path, sites: sites.flatten().collect(), suspects }
+    }
+
+    /// Returns a test of whether this kind of traffic, which now takes the `present` path, may take a step.
+    fn admits(&self, kind: Elasticity, present: &'a [Step]) -> impl Fn(&Step) -> bool {
+        let rate: Rate = self.flows.iter().map(|flow| flow.rate).sum();
+        let (is_repair, flow) = (kind == Elasticity::Repair, self.flows[0].id);
+        move |&Step { tunnel, to, cost }| {
+            let report = self.reports.get(tunnel);
+            let works = report.is_none_or(|hop| {
+                hop.to == to && hop.cost - cost < Metric(SHUNNED.0 / 2) && hop.fits.is_none()
+            }) && !self.graph.holes.contains_key(&tunnel)
+                && !self.faults.bars(flow, tunnel);
+            let fill = if is_repair { REPAIR_FILL } else { FILL };
+            let has_room = report.is_none_or(|hop| !hop.measured || hop.room(kind, fill) >= rate)
+                && !self.shared.has_refused(self.node.now, tunnel, kind, rate)
+                && !(is_repair && self.graph.traits(tunnel).drops_repair);
+            works && (has_room || crosses(present, tunnel))
+        }
+    }
+
+    pub fn may_repair_on_first(&self) -> bool {
+        self.present.first.iter().all(self.admits(Elasticity::Repair, &[]))
+    }
+
+    /// The path with the map's costs, so that it compares with any other.
+    fn mapped(&self, path: &[Step]) -> Vec<Step> {
+        path.iter().map(|step| Step { cost: self.graph.cost(step).unwrap_or(step.cost), ..*step }).collect()
+    }
+
+    fn delay(&self, path: &[Step]) -> Metric {
+        path.iter().fold(Metric::ZERO, |sum, step| sum + self.graph.delay(step))
+    }
+
+    /// Lower is better.
+    fn score(&self, Pair { first, second }: &Pair) -> u64 {
+        FIRST_WEIGHT * u64::from(self.delay(first).0)
+            + u64::from((length(second) + self.fate(first).total(second)).0)
+    }
+
+    /// The best second path beside this first, among those whose detours round it stay timely.
+    fn apart_from(&self, first: &[Step]) -> Option<Vec<Step>> {
+        let (fate, latest) = (self.fate(first), self.delay(first) + LATEST);
+        let admits = self.admits(Elasticity::Repair, self.present.second.unwrap_or_default());
+        let cost = |step: &Step| {
+            let is_near = self.graph.least_delay(step.tunnel.owner) + self.graph.delay(step) < latest;
+            (is_near && admits(step)).then(|| step.cost + fate.charge(step))
+        };
+        Some(self.mapped(&self.graph.shortest(self.dest, length(first) + fate.total(first), cost)?))
+    }
+
+    /// The fastest path with room, if each hop costs this `toll` too.
+    fn fastest(&self, under: Metric, toll: Metric) -> Option<Vec<Step>> {
+        let admits = self.admits(joint_elasticity(self.flows), self.present.first);
+        Some(self.mapped(&self.graph.fastest(self.dest, under, |step| admits(step).then_some(toll))?))
+    }
+
+    /// The best pair that has this first path. While copies arrive, one of the two present paths must stay in use.
+    fn pair_with(&self, first: Vec<Step>) -> Option<Pair> {
+        let present = self.present.second.map(|second| [self.present.first, second]);
+        let seconds = match present.filter(|paths| paths.iter().all(|path| !is_same(path, &first))) {
+            Some([old_first, second]) => {
+                let admits = self.admits(Elasticity::Repair, second);
+                [old_first, second]
+                    .into_iter()
+                    .filter(|it| it.iter().all(&admits))
+                    .map(|it| self.mapped(it))
+                    .collect()
+            }
+            None => Vec::from_iter(self.apart_from(&first)),
+        };
+        let is_useful =
+            |second: &Vec<Step>| !is_same(second, &first) && self.delay(second) < self.delay(&first) + LATEST;
+        let pairs = seconds.into_iter().filter(is_useful).map(|second| Pair { first: first.clone(), second });
+        pairs.min_by_key(|pair| self.score(pair))
+    }
+
+    /// The pair to use, which is the present one unless another is clearly better. The first path stays unless it
+    /// `may_move`. If the change `starts_hold`, it must gain more.
+    pub fn choose(&self, may_move: bool, starts_hold: bool) -> Option<Pair> {
+        let first = self.mapped(self.present.first);
+        let delay = self.delay(&first);
+        let noise = delay - worth_taking(delay);
+        let better = |best: Option<Pair>, other: Option<Pair>, margin: Metric| match (best, other) {
+            (Some(best), Some(other))
+                if self.score(&other) + FIRST_WEIGHT * u64::from(margin.0) < self.score(&best) =>
+            {
+                Some(other)
+            }
+            (best, other) => best.or(other),
+        };
+        let slight = Metric(noise.0 / 8);
+        let mut best = self.pair_with(first.clone());
+        if may_move {
+            best = better(
+                best,
+                self.fastest(delay - slight, Metric::ZERO).and_then(|it| self.pair_with(it)),
+                slight,
+            );
+        }
+        // The fastest path may pass both gateways of a site for a small gain, and so leave the copies none.
+        if let Some(Pair { first, .. }) =
+            best.as_ref().filter(|it| may_move && self.fate(&it.first).total(&it.second) >= RELAY)
+        {
+            let toll = UNTANGLING.min(Metric(delay.plain().0 / 8));
+            let under = self.delay(first) + Metric(toll.0 * first.len() as u32);
+            let untangled = self.fastest(under, toll).and_then(|it| self.pair_with(it));
+            best = better(best, untangled, noise);
+        }
+        let present = self.present.second.filter(|second| !is_same(second, &first));
+        better(
+            present.map(|second| Pair { first, second: self.mapped(second) }),
+            best,
+            if starts_hold { noise } else { slight },
+        )
+    }
+}

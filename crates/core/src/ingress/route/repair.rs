@@ -1,0 +1,274 @@
+//! A route's paths for its protected flows: the *first*, which their originals take, and the *second*, for their copies.
+//!
+//! The originals are ordinary flows, which may be shed from a full tunnel and fall back on the vector after a failure.
+//! But while they have a second path, their first is a detour even if it follows the vector's path. Otherwise any relay
+//! could lead them onto the second.
+
+use std::collections::BTreeSet;
+
+use super::restart::may_stop;
+use super::{
+    CONFIRMED_WITHIN, DOUBTED_AFTER, LONG, MOST_DETOURS, Path, Route, carried, narrowest, nodes, view,
+};
+use crate::admission::has_jumped;
+use crate::ingress::URGENT;
+use crate::ingress::probes::{Probes, is_same, links, steps};
+use crate::link::SHUNNED;
+use crate::map::{Graph, Step, Tunnel, is_longer, length};
+use crate::node::{Node, POLICER_WINDOW};
+use crate::routes::SETTLING;
+use crate::wire::{Hop, Purpose};
+use crate::{Cause, Event, Flow, Metric, NoSecondPath, PathId, Protection, ProtectionView, Span, Time};
+
+/// The time in which a second path may be replaced in spite of the hold, if no tunnel's owner has reported its failure.
+const REPLACED_WITHIN: Span = Span::millis(2500);
+
+/// Where the route's repair packets go.
+#[derive(Clone, Debug)]
+pub(in crate::ingress) enum Repair {
+    None,
+    /// On each flow's own path.
+    OwnPath,
+    Apart(Box<Second>),
+}
+
+#[derive(Clone, Debug)]
+pub(in crate::ingress) struct Second {
+    pub id: PathId,
+    pub path: Path,
+    /// When the path was found to have failed or become far worse. It stays in use until another is found, as its copies
+    /// may still arrive by the vector, or its destination may only be restarting.
+    pub failed: Option<Time>,
+    /// Until when that excuses a change.
+    excused_until: Time,
+}
+
+impl Repair {
+    pub(super) fn apart(id: PathId, path: Path) -> Self {
+        Self::Apart(Box::new(Second { id, path, failed: None, excused_until: Time(0) }))
+    }
+}
+
+/// A path on which a claim has been granted, with the reports that it brought back.
+#[derive(Clone, Debug)]
+pub(in crate::ingress) struct Granted {
+    pub steps: Vec<Step>,
+    pub hops: Vec<Hop>,
+}
+
+impl Granted {
+    fn into_path(self, now: Time) -> Path {
+        let Self { steps, hops } = self;
+        Path { steps, narrowest: narrowest(&hops), hops, confirmed: now, used: now, ..Path::default() }
+    }
+}
+
+impl Route {
+    pub fn second(&self) -> Option<&Second> {
+        if let Repair::Apart(second) = &self.repair { Some(second) } else { None }
+    }
+
+    /// What the forwarding plane is to know.
+    pub(super) fn protection(&self) -> Option<Protection> {
+        let takes_more = |hop: &Hop| !hop.full && hop.fits.is_none();
+        let is_open = |id: &PathId| self.paths.get(id).is_some_and(|path| path.hops.iter().all(takes_more));
+        let second = self.second().map(|it| (it.id, links(&it.path.steps)));
+        (!matches!(self.repair, Repair::None))
+            .then(|| Protection { first: self.first.filter(is_open), second })
+    }
+
+    pub fn protection_view(&self, first: &[Step], lack: NoSecondPath) -> ProtectionView {
+        let second = self.second().map(|it| view(it.id, &it.path.steps)).ok_or(lack);
+        let mut shared_relays = nodes(first);
+        shared_relays
+            .retain(|it| *it != self.dest && second.as_ref().is_ok_and(|path| path.nodes.contains(it)));
+        ProtectionView { is_repaired: !matches!(self.repair, Repair::None), second, shared_relays }
+    }
+
+    pub fn protected_flows(&self, node: &mut Node<'_>) -> Vec<Flow> {
+        let mut flows = node.flows(self.dest);
+        flows.retain(|flow| flow.protected && self.paths.contains_key(&flow.path));
+        flows
+    }
+
+    /// Takes the path that carries the most of the protected `flows` to be the first, and returns it.
+    pub fn follow_protected(&mut self, node: &mut Node<'_>, flows: &[Flow]) -> Option<PathId> {
+        let loads = self.paths.keys().map(|&id| (id, carried(flows, id))).filter(|it| it.1 > 0.0);
+        let busiest = loads.max_by(|a, b| a.1.total_cmp(&b.1)).map(|it| it.0);
+        self.first = busiest.or(self.first).filter(|&id| id != PathId::VECTOR && self.second().is_some());
+        if node.routes.table.detours(self.dest).and_then(|it| it.protection.as_ref())
+            != self.protection().as_ref()
+        {
+            self.publish(node);
+        }
+        busiest
+    }
+
+    /// The first path, unless it is urgently slow. Protected flows take no ordinary shortcut from it, because that would
+    /// shun loss and heed no second path.
+    pub fn settled_first(&self, graph: &Graph) -> Option<PathId> {
+        let id = self.first?;
+        let delay = self.paths.get(&id)?.steps.iter().fold(Metric::ZERO, |sum, step| {
+            sum + graph.cost(step).map_or(step.cost, |cost| graph.delay(&Step { cost, ..*step }))
+        });
+        (!is_longer(delay, URGENT, graph.least_delay(self.dest))).then_some(id)
+    }
+
+    /// Giving up a path is no change, so the hold never forbids it.
+    pub fn set_repair(&mut self, node: &mut Node<'_>, repair: Repair) {
+        (self.repair, self.first) = (repair, None);
+        self.publish(node);
+    }
+
+    /// Whether the destination is restarting, so that its tunnels come and go one by one.
+    pub fn is_restarting(&self, node: &Node<'_>) -> bool {
+        let is_stopping = node.routes.record(self.dest).and_then(|it| it.roles).is_some_and(|it| it.stopping);
+        is_stopping || self.is_waiting()
+    }
+
+    pub fn probe_second(&self, node: &mut Node<'_>, probes: &mut Probes, is_routine: bool) {
+        if let Some(Second { id, path, .. }) = self.second() {
+            let can_wait = is_routine && length(&path.steps).plain() <= LONG;
+            let purpose = if can_wait { Purpose::Refresh } else { Purpose::Survey };
+            probes.send(node, (self.dest, Some(*id)), links(&path.steps), purpose);
+        }
+    }
+
+    /// Takes the reports in a probe of path `id`, if that is the second.
+    pub(super) fn confirm_second(&mut self, node: &Node<'_>, id: PathId, sent: Time, hops: &[Hop]) {
+        let Repair::Apart(second) = &mut self.repair else { return };
+        if second.id != id || sent < second.path.confirmed {
+            return;
+        }
+        let (seen, known) = (steps(node.me(), hops), second.path.steps.clone());
+        let is_whole = length(&seen).is_finite() && is_same(&known, &seen);
+        if is_whole {
+            (second.path.hops, second.path.confirmed) = (hops.to_vec(), sent);
+            second.failed.take_if(|failed| *failed < sent);
+        }
+        // A destination that is drained has made all its tunnels last resorts.
+        let relayed = hops.len() - usize::from(is_whole && may_stop(node.routes, self.dest));
+        known
+            .iter()
+            .zip(&hops[..relayed])
+            .for_each(|(step, hop)| self.hear_of_second(sent, step.tunnel, hop));
+        if !is_whole {
+            self.fail_second(sent, sent);
+        }
+    }
+
+    /// Takes a report on a tunnel, which was made no earlier than `since`.
+    pub(super) fn hear_of_second(&mut self, since: Time, tunnel: Tunnel, hop: &Hop) {
+        let step = self.second().and_then(|it| it.path.steps.iter().find(|step| step.tunnel == tunnel));
+        let is_change = hop.window > Span::ZERO || hop.cost >= SHUNNED;
+        if step.is_some_and(|step| is_change && has_jumped(step.cost, hop.cost) || hop.fits.is_some()) {
+            self.fail_second(since, since + hop.window);
+        }
+    }
+
+    fn fail_second(&mut self, at: Time, excused_until: Time) {
+        if let Repair::Apart(second) = &mut self.repair {
+            second.failed.get_or_insert(at);
+            second.excused_until = second.excused_until.max(excused_until);
+        }
+    }
+
+    /// The second path has failed, though none of its tunnels' owners has said so.
+    pub fn condemn_second(&mut self, now: Time) {
+        self.fail_second(now, now + REPLACED_WITHIN);
+    }
+
+    /// Probes a second path that goes unconfirmed, and drops one that has failed and found no successor. Returns when to
+    /// call it again.
+    pub fn check_second(&mut self, node: &mut Node<'_>, probes: &mut Probes) -> Time {
+        loop {
+            let (now, Repair::Apart(second)) = (node.now, &mut self.repair) else { return Time::NEVER };
+            let is_doubted = second.path.doubted > second.path.confirmed;
+            let unconfirmed =
+                second.path.confirmed + if is_doubted { CONFIRMED_WITHIN } else { DOUBTED_AFTER };
+            match second.failed.map_or(unconfirmed, |failed| failed + SETTLING) {
+                due if now < due => return due,
+                _ if second.failed.is_some() => self.set_repair(node, Repair::None),
+                _ if is_doubted => self.condemn_second(now),
+                _ => {
+                    second.path.doubted = now;
+                    self.probe_second(node, probes, false);
+                }
+            }
+        }
+    }
+
+    /// For how much longer a change of topology lets the two paths change without starting the hold.
+    fn free_change_for(&self, node: &Node<'_>) -> Span {
+        let failed = self.second().filter(|it| it.failed.is_some());
+        node.routes
+            .window(node.now, self.dest)
+            .max(failed.map_or(Span::ZERO, |it| it.excused_until - node.now))
+    }
+
+    /// For how much longer they may change in spite of the hold.
+    pub fn repair_excused_for(&self, node: &Node<'_>) -> Span {
+        let excused = Some(self.excused_for(node)).filter(|&it| it > POLICER_WINDOW);
+        self.free_change_for(node).max(excused.unwrap_or_default())
+    }
+
+    /// Updates the hold for a change of the two paths. Returns false if the hold forbids it. `is_mended` says that it
+    /// takes a tunnel that has just come back.
+    pub fn begin_repair_change(&mut self, node: &mut Node<'_>, is_mended: bool) -> bool {
+        if self.free_change_for(node) > Span::ZERO {
+            true
+        } else if is_mended || self.repair_excused_for(node) > Span::ZERO {
+            node.routes.restart_hold(node.now, self.dest);
+            true
+        } else {
+            self.begin_shortcut(node)
+        }
+    }
+
+    /// Puts the `flows`, which share a path, on the `first` and their copies on the `second`, as one change.
+    pub fn change_repair(
+        &mut self,
+        node: &mut Node<'_>,
+        flows: &[Flow],
+        [first, second]: [Granted; 2],
+        next_id: &mut u16,
+    ) {
+        let (now, from) = (node.now, &self.paths[&flows[0].path].steps);
+        let (mut left, mut joined) = (Vec::new(), Vec::new());
+        for (old, new) in
+            [(Some(from), &first.steps), (self.second().map(|it| &it.path.steps), &second.steps)]
+        {
+            if old.is_none_or(|old| !is_same(old, new)) {
+                left.extend(old.map(|old| nodes(old)));
+                joined.push(nodes(new));
+            }
+        }
+        let stays_for =
+            if is_same(from, &first.steps) { Span::ZERO } else { node.routes.hold_left(now, self.dest) };
+
+        let known = self.detours().find(|(_, path)| is_same(&path.steps, &first.steps)).map(|it| it.0);
+        let id = known.unwrap_or_else(|| self.fresh_id(next_id));
+        self.paths
+            .entry(id)
+            .or_insert_with(|| Path { reported: carried(flows, flows[0].path), ..first.into_path(now) });
+        let running: BTreeSet<_> = node.flows(self.dest).iter().map(|flow| flow.id).collect();
+        self.moved.retain(|flow, _| running.contains(flow));
+        for flow in flows {
+            let (path, stays_until) = self.moved.entry(flow.id).or_insert((id, now));
+            (*path, *stays_until) = (id, (now + stays_for).max(*stays_until));
+        }
+        let kept = self.second().filter(|it| is_same(&it.path.steps, &second.steps)).map(|it| it.id);
+        self.repair = Repair::apart(kept.unwrap_or_else(|| self.fresh_id(next_id)), second.into_path(now));
+        self.first = Some(id);
+        self.rank_for_births(node);
+        self.publish(node);
+        if !joined.is_empty() {
+            node.routes.report_change(Event::Detour { dest: self.dest, cause: Cause::Protect, left, joined });
+            self.note_change(node);
+        }
+    }
+
+    pub fn has_space_for_detour(&self) -> bool {
+        self.paths.len() <= MOST_DETOURS
+    }
+}

@@ -1,0 +1,188 @@
+//! Protected flows from `a` to `z`, on tunnels of 100 Mbit/s.
+
+use neap_judge::report::Protected;
+use neap_scenario::Scenario;
+use neap_sim::{Options, simulate};
+use serde_json::{Value, json};
+
+use crate::{flow, run, scenario, tunnel};
+
+/// Three ways, by `p`, `q` and `r`, in order of their delays.
+const THREE_WAYS: [(&str, &str, u32); 6] =
+    [("a", "p", 5), ("p", "z", 5), ("a", "q", 6), ("q", "z", 6), ("a", "r", 8), ("r", "z", 8)];
+
+fn tunnels(list: &[(&str, &str, u32)]) -> Value {
+    list.iter().map(|&(a, b, delay_ms)| tunnel(a, b, delay_ms)).collect()
+}
+
+fn game(from: &str, rate_mbit: f64, start_s: u32) -> Value {
+    json!({"from": from, "to": "z", "rate_mbit": rate_mbit, "start_s": start_s, "protect": true})
+}
+
+fn on_node(at_s: f64, verb: &str, node: &str) -> Value {
+    json!({"at_s": at_s, "do": verb, "node": node})
+}
+
+fn on_tunnel(at_s: f64, verb: &str, a: &str, b: &str) -> Value {
+    json!({"at_s": at_s, "do": verb, "a": a, "b": b})
+}
+
+fn protected(scenario: &Scenario) -> Protected {
+    run(scenario).protected.unwrap()
+}
+
+#[track_caller]
+fn assert_no_gap(scenario: &Scenario) {
+    let Protected { outage_s, .. } = protected(scenario);
+    assert!(outage_s.count > 0 && outage_s.max == 0.0, "{outage_s:?}");
+}
+
+#[test]
+fn whichever_path_fails_is_replaced_before_the_other_does() {
+    let faults: [fn(f64, &str) -> Value; 5] = [
+        |at_s, relay| on_tunnel(at_s, "cut", relay, "z"),
+        |at_s, relay| on_node(at_s, "kill", relay),
+        |at_s, relay| on_node(at_s, "pause", relay),
+        |at_s, relay| on_node(at_s, "stop", relay),
+        |at_s, relay| json!({"at_s": at_s, "do": "set", "a": relay, "b": "z", "data_loss": 1}),
+    ];
+    for fault in faults {
+        for [one, other] in [["p", "q"], ["q", "p"]] {
+            // The flow begins after the start's excuse has run out, so its route is on hold.
+            let events = json!([fault(20.0, one), on_node(25.0, "kill", other)]);
+            assert_no_gap(&scenario(30, tunnels(&THREE_WAYS), json!([game("a", 1.0, 15)]), events));
+        }
+    }
+}
+
+#[test]
+fn copies_return_to_the_only_other_path_each_time_that_it_does() {
+    let events = [(20.0, "cut", "q"), (30.0, "mend", "q"), (45.0, "cut", "p")];
+    let events = events.map(|(at_s, verb, relay)| on_tunnel(at_s, verb, relay, "z"));
+    assert_no_gap(&scenario(50, tunnels(&THREE_WAYS[..4]), json!([game("a", 1.0, 15)]), events.into()));
+}
+
+#[test]
+fn the_paths_outlast_an_orderly_restart_of_either_end() {
+    let far = THREE_WAYS.map(|(a, b, delay_ms)| (a, b, if a == "a" { 1 } else { 40 * delay_ms }));
+    for (end, cut_s) in [("a", 23.7), ("z", 26.0)] {
+        let events = json!([
+            on_node(20.0, "stop", end),
+            on_node(23.5, "start", end),
+            on_tunnel(cut_s, "cut", "p", "z")
+        ]);
+        assert_no_gap(&scenario(35, tunnels(&far[..4]), json!([game("a", 1.0, 15)]), events));
+    }
+}
+
+#[test]
+fn copies_keep_away_from_the_sites_that_their_originals_pass() {
+    let events = json!([on_node(20.0, "kill", "p"), on_node(20.0, "kill", "q")]);
+    let mut scenario = scenario(25, tunnels(&THREE_WAYS), json!([game("a", 1.0, 0)]), events);
+    for node in scenario.nodes.iter_mut().filter(|node| ["p", "q"].contains(&&*node.name)) {
+        node.site = "hub".into();
+    }
+    assert_no_gap(&scenario);
+}
+
+#[test]
+fn copies_keep_off_an_uplink_that_their_originals_are_known_to_take() {
+    let mut tunnels = tunnels(&THREE_WAYS);
+    [0, 2].into_iter().for_each(|index| tunnels[index]["uplink"] = "dsl".into());
+    let load = |to| json!({"from": "a", "to": to, "rate_mbit": 60, "stop_s": 15});
+    let events = json!([on_tunnel(85.0, "cut", "a", "p"), on_tunnel(85.0, "cut", "a", "q")]);
+    assert_no_gap(&scenario(90, tunnels, json!([load("p"), load("q"), game("a", 1.0, 20)]), events));
+}
+
+/// The fastest path passes both gateways of each site.
+#[test]
+fn between_leaves_each_path_has_its_own_gateways() {
+    let mut tunnels = vec![tunnel("g1", "h1", 20), tunnel("g0", "h0", 25)];
+    for [leaf, near, far] in [["a", "g0", "g1"], ["b", "g0", "g1"], ["y", "h0", "h1"], ["z", "h0", "h1"]] {
+        let inside = [(leaf, near, 0.1), (near, far, 0.1), (leaf, far, 0.6)];
+        let new = inside.into_iter().filter(|it| it.0 == leaf || ["a", "z"].contains(&leaf));
+        tunnels.extend(
+            new.map(|(a, b, delay_ms)| json!({"a": a, "b": b, "delay_ms": delay_ms, "rate_mbit": 1000})),
+        );
+    }
+    for gateway in ["g1", "h1"] {
+        let events = json!([on_node(25.0, "kill", gateway)]);
+        let mut scenario = scenario(30, tunnels.clone().into(), json!([game("a", 1.0, 20)]), events);
+        scenario.nodes.iter_mut().for_each(|node| node.transit = node.name.len() > 1);
+        assert_no_gap(&scenario);
+    }
+}
+
+#[test]
+fn originals_take_the_fastest_path_although_other_flows_shun_its_loss() {
+    let mut tunnels = tunnels(&THREE_WAYS);
+    tunnels[1]["loss"] = 0.06.into();
+    for start_s in [0, 20] {
+        let flows = json!([game("a", 1.0, start_s), flow("a", "z", 1.0)]);
+        let it = protected(&scenario(200, tunnels.clone(), flows, json!([])));
+        assert!(it.raw_loss < 1e-9 && it.excess_ms.p50 < 0.1 && it.excess_ms.p99 < 2.1, "{it:?}");
+        assert!(it.others.excess_ms.p50 > 1.9, "{it:?}");
+    }
+}
+
+#[test]
+fn copies_give_up_their_room_before_any_flow_is_moved() {
+    let mut flows = vec![json!({"from": "q", "to": "z", "rate_mbit": 8, "start_s": 40}); 10];
+    flows.push(game("a", 16.0, 0));
+    let report = run(&scenario(100, tunnels(&THREE_WAYS), flows.into(), json!([])));
+    let Protected { overhead, others, .. } = report.protected.unwrap();
+    assert!(
+        overhead > 0.98
+            && others.raw_loss < 1e-9
+            && others.excess_ms.p99 < 0.1
+            && report.last_minute.moves == 0,
+        "{report}"
+    );
+    let busiest = &report.series.tunnels[0];
+    assert!(busiest.from == "q" && busiest.load[50..].iter().all(|&load| load < Some(0.9)), "{busiest:?}");
+}
+
+#[test]
+fn copies_of_many_ingresses_take_only_the_room_that_there_is() {
+    let names: Vec<_> = (0..10).map(|nth| format!("s{nth}")).collect();
+    let mut tunnels =
+        tunnels(&[&THREE_WAYS[..4], &Vec::from_iter(names.iter().map(|it| (&**it, "a", 1)))].concat());
+    tunnels[3]["rate_mbit"] = 35.into();
+    let report = run(&scenario(100, tunnels, names.iter().map(|it| game(it, 7.5, 15)).collect(), json!([])));
+    let it = report.protected.unwrap();
+    assert!(
+        (0.25..0.31).contains(&it.overhead) && it.raw_loss < 1e-9 && report.last_minute.moves == 0,
+        "{it:?}"
+    );
+}
+
+#[test]
+fn copies_leave_a_path_that_loses_together_with_the_first() {
+    let mut tunnels = tunnels(&THREE_WAYS);
+    for (index, name) in [(1, "east"), (3, "east"), (5, "west")] {
+        tunnels[index]["shared_bursts"] = name.into();
+    }
+    let bursts = ["east", "west"].map(|name| json!({"name": name, "loss": 0.01, "loss_burst_ms": 20}));
+    let nodes = ["a", "p", "q", "r", "z"].map(|name| json!({"name": name}));
+    let file = json!({
+        "name": "test", "duration_s": 200, "shared_bursts": bursts,
+        "nodes": nodes, "tunnels": tunnels, "flows": [game("a", 1.0, 0)],
+    });
+    let it = protected(&Scenario::from_json(&file.to_string()).unwrap());
+    assert!(it.raw_loss < 0.001, "{it:?}");
+}
+
+/// A burst that has taken the original outlasts the copy's delay with the chance that exponential lengths give.
+#[test]
+fn a_sole_path_is_repaired_only_as_far_as_its_bursts_allow() {
+    let delay_ms = neap_packet::COPY_DELAY.as_secs() * 1e3;
+    for (burst_ms, expected) in [(0, 0.02), (20, (-delay_ms / 20.0).exp()), (40, (-delay_ms / 40.0).exp())] {
+        let tunnel = json!({"a": "a", "b": "z", "delay_ms": 10, "rate_mbit": 100, "loss": 0.02, "loss_burst_ms": burst_ms});
+        let scenario = scenario(2000, json!([tunnel]), json!([game("a", 1.0, 0)]), json!([]));
+        let it = simulate(&scenario, Options::default(), |_| {}).protected.unwrap();
+        assert!(
+            (it.raw_loss / 0.02 / expected - 1.0).abs() < 0.25 && it.overhead > 0.99,
+            "{burst_ms} ms: {it:?}"
+        );
+    }
+}
