@@ -14,7 +14,14 @@ tests:
       - {series: 'neap_sla_lost_packets_total{instance="a",far_site="lossy",class="games"}', values: 0+20x20}
       - {series: 'neap_sla_packets_total{instance="a",far_site="mute",class="games"}', values: 0x20}
       - {series: 'neap_sla_unknown_packets_total{instance="a",far_site="mute",class="games"}', values: 0+1000x20}
+      - {series: 'neap_sla_lost_destinations{instance="a"}', values: 0x20}
+      - {series: 'neap_sla_lost_destinations{instance="b"}', values: 1x20}
     alert_rule_test:
+      - eval_time: 20m
+        alertname: NeapPathCut
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: b}
+            exp_annotations: {summary: "b cannot reach a node that it was sending to; see neap sla"}
       - eval_time: 20m
         alertname: NeapPathSlow
         exp_alerts:

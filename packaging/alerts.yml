@@ -92,6 +92,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.class }} from {{ $labels.instance }} to {{ $labels.far_site }} loses over 1%; see neap sla"
+      - alert: NeapPathCut
+        expr: neap_sla_lost_destinations > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach a node that it was sending to; see neap sla"
       - alert: NeapPathUnmeasured
         expr: rate(neap_sla_unknown_packets_total[5m]) > rate(neap_sla_packets_total[5m])
         for: 10m

@@ -427,7 +427,7 @@ impl Node {
         self.take_events(now);
         self.records.end_turn(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
         if self.sla.tend(&self.cx, now) {
-            self.sla.update(&mut self.cx, now, &self.prefixes, self.records.take_device_overflow());
+            self.sla.update(&mut self.cx, now, &self.prefixes, self.records.take_host_troubles());
         }
         for (client, request) in std::mem::take(&mut self.requests) {
             self.take_request(now, client, request);
@@ -448,7 +448,7 @@ impl Node {
         let Some(handover) = self.shutdown.finish(&self.cx, now, &self.peers) else { return };
         self.prefixes.remember_connections(&mut self.cx, true);
         self.records.stop(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
-        self.sla.update(&mut self.cx, now, &self.prefixes, self.records.take_device_overflow());
+        self.sla.update(&mut self.cx, now, &self.prefixes, self.records.take_host_troubles());
         self.cx.out.save();
         let policy = self.policies.handover();
         let handover =

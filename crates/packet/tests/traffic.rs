@@ -7,8 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use common::{udp4, udp6};
-use neap_core::{Detours, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, Time};
-use neap_packet::{Dissection, FORGET_AFTER, IpPacket, Recorder, Tenancy, Traffic};
+use neap_core::{
+    BlockId, BlockQuery, Detours, EpochTag, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, Time,
+    Uncounted,
+};
+use neap_packet::{Dissection, FORGET_AFTER, Fate, Header, IpPacket, Recorder, Stamp, Tenancy, Traffic};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -208,6 +211,36 @@ fn forty_thousand_flows_are_all_remembered_and_their_later_packets_allocate_noth
     });
     assert_eq!((allocations.count_total, ingress.traffic.totals().flow_overflows), (0, 0));
     assert!(ingress.traffic.flows(ingress.now).len() >= 39_998, "32 bits tell nearly all apart");
+}
+
+#[test]
+fn an_egress_owns_up_to_blocks_that_it_has_no_room_for_and_frees_the_room_in_time() {
+    let (mut host, mut bytes) = (Ingress::new(Traffic::LIMIT, None), packet(1));
+    let mut report_on = |host: &mut Ingress, class| {
+        let (id, mut room) = (BlockId { class, number: 0 }, [0; Stamp::SIZE]);
+        let header = Header {
+            options: Stamp { block: id, sent: 0 }.write(&mut room),
+            ..Header::basic(EpochTag(1), DEST)
+        };
+        host.recorder.count_arrival(
+            host.now,
+            DEST,
+            header,
+            &IpPacket::parse(&mut bytes).unwrap(),
+            Fate::Delivered,
+        );
+        host.recorder.flush();
+        let reports = host.traffic.blocks.arrived.report(
+            host.now,
+            DEST,
+            &[BlockQuery { id, sent: 1, is_overdue: true }],
+        );
+        (reports.blocks[0].delivered, reports.uncounted.map(|it| it.1))
+    };
+    assert!((0..1 << 15).all(|class| report_on(&mut host, class) == (1, None)));
+    assert_eq!(report_on(&mut host, 1 << 15), (0, Some(Uncounted::NoRoom)));
+    host.traffic.sweep(host.now + Span::secs(90));
+    assert_eq!(report_on(&mut host, 1 << 15), (1, None));
 }
 
 #[test]

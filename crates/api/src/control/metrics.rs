@@ -212,6 +212,11 @@ pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
 
     page.tenants(&status.tenants);
     page.sla(sla);
+    page.single(
+        "sla_lost_destinations",
+        "Unreachable nodes that this one was sending to.",
+        status.lost_destinations as f64,
+    );
 
     let mut drops = Vec::new();
     for (name, total) in status.counters.named() {

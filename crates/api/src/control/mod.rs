@@ -199,6 +199,9 @@ pub struct Status {
     pub peers_up: usize,
     /// Other nodes that have a route, and whose accepted prefixes are all in the kernel.
     pub reachable: usize,
+    /// The nodes that this one was sending its own traffic to, and that have had no route for some seconds.
+    #[serde(default)]
+    pub lost_destinations: usize,
     /// Other nodes whose record is known, reachable or not.
     pub known: usize,
     /// The running flows that enter the overlay here, and those of them that are on a detour.

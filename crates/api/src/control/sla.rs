@@ -86,6 +86,7 @@ pub enum Reason {
     HostDrops,
     TooLarge,
     TooMany,
+    HostLate,
 }
 
 impl Reason {
@@ -101,6 +102,7 @@ impl Reason {
             Self::ClocksUnsteady => "some delays are unknown, as the two ends' clocks were not in step",
             Self::ClockStep => "this host's clock was set",
             Self::HostDrops => "this host dropped packets before the daemon could read them",
+            Self::HostLate => "this host ran late, so delays and gaps may have been longer",
             Self::TooLarge => "most of a class's packets had no room for a stamp",
             Self::TooMany => "there were too many sites and classes to keep apart",
         }

@@ -13,12 +13,16 @@ use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use nix::sys::statvfs::statvfs;
+
 use super::record;
 
 /// Hours are counted and not dated, so a clock that jumps far ahead deletes nothing. They make 36 days.
 const KEPT_HOURS: usize = 36 * 24;
 /// An hour has room for a few more records than minutes.
 const MOST_IN_AN_HOUR: usize = 64 * record::MOST_BYTES;
+/// So much of the disk is left for the state and for others, or a tenth of it if that is less.
+const LEFT_FREE: u64 = 256 << 20;
 
 pub(super) struct Files(pub PathBuf);
 
@@ -59,9 +63,18 @@ impl Files {
         )
     }
 
+    fn prepare(&self) -> io::Result<()> {
+        fs::create_dir_all(&self.0)?;
+        let disk = statvfs(&self.0)?;
+        if disk.blocks_available() < (disk.blocks() / 10).min(LEFT_FREE / disk.fragment_size().max(1)) {
+            return Err(io::Error::new(io::ErrorKind::StorageFull, "the disk is nearly full"));
+        }
+        Ok(())
+    }
+
     /// A frame that would overfill its hour is dropped.
     pub fn append(&self, hour: i64, frame: &[u8]) -> io::Result<()> {
-        fs::create_dir_all(&self.0)?;
+        self.prepare()?;
         let mut file = OpenOptions::new().create(true).append(true).open(self.minutes(hour))?;
         let before = file.metadata()?.len();
         if before as usize + frame.len() > MOST_IN_AN_HOUR {
@@ -75,7 +88,7 @@ impl Files {
             return or_empty(fs::remove_file(file));
         }
         let draft = self.0.join("draft");
-        fs::create_dir_all(&self.0)?;
+        self.prepare()?;
         fs::write(&draft, contents)?;
         fs::rename(draft, file)
     }

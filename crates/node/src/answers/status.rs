@@ -106,6 +106,7 @@ impl View<'_> {
             reachable,
             known: self.cx.router.records().filter(|it| !self.prefixes.forgotten().contains(&it.0)).count(),
             flows: flows.len(),
+            lost_destinations: self.sla.far_ends.unreachable(now).count(),
             detoured_flows: flows.iter().filter(|flow| flow.path != PathId::VECTOR).count(),
             detours: detours.map(|it| it.paths.len()).sum(),
             classes: self.cx.plane.traffic.classes.totals().into_iter().map(class).collect(),

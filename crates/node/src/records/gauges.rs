@@ -1,11 +1,12 @@
 //! Reads the host and each tunnel that carries traffic once a second, for the history's readings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use jiff::SignedDuration;
 use neap_api::control::history::{Entry, Event};
 use neap_api::control::reading::{HostReading, TunnelReading};
+use neap_api::control::sla::Reason;
 use neap_api::units::MBIT;
 use neap_core::{LinkId, Span, Time, Usage};
 
@@ -18,6 +19,8 @@ const READ_EVERY: Span = Span::secs(1);
 const BUSY_FOR: Span = Span::secs(3);
 /// A shorter wait harmed nobody if no tunnel carried anything. A longer one may be why none did.
 const LONG_WAIT: Span = Span::secs(1);
+/// The device keeps no times. If datagrams have waited this long to be read, so may the packets there.
+const LATE: Span = Span::millis(100);
 
 /// The running counts at the last reading.
 pub struct Gauges {
@@ -28,7 +31,8 @@ pub struct Gauges {
     /// The device outlives a daemon, so its count is `None` until it has been read once.
     device_drops: Option<u64>,
     other_drops: u64,
-    pub has_device_overflowed: bool,
+    /// Why packets may have fared worse in the device than their stamps show.
+    pub troubles: BTreeSet<Reason>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -58,7 +62,7 @@ impl Gauges {
             through_device: 0,
             device_drops: None,
             other_drops: 0,
-            has_device_overflowed: false,
+            troubles: BTreeSet::new(),
         }
     }
 
@@ -155,10 +159,11 @@ impl Gauges {
         if is_used || self.device_drops.is_none() {
             let drops = seen.device_drops();
             let new = self.device_drops.replace(drops).map_or(0, |before| drops.saturating_sub(before));
-            self.has_device_overflowed |= new > 0;
+            self.troubles.extend((new > 0).then_some(Reason::HostDrops));
             dropped += new;
         }
         let wait = Some(seen.plane.waits.take_longest()).filter(|&wait| carries_traffic || wait >= LONG_WAIT);
+        self.troubles.extend((is_used && wait >= Some(LATE)).then_some(Reason::HostLate));
         HostReading {
             wait_ms: wait.map_or(0.0, millis),
             host_delay_ms: millis(seen.router.host_delay()),

@@ -9,9 +9,12 @@ mod recent;
 mod recorder;
 mod sla;
 
+use std::collections::BTreeSet;
+
 use ipnet::IpNet;
 use neap_api::control::errand::Traffic;
 use neap_api::control::history;
+use neap_api::control::sla::Reason;
 use neap_core::{Cause, Event, LinkId, NodeId, Time};
 use neap_history::{Draft, Present};
 use neap_packet::{Change, Directory};
@@ -132,9 +135,9 @@ impl Records {
         cx.out.push(Output::History(batch));
     }
 
-    /// Whether the host has dropped packets at the device since the last call.
-    pub fn take_device_overflow(&mut self) -> bool {
-        std::mem::take(&mut self.gauges.has_device_overflowed)
+    /// What may have befallen packets in the device since the last call, unmeasured.
+    pub fn take_host_troubles(&mut self) -> BTreeSet<Reason> {
+        std::mem::take(&mut self.gauges.troubles)
     }
 
     pub fn history_refused(&mut self, batch: Vec<Draft>) {

@@ -1,6 +1,6 @@
 //! Names and dates the outcomes of this node's blocks for `neap sla`, and tells it which minutes are incomplete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use jiff::{SignedDuration, Timestamp};
@@ -87,8 +87,8 @@ impl Sla {
         now - self.updated.0 >= UPDATE_EVERY
     }
 
-    /// `has_host_dropped` says that packets have overflowed the device since the last update, unseen.
-    pub fn update(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes, has_host_dropped: bool) {
+    /// The host's `troubles` since the last update bear on all sites.
+    pub fn update(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes, troubles: BTreeSet<Reason>) {
         let ((then, wall_then), time) = (std::mem::replace(&mut self.updated, (now, cx.wall)), cx.wall);
         let date = |at: Time| time.checked_sub(duration(now - at)).unwrap_or(time);
         let watched = if now - then > PAUSED_AFTER { Span::ZERO } else { now - then };
@@ -96,8 +96,8 @@ impl Sla {
         if (time.duration_since(wall_then) - duration(now - then)).abs() >= LEAST_CLOCK_STEP {
             update.lacking.extend([wall_then, time].map(|at| (at, None, Reason::ClockStep)));
         }
-        if has_host_dropped {
-            update.lacking.extend([date(then), time].map(|at| (at, None, Reason::HostDrops)));
+        for reason in troubles {
+            update.lacking.extend([date(then), time].map(|at| (at, None, reason)));
         }
         let (outcomes, awaited) =
             cx.plane.traffic.blocks.sent.settle(now, |dest| self.far_ends.get(cx, now, dest));

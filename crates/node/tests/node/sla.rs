@@ -213,6 +213,7 @@ fn a_dead_far_end_stays_lacking_after_a_restart_until_it_is_forgotten() {
     network.restart(1);
     network.run_for(Span::secs(270));
     assert_eq!(ask(&network, "lon").lacking_minutes, 6);
+    assert_eq!(network.status(1).lost_destinations, 1);
     network.ask(1, Request::Forget { node: "node3".into() });
     network.run_for(Span::secs(180));
     assert_eq!(ask(&network, "lon").lacking_minutes, 6);

@@ -146,6 +146,7 @@ impl Traffic {
         self.sessions.sweep(now);
         self.ends.sent.sweep(now);
         self.ends.arrived.sweep(now);
+        self.blocks.arrived.sweep(now);
         self.flows.watch_flood(now, Self::SWEEP_EVERY);
         self.flows.sweep(now, |_| {});
         self.senders.sweep(now, |(_, _, dest, _)| _ = dests.insert(dest));
