@@ -27,6 +27,8 @@ pub struct Queued {
     pub bulk_bytes: u64,
     /// How many bulk flows there are at present, counted as if all were of one size.
     pub bulk_flows: f64,
+    /// On a node with tenants, the sum of the weights of those that have bulk flows here.
+    pub bulk_weight: Option<f64>,
     pub unyielding: Unyielding,
     /// It is being offered more than one priority.
     pub is_mixed: bool,

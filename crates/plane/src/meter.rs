@@ -143,7 +143,8 @@ impl Meter for Meters<'_> {
     }
 
     fn queued(&self, link: LinkId) -> Queued {
-        self.links[link.index()].backlog.totals()
+        let queued = self.links[link.index()].backlog.totals();
+        Queued { bulk_weight: queued.bulk_weight.filter(|_| !self.traffic.tenants.is_empty()), ..queued }
     }
 
     fn received(&self, link: LinkId) -> Count {

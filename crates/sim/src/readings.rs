@@ -44,6 +44,7 @@ impl Meter for Readings<'_> {
             dropped: dropped.at(self.now),
             bulk_bytes,
             bulk_flows: *bulk_flows,
+            bulk_weight: None,
             unyielding: *unyielding,
             is_mixed: *is_mixed,
         }

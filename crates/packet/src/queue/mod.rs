@@ -57,6 +57,7 @@ pub struct FlowQueue {
     earlier: u64,
     bulk_bytes: u64,
     bulk_flows: f64,
+    bulk_weight: f64,
     unyielding: Unyielding,
     is_mixed: bool,
 }
@@ -76,6 +77,7 @@ impl FlowQueue {
             earlier: 0,
             bulk_bytes: 0,
             bulk_flows: 0.0,
+            bulk_weight: 0.0,
             unyielding: Unyielding::default(),
             is_mixed: false,
         }
@@ -87,7 +89,7 @@ impl FlowQueue {
             bytes: sum.bytes + it.bytes,
         });
         let Self { bulk_bytes, bulk_flows, unyielding, is_mixed, .. } = *self;
-        Queued { dropped, bulk_bytes, bulk_flows, unyielding, is_mixed }
+        Queued { dropped, bulk_bytes, bulk_flows, bulk_weight: Some(self.bulk_weight), unyielding, is_mixed }
     }
 
     pub fn dropped(&self) -> ByPriority<Count> {
@@ -204,5 +206,6 @@ impl FlowQueue {
         self.is_mixed = is_used.values().filter(|&&it| it).count() > 1;
         self.unyielding = if rate < UNHINDERED { unyielding(rate, &demands) } else { Unyielding::default() };
         self.bulk_flows = sum * sum / f64::max(squares, 1.0);
+        self.bulk_weight = self.tenants.bulk_weight();
     }
 }

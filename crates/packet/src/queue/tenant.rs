@@ -17,7 +17,7 @@ pub(super) struct TenantQueue {
     pub part: f64,
     /// The bytes that each priority has offered since the last census.
     demands: ByPriority<Demand>,
-    has_bulk: bool,
+    pub has_bulk: bool,
 }
 
 impl TenantQueue {

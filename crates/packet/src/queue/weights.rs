@@ -78,6 +78,11 @@ impl Weights {
             && self.waiting.iter().all(|it| is_empty(it.1))
     }
 
+    /// The sum of the weights of the tenants that have bulk flows.
+    pub fn bulk_weight(&self) -> f64 {
+        self.members.iter().filter(|it| it.queue.has_bulk).map(Member::weight).sum()
+    }
+
     /// How many tenants wait for a turn.
     pub fn waiting(&self) -> usize {
         self.waiting.len()

@@ -28,7 +28,7 @@ impl Checker {
     /// Whose the packet is, or `None` if it is refused.
     #[inline(always)]
     pub fn check(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Option<Tenancy> {
-        if tenants.edition() == 0 { Some(Tenancy::NONE) } else { self.check_by_rules(tenants, packet) }
+        if tenants.is_empty() { Some(Tenancy::NONE) } else { self.check_by_rules(tenants, packet) }
     }
 
     #[inline(never)]

@@ -24,6 +24,7 @@ pub struct TenantTotal {
 #[derive(Default)]
 struct State {
     rules: Arc<TenantRules>,
+    changes: u64,
     /// What each of these tenants had counted when the rules came into force.
     earlier: Vec<TenantTotal>,
     /// Each thread's counts since then. A tenant has two places, in the order of [`TenantTotal`]'s fields.
@@ -41,7 +42,7 @@ impl State {
 }
 
 pub struct Tenants {
-    /// Counts the changes of the tenants.
+    /// It is new after each change of the tenants, and zero while there are none.
     edition: AtomicU64,
     state: Mutex<State>,
     /// Where the first fragment of a VXLAN or Geneve datagram leaves its tenant.
@@ -65,8 +66,13 @@ impl Tenants {
         let totals: BTreeMap<_, _> =
             state.rules.tenants().iter().map(|it| &it.name).zip(state.totals()).collect();
         let earlier = tenants.iter().map(|it| totals.get(&it.name).copied().unwrap_or_default()).collect();
-        *state = State { rules, earlier, tallies: Vec::new() };
-        self.edition.fetch_add(1, Relaxed);
+        *state = State { rules, changes: state.changes + 1, earlier, tallies: Vec::new() };
+        self.edition.store(if tenants.is_empty() { 0 } else { state.changes }, Relaxed);
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.edition() == 0
     }
 
     pub fn rules(&self) -> Arc<TenantRules> {

@@ -67,7 +67,8 @@ fn no_number_of_senders_and_no_mark_or_protocol_takes_another_tenants_share() {
     for (priority, protocol) in [(Normal, TCP), (High, TCP), (Normal, UDP), (High, UDP)] {
         for (own, each) in [(Normal, 200), (Low, 25)] {
             let flows = [vec![flow(0, own, TCP, 700)], vec![flow(1, priority, protocol, each); 32]].concat();
-            let (_, waits) = play(&[2, 1], &flows);
+            let (queue, waits) = play(&[2, 1], &flows);
+            assert_eq!(queue.totals().bulk_weight, Some(if protocol == TCP { 3.0 } else { 2.0 }));
             assert_gets(&waits[..1], 667);
             assert_gets(&waits[1..], 333);
         }

@@ -18,6 +18,8 @@ pub(super) struct Load {
     /// The heavy TCP or QUIC traffic, which takes whatever rate it is given.
     pub bulk: Rate,
     pub bulk_flows: f64,
+    /// The claim of the bulk on a shared uplink: its tenants' weights, or without tenants the number of its flows.
+    pub bulk_weight: f64,
 }
 
 impl Load {
@@ -32,6 +34,7 @@ impl std::iter::Sum for Load {
             firm: sum.firm + load.firm,
             bulk: sum.bulk + load.bulk,
             bulk_flows: sum.bulk_flows + load.bulk_flows,
+            bulk_weight: sum.bulk_weight + load.bulk_weight,
         })
     }
 }
@@ -75,7 +78,7 @@ impl LoadMeter {
             self.size += (size - self.size) * offered / (offered + earlier);
         }
         let firm = self.without_backlog(now, seconds, offered - bulk);
-        let earlier = std::mem::replace(&mut self.latest, Load { firm, bulk, bulk_flows: 0.0 });
+        let earlier = std::mem::replace(&mut self.latest, Load { firm, bulk, ..Load::default() });
 
         let packet_bytes = offered / self.packets.max(1.0);
         let deviation = (offered.max(self.load.offered()) * packet_bytes / seconds).sqrt();
@@ -97,6 +100,8 @@ impl LoadMeter {
         follow(&mut self.load.firm, earlier.firm, firm);
         follow(&mut self.load.bulk, earlier.bulk, bulk);
         self.load.bulk_flows = if self.load.bulk > 0.0 { queued.bulk_flows.max(1.0) } else { 0.0 };
+        let weight = queued.bulk_weight.filter(|_| self.load.bulk > 0.0);
+        self.load.bulk_weight = weight.map_or(self.load.bulk_flows, |it| it.max(1.0));
     }
 
     pub fn has_several_priorities(&self) -> bool {

@@ -41,14 +41,14 @@ pub(super) fn pace(limit: Limit, load: Load, backoff: f64) -> Option<Rate> {
 }
 
 /// One link's part of an uplink's pace, given its `own` load and that of `all` the links. Firm traffic goes
-/// first, and bulk flows share the rest equally.
+/// first, and bulk shares the rest by its weight.
 pub(super) fn share(pace: Rate, own: Load, all: Load) -> Rate {
     let spare = pace - all.firm;
     if spare < 0.0 {
         // Even an idle link gets a small part, or its traffic could never start.
         (pace * own.firm / all.firm).max((1.0 - USABLE) * pace)
-    } else if own.bulk_flows > 0.0 {
-        own.firm + spare * own.bulk_flows / all.bulk_flows
+    } else if own.bulk_weight > 0.0 {
+        own.firm + spare * own.bulk_weight / all.bulk_weight
     } else {
         own.firm + spare
     }
@@ -59,7 +59,7 @@ mod tests {
     use super::*;
 
     fn load(firm: Rate, bulk_flows: f64) -> Load {
-        Load { firm, bulk: 50.0 * bulk_flows, bulk_flows }
+        Load { firm, bulk: 50.0 * bulk_flows, bulk_flows, bulk_weight: bulk_flows }
     }
 
     #[test]
@@ -89,5 +89,12 @@ mod tests {
         let shares = |loads: [Load; 3]| loads.map(|own| share(100.0, own, loads.into_iter().sum()).round());
         assert_eq!(shares([load(0.0, 3.0), load(10.0, 1.0), load(10.0, 0.0)]), [60.0, 30.0, 90.0]);
         assert_eq!(shares([load(150.0, 0.0), load(50.0, 1.0), load(0.0, 0.0)]), [75.0, 25.0, 2.0]);
+    }
+
+    #[test]
+    fn tenants_weights_take_the_place_of_their_flows_on_an_uplink() {
+        let loads =
+            [(1.0, 3.0), (32.0, 1.0)].map(|(flows, bulk_weight)| Load { bulk_weight, ..load(0.0, flows) });
+        assert_eq!(loads.map(|own| share(100.0, own, loads.into_iter().sum())), [75.0, 25.0]);
     }
 }
