@@ -10,6 +10,7 @@ mod class;
 mod directory;
 mod dissect;
 pub mod ecn;
+mod fate;
 mod filter;
 mod fragments;
 mod header;
@@ -35,12 +36,14 @@ mod switch;
 mod tally;
 mod tenant;
 mod traffic;
+mod view;
 
 pub use class::{Class, ClassId, ClassTotal, Classes, Contradiction, LARGEST_VNI, Match, first_hidden};
 pub use directory::{
     AWAIT, Change, Conflict, ConflictKind, Directory, Guards, Holding, Owner, RESTARTING, Recollection,
 };
 pub use dissect::{Dissection, FlowHeaders, Wrapper};
+pub use fate::Fate;
 pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, longest_default, numbered};
 pub use header::{DataPacket, Header, Trail, Waypoints};
 pub use ip::{FiveTuple, IpPacket};
@@ -49,9 +52,10 @@ pub use options::{Options, OptionsBuffer, Sequence, Stamp};
 pub use prefix_table::PrefixTable;
 pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions, Window};
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
-pub use switch::{Fate, Outgoing, Output, Switch, View};
+pub use switch::{Outgoing, Output, Switch};
 pub use tenant::{Denial, Tenancy, Tenant, TenantRules, TenantTotal, Tenants};
 pub use traffic::{Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals};
+pub use view::View;
 
 /// Why a packet could not be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -5,30 +5,18 @@
 
 mod protect;
 
-use std::net::IpAddr;
 use std::sync::Arc;
 
-use neap_core::{Capabilities, EpochTag, LinkId, NodeId, PathLabel, Priority, Span, Table, Time, Verdict};
+use neap_core::{Capabilities, EpochTag, LinkId, NodeId, PathLabel, Priority, Span, Time, Verdict};
 
 use crate::border::{Border, Server};
+use crate::fate::Fate;
 use crate::tenant::Tenancy;
+use crate::view::View;
 use crate::{
-    DataPacket, Dissection, Header, IpPacket, Options, PrefixTable, RateLimit, Recorder, Stamp, Traffic,
-    Trail, Waypoints, icmp, mss,
+    DataPacket, Dissection, Header, IpPacket, Options, RateLimit, Recorder, Stamp, Traffic, Trail, Waypoints,
+    icmp, mss,
 };
-
-/// The state that a batch of packets is forwarded by.
-#[derive(Clone, Copy)]
-pub struct View<'a> {
-    pub table: &'a Table,
-    pub prefixes: &'a PrefixTable,
-    /// This node's own addresses, which its ICMP errors come from.
-    pub addresses: &'a [IpAddr],
-    /// TCP that enters or leaves the overlay here is asked to send no larger packets.
-    pub tcp_mtu: u16,
-    /// The device's MTU. A packet is stamped only if it stays within this, so a stamp never has it cut into pieces.
-    pub mtu: u16,
-}
 
 /// A packet on its way into a tunnel.
 #[derive(Debug)]
@@ -69,40 +57,6 @@ pub trait Output {
     fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize;
     /// Hands a packet to this host.
     fn deliver(&mut self, packet: &IpPacket<'_>);
-}
-
-/// What became of a packet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Fate {
-    Originated,
-    Relayed,
-    Delivered,
-    /// From the host, and meant only for its TUN device's own link, as a router solicitation is. Or the test of a
-    /// path, which has done its work by arriving.
-    Ignored,
-    Malformed,
-    /// From outside the link's present epoch.
-    Stale,
-    NoRoute,
-    NoTransit,
-    Revisit,
-    Expired,
-    /// For this node, but not for one of its prefixes.
-    NotOurs,
-    /// For this node, but it means something only on the link where it was sent.
-    LinkLocal,
-    /// For this node, but from a source that its ingress does not speak for.
-    ForeignSource,
-    /// This node's tenants do not allow it.
-    Forbidden,
-    /// The tunnel marked it as congested, and its sender knows no such mark.
-    Congested,
-    /// One of a protected packet and its copy, of which the other has been delivered.
-    Eliminated,
-    /// A protected packet's copy that could not go on. It never waits, as the room is kept for originals.
-    CopyDropped,
-    /// A protected packet whose egress has lost the session, and may have delivered it before that.
-    NoSession,
 }
 
 /// As much of the header as the link's neighbour can read, or `None` if the packet would then be delivered wrongly.

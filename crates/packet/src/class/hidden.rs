@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::Class;
-use super::rule::{FIELDS, Rule};
+use super::rule::{Class, FIELDS, Rule};
 
 /// The most rules that are looked at for one class. The question is hard in general, so beyond this a class passes.
 const EFFORT: usize = 200_000;

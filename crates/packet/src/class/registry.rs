@@ -10,8 +10,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::{Count, Priority};
 use parking_lot::Mutex;
 
-use super::Class;
 use super::index::Index;
+use super::rule::Class;
 use crate::fragments::Fragments;
 use crate::tally::Tally;
 

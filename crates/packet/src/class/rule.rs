@@ -1,12 +1,24 @@
-//! One entry of a class's `match`, as a set of numbers for each field of a packet.
+//! A class, and each entry of its `match` as a set of numbers for each field of a packet.
 
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
+use neap_core::Priority;
 
 use crate::ip::{UDP, has_ports};
 use crate::ranges::Ranges;
 use crate::tenant::name_key;
+
+/// A class as it is configured.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Class {
+    pub name: String,
+    /// A flow must meet one of these.
+    pub matches: Vec<Match>,
+    pub priority: Priority,
+    /// Its losses are repaired, at a cost in bytes.
+    pub protect: bool,
+}
 
 /// The conditions that a flow must all meet. `None` is no condition.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

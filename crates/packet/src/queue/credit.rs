@@ -6,8 +6,10 @@
 
 use neap_core::{Rate, Span, Time};
 
-use super::STALE_AFTER;
+use super::subqueue::STALE_AFTER;
 
+/// Packets leave this far apart at the least, which bounds wake-ups.
+pub(super) const SLICE: Span = Span(400);
 /// How much of the pace may be saved up while the queue is served on time.
 const SAVINGS: Span = Span(1500);
 /// A full tunnel leaves less than one part in so many of its pace unused.

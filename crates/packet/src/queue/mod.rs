@@ -21,7 +21,7 @@ mod weights;
 use neap_core::{ByPriority, Count, NodeId, Queued, Rate, Span, Time, UNHINDERED, Unyielding};
 
 use self::copies::Copies;
-use self::credit::Credit;
+use self::credit::{Credit, SLICE};
 pub use self::offer::Offer;
 use self::policy::unyielding;
 pub use self::policy::{Allotment, Demand, allot};
@@ -30,8 +30,6 @@ use self::tenant::TenantQueue;
 use self::weights::Weights;
 use crate::fragments::Fragments;
 
-/// Packets leave this far apart at the least, which bounds wake-ups.
-const SLICE: Span = Span(400);
 /// A queue that has emptied asks to be served once more, this much later. So it notices a stall of the host even
 /// when the packets that the stall holds up are still in the kernel.
 const WATCH: Span = Span::millis(20);

@@ -3,7 +3,7 @@
 
 use neap_core::{ByPriority, Priority, Rate, Span, Time};
 
-use super::SLICE;
+use super::credit::SLICE;
 use super::policy::{FITS, SHARES, Turn, rival};
 
 /// Firm traffic ceases to fit once it is ahead of its rate by this much of the pace.

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use neap_core::{NodeId, Rate, Span, Time};
 
-use super::SLICE;
+use super::credit::SLICE;
 use super::offer::Offer;
 use super::sender::{Sender, Serving};
 use super::store::Store;

@@ -3,9 +3,11 @@
 
 use neap_core::{Capabilities, LinkId, NodeId, PathLabel, Priority, Protection, Time, Verdict};
 
-use super::{Fate, Outgoing, Output, Switch, View, for_neighbour};
+use super::{Outgoing, Output, Switch, for_neighbour};
+use crate::fate::Fate;
 use crate::protection::{Arrival, Carried, DelayedCopy};
 use crate::tenant::Tenancy;
+use crate::view::View;
 use crate::{
     DataPacket, Header, IpPacket, Options, OptionsBuffer, Placement, STALE_AFTER, Sequence, Trail, Waypoints,
 };

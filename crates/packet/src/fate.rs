@@ -1,0 +1,35 @@
+//! The outcomes of forwarding, by which packets are counted.
+
+/// What became of a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Originated,
+    Relayed,
+    Delivered,
+    /// From the host, and meant only for its TUN device's own link, as a router solicitation is. Or the test of a
+    /// path, which has done its work by arriving.
+    Ignored,
+    Malformed,
+    /// From outside the link's present epoch.
+    Stale,
+    NoRoute,
+    NoTransit,
+    Revisit,
+    Expired,
+    /// For this node, but not for one of its prefixes.
+    NotOurs,
+    /// For this node, but it means something only on the link where it was sent.
+    LinkLocal,
+    /// For this node, but from a source that its ingress does not speak for.
+    ForeignSource,
+    /// This node's tenants do not allow it.
+    Forbidden,
+    /// The tunnel marked it as congested, and its sender knows no such mark.
+    Congested,
+    /// One of a protected packet and its copy, of which the other has been delivered.
+    Eliminated,
+    /// A protected packet's copy that could not go on. It never waits, as the room is kept for originals.
+    CopyDropped,
+    /// A protected packet whose egress has lost the session, and may have delivered it before that.
+    NoSession,
+}

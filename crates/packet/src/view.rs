@@ -1,0 +1,20 @@
+//! What the switch reads of the control thread's snapshot.
+
+use std::net::IpAddr;
+
+use neap_core::Table;
+
+use crate::prefix_table::PrefixTable;
+
+/// The state that a batch of packets is forwarded by.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    pub table: &'a Table,
+    pub prefixes: &'a PrefixTable,
+    /// This node's own addresses, which its ICMP errors come from.
+    pub addresses: &'a [IpAddr],
+    /// TCP that enters or leaves the overlay here is asked to send no larger packets.
+    pub tcp_mtu: u16,
+    /// The device's MTU. A packet is stamped only if it stays within this, so a stamp never has it cut into pieces.
+    pub mtu: u16,
+}
