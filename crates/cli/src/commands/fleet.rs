@@ -27,6 +27,8 @@ pub struct Args {
 
 #[derive(Serialize)]
 struct Report {
+    /// A failure has only this and its `error`.
+    ok: bool,
     /// It is false with `--check`.
     written: bool,
     #[serde(flatten)]
@@ -81,15 +83,18 @@ fn describe(it: &FileChange) -> File {
 
 pub fn fleet(args: &Args) -> anyhow::Result<()> {
     let mut warnings = Vec::new();
-    let plan = fleet::plan(&args.inventory, &args.out, &mut warnings)?;
-    if !args.check {
-        plan.carry_out()?;
+    let plan = fleet::plan(&args.inventory, &args.out, &mut warnings);
+    let plan = plan.and_then(|plan| if args.check { Ok(plan) } else { plan.carry_out().map(|()| plan) });
+    if let (Err(error), true) = (&plan, args.json) {
+        print(&serde_json::json!({ "ok": false, "error": format!("{error:#}") }).to_string())?;
     }
+    let plan = plan?;
     warnings.iter().for_each(warn);
     let (counts, files) = (plan.counts(), plan.changes.iter().map(describe));
     if args.json {
         let policy = plan.policy.as_ref().map(|it| Policy { version: it.version, digest: hex(it.digest) });
-        let report = Report { written: !args.check, counts, files: files.collect(), policy, warnings };
+        let report =
+            Report { ok: true, written: !args.check, counts, files: files.collect(), policy, warnings };
         return print(&serde_json::to_string(&report)?);
     }
     if args.check && !plan.changes.is_empty() {

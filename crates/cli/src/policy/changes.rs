@@ -24,6 +24,7 @@ pub fn between(old: Option<&Policy>, new: &Policy) -> Vec<String> {
         ));
         return lines;
     };
+    lines.extend(new.tunnels_closed_beyond(old).iter().map(|tunnel| format!("revokes {tunnel}")));
     lines.extend(new.reinstated_since(old).iter().map(|who| format!("no longer revokes {who}")));
     if old.signer() != new.signer() {
         lines.push(format!("replaces the signing key by {}", new.signer()));

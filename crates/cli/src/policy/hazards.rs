@@ -8,7 +8,7 @@ use neap_api::control::policy::hex;
 use neap_api::control::{Route, Status};
 use neap_api::map::{FleetMap, Node, NodeState};
 use neap_api::text::Plain;
-use neap_config::policy::Policy;
+use neap_config::policy::{Member, Policy};
 use neap_core::NodeId;
 use neap_packet::{Tenant, is_default};
 
@@ -19,6 +19,15 @@ pub struct Survey {
     pub map: FleetMap,
     /// The policy that is in force on that daemon.
     pub held: Option<Policy>,
+}
+
+/// A prefix that a live node announces.
+struct Announced<'a> {
+    id: u16,
+    name: &'a String,
+    prefix: IpNet,
+    /// It would go on doing so.
+    is_kept: bool,
 }
 
 impl Survey {
@@ -38,14 +47,14 @@ impl Survey {
             }
         }
         let announced = self.announced(new, |id| !revoked.contains(&id) && !stranded.contains(&id));
-        let kept: BTreeSet<_> = announced.iter().filter(|it| it.2).map(|it| it.1).collect();
-        let lost = announced.iter().filter(|(_, prefix, _)| !kept.contains(prefix));
+        let kept: BTreeSet<_> = announced.iter().filter(|it| it.is_kept).map(|it| it.prefix).collect();
+        let lost = announced.iter().filter(|it| !kept.contains(&it.prefix));
         lines.extend(
-            lost.map(|(name, prefix, _)| {
-                format!("{prefix} is live at {}, and would be cut off", Plain(name))
-            }),
+            lost.map(|it| format!("{} is live at {}, and would be cut off", it.prefix, Plain(it.name))),
         );
         lines.extend(isolated(self.held.as_ref().map_or(&[], |it| &it.tenants), &new.tenants, &kept));
+        lines.extend(diverted(self.held.as_ref(), new, &announced));
+        lines.extend(self.unknown_keys(new, &revoked));
         lines.extend(self.rivals(new, &revoked));
         lines
     }
@@ -74,8 +83,7 @@ impl Survey {
         &(&before - &after) - revoked
     }
 
-    /// Each prefix that a live node announces, with the node's name and whether it would go on doing so.
-    fn announced(&self, new: &Policy, stays: impl Fn(u16) -> bool) -> Vec<(&String, IpNet, bool)> {
+    fn announced(&self, new: &Policy, stays: impl Fn(u16) -> bool) -> Vec<Announced<'_>> {
         let (own, held) = (&self.status, self.held.as_ref());
         let theirs =
             self.routes.iter().filter(|it| !it.next_hops.is_empty() && stays(it.id)).flat_map(|route| {
@@ -89,12 +97,21 @@ impl Survey {
                     .map(|prefix| (route.id, &route.name, prefix))
             });
         let judge = |(id, name, &prefix)| {
-            let lists = |policy: &Policy| {
-                policy.nodes.get(&NodeId(id)).is_some_and(|it| it.networks().any(|it| it == prefix))
-            };
-            (name, prefix, new.origins.allow(NodeId(id), prefix) && (lists(new) || !held.is_some_and(lists)))
+            let is_taken = held.is_some_and(|it| gives(it, id, prefix)) && !gives(new, id, prefix);
+            Announced { id, name, prefix, is_kept: new.origins.allow(NodeId(id), prefix) && !is_taken }
         };
         own.prefixes.iter().map(|prefix| (own.id, &own.name, prefix)).chain(theirs).map(judge).collect()
+    }
+
+    /// A newly revoked key may be that of any live node which has not said what its own is.
+    fn unknown_keys(&self, new: &Policy, revoked: &BTreeSet<u16>) -> Option<String> {
+        new.revoked_keys
+            .iter()
+            .find(|key| self.held.as_ref().is_none_or(|it| !it.revoked_keys.contains(key)))?;
+        let silent = self.live().filter(|it| it.config_version.is_none() && !revoked.contains(&it.id));
+        let names: Vec<_> = silent.map(|it| Plain(&it.name).to_string()).collect();
+        (!names.is_empty())
+            .then(|| format!("it is not known whether these use a revoked key: {}", names.join(", ")))
     }
 
     /// The policies of other nodes that this one was not compared with. A node can claim to hold anything, so these
@@ -122,10 +139,38 @@ impl Survey {
     }
 }
 
+/// The networks that a node would begin to announce, and that would draw traffic from another node's live prefix.
+fn diverted(held: Option<&Policy>, new: &Policy, announced: &[Announced<'_>]) -> Vec<String> {
+    let mut servers = BTreeMap::<_, Vec<_>>::new();
+    announced.iter().filter(|it| it.is_kept).for_each(|it| servers.entry(it.prefix).or_default().push(it));
+    let networks =
+        new.nodes.iter().flat_map(|(id, member)| member.networks().map(move |it| (id.0, member, it)));
+    let describe = |(id, member, network): (u16, &Member, IpNet)| {
+        let serving = around(network).take_while(|&it| !is_default(it)).find_map(|it| servers.get(&it))?;
+        let (name, Announced { prefix, name: owner, .. }) = (Plain(&member.name), serving[0]);
+        serving.iter().all(|it| it.id != id).then(|| {
+            format!("{network} at {name} would draw traffic from {prefix}, which is live at {}", Plain(owner))
+        })
+    };
+    networks
+        .filter(|&(id, _, network)| !held.is_some_and(|it| gives(it, id, network)))
+        .filter_map(describe)
+        .collect()
+}
+
+/// Whether the policy tells the node to announce the network.
+fn gives(policy: &Policy, id: u16, network: IpNet) -> bool {
+    policy.nodes.get(&NodeId(id)).is_some_and(|member| member.networks().any(|it| it == network))
+}
+
+/// The prefix, and then each shorter one that contains it.
+fn around(prefix: IpNet) -> impl Iterator<Item = IpNet> {
+    std::iter::successors(Some(prefix), IpNet::supernet)
+}
+
 /// The live prefixes that a change of tenants would part from addresses which they can reach now.
 fn isolated(old: &[Tenant], new: &[Tenant], live: &BTreeSet<IpNet>) -> Vec<String> {
     let starts: BTreeSet<_> = live.iter().filter(|&&it| !is_default(it)).map(IpNet::network).collect();
-    let around = |prefix: IpNet| std::iter::successors(Some(prefix), IpNet::supernet);
     let is_live = |prefix: &IpNet| {
         starts.range(prefix.network()..=prefix.broadcast()).next().is_some()
             || around(*prefix).any(|it| live.contains(&it) && (it == *prefix || !is_default(it)))

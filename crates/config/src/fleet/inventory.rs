@@ -20,6 +20,7 @@ use crate::config::Config;
 use crate::keys::PublicKey;
 use crate::parse_peers::RawEncrypted;
 use crate::peer::{DEFAULT_PORT, Endpoint};
+use crate::policy::Policy;
 use crate::source::{Error, MAX_FILE_MIB, Source, Text};
 use crate::tenants::{self, RawTenant};
 use crate::values::{interface_name, network, node_name, routable, visible, within};
@@ -159,8 +160,13 @@ impl Index {
 }
 
 impl Source<'_> {
-    /// `warnings` gets what is allowed but looks like a slip.
-    pub(super) fn fleet(&self, ids: &mut Ids, warnings: &mut Vec<String>) -> Result<Fleet, Error> {
+    /// `last` is the policy that was written before. `warnings` gets what is allowed but looks like a slip.
+    pub(super) fn fleet(
+        &self,
+        ids: &mut Ids,
+        last: Option<&Policy>,
+        warnings: &mut Vec<String>,
+    ) -> Result<Fleet, Error> {
         let inventory: Inventory = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
         if inventory.node.is_empty() {
             return Err(self.error(None, "there are no nodes; add a [[node]] with a name".into()));
@@ -223,13 +229,13 @@ impl Source<'_> {
         let mut table = claims::table(&networks, &admitted);
         let mut policy = None;
         if let Some((raw, signing)) = inventory.policy.as_ref().zip(signing) {
-            let entries = members.iter().zip(&claims).zip(&revoked_interfaces);
+            let entries = members.iter().zip(&claims).zip(revoked_interfaces);
             let entries = entries.map(|((Member { node, .. }, (config, _)), revoked_interfaces)| {
                 let keys = [&node.public_key, &node.next_public_key].into_iter().flatten();
                 let keys = keys.filter_map(|key| PublicKey::parse(key.get_ref())).collect();
                 Entry { config, keys, is_revoked: node.revoked, revoked_interfaces }
             });
-            let mut body = self.roster(raw, entries)?.to_string() + &std::mem::take(&mut table);
+            let mut body = self.roster(raw, entries, last)?.to_string() + &std::mem::take(&mut table);
             write_tables(&mut body, "class", &inventory.class)
                 .and_then(|()| write_tables(&mut body, "tenant", &inventory.tenant))
                 .map_err(|problem| self.error(None, format!("it {problem}")))?;
@@ -258,8 +264,8 @@ impl Source<'_> {
         &self,
         inventory: &Inventory,
         members: &mut [Member<'_>],
-    ) -> Result<Vec<Vec<String>>, Error> {
-        let mut interfaces = vec![Vec::new(); members.len()];
+    ) -> Result<Vec<BTreeSet<String>>, Error> {
+        let mut interfaces = vec![BTreeSet::new(); members.len()];
         for revoked in (0..members.len()).filter(|&position| inventory.node[position].revoked) {
             self.check("node", &inventory.node[revoked].name, |_| match inventory.policy {
                 Some(_) => Ok(()),
@@ -273,7 +279,6 @@ impl Source<'_> {
                 interfaces[near].extend(peer.get("interface").and_then(Value::as_str).map(String::from));
             }
         }
-        interfaces.iter_mut().for_each(|names| names.sort());
         Ok(interfaces)
     }
 

@@ -103,13 +103,11 @@ impl Plan {
         &mut self,
         body: &str,
         signing: &Signing,
+        last: Option<Policy>,
         is_first: bool,
         warnings: &mut Vec<String>,
     ) -> anyhow::Result<()> {
         let file = self.out.join(POLICY_FILE);
-        let last = file.symlink_metadata().is_ok().then(|| Policy::load(&file)).transpose().map_err(|error| {
-            anyhow!("the next version follows from that of {error}, or move it away and set `version` under [policy]")
-        })?;
         let old = last.as_ref().map(Policy::text);
         let version = last.as_ref().map_or(0, |last| last.version);
         let mut text = signing.sign(version.max(signing.least_version), body);
@@ -138,7 +136,10 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
     let mut present = marked_files(out).with_context(|| format!("cannot read {}", out.display()))?;
     let mut ids = known.clone().unwrap_or_default();
     ids.seen = present.iter().map(|(name, old)| (name.clone(), old.id)).collect();
-    let Fleet { configs, policy } = Source { file: inventory, text: &text }.fleet(&mut ids, warnings)?;
+    let policy_file = out.join(POLICY_FILE);
+    let last = policy_file.symlink_metadata().is_ok().then(|| Policy::load(&policy_file)).transpose();
+    let source = Source { file: inventory, text: &text };
+    let Fleet { configs, policy } = source.fleet(&mut ids, last.iter().flatten().next(), warnings)?;
 
     let is_known = |name: &str, old: &Marked| known.as_ref().is_some_and(|it| it.has_given(name, old.id));
     for (name, config) in &configs {
@@ -167,7 +168,18 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
     let ids = ids.map(|text| (ids_file.clone(), text));
     let mut plan = Plan { out: out.to_owned(), ids, changes: Vec::new(), unchanged: 0, policy: None };
     if let Some((body, signing)) = policy {
-        plan.add_policy(&body, &signing, known.as_ref().is_none_or(|it| it.signers.is_empty()), warnings)?;
+        let last = last.map_err(|error| {
+            anyhow!(
+                "{error}. The next version follows from that file, so without it set `version` under [policy]"
+            )
+        })?;
+        plan.add_policy(
+            &body,
+            &signing,
+            last,
+            known.as_ref().is_none_or(|it| it.signers.is_empty()),
+            warnings,
+        )?;
     }
     for (name, config) in configs {
         let old = present.remove(&name).map(|old| old.text);

@@ -9,6 +9,7 @@ use toml::Value;
 use super::signing::RawPolicy;
 use crate::config::Config;
 use crate::keys::PublicKey;
+use crate::policy::Policy;
 use crate::source::{Error, Source};
 use crate::values::within;
 
@@ -18,7 +19,7 @@ pub struct Entry<'a> {
     pub keys: Vec<PublicKey>,
     pub is_revoked: bool,
     /// Its tunnels to revoked nodes, as far as those are interfaces.
-    pub revoked_interfaces: &'a [String],
+    pub revoked_interfaces: BTreeSet<String>,
 }
 
 pub struct Roster<'a> {
@@ -32,8 +33,9 @@ impl Source<'_> {
         &self,
         raw: &RawPolicy,
         entries: impl Iterator<Item = Entry<'a>>,
+        last: Option<&Policy>,
     ) -> Result<Roster<'a>, Error> {
-        let (revoked, nodes): (BTreeMap<_, _>, BTreeMap<_, _>) =
+        let (revoked, mut nodes): (BTreeMap<_, _>, BTreeMap<_, _>) =
             entries.map(|it| (it.config.id.0, it)).partition(|(_, it)| it.is_revoked);
         let owners: BTreeMap<_, _> =
             nodes.values().flat_map(|node| node.keys.iter().map(move |&key| (key, node))).collect();
@@ -60,8 +62,11 @@ impl Source<'_> {
             })?;
         }
         for Entry { config, revoked_interfaces, .. } in nodes.values() {
-            if let Some(name) =
-                config.peers.iter().filter_map(|it| it.interface()).find(|it| revoked_interfaces.contains(it))
+            if let Some(name) = config
+                .peers
+                .iter()
+                .filter_map(|it| it.interface())
+                .find(|it| revoked_interfaces.contains(*it))
             {
                 let (node, name) = (Plain(&config.name), Plain(name));
                 let problem =
@@ -72,6 +77,15 @@ impl Source<'_> {
         for (id, node) in revoked {
             revoked_ids.insert(id, node.config.name.as_str());
             revoked_keys.extend(node.keys);
+        }
+        // A tunnel stays closed when its revoked node leaves the inventory, since a node's file may still list it.
+        for Entry { config, revoked_interfaces, .. } in nodes.values_mut() {
+            let closed = last
+                .and_then(|it| it.nodes.get(&config.id))
+                .into_iter()
+                .flat_map(|it| &it.revoked_interfaces);
+            let is_unused = |name: &&String| config.peers.iter().all(|peer| peer.interface() != Some(name));
+            revoked_interfaces.extend(closed.filter(is_unused).cloned());
         }
         Ok(Roster { nodes, revoked_ids, revoked_keys })
     }
@@ -94,7 +108,7 @@ impl Display for Roster<'_> {
             let lists = [
                 ("announce", list(&config.announce)),
                 ("announce_via_default", list(&config.announce_via_default)),
-                ("revoked_interfaces", list(*revoked_interfaces)),
+                ("revoked_interfaces", list(revoked_interfaces)),
             ];
             for (key, items) in lists.into_iter().filter(|(_, items)| !items.is_empty()) {
                 write!(out, ", {key} = {}", Value::from(items))?;

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ipnet::IpNet;
+use neap_api::text::Plain;
 use neap_core::NodeId;
 use neap_packet::{Class, Origins, Tenant};
 use serde::Deserialize;
@@ -150,15 +151,27 @@ impl Policy {
         }
     }
 
-    /// The ids and keys that `earlier` revokes and this does not, in words.
+    /// The ids, keys and tunnels that `earlier` revokes and this does not, in words.
     pub fn reinstated_since(&self, earlier: &Self) -> Vec<String> {
         let ids = earlier.revoked_ids.iter().filter(|(id, _)| !self.revoked_ids.contains_key(id));
         let ids = ids.map(|(id, name)| match name.as_str() {
             "" => format!("id {id}"),
-            name => format!("{} (id {id})", neap_api::text::Plain(name)),
+            name => format!("{} (id {id})", Plain(name)),
         });
-        ids.chain(earlier.revoked_keys.difference(&self.revoked_keys).map(|key| format!("key {key}")))
-            .collect()
+        let keys = earlier.revoked_keys.difference(&self.revoked_keys).map(|key| format!("key {key}"));
+        ids.chain(keys).chain(earlier.tunnels_closed_beyond(self)).collect()
+    }
+
+    /// The interfaces that this policy closes and the other leaves open, in words.
+    pub fn tunnels_closed_beyond(&self, other: &Self) -> Vec<String> {
+        let mut tunnels = Vec::new();
+        for (id, member) in self.nodes.iter().filter(|(id, _)| !other.revoked_ids.contains_key(id)) {
+            let is_open =
+                |name: &&String| other.nodes.get(id).is_none_or(|it| !it.revoked_interfaces.contains(name));
+            let open = member.revoked_interfaces.iter().filter(is_open);
+            tunnels.extend(open.map(|name| format!("the tunnel {} of {}", Plain(name), Plain(&member.name))));
+        }
+        tunnels
     }
 }
 

@@ -18,10 +18,6 @@ use super::daemon::Daemon;
 
 /// The most that wait to send their request, and the most that are being answered.
 const MAX_CLIENTS: usize = 64;
-const MAX_REQUEST: usize = 8192;
-/// Only a request that begins like this may be longer, by the largest policy in Base64.
-const APPLY: &[u8] = br#"{"command":"apply""#;
-const MAX_APPLY: usize = MAX_REQUEST + neap_config::policy::MAX_PACKED.div_ceil(3) * 4;
 const WAIT_FOR_DESCRIPTORS: Duration = Duration::from_millis(10);
 /// How long the clients that were shut down may take to end.
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
@@ -34,7 +30,8 @@ pub fn is_closed(socket: &Socket) -> bool {
 
 pub struct Protocol {
     pub is_whole: fn(&[u8]) -> bool,
-    pub takes_policies: bool,
+    /// The longest request.
+    pub most_bytes: usize,
     pub answer: fn(&Socket, &[u8], &Daemon) -> io::Result<()>,
 }
 
@@ -81,16 +78,11 @@ impl Clients {
     }
 
     fn read(&mut self, mut client: Waiting, daemon: &Daemon) {
-        let limit = |request: &[u8]| match self.protocol.takes_policies && request.starts_with(APPLY) {
-            true => MAX_APPLY,
-            false => MAX_REQUEST,
-        };
-        let most = limit(&client.request);
-        let room = (most - client.request.len()) as u64;
+        let room = (self.protocol.most_bytes - client.request.len()) as u64;
         // This ends well when the client has closed its end, or has sent all that a request may be.
         let ended = match (&client.socket).take(room).read_to_end(&mut client.request) {
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => return,
-            result => result.is_ok() && most == limit(&client.request),
+            result => result.is_ok(),
         };
         if (self.protocol.is_whole)(&client.request) || ended && !client.request.is_empty() {
             self.answer(client, daemon);

@@ -25,6 +25,9 @@ use self::supervisor::Supervisor;
 
 /// How often the socket's file is looked for.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+const MAX_REQUEST: usize = 8192;
+/// A command may also hold the largest policy, in Base64. Only root and the daemon's user can send one.
+const MAX_COMMAND: usize = MAX_REQUEST + neap_config::policy::MAX_PACKED.div_ceil(3) * 4;
 
 pub fn listen_for_scrapers(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::from(TcpListener::bind(address)?);
@@ -44,12 +47,12 @@ pub fn serve(
     let mut clients = [
         Protocol {
             is_whole: |request| request.contains(&b'\n'),
-            takes_policies: true,
+            most_bytes: MAX_COMMAND,
             answer: serve_command,
         },
         Protocol {
             is_whole: |head| head.ends_with(b"\r\n\r\n") || head.ends_with(b"\n\n"),
-            takes_policies: false,
+            most_bytes: MAX_REQUEST,
             answer: scrape,
         },
     ]

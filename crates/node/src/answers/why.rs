@@ -157,6 +157,9 @@ impl View<'_> {
             prefixes.filter(unserved).map(move |&prefix| (node, Plain(&record.name), prefix))
         });
         let cause = match claims.max_by_key(|(_, _, prefix)| prefix.prefix_len()) {
+            None if let Some(name) = self.prefixes.revoked_owner(address) => {
+                format!("{address} belongs to {}, which is revoked", Plain(name))
+            }
             None => match self.prefixes.former_owner(address) {
                 Some((node, name)) => {
                     format!("{} (id {node}) announced {address}, and has not withdrawn it", Plain(name))

@@ -216,7 +216,9 @@ impl Peers {
         let link = there.or(keyed.first().filter(|_| is_clear)).map(|(link, _)| *link);
         if link.is_none() {
             let from = unmapped(path.remote);
-            cx.log.refusal(now, format_args!("{from} calls with the key {key}, and no peer there has it"));
+            let is_revoked = cx.config.policy.as_ref().is_some_and(|it| it.revoked_keys.contains(&key));
+            let problem = if is_revoked { "which is revoked" } else { "and no peer there has it" };
+            cx.log.refusal(now, format_args!("{from} calls with the key {key}, {problem}"));
         }
         link
     }

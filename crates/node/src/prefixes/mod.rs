@@ -41,7 +41,7 @@ pub struct Prefixes {
     me: NodeId,
     directory: Directory,
     filter: Filter,
-    /// Unreachable nodes whose records an operator has set aside.
+    /// Unreachable nodes whose records an operator has set aside, or that are revoked.
     forgotten: BTreeSet<NodeId>,
     /// The nodes that may still be reached by the second path of protected flows, and when each is given up.
     bridged: BTreeMap<NodeId, Time>,
@@ -150,6 +150,17 @@ impl Prefixes {
         })
     }
 
+    fn is_revoked(&self, node: NodeId) -> bool {
+        self.filter.origins.as_ref().is_some_and(|it| it.revoked.contains(&node))
+    }
+
+    /// The name of a revoked node that has a guard for the address.
+    pub fn revoked_owner(&self, address: IpAddr) -> Option<&str> {
+        let mut guards =
+            self.filter.origins.as_ref()?.revoked.iter().filter_map(|&node| self.directory.guards(node));
+        Some(&guards.find(|it| it.prefixes().any(|prefix| prefix.contains(&address)))?.latest.owner.name)
+    }
+
     /// Makes this the node's own record.
     pub fn announce(&mut self, cx: &mut Context, now: Time, record: Record) {
         if cx.router.record(self.me) != Some(&record) {
@@ -205,7 +216,7 @@ impl Prefixes {
 
     /// The node's route has come or gone.
     pub fn reach_changed(&mut self, cx: &mut Context, now: Time, node: NodeId) {
-        if self.forgotten.remove(&node) {
+        if self.forgotten.remove(&node) || self.is_revoked(node) {
             self.read_record(cx, now, node);
         }
         let table = cx.router.table();
@@ -226,7 +237,8 @@ impl Prefixes {
     /// Gives the directory those of the node's prefixes that pass the filter: its record's, or else the last run's.
     pub fn read_record(&mut self, cx: &mut Context, now: Time, node: NodeId) {
         // A revoked node may still be heard through nodes that hold no policy. Its word must neither add a guard nor lift one.
-        let is_revoked = self.filter.origins.as_ref().is_some_and(|it| it.revoked.contains(&node));
+        let is_revoked = self.is_revoked(node);
+        self.forgotten.extend((is_revoked && !cx.routed.contains(&node)).then_some(node));
         let record = cx.router.record(node).filter(|_| !self.forgotten.contains(&node) && !is_revoked);
         if record.is_some() {
             self.known.end_claims(node);

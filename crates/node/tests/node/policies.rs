@@ -250,6 +250,14 @@ fn a_stolen_node_gains_nothing_by_another_id_nor_by_a_reload_of_its_peer() {
     let mut fleet = Fleet::running(5, &WHEEL, false);
     fleet.set(5, "revoked = true");
     fleet.applied("--force");
+    fleet.network.until("it no longer counts", |it| it.status(1).known == 3);
+    fleet.inventory = Fleet::new(4, &WHEEL[..3], false).inventory;
+    fleet.signing += "\nrevoked_ids = [5]";
+    fleet.applied("");
+    // Without the last policy, nothing tells which tunnels led to the node.
+    fs::remove_file(fleet.path("out/fleet.policy")).unwrap();
+    fleet.signing += "\nversion = 9";
+    assert!(fleet.refused("--force").contains("the tunnel to5 of node2"));
     fleet.network.crash(5);
     fleet.network[5].config = fleet.network[5].config.replace("id = 5", "id = 9");
     fleet.trust(5, None);
@@ -293,6 +301,10 @@ fn a_cut_off_and_a_forgotten_revocation_must_each_be_meant() {
     fleet.inventory += tenant;
     assert!(fleet.refused("").contains("10.1.0.0/16 is live, and would be confined to tenant `acme`"));
     fleet.unset(tenant);
+    let inside = "config.announce = ['10.1.0.0/25']";
+    fleet.set(3, inside);
+    assert!(fleet.refused("").contains("10.1.0.0/25 at node3 would draw traffic from 10.1.0.0/24"));
+    fleet.unset(inside);
     fleet.unset(network);
     assert!(fleet.refused("").contains("10.1.0.0/24 is live at node4, and would be cut off"));
     fleet.set(4, network);
