@@ -76,10 +76,9 @@ impl Node {
         let mut cx = Context { config, router, routed, plane, started: now, wall, log, out };
         let peers = Peers::new(device, std::mem::take(&mut saved.peers));
         let mut handover = handover.and_then(Handover::parse);
-        let last_policy = handover.as_ref().filter(|it| !it.was_catching_up).map(|it| it.policy);
         let mut node = Self {
-            policies: Policies::new(&mut cx, now, last_policy),
             sla: Sla::new(&mut cx, now, std::mem::take(&mut saved.far_sites)),
+            policies: Policies::new(&mut cx, now, handover.as_ref()),
             host: HostView::default(),
             drains: Drains::new(saved.drained),
             prefixes: Prefixes::new(now, &cx.config, &host.record, saved),
@@ -323,6 +322,7 @@ impl Node {
         }
         tracing::info!("stopping: moving transit traffic away first");
         self.prefixes.remember_stop(&mut self.cx, now, &self.restarts);
+        self.policies.note_stop(&self.cx, &self.peers);
         self.shutdown.begin(&mut self.cx, now);
         self.announce_roles(now);
         // Packets would wait for the disk if this were left to the end.
@@ -450,9 +450,7 @@ impl Node {
         self.records.stop(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
         self.sla.update(&mut self.cx, now, &self.prefixes, self.records.take_host_troubles());
         self.cx.out.save();
-        let policy = self.policies.handover();
-        let handover =
-            Handover { policy: policy.unwrap_or(0), was_catching_up: policy.is_none(), ..handover };
+        let handover = self.policies.hand_over(handover);
         self.cx
             .out
             .push(Output::Exit(Handover { restarting: self.restarts.restarting(), ..handover }.encode()));

@@ -44,6 +44,10 @@ pub struct PolicyStatus {
     pub refused: Option<Refused>,
     /// The peers that hold another file of the same version.
     pub conflicting_peers: Vec<String>,
+    /// The ids of their nodes.
+    pub conflicting_ids: Vec<u16>,
+    /// How many peers have not said, since the start, which policy they hold.
+    pub silent_peers: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -85,6 +85,7 @@ fn carry_out(
         report.changes = changes::between(survey.held.as_ref(), &policy);
         report.hazards = survey.hazards(&policy);
         report.reinstated = survey.held.iter().flat_map(|held| policy.reinstated_since(held)).collect();
+        report.reinstated.extend(survey.rivals(&policy));
         say(&match report.changes.is_empty() {
             true => format!("{policy:?} changes only the version"),
             false => format!("{policy:?}:{}", indented(&report.changes)),

@@ -84,8 +84,10 @@ impl<'a> Confirmations<'a> {
         let end = daemon.now() + wait;
         loop {
             daemon.sleep(PAUSE);
-            this.judge(daemon, &census(daemon, false)?, end);
+            let map = census(daemon, false)?;
+            this.judge(daemon, &map, end);
             if daemon.now() >= end || this.lacks.iter().all(|(id, lack)| this.is_lasting(*id, lack.0)) {
+                this.find_the_barred(daemon, &map, end);
                 return Ok(this);
             }
         }
@@ -203,6 +205,30 @@ impl<'a> Confirmations<'a> {
             _ if version == 0 => (Reason::NotYet, "it still has no policy".into()),
             _ => (Reason::NotYet, format!("it still holds version {version}")),
         })
+    }
+
+    /// Marks the nodes that are unreachable because their policy of the same version revokes others. Only their neighbours
+    /// know of that.
+    fn find_the_barred(&mut self, daemon: &dyn Daemon, map: &FleetMap, end: Instant) {
+        let down = map.tunnels.iter().filter(|it| {
+            it.down && it.to_id.map_or(!self.lacks.is_empty(), |id| self.lacks.contains_key(&id))
+        });
+        let neighbours = Vec::from_iter(&BTreeSet::from_iter(down.map(|it| it.from_id)) & &self.confirmed);
+        let ask = |&id: &u16| {
+            (daemon.now() < end + ASK_FOR)
+                .then(|| errand::ask::<PolicyStatus>(daemon, Some(id), Errand::Policy).ok())?
+        };
+        for id in
+            errand::for_each(daemon, &neighbours, ask).into_iter().flatten().flat_map(|it| it.conflicting_ids)
+        {
+            if let Some(lack @ (Reason::Unreachable, _)) = self.lacks.get_mut(&id) {
+                let version = self.policy.version;
+                *lack = (
+                    Reason::Conflict,
+                    format!("it holds a different policy of version {version}; apply a later one"),
+                );
+            }
+        }
     }
 
     /// Marks the nodes that wait in vain, because those around them do not pass the policy on.

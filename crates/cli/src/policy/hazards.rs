@@ -55,7 +55,6 @@ impl Survey {
         lines.extend(isolated(self.held.as_ref().map_or(&[], |it| &it.tenants), &new.tenants, &kept));
         lines.extend(diverted(self.held.as_ref(), new, &announced));
         lines.extend(self.unknown_keys(new, &revoked));
-        lines.extend(self.rivals(new, &revoked));
         lines
     }
 
@@ -115,8 +114,9 @@ impl Survey {
     }
 
     /// The policies of other nodes that this one was not compared with. A node can claim to hold anything, so these
-    /// must not be more than hazards, or a stolen node could keep its own revocation from being applied.
-    fn rivals(&self, new: &Policy, revoked: &BTreeSet<u16>) -> Vec<String> {
+    /// must never be final, or a stolen node could keep its own revocation from being applied.
+    pub fn rivals(&self, new: &Policy) -> Vec<String> {
+        let revoked = self.revoked(new);
         let known: Vec<_> = self.held.iter().chain([new]).map(|it| hex(it.digest)).collect();
         let mut holders = BTreeMap::<_, Vec<_>>::new();
         for node in self.live().filter(|node| !revoked.contains(&node.id)) {
@@ -129,11 +129,11 @@ impl Survey {
         }
         let describe = |((version, digest), names): ((u64, _), Vec<String>)| {
             let problem = match version.cmp(&new.version) {
-                Ordering::Less => "which this node lacks, so what would change there is unknown",
-                Ordering::Equal => "so there are two different policies of that version",
+                Ordering::Less => "which this node lacks",
+                Ordering::Equal => "a different policy of the same version",
                 Ordering::Greater => "which is newer",
             };
-            format!("version {version} ({digest}) is in force elsewhere, {problem}: {}", names.join(", "))
+            format!("whatever is revoked in version {version} ({digest}), {problem}, on {}", names.join(", "))
         };
         holders.into_iter().map(describe).collect()
     }

@@ -19,6 +19,12 @@ pub fn notes(policy: &PolicyStatus) -> Vec<String> {
         untrusted.then(|| {
             "No key in `policy_keys` vouches for the policy in force; apply one that they have signed.".into()
         }),
+        (policy.silent_peers > 0).then(|| {
+            format!(
+                "The policy may be outdated: {} of the peers have not said which they hold.",
+                policy.silent_peers
+            )
+        }),
         unstored.as_ref().map(|why| format!("The policy will not outlast a restart: {why}")),
         refused.as_ref().map(|it| format!("A neighbour's policy was refused: {}", it.why)),
         (!peers.is_empty()).then(|| {

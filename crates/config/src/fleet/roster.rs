@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{self, Display};
 
+use ipnet::IpNet;
 use neap_api::text::Plain;
 use toml::Value;
 
@@ -26,6 +27,7 @@ pub struct Roster<'a> {
     nodes: BTreeMap<u16, Entry<'a>>,
     revoked_ids: BTreeMap<u16, &'a str>,
     revoked_keys: BTreeSet<PublicKey>,
+    revoked_prefixes: BTreeMap<u16, Vec<IpNet>>,
 }
 
 impl Source<'_> {
@@ -74,6 +76,8 @@ impl Source<'_> {
                 return Err(self.error(None, problem));
             }
         }
+        let revoked_prefixes =
+            revoked.iter().map(|(&id, node)| (id, node.config.record().prefixes)).collect();
         for (id, node) in revoked {
             revoked_ids.insert(id, node.config.name.as_str());
             revoked_keys.extend(node.keys);
@@ -87,7 +91,7 @@ impl Source<'_> {
             let is_unused = |name: &&String| config.peers.iter().all(|peer| peer.interface() != Some(name));
             revoked_interfaces.extend(closed.filter(is_unused).cloned());
         }
-        Ok(Roster { nodes, revoked_ids, revoked_keys })
+        Ok(Roster { nodes, revoked_ids, revoked_keys, revoked_prefixes })
     }
 }
 
@@ -101,6 +105,10 @@ impl Display for Roster<'_> {
         writeln!(out, "revoked_keys = {}\n\n[revoked_ids]", Value::from(list(&self.revoked_keys)))?;
         for (id, &name) in &self.revoked_ids {
             writeln!(out, "{id} = {}", Value::from(name))?;
+        }
+        writeln!(out, "\n[revoked_prefixes]")?;
+        for (id, prefixes) in &self.revoked_prefixes {
+            writeln!(out, "{id} = {}", Value::from(list(prefixes)))?;
         }
         writeln!(out, "\n[nodes]")?;
         for (id, Entry { config, revoked_interfaces, .. }) in &self.nodes {

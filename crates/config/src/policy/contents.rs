@@ -38,6 +38,8 @@ pub struct Policy {
     /// Each with the node's name, which is empty if the inventory no longer has it.
     pub revoked_ids: BTreeMap<NodeId, String>,
     pub revoked_keys: BTreeSet<PublicKey>,
+    /// What the revoked nodes used to announce, as far as the inventory still says.
+    pub revoked_prefixes: BTreeMap<NodeId, Vec<IpNet>>,
     /// The same for two policies that revoke the same, and zero if that is nothing.
     pub revocations: u64,
     /// The file, compressed as it travels.
@@ -70,6 +72,8 @@ struct RawPolicy {
     revoked_keys: Vec<Text>,
     #[serde(default)]
     revoked_ids: BTreeMap<Text, String>,
+    #[serde(default)]
+    revoked_prefixes: BTreeMap<Text, Vec<Text>>,
     nodes: BTreeMap<Text, RawMember>,
     may_announce: BTreeMap<Text, Vec<Text>>,
     #[serde(default)]
@@ -209,6 +213,10 @@ impl Source<'_> {
             self.check("revoked_keys", text, |it: &String| PublicKey::parse(it).ok_or("is no key".into()))
         };
         let revoked_keys: BTreeSet<_> = raw.revoked_keys.iter().map(key).collect::<Result<_, _>>()?;
+        let prefixes = |(key, list): (_, &Vec<_>)| {
+            Ok((id("revoked_prefixes", key)?, networks("revoked_prefixes", list)?))
+        };
+        let revoked_prefixes = raw.revoked_prefixes.iter().map(prefixes).collect::<Result<_, _>>()?;
         let listed = revoked_ids.keys().map(|id| format!("{id}\n"));
         let listed: String = listed.chain(revoked_keys.iter().map(|key| format!("{key}\n"))).collect();
         let revoked = revoked_ids.keys().copied().collect();
@@ -224,6 +232,7 @@ impl Source<'_> {
             tenants,
             revoked_ids,
             revoked_keys,
+            revoked_prefixes,
             revocations: if listed.is_empty() { 0 } else { digest(listed.as_bytes()) },
             packed: pack(self.text),
         })

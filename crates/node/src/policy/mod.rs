@@ -12,7 +12,7 @@ mod fetch;
 mod neighbour;
 mod sending;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use neap_api::control::PeerState;
@@ -30,6 +30,7 @@ use self::sending::Sending;
 use crate::context::Context;
 use crate::interface::Output;
 use crate::peers::Peers;
+use crate::restart::Handover;
 use crate::transmit::Via;
 
 /// Several neighbours are asked at once only if they offer different policies, or are slow. So one that lies or stalls
@@ -49,6 +50,8 @@ pub struct Policies {
     own: Option<PolicySummary>,
     neighbours: BTreeMap<LinkId, Neighbour>,
     catch_up: Option<CatchUp>,
+    /// The names of the peers that were up when the daemon began to stop.
+    up_at_stop: BTreeSet<String>,
     fetches: BTreeMap<LinkId, Fetch>,
     /// The fetched policy that the caller is checking, and the link that it came by.
     checking: Option<(LinkId, PolicySummary)>,
@@ -82,14 +85,14 @@ fn send(cx: &mut Context, peers: &Peers, link: LinkId, frame: PolicyFrame<'_>) {
 
 /// The node's own policy.
 impl Policies {
-    /// `handed_over` is what the last run gave as its [`Self::handover`], if it stopped in order a moment ago.
-    pub fn new(cx: &mut Context, now: Time, handed_over: Option<u64>) -> Self {
+    pub fn new(cx: &mut Context, now: Time, handover: Option<&Handover>) -> Self {
         let own = summary(&cx.config);
         let policies = Self {
             config: cx.config.clone(),
             own,
             neighbours: BTreeMap::new(),
-            catch_up: own.map(|own| CatchUp::new(handed_over == Some(own.digest))),
+            catch_up: own.map(|own| CatchUp::new(now, own.digest, handover)),
+            up_at_stop: BTreeSet::new(),
             fetches: BTreeMap::new(),
             checking: None,
             sending: Sending::default(),
@@ -101,9 +104,27 @@ impl Policies {
         policies
     }
 
-    /// The digest of the policy in force, or zero for none, unless the node has yet to catch up.
-    pub fn handover(&self) -> Option<u64> {
-        self.catch_up.is_none().then(|| self.own.unwrap_or_default().digest)
+    /// The daemon begins to stop.
+    pub fn note_stop(&mut self, cx: &Context, peers: &Peers) {
+        let up = peers.iter().filter(|&(link, _)| self.own.is_some() && cx.is_up(link));
+        self.up_at_stop = up.map(|(_, peer)| peer.name.clone()).collect();
+    }
+
+    /// Adds what tells the next run how long to wait for its peers.
+    pub fn hand_over(&mut self, handover: Handover) -> Handover {
+        Handover {
+            policy: self.own.unwrap_or_default().digest,
+            was_catching_up: self.catch_up.is_some(),
+            peers_up: std::mem::take(&mut self.up_at_stop),
+            ..handover
+        }
+    }
+
+    /// The names of the peers that have not said, since the start, which policy they hold.
+    fn silent<'a>(&self, peers: &'a Peers) -> impl Iterator<Item = &'a String> {
+        let silent =
+            peers.iter().filter(|(link, _)| !self.neighbours.get(link).is_some_and(|it| it.has_answered));
+        silent.map(|(_, peer)| &peer.name)
     }
 
     /// Follows a new configuration: ends the epochs of revoked neighbours, and tells the others of a new policy.
@@ -186,6 +207,8 @@ impl Policies {
             catching_up: self.catch_up.is_some(),
             untrusted: policy.is_some() && own.version == 0,
             refused: self.refused.clone(),
+            silent_peers: self.silent(peers).count(),
+            conflicting_ids: rivals.clone().filter_map(|(_, it)| Some(it.node?.0)).collect(),
             conflicting_peers: rivals.map(|(&link, _)| peers.get(link).name.clone()).collect(),
         })
     }
@@ -351,18 +374,15 @@ impl Policies {
     fn admit(&mut self, cx: &mut Context, now: Time, peers: &Peers, own: PolicySummary) {
         let policy = self.config.policy.as_deref();
         if let Some(catch_up) = &self.catch_up {
-            let silent =
-                peers.iter().filter(|(link, _)| !self.neighbours.get(link).is_some_and(|it| it.has_answered));
-            let silent = silent.count();
             let is_offered = self
                 .neighbours
                 .values()
                 .any(|it| it.failures() < FAILURES_AWAITED && it.newer(policy, own).is_some());
-            if !catch_up.is_over(now, silent == 0, is_offered) {
+            if !catch_up.is_over(now, self.silent(peers), is_offered) {
                 self.next_review = self.next_review.min(catch_up.deadline(now));
                 return;
             }
-            if silent > 0 {
+            if let silent @ 1.. = self.silent(peers).count() {
                 tracing::info!(
                     "admitting peers by policy version {}, with no answer from {silent} of them",
                     own.version

@@ -60,8 +60,10 @@ impl Neighbour {
     ///
     /// One that lacks a revocation may have admitted the revoked node, and would lead it back into the fleet.
     pub fn obstacle(&self, policy: Option<&Policy>, own: PolicySummary) -> Option<PeerState> {
-        let lacks_revocations =
-            |it: PolicySummary| it.version < own.version && it.revocations != own.revocations;
+        // Of two files with one version, neither is known to have all that the other revokes.
+        let lacks_revocations = |it: PolicySummary| {
+            own.revocations != 0 && it.revocations != own.revocations && it.version <= own.version
+        };
         match self.is_revoked(policy) {
             true => Some(PeerState::Revoked),
             false => (!self.has_answered || self.offer.is_some_and(lacks_revocations))

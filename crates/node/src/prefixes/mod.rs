@@ -110,6 +110,9 @@ impl Prefixes {
         if is_restart {
             self.anycast.resume_choices(&mut self.directory);
         }
+        if restored.is_empty() {
+            self.guard_the_revoked(cx, now, &BTreeSet::new());
+        }
         restored.into_iter().for_each(|node| self.read_record(cx, now, node));
         if let Some(mirror) = connections {
             self.anycast.complete_connections(mirror, |address| self.known.reachable_owner(address));
@@ -196,6 +199,7 @@ impl Prefixes {
         if filter != self.filter {
             self.directory.set_filter(&filter);
             let old = std::mem::replace(&mut self.filter, filter);
+            self.guard_the_revoked(cx, now, old.origins.as_ref().map_or(&BTreeSet::new(), |it| &it.revoked));
             let mut nodes: Vec<_> = self.directory.guarded_nodes().collect();
             // A new policy mostly concerns a few nodes, and reading thousands of records again would make a long turn.
             if let Some((before, after)) = old.origins.clone().zip(self.filter.origins.as_ref()) {
@@ -205,6 +209,22 @@ impl Prefixes {
                 nodes.extend(before.revoked.difference(&after.revoked));
             }
             nodes.into_iter().for_each(|node| self.read_record(cx, now, node));
+        }
+    }
+
+    /// Guards the prefixes of revoked nodes that this one has never heard, as on a new disk. It is done once for each
+    /// revocation, and not for those that were known `before`, so that `neap forget` lasts.
+    fn guard_the_revoked(&mut self, cx: &mut Context, now: Time, before: &BTreeSet<NodeId>) {
+        let Some(policy) = cx.config.policy.clone() else { return };
+        for (&node, name) in policy.revoked_ids.iter().filter(|(node, _)| !before.contains(node)) {
+            if let Some(prefixes) = policy.revoked_prefixes.get(&node)
+                && node != self.me
+                && self.directory.guards(node).is_none()
+            {
+                let record = Record { name: name.clone(), prefixes: prefixes.clone(), ..Record::default() };
+                self.directory.set_checked_record(node, Some(&record), |it| self.filter.check_from(node, it));
+                self.read_record(cx, now, node);
+            }
         }
     }
 

@@ -43,6 +43,8 @@ pub struct Handover {
     /// The digest of the policy that was in force, or zero, and whether the daemon had yet to catch up.
     pub policy: u64,
     pub was_catching_up: bool,
+    /// The names of the peers that were up, if the daemon followed a policy.
+    pub peers_up: BTreeSet<String>,
     /// See [`neap_core::Router::memento`].
     #[serde(skip)]
     pub memento: Vec<u8>,

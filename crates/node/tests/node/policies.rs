@@ -238,7 +238,8 @@ fn a_node_that_only_the_stolen_one_answers_never_leads_it_back_into_the_fleet() 
         fleet.network.run_for(Span::secs(8));
         assert!(fleet.network.status(4).transit, "a node with a dead peer must not wait for ever");
         fleet.set_cut(1, 4, false);
-        fleet.until_version(4, 2);
+        fleet.network.until("the tunnel is back", |it| it.peer(1, "to4").state == PeerState::Up);
+        assert_eq!(fleet.version(4), 2);
         fleet.network.run_for(Span::secs(10));
         assert_eq!((fleet.arrived(&streams), fleet.network.status(5).peers_up), (0, 0));
         assert_eq!(fleet.network.status(4).reachable, 3);
@@ -371,7 +372,61 @@ fn two_policies_of_one_version_are_named_and_neither_replaces_the_other() {
     assert_eq!(fleet.network.status(2).policy.unwrap().conflicting_peers, ["to3"]);
     assert!(fleet.apply_on(3, "--force").error.unwrap().contains("two different policies of version 2"));
     fleet.signing += "\nversion = 3";
-    fleet.applied("--force");
+    assert!(fleet.refused("--force").contains("whatever is revoked in version 2"));
+    fleet.applied("--reinstate");
+}
+
+#[test]
+fn a_twin_policy_that_lacks_a_revocation_keeps_its_holder_out_until_a_later_one_comes() {
+    let mut fleet = Fleet::running(5, &WHEEL, true);
+    let first = fleet.write().text();
+    fleet.set_cut(1, 4, true);
+    fleet.network.run_for(Span::secs(15));
+    fleet.signing += "\nversion = 2";
+    let twin = fleet.write();
+    fs::write(fleet.path("out/fleet.policy"), first).unwrap();
+    fleet.set(5, "revoked = true");
+    fleet.lacking("--force");
+    fleet.hand_over(4, &twin).unwrap();
+    fleet.set_cut(1, 4, false);
+    fleet.network.until("it is refused", |it| it.peer(1, "to4").state == PeerState::LacksPolicy);
+    assert_eq!(fleet.lacking(""), [(4, Reason::Conflict)]);
+    fleet.signing = "key = 'a'\nversion = 3".into();
+    fleet.hand_over(1, &fleet.write()).unwrap();
+    fleet.network.until("it is admitted", |it| it.status(4).reachable == 3);
+}
+
+#[test]
+fn a_revocation_during_a_slow_orderly_restart_holds() {
+    let mut fleet = Fleet::running(5, &WHEEL, true);
+    fleet.network.stop(4);
+    fleet.set(5, "revoked = true");
+    fleet.hand_over(1, &fleet.write()).unwrap();
+    fleet.network.run_for(Span::secs(2));
+    fleet.network.wire(1, 4).delay = Span::millis(500);
+    let streams = fleet.streams_of_the_stolen(&[4]);
+    fleet.network.start(4);
+    fleet.until_version(4, 2);
+    assert_eq!(fleet.arrived(&streams), 0);
+}
+
+#[test]
+fn a_node_that_never_heard_a_revoked_one_guards_its_networks_until_they_are_forgotten() {
+    for is_provided in [false, true] {
+        let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], false);
+        fleet.set(3, "revoked = true\nconfig.announce = ['10.1.0.0/24']");
+        fleet.network[2].disk.policy = is_provided.then(|| fleet.write().text());
+        (1..=2).for_each(|node| fleet.network.start(node));
+        fleet.network.converge();
+        fleet.applied("");
+        assert!(fleet.network[2].guards("10.1.0.0/24"));
+        fleet.network.ask(2, Request::Forget { node: "node3".into() });
+        fleet.network.restart(2);
+        fleet.network.converge();
+        fleet.signing += "\nversion = 2";
+        fleet.applied("");
+        assert!(!fleet.network[2].guards("10.1.0.0/24"));
+    }
 }
 
 #[test]
