@@ -268,6 +268,9 @@ impl Node {
         self.prefixes.reconfigure(&config);
         self.cx.plane.traffic.tenants.configure(&config.tenants);
         self.cx.plane.traffic.classes.configure(&config.classes);
+        if let Some((old, new)) = self.cx.config.policy.clone().zip(config.policy.as_ref()) {
+            self.prefixes.forget_taken_networks(&mut self.cx, now, &old, new);
+        }
         self.cx.config = config;
         self.follow_config(now);
         self.policies.reconfigure(&mut self.cx, now, &self.peers);
@@ -307,6 +310,9 @@ impl Node {
             if self.cx.config.lacks_its_networks() {
                 (roles.suspended, roles.lost) = (true, None);
                 record.withdrawn.clear();
+            }
+            if self.policies.is_uninstructed() {
+                record.prefixes.truncate(roles.addresses.into());
             }
         }
         self.prefixes.announce(&mut self.cx, now, record);

@@ -4,10 +4,9 @@ use neap_api::control::policy::PolicyStatus;
 use neap_api::text::Plain;
 
 pub fn version(policy: &PolicyStatus) -> String {
-    policy
-        .digest
-        .as_ref()
-        .map_or("none yet".into(), |digest| format!("version {} ({digest})", policy.version))
+    policy.digest.as_ref().map_or("none yet; run `neap apply`".into(), |digest| {
+        format!("version {} ({digest})", policy.version)
+    })
 }
 
 /// A sentence for each thing that is amiss.

@@ -48,6 +48,7 @@ pub struct Policies {
     config: Arc<Config>,
     /// What this node tells its neighbours. With `None` it follows no policy, and nothing here does anything.
     own: Option<PolicySummary>,
+    started_without: bool,
     neighbours: BTreeMap<LinkId, Neighbour>,
     catch_up: Option<CatchUp>,
     /// The names of the peers that were up when the daemon began to stop.
@@ -90,6 +91,7 @@ impl Policies {
         let policies = Self {
             config: cx.config.clone(),
             own,
+            started_without: own.is_some() && cx.config.policy.is_none(),
             neighbours: BTreeMap::new(),
             catch_up: own.map(|own| CatchUp::new(now, own.digest, handover)),
             up_at_stop: BTreeSet::new(),
@@ -102,6 +104,12 @@ impl Policies {
         };
         policies.publish_versions(cx);
         policies
+    }
+
+    /// Whether the node has had nothing, since its start, to tell it of the fleet's tenants. It must then serve no network,
+    /// as it could not keep them apart. A node that takes up a policy by a reload still has those of its former file.
+    pub fn is_uninstructed(&self) -> bool {
+        self.started_without && self.config.policy.is_none() && self.config.tenants.is_empty()
     }
 
     /// The daemon begins to stop.

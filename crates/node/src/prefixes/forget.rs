@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use ipnet::IpNet;
 use neap_api::control::Forgotten;
 use neap_api::text::Plain;
+use neap_config::policy::Policy;
 use neap_core::{NodeId, Time};
 use neap_packet::{Change, Owner};
 
@@ -67,6 +68,24 @@ impl Prefixes {
         tracing::info!("forgetting {}, with {count} prefixes, at the operator's request", Plain(what));
         host.change_routes(&mut cx.out, prefixes.iter().map(|&prefix| (prefix, Change::Gone)).collect());
         Forgotten { prefixes }
+    }
+
+    /// Lifts the guards of the networks that a new policy takes from unreachable nodes, as those would by withdrawing them.
+    /// Such a network may be the very reason why its node is unreachable, if it lies around a tunnel's endpoint.
+    pub fn forget_taken_networks(&mut self, cx: &mut Context, now: Time, old: &Policy, new: &Policy) {
+        for (&node, member) in old.nodes.iter().filter(|(node, _)| old != new && new.nodes.contains_key(node))
+        {
+            let is_taken = |&network: &IpNet| !cx.routed.contains(&node) && !new.origins.allow(node, network);
+            let taken: BTreeSet<_> = member.networks().filter(is_taken).collect();
+            if taken.is_empty() {
+                continue;
+            }
+            self.directory.forget(node, |_, prefix| taken.contains(&prefix));
+            self.forgotten.insert(node);
+            self.known.end_claims(node);
+            self.read_record(cx, now, node);
+            taken.into_iter().for_each(|prefix| self.directory.disinherit(prefix));
+        }
     }
 
     /// The ids that an id or a name stands for. A name stands for only one of the nodes that have had an id, so each id

@@ -560,3 +560,31 @@ fn a_blank_node_that_cannot_get_the_policy_does_not_give_its_networks_up() {
     assert_eq!(fleet.network.status(2).prefixes.len(), 2);
     assert!(fleet.network[1].guards("10.1.0.0/24"));
 }
+
+#[test]
+fn a_node_that_starts_without_a_policy_serves_no_network_until_it_knows_the_tenants() {
+    let mut fleet = Fleet::new(2, &[(1, 2)], false);
+    fleet.network.configure(2, "announce = ['10.1.0.0/24']");
+    fleet.set(2, "may_announce = ['10.1.0.0/16']");
+    fleet.network.start_all();
+    assert_eq!(fleet.network.server_of(1, "10.1.0.7"), 0);
+    fleet.applied("");
+    assert_eq!(fleet.network.server_of(1, "10.1.0.7"), 2);
+}
+
+#[test]
+fn a_network_that_is_taken_from_an_unreachable_node_loses_its_guard() {
+    for restarts in [false, true] {
+        let mut fleet = Fleet::running(2, &[(1, 2)], false);
+        fleet.set(2, "config.announce = ['10.1.0.0/24', '172.16.0.0/16']");
+        fleet.applied("");
+        fleet.network.crash(2);
+        fleet.network.run_for(Span::secs(15));
+        if restarts {
+            fleet.network.restart(1);
+        }
+        fleet.unset("'172.16.0.0/16'");
+        assert_eq!(fleet.lacking(""), [(2, Reason::Unreachable)]);
+        assert!(fleet.network[1].guards("10.1.0.0/24") && !fleet.network[1].guards("172.16.0.0/16"));
+    }
+}
