@@ -33,7 +33,7 @@ configure_neap() {
     mkdir -p "state/$1"
     printf '%s\n' "name = 'n$1'" "id = $1" "addresses = ['${overlay[$1]}']" "control_socket = '/run/neap$1.sock'" \
         "state_dir = '/run/state/$1'" "${NEAP_SETTINGS:-}"
-    [ "$1" != 2 ] || echo "${HUB_SETTINGS:-}"
+    [ "$1" != 2 ] || printf '%s\n' "${HUB_SETTINGS:-}" "${switches[@]}"
 }
 
 # Neap and WireGuard have keys of the same form.

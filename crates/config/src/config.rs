@@ -57,6 +57,13 @@ pub struct Config {
     pub tcp_mtu: u16,
     /// Whether a tunnel's datagrams take the DSCP of the packets in them.
     pub copy_dscp: bool,
+    /// With both halves, a core relays about twice as many small packets among many tunnels. It is off by default because data
+    /// then passes the host's firewall and qdisc by, and it needs more privileges. Turn it on at a gateway whose cores are
+    /// full of small packets. See `journal/af-xdp.md`.
+    pub xdp: Xdp,
+    /// One forwarding thread never sleeps, which spares each packet on a quiet node a wake-up of some tens of microseconds. It
+    /// is off by default because it takes a whole core. Turn it on where one is spare. See `journal/af-xdp.md`.
+    pub busy_poll: bool,
     /// In order: the first that matches a flow wins.
     pub classes: Vec<Class>,
     pub tenants: Vec<Tenant>,
@@ -71,6 +78,14 @@ pub struct Config {
     pub policy: Option<Arc<Policy>>,
     /// The [version](Self::version_of) of the file that this was loaded from.
     pub version: u32,
+}
+
+/// Which halves of the tunnels' data take AF_XDP in place of sockets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Xdp {
+    Off,
+    Send,
+    Both,
 }
 
 /// Where Prometheus finds the metrics.

@@ -16,7 +16,7 @@ mod source;
 mod tenants;
 mod values;
 
-pub use self::config::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, PORT, history_dir};
+pub use self::config::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics, PORT, Xdp, history_dir};
 pub use self::outline::Whereabouts;
 pub use self::parse_peers::MAX_PEERS;
 pub use self::peer::{Bind, Encryption, Endpoint, PeerConfig, PeerKind};

@@ -13,7 +13,7 @@ use toml::Spanned;
 
 use super::classes::RawClass;
 use super::config::{
-    Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_TCP_MTU, MAIN_TABLE, Metrics, PORT, history_dir,
+    Config, DEFAULT_METRICS, DEFAULT_MTU, DEFAULT_TCP_MTU, MAIN_TABLE, Metrics, PORT, Xdp, history_dir,
 };
 use super::parse_peers::RawPeer;
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
@@ -52,6 +52,9 @@ struct RawConfig {
     device: Option<Text>,
     mtu: Option<Spanned<i64>>,
     copy_dscp: Option<bool>,
+    xdp: Option<Spanned<toml::Value>>,
+    #[serde(default)]
+    busy_poll: bool,
     transit: Option<bool>,
     #[serde(default)]
     drained: bool,
@@ -219,6 +222,8 @@ impl Source<'_> {
             tcp_mtu: mtu.unwrap_or(DEFAULT_TCP_MTU),
             transit: raw.transit.unwrap_or(true),
             drained: raw.drained,
+            xdp: raw.xdp.map_or(Ok(Xdp::Off), |it| self.check("xdp", &it, xdp))?,
+            busy_poll: raw.busy_poll,
             copy_dscp: raw.copy_dscp.unwrap_or(false),
             classes: self.classes(&raw.class, policy_keys.is_empty().then_some(&tenants))?,
             tenants,
@@ -274,6 +279,15 @@ fn table(value: &toml::Value) -> Result<u32, String> {
     }
     let number = number.filter(|&number| number != 0 && number != u32::from(libc::RT_TABLE_LOCAL));
     number.ok_or_else(|| "is no kernel table; use \"main\", or a table's number other than 0 and 255".into())
+}
+
+fn xdp(value: &toml::Value) -> Result<Xdp, String> {
+    match value.as_str() {
+        Some("off") => Ok(Xdp::Off),
+        Some("send") => Ok(Xdp::Send),
+        Some("both") => Ok(Xdp::Both),
+        _ => Err(r#"is not known; use "off", "send" or "both""#.into()),
+    }
 }
 
 fn metrics(text: &str) -> Result<Metrics, String> {

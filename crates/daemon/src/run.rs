@@ -3,7 +3,7 @@
 
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, panic, process, thread};
 
@@ -12,7 +12,7 @@ use neap_api::control::DEFAULT_SOCKET;
 use neap_api::text::Plain;
 use neap_config::{Config, DEFAULT_METRICS, Metrics, PORT};
 use neap_history::Archive;
-use neap_io::socket::{self, Device, Sockets};
+use neap_io::socket::{self, Device, Sockets, Supervisor};
 use neap_packet::Traffic;
 use neap_plane::{Plane, Snapshot, Unsent};
 
@@ -28,7 +28,8 @@ use crate::state::Store;
 pub fn run(file: &Path) -> anyhow::Result<()> {
     kernel::signals().thread_block()?;
     let inbox = Arc::new(Inbox::default());
-    crate::stop::on_signal(inbox.clone())?;
+    let to_close = Arc::new(OnceLock::new());
+    crate::stop::on_signal(inbox.clone(), to_close.clone())?;
     let own = Config::load(file)?;
     // A daemon that has lost a thread must not go on looking alive to its neighbours.
     let report = panic::take_hook();
@@ -41,7 +42,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let settings = crate::policy_file::settings(own);
     let config = settings.in_force.clone();
     let (_claim, listener) = control_socket(&config)?.unzip();
-    let sockets = Sockets::bind().map(Arc::new).with_context(|| {
+    let sockets = Sockets::bind(config.xdp).map(Arc::new).with_context(|| {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
     })?;
     let change_log = config.change_log.as_deref().map_or(Ok(None), change_log)?;
@@ -89,7 +90,11 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let (inbox, store, traffic) = (daemon.inbox.clone(), daemon.store.clone(), plane.traffic.clone());
     spawn("sweep", &inbox, move |_| sweep(&traffic))?;
     let (unsent, shared) = (unsent.map(|unsent| Unsent { frames, ..unsent }), plane.clone());
-    spawn("forward", &inbox, move |_| socket::run(shared, sockets, device, unsent))?;
+    if let Some(supervisor) = Supervisor::new(plane.clone(), sockets.clone())? {
+        thread::Builder::new().name("xdp".into()).spawn(|| supervisor.run())?;
+        to_close.get_or_init(|| sockets.clone());
+    }
+    spawn("forward", &inbox, move |_| socket::run(shared, sockets, device, unsent, config.busy_poll))?;
     spawn("state", &inbox, move |_| store.keep_saving())?;
     let shared = plane.clone();
     spawn("kernel", &inbox, move |_| kernel_thread.run(&shared))?;

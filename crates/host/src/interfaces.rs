@@ -48,6 +48,8 @@ struct Entry {
     is_lan: bool,
     is_loopback: bool,
     is_vrf: bool,
+    /// It does more with a frame than pass it on, as a tunnel does.
+    is_opaque: bool,
     /// The bridge, bond or VRF that it is a port of.
     controller: Option<u32>,
     mtu: u32,
@@ -113,6 +115,12 @@ impl Interfaces {
 
     pub fn mac(&self, index: u32) -> Option<[u8; 6]> {
         self.all.get(&index)?.mac
+    }
+
+    /// The address and the MTU of a running device that sends Ethernet frames as they are.
+    pub fn ethernet(&self, index: u32) -> Option<([u8; 6], u32)> {
+        let entry = self.all.get(&index).filter(|it| it.running && it.is_lan && !it.is_opaque)?;
+        Some((entry.mac?, entry.mtu))
     }
 
     pub fn name(&self, index: u32) -> Option<&str> {
@@ -207,7 +215,9 @@ impl Interfaces {
                         LinkAttribute::Mtu(mtu) => entry.mtu = mtu,
                         LinkAttribute::Controller(controller) => entry.controller = Some(controller),
                         LinkAttribute::Other(info) if info.kind() == libc::IFLA_LINKINFO => {
-                            entry.is_vrf = is_vrf(&info)
+                            entry.is_vrf = is_kind(&info, "vrf");
+                            entry.is_opaque =
+                                !["veth", "macvlan", "vlan", "bridge"].iter().any(|it| is_kind(&info, it));
                         }
                         _ => {}
                     }
@@ -321,9 +331,10 @@ impl Interfaces {
 }
 
 /// The library could decode this too, but only together with the details of every kind of interface.
-fn is_vrf(link_info: &DefaultNla) -> bool {
+fn is_kind(link_info: &DefaultNla, kind: &str) -> bool {
     let mut parts = NlasIterator::new(link_info.value()).into_iter().flatten();
-    parts.any(|it| it.kind() == libc::IFLA_INFO_KIND && it.value() == b"vrf\0")
+    parts
+        .any(|it| it.kind() == libc::IFLA_INFO_KIND && it.value().strip_suffix(&[0]) == Some(kind.as_bytes()))
 }
 
 /// Gives the last run's device this name, so that its routes and the packets that wait in it are kept. If the name is

@@ -9,12 +9,13 @@
 //! | the order of writes | `reconciler` |
 //! | what the kernel is given | `routes`, `fence`, `backing`, `seal`, `hairpin`, `steering`, `rules`, `exit`, `bypass`, `device`, `neighbours` |
 //! | what the host has of its own | `interfaces`, `mirror`, `on_link`, `subnets`, `ways`, `surroundings`, `overlaps` |
-//! | talking to the kernel | `netlink`, `route_message`, `nftables`, `settings`, `lookup` |
+//! | talking to the kernel | `netlink`, `route_message`, `nftables`, `settings`, `lookup`, `egress` |
 
 mod backing;
 mod backoff;
 mod bypass;
 mod device;
+mod egress;
 mod exit;
 mod fence;
 mod hairpin;
@@ -41,6 +42,7 @@ mod surroundings;
 mod tables;
 mod ways;
 
+pub use egress::{Egress, Egresses};
 pub use intent::{Facts, Faults, Host, Inheritance, Intent, Occasion, Peers, Shared};
 pub use interfaces::{Interface, rename_former_device};
 pub use lookup::diversion;

@@ -11,13 +11,20 @@ use super::mirror::single_hop;
 use super::netlink::{Netlink, family};
 use super::steering::SINK;
 
-/// The interface and the gateway by which the host sends its own traffic for the address, unless it refuses that.
-pub fn next_hop(netlink: &mut Netlink, address: IpAddr) -> Option<(u32, Option<IpAddr>)> {
+/// The request for the route that the host's own traffic for the address takes.
+pub fn question(address: IpAddr) -> RouteMessage {
     let (mut request, host) = (RouteMessage::default(), IpNet::from(address));
     request.header.address_family = family(host);
     request.header.destination_prefix_length = host.prefix_len();
     request.attributes.push(RouteAttribute::Destination(address.into()));
-    let Ok(Some(Message::NewRoute(route))) = netlink.get(Message::GetRoute(request)) else { return None };
+    request
+}
+
+/// The interface and the gateway by which the host sends its own traffic for the address, unless it refuses that.
+pub fn next_hop(netlink: &mut Netlink, address: IpAddr) -> Option<(u32, Option<IpAddr>)> {
+    let Ok(Some(Message::NewRoute(route))) = netlink.get(Message::GetRoute(question(address))) else {
+        return None;
+    };
     let (interface, gateway) = single_hop(&route);
     Some((interface?, gateway))
 }

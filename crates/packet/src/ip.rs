@@ -291,7 +291,7 @@ impl<B: Deref<Target = [u8]>> Ip<B> {
 /// The Internet checksum of these parts, of which only the last may have an odd length. The sum in `internet-checksum`
 /// loses a carry for some payloads, and that in `etherparse` waits for each carry. The halves of words need none, so
 /// the compiler adds them in vectors.
-pub(crate) fn checksum(parts: &[&[u8]]) -> [u8; 2] {
+pub fn checksum(parts: &[&[u8]]) -> [u8; 2] {
     let add = |sum: Sum16BitWords, part: &&[u8]| {
         let (words, rest) = part.as_chunks();
         let words = words.iter().map(|&word| u64::from_ne_bytes(word));

@@ -46,7 +46,7 @@ pub use dissect::{Dissection, FlowHeaders, Wrapper};
 pub use fate::Fate;
 pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, longest_default, numbered};
 pub use header::{DataPacket, Header, Trail, Waypoints};
-pub use ip::{FiveTuple, IpPacket};
+pub use ip::{FiveTuple, IpPacket, checksum};
 pub use limit::RateLimit;
 pub use options::{Options, OptionsBuffer, Sequence, Stamp};
 pub use prefix_table::PrefixTable;

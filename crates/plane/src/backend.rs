@@ -20,8 +20,9 @@
 //! `neap-io` has the suite of tests that each back end passes.
 
 use std::io;
-use std::ops::Range;
+use std::ops::{Add, Range};
 
+use neap_api::control::XdpStatus;
 use neap_core::{LinkId, Time};
 use neap_packet::path::{Path, Run};
 
@@ -72,11 +73,28 @@ pub struct Dropped {
     pub refuses_runs: bool,
 }
 
+impl Add for Dropped {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self {
+            refused: self.refused + other.refused,
+            late: self.late + other.late,
+            refuses_runs: self.refuses_runs || other.refuses_runs,
+        }
+    }
+}
+
 /// One forwarding thread's way out. No call blocks.
 pub trait Backend {
     fn now(&self) -> Time;
 
     fn send(&mut self, transmit: Transmit<'_>) -> Dropped;
+
+    /// Follows the last [`Self::send`] of a batch, for a back end that gathers those.
+    fn flush(&mut self) -> Dropped {
+        Dropped::default()
+    }
 
     /// Hands the host a frame, as [`neap_packet::offload`] describes it.
     fn deliver(&mut self, frame: &[u8]) -> io::Result<()>;
@@ -105,6 +123,11 @@ pub trait Control: Send + Sync {
 
     /// Packets that the host has dropped at the device of this name, less the `failed_writes` that we know of.
     fn device_drops(&self, name: &str, failed_writes: u64) -> u64;
+
+    /// The state of its fast path, if it has one.
+    fn xdp(&self) -> Option<XdpStatus> {
+        None
+    }
 }
 
 /// Counts since the start.
@@ -114,4 +137,12 @@ pub struct ReceiveDrops {
     pub overload: u64,
     /// Their checksums were wrong.
     pub damaged: u64,
+}
+
+impl Add for ReceiveDrops {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { overload: self.overload + other.overload, damaged: self.damaged + other.damaged }
+    }
 }

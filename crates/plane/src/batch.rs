@@ -104,6 +104,9 @@ impl Batch {
                     let arrival = Arrival { at, data: tunnel.meter.received.get() };
                     let (envelope, datagram) =
                         (Envelope { link, serial: tunnel.serial, path, keys, arrival }, &self.bytes[bytes]);
+                    if !is_control(datagram) {
+                        bump(&tunnel.meter.padding_received, 1);
+                    }
                     let lane = matches!(datagram.first(), Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)));
                     if !plane.mailbox.packet(envelope, datagram, can_wait(datagram) && !lane) {
                         bump(&plane.totals.overload_drops, 1);

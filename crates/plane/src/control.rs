@@ -53,19 +53,17 @@ impl Tunnel {
     }
 
     pub fn send_by(&self, plane: &Plane, datagram: &[u8], tos: u8, to: &Path) -> io::Result<()> {
-        match &self.session {
-            None => plane.send_with_tos(self.link, datagram, tos, to),
-            Some(session) => {
-                let (mut message, mut main) =
-                    (Vec::with_capacity(datagram.len() + MOST_OVERHEAD + 1), session.main());
-                secure::frame(&mut message, |out| out.extend_from_slice(datagram));
-                let size = message.len();
-                if main.seal(&mut message, size) {
-                    plane.send_with_tos(self.link, &message, tos, to)
-                } else {
-                    Ok(())
-                }
-            }
-        }
+        self.with_message(datagram, |message| plane.send_with_tos(self.link, message, tos, to))
+            .unwrap_or(Ok(()))
+    }
+
+    /// Has `send` send a control datagram, sealed if the tunnel is. Without keys it is not called.
+    pub fn with_message<T>(&self, datagram: &[u8], send: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        let Some(session) = &self.session else { return Some(send(datagram)) };
+        let (mut message, mut main) =
+            (Vec::with_capacity(datagram.len() + MOST_OVERHEAD + 1), session.main());
+        secure::frame(&mut message, |out| out.extend_from_slice(datagram));
+        let size = message.len();
+        main.seal(&mut message, size).then(|| send(&message))
     }
 }

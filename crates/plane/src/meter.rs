@@ -13,7 +13,9 @@ use neap_core::{
 use neap_packet::{Fate, Traffic};
 use neap_tunnel::Refused;
 
+use crate::backend::Dropped;
 use crate::backlog::Backlog;
+use crate::echo::Echoes;
 use crate::marks::Marks;
 
 pub fn bump(counter: &AtomicU64, by: usize) {
@@ -99,6 +101,9 @@ pub struct LinkMeter {
     pub(crate) unqueued_copy_bytes: AtomicU64,
     pub backlog: Backlog,
     pub marks: Marks,
+    pub echoes: Echoes,
+    /// The datagrams that only looked like data.
+    pub padding_received: AtomicU64,
     /// The longest datagram sent, and what each counts as beyond its length.
     longest: AtomicUsize,
     overhead: AtomicUsize,
@@ -239,6 +244,11 @@ impl Deref for Totals {
 impl Totals {
     pub fn refuse(&self, why: Refused) {
         bump(if why == Refused::Replayed { &self.replay_drops } else { &self.unauthentic_drops }, 1);
+    }
+
+    pub fn add(&self, Dropped { refused, late, .. }: Dropped) {
+        let counts = [(&self.send_drops, refused), (&self.stale_drops, late)];
+        counts.into_iter().filter(|&(_, more)| more > 0).for_each(|(counter, more)| bump(counter, more));
     }
 
     pub(crate) fn count(&self, fate: Fate, packets: usize) {

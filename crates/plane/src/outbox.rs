@@ -12,7 +12,7 @@ use neap_packet::path::{MAX_MESSAGE, MAX_SEGMENTS, Run};
 use neap_packet::{DataPacket, IpPacket, ecn};
 use neap_tunnel::{self as secure, Lease};
 
-use crate::backend::{Backend, Dropped, Transmit, count_within};
+use crate::backend::{Backend, Transmit, count_within};
 use crate::meter::{Totals, bump};
 use crate::tunnel::{Tunnel, Tunnels};
 
@@ -113,7 +113,7 @@ impl LinkBuffer {
             self.seal(totals, |messages, stride| main.seal(messages, stride));
         }
         let (link, path) = (tunnel.link, tunnel.far_end.as_ref().expect("it was pushed to"));
-        let Dropped { refused, late, refuses_runs } = backend.send(Transmit {
+        let dropped = backend.send(Transmit {
             link,
             path,
             runs: &self.runs,
@@ -124,13 +124,11 @@ impl LinkBuffer {
         drop(main);
         // Counting next to the send keeps the counts that hellos carry close to the order on the wire.
         tunnel.meter.sent.add(self.packets, self.volume);
-        let counts = [
-            (&tunnel.meter.bundled, self.bundled),
-            (&totals.send_drops, refused),
-            (&totals.stale_drops, late),
-        ];
-        counts.into_iter().filter(|&(_, more)| more > 0).for_each(|(counter, more)| bump(counter, more));
-        if refuses_runs {
+        if self.bundled > 0 {
+            bump(&tunnel.meter.bundled, self.bundled);
+        }
+        totals.add(dropped);
+        if dropped.refuses_runs {
             tunnel.no_gso.store(true, Relaxed);
         }
     }
@@ -240,6 +238,7 @@ impl Outbox {
             buffer.send(totals, backend, tunnel, good_until);
             buffer.clear();
         }
+        totals.add(backend.flush());
         self.links.drain(..).for_each(|link| self.places[link.index()] = None);
     }
 

@@ -9,10 +9,11 @@ use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
+use neap_api::control::XdpStatus;
 use neap_config::Config;
 use neap_core::{LinkId, OVERRUN_TOLD_FOR, Span, Time};
 use neap_packet::Traffic;
-use neap_packet::path::{LISTENING, PLAIN, Path, SPARES};
+use neap_packet::path::{LISTENING, Path, SPARES};
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::backend::{Control, Received};
@@ -123,6 +124,11 @@ impl Plane {
         self.io.payload(path)
     }
 
+    /// As [`Control::xdp`].
+    pub fn xdp(&self) -> Option<XdpStatus> {
+        self.io.xdp()
+    }
+
     /// When packets are next due to leave, of those that are paced, wait for a restart or are delayed copies.
     pub fn due(&self) -> Time {
         self.pacer.due().min(self.waiting.due()).min(self.traffic.sessions.due())
@@ -139,11 +145,7 @@ impl Plane {
     pub fn note_overrun<'a>(&self, at: Time, messages: impl Iterator<Item = Received<'a>>) {
         let tunnels = &self.snapshot.load().tunnels;
         for message in messages {
-            let tunnel = match message.path.socket {
-                PLAIN => tunnels.source(message.path.remote).map(|(_, tunnel)| tunnel),
-                _ => neap_tunnel::link_of(message.bytes).and_then(|link| tunnels.get(link)),
-            };
-            if let Some(tunnel) = tunnel {
+            if let Some(tunnel) = tunnels.claimed_by(&message.path, message.bytes) {
                 tunnel.meter.shed_until.fetch_max((at + OVERRUN_TOLD_FOR).0, Relaxed);
             }
         }

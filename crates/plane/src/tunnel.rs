@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use neap_config::PORT;
 use neap_core::{LinkId, NodeId, Table};
 use neap_packet::bundle;
-use neap_packet::path::Path;
+use neap_packet::path::{PLAIN, Path};
 use neap_packet::pieces::{self, Piece, Reassembly};
 use neap_tunnel::{Handshake, MOST_OVERHEAD, MacFilter, Session};
 use parking_lot::Mutex;
@@ -115,6 +115,18 @@ impl Tunnels {
 
     pub(crate) fn get(&self, link: LinkId) -> Option<&Tunnel> {
         self.by_link.get(link.index())?.as_ref()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Tunnel> {
+        self.by_link.iter().flatten()
+    }
+
+    /// The tunnel that a message claims to have come over. Nothing in it has been opened.
+    pub fn claimed_by(&self, path: &Path, message: &[u8]) -> Option<&Tunnel> {
+        match path.socket {
+            PLAIN => self.source(path.remote).map(|(_, tunnel)| tunnel),
+            _ => self.get(neap_tunnel::link_of(message)?),
+        }
     }
 
     /// A link that is up, and has this neighbour at its far end.

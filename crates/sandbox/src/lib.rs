@@ -83,6 +83,12 @@ fn isolate() -> Result<()> {
     Ok(())
 }
 
+/// Whether the sandbox needed no user namespace, in which the kernel would load no BPF program.
+pub fn is_real_root() -> bool {
+    let users = fs::read_to_string("/proc/self/uid_map").unwrap_or_default();
+    users.split_whitespace().eq(["0", "0", &u32::MAX.to_string()])
+}
+
 /// Replaces `/etc/hosts` for the processes in the sandbox.
 pub fn set_hosts(text: &str) -> Result<()> {
     let path = format!("{SCRATCH}/hosts");

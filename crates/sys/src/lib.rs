@@ -9,6 +9,8 @@ mod sync;
 pub mod tun;
 #[allow(unsafe_code)]
 pub mod udp;
+#[allow(unsafe_code)]
+pub mod xdp;
 
 use std::io;
 use std::time::{Duration, SystemTime};
@@ -21,6 +23,14 @@ pub use self::sync::sync;
 /// The monotonic clock. This one runs on through a suspend, which the core must see as a pause.
 pub fn now() -> Time {
     read(ClockId::CLOCK_BOOTTIME)
+}
+
+/// How many microseconds [`now`] is ahead of the kernel's own clock. Only a time namespace makes them differ.
+pub fn clock_lead_us() -> i64 {
+    let offsets = std::fs::read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    let parts = offsets.lines().find_map(|line| line.strip_prefix("boottime")).unwrap_or_default();
+    let mut parts = parts.split_whitespace().map(|number| number.parse().unwrap_or(0));
+    parts.next().unwrap_or(0) * 1_000_000 + parts.next().unwrap_or(0) / 1000
 }
 
 /// When to do a chore for the first time, at random. Daemons that start together would otherwise always do it together.

@@ -218,6 +218,13 @@ pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
         status.lost_destinations as f64,
     );
 
+    if let Some(xdp) = &status.xdp {
+        let tunnels = [("out", xdp.sending), ("in", xdp.receiving)];
+        let tunnels = tunnels.map(|(direction, count)| (label("direction", direction), count as f64));
+        page.family("xdp_tunnels", "Tunnels whose data takes the fast path.", tunnels);
+        page.single("xdp_problems", "Causes that keep tunnels off the fast path.", xdp.problems.len() as f64);
+    }
+
     let mut drops = Vec::new();
     for (name, total) in status.counters.named() {
         match name.strip_suffix("_drops") {

@@ -181,6 +181,8 @@ pub struct Status {
     pub unused_table: Option<u32>,
     /// Why the host has no seal, if the daemon cannot write it to nftables.
     pub unsealed: Option<String>,
+    /// The fast path, if the configuration turns it on.
+    pub xdp: Option<XdpStatus>,
     #[serde(default)]
     pub conflicts: Conflicts,
     /// Whether this node relays other nodes' packets.
@@ -218,6 +220,15 @@ pub struct Status {
     #[serde(default)]
     pub tenants: tenants::Tenants,
     pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct XdpStatus {
+    /// How many tunnels send their data by AF_XDP, and how many receive it so. Idle ones do neither.
+    pub sending: usize,
+    pub receiving: usize,
+    /// What keeps others on sockets.
+    pub problems: Vec<String>,
 }
 
 /// A class, and what it has sent into the overlay at this node since the start.

@@ -56,10 +56,15 @@ pub fn status(status: &Status) -> String {
     let slow = host_delay(status.host_delay_ms).map(|wait| ("slow host", wait));
     let tenants =
         status.tenants.digest.as_ref().map(|_| ("tenants", status.tenants.listed.len().to_string()));
+    let xdp = status.xdp.iter().flat_map(|xdp| {
+        let tunnels =
+            ("xdp", format!("tunnels that send by it: {}; that receive: {}", xdp.sending, xdp.receiving));
+        [tunnels].into_iter().chain(xdp.problems.iter().map(|problem| ("on sockets", problem.clone())))
+    });
     let node = format!("{} (id {})", Plain(&status.name), status.id);
     let facts = table(
         ["node", &node],
-        facts.into_iter().chain(tenants).chain(slow).map(|(name, value)| [name.into(), value]),
+        facts.into_iter().chain(tenants).chain(slow).chain(xdp).map(|(name, value)| [name.into(), value]),
     );
     let counters = status.counters.named().into_iter().filter(|&(_, total)| total != 0);
     let counters = table(["COUNTER", ">TOTAL", ""], counters.map(counter_row));

@@ -12,6 +12,7 @@ mod underlay;
 mod whole;
 #[path = "../world/mod.rs"]
 mod world;
+mod xdp;
 
 use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;

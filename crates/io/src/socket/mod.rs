@@ -1,4 +1,4 @@
-//! The default back end: UDP sockets, a TUN device, and the threads that read them.
+//! The default back end: UDP sockets, a TUN device, and the threads that read them. AF_XDP can be added to it.
 
 mod device;
 mod kernel_drops;
@@ -12,8 +12,10 @@ mod shedding;
 mod sockets;
 mod timer;
 mod worker;
+mod xdp;
 
 pub use self::device::Device;
 pub use self::output::Output;
 pub use self::sockets::Sockets;
 pub use self::worker::run;
+pub use self::xdp::supervisor::Supervisor;

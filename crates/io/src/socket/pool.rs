@@ -50,6 +50,7 @@ pub struct Work {
 struct Worked([AtomicU64; 2]);
 
 pub struct WorkerPool {
+    least: usize,
     most: usize,
     worked: [Worked; MOST_THREADS],
     next_review: AtomicU64,
@@ -71,6 +72,7 @@ impl WorkerPool {
     /// One of the cores is left to the programs whose traffic this is.
     pub fn new(cores: usize) -> Self {
         Self {
+            least: 0,
             most: cores.saturating_sub(1).min(MOST_THREADS),
             worked: Default::default(),
             next_review: 0.into(),
@@ -79,6 +81,11 @@ impl WorkerPool {
             state: Mutex::default(),
             wakers: Default::default(),
         }
+    }
+
+    /// Has the first thread poll whatever the load.
+    pub fn with_busy_poll(self, busy_poll: bool) -> Self {
+        Self { least: busy_poll.into(), polling: usize::from(busy_poll).into(), ..self }
     }
 
     pub fn record(&self, rank: usize, Work { took, packets, is_full }: Work, has_core: bool) {
@@ -125,6 +132,7 @@ impl WorkerPool {
         let [capped, load] = state.loads;
         self.busy_until.store(if capped < POLL_FROM { 0 } else { (now + MEMORY).0 }, Relaxed);
         let wanted = if capped < POLL_FROM { 0 } else { self.most.min((load / SHARE) as usize + 1) };
+        let wanted = wanted.max(self.least);
         for rank in self.polling.swap(wanted, Relaxed).max(1)..wanted {
             state.spawned[rank] = state.spawned[rank] || spawn(rank);
             if !state.spawned[rank] {

@@ -10,19 +10,20 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};
 use smallvec::SmallVec;
 
-use super::sockets::{SOCKETS, Sockets};
+use super::sockets::{ALARM, HOST, SOCKETS, SOURCES, Sockets};
 use super::timer::Timer;
 
-/// Packets come from the sockets' queues, and from the host. Each source has its own order.
-pub const HOST: usize = SOCKETS * QUEUES;
-pub const SOURCES: usize = HOST + 1;
-/// A source's number is its token in `epoll`, and this is that of the timer and the alarm.
-const ALARM: usize = SOURCES;
 const _: () = assert!(ALARM < u64::BITS as usize);
 
-/// A set of sources, as a bit for each.
+/// A set of sources, as a bit for each. Rings are never in it, as they are asked without a system call.
 #[derive(Clone, Copy)]
 pub struct Sources(u64);
+
+impl Sources {
+    pub fn has(self, source: usize) -> bool {
+        self.0 >> source & 1 == 1
+    }
+}
 
 impl Iterator for Sources {
     type Item = usize;

@@ -20,7 +20,6 @@ use neap_core::Time;
 use neap_plane::reorder::{Contents, Flows, ReorderBuffer, Ticket};
 use neap_plane::{Forwarder, Plane, UnderWay, Unsent, bump};
 use neap_sys as sys;
-use neap_sys::udp::Receiver;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
@@ -28,10 +27,11 @@ use super::device::{Device, Reader};
 use super::migration::Migration;
 use super::output::Output;
 use super::pool::{Work, WorkerPool};
-use super::ready::{self, HOST, SOURCES, Sleeper, Sources};
-use super::receive::{BULK_BYTES, ReadState};
-use super::sockets::{Queue, Sockets};
+use super::ready::{self, Sleeper, Sources};
+use super::receive::{BULK_BYTES, Buffers, Read, ReadState};
+use super::sockets::{FIRST_RING, HOST, Queue, SOURCES, Sockets};
 use super::timer::Timer;
+use super::xdp::fast_path::{FastPath, Rings};
 
 /// A read from the host is dealt into parts of about this many frames at the least.
 const LEAST_PART: usize = 8;
@@ -40,7 +40,7 @@ const LEAST_PART: usize = 8;
 struct Batch {
     packets: neap_plane::Batch,
     /// The receive queues that it was read from. All that arrived in each before this time is in it, or in an earlier one.
-    read_until: Vec<(Queue, Time)>,
+    read_until: Vec<(usize, Time)>,
 }
 
 /// Each has cache lines of its own.
@@ -64,12 +64,20 @@ struct Shared {
     pool: WorkerPool,
 }
 
+impl Shared {
+    /// When a thread must take a turn, though nothing has arrived.
+    fn due(&self) -> Time {
+        self.plane.due().min(self.sockets.due())
+    }
+}
+
 /// Forwards on this thread, and on others under load. Returns only if forwarding cannot go on.
 pub fn run(
     plane: Arc<Plane>,
     sockets: Arc<Sockets>,
     device: Device,
     unsent: Option<Unsent>,
+    busy_poll: bool,
 ) -> anyhow::Result<()> {
     let shared = Arc::new(Shared {
         plane,
@@ -78,7 +86,8 @@ pub fn run(
         timer: Timer::new()?,
         sources: std::array::from_fn(|_| Source::default()),
         spare: Mutex::default(),
-        pool: WorkerPool::new(thread::available_parallelism().map_or(1, usize::from)),
+        pool: WorkerPool::new(thread::available_parallelism().map_or(1, usize::from))
+            .with_busy_poll(busy_poll),
     });
     let Shared { plane, device, sockets, timer, pool, .. } = &*shared;
     let (mut worker, mut sleeper) = (Worker::new(&shared, 0), Sleeper::new(sockets, device.as_fd(), timer)?);
@@ -91,7 +100,7 @@ pub fn run(
             sleeper.stay_awake()?;
             worker.poll()
         } else {
-            worker.turn(sleeper.sleep(plane.due())?, true).map(drop)
+            worker.turn(sys::now(), sleeper.sleep(shared.due())?, true).map(drop)
         };
         turn.context("the TUN device was deleted")?;
     }
@@ -102,7 +111,7 @@ fn spawn(shared: &Arc<Shared>, rank: usize) -> bool {
     let help = move || {
         let mut worker = Worker::new(&shared, rank);
         let park = || {
-            shared.timer.ring_by(shared.plane.due());
+            shared.timer.ring_by(shared.due());
             shared.pool.park(rank)
         };
         while shared.pool.polls(rank) || park() {
@@ -126,7 +135,7 @@ struct Gathering<'a> {
 struct Worker<'a> {
     shared: &'a Arc<Shared>,
     rank: usize,
-    receiver: Receiver,
+    buffers: Buffers,
     reader: Reader,
     /// The batch that this thread finished last, which is in its cache.
     batch: Option<Box<Batch>>,
@@ -144,7 +153,7 @@ impl<'a> Worker<'a> {
         Self {
             shared,
             rank,
-            receiver: Receiver::default(),
+            buffers: Buffers::default(),
             reader: Reader::new(),
             batch: None,
             gathering: None,
@@ -156,26 +165,39 @@ impl<'a> Worker<'a> {
     }
 
     fn poll(&mut self) -> io::Result<()> {
-        if !self.turn(ready::now(&self.shared.sockets, self.shared.device.as_fd()), false)? {
+        if !self.turn(sys::now(), ready::now(&self.shared.sockets, self.shared.device.as_fd()), false)? {
             // Any program that wants this core has more use for it.
             thread::yield_now();
         }
         Ok(())
     }
 
-    /// Reads sources that are ready, and says whether there was any work. Only the first thread `waits` for a source,
-    /// when none polls.
-    fn turn(&mut self, ready: Sources, waits: bool) -> io::Result<bool> {
-        let Shared { plane, pool, .. } = &**self.shared;
+    /// Reads the sources that were ready when they were `asked`, and says whether there was any work. Only the first thread
+    /// `waits` for a source, when none polls.
+    fn turn(&mut self, asked: Time, ready: Sources, waits: bool) -> io::Result<bool> {
+        let Shared { plane, sockets, pool, .. } = &**self.shared;
         let woken = sys::now();
         if let Some(packets) = self.forwarder.serve_waiting(plane, woken) {
             self.record(woken, packets, false);
         }
         let (rank, threads, mut has_read) = (self.rank, pool.threads(), false);
-        for source in ready.filter(|&source| owner(source, threads) == rank) {
+        let fast_path = sockets.fast_path.as_deref().map(|it| (it, it.rings.load()));
+        // Rings are read only as far as the sockets have been, so the sockets are then every thread's first duty.
+        let has_inlets = fast_path.as_ref().is_some_and(|(_, rings)| !rings.inlets.is_empty());
+        let is_own = |&source: &usize| owner(source, threads) == rank || has_inlets && source < HOST;
+        for source in ready.filter(is_own) {
             has_read |= self.read(source, waits, woken)?;
         }
-        for source in ready.filter(|&source| owner(source, threads) != rank) {
+        if let Some((fast_path, rings)) = fast_path {
+            if rings.inlets.iter().any(|(_, inlet)| !inlet.is_empty()) {
+                self.finish_gathering();
+                let reach = |source| sockets.progress(source).reach(asked, !ready.has(source));
+                let horizon = (0..HOST).map(reach).fold(asked, Time::min);
+                has_read |= self.read_rings(fast_path, &rings, waits, woken, horizon);
+            }
+            plane.totals.add(rings.flush());
+        }
+        for source in ready.filter(|source| !is_own(source)) {
             has_read = has_read || self.read(source, waits, woken)?;
         }
         self.finish_gathering();
@@ -200,27 +222,68 @@ impl<'a> Worker<'a> {
         self.shared.pool.record(self.rank, work, self.migration.has_core());
     }
 
-    /// Says whether it has read the source, which it does not while that is better left to others.
-    fn read(&mut self, source: usize, waits: bool, woken: Time) -> io::Result<bool> {
+    /// Locks a source for reading, unless that is better left to others.
+    fn claim(&mut self, source: usize, waits: bool) -> Option<MutexGuard<'a, ReadState>> {
         // What has been read goes before what has not, so an overload is shed where that costs nothing.
         if self.gathering.is_none() {
             self.serve_pacer();
         }
         let Source { state, under_way } = &self.shared.sources[source];
-        let state = match state.try_lock().filter(|_| under_way.invites(Flows::ANY)) {
-            Some(state) => state,
+        match state.try_lock().filter(|_| under_way.invites(Flows::ANY)) {
             None if waits => {
                 // Whoever has the source may be waiting for our batch.
                 self.finish_gathering();
-                state.lock()
+                Some(state.lock())
             }
-            None => return Ok(false),
-        };
+            state => state,
+        }
+    }
+
+    /// Says whether it has read the source.
+    fn read(&mut self, source: usize, waits: bool, woken: Time) -> io::Result<bool> {
+        let Shared { plane, sockets, .. } = &**self.shared;
+        let Some(mut state) = self.claim(source, waits) else { return Ok(false) };
         if source == HOST {
             return self.read_host(state);
         }
-        self.read_socket(Queue(source), state, woken);
+        let read = state.read(plane, sockets, Queue(source), &mut self.buffers, woken);
+        self.take(source, state, &read);
         Ok(true)
+    }
+
+    /// Reads its own rings, or else one of another thread's. Says whether it has read any.
+    fn read_rings(
+        &mut self,
+        fast_path: &FastPath,
+        rings: &Rings,
+        waits: bool,
+        woken: Time,
+        horizon: Time,
+    ) -> bool {
+        let Shared { plane, sockets, pool, .. } = &**self.shared;
+        let (rank, threads, mut has_read) = (self.rank, pool.threads(), false);
+        for is_own in [true, false] {
+            for (number, inlet) in &rings.inlets {
+                let source = FIRST_RING + number;
+                if (number % threads == rank) == is_own
+                    && (is_own || !has_read)
+                    && !inlet.is_empty()
+                    && let Some(mut state) = self.claim(source, waits)
+                {
+                    sockets.progress(source).begin();
+                    let read = state.read_ring(
+                        plane,
+                        (fast_path, *number, inlet),
+                        &mut self.buffers,
+                        woken,
+                        horizon,
+                    );
+                    self.take(source, state, &read);
+                    has_read |= !read.is_empty;
+                }
+            }
+        }
+        has_read
     }
 
     /// Call this before the source is free again, so that batches take their snapshots in the order of reading.
@@ -234,7 +297,7 @@ impl<'a> Worker<'a> {
     fn finish(&mut self, mut batch: Box<Batch>) {
         let Shared { plane, sockets, spare, .. } = &**self.shared;
         batch.packets.count(plane);
-        batch.read_until.drain(..).for_each(|(queue, until)| sockets.progress(queue).end(until));
+        batch.read_until.drain(..).for_each(|(source, until)| sockets.progress(source).end(until));
         batch.packets.finish(plane, &mut self.forwarder.backend);
         if let Some(older) = self.batch.replace(batch) {
             spare.lock().push(older);
@@ -297,17 +360,20 @@ impl<'a> Worker<'a> {
         Ok(true)
     }
 
-    fn read_socket(&mut self, queue: Queue, mut state: MutexGuard<'a, ReadState>, woken: Time) {
+    /// Forwards what has just been read from a socket or a ring.
+    fn take(&mut self, source: usize, state: MutexGuard<'a, ReadState>, read: &Read) {
         let Shared { plane, sockets, sources, pool, .. } = &**self.shared;
-        let (read, buffer) =
-            (state.read(plane, sockets, queue, &mut self.receiver, woken), &sources[queue.0].under_way);
+        let buffer = &sources[source].under_way;
+        if read.is_empty && buffer.is_empty() {
+            return sockets.progress(source).end(read.until);
+        }
         let fill = |this: &mut Self, batch: &mut Batch| {
-            batch.read_until.push((queue, read.until));
+            batch.read_until.push((source, read.until));
             this.forwarder.take_datagrams(
                 plane,
                 &mut batch.packets,
                 read.began,
-                read.messages(&mut this.receiver),
+                read.messages(&mut this.buffers),
             )
         };
         // Small packets must not wait while bulk is opened and sealed.
@@ -334,7 +400,7 @@ impl<'a> Worker<'a> {
         let turn = plane.waiting.is_moving().then_some(state);
         let packets = fill(self, &mut batch);
         drop(turn);
-        self.hand_in(queue.0, ticket, batch);
+        self.hand_in(source, ticket, batch);
         self.record(read.began, packets, is_full);
     }
 }

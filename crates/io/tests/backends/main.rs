@@ -5,6 +5,7 @@ mod memory;
 mod rig;
 mod socket;
 mod suite;
+mod xdp;
 
 macro_rules! suite {
     ($module:ident, $rig:ty) => {
@@ -31,3 +32,4 @@ macro_rules! suite {
 
 suite!(in_memory, crate::memory::InMemory);
 suite!(on_sockets, crate::socket::OnSockets);
+suite!(on_xdp, crate::xdp::OnXdp);

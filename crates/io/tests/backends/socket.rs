@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use neap_config::PORT;
+use neap_config::{PORT, Xdp};
 use neap_core::Span;
 use neap_io::socket::{self, Device, Output, Sockets};
 use neap_packet::path::{PLAIN, Path};
@@ -35,7 +35,7 @@ ctor::declarative::ctor! {
 
 pub struct OnSockets {
     node: Node,
-    sockets: Arc<Sockets>,
+    pub sockets: Arc<Sockets>,
     device: Device,
     program: UdpSocket,
     neighbours: Vec<UdpSocket>,
@@ -83,8 +83,8 @@ fn neighbour(node: u16) -> Result<UdpSocket> {
     Ok(socket)
 }
 
-impl Rig for OnSockets {
-    fn new() -> Self {
+impl OnSockets {
+    pub fn with(xdp: Xdp) -> Self {
         unshare(CloneFlags::CLONE_NEWNET).unwrap();
         let make = || -> Result<_> {
             let (neighbours, device) =
@@ -92,19 +92,27 @@ impl Rig for OnSockets {
             neap_sandbox::sysctl("ipv6/conf/neap0/disable_ipv6", 1)?;
             shell("ip address add 10.9.0.1/24 dev neap0; ip link set neap0 txqueuelen 10000 up")?;
             let program = with_room(UdpSocket::bind((Ipv4Addr::UNSPECIFIED, UDP_PORT))?)?;
-            let far_ends = [link_local(2, "to2")?, link_local(3, "to3")?].map(|it| Path::to(it, PLAIN));
-            Ok((neighbours, device, program, far_ends, Arc::new(Sockets::bind()?)))
+            let local = Some(*link_local(1, "to2")?.ip());
+            let far_ends = [link_local(2, "to2")?, link_local(3, "to3")?]
+                .map(|it| Path { local, ..Path::to(it, PLAIN) });
+            Ok((neighbours, device, program, far_ends, Arc::new(Sockets::bind(xdp)?)))
         };
         let (neighbours, device, program, far_ends, sockets) = make().unwrap();
         let node = Node::new(neap_sys::now(), sockets.clone(), far_ends);
         Self { node, sockets, device, program, neighbours }
+    }
+}
+
+impl Rig for OnSockets {
+    fn new() -> Self {
+        Self::with(Xdp::Off)
     }
 
     fn start(&mut self) {
         let (plane, sockets) = (self.node.plane.clone(), self.sockets.clone());
         let device = Device::from(self.device.as_fd().try_clone_to_owned().unwrap());
         plane.vouch(neap_sys::now());
-        thread::spawn(|| socket::run(plane, sockets, device, None));
+        thread::spawn(|| socket::run(plane, sockets, device, None, false));
     }
 
     fn node(&self) -> &Node {

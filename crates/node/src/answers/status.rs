@@ -94,6 +94,7 @@ impl View<'_> {
             suspended: faults.suspended,
             unused_table: faults.unused_table,
             unsealed: faults.unsealed,
+            xdp: self.cx.plane.xdp(),
             conflicts,
             transit: table.transit(),
             never_transit: !self.cx.config.transit,

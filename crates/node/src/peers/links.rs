@@ -7,7 +7,7 @@ use neap_core::wire::Pause;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::path::Path;
 use neap_packet::{ecn, kind, sizing};
-use neap_plane::{Envelope, MarkTests};
+use neap_plane::{Echo, Envelope, MarkTests};
 use neap_tunnel::Verdict;
 
 use super::peer::Way;
@@ -78,7 +78,8 @@ impl Peers {
 
     fn dispatch(&mut self, cx: &mut Context, now: Time, envelope: Envelope, datagram: &[u8]) {
         let Envelope { link, arrival, .. } = envelope;
-        if datagram.first() == Some(&kind::SIZE_PROBE) && !self.size_answers.allow(now) {
+        let answers = if Echo::is_probe(datagram) { &mut self.echo_answers } else { &mut self.size_answers };
+        if datagram.first() == Some(&kind::SIZE_PROBE) && !answers.allow(now) {
             return;
         }
         let peer = &mut self.peers[link.index()];
@@ -87,6 +88,7 @@ impl Peers {
             (Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)), Some((dialer, guard))) => {
                 dialer.agree_on_data_keys(now, guard, envelope.keys, datagram)
             }
+            _ if Echo::is_answer(datagram) => return peer.meter.echoes.note(datagram),
             _ if MarkTests::is_answer(datagram) => return self.take_mark_answer(cx, now, link, datagram),
             (Some(&kind::SIZE_ANSWER), _) => return self.take_size_answer(cx, now, link, datagram),
             _ => return cx.router.receive(now, link, arrival, datagram),

@@ -36,6 +36,8 @@ use crate::saved::SavedPeers;
 /// The node answers so many size probes at once, and then one in each interval, whatever its neighbours ask.
 const SIZE_ANSWERS_AT_ONCE: u64 = 400;
 const SIZE_ANSWER_EVERY: Span = Span::millis(5);
+/// Every neighbour may test its fast path once a second, which must not use up the answers to real size probes.
+const ECHO_ANSWER_EVERY: Span = Span(200);
 /// The same for the node's own tries of TOS values, each of which is one or two tiny probes.
 const MARK_TRIES_AT_ONCE: u64 = 200;
 const MARK_TRY_EVERY: Span = Span::millis(10);
@@ -77,6 +79,7 @@ pub struct Peers {
     saved: SavedPeers,
     size_probes: ProbeBudget,
     size_answers: RateLimit,
+    echo_answers: RateLimit,
     mark_tries: RateLimit,
     next_tend: Time,
     /// The core builds each of its packets here.
@@ -101,6 +104,7 @@ impl Peers {
             spare: SparePort::default(),
             saved,
             size_probes: ProbeBudget::default(),
+            echo_answers: RateLimit::new(SIZE_ANSWERS_AT_ONCE, ECHO_ANSWER_EVERY),
             size_answers: RateLimit::new(SIZE_ANSWERS_AT_ONCE, SIZE_ANSWER_EVERY),
             mark_tries: RateLimit::new(MARK_TRIES_AT_ONCE, MARK_TRY_EVERY),
             next_tend: Time(0),

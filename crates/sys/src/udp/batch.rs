@@ -71,6 +71,7 @@ impl<const N: usize> Headers<N> {
         path: &Path,
         runs: impl Iterator<Item = &'a Run>,
         buffer: &[u8],
+        amend: impl Fn(&mut libc::msghdr),
     ) -> io::Result<usize> {
         let address = match unmapped(path.remote) {
             SocketAddr::V4(v4) => Address { v4: *SockaddrIn::from(v4).as_ref() },
@@ -80,7 +81,9 @@ impl<const N: usize> Headers<N> {
         for run in runs.take(N) {
             let bytes = &buffer[run.bytes.clone()];
             self.parts[count].address = address;
-            describe(self.link(count, bytes.as_ptr().cast_mut(), bytes.len(), 0), path, run);
+            let header = self.link(count, bytes.as_ptr().cast_mut(), bytes.len(), 0);
+            describe(header, path, run);
+            amend(header);
             count += 1;
         }
         // SAFETY: the first `count` headers point into `self` and at borrowed bytes, which the kernel only reads.
@@ -137,7 +140,16 @@ fn describe(header: &mut libc::msghdr, path: &Path, run: &Run) {
 
 pub(super) fn send_one(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
     let run = Run { tos, stride: datagram.len(), bytes: 0..datagram.len() };
-    Headers::<1>::new().send(socket, path, [&run].into_iter(), datagram).map(drop)
+    Headers::<1>::new().send(socket, path, [&run].into_iter(), datagram, |_| {}).map(drop)
+}
+
+/// The same, with a request for a timestamp as the datagram enters its device's queue.
+pub(super) fn send_stamped(socket: &UdpSocket, datagram: &[u8], path: &Path) -> io::Result<()> {
+    let run = Run { tos: 0, stride: datagram.len(), bytes: 0..datagram.len() };
+    let ask = |header: &mut _| {
+        append(header, libc::SOL_SOCKET, libc::SO_TIMESTAMPING, libc::SOF_TIMESTAMPING_TX_SCHED)
+    };
+    Headers::<1>::new().send(socket, path, [&run].into_iter(), datagram, ask).map(drop)
 }
 
 /// Datagrams from one sender, back to back. All but the last are `stride` bytes long.
@@ -271,6 +283,6 @@ impl Sender {
         runs: impl Iterator<Item = &'a Run>,
         buffer: &[u8],
     ) -> io::Result<usize> {
-        self.0.send(socket.outlet(tunnel), path, runs, buffer)
+        self.0.send(socket.outlet(tunnel), path, runs, buffer, |_| {})
     }
 }

@@ -10,6 +10,7 @@
 
 mod batch;
 mod route;
+mod sample;
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
@@ -23,6 +24,7 @@ use socket2::{Domain, SockFilter, SockRef, Type};
 
 pub use self::batch::{BATCH, Received, Receiver, Sender};
 pub use self::route::{Route, route};
+pub use self::sample::Sample;
 
 /// The kernel doubles these, and uses the memory only while packets wait.
 /// Data is shed at half the receive buffer, which must be more than one TCP flow's 4 MiB window takes up.
@@ -200,6 +202,13 @@ impl Socket {
             io::ErrorKind::WouldBlock => batch::send_one(self.outlet(tunnel), datagram, tos, path),
             _ => Err(error),
         })
+    }
+
+    /// Sends a short datagram as the tunnel's data would be, and gives the frame that the kernel made of it.
+    pub fn sample(&self, tunnel: usize, datagram: &[u8], path: &Path) -> io::Result<Option<Sample>> {
+        let outlet = self.outlet(tunnel);
+        // A frame that came back late would keep a receive queue looking ready.
+        if std::ptr::eq(outlet, &self.queues[0]) { Ok(None) } else { sample::send(outlet, datagram, path) }
     }
 
     /// Has the kernel drop a queue's messages of data that have `over` so many bytes, or ends that.

@@ -1,0 +1,46 @@
+//! Has the kernel show the frame that it makes of a datagram, after all its routing, firewall rules, NAT and IPsec.
+//!
+//! A datagram that asks for a timestamp as it enters its device's queue comes back with it, headers and all.
+
+use std::io::{self, IoSliceMut};
+use std::net::UdpSocket;
+use std::os::fd::AsRawFd;
+
+use neap_packet::path::Path;
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, TimestampingFlag, recvmsg, setsockopt, sockopt};
+
+use super::batch;
+
+pub struct Sample {
+    pub device: u32,
+    /// All of the frame that lies before the datagram's payload.
+    pub headers: Vec<u8>,
+}
+
+/// Sends a short datagram. There is no sample unless it reached a device at once, and with its payload as it was.
+pub(super) fn send(socket: &UdpSocket, datagram: &[u8], path: &Path) -> io::Result<Option<Sample>> {
+    let with_device = TimestampingFlag::from_bits_retain(libc::SOF_TIMESTAMPING_OPT_CMSG);
+    setsockopt(socket, sockopt::Timestamping, &with_device)?;
+    setsockopt(socket, sockopt::Ipv6RecvPacketInfo, &true)
+        .or_else(|_| setsockopt(socket, sockopt::Ipv4PacketInfo, &true))?;
+    let mut frame = [0; 256];
+    while next_frame(socket, &mut frame).is_some() {}
+    batch::send_stamped(socket, datagram, path)?;
+    // Where devices are stacked, the first frame is that of the topmost.
+    Ok(next_frame(socket, &mut frame).and_then(|(length, device)| {
+        Some(Sample { device: device?, headers: frame[..length].strip_suffix(datagram)?.into() })
+    }))
+}
+
+/// Gives the frame's length and its device.
+fn next_frame(socket: &UdpSocket, frame: &mut [u8]) -> Option<(usize, Option<u32>)> {
+    let (mut parts, mut control) = ([IoSliceMut::new(frame)], nix::cmsg_space!([u8; 512]));
+    let message =
+        recvmsg::<()>(socket.as_raw_fd(), &mut parts, Some(&mut control), MsgFlags::MSG_ERRQUEUE).ok()?;
+    let device = message.cmsgs().into_iter().flatten().find_map(|control| match control {
+        ControlMessageOwned::Ipv4PacketInfo(info) => Some(info.ipi_ifindex as u32),
+        ControlMessageOwned::Ipv6PacketInfo(info) => Some(info.ipi6_ifindex),
+        _ => None,
+    });
+    Some((message.bytes, device))
+}
