@@ -180,6 +180,9 @@ impl Track {
         let lost_by = if fate == Fate::Crowded {
             Nanos::from(CROWDED) * TICK
         } else if fate == Fate::Repaired {
+            // The loss is known only late, so a later packet may have been taken for the first to get through.
+            let spells = self.spells.iter_mut().filter(|spell| (spell.from..spell.until).contains(&sent));
+            spells.for_each(|spell| spell.until = sent);
             self.check_fall(timeline, flow, sent, nodes);
             self.delivered(timeline, &Packet { nodes: &[], last_seen: sent + self.last_delay, ..*packet });
             0

@@ -39,7 +39,8 @@ fn a_protected_flow_is_dark_only_while_its_copies_are_too() {
 fn a_real_packet_that_was_repaired_shows_no_outage() {
     let outage = |fate| {
         let report = protected(Mode::Run, |judge| {
-            for ms in (19_005..21_000).step_by(10) {
+            // Losses are reported after the packets that followed them.
+            for ms in (19_005..20_005).chain(20_305..21_005).chain(20_005..20_300).step_by(10) {
                 let packet = delivered(0, ms * MS, if ms < 20_300 { FAST } else { SLOWER });
                 judge.packet(if (20_000..20_300).contains(&ms) { Packet { fate, ..packet } } else { packet });
             }

@@ -47,9 +47,9 @@ fn whichever_path_fails_is_replaced_before_the_other_does() {
         |at_s, relay| json!({"at_s": at_s, "do": "set", "a": relay, "b": "z", "data_loss": 1}),
     ];
     for fault in faults {
-        for [one, other] in [["p", "q"], ["q", "p"]] {
+        for (one, other, at_s) in [("p", "q", 16.0), ("p", "q", 20.0), ("q", "p", 16.0), ("q", "p", 20.0)] {
             // The flow begins after the start's excuse has run out, so its route is on hold.
-            let events = json!([fault(20.0, one), on_node(25.0, "kill", other)]);
+            let events = json!([fault(at_s, one), on_node(at_s + 5.0, "kill", other)]);
             assert_no_gap(&scenario(30, tunnels(&THREE_WAYS), json!([game("a", 1.0, 15)]), events));
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A route's [`Protector`] [chooses a pair](pair) from the map, claims room on both paths, and then changes the route once.
 //! It looks again when either path changes or fails, when the two turn out to [lose together](together), and every few
-//! seconds. A change obeys the route's hold, and waits for any negotiation of the route's originals. A route that can have
+//! seconds. A change obeys the route's hold. The originals may need the route's one change, so it waits for any
+//! negotiation of theirs, and is made at the same instant as the change that this ends in. A route that can have
 //! no second path claims room for repair packets on the first.
 
 mod pair;
@@ -100,6 +101,7 @@ pub(super) struct Protector {
     needed: Time,
     /// The path that most of them took then, if it is known.
     first: Vec<Step>,
+    first_id: Option<PathId>,
     /// Until when they stay on it, having moved there. A failure ends the route's hold, but is no reason to go back soon.
     stays_until: Time,
     attempt: Option<Attempt>,
@@ -150,12 +152,18 @@ impl Protector {
                 node.notify(route.dest, Body::CopyPoll);
             }
         }
-        let is_over = |it: &mut Attempt| now >= it.until || it.requests.iter().all(|it| it.granted.is_some());
+        let is_over = |it: &mut Attempt| {
+            now >= it.until || !is_negotiating && it.requests.iter().all(|it| it.granted.is_some())
+        };
         if let Some((attempt, first)) = self.attempt.take_if(is_over).zip(first) {
-            self.finish(node, cx, route, (first, &flows), attempt, is_negotiating);
+            if is_negotiating {
+                self.next_choice = now;
+            } else {
+                self.finish(node, cx, route, &on_path(&flows, first), attempt);
+            }
         }
         let mut due = Time::NEVER;
-        if let Some(first) = first.filter(|_| self.attempt.is_none() && !is_negotiating) {
+        if let Some(first) = first.filter(|_| self.attempt.is_none()) {
             if now >= self.next_choice {
                 self.next_choice = now + self.choose(node, cx, route, first, &flows);
             }
@@ -169,9 +177,14 @@ impl Protector {
         let (now, steps) = (node.now, first.map_or(&[][..], |id| &route.paths[&id].steps));
         if !steps.is_empty() && !is_same(steps, &self.first) {
             if !self.first.is_empty() {
-                (self.next_choice, self.stays_until) = (now + SETTLES_IN, now + node.routes.law.hold);
+                (self.next_choice, self.stays_until) =
+                    (self.next_choice.min(now + SETTLES_IN), now + node.routes.law.hold);
             }
             (self.first, self.attempt, self.evidence) = (steps.to_vec(), None, Evidence::default());
+        }
+        // Where the vector leads is yet to be found out.
+        if std::mem::replace(&mut self.first_id, first) != first && first == Some(PathId::VECTOR) {
+            self.next_choice = self.next_choice.min(now + SETTLES_IN);
         }
         let failed = route.second().and_then(|it| it.failed);
         if std::mem::replace(&mut self.failure_seen, failed) != failed && failed.is_some() {
@@ -282,9 +295,8 @@ impl Protector {
         node: &mut Node<'_>,
         cx: &mut Context,
         route: &mut Route,
-        (first, flows): (PathId, &[Flow]),
+        flows: &[Flow],
         attempt: Attempt,
-        is_negotiating: bool,
     ) {
         let now = node.now;
         let Some(granted) = attempt.requests.into_iter().map(|it| it.granted).collect::<Option<Vec<_>>>()
@@ -295,10 +307,6 @@ impl Protector {
         let Ok(pair) = <[Granted; 2]>::try_from(granted) else {
             return route.set_repair(node, Repair::OwnPath);
         };
-        // The originals may need the route's one change.
-        if is_negotiating {
-            return self.next_choice = now;
-        }
         let is_back = |it: &Granted| {
             is_mended(now, cx, &it.steps) && it.hops.iter().any(|hop| hop.window > MOVE_WITHIN)
         };
@@ -308,7 +316,7 @@ impl Protector {
             if !is_same(&pair[0].steps, &self.first) {
                 (self.first, self.stays_until) = (pair[0].steps.clone(), now + node.routes.law.hold);
             }
-            route.change_repair(node, &on_path(flows, first), pair, &mut cx.next_path);
+            route.change_repair(node, flows, pair, &mut cx.next_path);
             // A count that is read any sooner may be of packets that took the old paths.
             (self.evidence, self.next_poll) = (Evidence::default(), now + SETTLES_IN);
         }

@@ -185,6 +185,11 @@ impl Route {
         if self.hold.baseline_is_open { self.hold.changed + METERED_WITHIN } else { Time::NEVER }
     }
 
+    /// Whether the route has changed at this very instant, so that a further step is part of that change.
+    pub(super) fn is_changing(&self, now: Time) -> bool {
+        self.hold.changed == now
+    }
+
     pub(super) fn note_change(&mut self, node: &mut Node<'_>) {
         let flows = node.flows(self.dest);
         self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&flows, id));

@@ -266,11 +266,16 @@ impl Route {
         if self.awaits_destination(node, tunnel, hop) {
             return;
         }
+        let first =
+            self.first.and_then(|id| self.paths.get(&id)).map_or(Vec::new(), |path| path.steps.clone());
         let failed = |step: &Step, path: &Path| {
             let excess = length(&path.steps) - step.cost + hop.cost - vector;
             let avoided =
                 spans_last_resort(excess) && (hop.cost > LAST_RESORT || has_jumped(step.cost, hop.cost));
-            let slower = excess > Metric::ZERO && has_jumped(step.cost.plain(), hop.cost.plain());
+            // The jump may be the price of loss, which protected flows do not mind. Their copies make up for a delay.
+            let is_first = is_same(&path.steps, &first);
+            let slower =
+                !is_first && excess > Metric::ZERO && has_jumped(step.cost.plain(), hop.cost.plain());
             // A pin only copies the vector, whose metric may have the same jump in it until it has moved.
             let unpinned = path.pinned_until.is_some() && has_jumped(step.cost, hop.cost);
             hop.cost > FAILED || hop.window > Span::ZERO && (avoided || slower || unpinned)

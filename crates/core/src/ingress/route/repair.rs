@@ -215,7 +215,7 @@ impl Route {
     /// Updates the hold for a change of the two paths. Returns false if the hold forbids it. `is_mended` says that it
     /// takes a tunnel that has just come back.
     pub fn begin_repair_change(&mut self, node: &mut Node<'_>, is_mended: bool) -> bool {
-        if self.free_change_for(node) > Span::ZERO {
+        if self.free_change_for(node) > Span::ZERO || self.is_changing(node.now) {
             true
         } else if is_mended || self.repair_excused_for(node) > Span::ZERO {
             node.routes.restart_hold(node.now, self.dest);
