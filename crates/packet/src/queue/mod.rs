@@ -205,5 +205,10 @@ impl FlowQueue {
         self.unyielding = if rate < UNHINDERED { unyielding(rate, &demands) } else { Unyielding::default() };
         self.bulk_flows = sum * sum / f64::max(squares, 1.0);
         self.bulk_weight = self.tenants.bulk_weight();
+        let is_busy = |(part, own): &&(Rate, ByPriority<Demand>)| {
+            own.values().map(|it| it.firm + it.bulk).sum::<Rate>() > part / 2.0
+        };
+        let is_contested = demands.iter().filter(is_busy).count() > 1;
+        self.tenants.queues_mut().for_each(|it| it.set_patience(is_contested));
     }
 }

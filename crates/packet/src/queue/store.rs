@@ -46,13 +46,24 @@ pub(super) struct Store {
     pub dropped: Count,
     /// Packets that came before this time are not to be sent, whatever held them up.
     pub stale_before: Time,
+    /// The factor by which CoDel's target is raised.
+    pub patience: f64,
     rng: SmallRng,
 }
 
 impl Store {
     pub fn new(overhead: usize) -> Self {
         let (held, dropped, rng) = (Held::default(), Count::default(), SmallRng::seed_from_u64(0));
-        Self { overhead, slots: Vec::new(), free: Vec::new(), held, dropped, stale_before: Time(0), rng }
+        Self {
+            overhead,
+            slots: Vec::new(),
+            free: Vec::new(),
+            held,
+            dropped,
+            stale_before: Time(0),
+            patience: 1.0,
+            rng,
+        }
     }
 
     /// A factor of 1 or a little more, by which to blur a limit. At a sharp one, sparse flows that keep their phases

@@ -122,8 +122,10 @@ impl Subqueue {
         if crowded {
             return false;
         }
+        let patience = if self.elastic { store.patience } else { 1.0 };
         // On a slow tunnel even a lone packet waits long, and dropping it would shorten nothing.
-        self.standing = (waited > TARGET && self.packets > 0).then(|| self.standing.unwrap_or(now));
+        self.standing = (waited.as_secs() > patience * TARGET.as_secs() && self.packets > 0)
+            .then(|| self.standing.unwrap_or(now));
         match self.standing.map(|since| now - since) {
             None => true,
             Some(stood) if self.elastic => !self.signal_is_due(now, stood) || store.mark_congested(slot),

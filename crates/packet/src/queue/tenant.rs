@@ -10,6 +10,10 @@ use super::policy::{Demand, TURNS, Turn};
 use super::shares::Shares;
 use super::tin::Tin;
 
+/// When TCP slows down and its queue runs dry, other busy tenants take its turns for good. So beside those, a tenant's
+/// only bulk flow may queue for this many times as long as usual. The need falls with the root of the number of flows.
+const MOST_PATIENCE: f64 = 3.0;
+
 pub(super) struct TenantQueue {
     pub tins: ByPriority<Tin>,
     shares: Shares,
@@ -17,13 +21,13 @@ pub(super) struct TenantQueue {
     pub part: f64,
     /// The bytes that each priority has offered since the last census.
     demands: ByPriority<Demand>,
-    pub has_bulk: bool,
+    pub bulk_flows: u32,
 }
 
 impl TenantQueue {
     pub fn new(overhead: usize) -> Self {
         let tins = ByPriority::from_fn(|_| Tin::new(overhead));
-        Self { tins, shares: Shares::default(), part: 1.0, demands: ByPriority::default(), has_bulk: false }
+        Self { tins, shares: Shares::default(), part: 1.0, demands: ByPriority::default(), bulk_flows: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -89,9 +93,10 @@ impl TenantQueue {
     fn next(&mut self, now: Time, rate: Rate) -> Option<((Priority, Turn), usize)> {
         let alone = (Priority::Normal, Turn::All);
         if !self.tins.high.is_active() && !self.tins.low.is_active() {
-            return Some((alone, self.take_turn(now, rate, alone, self.has_bulk)?));
+            return Some((alone, self.take_turn(now, rate, alone, self.bulk_flows > 0)?));
         }
-        let is_contested = self.has_bulk || self.tins.values().filter(|tin| !tin.is_empty()).count() > 1;
+        let is_contested =
+            self.bulk_flows > 0 || self.tins.values().filter(|tin| !tin.is_empty()).count() > 1;
         TURNS.into_iter().find_map(|turn| {
             let is_due = self.tins[turn.0].is_active() && self.shares.allows(rate, turn);
             Some((turn, is_due.then(|| self.take_turn(now, rate, turn, is_contested))??))
@@ -114,12 +119,19 @@ impl TenantQueue {
         }
     }
 
+    /// Call this after each census, and say whether several tenants use most of their parts.
+    pub fn set_patience(&mut self, is_contested: bool) {
+        let patience =
+            if is_contested { MOST_PATIENCE / f64::from(self.bulk_flows.max(1)).sqrt() } else { 1.0 };
+        self.tins.values_mut().for_each(|tin| tin.store.patience = patience.max(1.0));
+    }
+
     /// Hands `bulk` the bytes of each bulk flow, and gives the rates offered in the `seconds` since the last census.
     pub fn take_census(&mut self, seconds: f64, all: u64, mut bulk: impl FnMut(f64)) -> ByPriority<Demand> {
-        self.has_bulk = false;
+        self.bulk_flows = 0;
         for tin in self.tins.values_mut() {
             tin.take_census(self.part * all as f64, |bytes| {
-                self.has_bulk = true;
+                self.bulk_flows += 1;
                 bulk(bytes);
             });
         }

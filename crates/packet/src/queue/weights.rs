@@ -80,7 +80,7 @@ impl Weights {
 
     /// The sum of the weights of the tenants that have bulk flows.
     pub fn bulk_weight(&self) -> f64 {
-        self.members.iter().filter(|it| it.queue.has_bulk).map(Member::weight).sum()
+        self.members.iter().filter(|it| it.queue.bulk_flows > 0).map(Member::weight).sum()
     }
 
     /// How many tenants wait for a turn.

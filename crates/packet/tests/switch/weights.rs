@@ -107,3 +107,11 @@ fn admission_learns_that_another_tenants_bulk_does_not_make_way() {
     assert_eq!(unyielding(400).total(), 0.0);
     assert!(unyielding(700).to_any > 5e5);
 }
+
+#[test]
+fn a_tenants_only_bulk_flow_may_queue_for_longer_beside_another_tenants() {
+    // The flow is slightly too fast for what it gets, so its queue grows until CoDel drops from it.
+    let longest = |flows: &[Flow]| *play(&[1, 1], flows).1[0].iter().max().unwrap();
+    assert!(longest(&[flow(0, Normal, TCP, 1010)]) < Span::millis(22));
+    assert!(longest(&[flow(0, Normal, TCP, 505), flow(1, Normal, UDP, 900)]) > Span::millis(27));
+}
