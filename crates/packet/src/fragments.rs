@@ -1,5 +1,6 @@
 //! Lets a datagram's fragments fare alike. Only the first has the ports, so it leaves word for the others.
 
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -28,12 +29,13 @@ impl Fragment {
     }
 }
 
-/// Each slot has a key, and then the word that was left for it. A later key simply takes the slot.
-pub struct Fragments([AtomicU64; SLOTS]);
+/// Each slot has a key, and then the word that was left for it. A later key simply takes the slot. The slots are
+/// made for the first fragment.
+pub struct Fragments(LazyLock<Box<[AtomicU64; SLOTS]>>);
 
 impl Fragments {
     pub fn new() -> Self {
-        Self([const { AtomicU64::new(0) }; SLOTS])
+        Self(LazyLock::new(|| Box::new([const { AtomicU64::new(0) }; SLOTS])))
     }
 
     /// Gives a later fragment the word that its datagram's first one left, and any other packet its `own`.
