@@ -3,15 +3,21 @@
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use serde::de::DeserializeOwned;
 
-use super::{Refusal, Request};
+use super::errand::{Errand, PATIENCE};
+use super::request::{Refusal, Request};
 
 /// How long the commands wait for a daemon.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+/// So many errands of one command run at once, which leaves the socket room for other clients.
+const AT_ONCE: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -85,6 +91,36 @@ pub fn ask_json(
         Ok(Refusal { error }) => Err(Error::Refused(error)),
         Err(_) => Ok(line),
     }
+}
+
+/// Has the daemon put the errand to a node, or with none do it itself.
+pub fn ask_node<T: DeserializeOwned>(
+    daemon: &(impl Daemon + ?Sized),
+    node: Option<u16>,
+    errand: Errand,
+) -> Result<T, Error> {
+    ask(daemon, &Request::Errand { node, errand }, PATIENCE + DEFAULT_TIMEOUT)
+}
+
+/// Does work that mostly waits, for several items at once. The results are in the items' order.
+pub fn for_each<T: Sync, R: Send>(
+    daemon: &(impl Daemon + ?Sized),
+    items: &[T],
+    work: impl Fn(&T) -> R + Sync,
+) -> Vec<R> {
+    let next = AtomicUsize::new(0);
+    let take = || {
+        let index = next.fetch_add(1, Relaxed);
+        Some((index, work(items.get(index)?)))
+    };
+    let results = Mutex::new(Vec::new());
+    daemon.side_by_side(items.len().min(AT_ONCE), &|_| {
+        let done = Vec::from_iter(std::iter::from_fn(take));
+        results.lock().expect("no thread panics with the lock").extend(done);
+    });
+    let mut results = results.into_inner().expect("no thread panics with the lock");
+    results.sort_by_key(|it| it.0);
+    results.into_iter().map(|it| it.1).collect()
 }
 
 fn exchange(socket: &Path, request: &Request, timeout: Duration) -> io::Result<String> {

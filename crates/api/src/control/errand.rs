@@ -1,24 +1,17 @@
 //! What one daemon can be asked to do for another's client. `neap history`, `drain` and `measure` are made of these.
 
-use std::sync::Mutex;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::history::Entry;
-use super::{Daemon, Error, Request};
 
 /// How long a daemon waits for another's reply. A measurement may have to wait its turn.
 pub const PATIENCE: Duration = Duration::from_secs(20);
 /// A node's refusal of an errand that its release does not have. Every release uses these words.
 pub const UNKNOWN: &str = "it does not know this errand";
-/// So many errands of one command run at once, which leaves the socket room for other clients.
-const AT_ONCE: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case")]
@@ -153,34 +146,4 @@ pub struct Replies {
     pub prefix: IpNet,
     pub to: u16,
     pub mbit: f64,
-}
-
-/// Has the daemon put the errand to a node, or with none do it itself.
-pub fn ask<T: DeserializeOwned>(
-    daemon: &(impl Daemon + ?Sized),
-    node: Option<u16>,
-    errand: Errand,
-) -> Result<T, Error> {
-    super::ask(daemon, &Request::Errand { node, errand }, PATIENCE + super::DEFAULT_TIMEOUT)
-}
-
-/// Does work that mostly waits, for several items at once. The results are in the items' order.
-pub fn for_each<T: Sync, R: Send>(
-    daemon: &(impl Daemon + ?Sized),
-    items: &[T],
-    work: impl Fn(&T) -> R + Sync,
-) -> Vec<R> {
-    let next = AtomicUsize::new(0);
-    let take = || {
-        let index = next.fetch_add(1, Relaxed);
-        Some((index, work(items.get(index)?)))
-    };
-    let results = Mutex::new(Vec::new());
-    daemon.side_by_side(items.len().min(AT_ONCE), &|_| {
-        let done = Vec::from_iter(std::iter::from_fn(take));
-        results.lock().expect("no thread panics with the lock").extend(done);
-    });
-    let mut results = results.into_inner().expect("no thread panics with the lock");
-    results.sort_by_key(|it| it.0);
-    results.into_iter().map(|it| it.1).collect()
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::flows::{Flow, Heaviest};
 use super::repair::RouteRepair;
-use super::{Detour, OwnTraffic};
+use super::route::{Detour, OwnTraffic};
 
 /// Why traffic to one node goes the way it does.
 #[derive(Clone, Debug, Serialize, Deserialize)]

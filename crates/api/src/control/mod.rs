@@ -13,6 +13,8 @@ pub mod metrics;
 pub mod policy;
 pub mod reading;
 pub mod repair;
+mod request;
+mod route;
 pub mod sla;
 pub mod tenants;
 
@@ -25,101 +27,15 @@ use ipnet::IpNet;
 use neap_core::{ByPriority, Priority};
 use serde::{Deserialize, Serialize};
 
-pub use self::client::{DEFAULT_TIMEOUT, Daemon, Error, ask, ask_json};
+pub use self::client::{DEFAULT_TIMEOUT, Daemon, Error, ask, ask_json, ask_node, for_each};
 pub use self::connections::Connections;
 pub use self::explanation::{Alternative, Announcer, Change, Delivery, Explanation, Hop, Path as TracedPath};
-use crate::map::Findings;
+pub use self::request::{Refusal, Request};
+pub use self::route::{Detour, NextHop, OwnTraffic, Route};
+use crate::findings::Findings;
 
 /// Where the socket is unless the configuration says otherwise.
 pub const DEFAULT_SOCKET: &str = "/run/neap/control.sock";
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "command", rename_all = "snake_case")]
-pub enum Request {
-    /// Answered with a [`Status`].
-    Status,
-    /// Answered with an array of [`Peer`].
-    Peers,
-    /// Answered with an array of [`Route`].
-    Routes,
-    /// Answered with an [`Explanation`]. The destination is a node's name or id, or an address.
-    /// With a port, or anything in `sender`, the question is about those flows.
-    /// With `local` no other node is asked, so the paths have no hops.
-    Why {
-        destination: String,
-        #[serde(default)]
-        local: bool,
-        #[serde(flatten)]
-        sender: flows::Sender,
-    },
-    /// Answered with [`flows::Flows`].
-    Flows(flows::Query),
-    /// Answered with a [`history::History`].
-    History(history::Query),
-    /// Answered with an [`sla::Sla`].
-    Sla(sla::Query),
-    /// Answered with an array of [`sla::Series`].
-    SlaSeries,
-    /// Answered with the name of the site that a node or an address is in.
-    Site { destination: String },
-    /// Answered with a [`FleetMap`](crate::map::FleetMap). With `local` no other node is asked, and there are no flows.
-    Map {
-        #[serde(default)]
-        local: bool,
-        #[serde(default)]
-        flows: bool,
-    },
-    /// Has the node of that id do an errand, or with none this one. Only `neap` of the same version should send it.
-    Errand { node: Option<u16>, errand: errand::Errand },
-    /// Answered with [`Connections`].
-    Connections,
-    /// Reads the configuration file again. Answered with a [`Reloaded`], once it is in force.
-    Reload,
-    /// Answered with the policy in force as [`policy::Packed`], or with `null`.
-    Policy,
-    /// Checks a policy, and puts it in force on this node, from which it spreads. Answered with a [`policy::PolicyStatus`].
-    Apply { policy: policy::Packed },
-    /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
-    Drain { peer: Option<String> },
-    /// Ends that. With the ticket of a drain, it takes that request back, and ends what no other has asked for.
-    /// Answered with a [`Drained`].
-    Undrain {
-        peer: Option<String>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        ticket: Option<u64>,
-    },
-    /// Lifts the guards of a node that is gone, by its name or id, or of one prefix. Answered with a [`Forgotten`].
-    Forget { node: String },
-}
-
-impl Request {
-    /// An unknown key is an error: without its `peer`, a drain would be of the whole node.
-    pub fn parse(line: &[u8]) -> serde_json::Result<Self> {
-        let given: serde_json::Map<_, _> = serde_json::from_slice(line)?;
-        let request: Self = serde_json::from_slice(line)?;
-        // `deny_unknown_fields` would overlook the commands that have no fields.
-        let known = serde_json::to_value(&request)?;
-        match given.keys().find(|key| known.get(key).is_none()) {
-            Some(key) => {
-                Err(serde::de::Error::custom(format_args!("unknown key `{key}`; the form is {known}")))
-            }
-            None => Ok(request),
-        }
-    }
-
-    pub fn only_reads(&self) -> bool {
-        matches!(
-            self,
-            Self::Status
-                | Self::Policy
-                | Self::Peers
-                | Self::Routes
-                | Self::Flows(_)
-                | Self::Site { .. }
-                | Self::Why { local: true, .. }
-        )
-    }
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reloaded {
@@ -462,60 +378,6 @@ pub enum PeerState {
     Up,
 }
 
-/// Another node, and how it is reached.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Route {
-    pub id: u16,
-    /// Empty until the node's record arrives.
-    pub name: String,
-    /// The node's prefixes that this node accepts.
-    pub prefixes: Vec<IpNet>,
-    /// The node's prefixes that this node refuses.
-    pub refused: Vec<IpNet>,
-    /// Those that the node has lost its way to. They stay guarded.
-    #[serde(default)]
-    pub suspended: Vec<IpNet>,
-    pub metric_ms: Option<f64>,
-    /// The path crosses something that is drained or shunned.
-    #[serde(default)]
-    pub last_resort: bool,
-    /// One, or none if the node is unreachable.
-    pub next_hops: Vec<NextHop>,
-    /// The other paths that this node's own flows take.
-    #[serde(default)]
-    pub detours: Vec<Detour>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NextHop {
-    pub interface: String,
-    pub neighbour_id: u16,
-    #[serde(flatten)]
-    pub traffic: OwnTraffic,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Detour {
-    /// The peer that it leaves by.
-    pub interface: String,
-    /// The nodes after this one, by id and by name.
-    pub ids: Vec<u16>,
-    pub names: Vec<String>,
-    pub metric_ms: Option<f64>,
-    #[serde(flatten)]
-    pub traffic: OwnTraffic,
-}
-
-/// The running flows that enter the overlay at this node and take one path.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-#[serde(default)]
-pub struct OwnTraffic {
-    pub flows: usize,
-    pub rate_mbit: f64,
-    /// Whether flows that begin now start on it.
-    pub takes_new_flows: bool,
-}
-
 /// What the daemon may say to a [`Request`].
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -554,10 +416,4 @@ impl Answer {
     pub fn refused(why: impl Display) -> Self {
         Self::Refused(Refusal { error: why.to_string() })
     }
-}
-
-/// The answer to a request that the daemon will not serve.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Refusal {
-    pub error: String,
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
-use neap_api::control::errand::{self, Errand, Recall, Recalled, Traffic};
+use neap_api::control::errand::{Errand, Recall, Recalled, Traffic};
 use neap_api::control::history::{Direction, Entry, Event, Named, Query};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Explanation, Request, Route, Status};
 use serde::{Deserialize, Serialize};
@@ -138,7 +138,7 @@ impl Walk<'_> {
             limit,
             readings: true,
         };
-        errand::ask(self.socket, Some(id), Errand::Recall(recall))
+        control::ask_node(self.socket, Some(id), Errand::Recall(recall))
     }
 
     /// Asks all the nodes that are pending, and plans the visits to the next ones.
@@ -152,7 +152,7 @@ impl Walk<'_> {
             }
             questions.extend(nodes.into_iter().map(|node| (node, visit.clone(), rest.clone())));
         }
-        let answers = errand::for_each(self.socket, &questions, |(node, visit, _)| self.ask(visit, node.id));
+        let answers = control::for_each(self.socket, &questions, |(node, visit, _)| self.ask(visit, node.id));
         for ((node, visit, rest), answer) in questions.into_iter().zip(answers) {
             match answer {
                 Ok(recalled) => {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
-use neap_api::control::errand::{self, Errand, Heir};
+use neap_api::control::errand::{Errand, Heir};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route};
 use neap_api::map::{FleetMap, NodeState, Tunnel};
 use neap_packet::is_default;
@@ -68,11 +68,12 @@ impl Later {
         let pairs: Vec<_> = pairs.into_iter().map(|it| it.0).take(MOST_ASKED).collect();
 
         let servers = Vec::from_iter(BTreeSet::from_iter(pairs.iter().map(|it| it.1)));
-        let replies = errand::for_each(daemon, &servers, |&node| (node, replies(daemon, node)));
+        let replies = control::for_each(daemon, &servers, |&node| (node, replies(daemon, node)));
         let replies = BTreeMap::from_iter(replies);
-        let ask = |&(far, node): &_| errand::ask::<Vec<Heir>>(daemon, Some(far), Errand::Heirs { node });
+        let ask =
+            |&(far, node): &_| control::ask_node::<Vec<Heir>>(daemon, Some(far), Errand::Heirs { node });
         let mut later = Self::default();
-        for (&(far, node), heirs) in pairs.iter().zip(errand::for_each(daemon, &pairs, ask)) {
+        for (&(far, node), heirs) in pairs.iter().zip(control::for_each(daemon, &pairs, ask)) {
             for Heir { prefix, node: next, mbit: there, others, .. } in heirs.unwrap_or_default() {
                 let mbit = [there, replies[&node].get(&(prefix, far)).copied().unwrap_or(0.0)];
                 if next == node || mbit == [0.0; 2] {

@@ -13,7 +13,8 @@ mod table;
 pub mod turn;
 pub mod watch;
 
-pub use neap_api::map::{Findings, FleetMap, Flows, Node, NodeState, Trouble, Tunnel};
+pub use neap_api::findings::Findings;
+pub use neap_api::map::{FleetMap, Flows, Node, NodeState, Trouble, Tunnel};
 
 pub use self::export::{Exported, Guess, export, scenario_names};
 pub use self::page::page;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use neap_api::control::errand::{self, Errand, Measured};
+use neap_api::control::errand::{Errand, Measured};
 use neap_api::control::{self, Daemon, Error, Request};
 use neap_api::map::{FleetMap, Tunnel};
 use neap_api::text::Plain;
@@ -37,7 +37,7 @@ pub fn measure<'a>(
     wanted: &[(&'a Tunnel, f64)],
 ) -> Vec<(&'a Tunnel, Result<Measured, Error>)> {
     one_at_each_sender(daemon, wanted, |from, link, up_to_mbit| {
-        errand::ask(daemon, Some(from), Errand::Measure { link, up_to_mbit })
+        control::ask_node(daemon, Some(from), Errand::Measure { link, up_to_mbit })
     })
 }
 
@@ -55,7 +55,7 @@ pub(super) fn one_at_each_sender<'a, T: Send>(
         (tunnel, link.and_then(|link| test(tunnel.from_id, link, mbit)))
     };
     let senders: Vec<_> = by_sender.into_values().collect();
-    errand::for_each(daemon, &senders, |tunnels| Vec::from_iter(tunnels.iter().map(one)))
+    control::for_each(daemon, &senders, |tunnels| Vec::from_iter(tunnels.iter().map(one)))
         .into_iter()
         .flatten()
         .collect()

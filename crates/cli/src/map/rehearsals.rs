@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
+use neap_api::control;
 use neap_api::control::Daemon;
-use neap_api::control::errand::{self, Errand, Rehearsed};
+use neap_api::control::errand::{Errand, Rehearsed};
 use neap_api::map::{FleetMap, Tunnel};
 use neap_core::REHEARSED_FOR;
 
@@ -27,7 +28,7 @@ impl Rehearsals {
             takers.iter().take(MOST).map(|&(tunnel, capacity)| (&map.tunnels[tunnel], capacity * FILL));
         let wanted: Vec<_> = loads.filter(|it| !self.0.contains_key(&key(it.0))).collect();
         let results = one_at_each_sender(daemon, &wanted, |from, link, mbit| {
-            errand::ask::<Rehearsed>(daemon, Some(from), Errand::Rehearse { link, mbit })
+            control::ask_node::<Rehearsed>(daemon, Some(from), Errand::Rehearse { link, mbit })
         });
         let has_failed = results.iter().any(|it| it.1.as_ref().is_ok_and(|it| it.limit_mbit.is_some()));
         self.0.extend(results.into_iter().map(|(tunnel, result)| (key(tunnel), result.ok())));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
-use neap_api::control::errand::{self, Errand, Heir, Replies};
+use neap_api::control::errand::{Errand, Heir, Replies};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
 use neap_api::map::FleetMap;
 use neap_packet::is_default;
@@ -38,7 +38,8 @@ impl Shared {
     /// It is for the senders to say who may serve a prefix. An exit, for one, does not accept another's default route.
     pub(super) fn ask(daemon: &dyn Daemon, own: &Status) -> Result<Self, Error> {
         let routes: Vec<Route> = control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?;
-        let heirs: Vec<Heir> = errand::ask(daemon, None, Errand::Heirs { node: own.id }).unwrap_or_default();
+        let heirs: Vec<Heir> =
+            control::ask_node(daemon, None, Errand::Heirs { node: own.id }).unwrap_or_default();
         let mut shared = Self {
             me: own.id,
             prefixes: heirs.iter().filter(|it| !it.lost.is_empty()).map(|it| it.prefix).collect(),
@@ -100,7 +101,7 @@ impl<'a> Choice<'a> {
 
 /// What the node sends from each of its prefixes to each other node. A node that does not say sends nothing.
 pub(super) fn replies(daemon: &dyn Daemon, node: u16) -> BTreeMap<(IpNet, u16), f64> {
-    let replies: Vec<Replies> = errand::ask(daemon, Some(node), Errand::Replies).unwrap_or_default();
+    let replies: Vec<Replies> = control::ask_node(daemon, Some(node), Errand::Replies).unwrap_or_default();
     replies.iter().map(|it| ((it.prefix, it.to), it.mbit)).collect()
 }
 
@@ -134,10 +135,11 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
     let mut partners = Vec::from_iter(partners);
     partners.sort_by(|a, b| b.1.total_cmp(&a.1));
     let (replies, mut choice) = (replies(daemon, me), Choice::new(map, &Drain::Node(me)));
-    let ask = |&(far, _): &_| errand::ask::<Vec<Heir>>(daemon, Some(far), Errand::Heirs { node: me }).ok();
-    let mut answers = errand::for_each(daemon, &partners[..partners.len().min(MOST_ASKED)], ask).into_iter();
+    let ask =
+        |&(far, _): &_| control::ask_node::<Vec<Heir>>(daemon, Some(far), Errand::Heirs { node: me }).ok();
+    let mut answers = control::for_each(daemon, &partners[..partners.len().min(MOST_ASKED)], ask).into_iter();
     // An exit that has been forgotten here is retired, though its clients may still remember it.
-    let known: BTreeSet<u16> = errand::ask(daemon, None, Errand::Known).unwrap_or_default();
+    let known: BTreeSet<u16> = control::ask_node(daemon, None, Errand::Known).unwrap_or_default();
     let is_remembered = |nodes: &[u16]| nodes.iter().any(|it| known.contains(it));
     let mut handover = Handover::default();
     for (far, total) in partners {

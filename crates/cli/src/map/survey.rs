@@ -53,7 +53,7 @@ pub fn tunnels_called(
     me: u16,
     peer: &str,
 ) -> Result<BTreeSet<usize>, Error> {
-    let links: Vec<u16> = errand::ask(daemon, None, Errand::Links { peer: peer.into() })?;
+    let links: Vec<u16> = control::ask_node(daemon, None, Errand::Links { peer: peer.into() })?;
     let is_out = |it: &Tunnel| it.from_id == me && it.link.is_some_and(|link| links.contains(&link));
     let far_ends: Vec<_> = map.tunnels.iter().filter(|it| is_out(it)).map(|it| (it.to_id, it.key)).collect();
     // Where the two ends cannot be paired, every tunnel back may be the one.
@@ -80,7 +80,7 @@ fn spread(map: &FleetMap, owner: u16, senders: &Senders) -> Vec<Demand> {
 }
 
 fn relayed(daemon: &dyn Daemon) -> Result<Senders, Error> {
-    errand::ask(daemon, None, Errand::Senders { link: None, limit: OWN_SENDERS })
+    control::ask_node(daemon, None, Errand::Senders { link: None, limit: OWN_SENDERS })
 }
 
 /// If a tunnel's sender does not say whose its load is, all of that must get from one end to the other.
@@ -89,7 +89,7 @@ fn crossing(daemon: &dyn Daemon, map: &FleetMap, me: u16, tunnels: &BTreeSet<usi
         let it = &map.tunnels[tunnel];
         let limit = if it.from_id == me { OWN_SENDERS } else { FAR_SENDERS };
         let senders = Errand::Senders { link: it.link, limit };
-        match (errand::ask(daemon, Some(it.from_id), senders), it.to_id.zip(it.load_mbit)) {
+        match (control::ask_node(daemon, Some(it.from_id), senders), it.to_id.zip(it.load_mbit)) {
             (Ok(senders), _) => spread(map, it.from_id, &senders),
             (Err(_), load) => Vec::from_iter(load.map(|(to, mbit)| leaving(tunnel, [it.from_id, to], mbit))),
         }

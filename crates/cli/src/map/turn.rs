@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use neap_api::control::errand::{self, Errand};
+use neap_api::control::errand::Errand;
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
 use neap_api::text::Plain;
 
@@ -44,7 +44,7 @@ impl Drop for Ending<'_> {
 
 /// The drain whose turn it is, if the umpire says.
 fn ask(daemon: &dyn Daemon, umpire: u16, drain: &str, seconds: u8) -> Option<String> {
-    errand::ask(daemon, Some(umpire), Errand::Turn { drain: drain.into(), seconds }).ok()
+    control::ask_node(daemon, Some(umpire), Errand::Turn { drain: drain.into(), seconds }).ok()
 }
 
 /// Asks the umpires in order, until one names another drain. Gives the last name, unless all are silent.
@@ -85,7 +85,7 @@ impl Turn {
         }
         let (turn, result) = (Self::default(), Mutex::new(None));
         let extend =
-            |seconds| drop(errand::for_each(daemon, &umpires, |&it| ask(daemon, it, &drain, seconds)));
+            |seconds| drop(control::for_each(daemon, &umpires, |&it| ask(daemon, it, &drain, seconds)));
         daemon.side_by_side(2, &|number| {
             if number == 0 {
                 let _ending = Ending(&turn);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ipnet::IpNet;
-use neap_api::control::errand::{self, Errand, Senders};
+use neap_api::control::errand::{Errand, Senders};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
 use neap_api::map::{FleetMap, Tunnel};
 
@@ -118,7 +118,7 @@ impl Watch {
             // Traffic may leave a tunnel as soon as its loss is known, and then nobody can say whose it was. If traffic
             // is back on what is drained, it is taken to be that.
             let is_back = !losing.is_empty() && is_back();
-            let is_ours = errand::for_each(daemon, &losing, |(it, _)| {
+            let is_ours = control::for_each(daemon, &losing, |(it, _)| {
                 let Taker { most_mbit, losses, .. } = &takers[&key(it)];
                 !losses.is_empty()
                     || is_back && it.load_mbit < Some(LEFT * most_mbit)
@@ -143,7 +143,7 @@ impl Watch {
     /// Whether the tunnel carries traffic that the drain has moved. If its sender does not say, it may.
     fn is_carried(&self, daemon: &dyn Daemon, prefixes: &Prefixes, tunnel: &Tunnel) -> bool {
         let (owner, link) = key(tunnel);
-        let senders = errand::ask(daemon, Some(owner), Errand::Senders { link, limit: FAR_SENDERS });
+        let senders = control::ask_node(daemon, Some(owner), Errand::Senders { link, limit: FAR_SENDERS });
         let Ok(Senders { listed, .. }) = senders else { return true };
         let ends = listed.iter().map(|it| [it.from, it.to]);
         let has_moved = |[from, to]: [u16; 2]| {

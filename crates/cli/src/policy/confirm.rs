@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use neap_api::control::errand::{self, Errand};
 use neap_api::control::policy::{PolicyStatus, hex};
-use neap_api::control::{Daemon, Error};
+use neap_api::control::{self, Daemon, Error};
 use neap_api::map::{FleetMap, NodePolicy, NodeState};
 use neap_api::text::Plain;
 use neap_config::policy::Policy;
@@ -155,9 +155,10 @@ impl<'a> Confirmations<'a> {
             };
             self.lacks.insert(id, lack);
         }
-        let ask =
-            |&id: &u16| (daemon.now() < end + ASK_FOR).then(|| errand::ask(daemon, Some(id), Errand::Policy));
-        for (&id, answer) in asked.iter().zip(errand::for_each(daemon, &asked, ask)) {
+        let ask = |&id: &u16| {
+            (daemon.now() < end + ASK_FOR).then(|| control::ask_node(daemon, Some(id), Errand::Policy))
+        };
+        for (&id, answer) in asked.iter().zip(control::for_each(daemon, &asked, ask)) {
             match answer.map(|answer| self.lack(answer)) {
                 Some(Some(lack)) => _ = self.lacks.insert(id, lack),
                 Some(None) => _ = (self.lacks.remove(&id), self.confirmed.insert(id)),
@@ -216,10 +217,12 @@ impl<'a> Confirmations<'a> {
         let neighbours = Vec::from_iter(&BTreeSet::from_iter(down.map(|it| it.from_id)) & &self.confirmed);
         let ask = |&id: &u16| {
             (daemon.now() < end + ASK_FOR)
-                .then(|| errand::ask::<PolicyStatus>(daemon, Some(id), Errand::Policy).ok())?
+                .then(|| control::ask_node::<PolicyStatus>(daemon, Some(id), Errand::Policy).ok())?
         };
-        for id in
-            errand::for_each(daemon, &neighbours, ask).into_iter().flatten().flat_map(|it| it.conflicting_ids)
+        for id in control::for_each(daemon, &neighbours, ask)
+            .into_iter()
+            .flatten()
+            .flat_map(|it| it.conflicting_ids)
         {
             if let Some(lack @ (Reason::Unreachable, _)) = self.lacks.get_mut(&id) {
                 let version = self.policy.version;

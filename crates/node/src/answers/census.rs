@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use neap_api::control::Answer;
-use neap_api::map::Findings;
+use neap_api::findings::Findings;
 use neap_core::{NoTraffic, NodeId, Time};
 
 use super::view::View;

@@ -1,13 +1,10 @@
 //! The whole fleet as `neap map` shows it: every node, and each direction of every tunnel.
 
-mod findings;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::findings::Findings;
 use crate::text::Plain;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

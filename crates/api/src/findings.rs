@@ -8,9 +8,9 @@ use neap_core::wire::{Adjacency, NodeFacts, TunnelFacts, TunnelState};
 use neap_core::{Answers, Condition, Metric, NodeId, Router};
 use serde::{Serialize, Serializer};
 
-use super::{FleetMap, Flows, Node, NodePolicy, NodeState, Tunnel};
 use crate::control::policy::hex;
 use crate::control::tenants::digest_text;
+use crate::map::{FleetMap, Flows, Node, NodePolicy, NodeState, Tunnel};
 use crate::units::{MBIT, excess_share, millis};
 
 /// Quick to gather. It is serialised as a [`FleetMap`], so that work falls to the client's thread.
