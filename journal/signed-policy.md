@@ -1,0 +1,56 @@
+# One signed policy
+
+A stolen node stayed in the network because one of its peers missed a reload, and nothing showed that. One new network rewrote every configuration, since each ended in the same `may_announce` table.
+
+Only the chosen design was built. The other options below were dropped by reasoning, not by measurement.
+
+## Where it travels
+
+| option | verdict |
+|---|---|
+| In the reliable stream, or as errands | Both need an epoch. A node would have to admit a neighbour in order to learn whether it may. |
+| Each node's version in its record, for confirmations | Every change would make every node fetch every record. |
+| **Frames beneath the routing protocol, and a summary on each opening greeting** | Chosen. The summary costs no round trip in a restart, cannot be stale, and its absence shows a node that follows no policy. 0.3.0 skips the frame. |
+
+Refusing a neighbour is only withholding its greeting, so the core has no new state. Revoked keys and interfaces are taken out of the configuration, as by a reload.
+Confirmations come by census. 0.3.0 drops the new fields as a relay, so the nodes that are left are asked by errand, which also gives the reasons.
+
+## What a starting node can know
+
+A dead peer and a peer that is cut off look the same, so a node that only the stolen one answers must either hang or admit it. It admits it after 3 s (bug 629, open).
+A quorum would hang a node with two peers and one dead. Policies that expire would stop a fleet whose administrator is away.
+
+The protection is therefore on the other side: a node that has a revocation begins no epoch with one that lacks it. Without that rule, the tunnel to the stale node came back before a policy of 200 kB had crossed it.
+
+The price is 3 s more for a start after a crash, if any peer is dead. A node with a wrong key also stays out once anything is revoked.
+
+## What the tester found
+
+| bug | wrong guess | now |
+|---|---|---|
+| 625 | The tunnels to a revoked node could be derived from the inventory each time. Tidying the inventory reopened them, and the node came back under another id. | They are carried from policy to policy, and reopening one needs `--reinstate`. |
+| 626 | Only taking a prefix away cuts it off. A longer prefix at another node does too. | It needs `--force`. |
+| 627 | Guards need only be kept. A blank node never had them, and sent the revoked network's traffic by its default route. | The policy lists those prefixes. |
+| 628 | After an orderly restart 0.1 s is enough. With a gap of 3 s, 43 to 48 of the stolen node's packets arrived. | After a gap of over 1 s, the peers that were up get the whole wait. |
+| 630 | Of two files with one version neither is behind, so both may be admitted. | One that lacks a revocation is refused. A later version still crosses the tunnel. |
+| 631 | A later policy undoes any earlier one. A network around the endpoints of `interface` tunnels ended them, and stayed guarded as its owner was unreachable. | Taking a network from an unreachable node lifts its guard. The outage itself is open: Neap does not know those endpoints. |
+| 632 | A node with no policy yet can work like one that follows none. It carried traffic between tenants. | It announces only its addresses. |
+
+## Figures
+
+`scripts/bench-policy 300` and `scripts/bench-policy 300 5000`, three runs each on 32 cores of an AMD EPYC with ext4, before the fixes above. Tunnels have no delay. On real ones each hop adds one and a half round trips, and one more for each further 32 kB.
+Times are in seconds from the start of `neap apply`.
+
+| inventory | change | `neap fleet` | files | stored on all 300 | the command ends |
+|---|---|---|---|---|---|
+| 300 nodes, 27 kB | first policy | 0.07 to 0.10 | 301 | 1.67, 1.62, 2.21 | 3.95, 2.87, 3.57 |
+| | a new network | 0.03 to 0.05 | 1 | 0.61, 0.30, 0.26 | 1.46, 1.12, 1.12 |
+| | a revocation | 0.04 to 0.05 | 8 | 0.38, 0.34, 0.25 | 1.19, 1.50, 1.12 |
+| 5,000 nodes, 482 kB | first policy | 2.30 to 3.68 | 5,001 | 6.13, 4.42, 4.72 | 7.25, 5.19, 5.23 |
+| | a new network | 0.67 to 1.12 | 1 | 3.56, 3.16, 3.11 | 4.24, 4.24, 4.21 |
+| | a revocation | 0.64 to 1.24 | 8 | 3.42, 3.23, 3.02 | 4.28, 4.23, 3.24 |
+
+The first policy makes 300 daemons add 300 routes each in one kernel, which is the likely reason why it is slower. The command cannot end in under a second, as that is the gap between two censuses.
+A large policy is sent whole for every change, and each hop checks it before passing it on. Sending differences is the next step if that matters.
+
+The kernel thread checks and parses a policy, and another thread stores it. The control thread still compiles classes and tenants. In one run each, its longest silence to a client was 22 ms for 10,000 tenants in 3.7 MB and 31 ms for 10,000 classes, against 7 ms at rest.
