@@ -284,7 +284,7 @@ impl<B: Deref<Target = [u8]>> Ip<B> {
     pub(crate) fn hash_with(&self, flow: u64) -> u64 {
         let addresses = if self.is_v4() { &self.0[12..V4_HEADER] } else { &self.0[8..V6_HEADER] };
         let words = addresses.as_chunks().0.iter().map(|&word| u64::from_be_bytes(word));
-        words.chain([flow, 0]).fold(0, mix)
+        mix(mix(words.fold(0, mix), flow), 0)
     }
 }
 

@@ -52,8 +52,14 @@ impl<'a> Options<'a> {
     }
 
     /// Whether there is a critical option besides the [`Sequence`].
+    #[inline]
     pub fn has_unknown_critical(self) -> bool {
-        self.iter().skip(self.sequence().is_some().into()).any(|(kind, _)| kind >= FIRST_CRITICAL)
+        self.has_critical() && self.after_sequence().has_critical()
+    }
+
+    #[inline(never)]
+    fn after_sequence(self) -> Self {
+        self.sequence().map_or(self, |_| Self(&self.0[1 + usize::from(self.0[0] & 0xf)..]))
     }
 
     /// The options of a protected packet come first, so that one byte tells every other packet apart.
