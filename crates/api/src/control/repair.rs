@@ -1,5 +1,6 @@
 //! What the protection of a class has cost and saved.
 
+use neap_core::NoSecondPath;
 use serde::{Deserialize, Serialize};
 
 use super::history::Named;
@@ -24,6 +25,13 @@ pub struct Repair {
 pub struct RouteRepair {
     pub class: String,
     pub node: Named,
+    /// Copies are being sent. Without a second path they take the flow's own.
+    pub sends_copies: bool,
+    /// The nodes after this one, or none and the reason for that.
+    pub second_path: Vec<String>,
+    pub no_second_path: Option<NoSecondPath>,
+    /// The relays that both paths pass.
+    pub shared_relays: Vec<String>,
     #[serde(flatten)]
     pub repair: Repair,
 }

@@ -88,6 +88,7 @@ fn nothing_is_lost_or_late_when_either_path_fails() {
     ];
     for (index, fault) in faults.into_iter().enumerate() {
         let (mut network, stream) = start(build(4, &DIAMOND), 4, 100);
+        assert!(tables::why(&network.why(1, "node4").unwrap()).contains("by node3 > node4"));
         fault(&mut network);
         network.run_for(Span::secs(12));
         assert_eq!(network.lost(&[stream]), 0, "fault {index}");
@@ -127,7 +128,10 @@ fn the_ingress_shows_exactly_what_was_saved_and_what_was_not() {
     let [own, relayed] = [1, 2].map(|node| tables::flows(&flows(&mut network, node, None)));
     for shown in [own, tables::status(&network.status(1)), tables::why(&network.why(1, "node3").unwrap())] {
         let row = shown.lines().skip_while(|line| !line.starts_with("PROTECTED")).nth(1).unwrap_or_default();
-        assert_eq!(row.split_whitespace().nth_back(2), Some("7"), "{shown}");
+        assert!(
+            row.contains(" 7 ") && (row.contains("all nodes") || row.contains("on the same path")),
+            "{shown}"
+        );
     }
     assert!(relayed.contains(" copies "));
 }

@@ -49,6 +49,8 @@ impl AddAssign for RepairCounts {
 pub struct RepairTotal {
     pub dest: NodeId,
     pub class: ClassId,
+    /// The egress has granted a session, without which no copy is sent.
+    pub has_session: bool,
     pub counts: RepairCounts,
 }
 
@@ -177,7 +179,12 @@ impl Outbound {
         let mut totals = Vec::new();
         for shard in self.shards.all() {
             let senders = shard.senders.iter();
-            totals.extend(senders.map(|(&(dest, class), it)| RepairTotal { dest, class, counts: it.counts }));
+            totals.extend(senders.map(|(&(dest, class), it)| RepairTotal {
+                dest,
+                class,
+                has_session: it.session.is_some(),
+                counts: it.counts,
+            }));
         }
         totals
     }

@@ -466,3 +466,22 @@ fn fragments_keep_their_flows_order_and_share_no_other_flows_drops() {
     assert!(light.is_sorted(), "{light:?}");
     assert_eq!(light.len(), 60 * 6);
 }
+
+#[test]
+fn copies_get_only_what_originals_of_any_priority_leave() {
+    let mut packet = udp4(1, 2, 64, 9);
+    let packet = IpPacket::parse(&mut packet).unwrap();
+    let (mut queue, mut sent) = (FlowQueue::new(Time(0), OVERHEAD), [0, 0]);
+    for now in (0..20_000).map(|tick| Time(tick * TICK.0)) {
+        for (priority, is_copy, every) in [(Priority::High, true, 500), (Priority::Low, false, 1600)] {
+            let mut offer = Offer::new(NodeId(1), priority, 1000 - OVERHEAD, &packet);
+            offer.is_copy = is_copy;
+            if now.0 % every == 0 {
+                queue.push(now, RATE, offer, &mut vec![is_copy.into(); 1000 - OVERHEAD]);
+            }
+        }
+        queue.release(now, RATE, |datagram| sent[usize::from(datagram[0])] += 1);
+    }
+    assert!(sent[0] == 1250 && (740..760).contains(&sent[1]), "{sent:?}");
+    assert!(queue.totals().dropped.packets == 0 && queue.take_dropped_copies() > 3100);
+}
