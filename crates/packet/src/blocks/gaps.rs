@@ -58,8 +58,16 @@ impl Gaps {
 pub(super) struct Stalls {
     /// When the last packet was delivered, and the latest microsecond at which any was sent.
     last: Option<(Time, i64)>,
-    /// The longest silence of the last second or so: when it ended, its length, and between which packets it fell.
-    longest: (Time, Span, Range<i64>),
+    /// The longest two of the last second or so, as one may be the sender's pause.
+    longest: [Silence; 2],
+}
+
+#[derive(Default)]
+struct Silence {
+    ended: Time,
+    length: Span,
+    /// The microseconds between the sending of the packets before and after it.
+    skipped: Range<i64>,
 }
 
 /// The time from one delivery to the next.
@@ -79,18 +87,20 @@ impl Stalls {
         let latest = self.last.map_or((at, sent), |last| (at.max(last.0), sent.max(last.1)));
         let (last_at, last_sent) = self.last.replace(latest)?;
         let (silence, spacing) = (at - last_at, after(last_sent));
-        let (ended, longest, between) = &self.longest;
-        let stall = match () {
+        let stall = match self.longest.iter().find(|it| it.skipped.contains(&sent)) {
             // The packet has been overtaken, so the silence in which it was due was no pause of the sender's.
-            () if between.start < sent && sent < between.end => {
-                *longest - Some(after(between.start)).filter(|&it| it > STEADY).unwrap_or_default()
+            Some(due) => {
+                due.length - Some(after(due.skipped.start)).filter(|&it| it > STEADY).unwrap_or_default()
             }
-            () if spacing <= STEADY && silence - spacing >= INTERRUPTS => silence,
-            () if spacing <= SLOWEST => silence - spacing,
-            () => Span::ZERO,
+            None if spacing <= STEADY && silence - spacing >= INTERRUPTS => silence,
+            None if spacing <= SLOWEST => silence - spacing,
+            None => Span::ZERO,
         };
-        if silence > *longest || at - *ended > SLOWEST {
-            self.longest = (at, silence, last_sent..sent);
+        let weight = |it: &Silence| if at - it.ended > SLOWEST { Span::ZERO } else { it.length };
+        if let Some(least) =
+            self.longest.iter_mut().min_by_key(|it| weight(it)).filter(|it| weight(it) < silence)
+        {
+            *least = Silence { ended: at, length: silence, skipped: last_sent + 1..sent };
         }
         Some(Interval { silence, spacing, stall })
     }
@@ -146,6 +156,6 @@ mod tests {
                 .filter_map(|(at, sent)| stalls.take(Time(at * 1000), sent as i64 * 1000));
             all.map(|it| it.stall.0 / 1000).max().unwrap()
         };
-        assert_eq!([0..0, 200..300, 200..900].map(longest), [0, 120, 220]);
+        assert_eq!([0..0, 200..300, 200..900, 4200..4300].map(longest), [0, 120, 220, 120]);
     }
 }
