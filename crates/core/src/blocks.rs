@@ -94,4 +94,6 @@ pub struct InStep {
     pub since: Time,
     /// How far the delays would be out if every tunnel on the path were equally long both ways.
     pub skew: Span,
+    /// The reported delays are known to be too long by so many microseconds.
+    pub slip: i32,
 }

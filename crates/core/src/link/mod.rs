@@ -48,7 +48,7 @@ use self::rest::RESTING_PATIENCE;
 use self::sample::Diagnosis;
 use self::shun::Shun;
 use crate::rivals::RivalCost;
-use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding};
+use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding, PathSkew};
 use crate::{
     Arrival, Condition, Directions, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port,
     Rate, Reading, Span, Time,
@@ -578,7 +578,7 @@ impl Link {
     }
 
     /// See [`Skew::measured`].
-    pub fn measured_skew(&self, now: Time) -> Option<i32> {
+    pub fn measured_skew(&self, now: Time) -> Option<PathSkew> {
         self.skew.measured(now)
     }
 

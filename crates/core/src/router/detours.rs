@@ -88,7 +88,7 @@ impl Traffic {
                 let hops_left = hops_left.min(MAX_HOPS as u8) - 1;
                 if let Body::Poll(poll) = &mut notice.body {
                     let skew = node.links[link.index()].as_ref().and_then(|it| it.measured_skew(node.now));
-                    poll.skew = poll.skew.zip(skew).and_then(|(sum, more)| sum.checked_add(more));
+                    poll.skew = poll.skew.zip(skew).map(|(sum, more)| sum.plus(more));
                 }
                 let is_routine = matches!(
                     notice.body,

@@ -34,7 +34,7 @@ pub use padding::Padding;
 pub use pause::Pause;
 pub use policy::{Introduction, PolicyFrame, PolicySummary};
 pub use probe::{Claim, Detail, Elasticity, Hop, Probe, Purpose};
-pub use receipt::{FarClock, Poll, Receipt};
+pub use receipt::{FarClock, PathSkew, Poll, Receipt};
 
 use crate::NodeId;
 

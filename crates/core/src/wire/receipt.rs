@@ -23,8 +23,8 @@ pub struct Poll {
     /// Each flow's [digest](crate::FlowId::digest).
     pub flows: Vec<u16>,
     pub blocks: Vec<BlockQuery>,
-    /// The sum of the skews of the links so far, in microseconds. It is `None` once a link has had none.
-    pub skew: Option<i32>,
+    /// The sum of the skews of the links so far. It is `None` once a link has had none.
+    pub skew: Option<PathSkew>,
 }
 
 /// To an ingress, in answer to its poll.
@@ -52,7 +52,34 @@ pub struct FarClock {
     /// For at least this long it has not jumped.
     pub steady_for: Span,
     /// [`Poll::skew`] as it arrived.
-    pub skew: i32,
+    pub skew: PathSkew,
+}
+
+/// How much longer than half its round trip a path seems by its ends' virtual clocks, in two parts of microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PathSkew {
+    /// The part that may be real.
+    pub asymmetry: i32,
+    /// The part that the clocks are known to have made.
+    pub slip: i32,
+}
+
+impl PathSkew {
+    pub(crate) fn plus(self, other: Self) -> Self {
+        Self {
+            asymmetry: self.asymmetry.saturating_add(other.asymmetry),
+            slip: self.slip.saturating_add(other.slip),
+        }
+    }
+
+    fn encode(self, out: &mut Vec<u8>) {
+        out.varint(zigzag(self.asymmetry));
+        out.varint(zigzag(self.slip));
+    }
+
+    fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
+        Ok(Self { asymmetry: unzigzag(body.varint()?), slip: unzigzag(body.varint()?) })
+    }
 }
 
 impl Poll {
@@ -64,12 +91,12 @@ impl Poll {
     pub const MOST_BLOCKS_ALONE: usize = MAX_HOPS;
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        out.push(self.number << 2 | u8::from(self.urgent));
+        out.push(self.number << 2 | u8::from(self.skew.is_some()) << 1 | u8::from(self.urgent));
         put_list(out, &self.streams, |id, out| out.push(id.bits()));
         out.varint(self.flows.len() as u64);
         out.extend(self.flows.iter().flat_map(|digest| digest.to_be_bytes()));
         put_list(out, &self.blocks, put_query);
-        out.varint(self.skew.map_or(0, |skew| zigzag(skew).saturating_add(1)));
+        self.skew.inspect(|skew| skew.encode(out));
     }
 
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
@@ -79,7 +106,8 @@ impl Poll {
             return Err(Malformed::Range);
         }
         let flows = (0..count).map(|_| body.array().map(u16::from_be_bytes)).collect::<Decoded<_>>()?;
-        let (blocks, skew) = (list(body, query)?, body.varint::<u32>()?.checked_sub(1).map(unzigzag));
+        let (blocks, skew) =
+            (list(body, query)?, (first & 2 != 0).then(|| PathSkew::decode(body)).transpose()?);
         if blocks.len() > Self::MOST_BLOCKS && count > 0 {
             return Err(Malformed::Range);
         }
@@ -122,7 +150,7 @@ impl Receipt {
             out.push(era.generation);
             out.node(era.founder);
             out.varint(steps(steady_for));
-            out.varint(zigzag(skew));
+            skew.encode(out);
         }
         put_list(out, &self.reports.blocks, put_report);
     }
@@ -141,7 +169,7 @@ impl Receipt {
         }
         if flags & 2 != 0 {
             let era = Era { generation: body.u8()?, founder: body.node()? };
-            clock = Some(FarClock { era, steady_for: age(body)?, skew: unzigzag(body.varint()?) });
+            clock = Some(FarClock { era, steady_for: age(body)?, skew: PathSkew::decode(body)? });
         }
         Ok(Self {
             number: first >> 2,

@@ -6,8 +6,8 @@ use ipnet::IpNet;
 use neap_core::wire::{
     Ack, Adjacency, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
     Elasticity, Era, FarClock, FlowGroup, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members, Message,
-    NodeFacts, Notice, Offer, Packet, Parallel, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release,
-    Request, Scope, Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
+    NodeFacts, Notice, Offer, Packet, Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt, RecordPart,
+    Release, Request, Scope, Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, Histogram, Label, LinkId,
@@ -162,6 +162,10 @@ impl Dice {
         Release { link: self.link(), dest: self.node(), rate: self.rate(), clearing_harm: self.rate() }
     }
 
+    fn skew(&mut self) -> PathSkew {
+        PathSkew { asymmetry: self.u32().cast_signed(), slip: self.u32().cast_signed() }
+    }
+
     fn block(&mut self) -> BlockId {
         BlockId { class: self.u16(), number: self.u16() % BlockId::NUMBERS }
     }
@@ -206,7 +210,7 @@ impl Dice {
             clock: self.maybe(|it| FarClock {
                 era: Era { generation: 3, founder: it.node() },
                 steady_for: age(it),
-                skew: it.u32().cast_signed(),
+                skew: it.skew(),
             }),
         }
     }
@@ -227,7 +231,7 @@ impl Dice {
                     sent: it.u32(),
                     is_overdue: it.flag(),
                 }),
-                skew: self.maybe(|it| it.u32().cast_signed() / 2),
+                skew: self.maybe(Self::skew),
             }),
             5 => Body::Receipt(self.receipt()),
             6 => Body::Evict { link: self.link(), dest: self.node() },

@@ -4,8 +4,8 @@ use neap_core::wire::{
     Ack, Adjacency, Annex, Attachment, Body, Capabilities, Car, Census, CensusBody, Claim, ClockState,
     Detail, Echo, Elasticity, Era, FarClock, FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS,
     MAX_SEGMENT, Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding, Parallel,
-    Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment, Traits, TunnelFacts,
-    TunnelReading, TunnelState, Update, WantMembers,
+    PathSkew, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment, Traits,
+    TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, EpochTag, Histogram,
@@ -355,9 +355,9 @@ fn messages() -> Vec<(Message, &'static str)> {
                     sent: 100,
                     is_overdue: true,
                 }],
-                skew: Some(-1),
+                skew: Some(PathSkew { asymmetry: -1, slip: 1 }),
             })),
-            "13 12 0009 0102 40 05 09 01 21 01 0a0b 01 8123 05 64 02",
+            "13 13 0009 0102 40 05 0b 01 21 01 0a0b 01 8123 05 64 01 02",
         ),
         (
             notice(Body::Receipt(Receipt {
@@ -374,10 +374,10 @@ fn messages() -> Vec<(Message, &'static str)> {
                 clock: Some(FarClock {
                     era: Era { generation: 1, founder: dest },
                     steady_for: Span::secs(3),
-                    skew: 2,
+                    skew: PathSkew { asymmetry: 2, slip: 0 },
                 }),
             })),
-            "13 24 0009 0102 40 06 0a 01 21 64 01 05 10 07 08 01 0102 18 04 01 0123 05 64 02 04 63 00 01 01 0e 03 14 09 01",
+            "13 25 0009 0102 40 06 0a 01 21 64 01 05 10 07 08 01 0102 18 04 00 01 0123 05 64 02 04 63 00 01 01 0e 03 14 09 01",
         ),
         (census(CensusBody::Question { flows: true }), "18 07 0009 0102 40 07 02"),
         (

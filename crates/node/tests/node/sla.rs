@@ -94,12 +94,16 @@ fn assert_delays(network: &Network, game: StreamId, row: &Row) {
 
 #[track_caller]
 fn assert_gap(network: &Network, game: StreamId, row: &Row) {
+    let seen = longest_gap_ms(network, game);
+    assert!((row.longest_gap_ms.unwrap() - seen).abs() <= 30.0, "a gap of {seen} ms: {row:?}");
+}
+
+fn longest_gap_ms(network: &Network, game: StreamId) -> f64 {
     let mut arrivals = Vec::from_iter(
         network[game].arrived.iter().map(|(&number, it)| network[game].sent[number] + it.delay),
     );
     arrivals.sort();
-    let seen = arrivals.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap().as_secs() * 1e3;
-    assert!((row.longest_gap_ms.unwrap() - seen).abs() <= 30.0, "a gap of {seen} ms: {row:?}");
+    arrivals.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap().as_secs() * 1e3
 }
 
 #[track_caller]
@@ -201,7 +205,12 @@ fn a_long_outage_is_lacking_although_the_host_refuses_the_packets() {
     network.run_for(Span::secs(10));
     let (row, lacking) = finish(&mut network, game);
     // The last block before the cut is never reported, so the gap begins only when the route goes.
-    assert!((300_000.0..300_300.0).contains(&row.longest_gap_ms.unwrap()) && row.lost > 450, "{row:?}");
+    assert!(
+        (0.0..500.0).contains(&(longest_gap_ms(&network, game) - row.longest_gap_ms.unwrap()))
+            && row.lost > 450,
+        "{row:?}"
+    );
+    assert_delays(&network, game, &row);
     assert_eq!(lacking, [Reason::Unreachable, Reason::NoReport]);
 }
 

@@ -22,6 +22,8 @@ const LOST_AFTER: Span = Span::secs(4);
 /// A block without a report is given up after this long, or sooner if none is to be expected.
 const AWAITED_FOR: Span = Span::secs(60);
 const AWAITED_FROM_OLD_VERSION: Span = Span::secs(10);
+/// A smaller slip of the clocks is not corrected, since that rounds each delay a second time.
+const LEAST_SLIP_US: u32 = 300;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Departure {
@@ -175,8 +177,15 @@ impl Block {
         outcome.lost += lost;
         outcome.lost_before_repair += lost.max(unarrived);
         match clocks {
-            Some(InStep { skew, .. }) => {
-                Outcome { delays: report.delays, worst: report.worst, skew, ..outcome }
+            Some(InStep { skew, slip, .. }) => {
+                let slip = if slip.unsigned_abs() < LEAST_SLIP_US { 0 } else { i64::from(slip) };
+                let corrected = |delay: Span| Span(delay.0.saturating_add_signed(-slip));
+                report
+                    .delays
+                    .buckets()
+                    .for_each(|(delay, packets)| outcome.delays.add(corrected(delay), packets));
+                let worst = if outcome.delays.packets() > 0 { corrected(report.worst) } else { Span::ZERO };
+                Outcome { worst, skew, ..outcome }
             }
             None => outcome,
         }

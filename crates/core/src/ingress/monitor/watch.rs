@@ -10,7 +10,7 @@ use crate::ingress::probes::{Probes, is_same, steps};
 use crate::link::{NEARLY_FAILED, SHUNNED};
 use crate::map::Step;
 use crate::node::Node;
-use crate::wire::{Body, Hop, Poll, Probe, Purpose, Receipt};
+use crate::wire::{Body, Hop, PathSkew, Poll, Probe, Purpose, Receipt};
 use crate::{
     FlowId, FlowSent, InStep, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId, StreamMeter,
     Time,
@@ -163,7 +163,7 @@ impl Watch {
             streams: streams.iter().map(|it| it.id).collect(),
             flows: flows.iter().map(|it| it.id.digest()).collect(),
             blocks,
-            skew: Some(0),
+            skew: Some(PathSkew::default()),
         };
         node.allowances.troubled.spend(now, 2 * flows.len());
         node.notify(dest, Body::Poll(poll));
@@ -184,7 +184,14 @@ impl Watch {
             node.allowances.troubled.spend(node.now, 8 * blocks.len());
             node.notify(
                 self.dest,
-                Body::Poll(Poll { number, urgent: true, streams, flows, blocks, skew: Some(0) }),
+                Body::Poll(Poll {
+                    number,
+                    urgent: true,
+                    streams,
+                    flows,
+                    blocks,
+                    skew: Some(PathSkew::default()),
+                }),
             );
         }
     }
@@ -193,7 +200,8 @@ impl Watch {
         let clocks = receipt.clock.zip(node.clock).filter(|(far, (era, _))| far.era == *era);
         let clocks = clocks.map(|(far, (_, steady_for))| InStep {
             since: Time(node.now.0.saturating_sub(steady_for.min(far.steady_for).0)),
-            skew: Span(far.skew.unsigned_abs().into()),
+            skew: Span(far.skew.asymmetry.unsigned_abs().into()),
+            slip: far.skew.slip,
         });
         if let Some(meter) = node.meter.streams() {
             meter.hear_block_reports(self.dest, &receipt.reports, clocks);

@@ -4,7 +4,7 @@
 //! stands, and the clocks are steered by it. So drift changes no cost.
 
 use super::offset::{Exchange, Offset};
-use crate::wire::ClockState;
+use crate::wire::{ClockState, PathSkew};
 use crate::{Span, Time};
 
 /// A skew is measured as the mean of this many samples.
@@ -82,6 +82,11 @@ pub(crate) struct Skew {
     offset: Option<Offset>,
     /// The skew in use. It outlasts an epoch, since a tunnel that returns is usually as it was.
     measured: Option<Measured>,
+    /// The skew at the end of the last measurement.
+    completed: Option<Measured>,
+    /// The sum of the skew's changes that no change of the round trip has explained. The clocks have made those, as by
+    /// drifting apart during an outage.
+    slip: i64,
     /// The sum and the number of the samples so far, while a measurement is under way.
     measuring: Option<(i64, i64)>,
     disagreeing_since: Option<Time>,
@@ -168,6 +173,13 @@ impl Skew {
         if count == SAMPLES && self.measured.is_none_or(differs) {
             self.measured = Some(Measured { skew, ..sample });
         }
+        if count == SAMPLES
+            && let Some(old) = self.completed.replace(Measured { skew, ..sample })
+        {
+            // A path that changes in one direction moves the skew by just as much as half the round trip.
+            let (change, explained) = (skew - old.skew, (sample.half - old.half).abs() * 5 / 4);
+            self.slip += change - change.clamp(-explained, explained);
+        }
     }
 
     fn watch(&mut self, now: Time, old: Measured, sample: Measured) {
@@ -215,9 +227,14 @@ impl Skew {
             && self.disagreeing_since.is_some_and(|since| now - since > CLOCK_EXPECTED_IN)
     }
 
-    /// The skew as measured, in microseconds, whether or not costs use it. `None` if the neighbour's clock is in doubt.
-    pub fn measured(&self, now: Time) -> Option<i32> {
-        self.measured.filter(|_| !self.is_doubted(now)).map(|it| it.skew as i32)
+    /// The skew as measured, whether or not costs use it. `None` if the clocks may have moved since.
+    pub fn measured(&self, now: Time) -> Option<PathSkew> {
+        let is_doubted = self.is_doubted(now)
+            || self.measuring.is_some()
+                && self.doubt > Span::ZERO
+                && now - self.doubted_until < KEPT_WITHOUT_CLOCKS;
+        let measured = self.measured.filter(|_| !is_doubted && self.contradicted_since.is_none())?;
+        Some(PathSkew { asymmetry: (measured.skew - self.slip) as i32, slip: self.slip as i32 })
     }
 
     pub(super) fn is_heard(&self) -> bool {
