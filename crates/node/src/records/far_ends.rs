@@ -19,6 +19,8 @@ const IDLE_AFTER: Span = Span::secs(24 * 3600);
 const BRIDGED_FOR: Span = Span::secs(3);
 /// A poll has been sent and answered within this time of a route's return.
 const STEADY_AFTER: Span = Span::secs(18);
+/// A node's prefixes may lead to it again a little later than its route returns.
+const PREFIXES_RETURN_WITHIN: Span = Span::secs(3);
 
 struct Used {
     site: String,
@@ -38,6 +40,8 @@ pub struct FarEnds {
     is_saved: bool,
     /// The forwarding plane has the prefixes of those that are lost.
     is_published: bool,
+    /// It also has some of a node whose route has just returned.
+    has_returned_nodes: bool,
 }
 
 impl FarEnds {
@@ -46,7 +50,7 @@ impl FarEnds {
         let used = sites.into_iter().filter_map(|(id, site)| {
             Some((NodeId(id.parse().ok()?), Used { site, last: now, unrouted: Some(now..Time::NEVER) }))
         });
-        Self { used: used.collect(), is_saved: true, is_published: false }
+        Self { used: used.collect(), is_saved: true, is_published: false, has_returned_nodes: false }
     }
 
     pub fn get(&self, cx: &Context, now: Time, node: NodeId) -> FarEnd {
@@ -89,9 +93,12 @@ impl FarEnds {
     }
 
     /// Call it before the forwarding plane gets a table without the routes that have gone.
-    pub fn publish(&mut self, cx: &Context, prefixes: &Prefixes) {
+    pub fn publish(&mut self, cx: &Context, now: Time, prefixes: &Prefixes) {
         if !std::mem::replace(&mut self.is_published, true) {
-            let lost = self.used.iter().filter(|it| it.1.lost_at().is_some());
+            let lost = self.used.iter().filter(|(_, it)| {
+                it.unrouted.as_ref().is_some_and(|it| now - it.end < PREFIXES_RETURN_WITHIN)
+            });
+            self.has_returned_nodes = lost.clone().any(|(_, it)| it.lost_at().is_none());
             let known = lost.filter_map(|(node, _)| prefixes.known_nodes().get_key_value(node));
             let all =
                 known.flat_map(|(&node, known)| known.prefixes.iter().map(move |&prefix| (prefix, node)));
@@ -114,7 +121,7 @@ impl FarEnds {
             Some(_) => prefixes.known_nodes().contains_key(node),
             None => now - it.last < IDLE_AFTER,
         });
-        self.is_published &= self.used.len() == before;
+        self.is_published &= self.used.len() == before && !self.has_returned_nodes;
         if !std::mem::replace(&mut self.is_saved, true) || self.used.len() < before {
             cx.out.update(Update::FarSites(
                 self.used.iter().map(|(node, it)| (node.to_string(), it.site.clone())).collect(),
