@@ -38,3 +38,5 @@ Three threads on the same paths gave 12 to 69. The aim was a few. Each path in a
 - **An endless loop.** With a stale map, the way out led through a dead node. It was dropped at once, the flows fell back on the dark path, and escaped again in the same instant. One seed in six of a test found it. The search now uses the latest reports, and escapes are 0.5 s apart.
 - **A slow second escape.** Flows whose way out failed waited for the route's next refresh.
 - A lock-free map for the streams made an idle flow table too large for its test. A mutex that only a stream's first packet takes is smaller and simpler.
+
+The stamps and the figures in receipts have since been replaced: see [what flows met](sla.md).
