@@ -117,6 +117,8 @@ impl ControlThread {
             self.turn(&mut inputs)?;
         }
         self.io.store.wait_until_idle(LAST_WRITE);
+        // Packets wait for the exit, which frees a large node's memory far sooner than dropping it would.
+        std::mem::forget(self.node);
         Ok(())
     }
 

@@ -20,7 +20,7 @@ use crate::change_log::ChangeLog;
 use crate::control::{Channels, ControlThread};
 use crate::inbox::{Command, Inbox};
 use crate::keeper;
-use crate::kernel::{self, KernelThread};
+use crate::kernel::{self, KernelThread, LastRun};
 use crate::server::{self, Claim, Daemon};
 use crate::state::Store;
 
@@ -61,17 +61,19 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     config.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
 
     let mut frames = Vec::new();
-    let empty_former = || frames.extend(kept.into_iter().flat_map(|former| former.empty()));
+    let inheritance = inheritance.flatten();
+    let prefixes = inheritance.as_ref().and_then(|it| neap_node::handed_over_prefixes(&it.handover));
+    let empty_device = || frames.extend(kept.into_iter().flat_map(|former| former.empty()));
     let (store, state) = Store::of(&config);
     let store = Arc::new(store);
-    let kernel_thread = KernelThread::new(
+    let (kernel_thread, take_over) = KernelThread::new(
         file,
         settings,
         device.index()?,
         inbox.clone(),
         store.clone(),
         &state,
-        empty_former,
+        LastRun { prefixes, empty_device },
     )?;
     // Only now does the host have the node's own addresses.
     let metrics = metrics_listener(config.metrics)?;
@@ -83,7 +85,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let Daemon { inbox, kernel, store, history } = daemon.clone();
     let channels =
         Channels { inbox, plane: plane.clone(), kernel, store, history, change_log, notes: notes.clone() };
-    let (control, unsent) = ControlThread::new(channels, state.node, inheritance.flatten())?;
+    let (control, unsent) = ControlThread::new(channels, state.node, inheritance)?;
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
     // A daemon that cannot start must not keep the guards from applying, so this comes after all that can fail.
     keeper::maintain(device.as_fd().try_clone_to_owned()?, notes)?;
@@ -97,7 +99,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     spawn("forward", &inbox, move |_| socket::run(shared, sockets, device, unsent, config.busy_poll))?;
     spawn("state", &inbox, move |_| store.keep_saving())?;
     let shared = plane.clone();
-    spawn("kernel", &inbox, move |_| kernel_thread.run(&shared))?;
+    spawn("kernel", &inbox, move |_| kernel_thread.run(take_over, &shared))?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon, &plane)?))?;
     control.run()
 }

@@ -34,5 +34,5 @@ mod transmit;
 pub use interface::{Asker, ClientId, HistoryQuery, HostRequest, Input, Now, Output, Start};
 pub use key_work::{KeyWork, KeyWorkDone};
 pub use node::Node;
-pub use restart::STOP_WITHIN;
+pub use restart::{STOP_WITHIN, handed_over_prefixes};
 pub use transmit::ControlPacket;

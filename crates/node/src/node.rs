@@ -102,7 +102,6 @@ impl Node {
         node.host.update(facts);
         node.follow_config(now);
         node.drains.log_inherited(&mut node.cx, now, &node.peers);
-        node.prefixes.resume(&mut node.cx, now, is_restart, inherited, connections);
         let windows = handover.as_mut().map(|it| std::mem::take(&mut it.windows));
         node.cx.plane.traffic.sessions.start(now, seed, windows.unwrap_or_default());
         if is_restart {
@@ -110,7 +109,10 @@ impl Node {
                 Startup::after_restart(&node.peers, handover.as_ref().unwrap_or(&Handover::default()));
             node.peers.resume_paths(&node.cx, now);
         }
+        // A change of the filter has every record read again, so the filter comes before the last run's records.
         node.set_host(now, host);
+        node.follow_endpoints(now);
+        node.prefixes.resume(&mut node.cx, now, is_restart, inherited, connections);
         if let Some(handover) = &handover {
             node.take_over(now, handover);
         }
@@ -189,7 +191,10 @@ impl Node {
         self.startup.advance(&mut self.cx, now, &self.peers);
         match self.shutdown.advance(&mut self.cx, now, &self.peers) {
             Some(ToRemember::Everything) => self.save(now, true),
-            Some(ToRemember::Choices) => self.prefixes.remember_last_choices(&mut self.cx),
+            Some(ToRemember::Choices) => {
+                self.prefixes.remember_last_choices(&mut self.cx);
+                self.shutdown.hand_over_prefixes(self.prefixes.directory().bequest().collect());
+            }
             None => {}
         }
         self.take_events(now);
@@ -342,7 +347,7 @@ impl Node {
             records.event(cx, now, peers, &event);
             match event {
                 Event::Record(node) => {
-                    prefixes.read_record(cx, now, node);
+                    prefixes.record_changed(cx, now, node);
                     restarts.record_changed(cx, now, node);
                 }
                 Event::LinkUp { link, neighbour } => {
@@ -375,13 +380,17 @@ impl Node {
         }
     }
 
+    fn follow_endpoints(&mut self, now: Time) {
+        if let Some(endpoints) = self.peers.take_endpoints() {
+            self.prefixes.follow_tunnels(&mut self.cx, now, &self.peers, &self.host, endpoints);
+        }
+    }
+
     /// Gives the forwarding plane and the host whatever has changed.
     fn publish(&mut self, now: Time) {
+        self.follow_endpoints(now);
         let Self { cx, peers, prefixes, restarts, host, .. } = self;
         prefixes.review(cx, now, peers, host, restarts, self.shutdown.has_begun());
-        if let Some(endpoints) = peers.take_endpoints() {
-            prefixes.follow_tunnels(cx, now, peers, host, endpoints);
-        }
         let tunnels = peers.take_tunnels().map(Arc::new);
         restarts.expire(cx, now).into_iter().for_each(|node| prefixes.give_up(node));
         let old = cx.plane.snapshot.load_full();

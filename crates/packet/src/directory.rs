@@ -20,6 +20,7 @@ mod recall;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
+use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use neap_core::{DARK, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, Metric, NodeId, Record, Span, Time};
 
@@ -76,7 +77,7 @@ pub struct Directory {
     drained: BTreeSet<NodeId>,
     /// Those of them that are only stopping.
     stopping: BTreeSet<NodeId>,
-    entries: BTreeMap<IpNet, Entry>,
+    entries: HashMap<IpNet, Box<Entry>>,
     /// The prefixes with more than one announcer.
     shared: BTreeSet<IpNet>,
     /// This node's former prefixes, and when the [`VACANCY`] of each ends.
@@ -86,10 +87,20 @@ pub struct Directory {
     recall: Recall,
     /// When another node first served a prefix.
     first_heard: Time,
-    dirty: BTreeSet<IpNet>,
+    dirty: HashSet<IpNet>,
     table: PrefixTable,
     /// The table has a new filter, and [`Self::refresh`] has not yet said so.
     refiltered: bool,
+}
+
+/// Sorts by address, and a prefix before those inside it.
+fn in_order(prefixes: impl IntoIterator<Item = IpNet>) -> Vec<IpNet> {
+    let mut prefixes = Vec::from_iter(prefixes);
+    prefixes.sort_by_cached_key(|prefix| match prefix {
+        IpNet::V4(it) => (false, it.addr().to_bits().into(), it.prefix_len()),
+        IpNet::V6(it) => (true, it.addr().to_bits(), it.prefix_len()),
+    });
+    prefixes
 }
 
 impl Directory {
@@ -105,13 +116,13 @@ impl Directory {
             claims: 0,
             drained: BTreeSet::new(),
             stopping: BTreeSet::new(),
-            entries: BTreeMap::new(),
+            entries: HashMap::default(),
             shared: BTreeSet::new(),
             vacant: BTreeMap::new(),
             restored: Vec::new(),
             recall: Recall::default(),
             first_heard: Time::NEVER,
-            dirty: BTreeSet::new(),
+            dirty: HashSet::default(),
             table: PrefixTable::new(me),
             refiltered: false,
         }
@@ -344,12 +355,19 @@ impl Directory {
 
     /// Notes that `node` became reachable or unreachable.
     pub fn touch(&mut self, node: NodeId) {
-        self.dirty.extend(self.nodes.get(&node).into_iter().flatten());
+        // A node that has not been heard serves nothing either way.
+        if !self.is_unheard(node) {
+            self.dirty.extend(self.nodes.get(&node).into_iter().flatten());
+        }
     }
 
     /// Asks for a new look at every prefix that has a choice. Call it now and then, as metrics drift.
     pub fn touch_shared(&mut self) {
-        self.dirty.extend(self.shared.iter().chain(self.vacant.keys()).chain(&self.recall.inherited));
+        self.dirty.extend(self.shared.iter().chain(self.vacant.keys()).chain(self.recall.choices.keys()));
+        self.dirty.extend(
+            self.restored.iter().map(|&it| IpNet::from(it)).filter(|it| self.recall.inherited.contains(it)),
+        );
+        self.recall.may_expire = !self.recall.inherited.is_empty();
     }
 
     /// Whether the next refresh may have to choose between nodes. If not, it asks of a metric only whether there is a route.
@@ -359,7 +377,12 @@ impl Directory {
     }
 
     pub fn is_dirty(&self) -> bool {
-        !self.dirty.is_empty() || self.refiltered
+        !self.dirty.is_empty() || self.refiltered || self.recall.may_expire
+    }
+
+    /// How many prefixes the next refresh will look at.
+    pub fn backlog(&self) -> usize {
+        self.dirty.len()
     }
 
     /// Brings the table up to date, and returns whether it changed.
@@ -374,11 +397,11 @@ impl Directory {
         let unheard = std::mem::take(&mut self.recall.unheard);
         let metric = |node| if unheard.contains_key(&node) { Metric::INFINITE } else { metric(node) };
         self.recall.lost.retain(|&node, _| metric(node) >= RESTARTING);
-        for prefix in std::mem::take(&mut self.dirty) {
-            self.recall.expire(now, prefix);
+        self.dirty.extend(self.recall.expire(now));
+        for prefix in in_order(std::mem::take(&mut self.dirty)) {
             let entry = self.entries.entry(prefix).or_default();
             let is_awaited = |node| unheard.contains_key(&node) && entry.may_serve(node);
-            let last_runs = self.recall.awaited.get(&prefix).copied().flatten();
+            let last_runs = self.recall.choices.get(&prefix).copied();
             let last_runs = last_runs.filter(|&node| !self.recall.has_given_up(now, node));
             let lacks_undrained = || {
                 let mut undrained = entry.eligible().filter(|node| !self.drained.contains(node));
@@ -390,7 +413,7 @@ impl Directory {
                     && anycast.is_some_and(|it| is_awaited(it.chosen) && unheard[&it.chosen])
             };
             let is_waiting = (last_runs.is_some_and(is_awaited)
-                || self.recall.awaited.contains_key(&prefix) && (lacks_undrained() || lacks_nearest()))
+                || self.recall.awaited.contains(&prefix) && (lacks_undrained() || lacks_nearest()))
                 && !entry.may_serve(self.me);
             if let Some(node) = last_runs.filter(|_| !is_waiting) {
                 entry.resume(now, node);
@@ -410,6 +433,7 @@ impl Directory {
                 if is_waiting { None } else { entry.choose((now, patience), self.me, is_drained, metric) };
             if chosen.is_some() {
                 self.recall.awaited.remove(&prefix);
+                self.recall.choices.remove(&prefix);
             }
             let before = std::mem::replace(&mut entry.chosen, chosen);
             let moved = before != chosen;
@@ -431,7 +455,7 @@ impl Directory {
             if is_lost_address {
                 self.table.note_returning(prefix);
             }
-            let is_awaited = state == Change::Unreachable && self.recall.awaited.contains_key(&prefix);
+            let is_awaited = state == Change::Unreachable && self.recall.awaited.contains(&prefix);
             let service = if is_vacant || is_awaited || is_lost_address {
                 Service::Held
             } else {

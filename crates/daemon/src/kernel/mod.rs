@@ -6,6 +6,7 @@
 mod boot;
 mod handle;
 mod inheritance;
+mod take_over;
 
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
@@ -28,6 +29,7 @@ pub use self::boot::{guard, refit_guards};
 pub use self::handle::Kernel;
 use self::handle::Outcome;
 use self::inheritance::inheritance;
+pub use self::take_over::{LastRun, TakeOver};
 use crate::inbox::{Command, Inbox};
 use crate::policy_file::PolicyWriter;
 use crate::state::{MAX_GUARDS, State, Store};
@@ -45,12 +47,10 @@ pub struct KernelThread {
     policy_writer: PolicyWriter,
     inbox: Arc<Inbox>,
     signals: SignalFd,
-    reconciler: Reconciler,
 }
 
 impl KernelThread {
-    /// Sets the TUN device up, and takes a first look at the host. If that replaces the last run's device, `empty_former` is
-    /// called between the move of the routes and its deletion.
+    /// Sets the TUN device up, and takes a first look at the host.
     pub fn new(
         file: &Path,
         settings: Settings,
@@ -58,20 +58,14 @@ impl KernelThread {
         inbox: Arc<Inbox>,
         store: Arc<Store>,
         state: &State,
-        empty_former: impl FnOnce(),
-    ) -> anyhow::Result<Self> {
+        last_run: LastRun<impl FnOnce()>,
+    ) -> anyhow::Result<(Self, TakeOver)> {
         let (config, mut policy_writer) = (settings.in_force.clone(), PolicyWriter::new(inbox.clone()));
         policy_writer.store(&config)?;
         let inheritance = inheritance(state, &config);
         let reached = inheritance.peers.reached.clone();
         store.update_host(|saved| saved.outline = config.outline());
-        let (reconciler, inherited, facts) =
-            Reconciler::take_over(config, device, inheritance, empty_former)?;
-        if let Some(table) = facts.faults.unused_table {
-            tracing::warn!(
-                "no rule looks in table {table}, so this host does not use the overlay's routes yet"
-            );
-        }
+        let (take_over, inherited, facts) = TakeOver::begin(config, device, inheritance, last_run)?;
         let thread = Self {
             shared: Arc::new(Kernel::new(device, inherited)?),
             store,
@@ -80,22 +74,22 @@ impl KernelThread {
             policy_writer,
             inbox,
             signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
-            reconciler,
         };
         *thread.shared.reached.lock() = reached;
         let (memory, guards) = (Some(state.host.memory.clone()), Some(state.host.guards.clone()));
         thread.shared.report(Facts { memory, guards, ..Facts::default() });
         thread.publish(facts);
-        Ok(thread)
+        Ok((thread, take_over))
     }
 
     /// Returns only if the kernel cannot be reached.
-    pub fn run(mut self, plane: &Plane) -> anyhow::Result<()> {
+    pub fn run(mut self, take_over: TakeOver, plane: &Plane) -> anyhow::Result<()> {
+        let reconciler = &mut take_over.finish(|facts| self.publish(facts))?;
         loop {
             let ours = [self.signals.as_fd(), self.shared.wake.as_fd()];
-            let all = ours.into_iter().chain(self.reconciler.descriptors());
+            let all = ours.into_iter().chain(reconciler.descriptors());
             let mut fds = Vec::from_iter(all.map(|fd| PollFd::new(fd, PollFlags::POLLIN)));
-            let sleep = self.reconciler.due() - sys::now();
+            let sleep = reconciler.due() - sys::now();
             match poll(&mut fds, PollTimeout::try_from(sleep.0.div_ceil(1000))?) {
                 Err(Errno::EINTR) => continue,
                 result => result?,
@@ -107,13 +101,14 @@ impl KernelThread {
             }
             let settling = std::mem::take(&mut *self.shared.settling.lock());
             let reloading = std::mem::take(&mut *self.shared.reloads.lock());
-            let outcome = (is_signalled || !reloading.is_empty()).then(|| self.reload(plane));
+            let outcome = (is_signalled || !reloading.is_empty()).then(|| self.reload(reconciler, plane));
             let candidates = std::mem::take(&mut *self.shared.policies.lock());
-            let checked =
-                candidates.into_iter().map(|(packed, client)| (self.adopt_policy(plane, &packed), client));
+            let checked = candidates
+                .into_iter()
+                .map(|(packed, client)| (self.adopt_policy(reconciler, plane, &packed), client));
             let checked: Vec<_> = checked.collect();
             let intent = Intent { settle: !settling.is_empty(), ..self.take_intent(plane) };
-            let facts = self.reconciler.apply(sys::now(), intent)?;
+            let facts = reconciler.apply(sys::now(), intent)?;
             self.publish(facts);
             for (client, outcome) in reloading.iter().zip(outcome.iter().cycle()) {
                 let _ = client.send(outcome.clone());
@@ -163,8 +158,8 @@ impl KernelThread {
     }
 
     /// All that can fail is done here, so the control thread is handed either a whole new configuration or nothing.
-    fn reload(&mut self, plane: &Plane) -> Outcome {
-        let outcome = self.adopt_file(plane).map_err(|error| format!("{error:#}"));
+    fn reload(&mut self, reconciler: &mut Reconciler, plane: &Plane) -> Outcome {
+        let outcome = self.adopt_file(reconciler, plane).map_err(|error| format!("{error:#}"));
         match &outcome {
             Ok(changes) if changes.is_empty() => tracing::info!("reloaded: nothing changed"),
             Ok(changes) => tracing::info!("reloaded: {}", changes.join(", ")),
@@ -174,18 +169,23 @@ impl KernelThread {
         outcome
     }
 
-    fn adopt_file(&mut self, plane: &Plane) -> anyhow::Result<Vec<String>> {
+    fn adopt_file(&mut self, reconciler: &mut Reconciler, plane: &Plane) -> anyhow::Result<Vec<String>> {
         let settings = self.settings.with_file(Config::load(&self.file)?);
         let (new, file) = (settings.in_force.clone(), self.file.display());
-        let changes = new.changes_from(self.reconciler.config()).map_err(|why| anyhow!("{file}: {why}"))?;
+        let changes = new.changes_from(reconciler.config()).map_err(|why| anyhow!("{file}: {why}"))?;
         plane.listen(&new)?;
         let file = file.to_string();
-        self.adopt(settings).context(file)?;
+        self.adopt(reconciler, settings).context(file)?;
         Ok(changes)
     }
 
     /// A policy that is genuine and newer always takes effect, whatever else fails.
-    fn adopt_policy(&mut self, plane: &Plane, packed: &[u8]) -> Result<(), String> {
+    fn adopt_policy(
+        &mut self,
+        reconciler: &mut Reconciler,
+        plane: &Plane,
+        packed: &[u8],
+    ) -> Result<(), String> {
         let policy = Policy::unpack(packed)?;
         let (name, settings) = (format!("{policy:?}"), self.settings.with_policy(policy)?);
         let new = settings.in_force.clone();
@@ -198,17 +198,20 @@ impl KernelThread {
             if changes.is_empty() { "" } else { ": " },
             changes.join(", ")
         );
-        let steps =
-            [self.policy_writer.store(&new).map_err(Into::into), plane.listen(&new), self.adopt(settings)];
+        let steps = [
+            self.policy_writer.store(&new).map_err(Into::into),
+            plane.listen(&new),
+            self.adopt(reconciler, settings),
+        ];
         steps.into_iter().filter_map(Result::err).for_each(|error| tracing::error!("{name}: {error:#}"));
         Ok(())
     }
 
-    fn adopt(&mut self, settings: Settings) -> anyhow::Result<()> {
+    fn adopt(&mut self, reconciler: &mut Reconciler, settings: Settings) -> anyhow::Result<()> {
         let new = settings.in_force.clone();
-        let outcome = self.reconciler.reconfigure(sys::now(), new.clone());
+        let outcome = reconciler.reconfigure(sys::now(), new.clone());
         // The reconciler keeps its old configuration only if it cannot change the node's addresses.
-        if self.reconciler.config().addresses == new.addresses {
+        if reconciler.config().addresses == new.addresses {
             self.settings = settings;
             new.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
             self.store.update_host(|saved| saved.outline = new.outline());

@@ -1,7 +1,7 @@
 //! The state's file. It is never written over another node's state, nor over what could not be read.
 
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
+use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -165,7 +165,9 @@ fn stamp(path: &Path) -> Option<Stamp> {
 
 fn load(path: &Path, id: NodeId) -> Found {
     let read = || {
-        let mut stored: Stored = serde_json::from_reader(BufReader::new(File::open(path)?.take(MAX_SIZE)))?;
+        let mut bytes = Vec::new();
+        File::open(path)?.take(MAX_SIZE).read_to_end(&mut bytes)?;
+        let mut stored: Stored = serde_json::from_slice(&bytes)?;
         if let Some(other) = stored.id.filter(|&owner| owner != id.0) {
             return Ok(Found::Theirs(other));
         }

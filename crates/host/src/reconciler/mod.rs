@@ -269,8 +269,8 @@ impl Reconciler {
         Ok(())
     }
 
-    /// Reads what is due. The TUN device is set right here too, as all that follows depends on it.
-    fn read(&mut self, now: Time) -> io::Result<()> {
+    /// Reads what is due of the host's own interfaces and networks.
+    fn read_host(&mut self, now: Time) -> io::Result<()> {
         if now >= self.on_link.due() {
             self.on_link.read(now, &mut self.requests, &mut self.interfaces)?;
             self.stale.host = true;
@@ -296,6 +296,12 @@ impl Reconciler {
         {
             self.describe_host(now);
         }
+        Ok(())
+    }
+
+    /// Reads what is due. The TUN device is set right here too, as all that follows depends on it.
+    fn read(&mut self, now: Time) -> io::Result<()> {
+        self.read_host(now)?;
         let (device, setting) = self.device();
         device.check(now, setting)?;
         if self.device.take_need_of_audit() || now >= self.next_audit {

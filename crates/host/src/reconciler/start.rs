@@ -66,6 +66,26 @@ impl Reconciler {
         Ok((it, inherited, facts))
     }
 
+    /// Describes the host without reading Neap's routes, which takes some 5 µs for each prefix. The node can start from this,
+    /// and forward while [`Self::take_over`] runs. The last run's routes, rules and seal all stay in force until then.
+    ///
+    /// Gives nothing if they would not do, as the device or its addresses are new.
+    pub fn glance(config: Arc<Config>, device: u32, inheritance: &Inheritance) -> io::Result<Option<Facts>> {
+        let (now, mut requests, mut interfaces) = (sys::now(), Netlink::open(0)?, Interfaces::default());
+        let is_whole = interfaces.reload(&mut requests)?;
+        let present = interfaces.addresses(device);
+        if !is_whole
+            || interfaces.has_former_device(device)
+            || !config.addresses.iter().all(|it| present.contains(it))
+        {
+            return Ok(None);
+        }
+        let mut it =
+            Self::without_routes(now, config, requests, interfaces, Device::new(Some(device)), inheritance)?;
+        it.read_host(now)?;
+        Ok(Some(Facts { host: Some(it.host), faults: it.faults, ..Facts::default() }))
+    }
+
     /// Refuses the overlay's traffic until a daemon runs, and returns what is amiss. If one has run since the boot, its
     /// routes stay as they are, and only the nftables table is written. While one is running, nothing is changed.
     pub fn guard(config: Arc<Config>, inheritance: Inheritance, occasion: Occasion) -> io::Result<Faults> {
@@ -98,7 +118,26 @@ impl Reconciler {
     fn adopt(
         now: Time,
         config: Arc<Config>,
-        mut requests: Netlink,
+        requests: Netlink,
+        interfaces: Interfaces,
+        device: Device,
+        inheritance: &Inheritance,
+    ) -> io::Result<Self> {
+        let mut it = Self::without_routes(now, config, requests, interfaces, device, inheritance)?;
+        it.routes.audit(now, &mut it.requests, true)?;
+        it.device.add_new(now, it.routes.passed_over.clone());
+        it.fence.audit(&mut it.requests)?;
+        it.backing.inherit(now, it.fence.present_backing().chain(inheritance.memory.backed.iter().copied()));
+        let has_guards = it.routes.guards().next().is_some();
+        it.steering = Steering::new(it.device.exists(), has_guards, inheritance.memory.doubted.clone());
+        Ok(it)
+    }
+
+    /// It does not know what the kernel has, so it must not decide or write.
+    fn without_routes(
+        now: Time,
+        config: Arc<Config>,
+        requests: Netlink,
         interfaces: Interfaces,
         mut device: Device,
         inheritance: &Inheritance,
@@ -106,12 +145,6 @@ impl Reconciler {
         device.shared.clone_from(&inheritance.shared_addresses);
         let mut routes = Routes::new(device.index, config.table);
         routes.set_addresses(&config.addresses, &device.shared);
-        routes.audit(now, &mut requests, true)?;
-        device.add_new(now, routes.passed_over.clone());
-        let (mut fence, mut backing) = (Fence::default(), Backing::default());
-        fence.audit(&mut requests)?;
-        backing.inherit(now, fence.present_backing().chain(inheritance.memory.backed.iter().copied()));
-        let has_guards = routes.guards().next().is_some();
         Ok(Self {
             notices: None,
             next_look: Time::NEVER,
@@ -126,7 +159,7 @@ impl Reconciler {
             surroundings: Default::default(),
             neighbours: Default::default(),
             bypass: Default::default(),
-            steering: Steering::new(device.exists(), has_guards, inheritance.memory.doubted.clone()),
+            steering: Steering::default(),
             seal: Default::default(),
             hairpins: Default::default(),
             nftables: Default::default(),
@@ -146,8 +179,8 @@ impl Reconciler {
             interfaces,
             device,
             routes,
-            backing,
-            fence,
+            backing: Backing::default(),
+            fence: Fence::default(),
         })
     }
 }

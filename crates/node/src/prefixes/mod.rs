@@ -36,6 +36,8 @@ const REFRESH_PER_NODE: Span = Span(25);
 const REVIEW_EVERY: Span = Span::secs(1);
 /// A node keeps its prefixes for this long without a route, if protected flows have a second path to it.
 const BRIDGED_FOR: Span = Span::secs(3);
+/// After a restart, records are taken in for so many prefixes at a time, which is some 10 ms of work.
+const PREFIXES_AT_ONCE: usize = 8192;
 
 pub struct Prefixes {
     me: NodeId,
@@ -46,6 +48,8 @@ pub struct Prefixes {
     /// The nodes that may still be reached by the second path of protected flows, and when each is given up.
     bridged: BTreeMap<NodeId, Time>,
     known: KnownNodes,
+    /// The nodes whose first record of this run has yet to be read, each after its number of prefixes.
+    unread: BTreeSet<(usize, NodeId)>,
     anycast: Anycast,
     conflicts: Conflicts,
     endpoints: Endpoints,
@@ -79,6 +83,7 @@ impl Prefixes {
             forgotten: BTreeSet::new(),
             bridged: BTreeMap::new(),
             known: KnownNodes::new(saved.nodes),
+            unread: BTreeSet::new(),
             anycast: Anycast::new(saved.chosen, saved.anycast),
             conflicts: Conflicts::default(),
             endpoints: Endpoints::new(saved.reached),
@@ -99,7 +104,13 @@ impl Prefixes {
         connections: Option<&[u8]>,
     ) {
         let restored = self.known.resume(cx, now, &mut self.directory, &mut inherited);
-        for (prefix, was_reachable) in inherited.into_iter().filter(|it| self.filter.check(it.0).is_ok()) {
+        self.directory.reserve(inherited.len());
+        // The chores look at every prefix, and packets are waiting.
+        if inherited.len() > PREFIXES_AT_ONCE {
+            self.next_review = now + REVIEW_EVERY;
+        }
+        for (prefix, was_reachable) in inherited.into_iter().filter(|it| cx.config.filter.check(it.0).is_ok())
+        {
             self.directory.inherit(now, prefix, was_reachable);
         }
         for &node in &restored {
@@ -254,6 +265,16 @@ impl Prefixes {
         self.directory.touch(node);
     }
 
+    /// The node's record has come, changed or gone. A restart brings all records at once, and the packets for the first
+    /// need not wait for the last. Until its turn, a node is awaited just as if its record were still on its way.
+    pub fn record_changed(&mut self, cx: &mut Context, now: Time, node: NodeId) {
+        if self.directory.is_unheard(node) && self.directory.backlog() >= PREFIXES_AT_ONCE {
+            self.unread.insert((self.directory.prefixes(node).len(), node));
+        } else {
+            self.read_record(cx, now, node);
+        }
+    }
+
     /// Gives the directory those of the node's prefixes that pass the filter: its record's, or else the last run's.
     pub fn read_record(&mut self, cx: &mut Context, now: Time, node: NodeId) {
         // A revoked node may still be heard through nodes that hold no policy. Its word must neither add a guard nor lift one.
@@ -304,6 +325,7 @@ impl Prefixes {
     fn next_refresh(&self, cx: &Context) -> Time {
         let nodes = if self.is_urgent { 0 } else { cx.routed.len() as u64 };
         match self.directory.is_dirty() {
+            _ if !self.unread.is_empty() => self.refreshed,
             true => self.refreshed + REFRESH_EVERY + REFRESH_PER_NODE * nodes,
             false => Time::NEVER,
         }
@@ -323,6 +345,12 @@ impl Prefixes {
         if now >= self.next_refresh(cx) {
             self.refreshed = now;
             self.is_urgent = false;
+            let most = self.directory.backlog() + PREFIXES_AT_ONCE;
+            while self.directory.backlog() < most
+                && let Some((_, node)) = self.unread.pop_first()
+            {
+                self.read_record(cx, now, node);
+            }
             // Nearness takes searches of the whole map, and a failure brings a refresh every few milliseconds.
             let metric: Box<dyn Fn(NodeId) -> Metric> = match self.directory.has_choice_due() {
                 true => Box::new(cx.router.nearness(now)),

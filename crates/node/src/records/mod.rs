@@ -106,8 +106,10 @@ impl Records {
         directory: &Directory,
         changes: &[(IpNet, Change)],
     ) {
-        let changed: Vec<_> =
-            changes.iter().map(|&(prefix, _)| (prefix, directory.is_shared(prefix))).collect();
+        // The last run's prefixes all begin as unreachable, which is no change of server.
+        let changes =
+            changes.iter().filter(|&&(_, change)| now > cx.started || change != Change::Unreachable);
+        let changed: Vec<_> = changes.map(|&(prefix, _)| (prefix, directory.is_shared(prefix))).collect();
         let old = &cx.plane.snapshot.load().prefixes;
         self.recorder.note_servers(Observed::new(cx, now, peers), &changed, [old, directory.table()]);
     }

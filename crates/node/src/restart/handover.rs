@@ -7,12 +7,14 @@ use std::net::{Ipv6Addr, SocketAddrV6};
 use std::num::NonZero;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use ipnet::IpNet;
 use neap_core::{SavedPath, Span, Time};
 use neap_packet::path::{LISTENING, Path};
 use neap_plane::{RESTART_WAIT, Unsent};
 use neap_tunnel::Handshake;
 use serde::{Deserialize, Serialize};
 
+use super::prefix_list;
 use crate::saved::TunnelFaults;
 
 /// A peer takes answers to its last two initiations, and makes a new one every 750 ms.
@@ -38,6 +40,8 @@ pub struct Handover {
     pub relayed: Vec<(u64, String)>,
     /// Which protected packets are yet to be delivered.
     pub windows: neap_packet::SavedWindows,
+    /// The other nodes' prefixes, if there are many. See [`super::prefix_list`].
+    pub prefixes: Option<String>,
     /// When the daemon stopped reading the device.
     pub unread_since_us: Option<u64>,
     /// The digest of the policy that was in force, or zero, and whether the daemon had yet to catch up.
@@ -64,6 +68,12 @@ impl Call {
     pub fn new(Path { remote, local, device, socket }: Path, initiation: &[u8]) -> Option<Self> {
         (socket == LISTENING).then(|| Self { remote, local, device, initiation: initiation.into() })
     }
+}
+
+/// The prefixes that a handover lists, for [`Start::inherited`](crate::Start::inherited). With them, forwarding need not
+/// wait until the kernel's routes have been read.
+pub fn handed_over_prefixes(handover: &[u8]) -> Option<Vec<(IpNet, bool)>> {
+    prefix_list::decode(&Handover::parse(handover)?.prefixes?)
 }
 
 impl Handover {

@@ -11,13 +11,14 @@ mod catching_up;
 mod handover;
 mod others;
 mod pauses;
+mod prefix_list;
 mod returns;
 mod route;
 mod shutdown;
 mod startup;
 
 pub use self::catching_up::CatchingUp;
-pub use self::handover::Handover;
+pub use self::handover::{Handover, handed_over_prefixes};
 pub use self::others::Restarts;
 pub use self::shutdown::{STOP_WITHIN, Shutdown, ToRemember};
 pub use self::startup::Startup;

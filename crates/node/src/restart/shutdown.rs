@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use ipnet::IpNet;
 use neap_core::wire::Pause;
 use neap_core::{Condition, LinkId, SavedPath, Span, Time};
 use neap_packet::STALE_AFTER;
@@ -9,6 +10,7 @@ use neap_plane::Envelope;
 
 use super::handover::{Call, Handover};
 use super::pauses::{LOOK_EVERY, QUEUE_EMPTIES, send_pause};
+use super::prefix_list;
 use super::route::is_last_resort;
 use crate::context::Context;
 use crate::interface::Output;
@@ -57,7 +59,7 @@ enum Stage {
 pub enum ToRemember {
     /// The whole state must be saved.
     Everything,
-    /// The choices among several announcers must be noted, as the goodbye is about to take every route.
+    /// The prefixes and the choices among their announcers must be noted, as the goodbye is about to take every route.
     Choices,
 }
 
@@ -115,6 +117,10 @@ impl Shutdown {
         if let Stage::Pausing { answered, .. } = &mut self.stage {
             answered.entry(link).or_insert_with(|| Call::new(path, initiation));
         }
+    }
+
+    pub fn hand_over_prefixes(&mut self, prefixes: Vec<(IpNet, bool)>) {
+        self.handover.prefixes = prefix_list::encode(&prefixes);
     }
 
     /// Goes through all the stages that are over.

@@ -36,7 +36,8 @@ impl Directory {
         let mut found = Vec::new();
         // The prefixes around the present one, the widest first. Each has its first node until its overlap is found.
         let mut around: Vec<(IpNet, &Entry, Option<NodeId>)> = Vec::new();
-        for (&prefix, entry) in &self.entries {
+        for prefix in super::in_order(self.entries.keys().copied()) {
+            let entry = &self.entries[&prefix];
             let mut note = |kind, node, prefix, other| found.push(Conflict { kind, node, prefix, other });
             if let Some(owner) = entry.nodes_with(Role::Address).next() {
                 let takers = entry.nodes_with(Role::Network);

@@ -6,11 +6,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashSet;
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Roles, Span, Time};
 
 use super::anycast::GRACE;
-use super::{Directory, Guards};
+use super::{Change, Directory, Guards};
 use crate::Refusal;
 
 /// How long a prefix waits for its node before it counts as lost. That covers a daemon that is down for 3 s, and leaves
@@ -41,9 +42,13 @@ pub(super) struct Recall {
     /// The nodes whose records are from the last run, and whether it could reach each.
     pub unheard: BTreeMap<NodeId, bool>,
     /// The prefixes that the last run guarded, whether or not their nodes are known.
-    pub inherited: BTreeSet<IpNet>,
-    /// Those that it could reach, and the node to wait for if others will not do.
-    pub awaited: BTreeMap<IpNet, Option<NodeId>>,
+    pub inherited: HashSet<IpNet>,
+    /// Those that it could reach.
+    pub awaited: HashSet<IpNet>,
+    /// The node that one of those waits for, if others will not do.
+    pub choices: BTreeMap<IpNet, NodeId>,
+    /// A refresh is due, to see whether their time is up.
+    pub may_expire: bool,
     /// The nodes that it had lost already and that are still away, and when the wait for each ends.
     pub lost: BTreeMap<NodeId, Time>,
 }
@@ -53,13 +58,18 @@ impl Recall {
         self.lost.get(&node).is_some_and(|&until| now >= until)
     }
 
-    pub fn expire(&mut self, now: Time, prefix: IpNet) {
+    /// Ends the waits that have lasted long enough, and gives their prefixes.
+    pub fn expire(&mut self, now: Time) -> Vec<IpNet> {
+        let mut expired = Vec::new();
         if now - self.began >= AWAIT {
-            self.awaited.remove(&prefix);
+            expired.extend(std::mem::take(&mut self.awaited));
+            self.choices.clear();
         }
         if now - self.began >= GUARDED_AFTER {
-            self.inherited.remove(&prefix);
+            expired.extend(std::mem::take(&mut self.inherited));
         }
+        self.may_expire = false;
+        expired
     }
 }
 
@@ -71,15 +81,33 @@ impl Directory {
         self.recall.began = now;
         self.recall.inherited.insert(prefix);
         match was_reachable {
-            true => self.recall.awaited.insert(prefix, None),
+            true => self.recall.awaited.insert(prefix),
             false => self.recall.awaited.remove(&prefix),
         };
         self.dirty.insert(prefix);
     }
 
+    /// Makes room for so many prefixes to be inherited.
+    pub fn reserve(&mut self, count: usize) {
+        self.entries.reserve(count);
+        [&mut self.recall.inherited, &mut self.recall.awaited, &mut self.dirty]
+            .into_iter()
+            .for_each(|it| it.reserve(count));
+    }
+
+    /// What the next run is to [inherit](Self::inherit), in no order.
+    pub fn bequest(&self) -> impl Iterator<Item = (IpNet, bool)> {
+        let foreign = self.entries.iter().filter(|(_, entry)| !entry.may_serve(self.me));
+        foreign.map(|(prefix, entry)| {
+            (*prefix, entry.reported == Some(Change::Remote) || self.recall.awaited.contains(prefix))
+        })
+    }
+
     /// Has an inherited network wait for the node that was in use. Another may translate addresses or keep a firewall's state.
     pub fn resume_choice(&mut self, prefix: IpNet, node: NodeId) {
-        self.recall.awaited.entry(prefix).and_modify(|awaited| *awaited = Some(node));
+        if self.recall.awaited.contains(&prefix) {
+            self.recall.choices.insert(prefix, node);
+        }
     }
 
     /// Says that the last run had lost the node, `ago` before now. The wait for it goes on from there, and does not begin again.
