@@ -3,8 +3,11 @@
 //!
 //! Its waits count from when the first neighbour answers. Until then the node may have had no network at all,
 //! so the others' silence says nothing about them.
+//!
+//! A wait runs out so that one bad tunnel cannot keep a node from relaying. But when either host is short of processor
+//! time, a missing table says nothing about the tunnel, so the gate waits longer. Safe restart ranks above Repair.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use crate::{LinkId, Span, Time};
 
@@ -15,28 +18,75 @@ const WAIT_FOR_SIGN_OF_LIFE: Span = Span::secs(3);
 /// The longest that the gate waits for the table of a neighbour that is alive. A table usually takes under a
 /// second, but a slow or flooded tunnel needs several. The promise of Repair allows 10 s in all.
 const WAIT_FOR_TABLE: Span = Span::secs(6);
+/// The same while either host is late, and the neighbour goes on giving signs of life.
+const WAIT_FOR_LATE_TABLE: Span = Span::secs(60);
+
+/// What the gate must know of a link.
+#[derive(Clone, Copy)]
+pub(crate) struct Awaited {
+    pub link: LinkId,
+    /// Its neighbour's whole table has arrived.
+    pub is_synced: bool,
+    pub is_neighbour_late: bool,
+}
 
 /// What has happened since the gate last closed.
 #[derive(Clone, Default)]
 pub(crate) struct Gate {
     /// When the first epoch began.
     first_answer: Option<Time>,
-    /// The links that have given a sign of life since then, even outside an epoch.
-    alive: BTreeSet<LinkId>,
+    /// The links that have given a sign of life since then, even outside an epoch, and when each last did.
+    alive: BTreeMap<LinkId, Time>,
 }
 
 impl Gate {
     /// Notes a sign of life on the link, and whether the link is now in an epoch.
     pub fn hear(&mut self, now: Time, link: LinkId, in_epoch: bool) {
         self.first_answer = self.first_answer.or(in_epoch.then_some(now));
-        self.alive.extend(self.first_answer.and(Some(link)));
+        self.alive.extend(self.first_answer.and(Some((link, now))));
     }
 
-    /// Whether the gate may open, given each link and whether its neighbour's whole table has arrived. However
-    /// long it has waited, it needs the table of at least one neighbour.
-    pub fn may_open(&self, now: Time, mut links: impl Iterator<Item = (LinkId, bool)> + Clone) -> bool {
+    /// Whether the gate may open. `lateness` is the grace that this host has earned by being late. However long the gate has
+    /// waited, it needs the table of at least one neighbour.
+    pub fn may_open(
+        &self,
+        now: Time,
+        lateness: Span,
+        mut links: impl Iterator<Item = Awaited> + Clone,
+    ) -> bool {
         let waited = self.first_answer.map_or(Span::ZERO, |since| now - since);
-        let wait = |link| if self.alive.contains(&link) { WAIT_FOR_TABLE } else { WAIT_FOR_SIGN_OF_LIFE };
-        links.clone().any(|(_, synced)| synced) && links.all(|(link, synced)| synced || waited >= wait(link))
+        let patience = WAIT_FOR_SIGN_OF_LIFE + lateness;
+        let wait = |it: Awaited| match self.alive.get(&it.link) {
+            None => patience,
+            Some(&heard) if now - heard < patience && (lateness > Span::ZERO || it.is_neighbour_late) => {
+                WAIT_FOR_LATE_TABLE
+            }
+            Some(_) => WAIT_FOR_TABLE,
+        };
+        links.clone().any(|it| it.is_synced) && links.all(|it| it.is_synced || waited >= wait(it))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The second in which the gate opens, beside a neighbour that sends no table and gives signs of life for so long.
+    fn opens_at(alive_for_s: u64, lateness: Span, is_neighbour_late: bool) -> Option<u64> {
+        let mut gate = Gate::default();
+        let links = [0, 1].map(|it| Awaited { link: LinkId(it), is_synced: it == 0, is_neighbour_late });
+        (0..100).find(|&second| {
+            let now = Time(0) + Span::secs(second);
+            gate.hear(now, LinkId(u16::from(second < alive_for_s)), true);
+            gate.may_open(now, lateness, links.into_iter())
+        })
+    }
+
+    #[test]
+    fn lateness_has_the_gate_wait_long_only_for_a_neighbour_that_stays_alive() {
+        let opens = |lateness_s, is_late| {
+            [0, 10, 100].map(|it| opens_at(it, Span::secs(lateness_s), is_late).unwrap())
+        };
+        assert_eq!([opens(0, false), opens(2, false), opens(0, true)], [[3, 6, 6], [5, 14, 60], [3, 12, 60]]);
     }
 }

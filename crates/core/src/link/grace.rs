@@ -101,6 +101,11 @@ impl Grace {
         faded(self.level, now - self.stalled, HALF_LIFE).max(self.expected) > FIRST_STALL
     }
 
+    /// Whether a neighbour that asks for this much needs more than one stall or its many links would explain.
+    pub fn shows_lateness(asked: Span) -> bool {
+        asked > FIRST_STALL.max(MOST_FOR_LINKS)
+    }
+
     /// The grace that a node with so many links asks of its neighbours.
     pub fn asked(&self, now: Time, links: usize) -> Asked {
         let for_links = (PER_LINK * links.saturating_sub(FEW_LINKS) as u64).min(MOST_FOR_LINKS);

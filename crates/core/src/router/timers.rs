@@ -5,6 +5,7 @@ use rand::RngExt;
 use smallvec::SmallVec;
 
 use super::Router;
+use crate::gate::Awaited;
 use crate::link::{Grace, HELLO_INTERVAL, Link, MOST_PATIENCE, TICK};
 use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
 
@@ -69,9 +70,14 @@ impl Router {
         }
         let links = (0..).map(LinkId).zip(&self.links).filter_map(|(id, link)| {
             let link = link.as_ref().filter(|link| link.carrier)?;
-            Some((id, link.epoch.as_ref().is_some_and(|epoch| epoch.synced)))
+            let epoch = link.epoch.as_ref();
+            Some(Awaited {
+                link: id,
+                is_synced: epoch.is_some_and(|it| it.synced),
+                is_neighbour_late: epoch.is_some_and(|it| Grace::shows_lateness(it.liveness.grace)),
+            })
         });
-        self.gate.may_open(now, links)
+        self.gate.may_open(now, if self.grace.is_late(now) { self.grace.at(now) } else { Span::ZERO }, links)
     }
 
     pub(super) fn notice_stall(&mut self, now: Time) {

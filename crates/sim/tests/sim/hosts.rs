@@ -161,9 +161,13 @@ fn a_late_host_does_not_outwait_its_whole_grace_for_a_neighbour_that_others_have
 
 /// Fifty daemons share a core that is nearly full at rest, so the news of a site's death and return overloads it.
 fn crowded_fleet(loses_site: bool) -> Report {
+    crate::run(&fleet_on_one_core(0.12, 45.0, loses_site))
+}
+
+fn fleet_on_one_core(speed: f64, duration_s: f64, loses_site: bool) -> Scenario {
     let provider = Provider {
         seed: 1,
-        duration_s: 45.0,
+        duration_s,
         nodes: 50,
         sites: Some(6),
         tunnels: None,
@@ -174,14 +178,14 @@ fn crowded_fleet(loses_site: bool) -> Report {
     };
     let mut file = provider.generate().unwrap();
     on_one_host(&mut file, 1);
-    file.hosts[0].speed = Some(0.12);
+    file.hosts[0].speed = Some(speed);
     file.flows.iter_mut().for_each(|flow| (flow.rate_mbit, flow.packet_bytes) = (0.005, Some(1200)));
     let site = file.nodes.iter().filter(|node| node.site == file.nodes[0].site);
     let events = site.filter(|_| loses_site).flat_map(|node| {
         [(15, "kill"), (28, "start")].map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "node": node.name}))
     });
     file.events = serde_json::from_value(events.collect()).unwrap();
-    crate::run(&file.resolve().unwrap())
+    file.resolve().unwrap()
 }
 
 /// Among a thousand daemons, these searches take the time that repair needs.
@@ -203,4 +207,11 @@ fn a_fleet_that_is_short_of_time_holds_through_a_sites_death_and_return() {
     let overall = report.overall.as_ref().unwrap();
     assert!(overall.excess_ms.p99 > 50.0, "the host was never short of time: {report}");
     assert!(report.false_downs == Some(0) && overall.loss == 0.0, "{report}");
+}
+
+#[test]
+fn a_node_that_restarts_on_a_collapsed_machine_relays_nothing_before_it_has_the_tables() {
+    let report = simulate(&fleet_on_one_core(0.024, 100.0, true), Options::default(), |_| {});
+    assert!(report.false_downs > Some(0), "the machine did not collapse: {report}");
+    assert_eq!(report.early_transit, 0, "{report}");
 }
