@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use neap_api::control::Answer;
-use neap_core::{Span, Time};
 use neap_history::{Archive, Writer};
 use neap_node::saved::Saved;
 use neap_node::{Asker, ClientId, HistoryQuery, Input, Node, Now, Output, Start};
@@ -21,11 +20,10 @@ use crate::inbox::{Command, Inbox, Inputs};
 use crate::keeper::{Inheritance, Notes};
 use crate::kernel::Kernel;
 use crate::key_workers::KeyWorkers;
+use crate::reading_lag::ReadingLag;
 use crate::recall::{HistoryReader, ReplyTo};
 use crate::state::Store;
 
-/// Forwarding may be this far behind without holding the core up: little beside the 200 ms that mean death.
-const TOLERATED_LAG: Span = Span::millis(10);
 /// Between looks at whether forwarding has caught up. The pause grows, since each look takes time from a host that lacks it.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(16);
@@ -55,6 +53,7 @@ pub struct ControlThread {
     /// The node has asked for a save, and has not been told that it is over.
     is_saving: bool,
     has_exited: bool,
+    lag: ReadingLag,
 }
 
 fn clocks() -> Now {
@@ -101,6 +100,7 @@ impl ControlThread {
             last_client: ClientId(0),
             is_saving: false,
             has_exited: false,
+            lag: ReadingLag::default(),
         };
         thread.carry_out_all();
         Ok((thread, unsent))
@@ -136,20 +136,22 @@ impl ControlThread {
         }
     }
 
-    /// Holds due timers back until all that arrived before them has been read.
-    /// No hellos go out meanwhile, which is right: a node that does not forward should not be routed through.
+    /// Holds due timers back for as long as [`ReadingLag`] says.
     fn wait_for_forwarding(&mut self) -> anyhow::Result<()> {
         let due = self.node.timers_due();
         if sys::now() < due {
             return Ok(());
         }
         let mut pause = FIRST_PAUSE;
-        while !self.io.plane.has_read(Time(due.0.saturating_sub(TOLERATED_LAG.0))) {
+        let plane = self.io.plane.clone();
+        self.lag.begin_wait(due, plane.waits.messages_read());
+        while !self.lag.may_run_timers(sys::now(), plane.waits.messages_read(), |time| plane.has_read(time)) {
             self.io.inbox.take_failure()?;
             std::thread::sleep(pause);
             pause = LONGEST_PAUSE.min(pause * 2);
             self.answer_at_once();
         }
+        self.node.handle(clocks(), Input::UnreadSince(self.lag.unread_since()));
         Ok(())
     }
 

@@ -14,6 +14,7 @@ mod kernel;
 mod key_workers;
 mod log;
 mod policy_file;
+mod reading_lag;
 mod recall;
 mod run;
 mod server;

@@ -59,6 +59,8 @@ pub enum Input<'a> {
     Packet(Envelope, &'a [u8]),
     Handshake(&'a Handshake),
     KeyWorkDone(KeyWorkDone),
+    /// The plane is behind, and may not have read what arrived since then. `None` says that it has caught up.
+    UnreadSince(Option<Time>),
     /// It is answered at the end of the turn, or later if other nodes must be asked.
     Request(ClientId, Request),
     /// The configuration, the interfaces or the networks to announce have changed.

@@ -26,7 +26,8 @@ const SAVE_EVERY: Span = Span::secs(60);
 /// One node, driven in turns by its caller:
 ///
 /// 1. Wait until the [`deadline`](Self::deadline), or until an input comes that cannot wait.
-/// 2. If the [timers are due](Self::timers_due), wait until the plane has read all that arrived before then.
+/// 2. If the [timers are due](Self::timers_due), wait until the plane has read all that arrived before then,
+///    or say [what it has not](Input::UnreadSince).
 /// 3. [`handle`](Self::handle) each input.
 /// 4. [`advance`](Self::advance).
 /// 5. Carry out what [`poll_output`](Self::poll_output) gives, until it gives nothing. This may also be done after
@@ -168,6 +169,7 @@ impl Node {
             Input::Request(client, request) => self.requests.push((client, request)),
             Input::Host(host) => self.set_host(now, *host),
             Input::Facts(facts) => self.host.update(*facts),
+            Input::UnreadSince(since) => self.cx.router.set_unread_since(since),
             Input::Saved => self.cx.out.is_saving = false,
             Input::HistoryAnswer(id, answer) => tell(&mut self.cx, now, Asker::Node(id), answer),
             Input::HistoryRefused(batch) => self.records.history_refused(batch),

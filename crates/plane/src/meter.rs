@@ -74,6 +74,11 @@ impl Waits {
         half_square(now - since).saturating_sub(half_square(known))
     }
 
+    /// How many messages have been taken from the receive queues so far.
+    pub fn messages_read(&self) -> u64 {
+        self.get().packets
+    }
+
     pub fn note_longest(&self, wait: Span) {
         if wait.0 > self.longest.load(Relaxed) {
             self.longest.fetch_max(wait.0, Relaxed);

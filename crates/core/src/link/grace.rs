@@ -52,6 +52,8 @@ pub(crate) struct Grace {
     level: Span,
     /// The grace for the work that a change of topology is about to bring.
     expected: Span,
+    /// Packets that arrived since then may still be waiting to be read.
+    pub unread_since: Option<Time>,
 }
 
 /// The grace that a node asks of its neighbours.
@@ -68,7 +70,7 @@ fn faded(level: Span, age: Span, half_life: Span) -> Span {
 
 impl Grace {
     pub fn new(now: Time) -> Self {
-        Self { started: Some(now), stalled: now, level: Span::ZERO, expected: Span::ZERO }
+        Self { started: Some(now), stalled: now, level: Span::ZERO, expected: Span::ZERO, unread_since: None }
     }
 
     /// Call it when the node begins to relay.
@@ -93,7 +95,13 @@ impl Grace {
 
     pub fn at(&self, now: Time) -> Span {
         let starting = self.started.map_or(Span::ZERO, |at| faded(AT_START, now - at, HALF_LIFE_AT_START));
-        faded(self.level, now - self.stalled, HALF_LIFE).max(starting).max(self.expected)
+        let behind = (self.lag(now) * 2).min(MOST_GRACE);
+        faded(self.level, now - self.stalled, HALF_LIFE).max(starting).max(self.expected).max(behind)
+    }
+
+    /// How far behind the host is in reading.
+    pub fn lag(&self, now: Time) -> Span {
+        self.unread_since.map_or(Span::ZERO, |since| now - since)
     }
 
     /// Whether the host is short of processor time, by more evidence than one stall.

@@ -59,6 +59,12 @@ impl Router {
         }
     }
 
+    /// Says that packets which arrived since then may still be waiting in this host, or with `None` that none are. No
+    /// silence since then counts against a neighbour, and the neighbours are asked for grace.
+    pub fn set_unread_since(&mut self, since: Option<Time>) {
+        self.grace.unread_since = since;
+    }
+
     pub(super) fn is_gate_waiting(&self) -> bool {
         !self.routes.table.transit && !self.routes.never_transit
     }
@@ -165,7 +171,7 @@ impl Router {
             epoch.count(now, sent, meter.received(id));
             link.capacity.count(now, sent, || meter.queued(id));
         }
-        let grace = self.grace.at(now);
+        let grace = self.grace.at(now).max(self.grace.lag(now));
         link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO);
         let Some(epoch) = &mut link.epoch else { return false };
         let rtt = epoch.delay.rtt();

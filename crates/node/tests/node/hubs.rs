@@ -6,6 +6,7 @@ use std::rc::Rc;
 
 use neap_core::Span;
 use neap_io::memory::Datagram;
+use neap_node::Input;
 use neap_packet::path::{LISTENING, Path};
 
 use crate::network::Network;
@@ -111,4 +112,46 @@ fn a_handshake_that_is_under_way_when_its_peer_is_replaced_is_not_taken_for_the_
     network.reload(1);
     network.converge();
     assert_eq!(network.wire(1, 2).filtered, 0);
+}
+
+#[test]
+fn a_host_that_is_seconds_behind_in_reading_keeps_its_tunnels_and_finds_a_cut_once_it_has_caught_up() {
+    let mut network = Network::running(2, &[(1, 2)]);
+    network.streams_between(1, 2);
+    network.run_for(Span::secs(10));
+    network.wire(2, 1).drop_if(|_| true);
+    network.give(1, Input::UnreadSince(Some(network.now)));
+    network.run_for(Span::millis(3900));
+    for node in 1..=2 {
+        let log = &network[node].change_log;
+        assert!(!log.contains(" suspended ") && !log.contains(" down "), "{log}");
+    }
+    network.give(1, Input::UnreadSince(None));
+    network.run_for(Span::secs(2));
+    assert_eq!(network.status(1).peers_up, 0);
+}
+
+#[test]
+fn a_restart_among_many_prefixes_hands_them_over_and_sends_none_to_the_network_around_it() {
+    let tunnels = Vec::from_iter([(1, 2)].into_iter().chain((3..=22).map(|node| (2, node))));
+    let mut network = Network::new(22, &tunnels);
+    network.configure(2, "announce = ['100.64.0.0/10']");
+    for node in 3..=22 {
+        let networks =
+            Vec::from_iter((0..1000).map(|nth| format!("100.{}.{}.{}/28", 64 + node, nth / 4, nth % 4 * 64)));
+        network.configure(node, &format!("announce = {networks:?}\naccept = ['10.9.0.0/24']"));
+    }
+    network.keep_state(1);
+    network.start_all();
+    network.until("the last record is there", |network| {
+        (3..=22).all(|node| network.server_of(1, &format!("100.{}.0.1", 64 + node)) == node)
+    });
+    let streams =
+        Vec::from_iter((3..=22).map(|node| network.stream_to(1, node, &format!("100.{}.7.1", 64 + node))));
+    network.run_for(Span::secs(1));
+    network.stop(1);
+    let listed = neap_node::handed_over_prefixes(network[1].handover.as_ref().unwrap()).unwrap();
+    assert_eq!(listed.iter().filter(|&&(_, is_reachable)| is_reachable).count(), 20 * 1000 + 21 * 2 + 1);
+    network.start(1);
+    assert_eq!(network.lost(&streams), 0);
 }

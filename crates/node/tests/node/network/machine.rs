@@ -119,7 +119,7 @@ pub struct Machine {
     routes: BTreeMap<IpNet, Time>,
     daemon: Option<Daemon>,
     /// The keeper's notes, and until when it has them.
-    handover: Option<Vec<u8>>,
+    pub handover: Option<Vec<u8>>,
     connections: Arc<Mutex<Vec<u8>>>,
     kept_until: Time,
 }

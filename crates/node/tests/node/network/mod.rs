@@ -228,7 +228,7 @@ impl Network {
         self.converge();
     }
 
-    fn give(&mut self, node: usize, input: Input<'_>) {
+    pub fn give(&mut self, node: usize, input: Input<'_>) {
         let clocks = self.clocks();
         self[node].give(clocks, input);
     }
