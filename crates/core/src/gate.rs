@@ -37,6 +37,8 @@ pub(crate) struct Gate {
     first_answer: Option<Time>,
     /// The links that have given a sign of life since then, even outside an epoch, and when each last did.
     alive: BTreeMap<LinkId, Time>,
+    /// For some links, another to the same neighbour. A table that comes by that one counts for both.
+    pub stand_ins: BTreeMap<LinkId, LinkId>,
 }
 
 impl Gate {

@@ -237,6 +237,7 @@ impl Node {
         for initiation in handover.initiations(now) {
             self.peers.handle_handshake(&mut self.cx, now, &initiation);
         }
+        self.peers.resume_spares(&mut self.cx.router, &handover.spares);
     }
 
     fn receive(&mut self, now: Time, envelope: Envelope, datagram: &[u8]) {

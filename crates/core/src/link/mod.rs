@@ -503,11 +503,11 @@ impl Link {
 
     /// Wakes the link if it is resting and needs watching, and makes its hello due if it wants one. `hellos`
     /// says that the node's regular round of hellos is due.
-    pub fn tend_rest(&mut self, now: Time, hellos: bool, settling: bool) {
+    pub fn tend_rest(&mut self, now: Time, hellos: bool, settling: bool, may_time_host: bool) {
         let mut wanted = hellos;
         if let Some(epoch) = &mut self.epoch {
             // A slow host measures its own delay by the hellos that it receives, so its links do not rest.
-            let slow_host = self.host.charge > Span::ZERO;
+            let slow_host = may_time_host && self.host.charge > Span::ZERO;
             if settling || slow_host || !self.skew.is_settled(now) {
                 epoch.rest.disturb(now);
             } else if epoch.liveness.is_watchful(now) {

@@ -12,6 +12,8 @@ mod restarts;
 mod rotation;
 mod timers;
 
+use std::collections::BTreeSet;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -55,6 +57,9 @@ pub struct Router {
     host_delay: HostDelay,
     clock: Clock,
     gate: Gate,
+    /// The nodes to which a neighbour has repaired or lost its route since the last turn.
+    rerouted: BTreeSet<NodeId>,
+    reported_lost: BTreeSet<NodeId>,
     /// When this node last found that it had not been running.
     stalled_at: Time,
     drained: bool,
@@ -112,6 +117,8 @@ impl Router {
             host_delay: HostDelay::default(),
             clock: Clock::default(),
             gate: Gate::default(),
+            rerouted: BTreeSet::new(),
+            reported_lost: BTreeSet::new(),
             stalled_at: Time(0),
             drained: false,
             leaving: None,
@@ -191,6 +198,7 @@ impl Router {
         self.end_epoch(now, link, DownReason::Closed);
         self.uplinks.forget(now, link, &mut self.links);
         self.census.former.remove(&link);
+        self.gate.stand_ins.clear();
         self.links_in_use -= usize::from(self.links.get_mut(link.index()).and_then(Option::take).is_some());
         // No route may name the link by the time that its number is used again.
         self.routes.choose(now);
@@ -338,7 +346,8 @@ impl Router {
         let resumed = epoch.began < self.stalled_at && now - self.stalled_at < MOST_PATIENCE;
         let woke = if resumed { self.stalled_at } else { now };
         let lasts = |other: &Epoch| other.began < woke || epoch.began >= woke;
-        if !self.links.iter().flatten().any(|link| link.epoch.as_ref().is_some_and(lasts)) {
+        // Links that end together do so in order, so a search from the last one is short.
+        if !self.links.iter().rev().flatten().any(|link| link.epoch.as_ref().is_some_and(lasts)) {
             self.link_ids().for_each(|other| self.end_epoch(now, other, DownReason::Paused));
             self.gate = Gate::default();
             if self.routes.table.transit {

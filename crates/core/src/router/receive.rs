@@ -4,7 +4,7 @@ use super::Router;
 use crate::link::Greeted;
 
 use crate::wire::{Greeting, Hello, Message, Packet, Padding, Scope};
-use crate::{Arrival, DownReason, Event, LinkId, NodeId, Span, Time};
+use crate::{Arrival, DownReason, Event, LinkId, Port, Span, Time};
 
 /// The most answers that a link may owe to pings. A neighbour sends two pings in a tick, so answering more
 /// would only amplify a flood.
@@ -121,12 +121,26 @@ impl Router {
         }
     }
 
-    /// Pings a node that a neighbour has lost its way to, if we have a link to it. It may have died, and that
-    /// neighbour's traffic may be about to come through us.
-    fn check_on(&mut self, now: Time, node: NodeId) {
-        let epochs = self.links.iter_mut().flatten().filter_map(|link| link.epoch.as_mut());
-        for epoch in epochs.filter(|epoch| epoch.port.neighbour == node) {
-            if epoch.liveness.hear_of_loss() {
+    /// Looks at our own links to the nodes of which neighbours have just told bad news. All neighbours may tell the same, so
+    /// this is done once for a turn.
+    pub(super) fn follow_up_news(&mut self, now: Time) {
+        if self.rerouted.is_empty() && self.reported_lost.is_empty() {
+            return;
+        }
+        let (rerouted, lost) = (std::mem::take(&mut self.rerouted), std::mem::take(&mut self.reported_lost));
+        for id in self.link_ids() {
+            let Some(Port { neighbour, .. }) = self.routes.table.port(id) else { continue };
+            // The neighbour that told us may turn to us next, and the fault may be at this node's provider.
+            if rerouted.contains(&neighbour)
+                && let Some(link) = self.link_mut(id)
+            {
+                link.test_beside_failure(now, None);
+            }
+            // It may have died, so it is pinged.
+            if lost.contains(&neighbour)
+                && let Some(epoch) = self.links[id.index()].as_mut().and_then(|link| link.epoch.as_mut())
+                && epoch.liveness.hear_of_loss()
+            {
                 epoch.rest.check(now);
                 self.next_tick = self.next_tick.min(now);
             }
@@ -138,14 +152,7 @@ impl Router {
         match message {
             Message::Update(update) | Message::Scoped(Scope::Member(_), update) => {
                 if update.after_failure && update.settle > Span::ZERO && update.metric.is_finite() {
-                    // The neighbour may turn to us next, and the fault may be at the destination's provider.
-                    for link in self.link_ids() {
-                        if self.routes.table.port(link).is_some_and(|port| port.neighbour == update.dest)
-                            && let Some(link) = self.link_mut(link)
-                        {
-                            link.test_beside_failure(now, None);
-                        }
-                    }
+                    self.rerouted.insert(update.dest);
                 }
                 match message {
                     Message::Scoped(scope, _) => {
@@ -158,7 +165,7 @@ impl Router {
             Message::Request(request) => {
                 routes.hear_request(now, id, request);
                 if request.repair && request.relays == 0 {
-                    self.check_on(now, request.dest);
+                    self.reported_lost.insert(request.dest);
                 }
             }
             Message::GroupRequest(request) => routes.hear_group_request(now, id, request),

@@ -11,6 +11,12 @@ impl Router {
         self.link_mut(link).into_iter().for_each(|link| link.expect_restart(until));
     }
 
+    /// Says that the last run reached a neighbour by `used`, and that `spare` led to it too. The restart gate then needs that
+    /// neighbour's table only by the first.
+    pub fn resume_spare_link(&mut self, spare: LinkId, used: LinkId) {
+        self.gate.stand_ins.insert(spare, used);
+    }
+
     /// What this node's own drain adds to each of its routes.
     pub fn drain_penalty(&self) -> Metric {
         if self.drained { LAST_RESORT } else { Metric::ZERO }

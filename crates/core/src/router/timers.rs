@@ -22,11 +22,14 @@ const LEAVE_BY: Span = Span::millis(2500);
 /// While traffic fills a link, this is added to the round trip by which a missing acknowledgement is judged.
 /// The full queue may be dropping our segments, which says little about the neighbour.
 const FILLED_SLACK: Span = Span::secs(10);
+/// A slow host keeps at most so many links awake to measure its delay. The hellos of thousands would be what makes it slow.
+const LINKS_TO_TIME_HOST: usize = 256;
 
 impl Router {
     /// Runs timers and chooses routes. It is cheap when nothing is due.
     pub fn advance(&mut self, now: Time, meter: &impl Meter) {
         self.notice_stall(now);
+        self.follow_up_news(now);
         let ticking = now >= self.next_tick;
         if ticking {
             self.tick(now, meter);
@@ -74,12 +77,15 @@ impl Router {
         if self.ignore_gate {
             return true;
         }
+        let is_synced = |id: &LinkId| {
+            self.links[id.index()].iter().any(|link| link.epoch.as_ref().is_some_and(|it| it.synced))
+        };
         let links = (0..).map(LinkId).zip(&self.links).filter_map(|(id, link)| {
             let link = link.as_ref().filter(|link| link.carrier)?;
             let epoch = link.epoch.as_ref();
             Some(Awaited {
                 link: id,
-                is_synced: epoch.is_some_and(|it| it.synced),
+                is_synced: is_synced(&id) || self.gate.stand_ins.get(&id).is_some_and(is_synced),
                 is_neighbour_late: epoch.is_some_and(|it| Grace::shows_lateness(it.liveness.grace)),
             })
         });
@@ -139,8 +145,10 @@ impl Router {
         self.grace.expect_work(self.host_delay.host(now).lateness, news_for);
         self.routes.is_late = self.grace.is_late(now);
         let mut watchful = self.is_gate_waiting() || self.leaving.is_some();
+        let mut links_up = 0;
         for id in self.link_ids() {
-            watchful |= self.tick_link(now, id, hello, meter);
+            watchful |= self.tick_link(now, id, hello, links_up < LINKS_TO_TIME_HOST, meter);
+            links_up += usize::from(self.routes.table.port(id).is_some());
         }
         if let Some(shape) = self.links.iter_mut().flatten().filter_map(Link::take_dark_shape).max() {
             self.links.iter_mut().flatten().for_each(|link| link.test_beside_failure(now, Some(shape)));
@@ -164,7 +172,14 @@ impl Router {
     }
 
     /// Runs one link's timers. Returns whether the link also needs the very next tick.
-    fn tick_link(&mut self, now: Time, id: LinkId, hello: bool, meter: &impl Meter) -> bool {
+    fn tick_link(
+        &mut self,
+        now: Time,
+        id: LinkId,
+        hello: bool,
+        may_time_host: bool,
+        meter: &impl Meter,
+    ) -> bool {
         let Some(link) = &mut self.links[id.index()] else { return false };
         if let Some(epoch) = &mut link.epoch {
             let sent = meter.sent(id);
@@ -172,7 +187,7 @@ impl Router {
             link.capacity.count(now, sent, || meter.queued(id));
         }
         let grace = self.grace.at(now).max(self.grace.lag(now));
-        link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO);
+        link.tend_rest(now, hello, self.routes.link_window(now, id) > Span::ZERO, may_time_host);
         let Some(epoch) = &mut link.epoch else { return false };
         let rtt = epoch.delay.rtt();
         let (map, neighbour) = (&self.traffic.ingress.cx.map, epoch.port.neighbour);

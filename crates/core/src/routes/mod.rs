@@ -443,8 +443,12 @@ impl Routes {
 
     /// Makes room in the arrays for one more link.
     pub fn widen(&mut self) {
-        let rows = (0..self.rows).map(|row| &self.heard[row * self.peers.len()..][..self.peers.len()]);
-        self.heard = rows.flat_map(|row| row.iter().copied().chain([Heard::NOTHING])).collect();
+        let width = self.peers.len();
+        self.heard.resize(self.rows * (width + 1), Heard::NOTHING);
+        for row in (1..self.rows).rev() {
+            self.heard.copy_within(row * width..(row + 1) * width, row * (width + 1));
+            self.heard[row * (width + 1) - 1] = Heard::NOTHING;
+        }
         self.peers.push(Peer::down());
         self.table.ports.push(None);
     }

@@ -62,11 +62,24 @@ impl Peers {
         }
     }
 
+    /// Takes the last run's spare tunnels, by the one that was in use to the same neighbour. Traffic waits only
+    /// for that one, so it is dialled first.
+    pub fn resume_spares(&mut self, router: &mut Router, spares: &BTreeMap<String, Vec<String>>) {
+        let links = self.by_name(|link, _| Some(link));
+        for (&used, names) in spares.iter().filter_map(|(used, names)| Some((links.get(used)?, names))) {
+            names
+                .iter()
+                .filter_map(|name| links.get(name))
+                .for_each(|&spare| router.resume_spare_link(spare, used));
+            self.queue_dial(used);
+        }
+    }
+
     pub fn faults(&self, router: &Router) -> TunnelFaults {
         TunnelFaults {
             narrow: self.by_name(|_, peer| peer.sizing.narrow()),
             mtu_limits: self.by_name(|_, peer| peer.mtu_limit),
-            barred: self.by_name(|_, peer| Some(peer.meter.marks.barred())),
+            barred: self.by_name(|_, peer| Some(peer.meter.marks.barred()).filter(|it| !it.is_empty())),
             lossy: self.by_name(|link, _| router.loss(link)),
         }
     }

@@ -1,6 +1,6 @@
 //! What a daemon that stops leaves with the keeper, so that the next one need not ask for it.
 //!
-//! It holds no key and no next hop. The next daemon runs without it too, but loses the packets that were waiting.
+//! It holds no key, and nothing that is used as a next hop. The next daemon runs without it too, but loses the packets that were waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv6Addr, SocketAddrV6};
@@ -32,6 +32,8 @@ pub struct Handover {
     pub last_resorts: BTreeSet<u16>,
     /// By destination, the paths of the host's flows, if some took a detour. Each comes with its first peer's name.
     pub detours: BTreeMap<u16, Vec<(String, SavedPath)>>,
+    /// By the peer that was the way to a neighbour, the other peers that led to the same one.
+    pub spares: BTreeMap<String, Vec<String>>,
     /// The ids of the nodes that were restarting too.
     pub restarting: BTreeSet<u16>,
     /// The host's packets that were still waiting, in Base64, and when each came.
@@ -73,7 +75,12 @@ impl Call {
 /// The prefixes that a handover lists, for [`Start::inherited`](crate::Start::inherited). With them, forwarding need not
 /// wait until the kernel's routes have been read.
 pub fn handed_over_prefixes(handover: &[u8]) -> Option<Vec<(IpNet, bool)>> {
-    prefix_list::decode(&Handover::parse(handover)?.prefixes?)
+    #[derive(Deserialize)]
+    struct Part {
+        prefixes: Option<String>,
+    }
+    let line = handover.split(|&byte| byte == b'\n').next()?;
+    prefix_list::decode(&serde_json::from_slice::<Part>(line).ok()?.prefixes?)
 }
 
 impl Handover {

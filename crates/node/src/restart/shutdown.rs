@@ -77,6 +77,15 @@ fn live_links(cx: &Context, now: Time, peers: &Peers) -> Vec<LinkId> {
     peers.iter().map(|(link, _)| link).filter(is_live).collect()
 }
 
+/// Another link to the same neighbour, if the route to that neighbour takes it.
+fn used_instead(cx: &Context, link: LinkId) -> Option<LinkId> {
+    let table = cx.router.table();
+    let neighbour = table.port(link)?.neighbour;
+    table
+        .next_hop(neighbour)
+        .filter(|&used| used != link && table.port(used).is_some_and(|it| it.neighbour == neighbour))
+}
+
 fn time_to_pause(cx: &Context, now: Time, peers: &Peers) -> Span {
     let views = live_links(cx, now, peers).into_iter().map(|link| cx.router.link_view(now, link));
     let farthest = views.map(|view| Span(view.distance.0.into()) + view.queue).max();
@@ -147,11 +156,15 @@ impl Shutdown {
                     if now < *until && !unanswered.is_empty() {
                         if now >= *next_ask {
                             *next_ask = now + ASK_EVERY;
+                            unanswered.sort_by_key(|&link| used_instead(cx, link).is_some());
                             unanswered.into_iter().for_each(|link| send_pause(cx, peers, link, Pause::Ask));
                         }
                         return None;
                     }
-                    self.handover.calls = std::mem::take(answered).into_values().flatten().collect();
+                    // The next run answers the calls in this order.
+                    let mut calls = Vec::from_iter(std::mem::take(answered));
+                    calls.sort_by_key(|&(link, _)| used_instead(cx, link).is_some());
+                    self.handover.calls = calls.into_iter().filter_map(|(_, call)| call).collect();
                     self.leave_host(cx, now, peers);
                     to_remember = Some(ToRemember::Choices);
                     Stage::Flushing { until: now + QUEUE_EMPTIES }
@@ -173,6 +186,9 @@ impl Shutdown {
     fn leave_host(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
         cx.plane.leave_host();
         self.handover.unread_since_us = Some(now.0);
+        for (peer, used) in peers.iter().filter_map(|(link, peer)| Some((peer, used_instead(cx, link)?))) {
+            self.handover.spares.entry(peers.get(used).name.clone()).or_default().push(peer.name.clone());
+        }
         let name = |path: SavedPath| (peers.get(path.link).name.clone(), path);
         for (dest, paths) in cx.router.save_detours(now, &cx.plane.meters(now, peers.meters())) {
             self.handover.detours.insert(dest.0, paths.into_iter().map(name).collect());

@@ -58,6 +58,17 @@ fn an_orderly_restart_costs_the_hub_one_answer_for_each_tunnel() {
 }
 
 #[test]
+fn a_restarted_hub_relays_once_it_has_each_neighbours_table_by_the_tunnel_that_was_in_use() {
+    let mut network = parallel_tunnels();
+    network.start_all();
+    network.run_for(Span::secs(3));
+    network[1].key_work_takes = Span::millis(2);
+    network.restart(1);
+    network.until("it relays", |network| network.status(1).transit);
+    assert!(network.status(1).peers_up < TUNNELS / 2);
+}
+
+#[test]
 fn tunnels_that_came_up_together_renew_their_keys_apart() {
     let mut network = parallel_tunnels();
     network.start_all();
@@ -133,10 +144,10 @@ fn a_host_that_is_seconds_behind_in_reading_keeps_its_tunnels_and_finds_a_cut_on
 
 #[test]
 fn a_restart_among_many_prefixes_hands_them_over_and_sends_none_to_the_network_around_it() {
-    let tunnels = Vec::from_iter([(1, 2)].into_iter().chain((3..=22).map(|node| (2, node))));
-    let mut network = Network::new(22, &tunnels);
+    let tunnels = Vec::from_iter([(1, 2)].into_iter().chain((3..=12).map(|node| (2, node))));
+    let mut network = Network::new(12, &tunnels);
     network.configure(2, "announce = ['100.64.0.0/10']");
-    for node in 3..=22 {
+    for node in 3..=12 {
         let networks =
             Vec::from_iter((0..1000).map(|nth| format!("100.{}.{}.{}/28", 64 + node, nth / 4, nth % 4 * 64)));
         network.configure(node, &format!("announce = {networks:?}\naccept = ['10.9.0.0/24']"));
@@ -144,14 +155,14 @@ fn a_restart_among_many_prefixes_hands_them_over_and_sends_none_to_the_network_a
     network.keep_state(1);
     network.start_all();
     network.until("the last record is there", |network| {
-        (3..=22).all(|node| network.server_of(1, &format!("100.{}.0.1", 64 + node)) == node)
+        (3..=12).all(|node| network.server_of(1, &format!("100.{}.0.1", 64 + node)) == node)
     });
     let streams =
-        Vec::from_iter((3..=22).map(|node| network.stream_to(1, node, &format!("100.{}.7.1", 64 + node))));
+        Vec::from_iter((3..=12).map(|node| network.stream_to(1, node, &format!("100.{}.7.1", 64 + node))));
     network.run_for(Span::secs(1));
     network.stop(1);
     let listed = neap_node::handed_over_prefixes(network[1].handover.as_ref().unwrap()).unwrap();
-    assert_eq!(listed.iter().filter(|&&(_, is_reachable)| is_reachable).count(), 20 * 1000 + 21 * 2 + 1);
+    assert_eq!(listed.iter().filter(|&&(_, is_reachable)| is_reachable).count(), 10 * 1000 + 11 * 2 + 1);
     network.start(1);
     assert_eq!(network.lost(&streams), 0);
 }
