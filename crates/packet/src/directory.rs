@@ -252,7 +252,7 @@ impl Directory {
         self.recall.unheard.remove(&node);
         let mut guards = self.guards.remove(&node).unwrap_or_default();
         let had: BTreeSet<_> = guards.prefixes().collect();
-        let mut roles = BTreeMap::new();
+        let mut roles = Vec::new();
         if let Some(record) = record {
             self.drained.extend(record.roles.filter(|roles| roles.drained).map(|_| node));
             self.stopping.extend(record.roles.filter(|roles| roles.stopping).map(|_| node));
@@ -262,7 +262,10 @@ impl Directory {
             let listed = record.prefixes.iter().map(IpNet::trunc).enumerate().rev();
             roles.extend(listed.map(|(position, prefix)| (prefix, Role::of(record, position, prefix))));
         }
-        guards.prefixes().for_each(|prefix| _ = roles.entry(prefix).or_insert(Role::Absent));
+        // Of several roles for one prefix, the last is kept.
+        let mut roles: BTreeMap<_, _> =
+            guards.prefixes().map(|prefix| (prefix, Role::Absent)).chain(roles).collect();
+        let count = roles.len();
         roles.retain(|&prefix, role| {
             let Err(why) = check(prefix) else { return true };
             *role = Role::Forbidden.max(*role);
@@ -275,7 +278,8 @@ impl Directory {
                 Refusal::Endpoint => self.remembers(prefix) || had.contains(&prefix),
             }
         });
-        guards.retain(|_, prefix| roles.contains_key(&prefix));
+        let has_all = roles.len() == count;
+        guards.retain(|_, prefix| has_all || roles.contains_key(&prefix));
         if node != self.me && (record.is_some() || !roles.is_empty()) {
             self.guards.insert(node, guards);
         }
@@ -462,8 +466,8 @@ impl Directory {
                 chosen.map_or(Service::Lost, Service::By)
             };
             let speakers = entry.speakers().filter(|&node| node != self.me).collect();
-            let is_inherited = entry.orphaned && self.recall.inherited.contains(&prefix);
-            let is_kept = is_vacant || is_inherited || entry.claimants().next().is_some();
+            let is_inherited = || entry.orphaned && self.recall.inherited.contains(&prefix);
+            let is_kept = is_vacant || entry.claimants().next().is_some() || is_inherited();
             changed |= self.table.set(prefix, is_kept.then_some(Slot { service, speakers }));
             match entry.announcers() {
                 0 | 1 => self.shared.remove(&prefix),

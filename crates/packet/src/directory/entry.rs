@@ -55,7 +55,8 @@ impl Role {
 
 #[derive(Debug, Default)]
 pub struct Entry {
-    claims: BTreeMap<NodeId, Role>,
+    /// In order of their nodes. Most prefixes have one.
+    claims: SmallVec<[(NodeId, Role); 2]>,
     /// How many of the claims are [`Role::Address`], and how many are withheld.
     owners: u32,
     suspensions: u32,
@@ -85,10 +86,18 @@ pub struct Entry {
 }
 
 impl Entry {
+    fn place(&self, node: NodeId) -> Result<usize, usize> {
+        self.claims.binary_search_by_key(&node, |claim| claim.0)
+    }
+
     pub fn set_claim(&mut self, node: NodeId, role: Option<Role>) {
-        let old = match role {
-            Some(role) => self.claims.insert(node, role),
-            None => self.claims.remove(&node),
+        let old = match (self.place(node), role) {
+            (Ok(place), Some(role)) => Some(std::mem::replace(&mut self.claims[place].1, role)),
+            (Ok(place), None) => Some(self.claims.remove(place).1),
+            (Err(place), role) => {
+                self.claims.insert_many(place, role.map(|role| (node, role)));
+                None
+            }
         };
         let recount = |count: u32, counts: fn(Role) -> bool| {
             count + u32::from(role.is_some_and(counts)) - u32::from(old.is_some_and(counts))
@@ -98,11 +107,11 @@ impl Entry {
     }
 
     pub fn role(&self, node: NodeId) -> Option<Role> {
-        self.claims.get(&node).copied()
+        self.place(node).ok().map(|place| self.claims[place].1)
     }
 
     pub fn claimants(&self) -> impl Iterator<Item = NodeId> {
-        self.claims.keys().copied()
+        self.claims.iter().map(|claim| claim.0)
     }
 
     /// The nodes whose present records have it, or have it suspended.
@@ -121,7 +130,7 @@ impl Entry {
     }
 
     fn nodes_whose(&self, role: impl Fn(Role) -> bool + Clone) -> impl Iterator<Item = NodeId> + Clone {
-        self.claims.iter().filter(move |it| role(*it.1)).map(|it| *it.0)
+        self.claims.iter().filter(move |it| role(it.1)).map(|it| it.0)
     }
 
     pub fn nodes_with(&self, role: Role) -> impl Iterator<Item = NodeId> {
@@ -138,7 +147,7 @@ impl Entry {
     }
 
     pub fn may_serve(&self, node: NodeId) -> bool {
-        self.claims.get(&node).is_some_and(|&role| self.serves(role))
+        self.role(node).is_some_and(|role| self.serves(role))
     }
 
     /// The nodes that may serve it, in order.
