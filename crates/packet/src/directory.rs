@@ -89,7 +89,7 @@ pub struct Directory {
     first_heard: Time,
     dirty: HashSet<IpNet>,
     table: PrefixTable,
-    /// The table has a new filter, and [`Self::refresh`] has not yet said so.
+    /// The table has a new filter or newly held prefixes, and [`Self::refresh`] has not yet said so.
     refiltered: bool,
 }
 

@@ -105,10 +105,7 @@ impl Prefixes {
     ) {
         let restored = self.known.resume(cx, now, &mut self.directory, &mut inherited);
         self.directory.reserve(inherited.len());
-        // The chores look at every prefix, and packets are waiting.
-        if inherited.len() > PREFIXES_AT_ONCE {
-            self.next_review = now + REVIEW_EVERY;
-        }
+        let are_many = inherited.len() > PREFIXES_AT_ONCE;
         for (prefix, was_reachable) in inherited.into_iter().filter(|it| cx.config.filter.check(it.0).is_ok())
         {
             self.directory.inherit(now, prefix, was_reachable);
@@ -129,6 +126,11 @@ impl Prefixes {
             self.anycast.complete_connections(mirror, |address| self.known.reachable_owner(address));
         }
         self.anycast.resume_connections(cx, now, &mut self.directory, is_restart);
+        // The first refresh and the chores would look at every prefix, while packets are waiting.
+        if are_many {
+            self.directory.hold_awaited();
+            self.next_review = now + REVIEW_EVERY;
+        }
     }
 
     pub fn directory(&self) -> &Directory {

@@ -13,6 +13,7 @@ use neap_core::{NodeId, Record, Roles, Span, Time};
 use super::anycast::GRACE;
 use super::{Change, Directory, Guards};
 use crate::Refusal;
+use crate::prefix_table::{Service, Slot};
 
 /// How long a prefix waits for its node before it counts as lost. That covers a daemon that is down for 3 s, and leaves
 /// a standby time to take over within the 10 s of repair.
@@ -49,6 +50,8 @@ pub(super) struct Recall {
     pub choices: BTreeMap<IpNet, NodeId>,
     /// A refresh is due, to see whether their time is up.
     pub may_expire: bool,
+    /// Some awaited prefixes have been [held](Directory::hold_awaited) without a refresh.
+    has_unreported: bool,
     /// The nodes that it had lost already and that are still away, and when the wait for each ends.
     pub lost: BTreeMap<NodeId, Time>,
 }
@@ -68,7 +71,9 @@ impl Recall {
         if now - self.began >= GUARDED_AFTER {
             expired.extend(std::mem::take(&mut self.inherited));
         }
-        self.may_expire = false;
+        if std::mem::take(&mut self.may_expire) && std::mem::take(&mut self.has_unreported) {
+            expired.extend(&self.awaited);
+        }
         expired
     }
 }
@@ -142,6 +147,27 @@ impl Directory {
         let record = Record { name: owner.name, prefixes, roles, ..Record::default() };
         self.set_checked_record(node, Some(&record), check);
         self.recall.unheard.insert(node, known.was_reachable);
+    }
+
+    /// Spares the first refresh the networks that can only wait for their one node, by holding their packets at once. They are
+    /// reported when that node is heard, or after the next [`Self::touch_shared`]. Call it once all nodes are recalled.
+    pub fn hold_awaited(&mut self) {
+        self.dirty = HashSet::default();
+        #[expect(clippy::iter_over_hash_type, reason = "the order changes nothing")]
+        for (&prefix, entry) in &self.entries {
+            let sole = entry.eligible().next().filter(|_| entry.claimants().nth(1).is_none());
+            if sole.is_some_and(|node| self.recall.unheard.contains_key(&node))
+                && !entry.is_owned()
+                && self.table.anycast(prefix.addr()).is_none()
+                && self.recall.awaited.contains(&prefix)
+            {
+                self.table
+                    .set(prefix, Some(Slot { service: Service::Held, speakers: entry.speakers().collect() }));
+            } else {
+                self.dirty.insert(prefix);
+            }
+        }
+        (self.recall.has_unreported, self.refiltered) = (true, true);
     }
 
     /// Whether the node's claims are still those that were [recalled](Self::recall).
