@@ -1,4 +1,4 @@
-# Bug 273: with thousands of encrypted peers a restart holds packets for a second (open)
+# Bug 273: with thousands of encrypted peers a restart holds packets for a second
 
 **Found** as a lead by the check of 0d14617, by a model that had not written the code, and reproduced on real daemons by a Claude model.
 
@@ -9,3 +9,5 @@
 **Not fixed, and no fix was built.** The check of a key could be a comparison with the few bad values, which saves a third. The rest needs tunnels that are made on first use, which changes all that handles a handshake, and would save nothing where the peers are up.
 
 **Test.** `a_node_with_4000_encrypted_peers_is_back_within_300_ms`, which is expected to fail.
+
+It has since been mended: see [a large hub](a-large-hub.md).
