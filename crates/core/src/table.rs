@@ -34,9 +34,17 @@ pub struct Detours {
 pub struct Protection {
     /// The path on which a new protected flow starts, whatever `newborn` and the quotas say.
     pub first: Option<PathId>,
-    /// The path that the copies take, with its waypoints. It is not among [`Detours::paths`]. If there is none, a flow's
-    /// repair packets take the flow's own path.
-    pub second: Option<(PathId, Vec<LinkId>)>,
+    /// The path on which the copies have room, with its waypoints. It is not among [`Detours::paths`].
+    pub second: (PathId, Vec<LinkId>),
+    /// The originals take that path too, so each copy follows its original after a delay.
+    pub is_sole: bool,
+}
+
+impl Protection {
+    /// The second path, unless it is the sole one.
+    pub fn apart(&self) -> Option<&(PathId, Vec<LinkId>)> {
+        (!self.is_sole).then_some(&self.second)
+    }
 }
 
 /// Tests a path without trusting it with traffic. Now and then a packet of the flow is followed by one with the same

@@ -7,9 +7,7 @@ mod repair;
 
 use std::collections::BTreeSet;
 
-use neap_core::{
-    Detours, FlowId, LinkId, NodeId, PathId, PathLabel, PathTest, Priority, StreamId, Table, Verdict,
-};
+use neap_core::{FlowId, LinkId, NodeId, PathId, PathLabel, PathTest, Priority, StreamId, Table, Verdict};
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
@@ -404,10 +402,11 @@ impl<'a> Fluid<'a> {
                     change.taken.insert(to.1);
                 }
             }
-            let second =
-                |detours: Option<&'t Detours>| Some(&detours?.protection.as_ref()?.second.as_ref()?.1[..]);
-            if let Some(taken) = second(after).filter(|&it| Some(it) != second(before)) {
-                change.left.extend(second(before));
+            // Copies that follow their originals add no path.
+            let left = before.and_then(|it| Some(&it.protection.as_ref()?.second.1[..]));
+            let taken = after.and_then(|it| Some(&it.protection.as_ref()?.apart()?.1[..]));
+            if let Some(taken) = taken.filter(|_| taken != left) {
+                change.left.extend(left);
                 change.taken.insert(taken);
             }
             let [before, after] = [before, after].map(|detours| detours.map_or(&[][..], |all| &all.paths));

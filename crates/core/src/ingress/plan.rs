@@ -82,6 +82,8 @@ pub(super) struct Planner<'a> {
     pub faults: Option<&'a Faults>,
     /// Protected flows take no shortcut from this path.
     pub settled: Option<PathId>,
+    /// The path of their copies, which they keep off when they are shed, if there is another way.
+    pub copies: &'a [Step],
 }
 
 pub(super) fn crosses(path: &[Step], tunnel: Tunnel) -> bool {
@@ -123,6 +125,7 @@ impl<'a> Planner<'a> {
             avoids_holes: false,
             faults: None,
             settled: None,
+            copies: &[],
         }
     }
 
@@ -169,8 +172,9 @@ impl<'a> Planner<'a> {
     }
 
     /// Groups the flows that have the same paths to choose from, provided that their rates are equal.
-    fn kind(&self, flow: &Flow) -> (PathId, Priority, Elasticity, usize) {
+    fn kind(&self, flow: &Flow) -> (bool, PathId, Priority, Elasticity, usize) {
         (
+            flow.protected,
             flow.path,
             flow.priority,
             elasticity(flow),
@@ -274,7 +278,14 @@ impl<'a> Planner<'a> {
             Some((self.search(Metric::INFINITE, pressing, admits)?, pressing))
         };
         let overflows = |one: &&[Tunnel]| self.reports.get(one[0]).is_some_and(Hop::is_overflowing);
-        round(full, false)
+        let apart = (flow.protected && !self.copies.is_empty()).then(|| {
+            let unshared =
+                self.copies.iter().map(|it| it.tunnel).filter(|&it| !crosses(&self.paths[&flow.path], it));
+            Vec::from_iter(unshared.chain(full.iter().copied()))
+        });
+        apart
+            .and_then(|avoided| round(&avoided, false))
+            .or_else(|| round(full, false))
             .or_else(|| full.chunks(1).filter(|_| full.len() > 1).find_map(|one| round(one, false)))
             .or_else(|| full.chunks(1).filter(overflows).find_map(|one| round(one, true)))
     }

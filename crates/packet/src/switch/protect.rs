@@ -65,7 +65,7 @@ impl Switch {
         let (dest, protection) = (placed.dest, protection(view, placed.dest));
         let link = first_link(view, dest, placed.links);
         if link.is_none()
-            && let Some((_, links)) = protection.and_then(|it| it.second.as_ref())
+            && let Some((_, links)) = protection.and_then(|it| it.apart())
         {
             placed.links = links;
         }
@@ -92,7 +92,7 @@ impl Switch {
     ) {
         let copy_size = original.header.options.for_copy().and_then(|options| {
             let header = Header { options: options.as_options(), ..original.header };
-            let Some((path, links)) = &protection(view, placed.dest)?.second else {
+            let Some((path, links)) = protection(view, placed.dest)?.apart() else {
                 let (copy, mut datagram) = (Outgoing { header, ..*original }, Vec::with_capacity(size));
                 copy.encode(&mut datagram);
                 let is_kept = self.recorder.sessions().delayed.add(now, DelayedCopy { link, datagram });

@@ -98,7 +98,7 @@ impl Fluid<'_> {
     /// The path that an ingress with this table gives the flow's next packet.
     pub fn waypoints<'t>(&self, index: FlowIx, table: &'t Table) -> (PathId, &'t [LinkId]) {
         let copy = Some(&self.flows[index]).filter(|flow| flow.role.is_copy());
-        match copy.and_then(|copy| copy.protection(table)?.second.as_ref()) {
+        match copy.and_then(|copy| copy.protection(table)?.apart()) {
             Some((id, links)) => (*id, links),
             None => self.flows[self.original(index)].waypoints(table),
         }
@@ -130,7 +130,7 @@ impl Fluid<'_> {
             }
             Role::Copy { of } => {
                 let protection = protection();
-                self.repairs.of(index).is_apart = protection.is_some_and(|it| it.second.is_some());
+                self.repairs.of(index).is_apart = protection.is_some_and(|it| it.apart().is_some());
                 self.set_running(index, self.flows[of as usize].running && protection.is_some());
             }
         }

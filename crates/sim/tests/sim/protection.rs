@@ -62,6 +62,19 @@ fn copies_return_to_the_only_other_path_each_time_that_it_does() {
     assert_no_gap(&scenario(50, tunnels(&THREE_WAYS[..4]), json!([game("a", 1.0, 15)]), events.into()));
 }
 
+/// The tunnel is shunned after its second failure, so the originals come back to it late, and start the hold.
+#[test]
+fn copies_stay_behind_when_their_originals_leave_a_sole_path() {
+    for second_cut_s in 30..40 {
+        let at_s = f64::from(second_cut_s);
+        let cuts = [(20.0, "cut"), (24.0, "mend"), (at_s, "cut"), (at_s + 4.0, "mend")];
+        let mut events = cuts.map(|(at_s, verb)| on_tunnel(at_s, verb, "p", "z")).to_vec();
+        events.push(on_node(75.0, "kill", "p"));
+        let report = run(&scenario(80, tunnels(&THREE_WAYS[..4]), json!([game("a", 1.0, 0)]), events.into()));
+        assert_eq!(report.outage_s.faults.last().unwrap().outage.max, 0.0, "{report}");
+    }
+}
+
 #[test]
 fn the_paths_outlast_an_orderly_restart_of_either_end() {
     let far = THREE_WAYS.map(|(a, b, delay_ms)| (a, b, if a == "a" { 1 } else { 40 * delay_ms }));

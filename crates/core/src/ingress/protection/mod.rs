@@ -16,10 +16,10 @@ use self::together::{Evidence, Finding, Suspects};
 use super::negotiation::{MOVE_WITHIN, ROUNDING, fresh};
 use super::plan::crosses;
 use super::probes::{is_same, links, steps};
-use super::route::{Granted, Repair, Route};
+use super::route::{Granted, Route};
 use super::{Context, Ingress, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
 use crate::admission::has_jumped;
-use crate::map::{RECENT_MAP, Step, Tunnel};
+use crate::map::{RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
 use crate::wire::{Body, Claim, Elasticity, Hop, Probe, Purpose};
 use crate::{CopyCount, Flow, NoSecondPath, NodeId, PathId, ProtectionView, Rate, Span, Time};
@@ -29,7 +29,9 @@ const KEPT_IDLE: Span = Span::secs(60);
 /// How often the pair is chosen again while a change of topology excuses changes, and the map is still catching up.
 const REVIEW_WHILE_SETTLING: Span = Span::secs(2);
 /// How long a new first path is left to settle. After a failure the vector may pass through several.
-const SETTLES_IN: Span = Span::secs(1);
+const SETTLES_IN: Span = Span::millis(400);
+/// How far out of date the graph may be while a change of topology is news.
+const SETTLING_MAP: Span = Span::millis(700);
 /// A probe of the vector's path that is older than this does not tell where the flows are.
 const SURVEY_KEEPS: Span = Span::millis(1500);
 /// How long a claim or a survey is waited for.
@@ -102,6 +104,7 @@ pub(super) struct Protector {
     /// The path that most of them took then, if it is known.
     first: Vec<Step>,
     first_id: Option<PathId>,
+    on_vector_since: Time,
     /// Until when they stay on it, having moved there. A failure ends the route's hold, but is no reason to go back soon.
     stays_until: Time,
     attempt: Option<Attempt>,
@@ -134,22 +137,24 @@ impl Protector {
         if !flows.is_empty() {
             self.needed = now;
         } else if now - self.needed >= KEPT_IDLE {
-            route.set_repair(node, Repair::None);
+            route.stop_repair(node);
             return None;
         }
         let silence = route.check_second(node, &mut cx.probes);
-        let mut hops = route.second().into_iter().flat_map(|it| it.path.steps.iter().zip(&it.path.hops));
         // Such a tunnel drops all copies, and its notice of that may have been lost.
-        let starved = hops.find(|(_, hop)| hop.full || hop.is_crowded()).map(|it| it.0.tunnel);
-        drop(hops);
+        let starves = |(step, hop): (&Step, &Hop)| (hop.full || hop.is_crowded()).then_some(step.tunnel);
+        let starved = route.second().and_then(|it| it.path.steps.iter().zip(&it.path.hops).find_map(starves));
         starved.into_iter().for_each(|tunnel| self.evict(node, cx, route, tunnel));
         let first = route.follow_protected(node, &flows);
         self.note_paths(node, route, first);
         if now >= self.next_poll {
             self.next_poll = now + SLOWEST_REFRESH;
             route.probe_second(node, &mut cx.probes, true);
-            if route.second().is_some() && !flows.is_empty() {
+            if route.second().is_some_and(|it| !it.is_sole) && !flows.is_empty() {
                 node.notify(route.dest, Body::CopyPoll);
+            }
+            if route.second().is_some() && !flows.is_empty() && !route.has_detours() {
+                route.probe(node, &mut cx.probes, PathId::VECTOR, Purpose::Refresh);
             }
         }
         let is_over = |it: &mut Attempt| {
@@ -184,7 +189,7 @@ impl Protector {
         }
         // Where the vector leads is yet to be found out.
         if std::mem::replace(&mut self.first_id, first) != first && first == Some(PathId::VECTOR) {
-            self.next_choice = self.next_choice.min(now + SETTLES_IN);
+            (self.next_choice, self.on_vector_since) = (self.next_choice.min(now + SETTLES_IN), now);
         }
         let failed = route.second().and_then(|it| it.failed);
         if std::mem::replace(&mut self.failure_seen, failed) != failed && failed.is_some() {
@@ -208,8 +213,7 @@ impl Protector {
         }
         let (held, is_excused) = (route.hold_left(node), route.repair_excused_for(node) > Span::ZERO);
         let has_news = is_excused || cx.map.has_mended(ago(now, MEND_IS_NEWS.end));
-        let (may_change, has_repair) =
-            (held == Span::ZERO || has_news, !matches!(route.repair, Repair::None));
+        let (may_change, has_repair) = (held == Span::ZERO || has_news, route.second().is_some());
         let review = if has_news {
             REVIEW_WHILE_SETTLING
         } else if may_change {
@@ -221,9 +225,9 @@ impl Protector {
             return review.min(SLOWEST_REFRESH);
         }
         let path = &route.paths[&first];
-        if first == PathId::VECTOR
-            && (path.steps.is_empty() || now - path.confirmed > SURVEY_KEEPS + round_trip(&path.steps))
-        {
+        let is_fresh = path.confirmed >= self.on_vector_since
+            && now - path.confirmed <= SURVEY_KEEPS + round_trip(&path.steps);
+        if first == PathId::VECTOR && (path.steps.is_empty() || !is_fresh) {
             if now >= self.next_survey {
                 self.next_survey = now + SURVEY_KEEPS;
                 route.probe(node, &mut cx.probes, first, Purpose::Survey);
@@ -238,7 +242,7 @@ impl Protector {
             return CHOICES_AHEAD / 2;
         }
 
-        let graph = cx.map.graph(node, if has_news { SETTLES_IN } else { RECENT_MAP });
+        let graph = cx.map.graph(node, if has_news { SETTLING_MAP } else { RECENT_MAP });
         let present = Present { first: &self.first, second: working.as_deref() };
         let (reports, shared, faults) = (&cx.probes.reports, &cx.protection, &route.faults);
         let chooser = Chooser { node, graph: &graph, reports, shared, faults, dest, flows, present };
@@ -273,9 +277,6 @@ impl Protector {
             }
             None => Vec::new(),
         };
-        if wanted.is_empty() && is_same(&copies, &self.first) {
-            route.set_repair(node, Repair::OwnPath);
-        }
         let request = |(steps, from, elasticity, rate): (Vec<Step>, &Vec<Step>, Elasticity, Rate)| {
             let fresh = fresh(from, &steps);
             let claim =
@@ -304,8 +305,9 @@ impl Protector {
             return;
         };
         self.refusals = 0;
-        let Ok(pair) = <[Granted; 2]>::try_from(granted) else {
-            return route.set_repair(node, Repair::OwnPath);
+        let pair = match <[Granted; 2]>::try_from(granted) {
+            Ok(pair) => pair,
+            Err(mut sole) => return route.repair_on_first(node, sole.remove(0), &mut cx.next_path),
         };
         let is_back = |it: &Granted| {
             is_mended(now, cx, &it.steps) && it.hops.iter().any(|hop| hop.window > MOVE_WITHIN)
@@ -352,17 +354,13 @@ impl Protector {
 
     /// Stops the route's repair packets, if they may cross this tunnel, and looks for other room.
     fn evict(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route, tunnel: Tunnel) {
-        let is_meant = match &route.repair {
-            Repair::None => false,
-            Repair::OwnPath => {
-                !cx.protection.has_refused(node.now, tunnel, Elasticity::Repair, 0.0)
-                    || crosses(&self.first, tunnel)
-            }
-            Repair::Apart(second) => second.failed.is_some() || crosses(&second.path.steps, tunnel),
-        };
-        if is_meant {
+        // Copies stray from a path that has failed, and from a sole one that their own originals have left.
+        let is_new = !cx.protection.has_refused(node.now, tunnel, Elasticity::Repair, 0.0);
+        if route.second().is_some_and(|it| {
+            crosses(&it.path.steps, tunnel) || is_new && (it.is_sole || it.failed.is_some())
+        }) {
             cx.protection.note_refusal(node.now, tunnel, Elasticity::Repair, (0.0, REFUSAL_KEEPS));
-            route.set_repair(node, Repair::None);
+            route.stop_repair(node);
             (self.attempt, self.next_choice) = (None, node.now);
         }
     }
@@ -388,7 +386,7 @@ fn ago(now: Time, span: Span) -> Time {
 }
 
 fn round_trip(path: &[Step]) -> Span {
-    Span(crate::map::length(path).plain().0.into()) * 2
+    Span(length(path).plain().0.into()) * 2
 }
 
 fn on_path(flows: &[Flow], path: PathId) -> Vec<Flow> {

@@ -25,7 +25,7 @@ const RELAY: Metric = Metric(60_000);
 const SUSPECT: Metric = Metric(40_000);
 const UPLINK: Metric = Metric(30_000);
 /// This one counts for each relay in a site that the first path passes, other than those of the two ends.
-const SITE: Metric = Metric(10_000);
+const SITE: Metric = Metric(40_000);
 /// The first path's delay counts so many times as much as the second's, which only lost packets have.
 const FIRST_WEIGHT: u64 = 8;
 /// How much slower the first path may be made, to leave a relay to the second.

@@ -17,7 +17,8 @@ use self::calls::Calls;
 pub(super) use self::calls::NEXT_CALL;
 pub(super) use self::dark::Faults;
 use self::hold::Hold;
-pub(super) use self::repair::{Granted, Repair};
+pub(super) use self::repair::Granted;
+use self::repair::Second;
 use self::restart::Absence;
 pub use self::restart::SavedPath;
 use super::plan::{Move, crosses};
@@ -92,7 +93,7 @@ pub(super) struct Route {
     absence: Absence,
     calls: Option<Calls>,
     pub faults: Faults,
-    pub repair: Repair,
+    second: Option<Box<Second>>,
     /// The detour that keeps the protected flows apart from their copies. See [`repair`].
     first: Option<PathId>,
 }
@@ -123,7 +124,7 @@ impl Route {
             absence: Absence::default(),
             calls: None,
             faults: Faults::default(),
-            repair: Repair::None,
+            second: None,
             first: None,
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! The originals are ordinary flows, which may be shed from a full tunnel and fall back on the vector after a failure.
 //! But while they have a second path, their first is a detour even if it follows the vector's path. Otherwise any relay
-//! could lead them onto the second.
+//! could lead them onto the second. Where there is only one path, the second is the same as the first.
 
 use std::collections::BTreeSet;
 
@@ -23,19 +23,12 @@ use crate::{Cause, Event, Flow, Metric, NoSecondPath, PathId, Protection, Protec
 /// The time in which a second path may be replaced in spite of the hold, if no tunnel's owner has reported its failure.
 const REPLACED_WITHIN: Span = Span::millis(2500);
 
-/// Where the route's repair packets go.
-#[derive(Clone, Debug)]
-pub(in crate::ingress) enum Repair {
-    None,
-    /// On each flow's own path.
-    OwnPath,
-    Apart(Box<Second>),
-}
-
 #[derive(Clone, Debug)]
 pub(in crate::ingress) struct Second {
     pub id: PathId,
     pub path: Path,
+    /// The originals take this path too. It stays the copies' if they leave it, so the hold cannot keep the two together.
+    pub is_sole: bool,
     /// When the path was found to have failed or become far worse. It stays in use until another is found, as its copies
     /// may still arrive by the vector, or its destination may only be restarting.
     pub failed: Option<Time>,
@@ -43,9 +36,9 @@ pub(in crate::ingress) struct Second {
     excused_until: Time,
 }
 
-impl Repair {
-    pub(super) fn apart(id: PathId, path: Path) -> Self {
-        Self::Apart(Box::new(Second { id, path, failed: None, excused_until: Time(0) }))
+impl Second {
+    pub(super) fn new(id: PathId, path: Path) -> Box<Self> {
+        Box::new(Self { id, path, is_sole: false, failed: None, excused_until: Time(0) })
     }
 }
 
@@ -65,24 +58,23 @@ impl Granted {
 
 impl Route {
     pub fn second(&self) -> Option<&Second> {
-        if let Repair::Apart(second) = &self.repair { Some(second) } else { None }
+        self.second.as_deref()
     }
 
     /// What the forwarding plane is to know.
     pub(super) fn protection(&self) -> Option<Protection> {
         let takes_more = |hop: &Hop| !hop.full && hop.fits.is_none();
         let is_open = |id: &PathId| self.paths.get(id).is_some_and(|path| path.hops.iter().all(takes_more));
-        let second = self.second().map(|it| (it.id, links(&it.path.steps)));
-        (!matches!(self.repair, Repair::None))
-            .then(|| Protection { first: self.first.filter(is_open), second })
+        let &Second { id, ref path, is_sole, .. } = self.second()?;
+        Some(Protection { first: self.first.filter(is_open), second: (id, links(&path.steps)), is_sole })
     }
 
     pub fn protection_view(&self, first: &[Step], lack: NoSecondPath) -> ProtectionView {
-        let second = self.second().map(|it| view(it.id, &it.path.steps)).ok_or(lack);
+        let second = self.second().filter(|it| !it.is_sole).map(|it| view(it.id, &it.path.steps)).ok_or(lack);
         let mut shared_relays = nodes(first);
         shared_relays
             .retain(|it| *it != self.dest && second.as_ref().is_ok_and(|path| path.nodes.contains(it)));
-        ProtectionView { is_repaired: !matches!(self.repair, Repair::None), second, shared_relays }
+        ProtectionView { is_repaired: self.second.is_some(), second, shared_relays }
     }
 
     pub fn protected_flows(&self, node: &mut Node<'_>) -> Vec<Flow> {
@@ -95,7 +87,13 @@ impl Route {
     pub fn follow_protected(&mut self, node: &mut Node<'_>, flows: &[Flow]) -> Option<PathId> {
         let loads = self.paths.keys().map(|&id| (id, carried(flows, id))).filter(|it| it.1 > 0.0);
         let busiest = loads.max_by(|a, b| a.1.total_cmp(&b.1)).map(|it| it.0);
-        self.first = busiest.or(self.first).filter(|&id| id != PathId::VECTOR && self.second().is_some());
+        if let Some(second) = &mut self.second
+            && let Some(first) = busiest.map(|id| &self.paths[&id].steps).filter(|it| !it.is_empty())
+        {
+            second.is_sole = is_same(first, &second.path.steps) || second.is_sole && second.failed.is_some();
+        }
+        let is_apart = self.second().is_some_and(|it| !it.is_sole);
+        self.first = busiest.or(self.first).filter(|&id| id != PathId::VECTOR && is_apart);
         if node.routes.table.detours(self.dest).and_then(|it| it.protection.as_ref())
             != self.protection().as_ref()
         {
@@ -115,8 +113,15 @@ impl Route {
     }
 
     /// Giving up a path is no change, so the hold never forbids it.
-    pub fn set_repair(&mut self, node: &mut Node<'_>, repair: Repair) {
-        (self.repair, self.first) = (repair, None);
+    pub fn stop_repair(&mut self, node: &mut Node<'_>) {
+        (self.second, self.first) = (None, None);
+        self.publish(node);
+    }
+
+    /// Has the copies follow their originals on this path, which is no change either.
+    pub fn repair_on_first(&mut self, node: &mut Node<'_>, first: Granted, next_id: &mut u16) {
+        let second = Second::new(self.fresh_id(next_id), first.into_path(node.now));
+        self.second.insert(second).is_sole = true;
         self.publish(node);
     }
 
@@ -136,7 +141,7 @@ impl Route {
 
     /// Takes the reports in a probe of path `id`, if that is the second.
     pub(super) fn confirm_second(&mut self, node: &Node<'_>, id: PathId, sent: Time, hops: &[Hop]) {
-        let Repair::Apart(second) = &mut self.repair else { return };
+        let Some(second) = &mut self.second else { return };
         if second.id != id || sent < second.path.confirmed {
             return;
         }
@@ -167,7 +172,7 @@ impl Route {
     }
 
     fn fail_second(&mut self, at: Time, excused_until: Time) {
-        if let Repair::Apart(second) = &mut self.repair {
+        if let Some(second) = &mut self.second {
             second.failed.get_or_insert(at);
             second.excused_until = second.excused_until.max(excused_until);
         }
@@ -182,13 +187,13 @@ impl Route {
     /// call it again.
     pub fn check_second(&mut self, node: &mut Node<'_>, probes: &mut Probes) -> Time {
         loop {
-            let (now, Repair::Apart(second)) = (node.now, &mut self.repair) else { return Time::NEVER };
+            let (now, Some(second)) = (node.now, &mut self.second) else { return Time::NEVER };
             let is_doubted = second.path.doubted > second.path.confirmed;
             let unconfirmed =
                 second.path.confirmed + if is_doubted { CONFIRMED_WITHIN } else { DOUBTED_AFTER };
             match second.failed.map_or(unconfirmed, |failed| failed + SETTLING) {
                 due if now < due => return due,
-                _ if second.failed.is_some() => self.set_repair(node, Repair::None),
+                _ if second.failed.is_some() => self.stop_repair(node),
                 _ if is_doubted => self.condemn_second(now),
                 _ => {
                     second.path.doubted = now;
@@ -258,7 +263,8 @@ impl Route {
             (*path, *stays_until) = (id, (now + stays_for).max(*stays_until));
         }
         let kept = self.second().filter(|it| is_same(&it.path.steps, &second.steps)).map(|it| it.id);
-        self.repair = Repair::apart(kept.unwrap_or_else(|| self.fresh_id(next_id)), second.into_path(now));
+        self.second =
+            Some(Second::new(kept.unwrap_or_else(|| self.fresh_id(next_id)), second.into_path(now)));
         self.first = Some(id);
         self.rank_for_births(node);
         self.publish(node);

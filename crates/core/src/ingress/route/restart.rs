@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Path, Repair, Route, nodes};
+use super::{Path, Route, Second, nodes};
 use crate::ingress::probes::{Probes, steps};
 use crate::map::{Tunnel, length};
 use crate::node::Node;
@@ -146,7 +146,7 @@ impl Route {
                 joined.push(nodes(&steps));
                 let path = Path { steps, confirmed: now, used: now, ..Path::default() };
                 if *is_second {
-                    self.repair = Repair::apart(id, path);
+                    self.second = Some(Second::new(id, path));
                     continue;
                 }
                 self.paths.insert(id, path);
