@@ -16,6 +16,7 @@ use crate::map::questions::census;
 use crate::policy::changes;
 use crate::policy::confirm::Confirmations;
 pub use crate::policy::confirm::{Reason, Unconfirmed};
+use crate::policy::conflicts::cut_off_by_conflict;
 use crate::policy::hazards::Survey;
 
 #[derive(clap::Args)]
@@ -135,7 +136,10 @@ fn survey(daemon: &dyn Daemon, policy: &Policy) -> anyhow::Result<Survey> {
         .check_succeeds(held.as_ref(), &trusted)
         .map_err(|why| anyhow!("{here} refuses the policy: {why}"))?;
     let (routes, map) = (control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?, census(daemon, false)?);
-    Ok(Survey { status, routes, map, held })
+    let end = daemon.now() + DEFAULT_TIMEOUT;
+    let conflicting =
+        held.iter().flat_map(|it| cut_off_by_conflict(daemon, &map, &hex(it.digest), end)).collect();
+    Ok(Survey { status, routes, map, held, conflicting })
 }
 
 /// Each has its own option, since revoking a live node needs `--force`, and must not let another back in unnoticed.

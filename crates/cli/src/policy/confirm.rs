@@ -12,6 +12,7 @@ use neap_config::policy::Policy;
 use neap_core::NodeId;
 use serde::Serialize;
 
+use super::conflicts::cut_off_by_conflict;
 use super::hazards::Survey;
 use crate::map::questions::census;
 
@@ -208,22 +209,9 @@ impl<'a> Confirmations<'a> {
         })
     }
 
-    /// Marks the nodes that are unreachable because their policy of the same version revokes others. Only their neighbours
-    /// know of that.
+    /// Marks the nodes that are unreachable because their policy of the same version revokes others.
     fn find_the_barred(&mut self, daemon: &dyn Daemon, map: &FleetMap, end: Instant) {
-        let down = map.tunnels.iter().filter(|it| {
-            it.down && it.to_id.map_or(!self.lacks.is_empty(), |id| self.lacks.contains_key(&id))
-        });
-        let neighbours = Vec::from_iter(&BTreeSet::from_iter(down.map(|it| it.from_id)) & &self.confirmed);
-        let ask = |&id: &u16| {
-            (daemon.now() < end + ASK_FOR)
-                .then(|| control::ask_node::<PolicyStatus>(daemon, Some(id), Errand::Policy).ok())?
-        };
-        for id in control::for_each(daemon, &neighbours, ask)
-            .into_iter()
-            .flatten()
-            .flat_map(|it| it.conflicting_ids)
-        {
+        for id in cut_off_by_conflict(daemon, map, &hex(self.policy.digest), end + ASK_FOR) {
             if let Some(lack @ (Reason::Unreachable, _)) = self.lacks.get_mut(&id) {
                 let version = self.policy.version;
                 *lack = (

@@ -19,6 +19,8 @@ pub struct Survey {
     pub map: FleetMap,
     /// The policy that is in force on that daemon.
     pub held: Option<Policy>,
+    /// The nodes that are cut off because they hold another of that version. A later one would still reach them.
+    pub conflicting: BTreeSet<u16>,
 }
 
 /// A prefix that a live node announces.
@@ -135,7 +137,19 @@ impl Survey {
             };
             format!("whatever is revoked in version {version} ({digest}), {problem}, on {}", names.join(", "))
         };
-        holders.into_iter().map(describe).collect()
+        let name = |id: &u16| {
+            new.nodes.get(&NodeId(*id)).map_or_else(|| format!("node {id}"), |it| Plain(&it.name).to_string())
+        };
+        let unseen = self.conflicting.iter().filter(|&&id| !new.revoked_ids.contains_key(&NodeId(id)));
+        let unseen: Vec<_> = unseen.map(name).collect();
+        let conflict = self.held.as_ref().filter(|_| !unseen.is_empty()).map(|held| {
+            format!(
+                "whatever is revoked in another policy of version {}, on {}",
+                held.version,
+                unseen.join(", ")
+            )
+        });
+        holders.into_iter().map(describe).chain(conflict).collect()
     }
 }
 

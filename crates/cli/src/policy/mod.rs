@@ -2,4 +2,5 @@
 
 pub mod changes;
 pub mod confirm;
+pub mod conflicts;
 pub mod hazards;
