@@ -73,16 +73,16 @@ impl Prefixes {
     /// Lifts the guards of the networks that a new policy takes from unreachable nodes, as those would by withdrawing them.
     /// Such a network may be the very reason why its node is unreachable, if it lies around a tunnel's endpoint.
     pub fn forget_taken_networks(&mut self, cx: &mut Context, now: Time, old: &Policy, new: &Policy) {
-        for (&node, member) in old.nodes.iter().filter(|(node, _)| old != new && new.nodes.contains_key(node))
-        {
+        self.taken.retain(|&(node, network)| !new.origins.allow(node, network));
+        let me = self.me;
+        let stays = |node: &NodeId| *node != me && new.nodes.contains_key(node);
+        for (&node, member) in old.nodes.iter().filter(|(node, _)| old != new && stays(node)) {
             let is_taken = |&network: &IpNet| !cx.routed.contains(&node) && !new.origins.allow(node, network);
             let taken: BTreeSet<_> = member.networks().filter(is_taken).collect();
             if taken.is_empty() {
                 continue;
             }
-            self.directory.forget(node, |_, prefix| taken.contains(&prefix));
-            self.forgotten.insert(node);
-            self.known.end_claims(node);
+            self.taken.extend(taken.iter().map(|&network| (node, network)));
             self.read_record(cx, now, node);
             taken.into_iter().for_each(|prefix| self.directory.disinherit(prefix));
         }

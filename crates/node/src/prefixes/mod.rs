@@ -45,6 +45,9 @@ pub struct Prefixes {
     filter: Filter,
     /// Unreachable nodes whose records an operator has set aside, or that are revoked.
     forgotten: BTreeSet<NodeId>,
+    /// The networks that a policy took from unreachable nodes. Such a node may return before its new record does, and the
+    /// old one must not bring their guards back.
+    taken: BTreeSet<(NodeId, IpNet)>,
     /// The nodes that may still be reached by the second path of protected flows, and when each is given up.
     bridged: BTreeMap<NodeId, Time>,
     known: KnownNodes,
@@ -81,6 +84,7 @@ impl Prefixes {
             directory,
             filter: config.filter.clone(),
             forgotten: BTreeSet::new(),
+            taken: BTreeSet::new(),
             bridged: BTreeMap::new(),
             known: KnownNodes::new(saved.nodes),
             unread: BTreeSet::new(),
@@ -294,6 +298,7 @@ impl Prefixes {
             .collect();
         self.endpoints.set_contested(node, !contested.is_empty());
         let check = |prefix| match contested.get(&prefix) {
+            _ if self.taken.contains(&(node, prefix)) => Err(Refusal::NotAccepted),
             Some(false) => self.filter.check_origin(node, prefix),
             _ => self.filter.check_from(node, prefix),
         };
@@ -301,7 +306,7 @@ impl Prefixes {
         let mut forbidden = BTreeSet::new();
         let check = |prefix| {
             check(prefix).inspect_err(|&why| match why {
-                _ if !announced.contains(&prefix) => {}
+                _ if !announced.contains(&prefix) || self.taken.contains(&(node, prefix)) => {}
                 Refusal::Origin => _ = forbidden.insert(prefix),
                 _ => {
                     let name = node_name(&cx.router, node);

@@ -392,6 +392,13 @@ fn a_twin_policy_that_lacks_a_revocation_keeps_its_holder_out_until_a_later_one_
     fleet.network.until("it is refused", |it| it.peer(1, "to4").state == PeerState::LacksPolicy);
     assert_eq!(fleet.lacking(""), [(4, Reason::Conflict)]);
     fleet.signing = "key = 'a'\nversion = 3".into();
+    // The other side has no route to the nodes that hold the revocation, yet its next policy would reach them.
+    fleet.unset("revoked = true");
+    for node in [4, 5] {
+        let report = fleet.apply_on(node, "--force");
+        assert!(!report.applied && report.error.unwrap().contains("another policy of version 2, on node1"));
+    }
+    fleet.set(5, "revoked = true");
     fleet.hand_over(1, &fleet.write()).unwrap();
     fleet.network.until("it is admitted", |it| it.status(4).reachable == 3);
 }
@@ -586,5 +593,21 @@ fn a_network_that_is_taken_from_an_unreachable_node_loses_its_guard() {
         fleet.unset("'172.16.0.0/16'");
         assert_eq!(fleet.lacking(""), [(2, Reason::Unreachable)]);
         assert!(fleet.network[1].guards("10.1.0.0/24") && !fleet.network[1].guards("172.16.0.0/16"));
+        // It comes back with its old record, as the new policy does not reach it.
+        fleet.network.wire(1, 2).drop_if(|datagram| PolicyFrame::decode(&datagram.bytes).is_some());
+        fleet.network.start(2);
+        fleet.network.until("node 2 is back", |it| it.status(1).reachable == 1);
+        fleet.network.run_for(Span::secs(1));
+        assert_eq!(fleet.version(2), 2);
+        assert!(!fleet.network[1].guards("172.16.0.0/16"));
     }
+}
+
+#[test]
+fn a_node_confirms_a_policy_that_takes_a_network_from_itself() {
+    let mut fleet = Fleet::running(2, &[(1, 2)], false);
+    fleet.set(1, "config.announce = ['10.1.0.0/24', '10.2.0.0/24']");
+    fleet.applied("");
+    fleet.unset("'10.2.0.0/24'");
+    assert_eq!(fleet.applied("--force").confirmed, ["node1", "node2"]);
 }
