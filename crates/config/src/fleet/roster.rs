@@ -5,6 +5,7 @@ use std::fmt::{self, Display};
 
 use ipnet::IpNet;
 use neap_api::text::Plain;
+use neap_core::NodeId;
 use toml::Value;
 
 use super::signing::RawPolicy;
@@ -25,7 +26,7 @@ pub struct Entry<'a> {
 
 pub struct Roster<'a> {
     nodes: BTreeMap<u16, Entry<'a>>,
-    revoked_ids: BTreeMap<u16, &'a str>,
+    revoked_ids: BTreeMap<u16, String>,
     revoked_keys: BTreeSet<PublicKey>,
     revoked_prefixes: BTreeMap<u16, Vec<IpNet>>,
 }
@@ -49,10 +50,13 @@ impl Source<'_> {
             None => Ok(()),
         };
         let (mut revoked_ids, mut revoked_keys) = (BTreeMap::new(), BTreeSet::new());
+        let mut revoked_prefixes = BTreeMap::new();
         for id in &raw.revoked_ids {
             self.check("policy.revoked_ids", id, |id| {
                 let id = within(1..=u16::MAX)(id)?;
-                revoked_ids.insert(id, "");
+                let (name, prefixes) = last.and_then(|it| last_known(it, NodeId(id))).unwrap_or_default();
+                revoked_ids.insert(id, name);
+                revoked_prefixes.extend((!prefixes.is_empty()).then_some((id, prefixes)));
                 unused(nodes.get(&id))
             })?;
         }
@@ -76,10 +80,9 @@ impl Source<'_> {
                 return Err(self.error(None, problem));
             }
         }
-        let revoked_prefixes =
-            revoked.iter().map(|(&id, node)| (id, node.config.record().prefixes)).collect();
         for (id, node) in revoked {
-            revoked_ids.insert(id, node.config.name.as_str());
+            revoked_ids.insert(id, node.config.name.clone());
+            revoked_prefixes.insert(id, node.config.record().prefixes);
             revoked_keys.extend(node.keys);
         }
         // A tunnel stays closed when its revoked node leaves the inventory, since a node's file may still list it.
@@ -95,6 +98,17 @@ impl Source<'_> {
     }
 }
 
+/// The name and prefixes that the last policy had for a node which the inventory no longer lists.
+fn last_known(last: &Policy, id: NodeId) -> Option<(String, Vec<IpNet>)> {
+    match last.nodes.get(&id) {
+        Some(member) => Some((member.name.clone(), member.networks().collect())),
+        None => Some((
+            last.revoked_ids.get(&id)?.clone(),
+            last.revoked_prefixes.get(&id).cloned().unwrap_or_default(),
+        )),
+    }
+}
+
 fn list<T: Display>(items: impl IntoIterator<Item = T>) -> Vec<String> {
     items.into_iter().map(|it| it.to_string()).collect()
 }
@@ -103,8 +117,8 @@ fn list<T: Display>(items: impl IntoIterator<Item = T>) -> Vec<String> {
 impl Display for Roster<'_> {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(out, "revoked_keys = {}\n\n[revoked_ids]", Value::from(list(&self.revoked_keys)))?;
-        for (id, &name) in &self.revoked_ids {
-            writeln!(out, "{id} = {}", Value::from(name))?;
+        for (id, name) in &self.revoked_ids {
+            writeln!(out, "{id} = {}", Value::from(name.as_str()))?;
         }
         writeln!(out, "\n[revoked_prefixes]")?;
         for (id, prefixes) in &self.revoked_prefixes {

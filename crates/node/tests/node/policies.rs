@@ -611,3 +611,19 @@ fn a_node_confirms_a_policy_that_takes_a_network_from_itself() {
     fleet.unset("'10.2.0.0/24'");
     assert_eq!(fleet.applied("--force").confirmed, ["node1", "node2"]);
 }
+
+#[test]
+fn a_revoked_nodes_networks_stay_guarded_after_it_leaves_the_inventory() {
+    for was_revoked in [false, true] {
+        let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], false);
+        fleet.set(3, &format!("revoked = {was_revoked}\nconfig.announce = ['10.1.0.0/24']"));
+        fleet.write();
+        fleet.inventory = Fleet::new(2, &[(1, 2)], false).inventory;
+        fleet.signing += "\nrevoked_ids = [3]";
+        assert_eq!(fleet.write(), fleet.write());
+        (1..=2).for_each(|node| fleet.network.start(node));
+        fleet.network.converge();
+        fleet.applied("");
+        assert!(fleet.network[2].guards("10.1.0.0/24"));
+    }
+}
