@@ -35,6 +35,9 @@ The price is 3 s more for a start after a crash, if any peer is dead. A node wit
 | 630 | Of two files with one version neither is behind, so both may be admitted. | One that lacks a revocation is refused. A later version still crosses the tunnel. |
 | 631 | A later policy undoes any earlier one. A network around the endpoints of `interface` tunnels ended them, and stayed guarded as its owner was unreachable. | Taking a network from an unreachable node lifts its guard. The outage itself is open: Neap does not know those endpoints. |
 | 632 | A node with no policy yet can work like one that follows none. It carried traffic between tenants. | It announces only its addresses. |
+| 633 | The fix of 630 only closes a tunnel. It also hid the other side from the census, so a later policy lifted the revocation with no option and the words "changes only the version". | `neap apply` asks the nodes at the edge for conflicting peers. Across a real partition it still cannot know. |
+| 634 | The fix of 631 can set the owner's record aside, as `neap forget` does. A node then forgot itself, and `neap apply` called it unreachable. The old record also came back with the route, and 3 of 8 fleets were still broken 8 s after the undo. | The taken networks are remembered instead, and 16 of 16 recovered. |
+| 635 | The prefixes of 627 can come from the inventory. They leaked again once the node had moved to `revoked_ids`. | They are carried from policy to policy. |
 
 ## Figures
 
