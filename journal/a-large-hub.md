@@ -53,10 +53,12 @@ Still on the routing thread are a neighbour's call ahead, and the rate-limited a
 | the audit beside forwarding; old records read once, not three times; hash tables; new records in slices | 0.95, 0.74 |
 | no drop of the node at the exit (168 to 43 ms); the state parsed from memory; no chores in the first turn | 0.55 |
 | a prefix's claims inline | 0.51, 0.51 |
-| awaited networks held without a refresh | 0.39 |
+| awaited networks held without a refresh | 0.39, 0.50 |
+
+Three more alternated with 6485eab on full cores: 0.52, 0.41 and 0.45 s with nothing lost, against 2.24, 3.63 and 2.11 s. The aim is 0.5 s, so the margin is thin.
 
 The audit was only a quarter of the wait. The node needs the last run's prefixes, or a packet could fall to a wider prefix or an exit. The state file may be stale, so the
 handover lists them. The old routes, rules and seal stay in force meanwhile. After a crash, or with a new device or address, the audit still comes first.
 
-New records are read the shortest first, so packets for the nodes with the most prefixes wait some tenths of a second longer than the figures show. The directory is still built
+New records are read the shortest first, so packets for the nodes with the most prefixes wait up to 0.2 s longer than the figures show. The directory is still built
 before the first packet, at about 2 µs a prefix.
