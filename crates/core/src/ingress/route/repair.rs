@@ -15,7 +15,7 @@ use crate::ingress::URGENT;
 use crate::ingress::probes::{Probes, is_same, links, steps};
 use crate::link::SHUNNED;
 use crate::map::{Graph, Step, Tunnel, is_longer, length};
-use crate::node::{Node, POLICER_WINDOW};
+use crate::node::Node;
 use crate::routes::SETTLING;
 use crate::wire::{Hop, Purpose};
 use crate::{Cause, Event, Flow, Metric, NoSecondPath, PathId, Protection, ProtectionView, Span, Time};
@@ -203,26 +203,21 @@ impl Route {
         }
     }
 
-    /// For how much longer a change of topology lets the two paths change without starting the hold.
-    fn free_change_for(&self, node: &Node<'_>) -> Span {
+    /// For how much longer a change of topology lets the two paths change in spite of the hold, and without starting one.
+    /// The windows that other tunnels report do not count, since a burst of loss can open them.
+    pub fn repair_excused_for(&self, node: &Node<'_>) -> Span {
         let failed = self.second().filter(|it| it.failed.is_some());
         node.routes
             .window(node.now, self.dest)
             .max(failed.map_or(Span::ZERO, |it| it.excused_until - node.now))
     }
 
-    /// For how much longer they may change in spite of the hold.
-    pub fn repair_excused_for(&self, node: &Node<'_>) -> Span {
-        let excused = Some(self.excused_for(node)).filter(|&it| it > POLICER_WINDOW);
-        self.free_change_for(node).max(excused.unwrap_or_default())
-    }
-
     /// Updates the hold for a change of the two paths. Returns false if the hold forbids it. `is_mended` says that it
     /// takes a tunnel that has just come back.
     pub fn begin_repair_change(&mut self, node: &mut Node<'_>, is_mended: bool) -> bool {
-        if self.free_change_for(node) > Span::ZERO || self.is_changing(node.now) {
+        if self.repair_excused_for(node) > Span::ZERO || self.is_changing(node.now) {
             true
-        } else if is_mended || self.repair_excused_for(node) > Span::ZERO {
+        } else if is_mended {
             node.routes.restart_hold(node.now, self.dest);
             true
         } else {
