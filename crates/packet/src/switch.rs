@@ -157,7 +157,7 @@ impl Switch {
                 self.recorder.count_flow(now, placed, &dissection, size);
                 self.recorder.count_tenant(tenancy, size);
                 if placed.class.is_protected() {
-                    self.follow_with_copy(now, view, &placed, (link, &packet, size), output);
+                    self.follow_with_copy(now, view, &placed, (&packet, size), output);
                 }
                 if let Some(test) =
                     detours.and_then(|it| it.test.as_ref()).filter(|it| it.flow == placed.flow)

@@ -80,24 +80,28 @@ impl Switch {
         options
     }
 
-    /// Follows a packet of a protected class, which left by this link and had this size there, with its copy.
+    /// Follows a packet of a protected class, which had this size on its tunnel, with its copy.
     #[inline(never)]
     pub(super) fn follow_with_copy(
         &mut self,
         now: Time,
         view: View<'_>,
         placed: &Placement<'_>,
-        (link, original, size): (LinkId, &Outgoing<'_>, usize),
+        (original, size): (&Outgoing<'_>, usize),
         output: &mut impl Output,
     ) {
         let copy_size = original.header.options.for_copy().and_then(|options| {
             let header = Header { options: options.as_options(), ..original.header };
-            let Some((path, links)) = protection(view, placed.dest)?.apart() else {
-                let (copy, mut datagram) = (Outgoing { header, ..*original }, Vec::with_capacity(size));
+            let Protection { second: (path, links), is_sole, .. } = protection(view, placed.dest)?;
+            if *is_sole {
+                let (&link, rest) = links.split_first().filter(|(_, rest)| rest.len() <= Waypoints::MOST)?;
+                let waypoints = Waypoints::Chosen(rest);
+                let (copy, mut datagram) =
+                    (Outgoing { header, waypoints, ..*original }, Vec::with_capacity(size));
                 copy.encode(&mut datagram);
                 let is_kept = self.recorder.sessions().delayed.add(now, DelayedCopy { link, datagram });
                 return is_kept.then(|| size + copy.size() - original.size());
-            };
+            }
             self.send_copy(now, view, Header { path: path.label(), ..header }, links, original.inner, output)
         });
         self.recorder.sessions().outbound.count((placed.dest, placed.class), size, copy_size);

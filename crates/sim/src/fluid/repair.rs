@@ -98,7 +98,7 @@ impl Fluid<'_> {
     /// The path that an ingress with this table gives the flow's next packet.
     pub fn waypoints<'t>(&self, index: FlowIx, table: &'t Table) -> (PathId, &'t [LinkId]) {
         let copy = Some(&self.flows[index]).filter(|flow| flow.role.is_copy());
-        match copy.and_then(|copy| copy.protection(table)?.apart()) {
+        match copy.and_then(|copy| Some(&copy.protection(table)?.second)) {
             Some((id, links)) => (*id, links),
             None => self.flows[self.original(index)].waypoints(table),
         }

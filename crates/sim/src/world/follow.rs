@@ -210,9 +210,8 @@ impl World<'_, '_> {
         let (time, flow) = (self.time(), &self.fluid.flows[index]);
         flow.dirs().skip(1).for_each(|dir| self.judge.relayed(dir, time));
         if flow.role.is_copy() {
-            let is_covered = flow.lit
-                && self.fluid.held_back(index) == 0
-                && flow.dirs().all(|dir| self.fleet.wire(dir).pipe().fluid_spared() >= 0.5);
+            let is_covered =
+                flow.lit && flow.dirs().all(|dir| self.fleet.wire(dir).pipe().fluid_spared() >= 0.5);
             return self.judge.flow_covered(self.fluid.original(index), time, is_covered);
         }
         let onward = flow.dirs().map(|dir| self.scenario.hop(dir));

@@ -354,11 +354,9 @@ impl Protector {
 
     /// Stops the route's repair packets, if they may cross this tunnel, and looks for other room.
     fn evict(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route, tunnel: Tunnel) {
-        // Copies stray from a path that has failed, and from a sole one that their own originals have left.
+        // Copies stray from a path that has failed.
         let is_new = !cx.protection.has_refused(node.now, tunnel, Elasticity::Repair, 0.0);
-        if route.second().is_some_and(|it| {
-            crosses(&it.path.steps, tunnel) || is_new && (it.is_sole || it.failed.is_some())
-        }) {
+        if route.second().is_some_and(|it| crosses(&it.path.steps, tunnel) || is_new && it.failed.is_some()) {
             cx.protection.note_refusal(node.now, tunnel, Elasticity::Repair, (0.0, REFUSAL_KEEPS));
             route.stop_repair(node);
             (self.attempt, self.next_choice) = (None, node.now);
