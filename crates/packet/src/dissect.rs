@@ -62,7 +62,9 @@ pub(crate) enum Vni {
 #[inline]
 pub(crate) fn vni_of(packet: &IpPacket<'_>) -> Vni {
     let transport = packet.transport();
-    let Some(port) = wrapper_port(&transport) else { return Vni::None };
+    let Some(port) = wrapper_port(&transport) else {
+        return if transport.may_hide_udp_ports() { Vni::CutOff } else { Vni::None };
+    };
     match transport.bytes.get(UDP_HEADER..).and_then(<[u8]>::first_chunk) {
         Some(header) => vni_in(port, header).map_or(Vni::None, Vni::Is),
         None if transport.fragment => Vni::CutOff,

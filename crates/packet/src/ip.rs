@@ -54,6 +54,8 @@ pub struct FiveTuple {
 pub(crate) struct Transport<'a> {
     pub protocol: u8,
     pub fragment: bool,
+    /// It is a fragment, and not the first.
+    pub is_later: bool,
     /// What the fragments of one datagram have in common.
     pub identification: u32,
     /// From the transport header on. Empty in any fragment but the first.
@@ -65,6 +67,15 @@ pub(crate) const fn has_ports(protocol: u8) -> bool {
 }
 
 impl Transport<'_> {
+    /// Whether this is a first fragment that ends too soon to show a UDP datagram's ports, or that it is none.
+    #[inline]
+    pub fn may_hide_udp_ports(&self) -> bool {
+        self.fragment
+            && !self.is_later
+            && self.bytes.len() < 4
+            && matches!(self.protocol, UDP | HOP_BY_HOP | ROUTING | FRAGMENT | DESTINATION_OPTIONS)
+    }
+
     /// What tells a flow from others between the same hosts.
     pub fn protocol_and_ports(&self) -> u64 {
         let ports = match (self.protocol, self.bytes.first_chunk()) {
@@ -156,6 +167,7 @@ impl<'a> IpView<'a> {
             return Transport {
                 protocol: self.0[9],
                 fragment: fragment & 0x3fff != 0,
+                is_later: fragment & 0x1fff != 0,
                 identification: u32::from_be_bytes([0, self.0[9], self.0[4], self.0[5]]),
                 bytes: &self.0[start..],
             };
@@ -163,6 +175,7 @@ impl<'a> IpView<'a> {
         let first = Transport {
             protocol: self.0[6],
             fragment: false,
+            is_later: false,
             identification: 0,
             bytes: &self.0[V6_HEADER..],
         };
@@ -180,6 +193,7 @@ impl<'a> IpView<'a> {
             found = Transport {
                 protocol: next,
                 fragment: found.fragment || found.protocol == FRAGMENT,
+                is_later: found.protocol == FRAGMENT && u16::from_be_bytes([a, b]) >> 3 != 0,
                 identification: match (found.protocol, found.bytes) {
                     (FRAGMENT, &[_, _, _, _, a, b, c, d, ..]) => u32::from_be_bytes([a, b, c, d]),
                     _ => found.identification,

@@ -112,6 +112,21 @@ fn a_vni_gives_hosts_packets_a_tenant_and_is_closed_to_other_tenants() {
 }
 
 #[test]
+fn a_first_fragment_that_ends_among_ipv6s_extension_headers_could_hide_any_vni() {
+    const OPTIONS: u8 = 60;
+    let rules = TenantRules::new(&[Tenant { vnis: vec![5..=5], ..tenant("a", &["fd01::/48"], &[]) }]);
+    let fragment = |offset: u8, next: u8, rest: &[u8]| {
+        let headers = [OPTIONS, 0, 0, offset | 1, 0, 0, 0, 7, next, 0, 1, 4, 0, 0, 0, 0];
+        check(&rules, ip(["fd01::1", "fd01::2"], 0, 44, &[&headers, rest].concat()))
+    };
+    for next in [UDP, OPTIONS, 43, 44] {
+        assert_eq!(fragment(0, next, &[]), Err(Denial::ForeignVni { tenant: 0 }), "{next}");
+        assert_eq!(fragment(8, next, &[]), Ok(Some(0)));
+    }
+    assert_eq!(fragment(0, UDP, &ported([1, 2], &[])), Ok(Some(0)));
+}
+
+#[test]
 fn later_fragments_belong_to_the_tenant_of_the_firsts_vni() {
     struct Whose(Vec<Tenancy>);
     impl Output for Whose {
