@@ -115,6 +115,18 @@ impl Config {
 
     /// What is allowed, but is unlikely to do what its writer meant.
     pub fn warnings(&self) -> Vec<String> {
+        let of_node =
+            tenants::NODE_CHECKS.map(|check| check(&self.tenants, &self.addresses, &self.networks()));
+        of_node
+            .into_iter()
+            .flatten()
+            .chain(tenants::one_sided(&self.tenants))
+            .chain(self.routing_warnings())
+            .collect()
+    }
+
+    /// Those of the warnings that are not about tenants.
+    pub(crate) fn routing_warnings(&self) -> Vec<String> {
         let prefixes = self.record().prefixes;
         let unaccepted = prefixes.iter().find(|&&it| self.filter.check(it) == Err(Refusal::NotAccepted));
         let unaccepted = unaccepted.map(|prefix| {
@@ -137,14 +149,17 @@ impl Config {
                 Plain(&peer.name)
             )
         });
-        let of_tenants =
-            tenants::warnings(&self.tenants, &[&self.announce[..], &self.announce_via_default].concat());
         let excess = Some(self.unannounced()).filter(|&count| count > 0).map(|count| {
             format!(
                 "{count} of this node's networks in the policy are not announced, as it has too many prefixes"
             )
         });
-        of_tenants.chain(unaccepted).chain(foreign).chain(looped).chain(excess).collect()
+        unaccepted.into_iter().chain(foreign).chain(looped).chain(excess).collect()
+    }
+
+    /// The networks that the node is configured to announce.
+    pub(crate) fn networks(&self) -> Vec<IpNet> {
+        [&self.announce[..], &self.announce_via_default].concat()
     }
 
     /// How many of the networks that the policy gives this node are over the limit, together with those in its file.

@@ -15,6 +15,8 @@ use crate::values::node_name;
 
 /// Each forwarding thread keeps counters for every tenant.
 const MOST_TENANTS: usize = 10_000;
+/// Of the tenants' prefixes inside one entry of a `may_reach`, so many are examined for a warning.
+const MOST_EXAMINED: usize = 256;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a [[tenant]] table")]
@@ -113,13 +115,12 @@ fn first_overlap<T, N: Ord + Copy>(
     None
 }
 
-/// What is allowed, but is unlikely to do what its writer meant, on a node that announces these `networks`.
-pub(crate) fn warnings(tenants: &[Tenant], networks: &[IpNet]) -> impl Iterator<Item = String> + use<> {
-    sharing_a_node(tenants, networks).into_iter().chain(one_sided(tenants))
-}
+/// Takes a node's addresses and the networks that it announces, and warns of what is unlikely to do what was meant.
+type NodeCheck = fn(&[Tenant], &[IpNet], &[IpNet]) -> Option<String>;
+pub(crate) const NODE_CHECKS: [NodeCheck; 2] = [sharing_a_node, foreign_errors];
 
 /// The first two tenants that both have some of one node's networks.
-pub(crate) fn sharing_a_node(tenants: &[Tenant], networks: &[IpNet]) -> Option<String> {
+fn sharing_a_node(tenants: &[Tenant], _: &[IpNet], networks: &[IpNet]) -> Option<String> {
     let is_here = |tenant: &&Tenant| networks.iter().any(|&it| !is_default(it) && tenant.has_part_of(it));
     let mut here = tenants.iter().filter(is_here).map(|it| Plain(&it.name));
     here.next().zip(here.next()).map(|(one, other)| {
@@ -130,20 +131,44 @@ pub(crate) fn sharing_a_node(tenants: &[Tenant], networks: &[IpNet]) -> Option<S
     })
 }
 
-/// The first entry of a `may_reach` that lies within another tenant, which does not list this one in return.
+/// A host sends its ICMP errors from its first address, and those from a tenant pass only if they are about that tenant.
+fn foreign_errors(tenants: &[Tenant], addresses: &[IpNet], networks: &[IpNet]) -> Option<String> {
+    [true, false].into_iter().find_map(|is_ipv4| {
+        let source = addresses.iter().map(IpNet::addr).find(|it| it.is_ipv4() == is_ipv4)?;
+        let tenant = tenants.iter().find(|it| it.has_part_of(source.into()))?;
+        let mut of_family = networks.iter().filter(|it| it.addr().is_ipv4() == is_ipv4);
+        let foreign = of_family.find(|&it| !tenant.prefixes.iter().any(|own| own.contains(it)))?;
+        Some(format!(
+            "path MTU discovery can fail for {foreign}, as this node's ICMP errors come from {source} of \
+             tenant `{}`; begin `addresses` with one that is in no tenant",
+            Plain(&tenant.name)
+        ))
+    })
+}
+
+/// Names the first entry of a `may_reach` with addresses of another tenant that does not agree, and counts all such.
 pub(crate) fn one_sided(tenants: &[Tenant]) -> Option<String> {
     let owners = tenants.iter().flat_map(|tenant| tenant.prefixes.iter().map(move |&it| (it, tenant)));
     let owners: BTreeMap<_, _> = owners.collect();
-    let mut entries = tenants.iter().flat_map(|tenant| tenant.may_reach.iter().map(move |&it| (tenant, it)));
-    entries.find_map(|(tenant, entry)| {
-        let other = std::iter::successors(Some(entry), IpNet::supernet).find_map(|it| owners.get(&it))?;
-        let agrees = other.may_reach.iter().any(|&it| !is_default(it) && tenant.has_part_of(it));
-        (other.name != tenant.name && !agrees).then(|| {
-            let (tenant, other) = (Plain(&tenant.name), Plain(&other.name));
-            format!(
-                "tenant `{tenant}` cannot reach {entry}, which belongs to tenant `{other}`; \
-                 list addresses of `{tenant}` in that one's `may_reach` too"
-            )
-        })
-    })
+    let entries = tenants.iter().flat_map(|tenant| tenant.may_reach.iter().map(move |&it| (tenant, it)));
+    let mut found = entries.filter(|it| !is_default(it.1)).filter_map(|(tenant, entry)| {
+        let around = std::iter::successors(Some(entry), IpNet::supernet)
+            .filter_map(|it| Some((&entry, owners.get(&it)?)));
+        let within = owners.range(entry..=entry.broadcast().into()).take(MOST_EXAMINED);
+        let opens = |&it: &IpNet| {
+            it.addr().is_ipv4() == entry.addr().is_ipv4() && !is_default(it) && tenant.has_part_of(it)
+        };
+        let refuses = |other: &Tenant| other.name != tenant.name && !other.may_reach.iter().any(opens);
+        let (&closed, other) = around.chain(within).find(|it| refuses(it.1))?;
+        Some((Plain(&tenant.name), closed, Plain(&other.name)))
+    });
+    let (tenant, closed, other) = found.next()?;
+    let in_all = match found.count() {
+        0 => String::new(),
+        more => format!(" ({} entries are one-sided)", more + 1),
+    };
+    Some(format!(
+        "tenant `{tenant}` cannot reach {closed}, which belongs to tenant `{other}`; \
+         list addresses of `{tenant}` in that one's `may_reach` too{in_all}"
+    ))
 }

@@ -339,6 +339,35 @@ fn a_tenant_that_is_wrong_or_overlaps_another_is_refused() {
 }
 
 #[test]
+fn every_one_sided_entry_of_may_reach_is_told_of() {
+    let warnings = |asks: &str, allows: &str| {
+        let client = format!("name = 'b'\nprefixes = ['10.2.0.0/16', 'fd02::/48']\nmay_reach = [{asks}]");
+        let service = format!("name = 'dns'\nprefixes = ['10.9.0.53', 'fd09::/64']\nmay_reach = [{allows}]");
+        parse(&with_tenant(&format!("{client}\n[[tenant]]\n{service}"))).unwrap().warnings().join("\n")
+    };
+    let both = "'10.9.0.53', 'fd09::53'";
+    assert!(warnings("'10.9.0.0/24'", "").contains("`b` cannot reach 10.9.0.53/32"));
+    assert!(warnings(both, "'10.2.0.0/16'").contains("`b` cannot reach fd09::53/128"));
+    assert!(warnings(both, "'0.0.0.0/0'").contains("2 entries are one-sided"));
+    assert_eq!(warnings(both, "'10.2.0.0/16', 'fd02::1'"), "");
+    assert_eq!(warnings("'0.0.0.0/0', '10.2.0.0/15'", ""), "");
+}
+
+#[test]
+fn a_gateway_whose_errors_would_come_from_another_tenant_gets_a_warning() {
+    let warns = |addresses: &str, network: &str| {
+        let node = format!("name = 'a'\nid = 1\naddresses = [{addresses}]\nannounce = ['{network}']");
+        let text = format!("{node}\n[[tenant]]\nname = 'b'\nprefixes = '10.2.0.0/16'");
+        parse(&text).unwrap().warnings().iter().any(|it| it.contains("path MTU discovery"))
+    };
+    assert!(warns("'10.2.0.1', '10.126.0.1'", "10.3.1.0/24"));
+    assert!(warns("'fd00::1', '10.2.0.1'", "0.0.0.0/0"));
+    assert!(!warns("'10.126.0.1', '10.2.0.1'", "10.3.1.0/24"));
+    assert!(!warns("'10.2.0.1'", "10.2.1.0/24"));
+    assert!(!warns("'10.2.0.1'", "fd03::/64"));
+}
+
+#[test]
 fn what_tenants_cannot_do_gets_a_warning() {
     let warnings = |text: &str| parse(text).unwrap().warnings().join("\n");
     let text = with_tenant("name = 'b'\nprefixes = '10.2.0.0/16'\nmay_reach = '10.1.0.5'");

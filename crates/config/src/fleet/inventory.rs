@@ -209,11 +209,9 @@ impl Source<'_> {
             texts.push(text);
             claims.push((config, granted.transpose()?));
         }
-        warnings.extend(
-            claims.iter().find_map(|(config, _)| {
-                Some(format!("{}: {}", Plain(&config.name), config.warnings().pop()?))
-            }),
-        );
+        warnings.extend(claims.iter().find_map(|(config, _)| {
+            Some(format!("{}: {}", Plain(&config.name), config.routing_warnings().pop()?))
+        }));
         let at_node = |(id, problem): (NodeId, _)| {
             let member = members.iter().find(|member| member.id == id.0);
             self.error(member.map(|member| member.node.name.span().start), problem)
@@ -240,10 +238,15 @@ impl Source<'_> {
                 .and_then(|()| write_tables(&mut body, "tenant", &inventory.tenant))
                 .map_err(|problem| self.error(None, format!("it {problem}")))?;
             policy = Some((body, signing));
-            warnings.extend(tenants::one_sided(&tenants));
+        }
+        warnings.extend(tenants::one_sided(&tenants));
+        for check in tenants::NODE_CHECKS {
             warnings.extend(admitted.iter().find_map(|(config, _)| {
-                let networks = [&config.announce[..], &config.announce_via_default].concat();
-                Some(format!("{}: {}", Plain(&config.name), tenants::sharing_a_node(&tenants, &networks)?))
+                Some(format!(
+                    "{}: {}",
+                    Plain(&config.name),
+                    check(&tenants, &config.addresses, &config.networks())?
+                ))
             }));
         }
         if texts.iter().any(|text| (text.len() + table.len()) as u64 > MAX_FILE_MIB << 20) {
