@@ -87,13 +87,14 @@ impl Stalls {
         let latest = self.last.map_or((at, sent), |last| (at.max(last.0), sent.max(last.1)));
         let (last_at, last_sent) = self.last.replace(latest)?;
         let (silence, spacing) = (at - last_at, after(last_sent));
+        // Of a silence in which the packet was `due` after so long, this much is the network's fault.
+        let stalled = |silence: Span, due: Span| {
+            if due <= STEADY && silence - due >= INTERRUPTS { silence } else { silence - due }
+        };
         let stall = match self.longest.iter().find(|it| it.skipped.contains(&sent)) {
-            // The packet has been overtaken, so the silence in which it was due was no pause of the sender's.
-            Some(due) => {
-                due.length - Some(after(due.skipped.start)).filter(|&it| it > STEADY).unwrap_or_default()
-            }
-            None if spacing <= STEADY && silence - spacing >= INTERRUPTS => silence,
-            None if spacing <= SLOWEST => silence - spacing,
+            // The packet has been overtaken, so it was due in an earlier silence.
+            Some(earlier) => stalled(earlier.length, after(earlier.skipped.start)),
+            None if spacing <= SLOWEST => stalled(silence, spacing),
             None => Span::ZERO,
         };
         let weight = |it: &Silence| if at - it.ended > SLOWEST { Span::ZERO } else { it.length };
@@ -157,5 +158,13 @@ mod tests {
             all.map(|it| it.stall.0 / 1000).max().unwrap()
         };
         assert_eq!([0..0, 200..300, 200..900, 4200..4300].map(longest), [0, 120, 220, 120]);
+    }
+
+    #[test]
+    fn a_pause_between_bursts_is_no_gap_if_a_bursts_first_packets_change_places() {
+        let mut stalls = Stalls::default();
+        let arrivals = [(500, 0), (100_510, 100_010), (100_520, 100_000)];
+        let all = arrivals.into_iter().filter_map(|(at, sent)| stalls.take(Time(at), sent));
+        assert!(all.map(|it| it.stall).max().unwrap() < Span::millis(1));
     }
 }
