@@ -44,7 +44,13 @@ pub fn parse(text: &str, now: &ZonedDateTime, after: Option<Timestamp>) -> Resul
     };
     // Read as a span, `03:00:00` would be three hours.
     let ago = || Some(now.checked_sub(text.parse::<Span>().ok()?.abs()).ok()?.timestamp());
-    text.parse().ok().or_else(on_a_clock).or_else(ago).ok_or_else(|| {
+    let word = || match &*text.to_ascii_lowercase() {
+        "now" => Some(now.timestamp()),
+        "today" => Some(now.start_of_day().ok()?.timestamp()),
+        "yesterday" => Some(now.yesterday().ok()?.start_of_day().ok()?.timestamp()),
+        _ => None,
+    };
+    text.parse().ok().or_else(word).or_else(on_a_clock).or_else(ago).ok_or_else(|| {
         "is no time; write one like 03:00, \"2027-01-06 03:00\" or 2027-01-06T03:00Z, or an age like 90m"
             .into()
     })
@@ -81,10 +87,22 @@ fn abbreviated_zone(text: &str, own: &TimeZone, near: Timestamp) -> Option<TimeZ
     Some(TimeZone::fixed(season.offset()))
 }
 
-/// Reads a date, a time of day or both, in the zone of `now`.
+/// Reads a month, a date, a time of day or the last two, in the zone of `now`.
 fn read_clock(text: &str, now: &ZonedDateTime, after: Option<Timestamp>) -> Option<Timestamp> {
     let zone = now.time_zone().clone();
-    if let Ok(dated) = text.parse::<civil::DateTime>() {
+    let spellings = [text.into(), text.replacen(' ', " 0", 1)];
+    let month = || {
+        Some(
+            format!("{text}-01")
+                .parse::<civil::Date>()
+                .ok()
+                .filter(|_| text.len() == "2027-01".len())?
+                .into(),
+        )
+    };
+    if let Some(dated) =
+        spellings.iter().find_map(|it: &String| it.parse::<civil::DateTime>().ok()).or_else(month)
+    {
         return Some(dated.to_zoned_datetime(zone).ok()?.timestamp());
     }
     let time: civil::Time = format!("{}{text}", if text.find(':')? == 1 { "0" } else { "" }).parse().ok()?;
@@ -117,6 +135,11 @@ mod tests {
             ("2027-01-02 03:00", None, "2027-01-02T01:00Z"),
             ("2027-01-02", None, "2027-01-01T22:00Z"),
             ("2027-01-02T03:00Z", None, "2027-01-02T03:00Z"),
+            ("2027-01-02 3:00", None, "2027-01-02T01:00Z"),
+            ("2026-12", None, "2026-11-30T22:00Z"),
+            ("now", None, "2027-01-06T08:00Z"),
+            ("today", None, "2027-01-05T22:00Z"),
+            ("Yesterday", None, "2027-01-04T22:00Z"),
             ("90m", None, "2027-01-06T06:30Z"),
             ("2d 1h ago", None, "2027-01-04T07:00Z"),
         ] {
