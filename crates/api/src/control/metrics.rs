@@ -214,7 +214,7 @@ pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
     page.sla(sla);
     page.single(
         "sla_lost_destinations",
-        "Unreachable nodes that this one was sending to.",
+        "Nodes that this one was sending to, and that are unreachable or have lost that network.",
         status.lost_destinations as f64,
     );
 

@@ -117,7 +117,8 @@ pub struct Status {
     pub peers_up: usize,
     /// Other nodes that have a route, and whose accepted prefixes are all in the kernel.
     pub reachable: usize,
-    /// The nodes that this one was sending its own traffic to, and that have had no route for some seconds.
+    /// The nodes that this one was sending its own traffic to, and that have had no route for some seconds or have
+    /// withdrawn that traffic's network.
     #[serde(default)]
     pub lost_destinations: usize,
     /// Other nodes whose record is known, reachable or not.

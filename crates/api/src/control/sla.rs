@@ -95,7 +95,7 @@ impl Reason {
             Self::Down => "this daemon was not running, or its record is gone",
             Self::Restart => "one end restarted before some packets were reported",
             Self::Unreachable => {
-                "a node there was unreachable; packets that the host refused are not counted"
+                "a node or network there was unreachable; packets that the host refused are not counted"
             }
             Self::NoReport => "the far end sent no report",
             Self::OldVersion => "the far end or a relay runs the old version 0.3.0",
@@ -103,7 +103,7 @@ impl Reason {
             Self::ClockStep => "this host's clock was set",
             Self::HostDrops => "this host dropped packets before the daemon could read them",
             Self::HostLate => "this host ran late, so delays and gaps may have been longer",
-            Self::TooLarge => "most of a class's packets had no room for a stamp",
+            Self::TooLarge => "over 1% of a class's packets had no room for a stamp",
             Self::TooMany => "there were too many sites and classes to keep apart",
         }
     }

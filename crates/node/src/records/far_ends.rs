@@ -1,11 +1,14 @@
 //! The nodes that this one sends its own traffic to: their sites, and when they have had no route.
 //!
-//! The host soon refuses packets for a node that is lost, and the daemon then sees none. Without this list, such a time
-//! would pass for an idle one.
+//! The host soon refuses packets for a node or network that is lost, and the daemon then sees none. Without this list,
+//! such a time would pass for an idle one.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::Range;
 
+use ipnet::IpNet;
 use neap_core::{NodeId, Span, Time};
 use neap_packet::blocks::FarEnd;
 
@@ -22,11 +25,16 @@ const STEADY_AFTER: Span = Span::secs(18);
 /// A node's prefixes may lead to it again a little later than its route returns.
 const PREFIXES_RETURN_WITHIN: Span = Span::secs(3);
 
+#[derive(Default)]
 struct Used {
     site: String,
     last: Time,
     /// As in [`FarEnd`].
     unrouted: Option<Range<Time>>,
+    /// The networks that it has withdrawn for now, each with the address of a flow that was going there, if any was.
+    withdrawn: BTreeMap<IpNet, Option<IpAddr>>,
+    /// No other node serves one of those addresses.
+    has_stranded_flows: bool,
 }
 
 impl Used {
@@ -48,7 +56,10 @@ impl FarEnds {
     /// Takes [`Saved::far_sites`](crate::saved::Saved::far_sites).
     pub fn new(now: Time, sites: BTreeMap<String, String>) -> Self {
         let used = sites.into_iter().filter_map(|(id, site)| {
-            Some((NodeId(id.parse().ok()?), Used { site, last: now, unrouted: Some(now..Time::NEVER) }))
+            Some((
+                NodeId(id.parse().ok()?),
+                Used { site, last: now, unrouted: Some(now..Time::NEVER), ..Used::default() },
+            ))
         });
         Self { used: used.collect(), is_saved: true, is_published: false, has_returned_nodes: false }
     }
@@ -74,7 +85,7 @@ impl FarEnds {
     /// Gives the node's site.
     pub fn note_traffic(&mut self, cx: &Context, now: Time, node: NodeId) -> String {
         let site = self.site(cx, node);
-        let used = self.used.entry(node).or_insert(Used { site: String::new(), last: now, unrouted: None });
+        let used = self.used.entry(node).or_default();
         self.is_saved &= used.site == site;
         used.site.clone_from(&site);
         used.last = now;
@@ -106,11 +117,31 @@ impl FarEnds {
         }
     }
 
+    /// Notes the networks that were withdrawn while in use. It searches the flows only if there is a new one.
+    pub fn follow_withdrawals(&mut self, cx: &Context, now: Time, prefixes: &Prefixes) {
+        let directory = prefixes.directory();
+        let targets = LazyCell::new(|| {
+            let flows =
+                cx.plane.traffic.remembered_flows(now, |node, _| !directory.suspended(node).is_empty());
+            BTreeSet::from_iter(
+                flows.iter().map(|(flow, headers, _)| (flow.dest, headers.outer_addresses()[1])),
+            )
+        });
+        for (&node, used) in &mut self.used {
+            let target =
+                |it: IpNet| Some(targets.range((node, it.network())..=(node, it.broadcast())).next()?.1);
+            let known = |&it: &IpNet| (it, used.withdrawn.get(&it).copied().unwrap_or_else(|| target(it)));
+            used.withdrawn = directory.suspended(node).iter().map(known).collect();
+            used.has_stranded_flows =
+                used.withdrawn.values().flatten().any(|&it| directory.table().lookup(it).is_none());
+        }
+    }
+
     /// The sites for which the host may be refusing packets.
     pub fn unreachable(&self, now: Time) -> impl Iterator<Item = &str> {
         self.used
             .values()
-            .filter(move |it| it.lost_at().is_some_and(|at| now - at > BRIDGED_FOR))
+            .filter(move |it| it.has_stranded_flows || it.lost_at().is_some_and(|at| now - at > BRIDGED_FOR))
             .map(|it| &*it.site)
     }
 

@@ -50,8 +50,9 @@ fn reasons(outcome: &Outcome) -> impl Iterator<Item = Reason> {
         Unknown::Uncounted(Uncounted::OldRelay) => Reason::OldVersion,
     });
     let is_untimed = outcome.delays.packets() < (outcome.packets - outcome.lost).into();
-    let others =
-        [(is_untimed, Reason::ClocksUnsteady), (outcome.unstamped > outcome.packets, Reason::TooLarge)];
+    // Large packets may fare worse than the others, and a hundredth of all is enough to decide the p99.
+    let is_partial = outcome.unstamped > outcome.packets / 100;
+    let others = [(is_untimed, Reason::ClocksUnsteady), (is_partial, Reason::TooLarge)];
     others.into_iter().filter_map(|(holds, reason)| holds.then_some(reason)).chain(unknown)
 }
 
@@ -114,6 +115,7 @@ impl Sla {
             let earliest = update.awaited.entry(self.far_ends.note_traffic(cx, now, dest)).or_insert(time);
             *earliest = date(since).min(*earliest);
         }
+        self.far_ends.follow_withdrawals(cx, now, prefixes);
         update.lacking.extend(
             self.far_ends.unreachable(now).map(|site| (time, Some(site.into()), Reason::Unreachable)),
         );

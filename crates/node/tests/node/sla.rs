@@ -293,3 +293,30 @@ fn hundreds_of_classes_to_one_node_are_each_counted() {
         299
     );
 }
+
+#[test]
+fn a_minute_is_lacking_if_a_few_of_its_packets_are_too_large_to_be_measured() {
+    let (mut network, game) = line();
+    for size in [1350, 100, 100, 100, 100].repeat(50) {
+        network[game].size = size;
+        network.run_for(Span::millis(20));
+    }
+    let (row, reasons) = finish(&mut network, game);
+    assert_eq!((row.unknown_packets, reasons), (50, vec![Reason::TooLarge]));
+}
+
+#[test]
+fn a_network_that_its_gateway_withdraws_makes_minutes_lacking_only_if_it_was_in_use() {
+    for is_used in [false, true] {
+        let (mut network, game) = line_with(|network| network.configure(3, "announce = ['10.5.0.0/24']"));
+        let other = network.stream_to(1, 3, if is_used { "10.5.0.1" } else { "10.9.0.3" });
+        for is_lost in [false, true, false] {
+            network[3].has_lost_its_networks = is_lost;
+            network.reload(3);
+            network.run_for(Span::secs(20));
+            assert_eq!(network.status(1).lost_destinations, usize::from(is_lost && is_used));
+        }
+        network[other].next = Time::NEVER;
+        assert_eq!(finish(&mut network, game).1, Vec::from_iter(is_used.then_some(Reason::Unreachable)));
+    }
+}
