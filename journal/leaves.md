@@ -51,10 +51,11 @@ Only searching at the gateway, or mending the graph in place, would end that.
 - A leaf that joins two parts of the network saw only one part's members. Only that leaf can tell, so it asks for the group to be opened.
 - A stopping leaf's own drain made it leave its group, and each restart flooded the network.
 - Bug 495: a group that was open for a slow way between its gateways closed every 150 s, since the evidence went when it opened. Only short, sound tunnels now join gateways.
+  That left chains of short tunnels. Running the same test on all former members was rejected on paper: while the group is open, its metrics cover only each gateway's own leaves, and the vector takes short cuts that a closed group lacks.
+  So a gateway remembers the members that it found too far, and measures the way to them in the map, by gateways alone. One that restarts forgets them, which may cost one more closing.
 - Bug 496: sites that came to share a number stayed open for good. They now part after 80 s.
 
 ## Open
 
 - Bug 470: as a group closes, a leaf elsewhere changes its route to a member twice (seed 10807 of `leaves`), or loses it for 4 to 72 ms (10677, 11570, 12732). The likely cause is that a leaf announces nothing, so a relay that retires the route cannot see that the leaf uses it.
 - Bug 497: a gateway that has lost both a leaf and the other gateways drops that leaf's packets for 2.3 to 4.5 s, against 0.23 without groups. Opening sooner would also open at every gateway's death.
-- Bug 495 is left where short tunnels form a long chain between gateways. `is_uneven` looks only at the leaves that are served, and those of the other gateways are not while the group is open. It should look at all that last had the group.

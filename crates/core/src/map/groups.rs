@@ -4,13 +4,14 @@
 //! tunnels that lead to it, and a node subscribes to that list only while it or a subscriber of its own sends to
 //! the member. So the map grows with the relays, and with the leaves that a node talks to.
 
-use std::collections::BTreeSet;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Map;
 use crate::node::Node;
 use crate::routes::{Routes, is_short};
 use crate::wire::{Annex, MAX_HOPS};
-use crate::{NodeId, Span, Time};
+use crate::{Metric, NodeId, Span, Time};
 
 /// How often the flows are read for new destinations. A route that needs a detour sooner asks for itself.
 const READ_EVERY: Span = Span::millis(350);
@@ -95,6 +96,19 @@ impl Map {
         self.unsure.extend(self.wanted.extract_if(.., |_, it| it.until <= node.now).map(|it| it.0));
     }
 
+    /// The cost from a gateway to each node that it can reach with only the group's gateways as relays.
+    fn ways_within(&self, from: NodeId, group: NodeId) -> BTreeMap<NodeId, Metric> {
+        let (mut costs, mut ahead) = (BTreeMap::new(), BTreeSet::from([(Metric::ZERO, from)]));
+        while let Some((cost, node)) = ahead.pop_first() {
+            if *costs.entry(node).or_insert(cost) == cost && self.gateways.contains_key(&(group, node)) {
+                let onward =
+                    self.list(node).unwrap_or_default().iter().filter(|it| !costs.contains_key(&it.to));
+                ahead.extend(onward.map(|it| (cost + it.cost, it.to)));
+            }
+        }
+        costs
+    }
+
     /// Tells the vector what the lists show of each group that this node is a gateway of.
     pub(super) fn review_groups(&self, now: Time, routes: &mut Routes) {
         for (nth, (group, _)) in Vec::from_iter(routes.served_groups(now)).into_iter().enumerate() {
@@ -111,7 +125,9 @@ impl Map {
             let is_divided = self.gateways(group).any(|node| self.gateways[&(group, node)]);
             // Only a node's own route is kept within the hops that a packet survives.
             let must_open = is_divided || self.in_need > 0 || self.depth.has_long_paths() || nth >= MAX_HOPS;
-            routes.review_group(now, group, (!unreached.is_empty()).then_some(&joined), must_open);
+            let (me, part) = (routes.me(), (!unreached.is_empty()).then_some(&joined[..]));
+            let ways = LazyCell::new(|| self.ways_within(me, group));
+            routes.review_group(now, group, part, |leaf| ways.get(&leaf).copied(), must_open);
         }
     }
 }

@@ -173,7 +173,7 @@ impl RoutingLayer {
                 }
             }
             Input::Open(open) => {
-                routes.review_group(now, GROUP, None, open);
+                routes.review_group(now, GROUP, None, |_| None, open);
                 for until in routes.groups.served.values_mut().filter_map(|it| it.open_until.as_mut()) {
                     *until = if open { Time::NEVER } else { now };
                 }

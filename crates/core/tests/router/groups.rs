@@ -247,3 +247,31 @@ fn no_route_goes_back_to_a_gateway_that_only_a_long_tunnel_joins_to_the_leafs() 
         assert_eq!(net.path(sender, FIRST), Some(vec![sender, 3, 1, FIRST]), "at {:?}", net.now);
     }
 }
+
+fn openings(net: &Net) -> Vec<u64> {
+    net.nodes.iter().map(|node| node.router.counters().groups_opened).collect()
+}
+
+#[test]
+fn a_group_along_a_chain_of_gateways_stays_open_until_its_far_member_is_near_again_or_gone() {
+    for is_mended in [true, false] {
+        // Relay 5 is a short cut that only a leaf's own route can take.
+        let mut net = Net::new(&[(0, 1, 3), (1, 2, 3), (1, 3, 1), (1, 4, 1), (0, 5, 1), (5, 2, 1)]);
+        net.leaves = vec![3, 4];
+        [3, 4].into_iter().for_each(|leaf| net.restart(leaf, id(leaf)));
+        net.run(12_000);
+        net.join(2, 3, 1);
+        net.join(0, 4, 1);
+        net.run(12_000);
+        assert_eq!(openings(&net)[..3], [0; 3]);
+        net.set_cut(net.end(1, 3), true);
+        net.run(330_000);
+        let is_open = |net: &Net| net.nodes[5].router.adjacencies(id(0)).iter().any(|it| it.to == id(4));
+        assert!(is_open(&net));
+        net.set_cut(net.end(1, 3), false);
+        net.nodes[3].stopped = !is_mended;
+        net.run(170_000);
+        assert_eq!(openings(&net)[..3], [1; 3]);
+        assert!(!is_open(&net));
+    }
+}

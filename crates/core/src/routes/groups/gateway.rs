@@ -31,6 +31,9 @@ const FOLLOWED_AFTER: Span = Span::secs(3);
 pub(in crate::routes) struct Gateway {
     /// The leaves that this node reaches as members of the group, directly or by another of its gateways.
     pub leaves: BTreeSet<Slot>,
+    /// The members that the group's metric has failed to describe. They are remembered while the group is open, when
+    /// the other gateways no longer announce them as members.
+    outliers: BTreeSet<NodeId>,
     /// Since when the group has seemed divided.
     troubled: Option<Time>,
     /// The number of the group that this node's members are asked to change to.
@@ -180,18 +183,31 @@ impl Routes {
         farthest.or(Some(self.dests[slot].metric).filter(|_| self.is_origin(slot)))
     }
 
-    /// Whether packets for some member fare much worse by this node than the group's metric says, and than by another
+    /// The members whose packets fare much worse by this node than the group's metric says, and than by another
     /// gateway.
-    fn is_uneven(&self, id: NodeId) -> bool {
+    fn find_outliers(&self, id: NodeId) -> Vec<NodeId> {
         let group = self.groups.all[&id].slot;
-        self.groups.served[&id].leaves.iter().any(|&leaf| {
+        let outliers = self.groups.served[&id].leaves.iter().filter(|&&leaf| {
             let excess = self.dests[leaf].metric - self.dests[group].metric;
             let mut others = self.row(leaf).iter().zip(self.row(group));
             excess > FAR
                 && others.any(|(it, all)| {
                     all.label.rank() == 0 && it.metric.is_finite() && it.metric - all.metric + FAR < excess
                 })
-        })
+        });
+        outliers.map(|&leaf| self.dests[leaf].id).collect()
+    }
+
+    /// Whether some member is an outlier, or would be one again if the group closed.
+    fn review_outliers(&mut self, id: NodeId, way_within: impl Fn(NodeId) -> Option<Metric>) -> bool {
+        let (found, metric) = (self.find_outliers(id), self.dests[self.groups.all[&id].slot].metric);
+        let gateway = self.groups.served.entry(id).or_default();
+        if gateway.open_until.is_none() && gateway.troubled.is_none() {
+            gateway.outliers.clear();
+        }
+        gateway.outliers.extend(&found);
+        !found.is_empty()
+            || gateway.outliers.iter().filter_map(|&it| way_within(it)).any(|it| it - metric > FAR)
     }
 
     /// The groups that this node is a gateway of, each with whether it finds the group divided.
@@ -219,10 +235,18 @@ impl Routes {
     }
 
     /// Takes the map's word on a group that this node serves, and on whether anything `calls_for_opening` it. If some of
-    /// its gateways are cut off from this one, `part` has those that are not.
-    pub fn review_group(&mut self, now: Time, id: NodeId, part: Option<&[NodeId]>, calls_for_opening: bool) {
-        let is_troubled =
-            self.table.transit && (part.is_some() || !self.originates(id) || self.is_uneven(id));
+    /// its gateways are cut off from this one, `part` has those that are not. `way_within` gives the cost of the way by
+    /// gateways alone to a leaf that is in the map.
+    pub fn review_group(
+        &mut self,
+        now: Time,
+        id: NodeId,
+        part: Option<&[NodeId]>,
+        way_within: impl Fn(NodeId) -> Option<Metric>,
+        calls_for_opening: bool,
+    ) {
+        let is_uneven = self.groups.served.contains_key(&id) && self.review_outliers(id, way_within);
+        let is_troubled = self.table.transit && (part.is_some() || !self.originates(id) || is_uneven);
         let Some(gateway) = self.groups.served.get_mut(&id) else { return };
         gateway.troubled = is_troubled.then(|| gateway.troubled.unwrap_or(now));
         let has_lasted = gateway.troubled.is_some_and(|since| now - since >= RENUMBERED_AFTER);
