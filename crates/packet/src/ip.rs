@@ -3,8 +3,6 @@
 use std::net::IpAddr;
 use std::ops::Deref;
 
-use etherparse::checksum::Sum16BitWords;
-
 use crate::Malformed;
 
 /// The two parts of IPv4's type of service, or *TOS*. IPv6 has the same byte.
@@ -305,16 +303,23 @@ impl<B: Deref<Target = [u8]>> Ip<B> {
 /// The Internet checksum of these parts, of which only the last may have an odd length. The sum in `internet-checksum`
 /// loses a carry for some payloads, and that in `etherparse` waits for each carry. The halves of words need none, so
 /// the compiler adds them in vectors.
+#[inline]
 pub fn checksum(parts: &[&[u8]]) -> [u8; 2] {
-    let add = |sum: Sum16BitWords, part: &&[u8]| {
+    let mut sum = 0;
+    for part in parts {
         let (words, rest) = part.as_chunks();
         let words = words.iter().map(|&word| u64::from_ne_bytes(word));
         let (whole, high) =
             words.fold((0_u64, 0), |(whole, high), word| (whole.wrapping_add(word), high + (word >> 32)));
-        let low = whole.wrapping_sub(high << 32);
-        sum.add_slice(&(low + high).to_ne_bytes()).add_slice(rest)
-    };
-    parts.iter().fold(Sum16BitWords::new(), add).ones_complement().to_ne_bytes()
+        let (pairs, last) = rest.as_chunks();
+        let pairs = pairs.iter().copied().chain(last.first().map(|&byte| [byte, 0]));
+        sum += whole.wrapping_sub(high << 32)
+            + high
+            + pairs.map(|it| u64::from(u16::from_ne_bytes(it))).sum::<u64>();
+    }
+    // Adding a number to itself, turned by half, leaves the sum of its halves with their carry in the upper half.
+    let sum = (sum.wrapping_add(sum.rotate_left(32)) >> 32) as u32;
+    (!(sum.wrapping_add(sum.rotate_left(16)) >> 16) as u16).to_ne_bytes()
 }
 
 /// Multiplies by the golden ratio and folds the product, so that every input bit reaches the low bits.

@@ -4,9 +4,8 @@
 //! only while together they span less than that, and what was lost between them counts too. Nothing here is
 //! authenticated yet: a forged counter only makes batches wait for each other.
 
-use std::collections::HashMap;
-
 use boringtun::noise::{Packet, Tunn};
+use foldhash::HashMap;
 
 /// Past this many, the tunnels are forgotten. Keys change and strangers invent indices, so it does fill.
 const MOST_TUNNELS: usize = 8192;
