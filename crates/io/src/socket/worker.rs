@@ -35,6 +35,9 @@ use super::xdp::fast_path::{FastPath, Rings};
 
 /// A read from the host is dealt into parts of about this many frames at the least.
 const LEAST_PART: usize = 8;
+/// On the fast path a thread gives up its core after a turn of fewer packets. It always finds a few in some ring, and the
+/// kernel's thread that fills another would wait for a whole slice. See `journal/af-xdp.md`.
+const SHORT_TURN: usize = 256;
 
 #[derive(Default)]
 struct Batch {
@@ -165,16 +168,18 @@ impl<'a> Worker<'a> {
     }
 
     fn poll(&mut self) -> io::Result<()> {
-        if !self.turn(sys::now(), ready::now(&self.shared.sockets, self.shared.device.as_fd()), false)? {
+        let Shared { sockets, device, .. } = &**self.shared;
+        let handled = self.turn(sys::now(), ready::now(sockets, device.as_fd()), false)?;
+        if handled.is_none_or(|packets| packets < SHORT_TURN && sockets.fast_path.is_some()) {
             // Any program that wants this core has more use for it.
             thread::yield_now();
         }
         Ok(())
     }
 
-    /// Reads the sources that were ready when they were `asked`, and says whether there was any work. Only the first thread
-    /// `waits` for a source, when none polls.
-    fn turn(&mut self, asked: Time, ready: Sources, waits: bool) -> io::Result<bool> {
+    /// Reads the sources that were ready when they were `asked`, and counts the packets if there was any work. Only the
+    /// first thread `waits` for a source, when none polls.
+    fn turn(&mut self, asked: Time, ready: Sources, waits: bool) -> io::Result<Option<usize>> {
         let Shared { plane, sockets, pool, .. } = &**self.shared;
         let woken = sys::now();
         if let Some(packets) = self.forwarder.serve_waiting(plane, woken) {
@@ -204,7 +209,7 @@ impl<'a> Worker<'a> {
         let (now, handled) = (self.serve_pacer(), self.handled.take());
         pool.review(now, |rank| spawn(self.shared, rank));
         self.migration.review(now, handled.unwrap_or(0));
-        Ok(handled.is_some())
+        Ok(handled)
     }
 
     /// Sends all that the pacer has due, and gives the time.
