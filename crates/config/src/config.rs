@@ -61,7 +61,7 @@ pub struct Config {
     /// then passes the host's firewall and qdisc by, and it needs more privileges. Turn it on at a gateway whose cores are
     /// full of small packets. See `journal/af-xdp.md`.
     pub xdp: Xdp,
-    /// One forwarding thread never sleeps, which spares each packet on a quiet node a wake-up of some tens of microseconds. It
+    /// One forwarding thread never sleeps, which spares each packet on a quiet node a wake-up of about 15 µs. It
     /// is off by default because it takes a whole core. Turn it on where one is spare. See `journal/af-xdp.md`.
     pub busy_poll: bool,
     /// In order: the first that matches a flow wins.

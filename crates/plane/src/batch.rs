@@ -105,7 +105,7 @@ impl Batch {
                     let (envelope, datagram) =
                         (Envelope { link, serial: tunnel.serial, path, keys, arrival }, &self.bytes[bytes]);
                     if !is_control(datagram) {
-                        bump(&tunnel.meter.padding_received, 1);
+                        bump(&tunnel.meter.received_besides, 1);
                     }
                     let lane = matches!(datagram.first(), Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)));
                     if !plane.mailbox.packet(envelope, datagram, can_wait(datagram) && !lane) {
@@ -413,7 +413,7 @@ impl Filler<'_> {
         }
         match origin.tunnel.fragmenter.arriving.lock().add(origin.at, datagram) {
             Ok(Some(whole)) => self.take_whole(origin, whole, switch),
-            Ok(None) => {}
+            Ok(None) => bump(&origin.tunnel.meter.received_besides, 1),
             Err(_) => self.count(Fate::Malformed),
         }
     }
@@ -439,6 +439,7 @@ impl Filler<'_> {
         }
         if self.now - at > STALE_AFTER || self.now > self.batch.good_until {
             let packets = if bundle::is_bundle(datagram) { bundle::split(datagram).count() } else { 1 };
+            bump(&tunnel.meter.received_besides, 1);
             return (0..packets).for_each(|_| self.count(Fate::Stale));
         }
         let size = datagram.len() + tunnel.overhead();
@@ -452,7 +453,7 @@ impl Filler<'_> {
             admitted = self.take_data(origin, datagram, switch);
         }
         match self.batch.arrived.last_mut() {
-            _ if !admitted => {}
+            _ if !admitted => bump(&tunnel.meter.received_besides, 1),
             Some((last, Arrived::Data { packets, bytes })) if *last == link => {
                 (*packets, *bytes) = (*packets + 1, *bytes + size);
             }

@@ -32,7 +32,7 @@ pub use self::echo::Echo;
 pub use self::forwarder::{Forwarder, Unsent};
 pub use self::line::{MOST_BYTES as MOST_WAITING_BYTES, Room};
 pub use self::mailbox::{Envelope, Mailbox};
-pub use self::marks::MarkTests;
+pub use self::marks::{MarkTests, TosSet};
 pub use self::meter::{LinkMeter, Meters, Totals, bump};
 pub use self::plane::{Plane, UnderWay};
 pub use self::snapshot::Snapshot;

@@ -25,15 +25,15 @@ const MARKED: u8 = 0;
 const UNMARKED: u8 = 1;
 
 #[derive(Default)]
-struct TosSet([AtomicU64; 4]);
+pub struct TosSet([AtomicU64; 4]);
 
 impl TosSet {
-    fn has(&self, tos: u8) -> bool {
+    pub fn has(&self, tos: u8) -> bool {
         self.0[usize::from(tos / 64)].load(Relaxed) >> (tos % 64) & 1 == 1
     }
 
     /// Returns whether that changed the set. It writes only then, so that threads do not fight over it.
-    fn set(&self, tos: u8, member: bool) -> bool {
+    pub fn set(&self, tos: u8, member: bool) -> bool {
         let (word, bit, changes) = (&self.0[usize::from(tos / 64)], 1 << (tos % 64), self.has(tos) != member);
         match (changes, member) {
             (false, _) => {}
@@ -43,7 +43,7 @@ impl TosSet {
         changes
     }
 
-    fn members(&self) -> impl Iterator<Item = u8> {
+    pub fn members(&self) -> impl Iterator<Item = u8> {
         let is_empty = self.0.iter().all(|word| word.load(Relaxed) == 0);
         (!is_empty).then_some(0..=u8::MAX).into_iter().flatten().filter(|&tos| self.has(tos))
     }

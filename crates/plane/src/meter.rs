@@ -107,15 +107,17 @@ pub struct LinkMeter {
     pub backlog: Backlog,
     pub marks: Marks,
     pub echoes: Echoes,
-    /// The datagrams that only looked like data.
-    pub padding_received: AtomicU64,
+    /// How many of those sent the far end has not counted. It follows about once a second.
+    pub lost: AtomicU64,
+    /// The datagrams that look like data and are not counted as such: padding, stale data, and all pieces of a packet but one.
+    pub received_besides: AtomicU64,
     /// The longest datagram sent, and what each counts as beyond its length.
     longest: AtomicUsize,
     overhead: AtomicUsize,
     /// The longest datagram that a broken path carries whole, or zero.
     pub carries: AtomicUsize,
     /// Until this time the link's receive queue counts as having lately refused data.
-    pub(crate) shed_until: AtomicU64,
+    pub shed_until: AtomicU64,
 }
 
 impl LinkMeter {

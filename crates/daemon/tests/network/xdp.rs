@@ -36,8 +36,8 @@ impl World {
         self.until_xdp(cause, |it| it.sending + it.receiving < 2 && it.problems.concat().contains(cause));
     }
 
-    /// How many of the tunnel's 40 datagrams for 20 pings the firewall of node 1 sees.
-    fn seen_by_firewall(&self) -> u64 {
+    /// How many of the tunnel's datagrams for so many pings the firewall of node 1 sees.
+    fn seen_by_firewall(&self, pings: u32) -> u64 {
         // Probes and padding take the socket, and have no ECN.
         let rules = "udp length 800-900 ip ecn ect0 counter; udp length 800-900 ip6 ecn ect0 counter";
         let chain = |hook| format!("chain {hook} {{ type filter hook {hook} priority 0; {rules}; }};");
@@ -49,7 +49,7 @@ impl World {
                 chain("output")
             ),
         );
-        self.run(1, "ping -qA -c20 -w20 -s750 -Q 0xba 10.9.0.2");
+        self.run(1, &format!("ping -qA -c{pings} -w20 -s750 -Q 0xba 10.9.0.2"));
         self.counted(1).iter().sum()
     }
 }
@@ -62,17 +62,17 @@ fn data_passes_the_kernel_by_with_its_marks_and_a_crash_leaves_no_program() {
             return world.until_on_socket_for("to2: cannot");
         }
         world.until_on_fast_path();
-        world.firewall(2, "input", &format!("udp length 800-900 {ip} ecn ect0 counter {ip} dscp ef counter"));
-        assert_eq!(world.seen_by_firewall(), 0);
-        // Only a share of a tunnel's bytes may keep their DSCP.
-        assert!(matches!(world.counted(2)[..], [(20..), (1..)]), "{:?}", world.counted(2));
+        // Only a share of a tunnel's bytes may keep their DSCP, so this takes few packets.
+        world.until("the mark has been checked", || world.seen_by_firewall(1) == 0);
+        world.firewall(2, "input", &format!("udp length 800-900 {ip} ecn ect0 {ip} dscp ef counter"));
+        assert_eq!((world.seen_by_firewall(2), world.counted(2)), (0, vec![2]));
         world.crash(1);
         world.until("the program is gone", || !world.run(1, "ip link show to2").contains("xdp"));
 
         fs::write(world.path(1, "prelude"), r#"set -- setpriv --bounding-set -net_raw "$@""#).unwrap();
         world.start(1);
         world.until_on_socket_for("CAP_NET_RAW");
-        assert!(world.seen_by_firewall() >= 40);
+        assert!(world.seen_by_firewall(20) >= 40);
         assert!(
             world.neap(1, "status").contains("CAP_NET_RAW") && world.read(1, "log").contains("CAP_NET_RAW")
         );
@@ -102,10 +102,13 @@ fn the_fast_path_follows_the_hosts_routes_and_is_left_where_the_host_or_the_wire
         world.run(near, "ip rule add fwmark 78 dport 6328 table 5");
     }
     world.until("the other device has the program", || world.run(1, "ip link show other").contains("xdp"));
-    world.until("the rings have followed", || world.seen_by_firewall() == 0);
+    world.until("the rings have followed", || world.seen_by_firewall(20) == 0);
     world.firewall(2, "input", "iifname to1 udp length 800-900 counter");
-    assert_eq!((world.seen_by_firewall(), world.counted(2)), (0, vec![0]));
+    assert_eq!((world.seen_by_firewall(20), world.counted(2)), (0, vec![0]));
 
+    world.firewall(1, "postrouting", "udp dport 6328 ip ecn ect1 ip ecn set not-ect");
+    world.run(1, "ping -c1 -W10 -Q1 10.9.0.2");
+    world.until_on_socket_for("by their DSCP or ECN");
     world.firewall(1, "postrouting", "udp dport 6328 ip dscp set cs1");
     world.until_on_socket_for("rewrites");
     world.run(1, "nft delete table inet t");

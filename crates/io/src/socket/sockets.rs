@@ -150,8 +150,8 @@ impl Sockets {
     }
 
     /// As [`Socket::sample`].
-    pub(super) fn sample(&self, link: LinkId, datagram: &[u8], path: &Path) -> Option<Sample> {
-        self.get(path.socket).as_ref()?.sample(link.index(), datagram, path).ok()?
+    pub(super) fn sample(&self, link: LinkId, datagram: &[u8], tos: u8, path: &Path) -> Option<Sample> {
+        self.get(path.socket).as_ref()?.sample(link.index(), datagram, tos, path).ok()?
     }
 }
 

@@ -105,6 +105,7 @@ impl Gauges {
         let (mut readings, mut uplinks) = (Vec::new(), BTreeMap::new());
         for ((link, peer), observed) in seen.peers.iter().zip(hellos) {
             seen.plane.totals.lost_in_tunnels.fetch_add(observed.lost, Relaxed);
+            peer.meter.lost.fetch_add(observed.lost, Relaxed);
             let counts = self.tunnels.entry(link).or_default();
             if counts.serial != peer.serial {
                 *counts = Counts { serial: peer.serial, ..Counts::default() };

@@ -144,8 +144,8 @@ pub(super) fn send_one(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path
 }
 
 /// The same, with a request for a timestamp as the datagram enters its device's queue.
-pub(super) fn send_stamped(socket: &UdpSocket, datagram: &[u8], path: &Path) -> io::Result<()> {
-    let run = Run { tos: 0, stride: datagram.len(), bytes: 0..datagram.len() };
+pub(super) fn send_stamped(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
+    let run = Run { tos, stride: datagram.len(), bytes: 0..datagram.len() };
     let ask = |header: &mut _| {
         append(header, libc::SOL_SOCKET, libc::SO_TIMESTAMPING, libc::SOF_TIMESTAMPING_TX_SCHED)
     };

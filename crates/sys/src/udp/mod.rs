@@ -205,10 +205,14 @@ impl Socket {
     }
 
     /// Sends a short datagram as the tunnel's data would be, and gives the frame that the kernel made of it.
-    pub fn sample(&self, tunnel: usize, datagram: &[u8], path: &Path) -> io::Result<Option<Sample>> {
+    pub fn sample(&self, tunnel: usize, datagram: &[u8], tos: u8, path: &Path) -> io::Result<Option<Sample>> {
         let outlet = self.outlet(tunnel);
         // A frame that came back late would keep a receive queue looking ready.
-        if std::ptr::eq(outlet, &self.queues[0]) { Ok(None) } else { sample::send(outlet, datagram, path) }
+        if std::ptr::eq(outlet, &self.queues[0]) {
+            Ok(None)
+        } else {
+            sample::send(outlet, datagram, tos, path)
+        }
     }
 
     /// Has the kernel drop a queue's messages of data that have `over` so many bytes, or ends that.

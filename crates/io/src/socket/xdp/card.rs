@@ -19,6 +19,8 @@ use super::outlet::Outlet;
 /// The last daemon's rings keep their queues for a moment after it has gone.
 const REOPEN_AFTER: Span = Span::millis(200);
 const REATTACH_AFTER: Span = Span::secs(1);
+/// A program that can have no rings is detached. Trying again may reset the link twice.
+const GIVE_UP_FOR: Span = Span::secs(24 * 3600);
 /// Asking takes the kernel's routing lock, for which a busy host can make us wait many seconds.
 const COUNT_QUEUES_EVERY: Span = Span::secs(60);
 
@@ -78,6 +80,14 @@ impl Cards {
             card.opening.fail(now, REOPEN_AFTER);
             card.queues_counted = now;
             let opened = open(&mut card, device, (0..INLETS).filter(is_free), sockets);
+            let is_lasting = opened.as_ref().is_err_and(|it| {
+                matches!(it.raw_os_error(), Some(libc::EPERM | libc::EAFNOSUPPORT | libc::ENOBUFS))
+            });
+            if is_lasting && card.program.take().is_some() {
+                // Sending alone needs less memory, and may yet work.
+                card.no_program = opened.as_ref().err().map(explain_rings);
+                card.attaching.fail(now, GIVE_UP_FOR);
+            }
             card.no_rings = opened.inspect_err(|_| _ = close(&mut card)).as_ref().err().map(explain_rings);
             self.has_changed = true;
             self.by_device.insert(device, card);

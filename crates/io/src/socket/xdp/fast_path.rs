@@ -2,18 +2,19 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use neap_api::control::XdpStatus;
 use neap_config::MAX_PEERS;
 use neap_core::{LinkId, Span, Time};
-use neap_packet::path::{Path, Run};
+use neap_packet::path::Path;
 use neap_plane::backend::ReceiveDrops;
 use neap_plane::{Dropped, Received, Transmit};
 use parking_lot::Mutex;
 
+use super::fit::Fit;
 use super::frame::Headers;
 use super::inlet::{Arrivals, Inlet};
 use super::outlet::{FRAMES_AT_ONCE, Outlet};
@@ -21,48 +22,8 @@ use super::outlet::{FRAMES_AT_ONCE, Outlet};
 /// The most receiving rings, of all cards together.
 pub const INLETS: usize = 32;
 const NO_INLET: u8 = u8::MAX;
-/// A tunnel keeps to its socket for this long after bulk, or after a datagram that a ring cannot take. If only those took
-/// the socket, its other datagrams would keep overtaking them.
-const SOCKET_FOR: Span = Span::secs(10);
-/// A socket sends a whole run for about the cost of this many frames.
-const FRAMES_PER_RUN: usize = 4;
-/// A tunnel carries bulk once its socket would have saved the cost of this many frames.
-const BULK_FRAMES: usize = 2000;
 /// How soon a card that was full is offered its frames again.
 const RETRY_AFTER: Span = Span(50);
-
-/// Whether a tunnel's datagrams are of the kind that a ring is good for.
-#[derive(Default)]
-pub struct Fit {
-    oversize_until: AtomicU64,
-    bulk_until: AtomicU64,
-    /// The cost, in frames, that the socket would lately have saved. Threads may overwrite each other's sums.
-    saving: AtomicUsize,
-}
-
-impl Fit {
-    fn note(&self, now: Time, runs: &[Run], room: usize) {
-        if runs.iter().any(|run| run.stride > room) {
-            self.oversize_until.store((now + SOCKET_FOR).0, Relaxed);
-        }
-        let (before, frames) = (self.saving.load(Relaxed), runs.iter().map(Run::datagrams).sum::<usize>());
-        let saving = (before + frames).saturating_sub(FRAMES_PER_RUN * runs.len());
-        if saving >= BULK_FRAMES {
-            self.bulk_until.store((now + SOCKET_FOR).0, Relaxed);
-        }
-        if saving != before {
-            self.saving.store(saving % BULK_FRAMES, Relaxed);
-        }
-    }
-
-    pub fn is_oversize(&self, now: Time) -> bool {
-        now.0 < self.oversize_until.load(Relaxed)
-    }
-
-    pub fn suits_ring(&self, now: Time) -> bool {
-        !self.is_oversize(now) && now.0 >= self.bulk_until.load(Relaxed)
-    }
-}
 
 /// How one tunnel sends by a ring.
 #[derive(Clone)]
@@ -92,8 +53,10 @@ impl Rings {
     /// Puts a tunnel's datagrams into its ring, unless they are to take the socket. Flush afterwards.
     pub fn send(&self, now: Time, transmit: &Transmit<'_>) -> Option<Dropped> {
         let hop = self.hops.get(transmit.link.index())?.as_ref()?;
-        hop.fit.note(now, transmit.runs, hop.room);
-        if hop.path != *transmit.path || !hop.fit.suits_ring(now) || hop.outlet.is_broken() {
+        if hop.path != *transmit.path
+            || !hop.fit.admits(now, transmit.runs, hop.room)
+            || hop.outlet.is_broken()
+        {
             return None;
         }
         let refused = hop.outlet.push(&hop.headers, transmit);
@@ -203,24 +166,5 @@ impl FastPath {
     pub fn drops(&self) -> ReceiveDrops {
         let past = self.past_drops.lock();
         self.rings.load().inlets.iter().fold(*past, |sum, (_, inlet)| sum + inlet.drops())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_tunnel_takes_its_socket_for_a_while_after_bulk_or_an_oversize_datagram() {
-        let suits_ring = |times, stride, datagrams: &[usize]| {
-            let runs: Vec<_> =
-                datagrams.iter().map(|it| Run { tos: 0, stride, bytes: 0..it * stride }).collect();
-            let fit = Fit::default();
-            (0..times).for_each(|_| fit.note(Time(0), &runs, 1400));
-            assert!(fit.suits_ring(Time(0) + SOCKET_FOR));
-            fit.suits_ring(Time(1))
-        };
-        assert!(suits_ring(10_000, 200, &[1, 1, 9, 2]) && suits_ring(10, 1400, &[45]));
-        assert!(!suits_ring(100, 1400, &[45]) && !suits_ring(1, 1401, &[1]));
     }
 }

@@ -31,6 +31,16 @@ fn ends(ip: &[u8], udp: &[u8]) -> [SocketAddrV6; 2] {
     })
 }
 
+/// Takes the TOS that a sample was sent with out of it. If the host has changed that, some bits are left.
+pub fn without_tos(mut sample: Sample, tos: u8) -> Sample {
+    match sample.headers.get_mut(ETHERNET..) {
+        Some([0x45, own, ..]) => *own ^= tos,
+        Some([high, low, ..]) => (*high, *low) = (*high ^ tos >> 4, *low ^ tos << 4),
+        _ => {}
+    }
+    sample
+}
+
 /// What all frames of one tunnel begin with.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Headers {

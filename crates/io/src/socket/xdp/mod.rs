@@ -5,10 +5,11 @@
 //! | thread | modules |
 //! |---|---|
 //! | `xdp`, which decides | `supervisor`, with a `watch` for each tunnel, its `health`, and a `card` for each device |
-//! | forwarding | `fast_path`, with an `outlet` and an `inlet` for each queue, and the `frame`s in those |
+//! | forwarding | `fast_path`, with each tunnel's `fit`, an `outlet` and an `inlet` for each queue, and the `frame`s in those |
 
 mod card;
 pub(super) mod fast_path;
+mod fit;
 mod frame;
 mod health;
 pub(super) mod inlet;

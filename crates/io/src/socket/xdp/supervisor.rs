@@ -105,7 +105,9 @@ impl Supervisor {
         }
         let Self { plane, sockets, fast_path, egresses, cards, watches, .. } = self;
         let (snapshot, has_host_changed) = (plane.snapshot.load_full(), matches!(host, Ok(true)));
-        let mut cx = Context { now, plane, sockets, fast_path, egresses, cards, has_host_changed };
+        let is_behind = watches.values().any(Watch::is_steered)
+            && !plane.has_read(Time(now.0.saturating_sub(TICK.0 / 2)));
+        let mut cx = Context { now, plane, sockets, fast_path, egresses, cards, has_host_changed, is_behind };
         let mut former = std::mem::take(watches);
         for tunnel in snapshot.tunnels.iter() {
             let known = former.remove(&tunnel.link).filter(|it| it.serial == tunnel.serial);

@@ -11,12 +11,13 @@ use neap_core::{Span, Time};
 use neap_host::{Egress, Egresses};
 use neap_packet::path::{PLAIN, Path, Run, unmapped};
 use neap_plane::{Echo, LinkMeter, Plane, Transmit, Tunnel};
+use neap_sys::udp::Sample;
 use neap_sys::xdp::{Filter, Key, Rule};
 
 use super::super::sockets::Sockets;
 use super::card::{Card, Cards};
 use super::fast_path::{FastPath, Hop};
-use super::frame::Headers;
+use super::frame::{Headers, without_tos};
 use super::health::{CHECK_EVERY, Receiving, Sending};
 use super::inlet;
 
@@ -33,6 +34,8 @@ pub struct Context<'a> {
     pub egresses: &'a mut Egresses,
     pub cards: &'a mut Cards,
     pub has_host_changed: bool,
+    /// Forwarding has yet to read what came a while ago.
+    pub is_behind: bool,
 }
 
 /// What has been found out about a tunnel's frames.
@@ -50,6 +53,7 @@ pub struct Watch {
     packets: u64,
     busy_until: Time,
     checked: Option<Time>,
+    audited: Time,
     way: Option<Way>,
     /// Changes with the way, so that a late answer proves nothing of a new one.
     test: u8,
@@ -85,6 +89,9 @@ impl Watch {
             self.hop()
                 .is_some_and(|(_, hop)| hop.fit.is_oversize(now))
                 .then_some("datagrams are too long for a frame"),
+            self.hop()
+                .is_some_and(|(_, hop)| hop.fit.has_special_mark(now))
+                .then_some("the host treats datagrams by their DSCP or ECN"),
         ];
         problems.into_iter().flatten().filter(move |_| now < self.busy_until)
     }
@@ -94,6 +101,7 @@ impl Watch {
         if self.way.take().is_some() {
             (self.test, self.checked) = (self.test.wrapping_add(1), None);
             self.sending.doubt();
+            self.receiving.end();
         }
     }
 
@@ -121,10 +129,31 @@ impl Watch {
         // Each link has its own moment in the second, so that the probes of a busy node do not all leave together.
         let period = if self.sending.is_urgent(now) { TICK } else { CHECK_EVERY };
         let turn = |time: Time| (time + TICK * tunnel.link.0.into()).0 / period.0;
-        if self.checked.is_none_or(|checked| turn(checked) != turn(now)) {
+        let is_due = self.checked.is_none_or(|checked| turn(checked) != turn(now));
+        if is_due {
             self.obstacle = self.check(cx, tunnel, path, port).inspect_err(|_| self.leave()).err();
             self.checked = Some(now);
         }
+        self.audit(cx, tunnel, is_due);
+    }
+
+    /// Judges both halves by the data itself.
+    fn audit(&mut self, cx: &Context<'_>, tunnel: &Tunnel, is_check_due: bool) {
+        let (now, meter) = (cx.now, &*tunnel.meter);
+        self.sending.weigh_loss(now, meter.sent.get().packets, meter.lost.load(Relaxed), self.sends(now));
+        let Some(Way { port, egress, hop, rule }) = &mut self.way else { return };
+        hop.fit.check_marks(now, is_check_due, |tos| {
+            let sample = sample(cx, tunnel, &Echo::SILENT, tos, &hop.path);
+            sample
+                .and_then(|it| Headers::of(&it, egress, &hop.path, *port))
+                .is_some_and(|it| it == hop.headers)
+        });
+        let was_paused = now - std::mem::replace(&mut self.audited, now) > CHECK_EVERY;
+        let (is_excused, accepted) =
+            (was_paused || cx.is_behind || now.0 < meter.shed_until.load(Relaxed), accepted(meter));
+        rule.take_if(|rule| {
+            !rule.picked().is_ok_and(|picked| self.receiving.check(now, accepted, picked, is_excused))
+        });
     }
 
     fn check(
@@ -141,14 +170,9 @@ impl Watch {
             return Ok(());
         };
         let twin = Echo::Kernel.probe(self.test);
-        let sample = tunnel.with_message(
-            if self.sending.awaits_answer() { &twin } else { &Echo::SILENT },
-            |message| {
-                cx.plane.control_sent.add(1, message.len() + path.headers());
-                cx.sockets.sample(tunnel.link, message, path)
-            },
-        );
-        let headers = sample.flatten().and_then(|sample| Headers::of(&sample, &egress, path, port));
+        let datagram: &[_] = if self.sending.awaits_answer() { &twin } else { &Echo::SILENT };
+        let headers =
+            sample(cx, tunnel, datagram, 0, path).and_then(|it| Headers::of(&it, &egress, path, port));
         let headers =
             headers.ok_or("the host drops, reroutes or rewrites the datagrams, as by NAT or IPsec")?;
         let is_same = |way: &Way| {
@@ -182,13 +206,9 @@ impl Watch {
         });
     }
 
-    /// Has the XDP program take the tunnel's data for as long as that arrives.
+    /// Has the XDP program take the tunnel's data.
     fn steer(&mut self, cx: &Context<'_>, tunnel: &Tunnel, card: &Card) {
         let Some(Way { port, egress, hop: Hop { path, .. }, rule }) = &mut self.way else { return };
-        let accepted = accepted(&tunnel.meter);
-        rule.take_if(|rule| {
-            !rule.picked().is_ok_and(|picked| self.receiving.check(cx.now, accepted, picked))
-        });
         // Nothing is steered to a ring before the forwarding threads know it.
         if rule.is_none()
             && !cx.cards.has_changed
@@ -197,16 +217,24 @@ impl Watch {
             && !is_ambiguous(cx.plane, path)
         {
             let key = Key::new(unmapped(path.remote), (egress.source, *port).into(), egress.own_mac);
-            self.receiving.begin(accepted);
+            self.receiving.begin(cx.now, accepted(&tunnel.meter));
             cx.fast_path.expect(tunnel.link, Some(inlet));
             *rule = program.add_rule(key, data_filter(inlet::tag(tunnel.link, path.socket), path)).ok();
         }
     }
 }
 
+/// Sends a control datagram through the kernel, and gives the frame that came of it.
+fn sample(cx: &Context<'_>, tunnel: &Tunnel, datagram: &[u8], tos: u8, path: &Path) -> Option<Sample> {
+    tunnel.with_message(datagram, |message| {
+        cx.plane.control_sent.add(1, message.len() + path.headers());
+        Some(without_tos(cx.sockets.sample(tunnel.link, message, tos, path)?, tos))
+    })?
+}
+
 /// The datagrams that look like data and have turned out to be the neighbour's.
 fn accepted(meter: &LinkMeter) -> u64 {
-    meter.received.get().packets + meter.padding_received.load(Relaxed)
+    meter.received.get().packets + meter.received_besides.load(Relaxed)
 }
 
 /// Whether only the interface tells this tunnel from another. A card strips a VLAN's tag before the program sees the frame.
