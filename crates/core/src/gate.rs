@@ -5,7 +5,8 @@
 //! so the others' silence says nothing about them.
 //!
 //! A wait runs out so that one bad tunnel cannot keep a node from relaying. But when either host is short of processor
-//! time, a missing table says nothing about the tunnel, so the gate waits longer. Safe restart ranks above Repair.
+//! time, a missing table says nothing about the tunnel, so the gate waits longer. Safe restart ranks above Repair. This host
+//! knows how much time it has lost, so its own stalls lengthen the wait only in proportion.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +21,8 @@ const WAIT_FOR_SIGN_OF_LIFE: Span = Span::secs(3);
 const WAIT_FOR_TABLE: Span = Span::secs(6);
 /// The same while either host is late, and the neighbour goes on giving signs of life.
 const WAIT_FOR_LATE_TABLE: Span = Span::secs(60);
+/// A stall counts twice, because whatever holds up this host may hold up the neighbour for as long.
+const STALL_WEIGHT: u64 = 2;
 
 /// What the gate must know of a link.
 #[derive(Clone, Copy)]
@@ -37,6 +40,8 @@ pub(crate) struct Gate {
     first_answer: Option<Time>,
     /// The links that have given a sign of life since then, even outside an epoch, and when each last did.
     alive: BTreeMap<LinkId, Time>,
+    /// How long this host has been stalled since then, in all.
+    stalled: Span,
     /// For some links, another to the same neighbour. A table that comes by that one counts for both.
     pub stand_ins: BTreeMap<LinkId, LinkId>,
 }
@@ -46,6 +51,13 @@ impl Gate {
     pub fn hear(&mut self, now: Time, link: LinkId, in_epoch: bool) {
         self.first_answer = self.first_answer.or(in_epoch.then_some(now));
         self.alive.extend(self.first_answer.and(Some((link, now))));
+    }
+
+    /// Notes that this host has just been stalled for so long.
+    pub fn note_stall(&mut self, length: Span) {
+        if self.first_answer.is_some() {
+            self.stalled = self.stalled + length;
+        }
     }
 
     /// Whether the gate may open. `lateness` is the grace that this host has earned by being late. However long the gate has
@@ -60,10 +72,9 @@ impl Gate {
         let patience = WAIT_FOR_SIGN_OF_LIFE + lateness;
         let wait = |it: Awaited| match self.alive.get(&it.link) {
             None => patience,
-            Some(&heard) if now - heard < patience && (lateness > Span::ZERO || it.is_neighbour_late) => {
-                WAIT_FOR_LATE_TABLE
-            }
-            Some(_) => WAIT_FOR_TABLE,
+            Some(&heard) if now - heard >= patience => WAIT_FOR_TABLE,
+            Some(_) if it.is_neighbour_late => WAIT_FOR_LATE_TABLE,
+            Some(_) => (WAIT_FOR_TABLE + self.stalled * STALL_WEIGHT).min(WAIT_FOR_LATE_TABLE),
         };
         links.clone().any(|it| it.is_synced) && links.all(|it| it.is_synced || waited >= wait(it))
     }
@@ -74,11 +85,13 @@ mod tests {
     use super::*;
 
     /// The second in which the gate opens, beside a neighbour that sends no table and gives signs of life for so long.
-    fn opens_at(alive_for_s: u64, lateness: Span, is_neighbour_late: bool) -> Option<u64> {
-        let mut gate = Gate::default();
+    /// This host has such a stall in every second.
+    fn opens_at(alive_for_s: u64, stall: Span, is_neighbour_late: bool) -> Option<u64> {
+        let (mut gate, lateness) = (Gate::default(), (stall * 20).min(Span::secs(2)));
         let links = [0, 1].map(|it| Awaited { link: LinkId(it), is_synced: it == 0, is_neighbour_late });
         (0..100).find(|&second| {
             let now = Time(0) + Span::secs(second);
+            gate.note_stall(stall);
             gate.hear(now, LinkId(u16::from(second < alive_for_s)), true);
             gate.may_open(now, lateness, links.into_iter())
         })
@@ -86,9 +99,12 @@ mod tests {
 
     #[test]
     fn lateness_has_the_gate_wait_long_only_for_a_neighbour_that_stays_alive() {
-        let opens = |lateness_s, is_late| {
-            [0, 10, 100].map(|it| opens_at(it, Span::secs(lateness_s), is_late).unwrap())
-        };
-        assert_eq!([opens(0, false), opens(2, false), opens(0, true)], [[3, 6, 6], [5, 14, 60], [3, 12, 60]]);
+        let opens =
+            |stall_ms, is_late| [0, 10, 100].map(|it| opens_at(it, Span::millis(stall_ms), is_late).unwrap());
+        assert_eq!(
+            [opens(0, false), opens(500, false), opens(0, true)],
+            [[3, 6, 6], [5, 14, 60], [3, 12, 60]]
+        );
+        assert_eq!(opens(100, false), [5, 8, 8]);
     }
 }

@@ -102,6 +102,7 @@ impl Router {
         }
         let began = self.next_tick;
         (self.next_tick, self.stalled_at) = (now, now);
+        self.gate.note_stall(late);
         if late >= DROPS_DATA {
             self.host_delay.paused(now);
         }

@@ -215,3 +215,23 @@ fn a_node_that_restarts_on_a_collapsed_machine_relays_nothing_before_it_has_the_
     assert!(report.false_downs > Some(0), "the machine did not collapse: {report}");
     assert_eq!(report.early_transit, 0, "{report}");
 }
+
+#[test]
+fn brief_stalls_do_not_let_a_one_way_tunnel_keep_a_restarted_node_from_relaying() {
+    let event = |at_s: f64, verb| json!({"at_s": at_s, "do": verb, "node": "relay"});
+    let cut = json!({"at_s": 5, "do": "cut", "a": "relay", "b": "deaf", "one_way": true});
+    let mut events = vec![cut, event(10.0, "kill"), event(10.5, "start")];
+    for at_s in [11.0, 15.0, 23.0, 31.0] {
+        events.extend([event(at_s, "pause"), event(at_s + 0.15, "resume")]);
+    }
+    let tunnels =
+        ["a", "b", "deaf"].map(|it| json!({"a": it, "b": "relay", "delay_ms": 5, "rate_mbit": 100}));
+    let file = json!({
+        "name": "test", "seed": 1, "duration_s": 50, "tunnels": tunnels, "events": events,
+        "nodes": [{"name": "a"}, {"name": "relay"}, {"name": "b"}, {"name": "deaf"}],
+        "flows": [{"from": "a", "to": "b", "rate_mbit": 1}],
+    });
+    let report = simulate(&Scenario::from_json(&file.to_string()).unwrap(), Options::default(), |_| {});
+    let dark_s = report.last_minute.loss * 50.0;
+    assert!((5.0..8.0).contains(&dark_s) && report.early_transit == 0, "{dark_s} s: {report}");
+}
