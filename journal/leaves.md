@@ -54,8 +54,11 @@ Only searching at the gateway, or mending the graph in place, would end that.
   That left chains of short tunnels. Running the same test on all former members was rejected on paper: while the group is open, its metrics cover only each gateway's own leaves, and the vector takes short cuts that a closed group lacks.
   So a gateway remembers the members that it found too far, and measures the way to them in the map, by gateways alone. One that restarts forgets them, which may cost one more closing.
 - Bug 496: sites that came to share a number stayed open for good. They now part after 80 s.
+- Bug 470: as a group closed, a leaf elsewhere changed its route to a member twice, 23 s apart in the test. A leaf announces nothing, so its relay retired a route that it was held to. It now asks for that route each second.
+  Having every relay with leaves wait a whole hold was rejected on paper, since it keeps all such routes a minute longer.
+  In seeds 10677, 11570 and 12732 of `leaves`, a leaf lost the route for 4 to 72 ms, while its other gateways' routes were unfeasible. A leaf now takes such a route at once, as no cycle can pass through it.
+  Those seeds fail only on an earlier build, so a unit test shows this part.
 
 ## Open
 
-- Bug 470: as a group closes, a leaf elsewhere changes its route to a member twice (seed 10807 of `leaves`), or loses it for 4 to 72 ms (10677, 11570, 12732). The likely cause is that a leaf announces nothing, so a relay that retires the route cannot see that the leaf uses it.
 - Bug 497: a gateway that has lost both a leaf and the other gateways drops that leaf's packets for 2.3 to 4.5 s, against 0.23 without groups. Opening sooner would also open at every gateway's death.

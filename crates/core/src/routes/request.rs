@@ -112,6 +112,7 @@ impl Routes {
         if slot != 0 && !self.table.transit {
             return;
         }
+        self.put_off_retiring(now, slot, link);
         if repair && relays == 0 {
             self.hear_plea(now, slot, link);
         }

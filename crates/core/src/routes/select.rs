@@ -290,6 +290,10 @@ impl Routes {
         if next_hop.is_some() {
             self.renew_doubt(slot);
         }
+        // No cycle can pass through a leaf, so it need not go without a route while it asks for a lower label.
+        if self.never_transit && !self.candidates_at(slot).any(|candidate| candidate.feasible) {
+            self.dests[slot].label = Label::UNSET;
+        }
         let feasible = self.candidates_at(slot).filter(|candidate| candidate.feasible);
         // If the next hop has retracted, so will the neighbours behind it. One that is a link's length under our
         // own label is under the next hop's too, and cannot be among them.
@@ -359,6 +363,34 @@ impl Routes {
             for peer in self.peers.iter_mut().filter(|peer| peer.is_up()) {
                 peer.outbox.mark(now, slot, urgency);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Update;
+    use crate::{Capabilities, EpochTag, Law, Port};
+
+    #[test]
+    fn only_a_leaf_replaces_a_retracted_route_with_an_unfeasible_one_at_once() {
+        for is_leaf in [false, true] {
+            let (mut routes, now, dest) = (Routes::new(NodeId(1), Law::NEAP), Time(1), NodeId(9));
+            routes.never_transit = is_leaf;
+            for link in 0..2 {
+                let (tag, capabilities) = (EpochTag(1), Capabilities::OURS);
+                let port = Port { neighbour: NodeId(2 + link), inbound: tag, outbound: tag, capabilities };
+                routes.widen();
+                routes.link_up(now, LinkId(link), port, Metric(10), Metric(10));
+            }
+            for (link, metric, rank) in [(0, Metric(5), 5), (1, Metric(500), 500), (0, Metric::INFINITE, 5)] {
+                let (label, settle) = (Label::new(0, rank), Span::ZERO);
+                let update = Update { dest, metric, label, settle, after_failure: false, edition: None };
+                routes.hear(now, LinkId(link), now, update);
+                routes.choose(now);
+            }
+            assert_eq!(routes.table.next_hop(dest), is_leaf.then_some(LinkId(1)));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Leaves that share one route, and the times when they cannot.
 
 use neap_core::wire::{MAX_SEGMENT, Message};
-use neap_core::{Counters, Event, Record};
+use neap_core::{Counters, Event, Law, Record, Span};
 
 use crate::dice::Dice;
 use crate::net::{Net, id, record};
@@ -274,4 +274,41 @@ fn a_group_along_a_chain_of_gateways_stays_open_until_its_far_member_is_near_aga
         assert_eq!(openings(&net)[..3], [1; 3]);
         assert!(!is_open(&net));
     }
+}
+
+#[test]
+fn a_leaf_elsewhere_keeps_its_route_to_a_member_for_a_whole_hold_though_the_group_closes() {
+    let lengthen = |net: &mut Net, a, b| {
+        [net.end(a, b), net.end(b, a)].into_iter().for_each(|end| net.tunnel(end).delay = Span::millis(3));
+    };
+    let mut net = site(2);
+    let sender = net.nodes.len();
+    net.leaves.push(sender);
+    net.add_node();
+    net.join(sender, 2, 3);
+    net.join(sender, 3, 4);
+    lengthen(&mut net, 0, 1);
+    lengthen(&mut net, 1, FIRST + 1);
+    net.set_cut(net.end(0, 1), true);
+    net.run(8_000);
+    net.set_cut(net.end(0, 1), false);
+    net.run(130_000);
+    let goes_by = |net: &Net, relay| net.path(sender, FIRST).expect("it always has a route")[1] == relay;
+    assert!(goes_by(&net, 2));
+    lengthen(&mut net, 0, FIRST);
+    net.run_until(15_000, |net| goes_by(net, 3));
+    let moved = net.now;
+    net.run_until(70_000, |net| goes_by(net, 2));
+    assert!(net.now - moved >= Law::NEAP.hold, "{:?}", net.now - moved);
+    run_routed(&mut net, 30_000, &[sender], FIRST);
+    let heard = growth(
+        &mut net,
+        sender,
+        |it| it.updates_heard,
+        |net| {
+            lengthen(net, 1, FIRST);
+            net.run(20_000);
+        },
+    );
+    assert_eq!(heard, 0, "no route of its own is left");
 }

@@ -26,7 +26,7 @@ use self::gateway::Gateway;
 pub(super) use self::members::Subscriptions;
 use super::{Routes, SETTLING, Slot, Urgency};
 use crate::wire::Scope;
-use crate::{Cause, Edition, Label, LinkId, Metric, NodeId, Span, Time};
+use crate::{Capabilities, Cause, Edition, Label, LinkId, Metric, NodeId, Span, Time};
 
 /// A leaf joins a group if none of its tunnels is longer than this.
 const NEAR: Metric = Metric(2_000);
@@ -289,7 +289,8 @@ impl Routes {
     }
 
     /// Retires the members' own routes from the edge of the network inwards. A neighbour that uses ours has a greater
-    /// label, so ours is retracted once no such neighbour announces one.
+    /// label, so ours is retracted once no such neighbour announces one. A leaf announces nothing, so it keeps asking
+    /// for a route that its hold forbids it to leave.
     fn retire_surplus(&mut self, now: Time, acknowledged: Time) {
         for (slot, due) in self.groups.surplus.clone() {
             let label = self.dests[slot].label;
@@ -297,6 +298,8 @@ impl Routes {
             if self.never_transit {
                 if self.may_follow(now, slot) {
                     self.touch(slot);
+                } else if let Some(link) = self.dests[slot].next_hop {
+                    self.ask(now, slot, link, (label, 0), Urgency::Answer);
                 }
             } else if !self.dests[slot].announced.is_finite() {
                 if self.is_retracted(now, slot, acknowledged) {
@@ -312,6 +315,15 @@ impl Routes {
                 (dest.member.retiring, dest.announced) = (true, Metric::INFINITE);
                 self.tell_all(now, slot, Urgency::Answer);
             }
+        }
+    }
+
+    /// Takes a request from the link's neighbour, if that is a leaf, as a sign that it still uses the route.
+    pub(super) fn put_off_retiring(&mut self, now: Time, slot: Slot, link: LinkId) {
+        if let Some(due) = self.groups.surplus.get_mut(&slot)
+            && self.table.port(link).is_some_and(|port| port.capabilities.has(Capabilities::LEAF))
+        {
+            *due = now + RETIRED_AFTER;
         }
     }
 
