@@ -59,6 +59,21 @@ Only searching at the gateway, or mending the graph in place, would end that.
   In seeds 10677, 11570 and 12732 of `leaves`, a leaf lost the route for 4 to 72 ms, while its other gateways' routes were unfeasible. A leaf now takes such a route at once, as no cycle can pass through it.
   Those seeds fail only on an earlier build, so a unit test shows this part.
 
+## A gateway that is cut off (bug 497)
+
+A gateway that had lost both a leaf and the other gateways dropped that leaf's packets until the group opened. That took 2 s, because a dead gateway seems cut off too.
+But a dead one says nothing. So a gateway now says in its list that it has lost a gateway and a member, and a live gateway on the other side opens the group at once.
+Opening whenever two live gateways are cut off was rejected on paper: every brief cut, or false alarm on a busy host, would flood the network with the site's leaves.
+
+The first build still needed 226 ms to open, because a gateway's list came by the very tunnel that had failed, and subscriptions moved only with hellos. These now move at once.
+
+| whole nodes in virtual time, one run each: the last loss, s | before | after | without groups |
+|---|---|---|---|
+| the tunnel between the gateways is cut | 2.35 | 0.30 | 0.23 |
+| it loses 60% one way and 30% the other | 4.85 | 2.85 | 1.91 |
+
+With bugs 470, 495 and 497 mended, seeds 10000 to 10399 of `leaves` break a promise 5 times, against 6 before.
+
 ## Open
 
-- Bug 497: a gateway that has lost both a leaf and the other gateways drops that leaf's packets for 2.3 to 4.5 s, against 0.23 without groups. Opening sooner would also open at every gateway's death.
+- The lossy case is still a second slower than without groups. The cause was not looked for.

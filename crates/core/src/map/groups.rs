@@ -10,8 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Map;
 use crate::node::Node;
 use crate::routes::{Routes, is_short};
-use crate::wire::{Annex, MAX_HOPS};
-use crate::{Metric, NodeId, Span, Time};
+use crate::wire::{Annex, GroupState, MAX_HOPS};
+use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// How often the flows are read for new destinations. A route that needs a detour sooner asks for itself.
 const READ_EVERY: Span = Span::millis(350);
@@ -30,7 +30,7 @@ pub(super) struct Want {
 /// The annex of this node's own list.
 pub(super) fn own_annex(now: Time, routes: &Routes) -> Annex {
     let served = routes.served_groups(now).filter(|_| routes.table.transit);
-    let divided = routes.divided_groups(now).into_iter().map(|group| (group, true));
+    let divided = routes.divided_groups(now).into_iter().map(|group| (group, GroupState::Divided));
     Annex {
         needs_all_routes: routes.has_neighbour_without_groups(),
         groups: served.chain(divided).take(MAX_HOPS).collect(),
@@ -48,12 +48,13 @@ impl Map {
     /// Keeps the indexes of the annexes up to date, when that of `node` is replaced.
     pub(super) fn index_annex(&mut self, node: NodeId, old: &Annex, new: &Annex) {
         old.groups.iter().for_each(|&(group, _)| _ = self.gateways.remove(&(group, node)));
-        self.gateways.extend(new.groups.iter().map(|&(group, is_divided)| ((group, node), is_divided)));
+        self.gateways.extend(new.groups.iter().map(|&(group, state)| ((group, node), state)));
         self.in_need = self.in_need + usize::from(new.needs_all_routes) - usize::from(old.needs_all_routes);
         self.traits.askers =
             self.traits.askers + usize::from(new.wants_traits) - usize::from(old.wants_traits);
         if (&old.groups, old.needs_all_routes) != (&new.groups, new.needs_all_routes) {
             self.reach.outdated = true;
+            self.has_group_news |= new.groups.iter().any(|it| it.1 != GroupState::Whole);
             self.pressing.insert(node.0.into());
         }
     }
@@ -109,6 +110,50 @@ impl Map {
         costs
     }
 
+    /// Moves the subscription to a gateway's list at once. It may have come by the tunnel whose failure divides the group.
+    fn follow_gateway(&mut self, now: Time, routes: &mut Routes, gateway: NodeId) {
+        if let Some(link) = routes.table.next_hop(gateway)
+            && self.origins.get(&gateway).is_some_and(|it| it.source != Some(link))
+            && self.subscribe(routes, gateway)
+        {
+            routes.hasten(now, link);
+        }
+    }
+
+    /// Call it when the link's neighbour subscribes to a gateway's list, as one that is cut off from it does.
+    pub(super) fn hear_interest_in_gateway(
+        &mut self,
+        now: Time,
+        routes: &mut Routes,
+        link: LinkId,
+        gateway: NodeId,
+    ) {
+        if self.annex(gateway).groups.iter().any(|it| it.1 != GroupState::Whole) {
+            self.pressing.insert(gateway.0.into());
+        }
+        if self.origins.get(&gateway).is_some_and(|it| it.source == Some(link)) {
+            self.follow_gateway(now, routes, gateway);
+        }
+    }
+
+    /// Reviews the groups without waiting for a round of hellos, if a member's packets may be getting lost.
+    pub(super) fn press_groups(&mut self, now: Time, routes: &mut Routes, has_lost_any: bool) {
+        self.has_group_news |= has_lost_any;
+        for gateway in Vec::from_iter(routes.cut_off_groups(now).flat_map(|group| self.gateways(group))) {
+            self.follow_gateway(now, routes, gateway);
+        }
+        // What this node finds is news to itself too, and may open the group.
+        for _ in 0..2 {
+            if !std::mem::take(&mut self.has_group_news) || !routes.table.transit {
+                return;
+            }
+            self.review_groups(now, routes);
+            if own_annex(now, routes).groups != self.annex(routes.me()).groups {
+                self.issue(now, routes);
+            }
+        }
+    }
+
     /// Tells the vector what the lists show of each group that this node is a gateway of.
     pub(super) fn review_groups(&self, now: Time, routes: &mut Routes) {
         for (nth, (group, _)) in Vec::from_iter(routes.served_groups(now)).into_iter().enumerate() {
@@ -122,7 +167,12 @@ impl Map {
                 joined.extend(onward.map(|it| it.to).filter(|it| unreached.remove(it)));
             }
             joined.push(routes.me());
-            let is_divided = self.gateways(group).any(|node| self.gateways[&(group, node)]);
+            let finds = |node, state| self.gateways[&(group, node)] == state;
+            // A gateway that has died seems cut off too, but does not say so.
+            if unreached.iter().any(|&node| finds(node, GroupState::CutOff)) {
+                routes.confirm_division(group);
+            }
+            let is_divided = self.gateways(group).any(|node| finds(node, GroupState::Divided));
             // Only a node's own route is kept within the hops that a packet survives.
             let must_open = is_divided || self.in_need > 0 || self.depth.has_long_paths() || nth >= MAX_HOPS;
             let (me, part) = (routes.me(), (!unreached.is_empty()).then_some(&joined[..]));

@@ -23,7 +23,7 @@ pub use self::snapshot::{MapSnapshot, OnwardPaths};
 use crate::link::{FAILED, SHUNNED};
 use crate::node::Node;
 use crate::routes::{Routes, SlotSet};
-use crate::wire::{Adjacency, Annex, MAX_HOPS, MapPart, Message};
+use crate::wire::{Adjacency, Annex, GroupState, MAX_HOPS, MapPart, Message};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// The least time between two versions of our own list. One that has lost a tunnel waits at most for the next round
@@ -104,8 +104,10 @@ pub(crate) struct Map {
     laid_out: usize,
     /// A member's list has changed since the graph was given those.
     members_changed: bool,
-    /// Each group with each of its gateways, and whether that gateway finds it divided.
-    gateways: BTreeMap<(NodeId, NodeId), bool>,
+    /// Each group with each of its gateways, and what that gateway finds of it.
+    gateways: BTreeMap<(NodeId, NodeId), GroupState>,
+    /// A list has reported trouble in some group since the groups were last reviewed in haste.
+    has_group_news: bool,
     /// How many lists say that a route to every leaf is needed.
     in_need: usize,
     /// The members whose lists this node wants for itself.
@@ -123,7 +125,7 @@ fn digest(list: Option<&[Adjacency]>, annex: &Annex) -> u32 {
     let tunnels = list.iter().chain(&annex.inward);
     let words = tunnels
         .flat_map(|it| [it.link.0.into(), it.to.0.into(), it.cost.0, it.fits.unwrap_or(0).into()])
-        .chain(annex.groups.iter().flat_map(|&(group, is_divided)| [group.0.into(), is_divided.into()]))
+        .chain(annex.groups.iter().flat_map(|&(group, state)| [group.0.into(), state as u32]))
         .chain(annex.needs_all_routes.then_some(1))
         .chain(annex.wants_traits.then_some(2))
         .chain(annex.traits.iter().flat_map(|&(link, it)| {
@@ -375,6 +377,7 @@ impl Map {
             let list = |node| self.origins.get(&node)?.list.as_deref();
             self.reach.review(now, routes, list, self.gateways.keys().copied());
         }
+        self.press_groups(now, routes, losses.member || losses.link);
         while let Some(id) = self.pressing.pop() {
             let node = NodeId(id as u16);
             let Some(list) = self.origins.get(&node).and_then(|it| it.list.as_ref()) else { continue };
@@ -477,6 +480,8 @@ impl Map {
         } else if node != routes.me() && routes.is_member(node) {
             self.pressing.insert(id);
             self.subscribe_promptly(now, routes, node);
+        } else if !self.annex(node).groups.is_empty() {
+            self.hear_interest_in_gateway(now, routes, link, node);
         }
     }
 

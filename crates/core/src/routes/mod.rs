@@ -223,6 +223,8 @@ pub(crate) struct Losses {
     pub link: bool,
     /// Some route can no longer use its next hop.
     pub next_hop: bool,
+    /// This gateway has lost its last way to a member of a group.
+    pub member: bool,
 }
 
 #[derive(Clone)]

@@ -26,13 +26,33 @@ pub struct MapPart {
     pub annex: Annex,
 }
 
+/// What a gateway finds of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GroupState {
+    Whole = 0,
+    /// One route will not do for the group, so all its gateways are to open it.
+    Divided = 1,
+    /// The gateway has just been cut off from another, and from a member. If that other is alive, the group is divided.
+    CutOff = 2,
+}
+
+impl GroupState {
+    fn from_bits(bits: u8) -> Self {
+        match bits & 3 {
+            0 => Self::Whole,
+            2 => Self::CutOff,
+            _ => Self::Divided,
+        }
+    }
+}
+
 /// What a list says about groups of leaves, and for protected flows. Version 0.3.0 sends none, and drops it as a relay.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Annex {
     /// The node has a neighbour that knows no groups, and so needs a route to every leaf.
     pub needs_all_routes: bool,
-    /// The groups that the node is a gateway of, each with whether it finds that one route will not do for the group.
-    pub groups: Vec<(NodeId, bool)>,
+    /// The groups that the node is a gateway of, each with what it finds of the group.
+    pub groups: Vec<(NodeId, GroupState)>,
     /// For a leaf in a group, the tunnels that lead to it, as in [`Attachment::tunnel`](super::Attachment::tunnel).
     pub inward: Vec<Adjacency>,
     /// The network has protected flows, so all nodes are to list their `traits`.
@@ -93,9 +113,9 @@ impl MapPart {
                     | u8::from(self.annex.wants_traits) << 1
                     | u8::from(has_traits) << 2,
             );
-            put_list(out, &self.annex.groups, |&(group, is_divided), out| {
+            put_list(out, &self.annex.groups, |&(group, state), out| {
                 out.node(group);
-                out.push(is_divided.into());
+                out.push(state as u8);
             });
             put_list(out, &self.annex.inward, Adjacency::encode);
             if has_traits {
@@ -110,7 +130,7 @@ impl MapPart {
         if flags & 4 != 0 {
             let flags = body.u8()?;
             (annex.needs_all_routes, annex.wants_traits) = (flags & 1 != 0, flags & 2 != 0);
-            annex.groups = list(body, |it| Ok((it.node()?, it.u8()? & 1 != 0)))?;
+            annex.groups = list(body, |it| Ok((it.node()?, GroupState::from_bits(it.u8()?))))?;
             annex.inward = list(body, Adjacency::decode)?;
             if flags & 4 != 0 {
                 annex.traits = list(body, Traits::decode)?;

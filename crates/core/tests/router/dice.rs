@@ -5,9 +5,10 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use neap_core::wire::{
     Ack, Adjacency, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
-    Elasticity, Era, FarClock, FlowGroup, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members, Message,
-    NodeFacts, Notice, Offer, Packet, Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt, RecordPart,
-    Release, Request, Scope, Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
+    Elasticity, Era, FarClock, FlowGroup, GroupState, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members,
+    Message, NodeFacts, Notice, Offer, Packet, Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt,
+    RecordPart, Release, Request, Scope, Traits, TunnelFacts, TunnelReading, TunnelState, Update,
+    WantMembers,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, Histogram, Label, LinkId,
@@ -263,7 +264,8 @@ impl Dice {
             annex: Annex::default(),
         };
         if self.below(4) == 0 {
-            let groups = (0..self.below(4)).map(|_| (self.node(), self.flag())).collect();
+            let states = [GroupState::Whole, GroupState::Divided, GroupState::CutOff];
+            let groups = (0..self.below(4)).map(|_| (self.node(), states[self.below(3) as usize])).collect();
             part.annex = Annex {
                 needs_all_routes: self.flag(),
                 groups,

@@ -312,3 +312,30 @@ fn a_leaf_elsewhere_keeps_its_route_to_a_member_for_a_whole_hold_though_the_grou
     );
     assert_eq!(heard, 0, "no route of its own is left");
 }
+
+#[test]
+fn a_gateway_that_loses_the_only_other_with_a_tunnel_to_a_member_has_the_group_opened_at_once() {
+    let mut net = site(2);
+    net.set_cut(net.end(0, FIRST), true);
+    net.busy = true;
+    net.run(10_000);
+    net.set_cut(net.end(0, 1), true);
+    net.run_until(1_000, |net| net.nodes[0].router.table().next_hop(id(FIRST)).is_none());
+    net.run_until(300, |net| net.unrouted().is_none());
+    run_routed(&mut net, 10_000, &[0, 1, 2, 3, FAR, FAR_LEAF, FIRST + 1], FIRST);
+}
+
+#[test]
+fn neither_a_gateways_death_nor_a_short_cut_that_strands_no_member_opens_the_group() {
+    let mut net = site(2);
+    net.busy = true;
+    for (is_cut, ms) in [(true, 1_000), (false, 10_000)] {
+        net.set_cut(net.end(0, 1), is_cut);
+        net.run(ms);
+    }
+    net.set_cut(net.end(0, FIRST), true);
+    net.run(10_000);
+    net.nodes[1].stopped = true;
+    net.run(10_000);
+    assert_eq!(openings(&net)[..2], [0; 2]);
+}

@@ -2,10 +2,10 @@
 
 use neap_core::wire::{
     Ack, Adjacency, Annex, Attachment, Body, Capabilities, Car, Census, CensusBody, Claim, ClockState,
-    Detail, Echo, Elasticity, Era, FarClock, FlowGroup, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS,
-    MAX_SEGMENT, Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding, Parallel,
-    PathSkew, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment, Traits,
-    TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
+    Detail, Echo, Elasticity, Era, FarClock, FlowGroup, Greeting, GroupState, Growth, Hello, Hop, Lot,
+    MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Members, Message, NodeFacts, Notice, Offer, Packet, Padding,
+    Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt, RecordPart, Release, Request, Scope, Segment,
+    Traits, TunnelFacts, TunnelReading, TunnelState, Update, WantMembers,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, EpochTag, Histogram,
@@ -230,7 +230,7 @@ fn messages() -> Vec<(Message, &'static str)> {
     let (group, tunnel) = (NodeId(7), Adjacency { link, to: NodeId(8), cost: Metric(100), fits: None });
     let annex = Annex {
         needs_all_routes: true,
-        groups: vec![(group, true)],
+        groups: vec![(group, GroupState::Divided)],
         inward: vec![tunnel],
         ..Annex::default()
     };

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use super::{FAR, is_short, is_sound};
 use crate::routes::{Routes, SETTLING, Slot, Urgency, spans_last_resort};
-use crate::wire::Scope;
+use crate::wire::{GroupState, Scope};
 use crate::{Label, LinkId, Metric, NodeId, Span, Time};
 
 /// A group is divided once it has seemed so for this long. A gateway that has just died or started seems cut off too.
@@ -36,12 +36,28 @@ pub(in crate::routes) struct Gateway {
     outliers: BTreeSet<NodeId>,
     /// Since when the group has seemed divided.
     troubled: Option<Time>,
+    /// Some gateway that seems alive is cut off from this one.
+    is_cut_off: bool,
+    /// Such a gateway has said so too, so there is no need to wait for signs of its death.
+    is_confirmed: bool,
+    /// Until when a member counts as just lost, or as reached only by a way that has just gone bad.
+    stranded_until: Time,
     /// The number of the group that this node's members are asked to change to.
     new_number: Option<NodeId>,
     /// Since when the group's metric has been out of date.
     outdated: Option<Time>,
     pub open_until: Option<Time>,
     pub lingers_until: Option<Time>,
+}
+
+impl Gateway {
+    fn state(&self, now: Time) -> GroupState {
+        match self.troubled {
+            Some(since) if self.is_confirmed || now - since >= DIVIDED_AFTER => GroupState::Divided,
+            Some(_) if self.is_cut_off && now < self.stranded_until => GroupState::CutOff,
+            _ => GroupState::Whole,
+        }
+    }
 }
 
 impl Routes {
@@ -81,6 +97,9 @@ impl Routes {
             let gateway = self.groups.served.entry(id).or_default();
             gateway.leaves.remove(&slot);
             gateway.lingers_until = next_hop.map(|_| now + LINGERS_FOR);
+            if next_hop.is_none() {
+                (gateway.stranded_until, self.losses.member) = (now + DIVIDED_AFTER, true);
+            }
             if self.originates(id) {
                 self.set_member(now, id, leaf, None);
             }
@@ -210,11 +229,23 @@ impl Routes {
             || gateway.outliers.iter().filter_map(|&it| way_within(it)).any(|it| it - metric > FAR)
     }
 
-    /// The groups that this node is a gateway of, each with whether it finds the group divided.
-    pub fn served_groups(&self, now: Time) -> impl Iterator<Item = (NodeId, bool)> {
+    /// The groups that this node is a gateway of, each with what it finds of the group.
+    pub fn served_groups(&self, now: Time) -> impl Iterator<Item = (NodeId, GroupState)> {
         let served =
             self.groups.served.iter().filter(|(id, it)| !it.leaves.is_empty() || self.originates(**id));
-        served.map(move |(&id, it)| (id, it.troubled.is_some_and(|since| now - since >= DIVIDED_AFTER)))
+        served.map(move |(&id, it)| (id, it.state(now)))
+    }
+
+    /// The groups in which this gateway is cut off from another, and cannot tell yet whether that has died.
+    pub fn cut_off_groups(&self, now: Time) -> impl Iterator<Item = NodeId> {
+        let served = self.groups.served.iter();
+        served.filter(move |(_, it)| it.is_cut_off && it.state(now) != GroupState::Divided).map(|it| *it.0)
+    }
+
+    /// Takes the word of a gateway that is cut off from this one that it has lost a member. Call it before
+    /// [`Self::review_group`].
+    pub fn confirm_division(&mut self, id: NodeId) {
+        self.groups.served.entry(id).and_modify(|it| it.is_confirmed = true);
     }
 
     /// The neighbours that may count as joined to this gateway of the group. A busy host raises its tunnels' costs,
@@ -249,6 +280,11 @@ impl Routes {
         let is_troubled = self.table.transit && (part.is_some() || !self.originates(id) || is_uneven);
         let Some(gateway) = self.groups.served.get_mut(&id) else { return };
         gateway.troubled = is_troubled.then(|| gateway.troubled.unwrap_or(now));
+        gateway.is_cut_off = part.is_some();
+        gateway.is_confirmed &= is_troubled;
+        if is_uneven {
+            gateway.stranded_until = now + DIVIDED_AFTER;
+        }
         let has_lasted = gateway.troubled.is_some_and(|since| now - since >= RENUMBERED_AFTER);
         gateway.new_number =
             part.filter(|it| has_lasted && !it.contains(&id)).and_then(|it| it.iter().copied().min());
