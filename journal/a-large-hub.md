@@ -62,3 +62,8 @@ handover lists them. The old routes, rules and seal stay in force meanwhile. Aft
 
 New records are read the shortest first, so packets for the nodes with the most prefixes wait up to 0.2 s longer than the figures show. The directory is still built
 before the first packet, at about 2 µs a prefix.
+
+## One loss that is not explained (bug 675)
+
+An exit's client with 10,000 prefixes was restarted in order on a crowded machine, with `nft flush ruleset` between its two daemons. Three of its twelve flows, each to another node, lost the same
+number of packets: 85, in 0.42 s. Nothing leaked, and no counters were taken. It did not recur in 48 like restarts, half of them beside busy loops, nor in 39 without the flush.
