@@ -73,6 +73,13 @@ The first build still needed 226 ms to open, because a gateway's list came by th
 | it loses 60% one way and 30% the other | 4.85 | 2.85 | 1.91 |
 
 With bugs 470, 495 and 497 mended, seeds 10000 to 10399 of `leaves` break a promise 5 times, against 6 before.
+On seeds 0 to 999, Repair went from 2 to 1, bounded flapping from 3 to 4, Locality from 13 to 12, and no herding from 12 to 13.
+
+## Locality in the family `leaves`
+
+It fails twice as often as in the plain family, and groups do not explain that. Seeds 0 to 999 break it 12 times with groups, 10 times in the same build with no leaf joining one, and 6 times under 0.3.0.
+Eight networks that failed here and not under 0.3.0 were each drawn eight more times. They failed 17 times with groups, 16 without, and 8 under 0.3.0, which was judged by its own judge.
+So something else has probably changed since that release. Seed 827 shows it best, with 4, 3 and 0 failures.
 
 ## Open
 
