@@ -50,11 +50,12 @@ Each run of like packets takes a shared lock. Tables with one writer would save 
 - **A cut looked idle.** A lost node's prefixes lead nowhere at once, and after 10 s the kernel refuses its packets. The node now keeps a list of its destinations, across restarts too. Prefixes also return later than routes, and one seed in 30 missed a packet between the two.
 - **A queue that drops its oldest packets** made a hole of 73 ms in the times of sending, while the far end went without for 43. An outage is now capped by the egress's longest silence.
 - **Overtaken packets** made a gap of 117 ms that read as 76, since the packet that ended it was not late.
+- **A dead far end read as 0% loss for a minute** (bug 721). Blocks settle in order, so the packets that had no route waited behind the one whose report never came. They are now counted at once. Eight seconds after a kill, `ping` had lost 43%, and `neap sla` said 40% and a gap of 5.9 s, where it had said 0% and 4 ms. Beside a time without a route, or packets that were unreported or too large, a loss of none is now shown as unknown.
 - The egress never swept its blocks in the first version, and no test ran long enough to tell.
 - A cut of over a minute loses the reports of its last blocks, so its gap begins only when the route goes, up to 0.4 s late.
 
 ## Left
 
 - The simulator has no blocks, and its `TUNNEL_OVERHEAD` lacks the stamp.
-- Full-size packets have no stamp. If `mtu` is set, that includes TCP's.
+- Full-size packets have no stamp. If `mtu` is set, that includes TCP's. Their loss is not counted either, as the egress knows neither their block nor their class.
 - A standing asymmetry cannot be seen without synchronised clocks. One that swaps delay between the directions, leaving the round trip as it was, is taken for slip.

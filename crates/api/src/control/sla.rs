@@ -45,7 +45,7 @@ pub struct Row {
     /// The packets that were never delivered, and those that would not have been without repair.
     pub lost: u64,
     pub lost_before_repair: u64,
-    /// The same as shares of `packets`.
+    /// The same as shares of `packets`. They are missing, and not zero, if the packets that are lacking may have been lost.
     pub loss: Option<f64>,
     pub loss_before_repair: Option<f64>,
     /// The delivered packets whose one-way delay is known.

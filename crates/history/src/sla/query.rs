@@ -52,13 +52,18 @@ fn lacking_minutes<'a>(sites: impl Iterator<Item = &'a Site>) -> u64 {
     all.count()
 }
 
-fn row(site: &str, class: &str, figures: &Figures, lacking_minutes: u64) -> Row {
+fn row((name, site): (&str, &Site), class: &str, figures: &Figures, lacking_minutes: u64) -> Row {
     let &Figures { packets, unknown_packets, lost, lost_before_repair, skewed_packets, .. } = figures;
     let (millis, timed_packets) = (|micros: u64| micros as f64 / 1e3, figures.delays.packets());
     let quantile = |share| figures.delays.quantile(share).map(|it| millis(it.0.min(figures.worst_us)));
-    let share = |part: u64| (packets > 0).then(|| part as f64 / packets as f64);
+    // These reasons leave out the very packets that are the likeliest to be lost, so a loss of none would be a guess.
+    let lacks = |reason| site.lacking.contains_key(&reason);
+    let may_hide_loss = lacks(Reason::Unreachable)
+        || unknown_packets > 0 && (lacks(Reason::NoReport) || lacks(Reason::TooLarge));
+    let is_known = packets > 0 && (lost > 0 || !may_hide_loss);
+    let share = |part: u64| (is_known || part > 0).then(|| part as f64 / packets as f64);
     Row {
-        site: site.into(),
+        site: name.into(),
         class: class.into(),
         packets,
         unknown_packets,
@@ -72,7 +77,7 @@ fn row(site: &str, class: &str, figures: &Figures, lacking_minutes: u64) -> Row 
         worst_ms: (timed_packets > 0).then(|| millis(figures.worst_us)),
         skewed_packets,
         skew_ms: millis(figures.skew_us),
-        longest_gap_ms: (packets > 0).then_some(figures.longest_gap_ms as f64),
+        longest_gap_ms: (is_known || figures.longest_gap_ms > 0).then_some(figures.longest_gap_ms as f64),
         lacking_minutes,
     }
 }
@@ -123,7 +128,9 @@ impl Store {
         let (mut rows, mut lacking, mut earlier_lacking) = (Vec::new(), Vec::new(), 0);
         for (name, site) in &totals.sites {
             let incomplete = lacking_minutes(totals.sites.get("").into_iter().chain([site]));
-            rows.extend(site.classes.iter().map(|(class, figures)| row(name, class, figures, incomplete)));
+            rows.extend(
+                site.classes.iter().map(|(class, figures)| row((name, site), class, figures, incomplete)),
+            );
             for (&reason, minutes) in &site.lacking {
                 lacking.extend(minutes.spans().into_iter().map(|span| Lacking {
                     since: start_of(span.start),

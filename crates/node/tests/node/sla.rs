@@ -320,3 +320,25 @@ fn a_network_that_its_gateway_withdraws_makes_minutes_lacking_only_if_it_was_in_
         assert_eq!(finish(&mut network, game).1, Vec::from_iter(is_used.then_some(Reason::Unreachable)));
     }
 }
+
+#[test]
+fn a_dead_far_end_shows_as_loss_and_a_gap_while_its_last_report_is_still_awaited() {
+    let (mut network, game) = line();
+    network.crash(3);
+    network.run_for(Span::secs(9));
+    let row = ask(&network, "lon").rows.remove(0);
+    // The open block, the time since the last update, and the time until the route went are not counted yet.
+    assert!(row.lost + 200 >= lost(&network, game) && row.longest_gap_ms >= Some(5000.0), "{row:?}");
+}
+
+#[test]
+fn no_loss_is_not_claimed_beside_packets_that_may_all_have_been_lost() {
+    let (mut network, game) = line();
+    network[game].next = Time::NEVER;
+    network.run_for(Span::secs(10));
+    assert_eq!(ask(&network, "lon").rows[0].loss, Some(0.0));
+    network.crash(3);
+    network.run_for(Span::secs(20));
+    let row = ask(&network, "lon").rows.remove(0);
+    assert_eq!((row.loss, row.loss_before_repair, row.longest_gap_ms), (None, None, None));
+}

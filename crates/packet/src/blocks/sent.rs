@@ -141,6 +141,12 @@ impl Block {
             .fold(timed.map_or(Span::ZERO, |it| it.stall), Span::max)
     }
 
+    /// The packets that had no route need no report.
+    fn take_dropped(&mut self, class: u16) -> Outcome {
+        let (lost, period) = (std::mem::take(&mut self.dropped), self.period.from..self.period.until);
+        Outcome { class, period, packets: lost, lost, lost_before_repair: lost, ..Outcome::default() }
+    }
+
     fn settle(mut self, class: u16, gaps: &mut Gaps, far: &FarEnd) -> Outcome {
         let stamped = self.stamped.total();
         let reported = match self.reported.take() {
@@ -152,14 +158,9 @@ impl Block {
             None => Err(Unknown::NoReport),
         };
         let mut outcome = Outcome {
-            class,
-            period: self.period.from..self.period.until,
-            packets: self.dropped,
-            lost: self.dropped,
-            lost_before_repair: self.dropped,
             unstamped: self.unstamped,
             longest_gap: self.longest_gap(reported.as_deref().ok(), gaps, far),
-            ..Outcome::default()
+            ..self.take_dropped(class)
         };
         let Reported { report, clocks, .. } = match reported {
             Ok(reported) => *reported,
@@ -277,6 +278,7 @@ impl SentBlocks {
         far_end: impl Fn(NodeId) -> FarEnd,
     ) -> (Vec<(NodeId, Outcome)>, BTreeMap<NodeId, Time>) {
         let (mut outcomes, mut awaited) = (Vec::new(), BTreeMap::new());
+        let mut dropped = Vec::new();
         for mut shard in self.table.shards() {
             let (entries, settled_before) = (shard.len(), outcomes.len());
             shard.retain(|&(dest, class), Outbound { blocks, settled, gaps }| {
@@ -293,6 +295,18 @@ impl SentBlocks {
                     outcome.longest_gap = outcome.longest_gap.max(unended.unwrap_or_default());
                     outcomes.push((dest, outcome));
                 }
+                // A dead node's last report is awaited for a minute, which must not hide the loss that is certain.
+                if far.unrouted.as_ref().is_some_and(|it| it.end == Time::NEVER) {
+                    let mut so_far = Gaps::default();
+                    for block in blocks.iter_mut().filter(|it| now - it.period.until >= COUNTED_WITHIN) {
+                        let longest_gap = block
+                            .longest_gap(None, &mut so_far, &far)
+                            .max(so_far.unended().unwrap_or_default());
+                        if block.dropped > 0 {
+                            dropped.push((dest, Outcome { longest_gap, ..block.take_dropped(class) }));
+                        }
+                    }
+                }
                 if let Some(oldest) = blocks.front() {
                     let since = awaited.entry(dest).or_insert(Time::NEVER);
                     *since = oldest.period.from.min(*since);
@@ -302,6 +316,7 @@ impl SentBlocks {
             });
             self.table.release(entries - shard.len() + outcomes.len() - settled_before);
         }
+        outcomes.append(&mut dropped);
         for (dest, (period, packets)) in std::mem::take(&mut *self.uncounted.lock()) {
             let unknown = Some((packets, Unknown::Uncounted(Uncounted::NoRoom)));
             outcomes.push((
