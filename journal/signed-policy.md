@@ -33,11 +33,40 @@ The price is 3 s more for a start after a crash, if any peer is dead. A node wit
 | 627 | Guards need only be kept. A blank node never had them, and sent the revoked network's traffic by its default route. | The policy lists those prefixes. |
 | 628 | After an orderly restart 0.1 s is enough. With a gap of 3 s, 43 to 48 of the stolen node's packets arrived. | After a gap of over 1 s, the peers that were up get the whole wait. |
 | 630 | Of two files with one version neither is behind, so both may be admitted. | One that lacks a revocation is refused. A later version still crosses the tunnel. |
-| 631 | A later policy undoes any earlier one. A network around the endpoints of `interface` tunnels ended them, and stayed guarded as its owner was unreachable. | Taking a network from an unreachable node lifts its guard. The outage itself is open: Neap does not know those endpoints. |
+| 631 | A later policy undoes any earlier one. A network around the endpoints of `interface` tunnels ended them, and stayed guarded as its owner was unreachable. | Taking a network from an unreachable node lifts its guard. For the outage itself, see below. |
 | 632 | A node with no policy yet can work like one that follows none. It carried traffic between tenants. | It announces only its addresses. |
-| 633 | The fix of 630 only closes a tunnel. It also hid the other side from the census, so a later policy lifted the revocation with no option and the words "changes only the version". | `neap apply` asks the nodes at the edge for conflicting peers. Across a real partition it still cannot know. |
+| 633 | The fix of 630 only closes a tunnel. It also hid the other side from the census, so a later policy lifted the revocation with no option and the words "changes only the version". | `neap apply` asks the nodes at the edge for conflicting peers. For a real partition, see below. |
 | 634 | The fix of 631 can set the owner's record aside, as `neap forget` does. A node then forgot itself, and `neap apply` called it unreachable. The old record also came back with the route, and 3 of 8 fleets were still broken 8 s after the undo. | The taken networks are remembered instead, and 16 of 16 recovered. |
 | 635 | The prefixes of 627 can come from the inventory. They leaked again once the node had moved to `revoked_ids`. | They are carried from policy to policy. |
+
+## A network around the tunnels' endpoints (bug 631)
+
+Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Read the endpoints from netlink, and refuse the prefix as for encrypted peers | It alone would cover NAT and `announce_table`. But each kind of tunnel needs its own reader, WireGuard's endpoints move without notice, and tunnels in user space have none. The test machine's kernel has neither WireGuard nor GRE. A refused prefix also has no guard, so the customer's traffic would take the default route while `neap apply` reports success. |
+| A node drops a new network when all its tunnels die with it | An uplink that fails at that moment would lift a guard without its owner's word. |
+| A node refuses any prefix around its own gateway | A hub's 192.168.0.0/16 lies around many a branch's gateway, works today, and would leak. |
+| **`neap apply` asks the nodes for their hosts' addresses, and needs `--force` for a new network around one** | Chosen. It knows no kind of tunnel and changes no route, so it cannot leak. |
+
+An address does not count if the neighbours are on its LAN or protect it, or if it is routed already. Every gateway has one in its own new LAN, so that counts only on an interface with a default route. The policy marks the nodes that have `interface` tunnels, and no others are asked.
+
+On four real daemons, over VXLAN and over wireguard-go, a /16 around all endpoints and a /24 around one were refused, and an ordinary new LAN was not.
+
+It misses an endpoint that is a NAT's private address, a host that is down or runs 0.3.0, a host's addresses beyond 200, and the owner's own endpoint on an interface with no default route. A branch with one interface needs `--force` for its own LAN. Sixteen nodes are asked at a time, which would take 30 s for 5,000 at 100 ms; that was not measured.
+
+## A revocation across a partition (bug 720)
+
+One side revokes a node in version 2, and the other applies version 3 from an older inventory. When the partition healed, the stolen node was back everywhere, in virtual time and on real daemons.
+
+| option | verdict |
+|---|---|
+| Take the new policy, and keep the old revocations beside it | The fleet would be whole at once. But what is in force would no longer be one signed file: the other side needs proof of the revocation, so two files would have to travel and be stored. |
+| Each policy names the digests of its forebears | It would also refuse harmless forks, and any policy after `--out` was lost. |
+| **A policy names what it lifts, and a node refuses one that drops a revocation without naming it** | Chosen. `neap fleet` writes the list, and carries it on for nodes that are away. Each entry has its version, or an old lifting would undo a second revocation. |
+
+Refusing the file was not enough. A neighbour with a higher version had been admitted unseen, and an epoch can outlast a short partition. Both tunnels now stay down. So the price is that the two sides stay apart, each without the other's revocations, until a policy has all of them. `neap status` on the refusing side says so, while `neap apply` on the other only calls those nodes unreachable.
 
 ## Figures
 

@@ -76,6 +76,8 @@ pub struct Facts {
     /// Prefixes whose routes have been looked at, and whether each now leads into the TUN device.
     pub routed: Vec<(IpNet, bool)>,
     pub faults: Faults,
+    /// The host's addresses on the interfaces that have a default route.
+    pub on_uplinks: Option<Vec<IpAddr>>,
     /// What to save for [`Inheritance::memory`] and [`Inheritance::guards`].
     pub memory: Option<Memory>,
     pub guards: Option<Vec<IpNet>>,

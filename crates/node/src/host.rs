@@ -1,6 +1,7 @@
 //! What the host has last reported of its routes and guards.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_host::{Facts, Faults};
@@ -14,6 +15,8 @@ pub struct HostView {
     /// The prefixes that lead into the TUN device.
     pub installed: BTreeSet<IpNet>,
     pub faults: Faults,
+    /// See [`Facts::on_uplinks`].
+    pub on_uplinks: Vec<IpAddr>,
     /// The prefixes that must not take the host's default route.
     pub guards: Vec<IpNet>,
     /// The prefixes that `announce_table` has lost, and whether it has lost more than are listed.
@@ -27,6 +30,9 @@ impl HostView {
             _ = if is_routed { self.installed.insert(prefix) } else { self.installed.remove(&prefix) };
         }
         self.faults = facts.faults;
+        if let Some(addresses) = facts.on_uplinks {
+            self.on_uplinks = addresses;
+        }
         if let Some(guards) = facts.guards {
             self.guards = guards;
         }

@@ -173,7 +173,7 @@ impl Node {
             Input::Saved => self.cx.out.is_saving = false,
             Input::HistoryAnswer(id, answer) => tell(&mut self.cx, now, Asker::Node(id), answer),
             Input::HistoryRefused(batch) => self.records.history_refused(batch),
-            Input::PolicyChecked(outcome) => self.policies.checked(now, &self.peers, outcome),
+            Input::PolicyChecked(outcome) => self.policies.checked(&mut self.cx, now, &self.peers, outcome),
             Input::PolicyStored(digest, outcome) => self.policies.stored(&mut self.cx, digest, outcome),
             Input::Stop => self.stop(now),
         }
@@ -560,6 +560,7 @@ impl Node {
             Errand::Heirs { node } => Answer::Heirs(self.view().heirs(now, NodeId(node))),
             Errand::Replies => Answer::Replies(self.view().replies(now)),
             Errand::Policy => Answer::PolicyStatus(self.policies.status(&self.peers)),
+            Errand::Underlay => Answer::Underlay(self.view().underlay()),
             Errand::Known => Answer::Known(self.view().known_ids()),
             Errand::Turn { drain, seconds } => {
                 Answer::Turn(self.errands.take_turn(now, drain, Span::secs(seconds.into())))

@@ -1,5 +1,7 @@
 //! What one daemon can be asked to do for another's client. `neap history`, `drain` and `measure` are made of these.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -34,8 +36,21 @@ pub enum Errand {
     Known,
     /// Answered with a [`PolicyStatus`](super::policy::PolicyStatus) or `null`, but refused by 0.3.0.
     Policy,
+    /// Answered with an [`Underlay`], but refused by 0.3.0.
+    Underlay,
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },
+}
+
+/// Where a node's host is outside the overlay.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Underlay {
+    pub addresses: BTreeSet<IpAddr>,
+    /// Those on interfaces that have a default route.
+    pub on_uplinks: BTreeSet<IpAddr>,
+    /// The networks that it never routes into the overlay: its LANs, and those in `protect`.
+    pub kept_outside: Vec<IpNet>,
 }
 
 /// Asks for the part of a node's history that bears on some traffic.

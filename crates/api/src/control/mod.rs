@@ -401,6 +401,7 @@ pub enum Answer {
     Heirs(Vec<errand::Heir>),
     Replies(Vec<errand::Replies>),
     Known(Vec<u16>),
+    Underlay(errand::Underlay),
     Turn(String),
     Policy(Option<policy::Packed>),
     PolicyStatus(Option<policy::PolicyStatus>),

@@ -13,11 +13,11 @@ use serde::Serialize;
 
 use crate::io::{DISK_TIMEOUT, Query, print};
 use crate::map::questions::census;
-use crate::policy::changes;
 use crate::policy::confirm::Confirmations;
 pub use crate::policy::confirm::{Reason, Unconfirmed};
 use crate::policy::conflicts::cut_off_by_conflict;
 use crate::policy::hazards::Survey;
+use crate::policy::{changes, underlay};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -85,7 +85,8 @@ fn carry_out(
     } else {
         report.changes = changes::between(survey.held.as_ref(), &policy);
         report.hazards = survey.hazards(&policy);
-        report.reinstated = survey.held.iter().flat_map(|held| policy.reinstated_since(held)).collect();
+        report.hazards.extend(underlay::hazards(daemon, &survey, &policy));
+        report.reinstated = policy.lifted_since(survey.held.as_ref());
         report.reinstated.extend(survey.rivals(&policy));
         say(&match report.changes.is_empty() {
             true => format!("{policy:?} changes only the version"),

@@ -60,7 +60,7 @@ impl Survey {
         lines
     }
 
-    fn live(&self) -> impl Iterator<Item = &Node> {
+    pub fn live(&self) -> impl Iterator<Item = &Node> {
         self.map.nodes.iter().filter(|node| node.state != NodeState::Unreachable)
     }
 
@@ -178,7 +178,7 @@ fn gives(policy: &Policy, id: u16, network: IpNet) -> bool {
 }
 
 /// The prefix, and then each shorter one that contains it.
-fn around(prefix: IpNet) -> impl Iterator<Item = IpNet> {
+pub fn around(prefix: IpNet) -> impl Iterator<Item = IpNet> {
     std::iter::successors(Some(prefix), IpNet::supernet)
 }
 

@@ -4,3 +4,4 @@ pub mod changes;
 pub mod confirm;
 pub mod conflicts;
 pub mod hazards;
+pub mod underlay;

@@ -22,7 +22,7 @@ use self::inventory::{Fleet, MARK};
 use self::signing::Signing;
 use crate::config::Config;
 use crate::disk::replace_among_others;
-use crate::policy::Policy;
+use crate::policy::{Lifted, Policy};
 use crate::source::{Source, read, read_bytes};
 
 /// The policy's name in the directory that gets the configurations.
@@ -110,11 +110,22 @@ impl Plan {
         let file = self.out.join(POLICY_FILE);
         let old = last.as_ref().map(Policy::text);
         let version = last.as_ref().map_or(0, |last| last.version);
-        let mut text = signing.sign(version.max(signing.least_version), body);
+        let sign = |version, lifted: &Lifted| {
+            let lines =
+                lifted.iter().map(|(name, at)| format!("{} = {at}\n", toml::Value::from(name.as_str())));
+            signing.sign(version, &format!("{body}\n[lifted]\n{}", String::from_iter(lines)))
+        };
+        let carried = last.as_ref().map(|last| last.lifted.clone()).unwrap_or_default();
+        let mut text = sign(version.max(signing.least_version), &carried);
         if version >= signing.least_version && old.as_ref() != Some(&text) {
-            text = signing.sign(version + 1, body);
+            text = sign(version + 1, &carried);
         }
-        let policy = Policy::parse(&file, &text)?;
+        let mut policy = Policy::parse(&file, &text)?;
+        if let Some(lifted) = last.as_ref().map(|last| policy.lifted_after(last)).filter(|it| *it != carried)
+        {
+            text = sign(policy.version, &lifted);
+            policy = Policy::parse(&file, &text)?;
+        }
         if last.is_none() && !is_first && policy.version == 1 {
             let remedy = "if the fleet has a policy already, set a higher `version` under [policy]";
             warnings.push(format!("there was no {}, so this is version 1; {remedy}", file.display()));

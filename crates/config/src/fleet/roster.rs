@@ -135,6 +135,9 @@ impl Display for Roster<'_> {
             for (key, items) in lists.into_iter().filter(|(_, items)| !items.is_empty()) {
                 write!(out, ", {key} = {}", Value::from(items))?;
             }
+            if config.peers.iter().any(|peer| peer.interface().is_some()) {
+                write!(out, ", has_interfaces = true")?;
+            }
             writeln!(out, " }}")?;
         }
         Ok(())

@@ -6,13 +6,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ipnet::IpNet;
-use neap_api::text::Plain;
 use neap_core::NodeId;
 use neap_packet::{Class, Origins, Tenant};
 use serde::Deserialize;
 use toml::Spanned;
 
 use super::envelope::{digest, pack, unpack, verify};
+use super::lifted::Lifted;
 use super::signer::Signer;
 use crate::classes::RawClass;
 use crate::keys::PublicKey;
@@ -40,6 +40,7 @@ pub struct Policy {
     pub revoked_keys: BTreeSet<PublicKey>,
     /// What the revoked nodes used to announce, as far as the inventory still says.
     pub revoked_prefixes: BTreeMap<NodeId, Vec<IpNet>>,
+    pub(crate) lifted: Lifted,
     /// The same for two policies that revoke the same, and zero if that is nothing.
     pub revocations: u64,
     /// The file, compressed as it travels.
@@ -52,6 +53,8 @@ pub struct Member {
     pub name: String,
     pub announce: Vec<IpNet>,
     pub announce_via_default: Vec<IpNet>,
+    /// It has `interface` tunnels, whose endpoints a new network could draw into the overlay.
+    pub has_interfaces: bool,
     /// Its tunnels that lead to revoked nodes. Whoever has such a node can give it another id, but no other tunnel.
     pub revoked_interfaces: Vec<String>,
 }
@@ -74,6 +77,8 @@ struct RawPolicy {
     revoked_ids: BTreeMap<Text, String>,
     #[serde(default)]
     revoked_prefixes: BTreeMap<Text, Vec<Text>>,
+    #[serde(default)]
+    lifted: Lifted,
     nodes: BTreeMap<Text, RawMember>,
     may_announce: BTreeMap<Text, Vec<Text>>,
     #[serde(default)]
@@ -90,6 +95,8 @@ struct RawMember {
     announce: Vec<Text>,
     #[serde(default)]
     announce_via_default: Vec<Text>,
+    #[serde(default)]
+    has_interfaces: bool,
     #[serde(default)]
     revoked_interfaces: Vec<String>,
 }
@@ -151,31 +158,8 @@ impl Policy {
                 self.digest, held.digest
             ))
         } else {
-            Ok(())
+            self.check_overlooks_nothing(held)
         }
-    }
-
-    /// The ids, keys and tunnels that `earlier` revokes and this does not, in words.
-    pub fn reinstated_since(&self, earlier: &Self) -> Vec<String> {
-        let ids = earlier.revoked_ids.iter().filter(|(id, _)| !self.revoked_ids.contains_key(id));
-        let ids = ids.map(|(id, name)| match name.as_str() {
-            "" => format!("id {id}"),
-            name => format!("{} (id {id})", Plain(name)),
-        });
-        let keys = earlier.revoked_keys.difference(&self.revoked_keys).map(|key| format!("key {key}"));
-        ids.chain(keys).chain(earlier.tunnels_closed_beyond(self)).collect()
-    }
-
-    /// The interfaces that this policy closes and the other leaves open, in words.
-    pub fn tunnels_closed_beyond(&self, other: &Self) -> Vec<String> {
-        let mut tunnels = Vec::new();
-        for (id, member) in self.nodes.iter().filter(|(id, _)| !other.revoked_ids.contains_key(id)) {
-            let is_open =
-                |name: &&String| other.nodes.get(id).is_none_or(|it| !it.revoked_interfaces.contains(name));
-            let open = member.revoked_interfaces.iter().filter(is_open);
-            tunnels.extend(open.map(|name| format!("the tunnel {} of {}", Plain(name), Plain(&member.name))));
-        }
-        tunnels
     }
 }
 
@@ -203,6 +187,7 @@ impl Source<'_> {
                 name: self.check("name", &raw.name, |name| node_name(name))?,
                 announce: networks("announce", &raw.announce)?,
                 announce_via_default: networks("announce_via_default", &raw.announce_via_default)?,
+                has_interfaces: raw.has_interfaces,
                 revoked_interfaces: raw.revoked_interfaces,
             };
             nodes.insert(id("nodes", &key)?, member);
@@ -233,6 +218,7 @@ impl Source<'_> {
             revoked_ids,
             revoked_keys,
             revoked_prefixes,
+            lifted: raw.lifted,
             revocations: if listed.is_empty() { 0 } else { digest(listed.as_bytes()) },
             packed: pack(self.text),
         })

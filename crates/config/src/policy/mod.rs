@@ -1,12 +1,16 @@
 //! The fleet's policy: what is the same for all nodes, in one file that an administrator's key signs.
 //!
-//! `signer` has the keys, `envelope` the signatures around the text, and `contents` what the text says.
+//! `signer` has the keys, `envelope` the signatures around the text, `contents` what the text says, and `lifted` when
+//! a revocation ends.
 
 mod contents;
 mod envelope;
+mod lifted;
 mod signer;
 
 pub use self::contents::{Member, Policy};
 pub(crate) use self::envelope::{Endorsement, seal};
 pub use self::envelope::{MAX_PACKED, digest};
+pub(crate) use self::lifted::Lifted;
+pub use self::lifted::OVERLOOKS;
 pub use self::signer::{Signer, SigningKey};

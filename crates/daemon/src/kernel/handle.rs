@@ -115,6 +115,7 @@ impl Kernel {
             old.routed.append(&mut new.routed);
             new = Facts {
                 routed: old.routed,
+                on_uplinks: new.on_uplinks.or(old.on_uplinks),
                 memory: new.memory.or(old.memory),
                 guards: new.guards.or(old.guards),
                 ..new

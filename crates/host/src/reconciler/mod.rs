@@ -543,6 +543,11 @@ impl Reconciler {
             return;
         }
         self.faults.seal_drops = self.nftables.packets(&seal::STOPS).unwrap_or(self.faults.seal_drops);
+        let is_uplink =
+            |&index: &u32| self.interfaces.name(index).is_some_and(|it| self.seal.ways.uplinks.contains(it));
+        let on_uplinks =
+            self.interfaces.indices().filter(is_uplink).flat_map(|it| self.interfaces.addresses(it));
+        self.facts.on_uplinks = Some(on_uplinks.map(|it| it.addr()).collect());
         if self.routes.backlog() == 0 {
             let (memory, is_main) = (&mut self.memory, self.config.table == MAIN_TABLE);
             memory.backed = self.backing.prefixes().copied().collect();

@@ -13,6 +13,7 @@ mod paths;
 mod repair;
 mod status;
 mod tenants;
+mod underlay;
 mod view;
 mod why;
 

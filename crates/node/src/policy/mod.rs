@@ -19,6 +19,7 @@ use neap_api::control::PeerState;
 use neap_api::control::policy::{PolicyStatus, Refused, hex};
 use neap_api::text::Plain;
 use neap_config::Config;
+use neap_config::policy::OVERLOOKS;
 use neap_core::wire::{HeldPolicy, Introduction, PolicyFrame, PolicySummary, Versions};
 use neap_core::{LinkId, Span, Time};
 use neap_plane::Envelope;
@@ -168,7 +169,7 @@ impl Policies {
     }
 
     /// The caller has checked the policy of an [`Output::CheckPolicy`]. One that it accepted is in force by now.
-    pub fn checked(&mut self, now: Time, peers: &Peers, outcome: Result<(), String>) {
+    pub fn checked(&mut self, cx: &mut Context, now: Time, peers: &Peers, outcome: Result<(), String>) {
         let Some((link, offer)) = self.checking.take() else { return };
         self.next_review = now;
         // A neighbour can also offer one policy, and send another that is genuine but older.
@@ -179,6 +180,11 @@ impl Policies {
         if self.own.is_some_and(|own| own.version < offer.version) {
             if self.refused.as_ref().is_none_or(|last| last.why != why) {
                 tracing::warn!("refusing a policy from {}: {why}", Plain(&peers.get(link).name));
+            }
+            // That neighbour will never take this node's older policy, so it would go on admitting the revoked node.
+            if why.starts_with(OVERLOOKS) && cx.router.table().port(link).is_some() {
+                cx.router.set_carrier(now, link, false);
+                cx.router.set_carrier(now, link, true);
             }
             self.refused = Some(Refused { digest: hex(offer.digest), why });
         }

@@ -60,10 +60,8 @@ impl Neighbour {
     ///
     /// One that lacks a revocation may have admitted the revoked node, and would lead it back into the fleet.
     pub fn obstacle(&self, policy: Option<&Policy>, own: PolicySummary) -> Option<PeerState> {
-        // Of two files with one version, neither is known to have all that the other revokes.
-        let lacks_revocations = |it: PolicySummary| {
-            own.revocations != 0 && it.revocations != own.revocations && it.version <= own.version
-        };
+        // Even a later version may have overlooked a revocation, which shows only once it has been fetched.
+        let lacks_revocations = |it: PolicySummary| own.revocations != 0 && it.revocations != own.revocations;
         match self.is_revoked(policy) {
             true => Some(PeerState::Revoked),
             false => (!self.has_answered || self.offer.is_some_and(lacks_revocations))

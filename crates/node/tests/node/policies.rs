@@ -627,3 +627,93 @@ fn a_revoked_nodes_networks_stay_guarded_after_it_leaves_the_inventory() {
         assert!(fleet.network[2].guards("10.1.0.0/24"));
     }
 }
+
+#[test]
+fn a_policy_from_an_outdated_inventory_lifts_no_revocation_when_a_partition_heals() {
+    // The tunnel's epoch outlasts the shorter partition.
+    for (is_encrypted, millis) in [(false, 15_000), (true, 15_000), (true, 100)] {
+        let mut fleet = Fleet::running(5, &WHEEL, is_encrypted);
+        let first = fleet.write().text();
+        fleet.set_cut(1, 4, true);
+        fleet.set(5, "revoked = true");
+        fleet.hand_over(1, &fleet.write()).unwrap();
+        fleet.network.run_for(Span::millis(millis));
+        fs::write(fleet.path("out/fleet.policy"), first).unwrap();
+        fleet.unset("revoked = true");
+        fleet.signing += "\nversion = 3";
+        fleet.hand_over(4, &fleet.write()).unwrap();
+        let streams = fleet.streams_of_the_stolen(&[1, 2]);
+        fleet.set_cut(1, 4, false);
+        fleet.network.run_for(Span::secs(20));
+        assert_eq!((fleet.arrived(&streams), fleet.version(1)), (0, 2));
+        // By that tunnel the stolen node could come back under another id.
+        assert_eq!(fleet.network.peer(1, "to4").state, PeerState::LacksPolicy);
+        assert!(fleet.network.status(1).policy.unwrap().refused.unwrap().why.contains("node5 (id 5)"));
+        fleet.set(5, "revoked = true");
+        fleet.hand_over(4, &fleet.write()).unwrap();
+        fleet.network.until("the fleet is whole", |it| it.status(1).reachable == 3);
+        assert_eq!((fleet.applied("").confirmed.len(), fleet.arrived(&streams)), (4, 0));
+    }
+}
+
+#[test]
+fn lifting_a_revocation_must_be_meant_even_on_a_node_that_missed_it_and_counts_only_once() {
+    let mut fleet = Fleet::running(5, &WHEEL, false);
+    fleet.set_cut(1, 4, true);
+    fleet.network.run_for(Span::secs(15));
+    fleet.set(5, "revoked = true");
+    fleet.lacking("--force");
+    fleet.unset("revoked = true");
+    let lifting = fleet.write().text();
+    fleet.signing += "\nversion = 4";
+    assert!(!fleet.apply_on(4, "--force").applied);
+    assert!(fleet.apply_on(4, "--reinstate").applied);
+    fleet.set_cut(1, 4, false);
+    fleet.network.until("node 5 is back", |it| it.status(5).peers_up == 3);
+
+    fleet.set(5, "revoked = true");
+    fleet.applied("--force");
+    fs::write(fleet.path("out/fleet.policy"), lifting).unwrap();
+    fleet.unset("revoked = true");
+    fleet.signing = "key = 'a'\nversion = 9".into();
+    assert!(fleet.hand_over(1, &fleet.write()).unwrap_err().contains("node5 (id 5)"));
+    fs::write(fleet.path("out/fleet.policy"), fleet.network[1].disk.policy.as_ref().unwrap()).unwrap();
+    assert!(fleet.apply_on(1, "--reinstate").applied);
+}
+
+#[test]
+fn a_network_around_the_endpoints_of_interface_tunnels_must_be_meant() {
+    let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], false);
+    for node in 1..=3 {
+        // Each host has an uplink, a LAN of its own, and one that all share.
+        let addresses =
+            [format!("172.16.{node}.1/24"), format!("10.1.{node}.1/24"), format!("10.2.0.{node}/24")];
+        let addresses = addresses.map(|it| it.parse::<ipnet::IpNet>().unwrap());
+        fleet.network[node].attached =
+            addresses.iter().flat_map(|it| [it.addr().into(), it.trunc()]).collect();
+        fleet.network[node].on_uplinks = vec![addresses[0].addr()];
+    }
+    fleet.network.configure(3, "announce = ['172.16.0.0/12']");
+    fleet.network[1].config.insert_str(0, "protect = ['10.1.2.0/24']\n");
+    fleet.network.start_all();
+    fleet.applied("");
+    for (line, ends) in [
+        (
+            "config.announce = ['172.16.0.0/16']",
+            "node1 at 172.16.1.1, node2 at 172.16.2.1, node3 at 172.16.3.1",
+        ),
+        ("may_announce = ['172.16.0.0/12']", "node1 at 172.16.1.1, node2 at 172.16.2.1, node3 at 172.16.3.1"),
+        ("config.announce = ['172.16.3.0/24']", "node3 at 172.16.3.1"),
+        ("config.announce = ['10.1.0.0/16']", "node1 at 10.1.1.1"),
+    ] {
+        fleet.set(3, line);
+        let error = fleet.refused("");
+        assert!(error.contains(&format!("tunnel to {ends}, and no undo")), "{error}");
+        fleet.unset(line);
+    }
+    fleet.set(3, "config.announce = ['10.1.3.0/24', '10.2.0.0/16']");
+    fleet.applied("");
+    fleet.network.wire(3, 2).drop_if(|datagram| datagram.bytes.windows(10).any(|it| it == b"172.16.3.1"));
+    fleet.set(2, "config.announce = ['10.7.0.0/24']");
+    assert!(fleet.refused("").contains("whether their `interface` tunnels end in a new network: node3"));
+}

@@ -19,7 +19,7 @@ use neap_host::{Facts, Host, Interface};
 use neap_io::memory::{Mail, Memory};
 use neap_node::saved::Saved;
 use neap_node::{ClientId, HostRequest, Input, KeyWork, Node, Now, Output, Start};
-use neap_packet::{Change, Traffic};
+use neap_packet::{Change, Filter, Traffic};
 use neap_plane::{Envelope, Mailbox, Plane, Snapshot};
 use neap_tunnel::Handshake;
 use parking_lot::Mutex;
@@ -102,6 +102,9 @@ pub struct Machine {
     pub config: String,
     pub key: PrivateKey,
     pub interfaces: BTreeMap<String, Interface>,
+    /// The host's addresses and networks outside the overlay.
+    pub attached: Vec<IpNet>,
+    pub on_uplinks: Vec<IpAddr>,
     /// The host has no way to any network in `announce`.
     pub has_lost_its_networks: bool,
     pub disk: Disk,
@@ -133,6 +136,8 @@ impl Machine {
             ),
             key: PrivateKey::new([node as u8; 32]),
             interfaces: BTreeMap::new(),
+            attached: Vec::new(),
+            on_uplinks: Vec::new(),
             has_lost_its_networks: false,
             disk: Disk::default(),
             key_work_takes: Span::ZERO,
@@ -165,7 +170,8 @@ impl Machine {
             roles.lost.get_or_insert_default().extend(config.announce.iter().copied());
             roles.suspended = true;
         }
-        Host { record, filter: config.filter.clone(), interfaces: self.interfaces.clone(), config }
+        let filter = Filter { attached: self.attached.clone(), ..config.filter.clone() };
+        Host { record, filter, interfaces: self.interfaces.clone(), config }
     }
 
     fn settings(&self) -> &Settings {
@@ -205,7 +211,12 @@ impl Machine {
 
     fn facts(&self, now: Time, changed: impl Iterator<Item = IpNet>) -> Facts {
         let routed = changed.map(|prefix| (prefix, self.routes.get(&prefix) > Some(&now))).collect();
-        Facts { routed, guards: Some(self.routes.keys().copied().collect()), ..Facts::default() }
+        Facts {
+            routed,
+            on_uplinks: Some(self.on_uplinks.clone()),
+            guards: Some(self.routes.keys().copied().collect()),
+            ..Facts::default()
+        }
     }
 
     pub fn is_running(&self) -> bool {

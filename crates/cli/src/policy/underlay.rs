@@ -1,0 +1,115 @@
+//! Finds the new networks that would draw the outer packets of `interface` tunnels into the overlay.
+//!
+//! That ends the tunnels, so no later policy can spread to undo it. Neap does not know such a tunnel's endpoint, but
+//! without NAT it is one of the addresses of the host at the far end.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use neap_api::control::errand::{self, Errand, Underlay};
+use neap_api::control::{self, Daemon, Error};
+use neap_api::text::Plain;
+use neap_config::policy::Policy;
+use neap_core::NodeId;
+use neap_packet::is_default;
+
+use super::hazards::{Survey, around};
+
+/// No node is asked later than this.
+const ASK_FOR: Duration = Duration::from_secs(120);
+const MOST_NAMED: usize = 8;
+
+struct Networks {
+    /// Those that are routed already.
+    live: BTreeSet<IpNet>,
+    /// Those that the policy adds or begins to allow, with the nodes that would announce each.
+    new: BTreeMap<IpNet, BTreeSet<u16>>,
+}
+
+impl Networks {
+    fn of(survey: &Survey, policy: &Policy) -> Self {
+        let routes = survey.routes.iter().filter(|it| !it.next_hops.is_empty());
+        let live: BTreeSet<_> =
+            routes.clone().flat_map(|it| &it.prefixes).chain(&survey.status.prefixes).copied().collect();
+        let announced = |policy: &Policy| {
+            let given = policy.nodes.iter().flat_map(|(&id, it)| it.networks().map(move |it| (id, it)));
+            let refused =
+                routes.clone().flat_map(|route| route.refused.iter().map(|&it| (NodeId(route.id), it)));
+            BTreeSet::from_iter(given.chain(refused.filter(|&(id, it)| policy.origins.allow(id, it))))
+        };
+        let mut new = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, network) in &announced(policy) - &survey.held.as_ref().map(announced).unwrap_or_default() {
+            // A default route is used only by the nodes whose own files ask for one.
+            if !live.contains(&network) && !is_default(network) {
+                new.entry(network).or_default().insert(id.0);
+            }
+        }
+        Self { live, new }
+    }
+
+    /// The new network that would take the address. A working tunnel does not end in one that is routed already.
+    fn taking(&self, address: IpAddr) -> Option<(&IpNet, &BTreeSet<u16>)> {
+        let is_live = around(address.into()).any(|it| !is_default(it) && self.live.contains(&it));
+        around(address.into()).find_map(|it| self.new.get_key_value(&it)).filter(|_| !is_live)
+    }
+}
+
+/// One line for each such network. It asks the nodes that have `interface` tunnels, if there is any new network.
+pub fn hazards(daemon: &dyn Daemon, survey: &Survey, policy: &Policy) -> Vec<String> {
+    let networks = Networks::of(survey, policy);
+    let is_concerned = |id: &u16| {
+        !networks.new.is_empty() && policy.nodes.get(&NodeId(*id)).is_some_and(|it| it.has_interfaces)
+    };
+    let asked: Vec<_> = survey.live().map(|it| it.id).filter(is_concerned).collect();
+    let end = daemon.now() + ASK_FOR;
+    let ask = |&id: &u16| {
+        (daemon.now() < end).then(|| control::ask_node::<Underlay>(daemon, Some(id), Errand::Underlay))
+    };
+    let name = |id: u16| Plain(&policy.nodes[&NodeId(id)].name).to_string();
+    let (mut hosts, mut silent) = (BTreeMap::new(), Vec::new());
+    for (&id, answer) in asked.iter().zip(control::for_each(daemon, &asked, ask)) {
+        match answer {
+            Some(Ok(host)) => _ = hosts.insert(id, host),
+            // Version 0.3.0 does not tell its addresses, but it would route the new network too.
+            Some(Err(Error::Refused(why))) if why == errand::UNKNOWN => {
+                _ = hosts.insert(id, Underlay::default())
+            }
+            _ => silent.push(name(id)),
+        }
+    }
+    let tunnels: BTreeSet<_> =
+        survey.map.tunnels.iter().filter_map(|it| Some((it.from_id, it.to_id?))).collect();
+    let mut taken = BTreeMap::<_, Vec<_>>::new();
+    for (&id, host) in &hosts {
+        for address in &host.addresses | &host.on_uplinks {
+            let Some((network, owners)) = networks.taking(address) else { continue };
+            // Every gateway has an address in its own LAN, and tunnels seldom end there unless that is its way out too.
+            let is_own_lan = owners.contains(&id) && !host.on_uplinks.contains(&address);
+            let would_route = |(_, neighbour): &(u16, u16)| {
+                !owners.contains(neighbour)
+                    && hosts
+                        .get(neighbour)
+                        .is_some_and(|it| !it.kept_outside.iter().any(|it| it.contains(&address)))
+            };
+            if !is_own_lan && tunnels.range((id, 0)..=(id, u16::MAX)).any(would_route) {
+                taken.entry(network).or_default().push(format!("{} at {address}", name(id)));
+            }
+        }
+    }
+    let lines = taken.iter().map(|(network, ends)| {
+        format!("{network} would end any `interface` tunnel to {}, and no undo could cross it", list(ends))
+    });
+    let unknown = (!silent.is_empty()).then(|| {
+        format!("these did not say whether their `interface` tunnels end in a new network: {}", list(&silent))
+    });
+    lines.chain(unknown).collect()
+}
+
+fn list(items: &[String]) -> String {
+    match items.split_at(items.len().min(MOST_NAMED)) {
+        (named, []) => named.join(", "),
+        (named, more) => format!("{} and {} more", named.join(", "), more.len()),
+    }
+}
