@@ -151,7 +151,7 @@ impl<'a> Confirmations<'a> {
                     (Reason::CutOff, "every path to it crossed a revoked node".into())
                 }
                 _ => {
-                    (Reason::Unreachable, "it is unreachable, and will get the policy when it returns".into())
+                    (Reason::Unreachable, "it is unreachable, and is offered the policy on its return".into())
                 }
             };
             self.lacks.insert(id, lack);
