@@ -39,7 +39,10 @@ So `sys/src/xdp` has the rings, and the program as instructions.
 | Bug 672 | A program stayed attached though it could have no ring. | It is detached. |
 | Bug 674: unread and stale data counted as missing | A starved hub blamed its ring on 118 tunnels of 200. | Stale data counts as arrived, and nothing is missing while forwarding is behind. |
 
-Those bugs were found by a model that had not written the code.
+Those bugs were found by a model that had not written the code. After the last, three restarts of 200 neighbours on eight crowded cores blamed no ring. They lost 36, 23 and 9% of
+six seconds, and on sockets 6, 12 and 16%. The machine's load varied too much to say whether that differs.
+
+**Not run:** IPsec and VLANs, which this kernel lacks, NAT at the host, an older kernel, and the rings under systemd or as another user than root. The drop-in was only read by `systemd-analyze`.
 
 ## Every run
 
