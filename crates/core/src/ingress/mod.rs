@@ -51,7 +51,7 @@ const SLOWEST_REFRESH: Span = Span::secs(3);
 /// new flows more often and needs recent loads to place them.
 const FASTEST_REFRESH: Span = Span::millis(500);
 /// How often a route with a flow that could be faster looks for a shorter path with room. A route that passes
-/// [`URGENT`] looks more often.
+/// [`URGENT`] looks more often, and so does one in a settling window.
 const REVIEW_EVERY: Span = Span::secs(8);
 /// A flow is urgently slow once its delay is this many times the shortest path's. The promise of Locality
 /// breaks at 2, so this leaves a margin for error.
@@ -209,7 +209,8 @@ impl Entry {
             let (held, urgent) = (route.hold_left(node), is_longer(slowest, URGENT, shortest));
             let review =
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
-            let rested = now - self.reviewed >= if urgent { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
+            let hurries = urgent || route.excused_for(node) > Span::ZERO;
+            let rested = now - self.reviewed >= if hurries { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
             if review && held == Span::ZERO && rested && !is_worth_waiting(node, cx, route.dest) {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }

@@ -59,3 +59,19 @@ fn flows_on_hold_return_to_a_mended_trunk_for_a_modest_gain() {
     let excess_ms = |second: usize| report.series.excess_p99_ms[second].unwrap();
     assert!(excess_ms(24) > 10.0 && excess_ms(35) < 1.0, "{:?}", report.series.excess_p99_ms);
 }
+
+/// The cut sends a flow the long way. Room opens on the middle way while the network settles, and later on the short one.
+#[test]
+fn a_shortcut_in_a_settling_window_leaves_the_route_free() {
+    let mut tunnels = vec![sized("a", "z", 40, 1000)];
+    for (relay, delay_ms, rate_mbit) in [("short", 42, 20), ("middle", 48, 20), ("long", 55, 1000)] {
+        tunnels.extend([sized("a", relay, 1, 1000), sized(relay, "z", delay_ms, rate_mbit)]);
+    }
+    let mut flows = [vec![flow("a", "z", 12.0)], vec![flow("a", "z", 0.02); 30]].concat();
+    for (relay, stop_s) in [("middle", 11.5), ("short", 24.0)] {
+        flows.extend(vec![json!({"from": relay, "to": "z", "rate_mbit": 1, "stop_s": stop_s}); 12]);
+    }
+    let cut = json!([{"at_s": 10, "do": "cut", "a": "a", "b": "z"}]);
+    let report = run(&scenario(40, tunnels.into(), flows.into(), cut));
+    assert!(report.series.excess_p99_ms[38].unwrap() < 1.0, "{:?}", report.series.excess_p99_ms);
+}

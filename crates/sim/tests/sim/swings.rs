@@ -93,7 +93,12 @@ fn a_move_that_topology_excuses_leaves_no_copy_of_the_vector_as_a_detour() {
         // In about one draw of four no flow comes back while that is surely excused, and the draw shows nothing.
         if returns.first().is_some_and(|&at| at < 5.0) {
             returned += 1;
-            assert_eq!(times_of(&scenario, seed, ["detour a to d", "path 2 [b d]"]), [0.0; 0], "seed {seed}");
+            // Only a further return, after the window has closed at 7.5 s, may be pinned.
+            let pinned = times_of(&scenario, seed, ["detour a to d", "path 2 [b d]"]);
+            assert!(
+                pinned.first().is_none_or(|at| *at > 7.5 && returns.contains(at)),
+                "seed {seed}: {pinned:?}"
+            );
         }
     }
     assert!(returned >= 8, "{returned}");

@@ -3,7 +3,7 @@
 //! The hold's timer belongs to the distance vector, so that the next hop and the detours share it. There are
 //! two excuses. One is the settling *window* that follows a change of topology on a path that the flows use.
 //! The other is *growth*: the route's own new flows have made a tunnel overflow. A change that could wait
-//! uses neither excuse, and growth never moves a flow that has already moved within the hold.
+//! never breaks a hold, and growth never moves a flow that has already moved within the hold.
 
 use super::{MOST_DETOURS, Route, carried};
 use crate::ingress::plan::{Move, crosses};
@@ -15,6 +15,8 @@ use crate::routes::SETTLING;
 use crate::wire::{Growth, Hop};
 use crate::{Flow, FlowId, PathId, Span, Time};
 
+/// A window with no more than this left may have closed by the time that the flows move.
+const LEAST_WINDOW: Span = Span::secs(1);
 /// How long the forwarding plane's meter takes to show the full rate of a new flow.
 const METERED_WITHIN: Span = Span::millis(300);
 
@@ -102,8 +104,12 @@ impl Route {
     }
 
     /// Starts the hold for a change that could wait. Returns false if the route is already on hold.
+    ///
+    /// A free route starts none in its settling window. Lost traffic was placed in haste there, and putting that right
+    /// takes several steps.
     pub fn begin_shortcut(&self, node: &mut Node<'_>) -> bool {
-        node.now >= self.hold.held_until && node.routes.begin_hold(node.now, self.dest)
+        let is_correction = self.window(node) > LEAST_WINDOW && self.hold_left(node) == Span::ZERO;
+        is_correction || node.now >= self.hold.held_until && node.routes.begin_hold(node.now, self.dest)
     }
 
     /// Updates the hold for a move off a full tunnel. Returns false if the hold forbids the move. `grown`
