@@ -14,9 +14,10 @@ use neap_packet::path::{LISTENING, Path};
 
 /// A size probe of no size, whose answer tells a test of sizes nothing.
 pub const SCOUT: [u8; 4] = [SIZE_PROBE, 0, 0, 0];
-/// The time between scouts doubles from the first of these to the second.
+/// The time between scouts doubles from the first of these to the second. A scout that crosses a change of keys is
+/// ignored, so two must fit into the 10 s that a repair may take.
 const FIRST_PAUSE: Span = Span::secs(1);
-const LONGEST_PAUSE: Span = Span::secs(8);
+const LONGEST_PAUSE: Span = Span::secs(4);
 /// A view of the siblings asks the routing table about each of them, so it is kept for this long for each.
 const KEPT_PER_SIBLING: Span = Span::millis(100);
 
