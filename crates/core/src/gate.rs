@@ -13,9 +13,13 @@ use std::collections::BTreeMap;
 use crate::{LinkId, Span, Time};
 
 /// A neighbour from which nothing has come in this time is taken to be absent. That is longer than the round trip
-/// of any tunnel for which Repair is promised. It is no longer still, because every restart beside a dead peer
+/// of any tunnel for which Repair is promised. It is no longer still, because every crash beside a dead peer
 /// waits this long.
-const WAIT_FOR_SIGN_OF_LIFE: Span = Span::secs(3);
+pub(crate) const WAIT_FOR_SIGN_OF_LIFE: Span = Span::secs(3);
+/// No path over land, sea or one satellite takes longer. It stands for a round trip that was never measured.
+pub(crate) const LONGEST_ROUND_TRIP: Span = Span::millis(800);
+/// What a neighbour's host needs to answer a call.
+const TIME_TO_ANSWER: Span = Span::millis(10);
 /// The longest that the gate waits for the table of a neighbour that is alive. A table usually takes under a
 /// second, but a slow or flooded tunnel needs several. The promise of Repair allows 10 s in all.
 const WAIT_FOR_TABLE: Span = Span::secs(6);
@@ -44,11 +48,15 @@ pub(crate) struct Gate {
     stalled: Span,
     /// For some links, another to the same neighbour. A table that comes by that one counts for both.
     pub stand_ins: BTreeMap<LinkId, LinkId>,
+    /// The links that the last run had found dead and that have been silent since, each with its last round trip. Such a
+    /// neighbour may have come back just now, so it gets the time to answer once.
+    pub dead: BTreeMap<LinkId, Span>,
 }
 
 impl Gate {
     /// Notes a sign of life on the link, and whether the link is now in an epoch.
     pub fn hear(&mut self, now: Time, link: LinkId, in_epoch: bool) {
+        self.dead.remove(&link);
         self.first_answer = self.first_answer.or(in_epoch.then_some(now));
         self.alive.extend(self.first_answer.and(Some((link, now))));
     }
@@ -71,7 +79,9 @@ impl Gate {
         let waited = self.first_answer.map_or(Span::ZERO, |since| now - since);
         let patience = WAIT_FOR_SIGN_OF_LIFE + lateness;
         let wait = |it: Awaited| match self.alive.get(&it.link) {
-            None => patience,
+            None => self.dead.get(&it.link).map_or(patience, |&round_trip| {
+                patience.min(round_trip + Span(round_trip.0 / 4) + TIME_TO_ANSWER + lateness)
+            }),
             Some(&heard) if now - heard >= patience => WAIT_FOR_TABLE,
             Some(_) if it.is_neighbour_late => WAIT_FOR_LATE_TABLE,
             Some(_) => (WAIT_FOR_TABLE + self.stalled * STALL_WEIGHT).min(WAIT_FOR_LATE_TABLE),

@@ -8,7 +8,7 @@ use neap_config::Config;
 use neap_core::wire::Pause;
 use neap_core::{Event, LinkId, NodeId, Record, Router, Span, Time};
 use neap_host::Host;
-use neap_plane::{Envelope, Snapshot, Unsent};
+use neap_plane::{Envelope, RESTART_WAIT, Snapshot, Unsent};
 
 use crate::answers::{CensusClients, Errands, Test, View, Whys, tell};
 use crate::context::Context;
@@ -237,7 +237,9 @@ impl Node {
         for initiation in handover.initiations(now) {
             self.peers.handle_handshake(&mut self.cx, now, &initiation);
         }
-        self.peers.resume_spares(&mut self.cx.router, &handover.spares);
+        if now - Time(handover.written_us) < RESTART_WAIT {
+            self.peers.resume_gate(&mut self.cx.router, &handover.spares, &handover.dead);
+        }
     }
 
     fn receive(&mut self, now: Time, envelope: Envelope, datagram: &[u8]) {

@@ -47,6 +47,7 @@ use self::host_delay::Host;
 use self::rest::RESTING_PATIENCE;
 use self::sample::Diagnosis;
 use self::shun::Shun;
+use crate::gate::{LONGEST_ROUND_TRIP, WAIT_FOR_SIGN_OF_LIFE};
 use crate::rivals::RivalCost;
 use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding, PathSkew};
 use crate::{
@@ -96,6 +97,9 @@ pub(crate) struct Link {
     /// The neighbour has said that it is about to stop. Until this time, neither that nor its return says anything
     /// against the tunnel.
     restart_until: Time,
+    /// When the last epoch ended, and its last round trip.
+    down_since: Time,
+    last_round_trip: Span,
     next_sender: SegmentSender,
     rival: Option<RivalCost>,
 }
@@ -179,6 +183,8 @@ impl Link {
             reviewed: Condition::Sound,
             may_carry_data: false,
             restart_until: Time(0),
+            down_since: now,
+            last_round_trip: LONGEST_ROUND_TRIP,
             next_sender: SegmentSender::default(),
             rival,
         }
@@ -266,6 +272,10 @@ impl Link {
         let epoch = self.epoch.take()?;
         (self.nonce, self.neighbour_nonce, self.echo, self.hello_due) = (nonce, 0, None, now);
         self.next_sender = epoch.sender.successor();
+        self.down_since = now;
+        if epoch.delay.rtt() > Span::ZERO {
+            self.last_round_trip = epoch.delay.rtt();
+        }
         self.may_carry_data |= epoch.has_sent_data();
         self.capacity.end_epoch(now);
         self.skew.end_epoch();
@@ -499,6 +509,17 @@ impl Link {
 
     pub fn is_resting(&self) -> bool {
         self.epoch.as_ref().is_some_and(|epoch| epoch.rest.is_resting())
+    }
+
+    /// The link's last round trip, if it has been down for as long as a restart gate would wait, and not for a restart.
+    pub fn round_trip_if_dead(&self, now: Time) -> Option<Span> {
+        let is_dead = self.epoch.is_none() && now - self.down_since >= WAIT_FOR_SIGN_OF_LIFE;
+        (is_dead && now >= self.restart_until).then_some(self.last_round_trip)
+    }
+
+    /// Takes what [`Self::round_trip_if_dead`] gave in the last run.
+    pub fn resume_dead(&mut self, round_trip: Span) {
+        (self.down_since, self.last_round_trip) = (Time(0), round_trip);
     }
 
     /// Wakes the link if it is resting and needs watching, and makes its hello due if it wants one. `hellos`

@@ -199,6 +199,7 @@ impl Router {
         self.uplinks.forget(now, link, &mut self.links);
         self.census.former.remove(&link);
         self.gate.stand_ins.clear();
+        self.gate.dead.remove(&link);
         self.links_in_use -= usize::from(self.links.get_mut(link.index()).and_then(Option::take).is_some());
         // No route may name the link by the time that its number is used again.
         self.routes.choose(now);

@@ -2,7 +2,7 @@
 
 use super::Router;
 use crate::link::LAST_RESORT;
-use crate::{LinkId, Meter, Metric, NodeId, SavedPath, Time};
+use crate::{LinkId, Meter, Metric, NodeId, SavedPath, Span, Time};
 
 impl Router {
     /// The neighbour has said that it is about to stop. If it then ends the epoch and is back by `until`, the link has
@@ -15,6 +15,18 @@ impl Router {
     /// neighbour's table only by the first.
     pub fn resume_spare_link(&mut self, spare: LinkId, used: LinkId) {
         self.gate.stand_ins.insert(spare, used);
+    }
+
+    /// The link's last round trip, if its neighbour is dead. It may be asked after the goodbye.
+    pub fn round_trip_if_dead(&self, now: Time, link: LinkId) -> Option<Span> {
+        self.links.get(link.index())?.as_ref()?.round_trip_if_dead(now)
+    }
+
+    /// Says that a run which has only just stopped found the link [dead](Self::round_trip_if_dead). The restart gate then waits
+    /// little more than that round trip for a sign of life.
+    pub fn resume_dead_link(&mut self, link: LinkId, round_trip: Span) {
+        self.link_mut(link).into_iter().for_each(|link| link.resume_dead(round_trip));
+        self.gate.dead.insert(link, round_trip);
     }
 
     /// What this node's own drain adds to each of its routes.

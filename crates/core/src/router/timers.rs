@@ -80,12 +80,20 @@ impl Router {
         let is_synced = |id: &LinkId| {
             self.links[id.index()].iter().any(|link| link.epoch.as_ref().is_some_and(|it| it.synced))
         };
+        let neighbour = |id| self.routes.table.port(id).map(|port| port.neighbour);
+        // A tunnel may lead to another node than it did in the last run.
+        let stand_in = |id| {
+            self.gate
+                .stand_ins
+                .get(&id)
+                .filter(|&&used| neighbour(id).is_none_or(|it| Some(it) == neighbour(used)))
+        };
         let links = (0..).map(LinkId).zip(&self.links).filter_map(|(id, link)| {
             let link = link.as_ref().filter(|link| link.carrier)?;
             let epoch = link.epoch.as_ref();
             Some(Awaited {
                 link: id,
-                is_synced: is_synced(&id) || self.gate.stand_ins.get(&id).is_some_and(is_synced),
+                is_synced: is_synced(&id) || stand_in(id).is_some_and(is_synced),
                 is_neighbour_late: epoch.is_some_and(|it| Grace::shows_lateness(it.liveness.grace)),
             })
         });

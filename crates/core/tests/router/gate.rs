@@ -62,3 +62,12 @@ fn a_dead_neighbour_holds_the_gate_up_for_three_seconds() {
     net.restart(0, id(0));
     net.run_until(3_300, |net| net.nodes[0].router.table().transit());
 }
+
+#[test]
+fn one_neighbours_table_does_not_count_for_a_spare_link_that_now_leads_to_another() {
+    let mut net = Net::new(&[(0, 1, 100), (0, 2, 130), (2, 3, 1)]);
+    net.run(15_000);
+    net.restart(0, id(0));
+    net.nodes[0].router.resume_spare_link(LinkId(1), LinkId(0));
+    opens_only_with_the_far_table(&mut net);
+}

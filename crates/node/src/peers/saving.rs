@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use neap_api::units::MBIT;
-use neap_core::{LinkId, Router, Time};
+use neap_core::{LinkId, Router, Span, Time};
 use neap_packet::path::{LISTENING, Path};
 use neap_packet::sizing::Sizing;
 use neap_tunnel::Dialer;
@@ -11,7 +11,7 @@ use neap_tunnel::Dialer;
 use super::Peers;
 use super::peer::Peer;
 use crate::context::{Context, Outputs};
-use crate::saved::{KnownPath, TunnelFaults, Update};
+use crate::saved::{KnownPath, TunnelFaults, Update, identities};
 
 impl Peers {
     fn by_name<T>(&self, value: impl Fn(LinkId, &Peer) -> Option<T>) -> BTreeMap<String, T> {
@@ -62,16 +62,30 @@ impl Peers {
         }
     }
 
-    /// Takes the last run's spare tunnels, by the one that was in use to the same neighbour. Traffic waits only
-    /// for that one, so it is dialled first.
-    pub fn resume_spares(&mut self, router: &mut Router, spares: &BTreeMap<String, Vec<String>>) {
-        let links = self.by_name(|link, _| Some(link));
-        for (&used, names) in spares.iter().filter_map(|(used, names)| Some((links.get(used)?, names))) {
-            names
+    /// The tunnel's interface, or its ends and key. Unlike its name, this changes if it is configured to lead elsewhere.
+    pub fn identity(&self, link: LinkId) -> String {
+        identities(&self.get(link).kind).concat()
+    }
+
+    /// Tells the restart gate of the last run's spare and dead tunnels, as the handover has them. The tunnels that traffic
+    /// waits for are dialled first.
+    pub fn resume_gate(
+        &mut self,
+        router: &mut Router,
+        spares: &BTreeMap<String, Vec<String>>,
+        dead: &BTreeMap<String, u32>,
+    ) {
+        let links: BTreeMap<_, _> = self.iter().map(|(link, _)| (self.identity(link), link)).collect();
+        for (&used, spares) in spares.iter().filter_map(|(used, spares)| Some((links.get(used)?, spares))) {
+            spares
                 .iter()
-                .filter_map(|name| links.get(name))
+                .filter_map(|it| links.get(it))
                 .for_each(|&spare| router.resume_spare_link(spare, used));
             self.queue_dial(used);
+        }
+        for (&link, &round_trip_us) in dead.iter().filter_map(|(it, us)| Some((links.get(it)?, us))) {
+            router.resume_dead_link(link, Span(round_trip_us.into()));
+            self.queue_dial(link);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What a daemon that stops leaves with the keeper, so that the next one need not ask for it.
 //!
-//! It holds no key, and nothing that is used as a next hop. The next daemon runs without it too, but loses the packets that were waiting.
+//! It holds no secret, and nothing that is used as a next hop. The next daemon runs without it too, but loses the packets that were waiting.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv6Addr, SocketAddrV6};
@@ -32,8 +32,11 @@ pub struct Handover {
     pub last_resorts: BTreeSet<u16>,
     /// By destination, the paths of the host's flows, if some took a detour. Each comes with its first peer's name.
     pub detours: BTreeMap<u16, Vec<(String, SavedPath)>>,
-    /// By the peer that was the way to a neighbour, the other peers that led to the same one.
+    /// By the tunnel that was the way to a neighbour, the others that led to the same one. Each is given by its
+    /// [identity](crate::peers::Peers::identity).
     pub spares: BTreeMap<String, Vec<String>>,
+    /// The tunnels that were dead, likewise, each with its last round trip in microseconds.
+    pub dead: BTreeMap<String, u32>,
     /// The ids of the nodes that were restarting too.
     pub restarting: BTreeSet<u16>,
     /// The host's packets that were still waiting, in Base64, and when each came.

@@ -186,9 +186,12 @@ impl Shutdown {
     fn leave_host(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
         cx.plane.leave_host();
         self.handover.unread_since_us = Some(now.0);
-        for (peer, used) in peers.iter().filter_map(|(link, peer)| Some((peer, used_instead(cx, link)?))) {
-            self.handover.spares.entry(peers.get(used).name.clone()).or_default().push(peer.name.clone());
+        let mut spares = BTreeMap::<_, Vec<_>>::new();
+        for (spare, used) in peers.iter().filter_map(|(link, _)| Some((link, used_instead(cx, link)?))) {
+            spares.entry(used).or_default().push(peers.identity(spare));
         }
+        self.handover.spares =
+            spares.into_iter().map(|(used, spares)| (peers.identity(used), spares)).collect();
         let name = |path: SavedPath| (peers.get(path.link).name.clone(), path);
         for (dest, paths) in cx.router.save_detours(now, &cx.plane.meters(now, peers.meters())) {
             self.handover.detours.insert(dest.0, paths.into_iter().map(name).collect());
@@ -202,7 +205,12 @@ impl Shutdown {
         }
         self.stage = Stage::Gone;
         let [packets, relayed] = cx.plane.waiting.take_all().map(Handover::encode_packets);
+        let dead = peers.iter().filter_map(|(link, _)| {
+            let round_trip_us = cx.router.round_trip_if_dead(now, link)?.0.try_into().ok()?;
+            Some((peers.identity(link), round_trip_us))
+        });
         Some(Handover {
+            dead: dead.collect(),
             written_us: now.0,
             faults: peers.faults(&cx.router),
             packets,

@@ -12,8 +12,8 @@ use neap_core::NodeId;
 use neap_packet::{Guards, Holding, Owner, SavedAnycast};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::peers::TunnelFaults;
 pub use self::peers::{KnownPath, KnownPeer, SavedPeers};
+pub(crate) use self::peers::{TunnelFaults, identities};
 
 /// By peer, the configured address beyond a router at which its tunnel last worked, and the host's own address then.
 pub type Reached = BTreeMap<String, (IpAddr, IpAddr)>;

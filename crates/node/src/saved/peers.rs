@@ -53,7 +53,7 @@ pub struct TunnelFaults {
     pub lossy: BTreeMap<String, f64>,
 }
 
-fn identities(kind: &PeerKind) -> Vec<String> {
+pub(crate) fn identities(kind: &PeerKind) -> Vec<String> {
     match kind {
         PeerKind::Interface(name) => vec![format!("interface {name}")],
         PeerKind::Encrypted { endpoint, bind, .. } => {

@@ -3,7 +3,7 @@
 use neap_api::control::PeerState;
 use neap_core::Span;
 
-use crate::network::{Network, Shaper, StreamId, length};
+use crate::network::{Network, Shaper, StreamId, length, underlay_address};
 
 const ANYCAST: [&str; 2] = ["10.53.0.1", "fd53::1"];
 
@@ -357,4 +357,51 @@ fn a_drained_node_with_a_dead_peer_holds_its_packets_no_longer_for_that() {
         assert_eq!(network.lost(&[stream]), 0);
     }
     assert!(network[stream].longest_wait() < Span::millis(300), "{:?}", network[stream].longest_wait());
+}
+
+/// Node 1 relays between 2 and 3. Node 4, which is 40 ms away, has been dead for a while.
+fn relay_with_a_dead_peer() -> Network {
+    let mut network = Network::new(4, &[]);
+    network.plug_delayed(&[(1, 2, 1), (1, 3, 1), (1, 4, 40)]);
+    network.start_all();
+    network.run_for(Span::secs(2));
+    network.crash(4);
+    network.run_for(Span::secs(10));
+    network
+}
+
+fn time_from_start_to_transit(network: &mut Network) -> Span {
+    let began = network.now;
+    network.start(1);
+    network.until("it relays", |network| network.status(1).transit);
+    network.now - began
+}
+
+#[test]
+fn an_orderly_restart_waits_one_round_trip_for_a_dead_peer_and_a_crash_three_seconds() {
+    let mut network = relay_with_a_dead_peer();
+    for _ in 0..3 {
+        network.stop(1);
+        let waited = time_from_start_to_transit(&mut network);
+        assert!(waited < Span::millis(250), "{waited:?}");
+    }
+    network.crash(1);
+    assert!(time_from_start_to_transit(&mut network) >= Span::secs(3));
+}
+
+#[test]
+fn a_dead_peer_that_comes_back_during_a_restart_is_heard_before_anything_is_relayed() {
+    let mut network = relay_with_a_dead_peer();
+    network.stop(1);
+    network.start(4);
+    time_from_start_to_transit(&mut network);
+    assert_eq!(network.status(1).peers_up, 3);
+}
+
+#[test]
+fn a_dead_peer_that_has_a_new_endpoint_gets_the_whole_wait() {
+    let mut network = relay_with_a_dead_peer();
+    network.stop(1);
+    network[1].config = network[1].config.replace(&underlay_address(4).to_string(), "198.19.0.4");
+    assert!(time_from_start_to_transit(&mut network) >= Span::secs(3));
 }

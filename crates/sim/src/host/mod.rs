@@ -253,6 +253,7 @@ impl Group {
             (link.heard_life, link.narrow) = (0, <_>::default());
             link.counts.restart(link.wire.sent(now));
         }
+        node.handover.resume_dead(&mut router, now);
         (node.router, node.size_probes) = (Some(router), <_>::default());
         node.life += 1;
         node.ports_before_pause = None;
@@ -401,6 +402,7 @@ impl Group {
         let node = &mut self.nodes[usize::from(index)];
         let Some(router) = &node.router else { return };
         if node.leaving && router.has_left() {
+            node.handover.save_dead(router, node.links.len(), (now, node.clock.read(now)));
             return self.end_process(now, index);
         }
         let due = node.clock.when(router.deadline()).max(now + WAKE_LATENCY);

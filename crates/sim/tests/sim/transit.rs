@@ -1,4 +1,4 @@
-//! Nodes that never relay, and drained ones.
+//! Nodes that never relay, drained ones, and when a restarted one begins to.
 
 use neap_scenario::Scenario;
 use serde_json::{Value, json};
@@ -86,4 +86,24 @@ fn no_detour_crosses_a_drained_node_that_the_vector_avoids() {
     let tunnels = json!([tunnel("a", "s", 1), tunnel("s", "b", 1), tunnel("a", "b", 20)]);
     let report = run(&with_drained(scenario(120, tunnels, json!(flows), json!([])), "s"));
     assert!(report.last_minute.loss > 0.1, "{report}");
+}
+
+/// The relay's last run found `far` dead, but the judge knows that it is there for the whole of the next.
+#[test]
+fn a_restarted_relay_waits_for_a_dead_neighbour_that_has_just_come_back() {
+    for far_ms in [1, 20, 150, 390] {
+        let tunnels =
+            json!([tunnel("a", "relay", 1), tunnel("relay", "b", 1), tunnel("relay", "far", far_ms)]);
+        for back_at_s in [20.7, 20.99, 21.0] {
+            let events = [
+                (12.0, "kill", "far"),
+                (18.0, "stop", "relay"),
+                (back_at_s, "start", "far"),
+                (21.0, "start", "relay"),
+            ]
+            .map(|(at_s, what, node)| json!({"at_s": at_s, "do": what, "node": node}));
+            let report = run(&scenario(35, tunnels.clone(), json!([flow("a", "b", 1.0)]), json!(events)));
+            assert_eq!(report.early_transit, 0, "{far_ms} ms away, back at {back_at_s} s: {report}");
+        }
+    }
 }

@@ -24,8 +24,8 @@ use self::commands::{Job, Threads, Wait};
 pub use self::host_clock::HostClock;
 use self::machine::Machine;
 pub use self::stream::{Stream, StreamId};
-pub use self::wire::{Shaper, length};
-use self::wire::{Wire, underlay_address};
+use self::wire::Wire;
+pub use self::wire::{Shaper, length, underlay_address};
 
 /// From the exit of one daemon to the first turn of the next, if that is started at once.
 const START_TAKES: Span = Span::millis(30);
