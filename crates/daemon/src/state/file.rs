@@ -1,12 +1,15 @@
 //! The state's file. It is never written over another node's state, nor over what could not be read.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail, ensure};
+use ipnet::IpNet;
 use neap_core::NodeId;
+use neap_node::saved::KnownNode;
 use serde::{Deserialize, Serialize};
 
 use super::contents::State;
@@ -25,6 +28,17 @@ struct Stored {
     run: Option<u32>,
     #[serde(flatten)]
     state: State,
+}
+
+/// The file with its two long lists taken out. Serde would buffer and copy them at each level of flattening.
+#[derive(Deserialize)]
+struct Parts {
+    #[serde(default)]
+    nodes: BTreeMap<String, KnownNode>,
+    #[serde(default)]
+    guards: Vec<IpNet>,
+    #[serde(flatten)]
+    rest: Stored,
 }
 
 enum Found {
@@ -167,7 +181,8 @@ fn load(path: &Path, id: NodeId) -> Found {
     let read = || {
         let mut bytes = Vec::new();
         File::open(path)?.take(MAX_SIZE).read_to_end(&mut bytes)?;
-        let mut stored: Stored = serde_json::from_slice(&bytes)?;
+        let Parts { nodes, guards, rest: mut stored } = serde_json::from_slice(&bytes)?;
+        (stored.state.node.nodes, stored.state.host.guards) = (nodes, guards);
         if let Some(other) = stored.id.filter(|&owner| owner != id.0) {
             return Ok(Found::Theirs(other));
         }

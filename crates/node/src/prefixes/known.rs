@@ -66,20 +66,13 @@ impl KnownNodes {
         }
     }
 
-    /// Gives the directory the last run's guards, and adds their prefixes to the `inherited` ones. Returns their nodes.
-    pub fn resume(
-        &mut self,
-        cx: &Context,
-        now: Time,
-        directory: &mut Directory,
-        inherited: &mut BTreeMap<IpNet, bool>,
-    ) -> Vec<NodeId> {
+    /// Gives the directory the last run's guards. Returns their nodes, in the order in which their prefixes are to be inherited.
+    pub fn resume(&mut self, cx: &Context, now: Time, directory: &mut Directory) -> Vec<NodeId> {
         let mut nodes: Vec<_> = self.nodes.iter().filter(|(node, _)| **node != cx.config.id).collect();
         // A prefix was reachable if any of its nodes was, so those come last.
         nodes.sort_by_key(|(_, known)| !known.unreachable);
         for &(&node, known) in &nodes {
             directory.restore_guards(node, known.guards());
-            inherited.extend(known.prefixes.iter().map(|prefix| (prefix.trunc(), !known.unreachable)));
             if let Some(then) = known.lost_at {
                 let ago = unix_time(cx).saturating_sub(Duration::from_secs(then));
                 directory.resume_wait(now, node, Span(ago.as_micros() as u64));

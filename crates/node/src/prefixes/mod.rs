@@ -38,6 +38,8 @@ const REVIEW_EVERY: Span = Span::secs(1);
 const BRIDGED_FOR: Span = Span::secs(3);
 /// After a restart, records are taken in for so many prefixes at a time, which is some 10 ms of work.
 const PREFIXES_AT_ONCE: usize = 8192;
+/// The first routes need several turns, so the slices begin this small and then double.
+const FIRST_SLICE: usize = 512;
 
 pub struct Prefixes {
     me: NodeId,
@@ -53,6 +55,8 @@ pub struct Prefixes {
     known: KnownNodes,
     /// The nodes whose first record of this run has yet to be read, each after its number of prefixes.
     unread: BTreeSet<(usize, NodeId)>,
+    /// How many of their prefixes are taken in at a time.
+    slice: usize,
     anycast: Anycast,
     conflicts: Conflicts,
     endpoints: Endpoints,
@@ -88,6 +92,7 @@ impl Prefixes {
             bridged: BTreeMap::new(),
             known: KnownNodes::new(saved.nodes),
             unread: BTreeSet::new(),
+            slice: FIRST_SLICE,
             anycast: Anycast::new(saved.chosen, saved.anycast),
             conflicts: Conflicts::default(),
             endpoints: Endpoints::new(saved.reached),
@@ -104,28 +109,36 @@ impl Prefixes {
         cx: &mut Context,
         now: Time,
         is_restart: bool,
-        mut inherited: BTreeMap<IpNet, bool>,
+        inherited: BTreeMap<IpNet, bool>,
         connections: Option<&[u8]>,
     ) {
-        let restored = self.known.resume(cx, now, &mut self.directory, &mut inherited);
         self.directory.reserve(inherited.len());
-        let are_many = inherited.len() > PREFIXES_AT_ONCE;
-        for (prefix, was_reachable) in inherited.into_iter().filter(|it| cx.config.filter.check(it.0).is_ok())
-        {
-            self.directory.inherit(now, prefix, was_reachable);
-        }
+        // Each node's record is read right after its prefixes are inherited, while those are in the processor's cache.
+        let restored = self.known.resume(cx, now, &mut self.directory);
         for &node in &restored {
+            let known = &self.known.all()[&node];
+            for prefix in
+                known.prefixes.iter().map(IpNet::trunc).filter(|&it| cx.config.filter.check(it).is_ok())
+            {
+                self.directory.inherit(now, prefix, !known.unreachable);
+            }
             self.known
                 .reachable_addresses(node)
                 .for_each(|address| self.directory.resume_address(address, node));
+            self.read_record(cx, now, node);
         }
+        for (prefix, was_reachable) in inherited {
+            if !self.directory.has_inherited(prefix) && cx.config.filter.check(prefix).is_ok() {
+                self.directory.inherit(now, prefix, was_reachable);
+            }
+        }
+        let are_many = self.directory.backlog() > PREFIXES_AT_ONCE;
         if is_restart {
             self.anycast.resume_choices(&mut self.directory);
         }
         if restored.is_empty() {
             self.guard_the_revoked(cx, now, &BTreeSet::new());
         }
-        restored.into_iter().for_each(|node| self.read_record(cx, now, node));
         if let Some(mirror) = connections {
             self.anycast.complete_connections(mirror, |address| self.known.reachable_owner(address));
         }
@@ -274,7 +287,7 @@ impl Prefixes {
     /// The node's record has come, changed or gone. A restart brings all records at once, and the packets for the first
     /// need not wait for the last. Until its turn, a node is awaited just as if its record were still on its way.
     pub fn record_changed(&mut self, cx: &mut Context, now: Time, node: NodeId) {
-        if self.directory.is_unheard(node) && self.directory.backlog() >= PREFIXES_AT_ONCE {
+        if self.directory.is_unheard(node) && self.directory.backlog() >= self.slice {
             self.unread.insert((self.directory.prefixes(node).len(), node));
         } else {
             self.read_record(cx, now, node);
@@ -352,7 +365,10 @@ impl Prefixes {
         if now >= self.next_refresh(cx) {
             self.refreshed = now;
             self.is_urgent = false;
-            let most = self.directory.backlog() + PREFIXES_AT_ONCE;
+            let most = self.directory.backlog() + self.slice;
+            if !self.unread.is_empty() {
+                self.slice = PREFIXES_AT_ONCE.min(2 * self.slice);
+            }
             while self.directory.backlog() < most
                 && let Some((_, node)) = self.unread.pop_first()
             {

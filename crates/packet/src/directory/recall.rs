@@ -92,6 +92,10 @@ impl Directory {
         self.dirty.insert(prefix);
     }
 
+    pub fn has_inherited(&self, prefix: IpNet) -> bool {
+        self.recall.inherited.contains(&prefix)
+    }
+
     /// Makes room for so many prefixes to be inherited.
     pub fn reserve(&mut self, count: usize) {
         self.entries.reserve(count);
