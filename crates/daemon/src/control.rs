@@ -27,6 +27,8 @@ use crate::state::Store;
 /// Between looks at whether forwarding has caught up. The pause grows, since each look takes time from a host that lacks it.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(16);
+/// So many pieces of key work take a few milliseconds, and answer the calls of 32 neighbours.
+const FIRST_KEY_WORK: usize = 64;
 /// How long a daemon that has said goodbye waits for its disk. Packets wait meanwhile.
 const LAST_WRITE: Duration = Duration::from_millis(200);
 
@@ -102,8 +104,22 @@ impl ControlThread {
             has_exited: false,
             lag: ReadingLag::default(),
         };
-        thread.carry_out_all();
+        thread.carry_out_first();
         Ok((thread, unsent))
+    }
+
+    /// Answers the first calls on this thread, so that the answers travel while the keeper and the other threads start.
+    fn carry_out_first(&mut self) {
+        let mut room = FIRST_KEY_WORK;
+        while let Some(output) = self.node.poll_output(sys::now()) {
+            match output {
+                Output::KeyWork(work) if room > 0 => {
+                    room -= 1;
+                    self.node.handle(clocks(), Input::KeyWorkDone(work.run()));
+                }
+                output => self.carry_out(output),
+            }
+        }
     }
 
     /// Runs until the node has left the network, or another thread fails.
