@@ -67,3 +67,5 @@ before the first packet, at about 2 µs a prefix.
 
 An exit's client with 10,000 prefixes was restarted in order on a crowded machine, with `nft flush ruleset` between its two daemons. Three of its twelve flows, each to another node, lost the same
 number of packets: 85, in 0.42 s. Nothing leaked, and no counters were taken. It did not recur in 48 like restarts, half of them beside busy loops, nor in 39 without the flush.
+
+[A dead peer at the restart gate](a-dead-peer-at-the-gate.md) has the review of the stand-ins, and further steps for the prefixes.
