@@ -91,7 +91,7 @@ fn the_figures_agree_with_a_games_record_through_a_spike_bursts_and_a_cut_and_ou
         rows.contains(&Row { lacking_minutes: rows[0].lacking_minutes, ..row }) && unsaved.is_none(),
         "{rows:?}"
     );
-    assert!(lacking.iter().all(|it| it.reason != Reason::Restart), "{lacking:?}");
+    assert!(lacking.iter().all(|it| matches!(it.reason, Reason::Down | Reason::HostLate)), "{lacking:?}");
 }
 
 #[test]
