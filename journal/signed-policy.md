@@ -38,6 +38,8 @@ The price is 3 s more for a start after a crash, if any peer is dead. A node wit
 | 633 | The fix of 630 only closes a tunnel. It also hid the other side from the census, so a later policy lifted the revocation with no option and the words "changes only the version". | `neap apply` asks the nodes at the edge for conflicting peers. For a real partition, see below. |
 | 634 | The fix of 631 can set the owner's record aside, as `neap forget` does. A node then forgot itself, and `neap apply` called it unreachable. The old record also came back with the route, and 3 of 8 fleets were still broken 8 s after the undo. | The taken networks are remembered instead, and 16 of 16 recovered. |
 | 635 | The prefixes of 627 can come from the inventory. They leaked again once the node had moved to `revoked_ids`. | They are carried from policy to policy. |
+| 685 | Before a first policy there are no tenants. A fleet that had them in its files needed `--force`. | Their digest is compared with the policy's. |
+| 686 | The fix of 632 can leave a node's own addresses in use. Those may be tenants' too, and 3 of 3 pings crossed. | Until a policy comes they are in a tenant of their own, which reaches nothing. Keeping the tenants in the files was dropped, as those go stale. |
 
 ## A network around the tunnels' endpoints (bug 631)
 

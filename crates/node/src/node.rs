@@ -71,7 +71,6 @@ impl Node {
         if !config.transit {
             router.refuse_transit();
         }
-        plane.traffic.tenants.configure(&config.tenants);
         plane.traffic.classes.configure(&config.classes);
         let (routed, log, out) = Default::default();
         let mut cx = Context { config, router, routed, plane, started: now, wall, log, out };
@@ -276,7 +275,7 @@ impl Node {
         let old = self.cx.plane.snapshot.load_full();
         self.cx.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
         self.prefixes.reconfigure(&config);
-        self.cx.plane.traffic.tenants.configure(&config.tenants);
+        self.policies.enforce_tenants(&self.cx, &config);
         self.cx.plane.traffic.classes.configure(&config.classes);
         if let Some((old, new)) = self.cx.config.policy.clone().zip(config.policy.as_ref()) {
             self.prefixes.forget_taken_networks(&mut self.cx, now, &old, new);
@@ -321,7 +320,7 @@ impl Node {
                 (roles.suspended, roles.lost) = (true, None);
                 record.withdrawn.clear();
             }
-            if self.policies.is_uninstructed() {
+            if self.policies.is_uninstructed(&self.cx.config) {
                 record.prefixes.truncate(roles.addresses.into());
             }
         }

@@ -3,6 +3,9 @@
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 
+/// The tenant that has a node's addresses to itself, until a policy says whose they are.
+pub const NO_POLICY_YET: &str = "(no policy yet)";
+
 /// A policy's file, compressed with DEFLATE. In JSON it is in Base64.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]

@@ -4,13 +4,14 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
-use neap_api::control::policy::hex;
+use neap_api::control::policy::{NO_POLICY_YET, hex};
+use neap_api::control::tenants::digest_text;
 use neap_api::control::{Route, Status};
 use neap_api::map::{FleetMap, Node, NodeState};
 use neap_api::text::Plain;
 use neap_config::policy::{Member, Policy};
 use neap_core::NodeId;
-use neap_packet::{Tenant, is_default};
+use neap_packet::{Tenant, TenantRules, is_default};
 
 /// The fleet as one daemon finds it.
 pub struct Survey {
@@ -54,10 +55,21 @@ impl Survey {
         lines.extend(
             lost.map(|it| format!("{} is live at {}, and would be cut off", it.prefix, Plain(it.name))),
         );
-        lines.extend(isolated(self.held.as_ref().map_or(&[], |it| &it.tenants), &new.tenants, &kept));
+        if self.may_be_parted_by(&new.tenants) {
+            lines.extend(isolated(self.held.as_ref().map_or(&[], |it| &it.tenants), &new.tenants, &kept));
+        }
         lines.extend(diverted(self.held.as_ref(), new, &announced));
         lines.extend(self.unknown_keys(new, &revoked));
         lines
+    }
+
+    /// A first policy parts nothing if the daemon has those tenants already, from its former file, or carries no
+    /// traffic until it has a policy.
+    fn may_be_parted_by(&self, tenants: &[Tenant]) -> bool {
+        let is_waiting = self.status.tenants.listed.iter().any(|it| it.name == NO_POLICY_YET);
+        self.held.is_some()
+            || !is_waiting
+                && self.status.tenants.digest != TenantRules::new(tenants).digest().map(digest_text)
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Node> {

@@ -16,12 +16,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use neap_api::control::PeerState;
-use neap_api::control::policy::{PolicyStatus, Refused, hex};
+use neap_api::control::policy::{NO_POLICY_YET, PolicyStatus, Refused, hex};
 use neap_api::text::Plain;
 use neap_config::Config;
 use neap_config::policy::OVERLOOKS;
 use neap_core::wire::{HeldPolicy, Introduction, PolicyFrame, PolicySummary, Versions};
 use neap_core::{LinkId, Span, Time};
+use neap_packet::Tenant;
 use neap_plane::Envelope;
 
 use self::catch_up::CatchUp;
@@ -103,14 +104,29 @@ impl Policies {
             stored: None,
             next_review: own.map_or(Time::NEVER, |_| now),
         };
+        policies.enforce_tenants(cx, &cx.config);
         policies.publish_versions(cx);
         policies
     }
 
     /// Whether the node has had nothing, since its start, to tell it of the fleet's tenants. It must then serve no network,
     /// as it could not keep them apart. A node that takes up a policy by a reload still has those of its former file.
-    pub fn is_uninstructed(&self) -> bool {
-        self.started_without && self.config.policy.is_none() && self.config.tenants.is_empty()
+    pub fn is_uninstructed(&self, config: &Config) -> bool {
+        self.started_without && config.policy.is_none() && config.tenants.is_empty()
+    }
+
+    /// An uninstructed node's own addresses may be any tenant's, so nothing else may exchange packets with them.
+    pub fn enforce_tenants(&self, cx: &Context, config: &Config) {
+        if !self.is_uninstructed(config) {
+            return cx.plane.traffic.tenants.configure(&config.tenants);
+        }
+        cx.plane.traffic.tenants.configure(&[Tenant {
+            name: NO_POLICY_YET.into(),
+            prefixes: config.addresses.iter().map(|it| it.addr().into()).collect(),
+            vnis: Vec::new(),
+            weight: 1,
+            may_reach: Vec::new(),
+        }]);
     }
 
     /// The daemon begins to stop.

@@ -717,3 +717,40 @@ fn a_network_around_the_endpoints_of_interface_tunnels_must_be_meant() {
     fleet.set(2, "config.announce = ['10.7.0.0/24']");
     assert!(fleet.refused("").contains("whether their `interface` tunnels end in a new network: node3"));
 }
+
+const TWO_TENANTS: &str = "[[tenant]]\nname = 'a'\nprefixes = ['10.9.0.1', '10.9.0.3']\n[[tenant]]\nname = 'b'\nprefixes = ['10.9.0.2']\n";
+
+#[test]
+fn nodes_that_start_without_a_policy_let_no_tenant_reach_another_at_their_own_addresses() {
+    let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], false);
+    fleet.inventory += TWO_TENANTS;
+    fleet.network.start_all();
+    let [across, within] = [2, 3].map(|to| fleet.network.stream_to(1, to, &format!("10.9.0.{to}")));
+    fleet.network.run_for(Span::secs(2));
+    (1..=3).for_each(|node| fleet.network.reload(node));
+    fleet.network.run_for(Span::secs(2));
+    assert_eq!(fleet.arrived(&[across]), 0);
+    fleet.applied("");
+    fleet.network.run_for(Span::secs(2));
+    assert!(fleet.arrived(&[across]) == 0 && fleet.arrived(&[within]) > 0);
+}
+
+#[test]
+fn a_first_policy_needs_no_force_for_the_tenants_that_are_in_force_already() {
+    let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], false);
+    for node in 1..=3 {
+        fleet.trust(node, None);
+        fleet.network[node].config += TWO_TENANTS;
+    }
+    fleet.network.start_all();
+    for node in 1..=3 {
+        fleet.network[node].config = fleet.network[node].config.replace(TWO_TENANTS, "");
+        fleet.trust(node, Some("a"));
+        fleet.network.reload(node);
+    }
+    let others = TWO_TENANTS.replace(", '10.9.0.3'", "");
+    fleet.inventory += &others;
+    assert!(fleet.refused("").contains("confined to tenant"));
+    fleet.inventory = fleet.inventory.replace(&others, TWO_TENANTS);
+    fleet.applied("");
+}
