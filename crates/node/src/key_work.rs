@@ -22,6 +22,13 @@ pub(crate) struct Admitted {
     pub vetted: Option<Vetted>,
 }
 
+/// What waits for its turn to become a [`Task`].
+pub(crate) enum Pending {
+    Message(Box<Admitted>),
+    /// An initiation of ours, unless the peer's own has made it needless by then.
+    Dial,
+}
+
 pub(crate) enum Task {
     Identify { identity: Identity, call: Box<Admitted>, caller: Result<Vetted, Refused> },
     Step(Box<Step>),

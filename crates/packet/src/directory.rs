@@ -11,11 +11,11 @@
 //!
 //! A prefix that no node serves stays the overlay's for as long as the rule in [`guards`] says.
 
-mod anycast;
 mod conflicts;
 mod entry;
 mod guards;
 mod recall;
+mod remembered;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -24,14 +24,13 @@ use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use neap_core::{DARK, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, Metric, NodeId, Record, Span, Time};
 
-pub(crate) use self::anycast::Anycast;
-use self::anycast::Standing;
 pub use self::conflicts::{Conflict, ConflictKind};
-pub use self::entry::RESTARTING;
+pub use self::entry::{Change, RESTARTING};
 use self::entry::{Entry, Role, SETTLING};
 pub use self::guards::{Guards, Holding, Owner};
-pub use self::recall::{AWAIT, Recollection};
-use self::recall::{NEIGHBOURS_ANSWER, Recall};
+pub use self::remembered::{AWAIT, Recollection};
+use self::remembered::{NEIGHBOURS_ANSWER, Recall};
+use crate::anycast::{Anycast, Standing};
 use crate::prefix_table::{PrefixTable, Service, Slot};
 use crate::{Filter, Refusal, is_default};
 
@@ -43,19 +42,6 @@ const LASTING: Span = Span::secs(12);
 /// Past so many guards for prefixes that a node does not serve, those are merged. It may lose all that it has, and still
 /// withdraw each one later.
 const MAX_WITHHELD: usize = 2 * MAX_PREFIXES;
-
-/// What became of a prefix.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Change {
-    /// Another node serves it.
-    Remote,
-    /// It belongs to the overlay, but no node that announces it is reachable or remembered.
-    Unreachable,
-    /// It belongs to the overlay, but its node has lost the way to it, or it is refused here for now.
-    Suspended,
-    /// It was withdrawn, or is now this node's own.
-    Gone,
-}
 
 /// Keeps a [`PrefixTable`] up to date, with work in proportion to what changed.
 #[derive(Debug)]
@@ -130,6 +116,13 @@ impl Directory {
 
     pub fn table(&self) -> &PrefixTable {
         &self.table
+    }
+
+    /// Each prefix is compared with the closest one around it. A default route lies around everything by design,
+    /// and is no conflict.
+    pub fn conflicts(&self) -> Vec<Conflict> {
+        let prefixes = in_order(self.entries.keys().copied());
+        conflicts::find(prefixes.into_iter().map(|prefix| (prefix, &*self.entries[&prefix])))
     }
 
     pub fn prefixes(&self, node: NodeId) -> &[IpNet] {

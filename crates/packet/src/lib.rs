@@ -3,6 +3,7 @@
 //! [`Switch`] takes each packet from the host or a tunnel to its fate. It knows nothing of sockets or threads,
 //! so any kind of tunnel, and any number of forwarding threads, can share it.
 
+mod anycast;
 pub mod blocks;
 mod border;
 pub mod bundle;

@@ -13,7 +13,7 @@ use ipnet::IpNet;
 use neap_core::{NodeId, Time};
 use smallvec::SmallVec;
 
-use crate::directory::Anycast;
+use crate::anycast::Anycast;
 use crate::prefix_map::PrefixMap;
 use crate::{Filter, longest_default};
 

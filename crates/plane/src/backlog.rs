@@ -10,7 +10,7 @@ use neap_core::{ByPriority, Queued, Rate, Time};
 use neap_packet::{FlowQueue, Offer};
 use parking_lot::Mutex;
 
-use crate::meter::Totals;
+use crate::totals::Totals;
 
 #[derive(Default)]
 pub struct Backlog {

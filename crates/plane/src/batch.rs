@@ -20,10 +20,10 @@ use crate::backend::{Backend, Received};
 use crate::backlog::Datagrams;
 use crate::line::{Packet, Source};
 use crate::mailbox::Envelope;
-use crate::meter::bump;
 use crate::outbox::Outbox;
 use crate::plane::Plane;
 use crate::snapshot::Snapshot;
+use crate::totals::bump;
 use crate::tunnel::Tunnel;
 use crate::waiting::{self, Serving, may_mend};
 

@@ -7,8 +7,8 @@ use neap_core::Time;
 use neap_packet::path::{Path, unmapped};
 use neap_tunnel::{self as secure, MOST_OVERHEAD};
 
-use crate::meter::bump;
 use crate::plane::Plane;
+use crate::totals::bump;
 use crate::tunnel::{Fragmenter, Tunnel};
 
 impl Fragmenter {

@@ -21,6 +21,7 @@ mod pacer;
 mod plane;
 pub mod reorder;
 mod snapshot;
+mod totals;
 mod tunnel;
 mod waiting;
 
@@ -33,7 +34,8 @@ pub use self::forwarder::{Forwarder, Unsent};
 pub use self::line::{MOST_BYTES as MOST_WAITING_BYTES, Room};
 pub use self::mailbox::{Envelope, Mailbox};
 pub use self::marks::{MarkTests, TosSet};
-pub use self::meter::{LinkMeter, Meters, Totals, bump};
+pub use self::meter::{LinkMeter, Meters};
 pub use self::plane::{Plane, UnderWay};
 pub use self::snapshot::Snapshot;
+pub use self::totals::{Totals, bump};
 pub use self::tunnel::{Fragmenter, OUTER_HEADERS, Tunnel, Tunnels, overhead};

@@ -13,7 +13,7 @@ use neap_packet::{DataPacket, IpPacket, ecn};
 use neap_tunnel::{self as secure, Lease};
 
 use crate::backend::{Backend, Transmit, count_within};
-use crate::meter::{Totals, bump};
+use crate::totals::{Totals, bump};
 use crate::tunnel::{Tunnel, Tunnels};
 
 /// A batch with this many bytes for one link is worth a lane. With the main tunnel, threads must take turns to seal and send.

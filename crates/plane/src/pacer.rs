@@ -13,10 +13,11 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::backend::Backend;
 use crate::backlog::Datagrams;
-use crate::meter::{LinkMeter, Totals, bump};
+use crate::meter::LinkMeter;
 use crate::outbox::Outbox;
 use crate::reorder::{Contents, Flows, ReorderBuffer};
 use crate::snapshot::Snapshot;
+use crate::totals::{Totals, bump};
 
 /// The latest snapshot, and until when it is good.
 type Loaded = (Time, Arc<Snapshot>);

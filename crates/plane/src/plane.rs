@@ -18,9 +18,10 @@ use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::backend::{Control, Received};
 use crate::mailbox::Mailbox;
-use crate::meter::{Counter, LinkMeter, Meters, Totals, Waits};
+use crate::meter::{Counter, LinkMeter, Meters, Waits};
 use crate::pacer::Pacer;
 use crate::snapshot::Snapshot;
+use crate::totals::Totals;
 use crate::waiting::Waiting;
 
 /// A core that has not run for this long may end every epoch as soon as it does.

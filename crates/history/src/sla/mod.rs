@@ -5,6 +5,7 @@
 //! the disk, or on it, shows as lacking.
 
 mod files;
+mod minutes;
 mod query;
 mod recent;
 mod record;
@@ -13,50 +14,28 @@ mod series;
 mod tests;
 mod totals;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, Once};
 
 use jiff::Timestamp;
-use neap_api::control::sla::{Reason, Series};
-use neap_core::Span;
+use neap_api::control::sla::Series;
 use parking_lot::Mutex;
 
 use self::files::Files;
+use self::minutes::{hour_of, minute_of};
 use self::recent::Recent;
+pub use self::recent::Update;
 use self::record::{Record, records};
 use self::series::AllSeries;
 pub use self::totals::Figures;
 use self::totals::{MOST_ROWS, Totals};
 
-const MINUTE_US: i64 = 60_000_000;
 /// How often the minutes that are under way are written.
 const SAVE_EVERY_S: u64 = 4;
 /// A larger summary is not kept.
 const MOST_SUMMARY_BYTES: usize = 8 * record::MOST_BYTES;
-
-fn minute_of(time: Timestamp) -> i64 {
-    time.as_microsecond().div_euclid(MINUTE_US)
-}
-
-fn hour_of(minute: i64) -> i64 {
-    minute.div_euclid(60)
-}
-
-/// What the node has learned since its last update.
-#[derive(Default)]
-pub struct Update {
-    pub time: Timestamp,
-    /// For how long before that the daemon has been running.
-    pub watched: Span,
-    /// When the packets were sent, their far site and their class.
-    pub figures: Vec<(Timestamp, String, String, Figures)>,
-    /// The minutes that are incomplete for a site, or for all.
-    pub lacking: Vec<(Timestamp, Option<String>, Reason)>,
-    /// By site, when the oldest packets were sent that have no report yet.
-    pub awaited: BTreeMap<String, Timestamp>,
-}
 
 /// What the thread that writes remembers.
 #[derive(Default)]

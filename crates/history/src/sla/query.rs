@@ -8,10 +8,11 @@ use jiff::Timestamp;
 use neap_api::control::Answer;
 use neap_api::control::sla::{Lacking, Query, Reason, Row, Sla};
 
+use super::minutes::{MINUTE_US, hour_of, minute_of};
 use super::recent::Recent;
 use super::record::{Record, records};
 use super::totals::{Figures, Minutes, Site, Totals};
-use super::{MINUTE_US, Store, files, hour_of, minute_of};
+use super::{Store, files};
 
 const DAY: i64 = 24 * 60;
 const LONGEST_SPAN: i64 = 400 * DAY;

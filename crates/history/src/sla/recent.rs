@@ -7,9 +7,9 @@ use jiff::Timestamp;
 use neap_api::control::sla::Reason;
 use neap_core::Span;
 
+use super::minutes::{MINUTE_US, minute_of};
 use super::record::Record;
-use super::totals::MOST_ROWS;
-use super::{MINUTE_US, Update, minute_of};
+use super::totals::{Figures, MOST_ROWS};
 
 /// Bounds the memory that waits for a stuck disk.
 const MOST_OPEN: usize = 10;
@@ -18,6 +18,20 @@ const MOST_UNSAVED_BYTES: usize = 8 << 20;
 const MOST_UNSAVED: usize = 36 * 24 * 60;
 /// On a working path, every report comes within this time.
 const REPORTED_WITHIN: Span = Span::secs(12);
+
+/// What the node has learned since its last update.
+#[derive(Default)]
+pub struct Update {
+    pub time: Timestamp,
+    /// For how long before that the daemon has been running.
+    pub watched: Span,
+    /// When the packets were sent, their far site and their class.
+    pub figures: Vec<(Timestamp, String, String, Figures)>,
+    /// The minutes that are incomplete for a site, or for all.
+    pub lacking: Vec<(Timestamp, Option<String>, Reason)>,
+    /// By site, when the oldest packets were sent that have no report yet.
+    pub awaited: BTreeMap<String, Timestamp>,
+}
 
 #[derive(Clone, Default)]
 pub(super) struct Recent {

@@ -2,7 +2,7 @@
 
 use neap_api::control::sla::{OTHER, Series};
 
-use super::Figures;
+use super::totals::Figures;
 
 /// So many pairs of a site and a class have series of their own.
 const MOST_PAIRS: usize = 64;

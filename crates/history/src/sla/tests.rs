@@ -2,7 +2,8 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use neap_api::control::sla::{OTHER, Query, Sla};
+use neap_api::control::sla::{OTHER, Query, Reason, Sla};
+use neap_core::Span;
 
 use super::*;
 

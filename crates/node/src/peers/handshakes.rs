@@ -13,19 +13,13 @@ use super::peer::sender;
 use super::{Overlay, Peers};
 use crate::context::Context;
 use crate::interface::Output;
-use crate::key_work::{Admitted, KeyWork, KeyWorkDone, Party, Task};
+use crate::key_work::{Admitted, KeyWork, KeyWorkDone, Party, Pending, Task};
 
 /// So many pieces of work may be out at once. They keep several cores busy for a long turn, and take one about 60 ms.
 const MOST_AT_WORK: usize = 512;
 /// So many messages of one kind may wait for a peer, and for a share of the strangers. Later ones push out the oldest.
 const WAITING_PER_PEER: usize = 8;
 const WAITING_PER_SHARE: usize = 50;
-
-pub enum Pending {
-    Message(Box<Admitted>),
-    /// An initiation of ours, unless the peer's own has made it needless by then.
-    Dial,
-}
 
 /// Only messages that drew on the same budget push each other out, so forged ones cannot displace one with a cookie.
 fn kind(it: &Admitted) -> impl PartialEq + use<> {

@@ -27,10 +27,9 @@ use neap_tunnel::{Dialer, HandshakeGuard};
 
 use self::addresses::Addresses;
 use self::fair_queue::FairQueue;
-use self::handshakes::Pending;
 use self::peer::{Peer, Way, working};
 use self::spare::SparePort;
-use crate::key_work::Party;
+use crate::key_work::{Party, Pending};
 use crate::saved::SavedPeers;
 
 /// The node answers so many size probes at once, and then one in each interval, whatever its neighbours ask.

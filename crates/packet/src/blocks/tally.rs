@@ -2,10 +2,10 @@
 
 use neap_core::{BlockId, NodeId, Span, Time};
 
-use super::arrived::Arrivals;
-use super::sent::Departures;
+use super::arrived::{Arrival, Arrivals};
+use super::sent::{Departure, Departures};
+use super::shared::Blocks;
 use super::table::Key;
-use super::{Arrival, Blocks, Departure};
 use crate::Stamp;
 
 #[derive(Default)]

@@ -4,7 +4,6 @@ use ipnet::IpNet;
 use neap_core::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::Directory;
 use super::entry::{Entry, Role};
 use crate::is_default;
 
@@ -29,36 +28,32 @@ pub enum ConflictKind {
     Shared,
 }
 
-impl Directory {
-    /// Each prefix is compared with the closest one around it. A default route lies around everything by design,
-    /// and is no conflict.
-    pub fn conflicts(&self) -> Vec<Conflict> {
-        let mut found = Vec::new();
-        // The prefixes around the present one, the widest first. Each has its first node until its overlap is found.
-        let mut around: Vec<(IpNet, &Entry, Option<NodeId>)> = Vec::new();
-        for prefix in super::in_order(self.entries.keys().copied()) {
-            let entry = &self.entries[&prefix];
-            let mut note = |kind, node, prefix, other| found.push(Conflict { kind, node, prefix, other });
-            if let Some(owner) = entry.nodes_with(Role::Address).next() {
-                let takers = entry.nodes_with(Role::Network);
-                takers.for_each(|taker| note(ConflictKind::Address, taker, prefix, (owner, prefix)));
-            }
-            let mut eligible = entry.eligible();
-            let Some(first) = eligible.next() else { continue };
-            if let Some(second) = eligible.next() {
-                note(ConflictKind::Shared, first, prefix, (second, prefix));
-            }
-            while around.pop_if(|it| !it.0.contains(&prefix)).is_some() {}
-            if let Some((wider, theirs, unreported @ Some(_))) = around.last_mut()
-                && let Some(other) = entry.eligible().find(|&it| !theirs.may_serve(it))
-                && let Some(node) = unreported.take()
-            {
-                note(ConflictKind::Overlap, node, *wider, (other, prefix));
-            }
-            if !is_default(prefix) {
-                around.push((prefix, entry, Some(first)));
-            }
+/// Takes the entries in order of address, with each prefix before those inside it.
+pub(super) fn find<'a>(entries: impl Iterator<Item = (IpNet, &'a Entry)>) -> Vec<Conflict> {
+    let mut found = Vec::new();
+    // The prefixes around the present one, the widest first. Each has its first node until its overlap is found.
+    let mut around: Vec<(IpNet, &Entry, Option<NodeId>)> = Vec::new();
+    for (prefix, entry) in entries {
+        let mut note = |kind, node, prefix, other| found.push(Conflict { kind, node, prefix, other });
+        if let Some(owner) = entry.nodes_with(Role::Address).next() {
+            let takers = entry.nodes_with(Role::Network);
+            takers.for_each(|taker| note(ConflictKind::Address, taker, prefix, (owner, prefix)));
         }
-        found
+        let mut eligible = entry.eligible();
+        let Some(first) = eligible.next() else { continue };
+        if let Some(second) = eligible.next() {
+            note(ConflictKind::Shared, first, prefix, (second, prefix));
+        }
+        while around.pop_if(|it| !it.0.contains(&prefix)).is_some() {}
+        if let Some((wider, theirs, unreported @ Some(_))) = around.last_mut()
+            && let Some(other) = entry.eligible().find(|&it| !theirs.may_serve(it))
+            && let Some(node) = unreported.take()
+        {
+            note(ConflictKind::Overlap, node, *wider, (other, prefix));
+        }
+        if !is_default(prefix) {
+            around.push((prefix, entry, Some(first)));
+        }
     }
+    found
 }

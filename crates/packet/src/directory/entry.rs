@@ -8,7 +8,7 @@ use ipnet::IpNet;
 use neap_core::{FAILED, Metric, NodeId, Record, Span, Time};
 use smallvec::SmallVec;
 
-use super::{AWAIT, Change};
+use super::remembered::AWAIT;
 
 /// Announcers that appear together are all heard of within this time.
 pub const SETTLING: Span = Span::secs(8);
@@ -19,6 +19,19 @@ pub const RESTARTING: Metric = Metric(Metric::INFINITE.0 / 2);
 /// Whether a path has a hole or loses over half, and the one with the `least` metric does not.
 fn has_failed(metric: Metric, least: Metric) -> bool {
     metric != RESTARTING && metric - least > FAILED
+}
+
+/// What became of a prefix.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Another node serves it.
+    Remote,
+    /// It belongs to the overlay, but no node that announces it is reachable or remembered.
+    Unreachable,
+    /// It belongs to the overlay, but its node has lost the way to it, or it is refused here for now.
+    Suspended,
+    /// It was withdrawn, or is now this node's own.
+    Gone,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use neap_core::{CopyCount, NodeId, Span, Time};
 use serde::{Deserialize, Serialize};
 
-use super::Report;
+use super::carrier::Report;
 use super::shards::{SHARDS, Shards};
 use super::window::Window;
 use crate::Sequence;

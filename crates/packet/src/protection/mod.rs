@@ -20,7 +20,7 @@ mod window;
 
 use neap_core::{CopyCount, NodeId, Time};
 
-pub(crate) use self::carrier::{Carried, Report};
+pub(crate) use self::carrier::Carried;
 pub use self::delayed::COPY_DELAY;
 use self::delayed::Delayed;
 pub(crate) use self::delayed::DelayedCopy;

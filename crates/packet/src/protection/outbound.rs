@@ -5,7 +5,7 @@ use std::ops::{AddAssign, RangeInclusive};
 
 use neap_core::{Count, NodeId, Span, Time};
 
-use super::Report;
+use super::carrier::Report;
 use super::shards::Shards;
 use super::window::Outcome;
 use crate::{ClassId, Sequence};

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use foldhash::HashMap;
 use neap_core::{NodeId, PathLabel, PathTest, Span, StreamId, Time};
 
-use super::{FORGET_AFTER, Stream, Streams};
+use super::table::{FORGET_AFTER, Stream, Streams};
 use crate::IpPacket;
 
 /// Samples are at least this far apart, in time and in packets.

@@ -13,7 +13,7 @@ use neap_core::{NodeId, Span, Time};
 use serde::{Deserialize, Serialize};
 
 use super::mirror::{Mirror, Place, Record};
-use crate::directory::Anycast;
+use crate::anycast::Anycast;
 use crate::ip::{FIN, RST, SYN};
 use crate::{IpPacket, PrefixTable};
 

@@ -1,28 +1,17 @@
 //! Feeds the counts of [streams](crate::streams) and [blocks](crate::blocks) from the packets that enter and leave the
 //! overlay here, and shows the streams to the core.
 
-use std::sync::Arc;
-
 use neap_core::{FlowId, FlowSent, NodeId, PathLabel, Span, StreamCount, StreamId, Time};
 
 use super::table::Key;
 use super::{Placement, Recorder, Traffic, flow_of};
 use crate::blocks::{Arrival, Departure};
-use crate::streams::{LastSeen, Streams};
 use crate::{Dissection, Fate, Header, IpPacket, PrefixTable, Stamp};
 
 /// A packet with a lower TTL may be meant to expire on the way, as those of `traceroute` are. Its loss says nothing.
 const LEAST_TTL: u8 = 32;
 /// For this long after such a packet, the silence of its flow says nothing either.
 const LOW_TTL_EXCUSES: Span = Span::secs(10);
-
-#[derive(Default)]
-pub(super) struct Ends {
-    pub sent: Arc<Streams>,
-    pub arrived: Arc<Streams>,
-    arrived_flows: LastSeen<{ 1 << 16 }>,
-    low_ttl_flows: LastSeen<{ 1 << 12 }>,
-}
 
 /// For [`StreamMeter`](neap_core::StreamMeter).
 impl Traffic {

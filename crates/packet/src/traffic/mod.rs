@@ -22,15 +22,14 @@ use neap_core::{Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Priority, 
 use parking_lot::Mutex;
 
 pub use self::connections::{Connections, SavedAnycast};
-use self::ends::Ends;
 use self::quotas::Quotas;
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, Key, RateTable, Writer, drain};
+use crate::anycast::Anycast;
 use crate::blocks::{Blocks, Tally};
 use crate::class::Classifier;
-use crate::directory::Anycast;
 use crate::fragments::Fragments;
-use crate::streams::Counter;
+use crate::streams::{Counter, Ends};
 use crate::tenant::{Checker, Tenancy, Tenants};
 use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, Sessions, icmp};
 

@@ -1,0 +1,13 @@
+//! Numbers minutes and hours from the Unix epoch.
+
+use jiff::Timestamp;
+
+pub(super) const MINUTE_US: i64 = 60_000_000;
+
+pub(super) fn minute_of(time: Timestamp) -> i64 {
+    time.as_microsecond().div_euclid(MINUTE_US)
+}
+
+pub(super) fn hour_of(minute: i64) -> i64 {
+    minute.div_euclid(60)
+}
