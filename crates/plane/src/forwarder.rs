@@ -14,7 +14,8 @@ use neap_packet::Switch;
 use neap_packet::path::PLAIN;
 
 use crate::backend::{Backend, Received};
-use crate::batch::{Batch, Filler};
+use crate::batch::Batch;
+use crate::batch::filler::Filler;
 use crate::plane::Plane;
 
 /// The packets that the last daemon left behind when it stopped.

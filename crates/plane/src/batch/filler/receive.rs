@@ -1,0 +1,179 @@
+//! Opens the tunnels' datagrams, joins pieces, splits bundles, and tells control packets from data.
+
+use neap_core::wire::Padding;
+use neap_core::{LinkId, MAX_CONTROL_PACKET, Time, is_control};
+use neap_packet::path::Path;
+use neap_packet::{DataPacket, Fate, STALE_AFTER, Switch, bundle, ecn, kind, pieces, sizing};
+use neap_tunnel::{self as secure, Handshake, Refused};
+
+use super::Filler;
+use crate::backend::Received;
+use crate::batch::Arrived;
+use crate::line::Source;
+use crate::snapshot::Snapshot;
+use crate::totals::bump;
+use crate::tunnel::Tunnel;
+use crate::waiting::may_mend;
+
+#[derive(Clone, Copy)]
+struct Origin<'a> {
+    link: LinkId,
+    tunnel: &'a Tunnel,
+    path: Path,
+    tos: u8,
+    keys: u32,
+    at: Time,
+}
+
+impl Filler<'_> {
+    pub fn take_plain(&mut self, message: Received<'_>, switch: &mut Switch) {
+        let Some((link, tunnel)) = self.snapshot.tunnels.source(message.path.remote) else {
+            return bump(
+                &self.plane.totals.stranger_drops,
+                message.bytes.len().div_ceil(message.stride.max(1)).max(1),
+            );
+        };
+        if message.bytes.is_empty() {
+            return self.count(Fate::Malformed);
+        }
+        let origin = Origin { link, tunnel, path: message.path, tos: message.tos, keys: 0, at: message.at };
+        message.bytes.chunks_mut(message.stride).for_each(|datagram| self.take(&origin, datagram, switch));
+    }
+
+    /// `opened` has room for the longest message.
+    pub fn take_sealed(&mut self, messages: Received<'_>, switch: &mut Switch, opened: &mut [u8]) {
+        let totals = &self.plane.totals;
+        let Received { path, tos, at, stride, bytes } = messages;
+        for message in bytes.chunks_mut(stride.max(1)) {
+            if let Some(handshake) = Handshake::parse(path, message) {
+                if !self.snapshot.tunnels.expects(&handshake) {
+                    totals.refuse(Refused::Unauthentic);
+                } else if !self.plane.mailbox.handshake(handshake) {
+                    bump(&totals.overload_drops, 1);
+                }
+                continue;
+            }
+            let tunnels = &self.snapshot.tunnels;
+            let found = secure::link_of(message).and_then(|link| Some((link, tunnels.get(link)?)));
+            let Some((link, tunnel @ Tunnel { session: Some(session), .. })) = found else {
+                totals.refuse(Refused::Unauthentic);
+                continue;
+            };
+            match session.open(message, opened) {
+                Ok(Some((keys, datagram))) => {
+                    self.take(&Origin { link, tunnel, path, tos, keys, at }, datagram, switch);
+                }
+                Ok(None) => {}
+                Err(why) => {
+                    self.packets += 1;
+                    totals.refuse(why);
+                }
+            }
+        }
+    }
+
+    /// Takes a datagram that is known to be the neighbour's.
+    fn take(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {
+        if !pieces::is_piece(datagram) {
+            return self.take_whole(origin, datagram, switch);
+        }
+        match origin.tunnel.fragmenter.arriving.lock().add(origin.at, datagram) {
+            Ok(Some(whole)) => self.take_whole(origin, whole, switch),
+            Ok(None) => bump(&origin.tunnel.meter.received_besides, 1),
+            Err(_) => self.count(Fate::Malformed),
+        }
+    }
+
+    fn take_whole(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {
+        let &Origin { link, tunnel, path, keys, at, .. } = origin;
+        // Padding and size probes have done their work by arriving.
+        let padding = Padding::tag_of(datagram).map(|_| &datagram[..Padding::PREFIX]);
+        // Padding stands in for data that does not use ECN, and must fare as that would.
+        if padding.is_some() && ecn::is_congested(origin.tos) {
+            return;
+        }
+        if is_control(datagram) || padding.is_some() {
+            let probe = datagram.get(..sizing::HEADER).filter(|header| header[0] == kind::SIZE_PROBE);
+            let datagram = padding.or(probe).unwrap_or(datagram);
+            if datagram.len() > MAX_CONTROL_PACKET {
+                return self.count(Fate::Malformed);
+            }
+            let start = self.batch.bytes.len();
+            self.batch.bytes.extend_from_slice(datagram);
+            let bytes = start..self.batch.bytes.len();
+            return self.batch.arrived.push((link, Arrived::Control { path, keys, at, bytes }));
+        }
+        if self.now - at > STALE_AFTER || self.now > self.batch.good_until {
+            let packets = if bundle::is_bundle(datagram) { bundle::split(datagram).count() } else { 1 };
+            bump(&tunnel.meter.received_besides, 1);
+            return (0..packets).for_each(|_| self.count(Fate::Stale));
+        }
+        let size = datagram.len() + tunnel.overhead();
+        let mut admitted = false;
+        if bundle::is_bundle(datagram) && tunnel.session.is_some() {
+            for packet in bundle::split(datagram) {
+                // What is empty is counted as malformed.
+                admitted |= self.take_data(origin, packet.unwrap_or_default(), switch);
+            }
+        } else {
+            admitted = self.take_data(origin, datagram, switch);
+        }
+        match self.batch.arrived.last_mut() {
+            _ if !admitted => bump(&tunnel.meter.received_besides, 1),
+            Some((last, Arrived::Data { packets, bytes })) if *last == link => {
+                (*packets, *bytes) = (*packets + 1, *bytes + size);
+            }
+            _ => self.batch.arrived.push((link, Arrived::Data { packets: 1, bytes: size })),
+        }
+    }
+
+    /// Says whether the packet counts as having crossed the link in its epoch. One that is dropped for a mark of
+    /// congestion does not: the path chose that drop, so the far end must learn of it as loss.
+    fn take_data(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
+        let view = self.snapshot.view();
+        if self.plane.waiting.may_be_ahead(self.snapshot)
+            && Switch::admit(view, origin.link, datagram)
+                .is_ok_and(|it| !it.header.options.is_copy() && ecn::decapsulate(origin.tos, it.inner))
+            && self.queues_behind(Source::Tunnel, datagram, switch)
+        {
+            return true;
+        }
+        let fate = Switch::admit(view, origin.link, datagram).map(|packet| {
+            if ecn::decapsulate(origin.tos, packet.inner) {
+                self.transit(origin.at, packet, switch)
+            } else {
+                Fate::Congested
+            }
+        });
+        match fate {
+            // Data outruns the record that announces its source, which is fetched hop by hop.
+            Ok(fate)
+                if may_mend(fate) && (fate == Fate::ForeignSource || self.awaits_destination(datagram)) =>
+            {
+                self.wait(fate, Source::Tunnel, datagram, switch)
+            }
+            Err(Fate::Stale) if self.takes_early(origin, datagram, switch) => return true,
+            Ok(fate) | Err(fate) => self.count(fate),
+        }
+        fate.is_ok_and(|fate| fate != Fate::Congested)
+    }
+
+    /// A neighbour sends what it has held for a restart as soon as it has a new epoch, which is before we have it. Such
+    /// a packet waits, and is dropped then unless it has that epoch's tag.
+    #[cold]
+    fn takes_early(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
+        let Snapshot { awaited, table, .. } = &**self.snapshot;
+        let is_ours = |it: DataPacket<'_>| {
+            it.header.dest == table.me()
+                && !it.header.options.is_copy()
+                && ecn::decapsulate(origin.tos, it.inner)
+        };
+        let is_early = awaited.own
+            && table.port(origin.link).is_none()
+            && DataPacket::parse(datagram).is_ok_and(is_ours);
+        if is_early {
+            self.wait(Fate::Stale, Source::Early(origin.link), datagram, switch);
+        }
+        is_early
+    }
+}

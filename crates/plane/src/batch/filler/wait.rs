@@ -1,0 +1,123 @@
+//! Decides which packets wait for a route or a record, and tries them again.
+
+use neap_packet::{DataPacket, Fate, IpPacket, Switch, Waypoints};
+
+use super::Filler;
+use crate::line::{Packet, Source};
+use crate::plane::Plane;
+use crate::snapshot::Snapshot;
+use crate::waiting::{self, Serving};
+
+/// Keeps an example for the log, if this packet is being dropped for its source.
+fn note_foreign_source(plane: &Plane, packet: &mut Packet) {
+    if packet.fate == Fate::ForeignSource
+        && let Ok(DataPacket { trail, inner, .. }) = DataPacket::parse(&mut packet.bytes)
+        && let Some((ingress, inner)) = trail.nodes().next().zip(IpPacket::parse(inner).ok())
+    {
+        plane.traffic.note_foreign_source(ingress, inner.source());
+    }
+}
+
+impl Filler<'_> {
+    /// Has a datagram that the last daemon had admitted go on waiting.
+    pub fn take_inherited(&mut self, datagram: &mut [u8], switch: &mut Switch) {
+        self.wait(Fate::NoRoute, Source::Tunnel, datagram, switch);
+    }
+
+    /// Takes the waiting packets that may leave.
+    pub fn take_waiting(&mut self, lines: &mut Serving<'_>, switch: &mut Switch) {
+        let (snapshot, now) = (self.snapshot, self.now);
+        let (fates, expired) = lines.serve(now, snapshot, |packet| {
+            switch.set_times(packet.since, now);
+            let was_refused = packet.fate == Fate::ForeignSource;
+            let mut relay = |is_direct: bool| {
+                let admitted = match packet.source {
+                    Source::Host => return self.ingress(&mut packet.bytes, switch),
+                    Source::Tunnel => DataPacket::parse(&mut packet.bytes).map_err(|_| Fate::Malformed),
+                    Source::Early(link) if snapshot.table.port(link).is_none() => Err(Fate::NoRoute),
+                    Source::Early(link) => Switch::admit(snapshot.view(), link, &mut packet.bytes),
+                };
+                let packet = match admitted {
+                    Ok(packet) if was_refused => return switch.redeliver(now, snapshot.view(), packet, self),
+                    Ok(packet) => packet,
+                    Err(fate) => return fate,
+                };
+                let direct = is_direct.then(|| snapshot.tunnels.link_to(&snapshot.table, packet.header.dest));
+                let waypoints =
+                    direct.as_ref().map_or(packet.waypoints, |it| Waypoints::Chosen(it.as_slice()));
+                self.transit(now, DataPacket { waypoints, ..packet }, switch)
+            };
+            match relay(false) {
+                // The route that has come back leads along the trail, and the destination's own link never does.
+                Fate::Revisit => relay(true),
+                // A daemon relays nothing after its goodbye, nor the next one until it has heard from its neighbours.
+                Fate::NoTransit => Fate::NoRoute,
+                fate => fate,
+            }
+        });
+        fates.into_iter().for_each(|fate| self.count(fate));
+        for mut packet in expired {
+            note_foreign_source(self.plane, &mut packet);
+            self.give_up(packet.fate, packet.source, &mut packet.bytes, switch);
+        }
+    }
+
+    /// Drops a packet that cannot wait, or can wait no longer.
+    fn give_up(&mut self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) {
+        if source == Source::Host {
+            switch.count_unsent(self.now, self.snapshot.view(), bytes);
+        }
+        self.count(fate);
+    }
+
+    /// Whether a packet of the host's has no route only because of a restart. The prefixes of a node that is awaited
+    /// still lead to it, which those of any other lost node soon do not.
+    #[cold]
+    pub(super) fn awaits_route(&self, packet: &mut [u8], switch: &mut Switch) -> bool {
+        let Snapshot { awaited, table, .. } = &**self.snapshot;
+        let node = self.node_for(packet, switch);
+        // A node that has restarted may find only a wider prefix of its own, as an exit node does.
+        awaited.own || node.is_some_and(|node| node != table.me()) && !awaited.nodes.is_empty()
+    }
+
+    /// The same for a datagram from a tunnel, which was not forwarded.
+    #[cold]
+    pub(super) fn awaits_destination(&self, datagram: &mut [u8]) -> bool {
+        let Snapshot { awaited, table, .. } = &**self.snapshot;
+        let dest = DataPacket::parse(datagram).map(|packet| packet.header.dest);
+        dest.is_ok_and(|dest| if dest == table.me() { awaited.own } else { awaited.nodes.contains(&dest) })
+    }
+
+    #[cold]
+    pub(super) fn wait(&mut self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) {
+        let key = self.line_key(source, bytes, switch);
+        if !self.plane.waiting.add(self.now, key, self.to_wait(fate, source, bytes, switch), self.snapshot) {
+            self.give_up(fate, source, bytes, switch);
+        }
+    }
+
+    /// Has a packet wait if earlier ones between its hosts still do. Says whether it waits.
+    #[cold]
+    pub(super) fn queues_behind(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> bool {
+        let key = self.line_key(source, bytes, switch);
+        self.plane
+            .waiting
+            .queue_behind(self.now, key, self.snapshot, || self.to_wait(Fate::NoRoute, source, bytes, switch))
+    }
+
+    fn line_key(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> waiting::Key {
+        let node = if source == Source::Host { self.node_for(bytes, switch) } else { None };
+        self.plane.waiting.key(source, bytes, node)
+    }
+
+    fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) -> Packet {
+        let Snapshot { awaited, table, .. } = &**self.snapshot;
+        let dest = match source {
+            Source::Host => self.node_for(bytes, switch),
+            _ => DataPacket::parse(bytes).ok().map(|packet| packet.header.dest),
+        };
+        let until = self.now + awaited.patience(self.now, source, dest);
+        let has_arrived = source != Source::Host && dest == Some(table.me());
+        Packet { since: self.read, until, fate, source, dest, has_arrived, bytes: bytes.into() }
+    }
+}
