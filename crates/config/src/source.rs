@@ -1,5 +1,6 @@
 //! The text of a file that someone wrote, and errors that point into it without showing a key.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::Read;
@@ -10,7 +11,7 @@ use neap_api::text::Plain;
 use neap_core::MAX_PREFIXES;
 use toml::Spanned;
 
-use super::values::visible;
+use super::values::{node_name, visible};
 use crate::keys::hide_keys;
 
 pub const MAX_FILE_MIB: u64 = 4;
@@ -47,6 +48,15 @@ pub(super) fn read_bytes(file: &Path, remedy: &str) -> Result<Vec<u8>, Error> {
     Ok(bytes)
 }
 
+/// How the errors about its name speak of a `[[class]]` or a `[[tenant]]`.
+pub(super) struct NamedTable {
+    pub kind: &'static str,
+    pub example: &'static str,
+    /// What to join, to make one table of two.
+    pub lists: &'static str,
+    pub start: Option<usize>,
+}
+
 pub struct Source<'a> {
     pub(super) file: &'a Path,
     pub(super) text: &'a str,
@@ -71,6 +81,21 @@ impl Source<'_> {
             error.message = format!("`{}`: {}{remedy}", Plain(&line), error.message);
         }
         error
+    }
+
+    /// Reads a table's name, and adds it to the `names` of the earlier tables of its kind.
+    pub(super) fn unique_name(
+        &self,
+        NamedTable { kind, example, lists, start }: NamedTable,
+        name: Option<&Text>,
+        names: &mut BTreeSet<String>,
+    ) -> Result<String, Error> {
+        let nameless =
+            || self.error(start, format!("{kind}.name is missing; add a line such as name = \"{example}\""));
+        self.check(&format!("{kind}.name"), name.ok_or_else(nameless)?, |name| match node_name(name)? {
+            name if names.insert(name.clone()) => Ok(name),
+            _ => Err(format!("is there twice; rename one, or join their {lists}")),
+        })
     }
 
     pub(super) fn check<T: Display, U>(

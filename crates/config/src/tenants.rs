@@ -10,8 +10,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use crate::classes::{Key, values};
-use crate::source::{Error, Source, Text};
-use crate::values::node_name;
+use crate::source::{Error, NamedTable, Source, Text};
 
 /// Each forwarding thread keeps counters for every tenant.
 const MOST_TENANTS: usize = 10_000;
@@ -64,13 +63,8 @@ impl Source<'_> {
     fn tenant(&self, raw: &Spanned<RawTenant>, names: &mut BTreeSet<String>) -> Result<Tenant, Error> {
         let (start, RawTenant { name, prefixes, vni, weight, may_reach }) =
             (Some(raw.span().start), raw.get_ref());
-        let nameless =
-            || self.error(start, "tenant.name is missing; add a line such as name = \"acme\"".into());
-        let name =
-            self.check("tenant.name", name.as_ref().ok_or_else(nameless)?, |name| match node_name(name)? {
-                name if names.insert(name.clone()) => Ok(name),
-                _ => Err("is there twice; rename one, or join their lists".into()),
-            })?;
+        let table = NamedTable { kind: "tenant", example: "acme", lists: "lists", start };
+        let name = self.unique_name(table, name.as_ref(), names)?;
         let field = |key: &str| format!("tenant `{}`: {key}", Plain(&name));
         let prefixes = self.items(&field("prefixes"), prefixes, |text| match values::prefix(text)? {
             prefix if is_default(prefix) => {

@@ -13,8 +13,7 @@ use serde::de::{MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use toml::{Spanned, Value};
 
-use crate::source::{Error, Source, Text};
-use crate::values::node_name;
+use crate::source::{Error, NamedTable, Source, Text};
 
 /// Bounds the time that the check for hidden classes takes, which grows with the square of this.
 const MOST_ENTRIES: usize = 10_000;
@@ -110,13 +109,8 @@ impl Source<'_> {
         tenants: Option<&BTreeSet<&str>>,
     ) -> Result<Class, Error> {
         let (start, RawClass { name, entries, priority, protect }) = (Some(raw.span().start), raw.get_ref());
-        let nameless =
-            || self.error(start, "class.name is missing; add a line such as name = \"games\"".into());
-        let name =
-            self.check("class.name", name.as_ref().ok_or_else(nameless)?, |name| match node_name(name)? {
-                name if names.insert(name.clone()) => Ok(name),
-                _ => Err("is there twice; rename one, or join their `match` lists".into()),
-            })?;
+        let table = NamedTable { kind: "class", example: "games", lists: "`match` lists", start };
+        let name = self.unique_name(table, name.as_ref(), names)?;
         let class = format!("class `{}`", Plain(&name));
         if let Some(protect) = protect.as_ref().filter(|it| !it.get_ref().is_bool()) {
             let problem = match protect.get_ref() {
