@@ -8,12 +8,17 @@ Each file says who found the bug, its cause, its fix and its test.
 
 | state | bugs |
 |---|---|
-| fixed | [1](bug-1-reload-crash.md), [2](bug-2-record-never-returns.md), [3](bug-3-gate-opens-early.md), [5](bug-5-overload-hides-black-hole.md), [6](bug-6-drained-node-has-no-detours.md), [7](bug-7-dead-site-withdrawn-slowly.md), [8](bug-8-gate-leaves-slow-neighbour.md), [9](bug-9-tunnels-go-dark-together.md), [11](bug-11-path-drops-a-mark.md), [12](bug-12-hung-thread-feeds-watchdog.md), [13](bug-13-too-many-hops.md), [14](bug-14-restart-sends-private-traffic-to-exit.md), [15](bug-15-gateway-restart-lifts-guards.md), [16](bug-16-hub-restart-drops-routes.md), [17](bug-17-outdated-address-refuses-a-network.md), [18](bug-18-gateway-shuns-its-standby.md), [19](bug-19-exit-bypassed-by-address-on-lo.md), [21](bug-21-default-route-flap.md), [22](bug-22-babeld-move-blackholes.md), [23](bug-23-ipv6-second-lookup.md), [25](bug-25-no-guards-from-boot.md), [26](bug-26-restart-forgets-owner.md), [27](bug-27-on-link-network.md), [28](bug-28-new-table-leaves-a-gap.md), [29](bug-29-rules-rewritten-with-a-gap.md), [30](bug-30-routes-stay-away.md), [31](bug-31-exit-without-uplink.md), [32](bug-32-lost-route-still-announced.md), [33](bug-33-working-route-withdrawn.md), [34](bug-34-exit-ipv6-rpfilter.md), [35](bug-35-published-port.md), [36](bug-36-exit-takes-unused-address.md), [37](bug-37-client-becomes-exit.md), [39](bug-39-reload-not-in-force.md), [40](bug-40-forget-leaves-block-guards.md), [41](bug-41-directed-broadcast.md), [42](bug-42-drain-succeeds-while-traffic-is-lost.md), [43](bug-43-drain-overwrites-other-commands.md), [44](bug-44-drain-lost-in-a-restart.md), [45](bug-45-fleet-destroys-other-files.md), [46](bug-46-fleet-reuses-an-id.md), [47](bug-47-restart-uses-a-drained-tunnel.md), [48](bug-48-restart-drops-detours.md), [49](bug-49-restart-with-a-slower-tunnel.md), [50](bug-50-restart-burst.md), [51](bug-51-restart-forgets-narrow-tunnels.md), [52](bug-52-sighup-ends-the-keeper.md), [54](bug-54-restart-sends-from-anycast-address.md), [55](bug-55-restart-changes-exit.md), [56](bug-56-anycast-after-senders-restart.md), [58](bug-58-change-log-full-disk.md), [59](bug-59-upgrade-under-load.md), [60](bug-60-own-table-exit-restart-stalls.md), [61](bug-61-rotation-kills-lanes.md), [62](bug-62-clone-takes-idle-tunnel.md), [63](bug-63-merged-udp.md), [64](bug-64-second-tunnel-breaks-first.md), [65](bug-65-pieces-lost.md), [66](bug-66-silent-resolver.md), [68](bug-68-spare-port-rekey.md), [69](bug-69-spare-port-slow.md), [70](bug-70-fragments.md), [71](bug-71-nested-false-drop.md), [72](bug-72-keys-dropped.md), [73](bug-73-checksum-carry.md), [74](bug-74-long-headers.md), [77](bug-77-busy-jitter.md), [78](bug-78-stays-lossy.md), [79](bug-79-sparse-calls.md), [80](bug-80-clock-slew.md), [84](bug-84-tcp-beside-udp.md), [86](bug-86-measure-repeats-a-belief.md), [87](bug-87-false-all-clear.md), [88](bug-88-anycast-flow-denied.md), [89](bug-89-queue-drops.md), [90](bug-90-history-invents-drops.md), [91](bug-91-sweep-guess.md), [92](bug-92-witness-blind-to-ipv6.md), [93](bug-93-bundles-taken-for-loops.md), [94](bug-94-dead-node-in-another-site.md), [95](bug-95-history-ignores-zone.md), [96](bug-96-figures-of-the-judge.md), [97](bug-97-history-names-wrong-path.md), [98](bug-98-invisible-in-names.md), [99](bug-99-largest-answer.md), [100](bug-100-busy-socket.md), [101](bug-101-pages-disagree.md), [102](bug-102-wider-prefix-hides-own-network.md), [103](bug-103-lost-address-goes-to-hub.md), [104](bug-104-standby-peer-on-lan.md), [105](bug-105-dead-exit-hides-other-exit.md), [106](bug-106-own-table-shuts-out-callers.md), [107](bug-107-wider-uplink-route.md), [108](bug-108-health-check-lifts-guard.md), [109](bug-109-dead-route-hides-standby.md), [110](bug-110-device-changes.md), [111](bug-111-removed-address-takes-another.md), [112](bug-112-old-network-stays-refused.md), [113](bug-113-stale-loss.md), [114](bug-114-full-alert.md), [115](bug-115-damage-taken-for-overload.md), [116](bug-116-neighbours-restart-together.md), [117](bug-117-keeper-name-taken.md), [118](bug-118-change-log-pipe.md), [119](bug-119-flapping-alert.md), [120](bug-120-purge-without-iproute2.md), [121](bug-121-small-packets-lost-among-large.md), [122](bug-122-slow-line-never-paced.md), [123](bug-123-large-packet-loss-forgiven.md), [124](bug-124-short-calls-overflow.md), [125](bug-125-slow-line-never-left.md), [127](bug-127-pieces-outlive-their-prefix.md), [128](bug-128-lost-address-moves-tunnel.md), [130](bug-130-published-port-leaks.md), [131](bug-131-narrowed-prefix-leaks.md), [132](bug-132-drain-unsaved-unsaid.md), [133](bug-133-change-log-misses-undrain.md), [134](bug-134-anycast-restart-loses.md), [135](bug-135-upgrade-revives-guard.md), [136](bug-136-forget-not-stored.md), [137](bug-137-own-state-file-ignored.md), [138](bug-138-old-address-length-stays.md), [139](bug-139-anycast-stays-in-black-hole.md), [140](bug-140-gateway-held-in-black-hole.md), [141](bug-141-drained-sender-keeps-far-gateway.md), [142](bug-142-spare-port-move-stops-rekey.md), [143](bug-143-spare-port-slow-with-a-name.md), [144](bug-144-clone-of-parallel-peer-unnamed.md), [145](bug-145-withdrawn-anycast-leaks.md), [146](bug-146-purge-leaves-label.md), [147](bug-147-restart-forgets-marks.md), [148](bug-148-retired-node-takes-address-back.md), [149](bug-149-guard-needs-key.md), [150](bug-150-killed-exit-resets-connections.md), [151](bug-151-announcer-cannot-answer.md), [152](bug-152-penalties-add-up-to-no-route.md), [153](bug-153-restart-refuses-lost-network.md), [155](bug-155-single-address-shuns-standby.md), [156](bug-156-masquerade-takes-anycast-source.md), [157](bug-157-restart-forgets-path-mtu.md), [159](bug-159-all-clear-for-the-future.md), [160](bug-160-anycast-fragments-misrouted.md), [162](bug-162-dead-gateway-name-shuns-standby.md), [163](bug-163-restart-refuses-lost-lan.md), [164](bug-164-kill-forgets-new-anycast.md), [165](bug-165-relative-state-dir.md), [166](bug-166-old-state-revives-claims.md), [167](bug-167-forget-misses-new-network.md), [168](bug-168-fleet-stale-ids-renumbers.md), [169](bug-169-overloaded-host-left-unpaced.md), [170](bug-170-census-overflows.md), [171](bug-171-shedding-outlasts-its-cause.md), [173](bug-173-backing-guard-blocks-lan-peer.md), [174](bug-174-published-answers-skip-tables.md), [175](bug-175-stopped-anycast-node-awaited-twice.md), [176](bug-176-anycast-bystander-waits.md), [177](bug-177-catch-up-evicts-bystanders.md), [178](bug-178-dead-detour-lasts.md), [179](bug-179-flapping-exit-never-left.md), [180](bug-180-decoy-wins-over-deprecated-address.md), [181](bug-181-five-drains-move-anycast.md), [182](bug-182-mute-gateway-hidden-by-spoke.md), [183](bug-183-moved-peer-never-called.md), [184](bug-184-upgrade-loses-relative-state.md), [185](bug-185-dead-port-with-second-route.md), [186](bug-186-forget-lifts-standbys-guard.md), [187](bug-187-flushed-nft-table.md), [188](bug-188-downgrade-spins.md), [190](bug-190-restart-reorders-beside-second-relay.md), [191](bug-191-restart-hides-classes.md), [192](bug-192-relay-repeats-the-ingress-wait.md), [194](bug-194-scout-moves-to-docker-address.md), [195](bug-195-many-drains-split-turns.md), [196](bug-196-drain-doubles-short-calls.md), [197](bug-197-drain-misses-one-packet-flows.md), [198](bug-198-undrain-fails-having-worked.md), [200](bug-200-overload-reading-stands.md), [201](bug-201-drain-misses-tunnel-that-was-left.md), [202](bug-202-quick-restart-drops-detour.md), [203](bug-203-thin-flow-paced-on-swinging-delay.md), [206](bug-206-new-exit-waits-behind-old.md), [207](bug-207-own-table-exit-hides-routed-networks.md), [208](bug-208-diversion-has-no-source.md), [209](bug-209-exit-code-taken-for-errno.md), [210](bug-210-counter-taken-for-quic.md), [212](bug-212-boot-guard-misses-own-addresses.md), [213](bug-213-operators-nft-table-deleted.md), [214](bug-214-masquerades-as-anycast.md), [215](bug-215-named-peer-cuts-off-own-network.md), [216](bug-216-published-answer-passes-exit.md), [217](bug-217-relay-restart-changes-exit.md), [218](bug-218-restart-feeds-drained-anycast.md), [219](bug-219-exit-inherits-absence.md), [220](bug-220-dnat-to-own-address.md), [221](bug-221-saved-firewall-fails-at-boot.md), [223](bug-223-restart-beside-restart.md), [225](bug-225-exit-drain-unchecked.md), [226](bug-226-last-gateway-drains.md), [227](bug-227-gateway-traffic-back.md), [228](bug-228-moved-state-dir.md), [229](bug-229-write-only-pipe.md), [230](bug-230-anycast-drains-share-room.md), [232](bug-232-client-and-exit-restart-together.md), [233](bug-233-prompt-crash-changes-exit.md), [235](bug-235-history-clock-step.md), [236](bug-236-history-late-volume.md), [237](bug-237-relay-restart-drops-held-packets.md), [238](bug-238-restart-uses-drained-tunnel.md), [239](bug-239-shared-guard-lapses-at-start.md), [240](bug-240-unlabelled-connection-leaks.md), [241](bug-241-many-addresses-silence-published-ports.md), [242](bug-242-restored-address-behind-anycast.md), [243](bug-243-restart-begins-the-wait-again.md), [244](bug-244-relay-drain-changes-exit.md), [245](bug-245-drain-wrong-heir.md), [247](bug-247-last-gateway-after-restart.md), [248](bug-248-last-exit-beside-lost-uplink.md), [249](bug-249-connections-wait-misses-return.md), [250](bug-250-history-lost-entry-of-lasting-trouble.md), [251](bug-251-history-step-after-restart.md), [252](bug-252-history-step-back.md), [253](bug-253-fleet-disowns-its-file.md), [254](bug-254-drain-undone-by-idle-tunnel.md), [255](bug-255-slow-goodbye-records-losses.md), [256](bug-256-exit-chosen-during-stop.md), [257](bug-257-restart-gives-awaited-network-to-hub.md), [258](bug-258-standby-restart-changes-exit.md), [260](bug-260-neighbour-stops-after-restart.md), [262](bug-262-restart-strips-rules.md), [263](bug-263-new-table-leaks-past-exit.md), [264](bug-264-device-down-leaks-own-address.md), [265](bug-265-published-dark-while-daemon-cannot-start.md), [266](bug-266-moved-peer-dropped-by-ipv6-filter.md), [267](bug-267-history-misses-short-delay.md), [268](bug-268-boot-guard-hides-own-network.md), [269](bug-269-boot-guard-passed-by-ipv6-source-rule.md), [270](bug-270-full-table-is-no-default-route.md), [271](bug-271-drained-relay-drops-detour.md), [272](bug-272-own-outage-charged-to-exit.md), [274](bug-274-forget-does-not-free-exits-drain.md), [276](bug-276-shared-hole-forbids-spill.md), [277](bug-277-long-lost-standby-leaks.md), [278](bug-278-flows-return-to-a-policer.md), [279](bug-279-pin-outlasts-drain.md) |
-| partly fixed | [4](bug-4-overloaded-relay.md), [10](bug-10-repair-fails-in-some-seeds.md), [20](bug-20-dead-branch-circles-at-hub.md), [24](bug-24-guard-lapses.md), [38](bug-38-removed-network-stays-guarded.md), [53](bug-53-slow-disk.md), [57](bug-57-drain-check-misses.md), [67](bug-67-second-provider.md), [75](bug-75-flaps-and-swings.md), [76](bug-76-busy-hosts-flap.md), [81](bug-81-flows-stay-slow.md), [82](bug-82-flows-stay-stuck.md), [85](bug-85-shared-uplinks.md), [126](bug-126-dead-gateway-cuts-lan-from-lan.md), [154](bug-154-restart-awaits-dead-branch.md), [158](bug-158-lan-node-dropped-as-nested.md), [172](bug-172-backing-guard-blocks-bound-tunnel.md), [193](bug-193-scout-blackholes-sound-tunnel.md), [199](bug-199-new-tunnel-named-a-clone.md), [204](bug-204-short-spell-bars-tunnel.md), [205](bug-205-rates-above-their-tests.md), [211](bug-211-thousand-daemons-start-slowly.md), [222](bug-222-restart-strands-packets.md), [224](bug-224-history-confuses-queue-and-longer-path.md), [259](bug-259-restart-sends-new-connections-far.md), [261](bug-261-catch-up-overflows-uplink.md), [275](bug-275-lost-lanes-teach-a-limit.md) |
-| tried and failed | [83](bug-83-false-limits.md), [129](bug-129-thin-load-never-paced.md), [161](bug-161-one-size-found-late.md), [231](bug-231-survey-drops-limit.md), [246](bug-246-undone-drain-keeps-loss.md) |
-| open, with no fix built | [189](bug-189-kept-detour-outlives-its-tunnel.md), [234](bug-234-old-relay-hides-a-stop.md), [273](bug-273-many-peers-slow-restart.md) |
+| fixed | [1](bug-1-reload-crash.md), [2](bug-2-record-never-returns.md), [3](bug-3-gate-opens-early.md), [5](bug-5-overload-hides-black-hole.md), [6](bug-6-drained-node-has-no-detours.md), [7](bug-7-dead-site-withdrawn-slowly.md), [8](bug-8-gate-leaves-slow-neighbour.md), [9](bug-9-tunnels-go-dark-together.md), [11](bug-11-path-drops-a-mark.md), [12](bug-12-hung-thread-feeds-watchdog.md), [13](bug-13-too-many-hops.md), [14](bug-14-restart-sends-private-traffic-to-exit.md), [15](bug-15-gateway-restart-lifts-guards.md), [16](bug-16-hub-restart-drops-routes.md), [17](bug-17-outdated-address-refuses-a-network.md), [18](bug-18-gateway-shuns-its-standby.md), [19](bug-19-exit-bypassed-by-address-on-lo.md), [21](bug-21-default-route-flap.md), [22](bug-22-babeld-move-blackholes.md), [23](bug-23-ipv6-second-lookup.md), [25](bug-25-no-guards-from-boot.md), [26](bug-26-restart-forgets-owner.md), [27](bug-27-on-link-network.md), [28](bug-28-new-table-leaves-a-gap.md), [29](bug-29-rules-rewritten-with-a-gap.md), [30](bug-30-routes-stay-away.md), [31](bug-31-exit-without-uplink.md), [32](bug-32-lost-route-still-announced.md), [33](bug-33-working-route-withdrawn.md), [34](bug-34-exit-ipv6-rpfilter.md), [35](bug-35-published-port.md), [36](bug-36-exit-takes-unused-address.md), [37](bug-37-client-becomes-exit.md), [39](bug-39-reload-not-in-force.md), [40](bug-40-forget-leaves-block-guards.md), [41](bug-41-directed-broadcast.md), [42](bug-42-drain-succeeds-while-traffic-is-lost.md), [43](bug-43-drain-overwrites-other-commands.md), [44](bug-44-drain-lost-in-a-restart.md), [45](bug-45-fleet-destroys-other-files.md), [46](bug-46-fleet-reuses-an-id.md), [47](bug-47-restart-uses-a-drained-tunnel.md), [48](bug-48-restart-drops-detours.md), [49](bug-49-restart-with-a-slower-tunnel.md), [50](bug-50-restart-burst.md), [51](bug-51-restart-forgets-narrow-tunnels.md), [52](bug-52-sighup-ends-the-keeper.md), [54](bug-54-restart-sends-from-anycast-address.md), [55](bug-55-restart-changes-exit.md), [56](bug-56-anycast-after-senders-restart.md), [58](bug-58-change-log-full-disk.md), [59](bug-59-upgrade-under-load.md), [60](bug-60-own-table-exit-restart-stalls.md), [61](bug-61-rotation-kills-lanes.md), [62](bug-62-clone-takes-idle-tunnel.md), [63](bug-63-merged-udp.md), [64](bug-64-second-tunnel-breaks-first.md), [65](bug-65-pieces-lost.md), [66](bug-66-silent-resolver.md), [68](bug-68-spare-port-rekey.md), [69](bug-69-spare-port-slow.md), [70](bug-70-fragments.md), [71](bug-71-nested-false-drop.md), [72](bug-72-keys-dropped.md), [73](bug-73-checksum-carry.md), [74](bug-74-long-headers.md), [77](bug-77-busy-jitter.md), [78](bug-78-stays-lossy.md), [79](bug-79-sparse-calls.md), [80](bug-80-clock-slew.md), [84](bug-84-tcp-beside-udp.md), [86](bug-86-measure-repeats-a-belief.md), [87](bug-87-false-all-clear.md), [88](bug-88-anycast-flow-denied.md), [89](bug-89-queue-drops.md), [90](bug-90-history-invents-drops.md), [91](bug-91-sweep-guess.md), [92](bug-92-witness-blind-to-ipv6.md), [93](bug-93-bundles-taken-for-loops.md), [94](bug-94-dead-node-in-another-site.md), [95](bug-95-history-ignores-zone.md), [96](bug-96-figures-of-the-judge.md), [97](bug-97-history-names-wrong-path.md), [98](bug-98-invisible-in-names.md), [99](bug-99-largest-answer.md), [100](bug-100-busy-socket.md), [101](bug-101-pages-disagree.md), [102](bug-102-wider-prefix-hides-own-network.md), [103](bug-103-lost-address-goes-to-hub.md), [104](bug-104-standby-peer-on-lan.md), [105](bug-105-dead-exit-hides-other-exit.md), [106](bug-106-own-table-shuts-out-callers.md), [107](bug-107-wider-uplink-route.md), [108](bug-108-health-check-lifts-guard.md), [109](bug-109-dead-route-hides-standby.md), [110](bug-110-device-changes.md), [111](bug-111-removed-address-takes-another.md), [112](bug-112-old-network-stays-refused.md), [113](bug-113-stale-loss.md), [114](bug-114-full-alert.md), [115](bug-115-damage-taken-for-overload.md), [116](bug-116-neighbours-restart-together.md), [117](bug-117-keeper-name-taken.md), [118](bug-118-change-log-pipe.md), [119](bug-119-flapping-alert.md), [120](bug-120-purge-without-iproute2.md), [121](bug-121-small-packets-lost-among-large.md), [122](bug-122-slow-line-never-paced.md), [123](bug-123-large-packet-loss-forgiven.md), [124](bug-124-short-calls-overflow.md), [125](bug-125-slow-line-never-left.md), [126](bug-126-dead-gateway-cuts-lan-from-lan.md), [127](bug-127-pieces-outlive-their-prefix.md), [128](bug-128-lost-address-moves-tunnel.md), [130](bug-130-published-port-leaks.md), [131](bug-131-narrowed-prefix-leaks.md), [132](bug-132-drain-unsaved-unsaid.md), [133](bug-133-change-log-misses-undrain.md), [134](bug-134-anycast-restart-loses.md), [135](bug-135-upgrade-revives-guard.md), [136](bug-136-forget-not-stored.md), [137](bug-137-own-state-file-ignored.md), [138](bug-138-old-address-length-stays.md), [139](bug-139-anycast-stays-in-black-hole.md), [140](bug-140-gateway-held-in-black-hole.md), [141](bug-141-drained-sender-keeps-far-gateway.md), [142](bug-142-spare-port-move-stops-rekey.md), [143](bug-143-spare-port-slow-with-a-name.md), [144](bug-144-clone-of-parallel-peer-unnamed.md), [145](bug-145-withdrawn-anycast-leaks.md), [146](bug-146-purge-leaves-label.md), [147](bug-147-restart-forgets-marks.md), [148](bug-148-retired-node-takes-address-back.md), [149](bug-149-guard-needs-key.md), [150](bug-150-killed-exit-resets-connections.md), [151](bug-151-announcer-cannot-answer.md), [152](bug-152-penalties-add-up-to-no-route.md), [153](bug-153-restart-refuses-lost-network.md), [155](bug-155-single-address-shuns-standby.md), [156](bug-156-masquerade-takes-anycast-source.md), [157](bug-157-restart-forgets-path-mtu.md), [158](bug-158-lan-node-dropped-as-nested.md), [159](bug-159-all-clear-for-the-future.md), [160](bug-160-anycast-fragments-misrouted.md), [161](bug-161-one-size-found-late.md), [162](bug-162-dead-gateway-name-shuns-standby.md), [163](bug-163-restart-refuses-lost-lan.md), [164](bug-164-kill-forgets-new-anycast.md), [165](bug-165-relative-state-dir.md), [166](bug-166-old-state-revives-claims.md), [167](bug-167-forget-misses-new-network.md), [168](bug-168-fleet-stale-ids-renumbers.md), [169](bug-169-overloaded-host-left-unpaced.md), [170](bug-170-census-overflows.md), [171](bug-171-shedding-outlasts-its-cause.md), [173](bug-173-backing-guard-blocks-lan-peer.md), [174](bug-174-published-answers-skip-tables.md), [175](bug-175-stopped-anycast-node-awaited-twice.md), [176](bug-176-anycast-bystander-waits.md), [177](bug-177-catch-up-evicts-bystanders.md), [178](bug-178-dead-detour-lasts.md), [179](bug-179-flapping-exit-never-left.md), [180](bug-180-decoy-wins-over-deprecated-address.md), [181](bug-181-five-drains-move-anycast.md), [182](bug-182-mute-gateway-hidden-by-spoke.md), [183](bug-183-moved-peer-never-called.md), [184](bug-184-upgrade-loses-relative-state.md), [185](bug-185-dead-port-with-second-route.md), [186](bug-186-forget-lifts-standbys-guard.md), [187](bug-187-flushed-nft-table.md), [188](bug-188-downgrade-spins.md), [190](bug-190-restart-reorders-beside-second-relay.md), [191](bug-191-restart-hides-classes.md), [192](bug-192-relay-repeats-the-ingress-wait.md), [194](bug-194-scout-moves-to-docker-address.md), [195](bug-195-many-drains-split-turns.md), [196](bug-196-drain-doubles-short-calls.md), [197](bug-197-drain-misses-one-packet-flows.md), [198](bug-198-undrain-fails-having-worked.md), [200](bug-200-overload-reading-stands.md), [201](bug-201-drain-misses-tunnel-that-was-left.md), [202](bug-202-quick-restart-drops-detour.md), [203](bug-203-thin-flow-paced-on-swinging-delay.md), [206](bug-206-new-exit-waits-behind-old.md), [207](bug-207-own-table-exit-hides-routed-networks.md), [208](bug-208-diversion-has-no-source.md), [209](bug-209-exit-code-taken-for-errno.md), [210](bug-210-counter-taken-for-quic.md), [212](bug-212-boot-guard-misses-own-addresses.md), [213](bug-213-operators-nft-table-deleted.md), [214](bug-214-masquerades-as-anycast.md), [215](bug-215-named-peer-cuts-off-own-network.md), [216](bug-216-published-answer-passes-exit.md), [217](bug-217-relay-restart-changes-exit.md), [218](bug-218-restart-feeds-drained-anycast.md), [219](bug-219-exit-inherits-absence.md), [220](bug-220-dnat-to-own-address.md), [221](bug-221-saved-firewall-fails-at-boot.md), [223](bug-223-restart-beside-restart.md), [225](bug-225-exit-drain-unchecked.md), [226](bug-226-last-gateway-drains.md), [227](bug-227-gateway-traffic-back.md), [228](bug-228-moved-state-dir.md), [229](bug-229-write-only-pipe.md), [230](bug-230-anycast-drains-share-room.md), [232](bug-232-client-and-exit-restart-together.md), [233](bug-233-prompt-crash-changes-exit.md), [235](bug-235-history-clock-step.md), [236](bug-236-history-late-volume.md), [237](bug-237-relay-restart-drops-held-packets.md), [238](bug-238-restart-uses-drained-tunnel.md), [239](bug-239-shared-guard-lapses-at-start.md), [240](bug-240-unlabelled-connection-leaks.md), [241](bug-241-many-addresses-silence-published-ports.md), [242](bug-242-restored-address-behind-anycast.md), [243](bug-243-restart-begins-the-wait-again.md), [244](bug-244-relay-drain-changes-exit.md), [245](bug-245-drain-wrong-heir.md), [247](bug-247-last-gateway-after-restart.md), [248](bug-248-last-exit-beside-lost-uplink.md), [249](bug-249-connections-wait-misses-return.md), [250](bug-250-history-lost-entry-of-lasting-trouble.md), [251](bug-251-history-step-after-restart.md), [252](bug-252-history-step-back.md), [253](bug-253-fleet-disowns-its-file.md), [254](bug-254-drain-undone-by-idle-tunnel.md), [255](bug-255-slow-goodbye-records-losses.md), [256](bug-256-exit-chosen-during-stop.md), [257](bug-257-restart-gives-awaited-network-to-hub.md), [258](bug-258-standby-restart-changes-exit.md), [260](bug-260-neighbour-stops-after-restart.md), [262](bug-262-restart-strips-rules.md), [263](bug-263-new-table-leaks-past-exit.md), [264](bug-264-device-down-leaks-own-address.md), [265](bug-265-published-dark-while-daemon-cannot-start.md), [266](bug-266-moved-peer-dropped-by-ipv6-filter.md), [267](bug-267-history-misses-short-delay.md), [268](bug-268-boot-guard-hides-own-network.md), [269](bug-269-boot-guard-passed-by-ipv6-source-rule.md), [270](bug-270-full-table-is-no-default-route.md), [271](bug-271-drained-relay-drops-detour.md), [272](bug-272-own-outage-charged-to-exit.md), [273](bug-273-many-peers-slow-restart.md), [274](bug-274-forget-does-not-free-exits-drain.md), [276](bug-276-shared-hole-forbids-spill.md), [277](bug-277-long-lost-standby-leaks.md), [278](bug-278-flows-return-to-a-policer.md), [279](bug-279-pin-outlasts-drain.md), [506](bug-506-drops-count-datagrams.md) |
+| partly fixed | [4](bug-4-overloaded-relay.md), [10](bug-10-repair-fails-in-some-seeds.md), [20](bug-20-dead-branch-circles-at-hub.md), [24](bug-24-guard-lapses.md), [38](bug-38-removed-network-stays-guarded.md), [53](bug-53-slow-disk.md), [57](bug-57-drain-check-misses.md), [67](bug-67-second-provider.md), [75](bug-75-flaps-and-swings.md), [76](bug-76-busy-hosts-flap.md), [81](bug-81-flows-stay-slow.md), [82](bug-82-flows-stay-stuck.md), [85](bug-85-shared-uplinks.md), [154](bug-154-restart-awaits-dead-branch.md), [172](bug-172-backing-guard-blocks-bound-tunnel.md), [193](bug-193-scout-blackholes-sound-tunnel.md), [199](bug-199-new-tunnel-named-a-clone.md), [204](bug-204-short-spell-bars-tunnel.md), [205](bug-205-rates-above-their-tests.md), [211](bug-211-thousand-daemons-start-slowly.md), [222](bug-222-restart-strands-packets.md), [224](bug-224-history-confuses-queue-and-longer-path.md), [259](bug-259-restart-sends-new-connections-far.md), [261](bug-261-catch-up-overflows-uplink.md), [275](bug-275-lost-lanes-teach-a-limit.md) |
+| tried and failed | [83](bug-83-false-limits.md), [129](bug-129-thin-load-never-paced.md), [231](bug-231-survey-drops-limit.md), [246](bug-246-undone-drain-keeps-loss.md) |
+| open, with no fix built | [189](bug-189-kept-detour-outlives-its-tunnel.md), [234](bug-234-old-relay-hides-a-stop.md) |
 
-Bugs from 280 on are in the entry of the design that dealt with them. Open are 298, 304, 305, 316, 317, 397, 403, 405 and 406, and parts of 295, 302, 400, 401, 402 and 404.
+Most bugs from 280 on are in the entry of the design that dealt with them. These are not closed:
+
+| state | bugs |
+|---|---|
+| open | 405, in which TCP stays behind UDP at a policer; [629](signed-policy.md), [640](sealing-exits.md), [675](a-large-hub.md), [703](a-dead-peer-at-the-gate.md) |
+| partly fixed | [295](loss-in-bursts.md), [302 and 401](invisible-load.md), [304 and 305](a-large-hub.md), [397](sealing-exits.md), [400, 402, 404 and 406](dark-tunnels.md), [497](leaves.md), [507](a-starved-hub.md), [631](signed-policy.md), [659](bug-655-660-tenants-and-sla-under-test.md), [670](af-xdp.md), [702](a-dead-peer-at-the-gate.md) |
 
 [The leads on answers and tunnels](leads-of-answers-and-tunnels.md) says what became of those.
 
@@ -38,6 +43,12 @@ Bugs from 280 on are in the entry of the design that dealt with them. Open are 2
 - [Classes](classes.md)
 - [Leaves](leaves.md)
 - [Bugs 515 to 518: a connection that backs off, and wrong figures from the far end](bug-515-connection-backs-off-on-a-dark-path.md)
+- [Correcting a hasty placement](correcting-haste.md)
+- [Paths for protected flows](paths-for-protected-flows.md)
+- [Delivering a protected packet once](protection-never-twice.md)
+- [Repairing a sole path: a delayed copy, or parity](protection-on-a-sole-path.md)
+- [Tenants](tenants.md)
+- [What flows met: `neap sla`](sla.md)
 
 ## Links
 
@@ -90,6 +101,12 @@ Bugs from 280 on are in the entry of the design that dealt with them. Open are 2
 - [A thread for each receive queue](a-thread-for-each-queue.md)
 - [A starved hub loses its tunnels (bug 507)](a-starved-hub.md)
 - [AES-256-GCM for data](aes.md)
+- [A large hub (bugs 273, 304 and 305)](a-large-hub.md)
+- [The restart gate on a late host (bug 480)](a-late-hosts-gate.md)
+- [A dead peer at the restart gate (bugs 700 to 703)](a-dead-peer-at-the-gate.md)
+- [AF_XDP and polling](af-xdp.md)
+- [One signed policy](signed-policy.md)
+- [A manual in five parts](manual.md)
 
 ## Testing
 
@@ -106,6 +123,7 @@ Bugs from 280 on are in the entry of the design that dealt with them. Open are 2
 - [Shaping tunnels in user space](lab-shaper.md)
 - [The cost of a hop in the lab](cost-of-a-hop.md)
 - [One scenario on many machines](many-machines.md)
+- [Bugs 655 to 660: tenants and `neap sla`, tried by someone who built neither](bug-655-660-tenants-and-sla-under-test.md)
 
 ## Runs
 
@@ -125,6 +143,7 @@ Bugs from 280 on are in the entry of the design that dealt with them. Open are 2
 - [A site's death among a thousand daemons (bugs 76 and 211)](a-sites-death.md)
 - [Headroom among a thousand daemons](a-thousand-daemons-headroom.md)
 - [A benchmark of a gateway's real load](forwarding-benchmark.md)
+- [The figures of 4e715d1, and others that the manual carried](figures-of-4e715d1.md)
 
 ## Designs that were replaced
 

@@ -1,6 +1,6 @@
 # Another node's wider prefix hid a gateway's network
 
-**Found by** this round's tester of the host, a Claude model.
+**Found by** a tester of the host, a Claude model.
 
 **How it showed.** Once a hub announced 10.0.0.0/8, no client reached the 10.5.0.0/16 that a gateway had behind its default route.
 

@@ -1,6 +1,6 @@
 # A killed spoke's own address went to a hub
 
-**Found by** this round's tester of the host, a Claude model.
+**Found by** a tester of the host, a Claude model.
 
 **How it showed.** For the 2 s of a crash, 45 packets left the hub in the clear, or programs got errors.
 

@@ -1,6 +1,6 @@
 # A gateway that lost its LAN refused the standby that it peered with there
 
-**Found by** this round's tester of the host, a Claude model.
+**Found by** a tester of the host, a Claude model.
 
 **How it showed.** 20 of 20 packets for the LAN left by the default route.
 

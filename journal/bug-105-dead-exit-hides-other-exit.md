@@ -1,6 +1,6 @@
 # A dead exit with longer default routes hid a working one
 
-**Found by** this round's tester of the host, a Claude model.
+**Found by** a tester of the host, a Claude model.
 
 **How it showed.** The client had no Internet from the first exit's death on.
 

@@ -1,6 +1,6 @@
 # With a table of one's own and an exit, a peer without an endpoint could never connect
 
-**Found by** this round's tester of the host, a Claude model, on 0d14617.
+**Found by** a tester of the host, a Claude model, on 0d14617.
 
 **How it showed.** The answers to its handshakes went into the overlay.
 

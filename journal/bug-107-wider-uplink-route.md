@@ -1,6 +1,6 @@
 # A wider route by the uplink kept a lost network announced
 
-**Found by** this round's tester of the host, a Claude model, on 0d14617.
+**Found by** a tester of the host, a Claude model, on 0d14617.
 
 **How it showed.** With an IPv6 next hop for IPv4, or only a device, the LAN's traffic left by the uplink and the standby was not used.
 

@@ -1,6 +1,6 @@
 # A service that was down everywhere had its traffic sent in the clear
 
-**Found by** this round's tester of the host, a Claude model, on 0d14617.
+**Found by** a tester of the host, a Claude model, on 0d14617.
 
 **How it showed.** The manual's health check took the address out of `announce_table` on both nodes, and the client dropped its guard.
 

@@ -1,6 +1,6 @@
 # A gateway whose cable was pulled could not reach its routed network by the standby
 
-**Found by** this round's tester of the host, a Claude model, on 0d14617.
+**Found by** a tester of the host, a Claude model, on 0d14617.
 
 **How it showed.** Other nodes moved to the standby, and the gateway's own host got no answer.
 

@@ -1,6 +1,6 @@
 # Three changes to the device were never mended
 
-**Found by** this round's tester of the host, a Claude model, on 0d14617.
+**Found by** a tester of the host, a Claude model, on 0d14617.
 
 **How it showed.** A rename detached the fence. A flush of its routes in all tables left the node dark. An IPv6 address did not return after IPv6 had been off.
 

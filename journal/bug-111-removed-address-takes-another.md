@@ -1,6 +1,6 @@
 # A reload that removed one address gave errors to programs that used another
 
-**Found by** this round's tester of the host, a Claude model, on 0d14617.
+**Found by** a tester of the host, a Claude model, on 0d14617.
 
 **How it showed.** With two addresses in one network, removing the first made sends from the second fail for some milliseconds.
 

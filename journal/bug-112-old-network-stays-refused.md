@@ -1,6 +1,6 @@
 # After a restart, a network that left `addresses` stayed refused
 
-**Found by** this round's tester of the operator's tools, a Claude model.
+**Found by** a tester of the operator's tools, a Claude model.
 
 **How it showed.** A slip of /8 for /16 was mended, and 10.0.0.0/8 stayed unreachable.
 

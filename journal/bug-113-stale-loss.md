@@ -1,6 +1,6 @@
 # Bug 113: an idle tunnel showed a past loss for minutes
 
-**Found** by this round's tester of the operator's tools, a Claude model.
+**Found** by a tester of the operator's tools, a Claude model.
 
 **How it showed.** A minute after 1.5 s of loss, a tunnel whose traffic had ended still showed 8%, and an alert fired. A dead peer kept its last figure in the metrics.
 

@@ -1,6 +1,6 @@
 # `NeapTunnelFull` never fired for a shared uplink, or for TCP
 
-**Found by** the last round's tester of the operator's tools, a Claude model, at 0d14617.
+**Found by** an earlier tester of the operator's tools, a Claude model, at 0d14617.
 
 **How it showed.** An uplink that dropped 43% raised no alert. Nor did a tunnel that one TCP flow filled without a pause.
 

@@ -1,6 +1,6 @@
 # Bug 115: damaged datagrams were blamed on the host
 
-**Found by.** This round's tester of the operator's tools, a Claude model, at 0d14617.
+**Found by.** A tester of the operator's tools, a Claude model, at 0d14617.
 
 **How it showed.** On an idle node behind a line that damaged 5% of the datagrams, `overload_drops` rose, and the history said that the host could not keep up.
 

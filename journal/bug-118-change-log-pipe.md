@@ -1,6 +1,6 @@
 # A `change_log` that was a pipe without a reader hung the start
 
-**Found by** the last round's tester of the operator's tools, a Claude model, at 0d14617.
+**Found by** an earlier tester of the operator's tools, a Claude model, at 0d14617.
 
 **How it showed.** The daemon logged nothing, routed nothing, and did not answer.
 

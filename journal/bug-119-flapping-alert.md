@@ -1,6 +1,6 @@
 # A tunnel that failed every 45 s raised no alert
 
-**Found by** the last round's tester of the operator's tools, a Claude model, at 0d14617.
+**Found by** an earlier tester of the operator's tools, a Claude model, at 0d14617.
 
 **How it showed.** It was down for 5 s in every 45, and `NeapPeerFlapping` never fired.
 

@@ -1,6 +1,6 @@
 # 120. Without iproute2, a purge left the routes and the device in silence
 
-Found at 0d14617 by the first test of the operator's tools in this round, by a Claude model that had not written the code.
+Found at 0d14617 by the first test of the operator's tools, by a Claude model that had not written the code.
 
 **Cause.** The purge runs `ip` and hides its errors, and the package did not depend on iproute2.
 

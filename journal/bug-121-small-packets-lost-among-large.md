@@ -1,6 +1,6 @@
 # Bug 121: padding had the wrong size where small packets were lost among large ones
 
-**Found** by this round's tester of recorded traffic, a Claude model.
+**Found** by a tester of recorded traffic, a Claude model.
 
 **How it showed.** A tunnel dropped datagrams of 250 to 350 bytes. It was left, cleared 7 s later, and a game that returned was dark for its whole hold.
 

@@ -1,6 +1,6 @@
 # Bug 122: a line of under 1 Mbit/s was never paced or left (also bug 125)
 
-**Found** by this round's tester of recorded traffic, a Claude model.
+**Found** by a tester of recorded traffic, a Claude model.
 
 **How it showed.** After a failover onto 0.8 Mbit/s, all 5.8 Mbit/s were sent into it. It passed for lossy, and a game lost over 90%. With 1.3 Mbit/s it lost 40% without end, beside an idle path.
 

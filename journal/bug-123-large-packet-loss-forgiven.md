@@ -1,6 +1,6 @@
 # Bug 123: a steady loss of large packets was called mended
 
-**Found** by this round's tester of recorded traffic, a Claude model.
+**Found** by a tester of recorded traffic, a Claude model.
 
 **How it showed.** A tunnel lost 8% of its large datagrams. It was cleared within 16 s each time, and took the flow back for a minute.
 

@@ -1,6 +1,6 @@
 # Short calls kept overflowing a tunnel beside an idle path
 
-**Found by** a tester of this round, a Claude model, on real daemons.
+**Found by** a tester, a Claude model, on real daemons.
 
 **How it showed.** A node sent a steady 5.6 Mbit/s as 20 short calls at a time, each from a new port, with a direct tunnel of 4 Mbit/s and a wide way round.
 It lost 4 to 7% without end, and the route changed up to 29 times a minute.

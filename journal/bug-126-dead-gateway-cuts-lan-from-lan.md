@@ -1,6 +1,6 @@
 # Bug 126: when one gateway died, the other stopped routing between its own networks
 
-Found by a tester of this round's fixes, a Claude model that had not written them. The fix of bug 20 caused it.
+Found by a tester of earlier fixes, a Claude model that had not written them. The fix of bug 20 caused it.
 
 **How it showed.** A gateway announces a summary, and has routes to two of its networks by two routers. Another gateway that announces those networks dies. All that the first routes from one network to the other is then dropped.
 

@@ -1,6 +1,6 @@
 # Bug 127: after a start without state, a prefix's pieces become prefixes of their own
 
-Found by a tester of this round's fixes, a Claude model that had not written them. The fix of bug 102 caused it.
+Found by a tester of earlier fixes, a Claude model that had not written them. The fix of bug 102 caused it.
 
 **How it showed.** A gateway routes a hub's wider prefix in pieces, and restarts without `state.json`. Its traffic for the hub's network is lost for 3 s at this and every later restart, and the pieces stay guarded when the hub withdraws the prefix.
 

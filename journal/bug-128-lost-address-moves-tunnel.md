@@ -1,6 +1,6 @@
 # Bug 128: a provider that lost its address cost its tunnel that provider
 
-**Found by** a tester of this round's fixes, a Claude model that had not written them. The fix of bug 67 caused it.
+**Found by** a tester of earlier fixes, a Claude model that had not written them. The fix of bug 67 caused it.
 
 **How it showed.** A host has two tunnels without `bind` to a peer that lists no endpoints. Its second address went for 15 s. The second tunnel came up from the first address, and stayed there when its own was back.
 

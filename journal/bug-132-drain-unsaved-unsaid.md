@@ -1,6 +1,6 @@
 # Bug 132: a drain that timed out did not say that it was not on disk
 
-**Found by** a tester of this round's fixes, a Claude model that had not written the code. The fix of bug 44 caused it.
+**Found by** a tester of earlier fixes, a Claude model that had not written the code. The fix of bug 44 caused it.
 
 **How it showed.** With a full `state_dir`, `neap drain --connections 1` ended with "drained, but ... still open" alone. After a restart the node was undrained.
 

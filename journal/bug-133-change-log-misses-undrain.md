@@ -1,6 +1,6 @@
 # Bug 133: the change log missed the undrain of a tunnel that had been down since the start
 
-**Found by** a tester of this round's fixes, a Claude model that had not written the code. 0d14617 has it too.
+**Found by** a tester of earlier fixes, a Claude model that had not written the code. 0d14617 has it too.
 
 **How it showed.** The log's last word on a tunnel that was up and undrained was `drain 2`.
 

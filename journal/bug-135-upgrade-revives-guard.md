@@ -1,6 +1,6 @@
 # Bug 135: the upgrade brought back a guard that 0d14617 had lifted
 
-**Found** by this round's second tester of the operator's tools, a Claude model that had not written the code, on real daemons. The fixes of bugs 15 and 24 had caused it.
+**Found** by a second tester of the operator's tools, a Claude model that had not written the code, on real daemons. The fixes of bugs 15 and 24 had caused it.
 
 **How it showed.** An exit had been retired, and its default route forgotten. After the upgrade its former client lost the Internet, for good.
 

@@ -1,6 +1,6 @@
 # Bug 136: a restart undid a confirmed `neap forget`
 
-**Found** by this round's second tester of the operator's tools, a Claude model that had not written the code, on real daemons. It matters since guards no longer lapse (bug 24).
+**Found** by a second tester of the operator's tools, a Claude model that had not written the code, on real daemons. It matters since guards no longer lapse (bug 24).
 
 **How it showed.** The command exited with 0 on a full disk, or just before a kill on a slow one. After the next start the guards were back, and an exit's former client had no Internet.
 

@@ -1,6 +1,6 @@
 # Bug 137: an outdated `state-ID.json` hid the node's own `state.json`
 
-**Found** by this round's second tester of the operator's tools, a Claude model that had not written the code, on real daemons. The fix of bug 44 had caused it.
+**Found** by a second tester of the operator's tools, a Claude model that had not written the code, on real daemons. The fix of bug 44 had caused it.
 
 **How it showed.** A node had once started beside another id's file. Its backup was then put back as `state.json`, or it was drained under 0d14617 and upgraded again. It started undrained, and said nothing.
 

@@ -1,6 +1,6 @@
 # Bug 138: a reload that changed an address's length left the old one on the device
 
-**Found** by this round's second tester of the operator's tools, a Claude model that had not written the code, on real daemons. A fix of this round had exposed it.
+**Found** by a second tester of the operator's tools, a Claude model that had not written the code, on real daemons. An earlier fix had exposed it.
 
 **How it showed.** Two addresses in one /16 were changed to /32. One stayed with its /16 too, so the whole network still led into the device, even after restarts.
 

@@ -1,6 +1,6 @@
 # Bug 139: a running anycast connection never left a node whose path dropped all data
 
-**Found** by this round's second tester of recorded traffic, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
+**Found** by a second tester of recorded traffic, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
 
 **How it showed.** The only tunnel to the nearer node dropped all data while hellos passed. New connections went to the next node, but a running UDP flow lost everything for the 79 s that it was watched.
 

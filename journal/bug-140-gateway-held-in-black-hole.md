@@ -1,6 +1,6 @@
 # Bug 140: a sender stayed for a minute with a gateway whose path dropped all data
 
-**Found** by this round's second tester of recorded traffic, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
+**Found** by a second tester of recorded traffic, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
 
 **How it showed.** A sender had changed its gateway, and the path to the new one then went dark. It lost everything for 49 s beside a sound gateway.
 

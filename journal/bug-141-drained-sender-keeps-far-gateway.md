@@ -1,6 +1,6 @@
 # Bug 141: a drained node never went back to its nearest gateway
 
-**Found** by this round's second tester of recorded traffic, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
+**Found** by a second tester of recorded traffic, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
 
 **How it showed.** A drained node's gateway at 3 ms was away for 3 s. The node then kept one at 80 ms without end.
 

@@ -1,6 +1,6 @@
 # Bug 142: a tunnel on a spare port did not follow a change of address
 
-**Found by** a tester of this round's fixes, a Claude model that had not written the code. This round's fixes of who holds a tunnel caused it.
+**Found by** a tester of earlier fixes, a Claude model that had not written the code. The latest fixes of who holds a tunnel caused it.
 
 **How it showed.** After the host got a new address, traffic flowed but no handshake was accepted. Three minutes later the keys expired, and the tunnel failed on a sound path.
 

@@ -1,6 +1,6 @@
 # Bug 143: with several addresses for a peer, the spare port took 10 to 14 s
 
-**Found by** a tester of this round's fixes, a Claude model that had not written the code. It is the rest of bug 69.
+**Found by** a tester of earlier fixes, a Claude model that had not written the code. It is the rest of bug 69.
 
 **How it showed.** `listen_port` stopped working towards a peer whose name had four addresses, and traffic was dark for 14 s.
 

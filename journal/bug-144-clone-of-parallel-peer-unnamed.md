@@ -1,6 +1,6 @@
 # Bug 144: the clone of a peer with two tunnels was never named
 
-**Found by** a tester of this round's fixes, a Claude model that had not written the code. 0d14617 has it too.
+**Found by** a tester of earlier fixes, a Claude model that had not written the code. 0d14617 has it too.
 
 **How it showed.** The clone was turned away, but neither the log nor `neap peers` named it.
 

@@ -1,6 +1,6 @@
 # Bug 148: a retired node took its old address back at every restart
 
-**Found** by this round's second tester of the operator's tools, a Claude model that had not written the code, on real daemons. The fix of bug 26 had caused it.
+**Found** by a second tester of the operator's tools, a Claude model that had not written the code, on real daemons. The fix of bug 26 had caused it.
 
 **How it showed.** A retired node's address had long been behind another node. Each restart of a third then lost that address's traffic for 3 s.
 

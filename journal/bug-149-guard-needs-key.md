@@ -1,6 +1,6 @@
 # Bug 149: `neap guard` set no guard if the private key could not be read
 
-**Found** by this round's second tester of the operator's tools, a Claude model that had not written the code, on real daemons.
+**Found** by a second tester of the operator's tools, a Claude model that had not written the code, on real daemons.
 
 **How it showed.** The key was on a volume that came later in the boot, or had the wrong owner. Overlay traffic took the default route until a daemon ran.
 

@@ -1,6 +1,6 @@
 # Bug 150: an exit that was killed and back at once cost its clients their connections
 
-**Found** by this round's second tester of the host and its tunnels, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
+**Found** by a second tester of the host and its tunnels, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
 
 **How it showed.** With a second exit, a kill and prompt start of the first reset 20 of 20 TCP connections. With no second exit none was reset.
 

@@ -1,6 +1,6 @@
 # Bug 151: traffic kept going to an announcer whose way back dropped all data
 
-**Found** by this round's second tester of recorded traffic, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
+**Found** by a second tester of recorded traffic, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
 
 **How it showed.** The nearer anycast node's only tunnel dropped all data towards the client, while hellos passed. All 596 queries of a minute went there, and none was answered.
 

@@ -1,6 +1,6 @@
 # Bug 152: penalties added up to no route at all
 
-**Found** by this round's second tester of recorded traffic, a Claude model that had not written the code, on real daemons. The review of 0d14617 had it as a lead.
+**Found** by a second tester of recorded traffic, a Claude model that had not written the code, on real daemons. The review of 0d14617 had it as a lead.
 
 **How it showed.** Behind 16 tunnels with holes, a destination was unreachable for good, though a flow's small packets fitted them all.
 

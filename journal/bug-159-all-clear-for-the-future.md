@@ -1,6 +1,6 @@
 # Bug 159: `neap history` gave an all-clear for a time that had not come
 
-**Found by** a tester of this round's fixes, a Claude model that had not written the code. 0d14617 has it too.
+**Found by** a tester of earlier fixes, a Claude model that had not written the code. 0d14617 has it too.
 
 **How it showed.** An operator east of the host typed the date and time of a cut from his own clock, and was told that nothing had recorded any trouble.
 

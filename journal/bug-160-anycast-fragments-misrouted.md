@@ -1,6 +1,6 @@
 # Bug 160: under load, later fragments of an anycast flow went to another flow's node
 
-**Found by** a tester of this round's fixes, a Claude model that had not written the code. 0d14617 has it too.
+**Found by** a tester of earlier fixes, a Claude model that had not written the code. 0d14617 has it too.
 
 **How it showed.** Two flows of fragmented datagrams went from one host to one anycast address, at different nodes. About one datagram in 80,000 was never whole, and no counter moved.
 

@@ -1,6 +1,6 @@
 # Bug 162: a dead gateway's name made its clients refuse its standby
 
-**Found** by this round's second tester of the host and its tunnels, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
+**Found** by a second tester of the host and its tunnels, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
 
 **How it showed.** The office's name server, asked over the overlay, gave the dead gateway's LAN address. The client refused that LAN from the standby too, which cut the name server off. So the LAN came and went every 5 s, without end.
 

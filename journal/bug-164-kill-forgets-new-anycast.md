@@ -1,6 +1,6 @@
 # Bug 164: a kill just after an address got a second node reset its new connections
 
-**Found** by this round's second tester of the host and its tunnels, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
+**Found** by a second tester of the host and its tunnels, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
 
 **How it showed.** The sender was killed within a second of a nearer node's appearing. All 12 connections at that node then went to the other.
 

@@ -1,6 +1,6 @@
 # Bug 165: a relative `state_dir` followed the working directory
 
-**Found** by this round's second tester of the operator's tools, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
+**Found** by a second tester of the operator's tools, a Claude model that had not written the code, on real daemons. 0d14617 does it too.
 
 **How it showed.** A daemon that was started from another directory made a new, empty state, and was no longer drained. `~/neap` made a directory called `~`.
 

@@ -1,6 +1,6 @@
 # Bug 166: after a power cut, a node refused for ten minutes an address that had long moved
 
-**Found** by this round's second tester of the operator's tools, a Claude model that had not written the code, on real daemons. The fix of bug 26 had caused it.
+**Found** by a second tester of the operator's tools, a Claude model that had not written the code, on real daemons. The fix of bug 26 had caused it.
 
 **How it showed.** A node was killed, and started again over ten minutes later. An address that had moved meanwhile was refused for 600 s.
 

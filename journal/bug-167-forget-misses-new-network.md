@@ -1,6 +1,6 @@
 # Bug 167: after a kill, `neap forget NODE` missed a network that had just been announced
 
-**Found** by this round's second tester of the operator's tools, a Claude model that had not written the code, on real daemons.
+**Found** by a second tester of the operator's tools, a Claude model that had not written the code, on real daemons.
 
 **How it showed.** The command exited with 0, and the network stayed refused for good.
 

@@ -1,6 +1,6 @@
 # Bug 168: an outdated ids file could still renumber a node in silence
 
-**Found** by this round's second tester of the operator's tools, a Claude model that had not written the code, on real daemons. It is what was left of bug 46.
+**Found** by a second tester of the operator's tools, a Claude model that had not written the code, on real daemons. It is what was left of bug 46.
 
 **How it showed.** A renumbering had been taken back, and the ids file was from between the two. The node got the other id again, and its address with it.
 

@@ -1,6 +1,6 @@
 # Bug 179: a client never left an exit that kept failing
 
-**Found** by a tester of this round's fixes, a Claude model that had not written them, on real daemons. The fix of bug 150 had caused it.
+**Found** by a tester of earlier fixes, a Claude model that had not written them, on real daemons. The fix of bug 150 had caused it.
 
 **How it showed.** An exit was dead for 3 s and alive for half a second, again and again. Its client lost 85% beside a sound exit.
 

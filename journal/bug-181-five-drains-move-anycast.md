@@ -1,6 +1,6 @@
 # Bug 181: five drained relays moved running anycast connections
 
-**Found** by a tester of this round's fixes, a Claude model that had not written them, on real daemons. The fix of bug 139 had caused it.
+**Found** by a tester of earlier fixes, a Claude model that had not written them, on real daemons. The fix of bug 139 had caused it.
 
 **How it showed.** A flow's node lay behind five drained relays. Nothing was lost, but the flow went to another node.
 

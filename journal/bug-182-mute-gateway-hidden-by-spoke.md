@@ -1,6 +1,6 @@
 # Bug 182: a spoke hid that a gateway could not answer
 
-**Found** by a tester of this round's fixes, a Claude model that had not written them, on real daemons. It is what was left of bug 151.
+**Found** by a tester of earlier fixes, a Claude model that had not written them, on real daemons. It is what was left of bug 151.
 
 **How it showed.** A gateway's way back dropped all data. Its client left it, unless another spoke with `transit = false` had tunnels to both gateways.
 

@@ -1,6 +1,6 @@
 # Bug 183: a peer whose name moves into a served network is never called
 
-**Found** by a tester of this round's fixes, a Claude model that had not written them, on real daemons. The fix of bug 162 causes it.
+**Found** by a tester of earlier fixes, a Claude model that had not written them, on real daemons. The fix of bug 162 causes it.
 
 **How it shows.** A peer that does not call moves to an address inside another node's network, and its name follows. The tunnel stays down. At 0d14617 it came up in 2 s, and that whole network was refused from then on.
 

@@ -1,6 +1,6 @@
 # Bug 184: an upgrade undrained a node whose `state_dir` was relative
 
-**Found** by a tester of this round's fixes, a Claude model that had not written them, on real daemons. It is the cost of bug 165's fix.
+**Found** by a tester of earlier fixes, a Claude model that had not written them, on real daemons. It is the cost of bug 165's fix.
 
 **How it showed.** The daemon had always run in one directory, and its configuration lay in another. After the upgrade it looked beside the configuration, and started with no state.
 

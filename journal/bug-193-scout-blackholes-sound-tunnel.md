@@ -1,6 +1,6 @@
 # Bug 193: a scout took a sound tunnel's traffic to a dead address
 
-**Found by** a tester of this round's fixes, a Claude model that had not written them. The fix of bug 128 caused it.
+**Found by** a tester of earlier fixes, a Claude model that had not written them. The fix of bug 128 caused it.
 
 **How it showed.** A tunnel shared its source, and the host had a free address that worked only outwards, by a slower path. The peer sent 25 to 100 ms of traffic there every 8 s: 196 of 20,000 datagrams were lost.
 

@@ -1,6 +1,6 @@
 # Bug 194: a tunnel stayed down on Docker's bridge address
 
-**Found by** a tester of this round's fixes, a Claude model that had not written them. The fix of bug 128 caused it.
+**Found by** a tester of earlier fixes, a Claude model that had not written them. The fix of bug 128 caused it.
 
 **How it showed.** A scout from `docker0`'s address was masqueraded and answered, so a tunnel that shared the only uplink moved there. After `nft flush ruleset` it stayed down.
 

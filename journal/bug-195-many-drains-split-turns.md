@@ -1,6 +1,6 @@
 # Bug 195: many drains at once split into several queues
 
-**Found by** a tester of this round's fixes, a Claude model that had not written them.
+**Found by** a tester of earlier fixes, a Claude model that had not written them.
 
 **How it showed.** Of 33 drains that began together, 13 pairs had their turn at the same time.
 

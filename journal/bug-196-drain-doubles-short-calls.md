@@ -1,6 +1,6 @@
 # Bug 196: a drain counted short calls to an anycast address twice
 
-**Found by** a tester of this round's fixes, a Claude model that had not written them. The fix of bug 57 caused it.
+**Found by** a tester of earlier fixes, a Claude model that had not written them. The fix of bug 57 caused it.
 
 **How it showed.** 10.7 Mbit/s in calls of 0.2 s were counted as 17.5 to 19, and a drain that fitted was refused.
 

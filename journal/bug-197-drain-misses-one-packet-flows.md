@@ -1,6 +1,6 @@
 # Bug 197: a drain missed most anycast traffic in flows of one packet
 
-**Found by** a tester of this round's fixes, a Claude model that had not written them.
+**Found by** a tester of earlier fixes, a Claude model that had not written them.
 
 **How it showed.** 10.7 Mbit/s were counted as 3.2. The drain went ahead, saw the loss and undid itself, but the sender stayed with the overloaded node.
 

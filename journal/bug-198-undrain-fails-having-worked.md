@@ -1,6 +1,6 @@
 # Bug 198: `neap undrain NAME` failed although it had worked
 
-**Found by** a tester of this round's fixes, a Claude model that had not written them. The fix of bug 57 caused it.
+**Found by** a tester of earlier fixes, a Claude model that had not written them. The fix of bug 57 caused it.
 
 **How it showed.** With one tunnel to a node drained here and another at the far end, the command undrained the first and exited with 1.
 

@@ -1,6 +1,6 @@
 # Bug 199: a peer's further tunnel is named as a clone
 
-**Found by** a tester of this round's fixes, a Claude model that had not written them. The fix of bug 144 caused it.
+**Found by** a tester of earlier fixes, a Claude model that had not written them. The fix of bug 144 caused it.
 
 **How it showed.** A peer with two tunnels got a third, from a new address, before this node's file had it. The log advised giving that machine a key of its own.
 

@@ -1,6 +1,6 @@
 # Bug 203: a thin flow was paced on a line that lost nothing
 
-**Found** by a tester of this round's fixes, a Claude model that had not written them, on real daemons. The fix of bug 129 had caused it.
+**Found** by a tester of earlier fixes, a Claude model that had not written them, on real daemons. The fix of bug 129 had caused it.
 
 **How it showed.** A flow of 0.6 Mbit/s lost 7 to 19% to the pace on a line of 20, whose delay climbed by 200 ms and fell back.
 

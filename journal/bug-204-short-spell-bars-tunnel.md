@@ -1,6 +1,6 @@
 # Bug 204: a short spell of loss barred a sound tunnel for a minute (partly fixed)
 
-**Found** by a tester of this round's fixes, a Claude model that had not written them, on real daemons. The fix of bug 75 caused it.
+**Found** by a tester of earlier fixes, a Claude model that had not written them, on real daemons. The fix of bug 75 caused it.
 
 **How it showed.** A busy tunnel lost 30% for 1.3 s, and then nothing. It stayed lossy for over 60 s, while its flow lost 45% on a narrow standby. After a spell of 5 s the flow was back in 8 s.
 In the simulator, so did a spell of 0.4 or 0.6 s in which all data was lost.

@@ -1,6 +1,6 @@
 # Bug 243: a sender's restart began the wait for a dead anycast node or exit again
 
-**Found** as a lead that an earlier session had left, and shown on real daemons by the fixer, a Claude model.
+**Found** as an earlier lead, and shown on real daemons by the fixer, a Claude model.
 
 **How it showed.** A UDP flow's anycast node was killed, and its sender restarted 4.8 s later. The flow was dark for 10.6 s, and for 11.9 s if the sender was down for 2 s. With an exit it was 10.3 s. Without the restart it was about 5 s.
 

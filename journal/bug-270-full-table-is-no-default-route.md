@@ -1,6 +1,6 @@
 # Bug 270: an exit that changes its default route for a full BGP table stays withdrawn
 
-**Found** as a lead that an earlier session had left, and shown on real daemons by the fixer, a Claude model. The fix of bug 31 caused it.
+**Found** as an earlier lead, and shown on real daemons by the fixer, a Claude model. The fix of bug 31 caused it.
 
 **How it shows.** An exit whose host has ever had a default route is withdrawn when that goes, whatever other routes it has. One that never had any is announced.
 

@@ -1,6 +1,6 @@
 # 276. A hole that every way crosses forbade a spill for a minute
 
-Fixed. Found on real daemons by a tester of this round's fixes, a Claude model that had not written the code. It is no regression.
+Fixed. Found on real daemons by a tester of earlier fixes, a Claude model that had not written the code. It is no regression.
 
 **How it showed.** The only tunnel to a destination began to drop large packets. New flows of small ones then overflowed one of two ways to that tunnel, and lost 37% for 50 s beside the idle one.
 

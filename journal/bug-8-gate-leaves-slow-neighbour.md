@@ -12,7 +12,7 @@ is longer than the round trip of any tunnel for which Repair is promised. A neig
 **Tests.** `a_restarted_node_waits_for_a_neighbour_behind_a_long_queue` and `a_restarted_node_waits_for_a_neighbour_that_stands_still_for_two_seconds` failed before.
 `a_dead_neighbour_holds_the_gate_up_for_three_seconds` bounds the cost.
 
-**The first fix missed built-in tunnels,** as a tester of this round, a Claude model, showed on real daemons. There the first greeting comes only after two round trips, and the answer to the handshake
+**The first fix missed built-in tunnels,** as a tester, a Claude model, showed on real daemons. There the first greeting comes only after two round trips, and the answer to the handshake
 did not count. It does now. `a_node_that_starts_waits_for_a_far_neighbour_that_has_answered_its_handshake` failed before, at 3.0 s.
 
 **Cost.** A node that restarts while one of its peers is dead relays again after 3 s, where it took 1 s. Its own traffic does not wait.

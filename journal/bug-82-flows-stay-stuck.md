@@ -48,7 +48,7 @@ Most of the rest are false limits and uplinks, which are bugs 83 and 85.
 
 ## A second pass
 
-The fixes of this round had made herding commoner: 609 of 20,000 seeds against 563. A Claude model printed each stuck flow's lost seconds beside its route's solicits, claims and hold, and switched single rules off to see how many failures each caused.
+The latest fixes had made herding commoner: 609 of 20,000 seeds against 563. A Claude model printed each stuck flow's lost seconds beside its route's solicits, claims and hold, and switched single rules off to see how many failures each caused.
 It used the small networks with a heavy steady load, which are a seventh of the seeds and hold nearly half of the failures. No kind was over a tenth of them.
 
 | wrong belief | fix | test in `sim/tests/sim/relief.rs` |
