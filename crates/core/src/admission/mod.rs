@@ -7,6 +7,17 @@
 //! cause is shed afterwards.
 //!
 //! Nothing here is needed for safety. Every agreement expires by itself, and a lost message costs only time.
+//!
+//! An overloaded tunnel sheds traffic through these files, in this order:
+//!
+//! | file | step |
+//! |---|---|
+//! | `admission/account.rs` | the owner finds that the load is over the mark in `room.rs` |
+//! | `admission/shedding.rs` | it solicits offers from its heaviest senders |
+//! | `ingress/negotiation/offers.rs`, with `ingress/plan.rs` | each ingress finds detours, and offers its flows at their harm |
+//! | `admission/auction.rs` | the owner releases the excess, lowest priority and least harm first |
+//! | `ingress/negotiation/claims.rs`, `admission/relay.rs` | the ingress claims room, and the owners along each detour grant it |
+//! | `ingress/route/` | the ingress moves the flows, and starts its hold |
 
 mod account;
 mod auction;

@@ -2,6 +2,18 @@
 //! tunnel to node `m` is called `to<m>`.
 //!
 //! It needs what `./check` installs. The tests run in the lab's sandbox, so no process or namespace outlasts them.
+//!
+//! So that a test does not fail by chance:
+//!
+//! - Begin with `alone()` if the test counts every packet, and otherwise with `together()`. Of the former, and of the
+//!   lab's tests, one runs for every 16 cores. A limit of under a few seconds on a start, or on a change of routes,
+//!   needs `with_the_kernel_to_itself()`.
+//! - Wait for a condition with `World::until`, and for a server with `serve` or `iperf3`.
+//! - Count packets in the kernel or in a daemon. `ping -c` does not wait for late answers.
+//! - A delay between namespaces is all noise, so drain the path that must not be chosen.
+//! - In a test of the lab's tunnels, pin babeld's routes. It gives up a tunnel that drops its hellos.
+//! - Repeat a new test fifty times, several copies at once. Most races show only while other tests hold the kernel's
+//!   routing lock.
 // Each test program uses a part of this.
 #![allow(dead_code)]
 
