@@ -18,7 +18,7 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 | state | bugs |
 |---|---|
 | open | 405, in which TCP stays behind UDP at a policer; [629](signed-policy.md), [640](sealing-exits.md), [675](a-large-hub.md), [703](a-dead-peer-at-the-gate.md) |
-| partly fixed | [295](loss-in-bursts.md), [302 and 401](invisible-load.md), [304 and 305](a-large-hub.md), [397](sealing-exits.md), [400, 402, 404 and 406](dark-tunnels.md), [497](leaves.md), [507](a-starved-hub.md), [631](signed-policy.md), [659](bug-655-660-tenants-and-sla-under-test.md), [670](af-xdp.md), [702](a-dead-peer-at-the-gate.md) |
+| partly fixed | [295](loss-in-bursts.md), [302 and 401](invisible-load.md), [305](a-large-hub.md), [397](sealing-exits.md), [400, 402, 404 and 406](dark-tunnels.md), [497](leaves.md), [507](a-starved-hub.md), [631](signed-policy.md), [659](bug-655-660-tenants-and-sla-under-test.md), [670](af-xdp.md), [702](a-dead-peer-at-the-gate.md) |
 
 [The leads on answers and tunnels](leads-of-answers-and-tunnels.md) says what became of those.
 
