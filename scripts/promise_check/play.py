@@ -1,0 +1,134 @@
+"""Plays the timetable. The seed picks the upgrade's order, the bursts, and the faults' order and victims."""
+
+import random
+import signal
+import time
+from collections import defaultdict
+
+from . import clients, wire, witness
+from . import workload as w
+from .fleet import Fleet
+from .host import record_apart, sleep_until, store
+
+WARM_UP_S = 12
+
+
+def draw_faults(draw: random.Random) -> list[tuple[float, str, list[list[str]]]]:
+    """Returns each fault's time, its kind, and its victim or its two sides."""
+    single = [
+        ("cut", [["a1"], [draw.choice(["b1", "c1"])]]),
+        ("one-way cut", draw.sample([["c1"], ["d1"]], 2)),
+        ("kill", [[draw.choice(["a1", "b1"])]]),
+        ("pause", [[draw.choice(["c1", "a2"])]]),
+    ]
+    draw.shuffle(single)
+    sides = [[node for node in w.CORE if (node[0] == "d") == inside] for inside in (True, False)]
+    faults = [*single, ("crash", [["d3"]]), ("partition", sides)]
+    return [(w.FAULTS + turn * w.FAULT_EACH, kind, nodes) for turn, (kind, nodes) in enumerate(faults)]
+
+
+def draw_outages(draw: random.Random, faults: list[tuple[float, str, list[list[str]]]]) -> wire.Outages:
+    outages: wire.Outages = defaultdict(list)
+    for direction in [(w.BURSTY.a, w.BURSTY.b), (w.BURSTY.b, w.BURSTY.a)]:
+        starts = [second + draw.uniform(0, 0.9) for second in range(*w.BURSTS)]
+        outages[direction] += [(start, start + draw.uniform(0.01, 0.06)) for start in starts]
+    for at, kind, sides in faults:
+        if len(sides) == 2:
+            for a, b in ((a, b) for a in sides[0] for b in sides[1]):
+                for direction in [(a, b)] if kind == "one-way cut" else [(a, b), (b, a)]:
+                    outages[direction].append((at, at + w.FAULT_LASTS))
+    return outages
+
+
+def upgrade(fleet: Fleet, zero: float, order: list[str]) -> dict[str, float]:
+    """Returns when each node's old daemon had ended."""
+    fleet.write(policy=False)
+    upgraded = {}
+    for turn, node in enumerate(order):
+        sleep_until(zero + w.UPGRADE + turn * w.UPGRADE_EACH)
+        start = time.time()
+        fleet.end(node, crash=False)
+        upgraded[node] = time.time() - zero
+        fleet.start(node)
+        if node in w.CORE:
+            witness.note_fault("upgrade", start, time.time(), down=[node])
+    return upgraded
+
+
+def strike(fleet: Fleet, start: float, kind: str, nodes: list[list[str]]) -> None:
+    sleep_until(start)
+    if len(nodes) == 2:
+        witness.note_fault(kind, start, start + w.FAULT_LASTS, sides=nodes)
+        return
+    [[node]] = nodes
+    if kind == "pause":
+        fleet.signal(node, signal.SIGSTOP)
+        sleep_until(start + w.FAULT_LASTS)
+        fleet.signal(node, signal.SIGCONT)
+    else:
+        fleet.end(node, crash=True)
+        if kind == "kill":
+            sleep_until(start + w.FAULT_LASTS)
+            fleet.wipe(node)
+        fleet.start(node)
+    witness.note_fault(kind, start, time.time(), down=[node])
+
+
+def change_policy(fleet: Fleet, zero: float) -> list[object]:
+    """Adds a network. Then it revokes e1 while its neighbour d3 is dead, which returns with the older policy."""
+    fleet.write(network=True)
+    sleep_until(zero + w.NEW_POLICY)
+    reports = [fleet.apply("a4")]
+    fleet.write(network=True, revoked=True)
+    sleep_until(zero + w.SLEEPER_DIES)
+    fleet.end("d3", crash=True)
+    sleep_until(zero + w.REVOCATION)
+    reports.append(fleet.apply("b3", "--force"))
+    sleep_until(zero + w.SLEEPER_RETURNS)
+    fleet.start("d3")
+    witness.note_fault("kill", zero + w.SLEEPER_DIES, time.time(), down=["d3"])
+    return reports
+
+
+def play(fleet: Fleet, witness_program: str, seed: int) -> None:
+    draw = random.Random(seed)
+    order, faults = draw.sample(w.NODES, len(w.NODES)), draw_faults(draw)
+    outages = draw_outages(draw, faults)
+    tun = wire.build()
+    fleet.write(upgraded=False, policy=False)
+    zero = time.time() + WARM_UP_S
+    recorders = [
+        record_apart("wire", lambda: wire.shape(tun, zero, outages)),
+        record_apart("udp", lambda: clients.play_udp(zero, seed)),
+        record_apart("tcp", lambda: clients.play_tcp(zero)),
+    ]
+    for node in w.NODES:
+        fleet.start(node, old=True)
+    sleep_until(zero)
+    witnesses = witness.watch(witness_program)
+    upgraded = upgrade(fleet, zero, order)
+
+    sleep_until(zero + w.FIRST_POLICY)
+    fleet.write()
+    for node in w.NODES:
+        fleet.ask(node, "reload")
+    applied = [fleet.apply("c3")]
+    sleep_until(zero + w.QUIET[1] - 5)
+    xdp = {node: fleet.ask(node, "status").get("xdp") for node in w.XDP}
+    start, end = (zero + moment for moment in w.BURSTS)
+    witness.note_fault("bursts", start, end, sides=[[w.BURSTY.a], [w.BURSTY.b]])
+    for at, kind, nodes in faults:
+        strike(fleet, zero + at, kind, nodes)
+    applied += change_policy(fleet, zero)
+
+    sleep_until(zero + w.REPORTS_IN - 1)
+    sla = {flow.sender: fleet.ask(flow.sender, "sla") for flow in w.FLOWS if flow.kind.startswith("measured")}
+    for node in w.NODES:
+        fleet.end(node, crash=True)
+    for recorder in recorders:
+        recorder.join()
+    for watcher in witnesses:
+        watcher.wait(20)
+    answers = {"applied": applied, "xdp": xdp, "sla": sla, "mishaps": fleet.mishaps, "starved": fleet.starved}
+    store("operator", {"seed": seed, "zero": zero, "upgraded": upgraded, "faults": faults, **answers})
+    store("witness", witness.check(witness_program))

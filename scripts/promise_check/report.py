@@ -1,0 +1,49 @@
+"""Judges the record in the working directory. `python3 -m promise_check.report` does so again after a run."""
+
+import sys
+
+from . import workload as w
+from .controls import CONTROLS
+from .record import Record
+
+
+def doubts(record: Record) -> list[str]:
+    """Prints how punctual the run was, and returns why it is invalid."""
+    found = []
+    for name, late in [("the shaper", record.wire["late"]), ("the sender", record.udp["late"])]:
+        print(f"Lateness of {name}: {late['p99_ms']:.2f} ms at p99, {late['worst_ms']:.0f} at worst.")
+        if late["p99_ms"] > w.LATE_P99_MS or late["worst_ms"] > w.LATE_WORST_MS:
+            found.append(f"{name} lacked processor time")
+    print(f"A daemon's thread waited for a core {record.operator['starved']:.1%} of its time, at most.")
+    if record.operator["starved"] > w.STARVED_SHARE:
+        found.append("a daemon lacked processor time")
+    return found
+
+
+def report() -> int:
+    record, failed, blind = Record(), [], []
+    for promise, (verdict, *evidence) in record.witness.items():
+        print(f"{verdict}: {promise}, by the witness", *evidence, sep="\n")
+        if verdict != "held":
+            failed.append(promise)
+    for check, forge in CONTROLS.items():
+        findings = list(check(record))
+        breaches = [f"  ! {text}" for held, text in findings if not held]
+        examples = [f"    {text}" for held, text in findings if held][:3]
+        print(f"{'BROKEN' if breaches else 'held'}: {check.__doc__}", *examples, *breaches, sep="\n")
+        if breaches:
+            failed.append(check.__name__)
+            continue
+        forge(forged := Record())
+        if all(held for held, _ in check(forged)):
+            blind.append(f"{check.__name__} passed a forged record")
+    invalid = doubts(record) + blind
+    total = len(record.witness) + len(CONTROLS)
+    print(f"Seed {record.operator['seed']}: {total - len(failed)} of {total} held.", *failed, sep="\n  not: ")
+    if invalid:
+        print("INVALID:", "; ".join(invalid))
+    return 2 if invalid else 1 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(report())

@@ -1,0 +1,34 @@
+"""Runs neap-witness on the sixteen nodes of the four sites. It judges the five promises by traffic of its own."""
+
+import re
+import subprocess
+from pathlib import Path
+
+from .host import within
+from .workload import CORE, END, TUNNELS, address, underlay
+
+
+def watch(program: str) -> list[subprocess.Popen[bytes]]:
+    lines = [f"[[node]]\nname = '{n}'\noverlay = '{address(n)}'\nunderlay = '{underlay(n)}'" for n in CORE]
+    lines += [f"[[tunnel]]\na = '{t.a}'\nb = '{t.b}'\ntight = {str(t.tight).lower()}" for t in TUNNELS if t.b in CORE]
+    lines += ["[[udp]]\nto = ['a3', 'b3', 'c1', 'd4']\nbytes = 100\nper_second = 5"]
+    Path("plan.toml").write_text("\n".join(lines))
+    command = [program, "watch", "plan.toml", "--out", "witness", "--seconds", str(END), "--node"]
+    with open("witness.log", "a") as log:
+        return [subprocess.Popen([*within(node), *command, node], stdout=log, stderr=log) for node in CORE]
+
+
+def note_fault(what: str, start: float, end: float, **nodes: object) -> None:
+    with open("faults.toml", "a") as file:
+        file.write(f"[[fault]]\nwhat = '{what}'\nfrom = {start - 0.05}\nuntil = {end + 0.05}\n")
+        file.writelines(f"{key} = {names}\n" for key, names in nodes.items())
+
+
+def check(program: str) -> dict[str, list[str]]:
+    """Returns each promise's verdict, followed by its lines of evidence."""
+    command = [program, "check", "plan.toml", "--faults", "faults.toml", *map(str, Path("witness").iterdir())]
+    answer = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+    found = re.findall(r"^(\S[^:]*): (.*\n(?: .*\n)*)", answer.stdout, re.MULTILINE)
+    if not found:
+        raise OSError("neap-witness gave no verdict")
+    return {promise: text.splitlines() for promise, text in found}
