@@ -6,6 +6,7 @@ import sys
 import traceback
 
 from .fleet import Fleet
+from .host import shell
 from .play import play
 from .report import report
 
@@ -21,6 +22,7 @@ try:
     os.makedirs(arguments.results)
     os.chdir(arguments.results)
     print(f"The record goes to {arguments.results}.", flush=True)
+    shell("mount -t tmpfs none /run")
     play(Fleet(arguments.old, arguments.new, arguments.control), arguments.witness, arguments.seed)
     sys.exit(report())
 except Exception:  # noqa: BLE001 (Python's own status for these is 1, which here means a broken promise.)

@@ -104,6 +104,9 @@ def play(fleet: Fleet, witness_program: str, seed: int) -> None:
     ]
     for node in w.NODES:
         fleet.start(node, old=True)
+    sleep_until(zero - 1)
+    if any(fleet.ask(node, "status").get("reachable") != len(w.NODES) - 1 for node in w.NODES):
+        raise OSError(f"the earlier release did not converge: {fleet.mishaps}")
     sleep_until(zero)
     witnesses = witness.watch(witness_program)
     upgraded = upgrade(fleet, zero, order)

@@ -22,8 +22,7 @@ def build() -> int:
     tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     tunsetiff, tun_without_header = 0x400454CA, 0x1001
     fcntl.ioctl(tun, tunsetiff, struct.pack("16sH22x", b"shaper", tun_without_header))
-    shell("""mount -t tmpfs none /run
-        cd /proc/sys/net/ipv4
+    shell("""cd /proc/sys/net/ipv4
         echo 1 >ip_forward
         for device in all default shaper; do echo 0 >conf/$device/rp_filter; done
         ip link set shaper up txqueuelen 10000
