@@ -101,7 +101,8 @@ def policy_spreads(record: Record) -> Findings:
     """`neap apply` names exactly the nodes that have a policy, and a new network works within 3 s"""
     for report, absent in zip(record.operator["applied"], [[], [], ["d3", "e1"]], strict=True):
         missing = sorted(set(w.NODES) - set(report.get("confirmed", [])))
-        yield missing == absent and bool(report.get("error")) == bool(absent), f"not confirmed: {missing}"
+        error = report.get("error")
+        yield missing == absent and bool(error) == bool(absent), f"{len(missing)} not confirmed, error {error!r}"
     for flow, trace in record.of("network"):
         yield none_lost(flow, lost(trace))
 

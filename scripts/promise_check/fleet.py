@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from typing import Any
 
-from .host import within
+from .host import NICENESS, within
 from .workload import ACME, ACME_WEIGHT, BOLT, CLASSES, NEW_NETWORK, NODES, OWN, TUNNELS, XDP, first_port, underlay
 
 
@@ -53,11 +53,10 @@ class Fleet:
         subprocess.check_output([self.new if upgraded else self.old, "fleet", "fleet.toml", "--out", "configs"])
 
     def start(self, node: str, old: bool = False) -> None:
-        """The daemon gets the niceness of the packaged service."""
         Path(f"/run/{node}.state").mkdir(exist_ok=True)
         command = [self.old if old else self.new, "run", "--config", f"configs/{node}.toml"]
         with open(f"{node}.log", "a") as log:
-            daemon = subprocess.Popen([*within(node), "nice", "-n", "-10", *command], stdout=log, stderr=log)
+            daemon = subprocess.Popen([*within(node), "nice", "-n", str(NICENESS), *command], stdout=log, stderr=log)
         self.running[node] = daemon, time.time()
 
     def signal(self, node: str, number: int) -> None:

@@ -11,6 +11,9 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+# That of the packaged service.
+NICENESS = -10
+
 
 def shell(lines: str) -> None:
     subprocess.run(["sh", "-ec", lines], check=True)
@@ -49,6 +52,18 @@ def record_apart(name: str, work: Callable[[], object]) -> multiprocessing.proce
     process = multiprocessing.get_context("fork").Process(target=lambda: store(name, work()), daemon=True)
     process.start()
     return process
+
+
+def longest_stall_ms(core: int, start: float, end: float) -> float:
+    """The longest that the core kept a program of the daemons' niceness waiting."""
+    os.sched_setaffinity(0, [core])
+    os.nice(NICENESS)
+    sleep_until(start)
+    longest, nap = 0.0, 0.01
+    while (before := time.time()) < end:
+        time.sleep(nap)
+        longest = max(longest, time.time() - before - nap)
+    return longest * 1e3
 
 
 def store(name: str, value: object) -> None:

@@ -1,14 +1,16 @@
 """Plays the timetable. The seed picks the upgrade's order, the bursts, and the faults' order and victims."""
 
+import os
 import random
 import signal
 import time
 from collections import defaultdict
+from functools import partial
 
 from . import clients, wire, witness
 from . import workload as w
 from .fleet import Fleet
-from .host import record_apart, sleep_until, store
+from .host import longest_stall_ms, record_apart, sleep_until, store
 
 WARM_UP_S = 12
 
@@ -97,8 +99,13 @@ def play(fleet: Fleet, witness_program: str, seed: int) -> None:
     tun = wire.build()
     fleet.write(upgraded=False, policy=False)
     zero = time.time() + WARM_UP_S
-    recorders = [
-        record_apart("wire", lambda: wire.shape(tun, zero, outages)),
+    # The shaper has a core to itself, or it would keep the daemons that it wakes waiting.
+    first, *others = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, [first])
+    recorders = [record_apart("wire", lambda: wire.shape(tun, zero, outages))]
+    os.sched_setaffinity(0, others)
+    recorders += [
+        *(record_apart(f"stall-{core}", partial(longest_stall_ms, core, zero, zero + w.END)) for core in others),
         record_apart("udp", lambda: clients.play_udp(zero, seed)),
         record_apart("tcp", lambda: clients.play_tcp(zero)),
     ]
@@ -116,6 +123,9 @@ def play(fleet: Fleet, witness_program: str, seed: int) -> None:
     for node in w.NODES:
         fleet.ask(node, "reload")
     applied = [fleet.apply("c3")]
+    # A refusal stays in the record and fails its check, but the rest of the run needs the policy.
+    if not applied[0].get("applied"):
+        fleet.apply("c3", "--force")
     sleep_until(zero + w.QUIET[1] - 5)
     xdp = {node: fleet.ask(node, "status").get("xdp") for node in w.XDP}
     start, end = (zero + moment for moment in w.BURSTS)

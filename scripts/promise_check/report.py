@@ -15,7 +15,8 @@ def doubts(record: Record) -> list[str]:
         if late["p99_ms"] > w.LATE_P99_MS or late["worst_ms"] > w.LATE_WORST_MS:
             found.append(f"{name} lacked processor time")
     print(f"A daemon's thread waited for a core {record.operator['starved']:.1%} of its time, at most.")
-    if record.operator["starved"] > w.STARVED_SHARE:
+    print(f"A core kept a program waiting for {record.stall_ms:.0f} ms, at most.")
+    if record.operator["starved"] > w.STARVED_SHARE or record.stall_ms > w.LATE_WORST_MS:
         found.append("a daemon lacked processor time")
     return found
 
