@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from datetime import UTC, datetime
 
 from . import workload as w
 from .clients import Trace
@@ -134,11 +135,17 @@ def daemons_last(record: Record) -> Findings:
 
 
 def sla_rows(record: Record) -> Iterator[tuple[w.Flow, Trace, dict[str, float], bool]]:
-    """Yields each measured flow with its row, and whether the partition hit it, so that the row may be incomplete."""
+    """Yields each measured flow with its row, and whether the partition hit it and the answer says so."""
     for flow, trace in record.of("measured", "measured-protected"):
-        rows = record.operator["sla"][flow.sender].get("rows", [])
+        rows, lacking = (record.operator["sla"][flow.sender].get(key, []) for key in ["rows", "lacking"])
+        mended = datetime.fromtimestamp(record.operator["zero"] + w.PARTITION + w.FAULT_LASTS, UTC)
+        parted = flow.receiver[0] == "d" and any(
+            (span["site"], span["reason"]) == ("d", "unreachable")
+            and datetime.fromisoformat(span["since"]) <= mended <= datetime.fromisoformat(span["until"])
+            for span in lacking
+        )
         row = {(row["site"], row["class"]): row for row in rows}.get((flow.receiver[0], flow.kind), {})
-        yield flow, trace, defaultdict(float, {k: v for k, v in row.items() if v}), flow.receiver[0] == "d"
+        yield flow, trace, defaultdict(float, {k: v for k, v in row.items() if v}), parted
 
 
 def sla_counts(record: Record) -> Findings:
@@ -146,7 +153,7 @@ def sla_counts(record: Record) -> Findings:
     for flow, trace, row, parted in sla_rows(record):
         sent, losses = len(trace["sent"]), len(lost(trace))
         unknown = sent - row["packets"]
-        admitted = unknown == row["unknown_packets"] or (parted and row["lacking_minutes"] > 0)
+        admitted = unknown == row["unknown_packets"] or parted
         held = admitted and row["lost"] <= losses <= row["lost"] + unknown and unknown < sent / 10
         said = f"{row['lost']:.0f} of {row['packets']:.0f} and {row['unknown_packets']:.0f} unknown"
         yield held, f"{flow} lost {losses} of {sent}, it says {said}"
@@ -160,5 +167,5 @@ def sla_times(record: Record) -> Findings:
             held = abs(row[key] - met) <= w.SLA_MS[key] + w.SLA_ROUNDING * row[key]
             yield held, f"{flow} {key} {met:.1f}, it says {row[key]:.1f}"
         gap, said = max(end - start for start, end in gaps(flow, trace)) * 1e3, row["longest_gap_ms"]
-        admitted = parted and row["lacking_minutes"] > 0 and said < gap
+        admitted = parted and said < gap
         yield admitted or abs(said - gap) <= w.SLA_GAP_MS, f"{flow} gap {gap:.0f} ms, it says {said:.0f}"

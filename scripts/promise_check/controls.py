@@ -1,6 +1,9 @@
 """Pairs each check with a small forgery of the record that it must catch."""
 
+import json
 from collections.abc import Callable
+from pathlib import Path
+from typing import Any
 
 from . import checks
 from . import workload as w
@@ -57,3 +60,36 @@ CONTROLS: dict[Callable[[Record], checks.Findings], Forgery] = {
     checks.sla_counts: overstate("lost", 1),
     checks.sla_times: overstate("p50_ms", 4),
 }
+
+
+def forge_event(at: int, event: dict[str, Any], second: float) -> list[tuple[int, dict[str, Any]]]:
+    """Breaks each of the witness's promises. Its flows 0, 4 and 11 lead directly from a1, a2 and a4 to a3."""
+    match event:
+        case {"resumed": resumed}:
+            return [(at, {"resumed": resumed | {"after": 0}})]
+        case {"got": {"flow": 1}} if 130 < second < 141:
+            return []
+        case {"got": {"flow": 2} as got} if 130 < second < 131:
+            return [
+                (at, {"got": got | {"relays": 20}}),
+                *((at, {kind: {"what": "forged"}}) for kind in ["corrupt", "clear"]),
+            ]
+        case {"got": {"flow": 0}} if 150 < second < 151:
+            return [(at + 300_000, event)]
+        case {"got": {"flow": 4}} if 110 < second < 195:
+            return [(at + 4_000, event)]
+        case {"got": {"flow": 11} as got} if 150 < second < 170:
+            return [(at, {"got": got | {"relays": 1}})]
+        case {"hop": {"flow": 11, "ttl": 1} as hop} if 150 < second < 170:
+            return [(at, {"hop": hop | {"node": 0}}), (at, {"hop": hop | {"ttl": 2}})]
+    return [(at, event)]
+
+
+def forge_witness(zero: float, directory: str) -> str:
+    Path(directory).mkdir()
+    for file in Path("witness").iterdir():
+        header, *events = map(json.loads, file.read_text().split("\n")[:-1])
+        forged = [line for at, event in events for line in forge_event(at, event, at / 1e6 - zero)]
+        forged.sort(key=lambda line: line[0])
+        Path(directory, file.name).write_text("".join(f"{json.dumps(line)}\n" for line in [header, *forged]))
+    return directory

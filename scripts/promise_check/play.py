@@ -9,6 +9,7 @@ from functools import partial
 
 from . import clients, wire, witness
 from . import workload as w
+from .controls import forge_witness
 from .fleet import Fleet
 from .host import longest_stall_ms, record_apart, sleep_until, store
 
@@ -145,3 +146,4 @@ def play(fleet: Fleet, witness_program: str, seed: int) -> None:
     answers = {"applied": applied, "xdp": xdp, "sla": sla, "mishaps": fleet.mishaps, "starved": fleet.starved}
     store("operator", {"seed": seed, "zero": zero, "upgraded": upgraded, "faults": faults, **answers})
     store("witness", witness.check(witness_program))
+    store("witness-forged", witness.check(witness_program, forge_witness(zero, "/run/forged")))

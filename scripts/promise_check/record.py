@@ -15,6 +15,7 @@ class Record:
             return json.loads(Path(f"{name}.json").read_text())
 
         self.wire, self.udp, self.operator, self.witness = map(load, ["wire", "udp", "operator", "witness"])
+        self.forged_witness = load("witness-forged")
         self.stall_ms = max(load(file.stem) for file in Path().glob("stall-*.json"))
         self.flows: list[tuple[Flow, Trace]] = list(zip(FLOWS, self.udp["traces"], strict=True))
         self.streams: list[tuple[Flow, Trace]] = list(zip(STREAMS, load("tcp"), strict=True))

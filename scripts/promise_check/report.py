@@ -27,6 +27,8 @@ def report() -> int:
         print(f"{verdict}: {promise}, by the witness", *evidence, sep="\n")
         if verdict != "held":
             failed.append(promise)
+        elif record.forged_witness[promise][0] != "BROKEN":
+            blind.append(f"{promise} passed a forged record")
     for check, forge in CONTROLS.items():
         findings = list(check(record))
         breaches = [f"  ! {text}" for held, text in findings if not held]

@@ -24,9 +24,9 @@ def note_fault(what: str, start: float, end: float, **nodes: object) -> None:
         file.writelines(f"{key} = {names}\n" for key, names in nodes.items())
 
 
-def check(program: str) -> dict[str, list[str]]:
+def check(program: str, records: str = "witness") -> dict[str, list[str]]:
     """Returns each promise's verdict, followed by its lines of evidence."""
-    command = [program, "check", "plan.toml", "--faults", "faults.toml", *map(str, Path("witness").iterdir())]
+    command = [program, "check", "plan.toml", "--faults", "faults.toml", *map(str, Path(records).iterdir())]
     answer = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
     found = re.findall(r"^(\S[^:]*): (.*\n(?: .*\n)*)", answer.stdout, re.MULTILINE)
     if not found:
