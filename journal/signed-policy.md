@@ -40,6 +40,11 @@ The price is 3 s more for a start after a crash, if any peer is dead. A node wit
 | 635 | The prefixes of 627 can come from the inventory. They leaked again once the node had moved to `revoked_ids`. | They are carried from policy to policy. |
 | 685 | Before a first policy there are no tenants. A fleet that had them in its files needed `--force`. | Their digest is compared with the policy's. |
 | 686 | The fix of 632 can leave a node's own addresses in use. Those may be tenants' too, and 3 of 3 pings crossed. | Until a policy comes they are in a tenant of their own, which reaches nothing. Keeping the tenants in the files was dropped, as those go stale. |
+| 740 | "Restart without `policy_keys`" says how to drop a policy. With only that line deleted, a ping crossed between tenants and the networks were gone. | The guide says to write the files anew, which kept both. The daemon does not notice the mistake. |
+| 741 | A higher `version` makes up for a lost `--out`. The prefixes of 635 were lost with the words "changes only the version", and a blank host sent their traffic by its default route. A node that had slept through a lifting stayed cut off. | The advice is to restore the file from a node, and forgetting such prefixes needs `--force`. |
+| 742 | After 720, `--reinstate` still overrides a conflicting policy. Its holder refused the file, and stayed cut off. | That is a cut-off, so it needs `--force`, and the message gives the remedy. |
+| 743 | "None yet" explains a node that only relays. One that took up `policy_keys` by a reload says the same and carries traffic, and the warning blamed the other nodes' tenants. | `neap status` and the log say it. |
+| 744 | A network in the policy is guarded. One whose owner has never had a policy is never announced, and 41 of 41 pings took the default route. | Open. If it had been announced before the owner lost its disk, none did. |
 
 ## A network around the tunnels' endpoints (bug 631)
 

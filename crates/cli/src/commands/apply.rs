@@ -87,7 +87,6 @@ fn carry_out(
         report.hazards = survey.hazards(&policy);
         report.hazards.extend(underlay::hazards(daemon, &survey, &policy));
         report.reinstated = policy.lifted_since(survey.held.as_ref());
-        report.reinstated.extend(survey.rivals(&policy));
         say(&match report.changes.is_empty() {
             true => format!("{policy:?} changes only the version"),
             false => format!("{policy:?}:{}", indented(&report.changes)),

@@ -1,6 +1,5 @@
 //! The live nodes and prefixes that a policy would cut off.
 
-use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
@@ -60,6 +59,8 @@ impl Survey {
         }
         lines.extend(diverted(self.held.as_ref(), new, &announced));
         lines.extend(self.unknown_keys(new, &revoked));
+        lines.extend(self.rivals(new));
+        lines.extend(self.held.as_ref().and_then(|held| unguarded(held, new)));
         lines
     }
 
@@ -129,7 +130,7 @@ impl Survey {
 
     /// The policies of other nodes that this one was not compared with. A node can claim to hold anything, so these
     /// must never be final, or a stolen node could keep its own revocation from being applied.
-    pub fn rivals(&self, new: &Policy) -> Vec<String> {
+    fn rivals(&self, new: &Policy) -> Vec<String> {
         let revoked = self.revoked(new);
         let known: Vec<_> = self.held.iter().chain([new]).map(|it| hex(it.digest)).collect();
         let mut holders = BTreeMap::<_, Vec<_>>::new();
@@ -142,25 +143,22 @@ impl Survey {
             }
         }
         let describe = |((version, digest), names): ((u64, _), Vec<String>)| {
-            let problem = match version.cmp(&new.version) {
-                Ordering::Less => "which this node lacks",
-                Ordering::Equal => "a different policy of the same version",
-                Ordering::Greater => "which is newer",
-            };
-            format!("whatever is revoked in version {version} ({digest}), {problem}, on {}", names.join(", "))
+            let theirs = format!("version {version} ({digest})");
+            match version < new.version {
+                true => may_refuse(&names, &theirs),
+                false => format!("{} would keep {theirs}, as this one is not newer", names.join(", ")),
+            }
         };
         let name = |id: &u16| {
             new.nodes.get(&NodeId(*id)).map_or_else(|| format!("node {id}"), |it| Plain(&it.name).to_string())
         };
         let unseen = self.conflicting.iter().filter(|&&id| !new.revoked_ids.contains_key(&NodeId(id)));
         let unseen: Vec<_> = unseen.map(name).collect();
-        let conflict = self.held.as_ref().filter(|_| !unseen.is_empty()).map(|held| {
-            format!(
-                "whatever is revoked in another policy of version {}, on {}",
-                held.version,
-                unseen.join(", ")
-            )
-        });
+        let conflict = self
+            .held
+            .as_ref()
+            .filter(|_| !unseen.is_empty())
+            .map(|held| may_refuse(&unseen, &format!("another policy of version {}", held.version)));
         holders.into_iter().map(describe).chain(conflict).collect()
     }
 }
@@ -230,4 +228,27 @@ fn isolated(old: &[Tenant], new: &[Tenant], live: &BTreeSet<IpNet>) -> Vec<Strin
         }
     }
     lines
+}
+
+/// No option makes a node give up a revocation that the new policy's author never saw.
+fn may_refuse(holders: &[String], theirs: &str) -> String {
+    format!(
+        "{} would refuse it and be cut off, if it lacks a revocation of {theirs}; before you force it, copy that from \
+         their `state_dir` over `fleet.policy`, and run `neap fleet` again",
+        holders.join(", ")
+    )
+}
+
+/// Once a revoked node has left the inventory, only the last policy tells `neap fleet` of its networks.
+fn unguarded(held: &Policy, new: &Policy) -> Option<String> {
+    let is_forgotten = |id| new.revoked_ids.contains_key(id) && !new.revoked_prefixes.contains_key(id);
+    let forgotten = held.revoked_prefixes.iter().filter(|(id, _)| is_forgotten(*id));
+    let prefixes: Vec<_> = forgotten.flat_map(|(_, it)| it).map(ToString::to_string).collect();
+    (!prefixes.is_empty()).then(|| {
+        format!(
+            "it forgets that revoked nodes had {}, so a node with a blank disk would send that traffic by its \
+             default route; copy the policy from this node's `state_dir` over `fleet.policy`, and run `neap fleet` again",
+            prefixes.join(", ")
+        )
+    })
 }

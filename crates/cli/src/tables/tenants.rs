@@ -1,5 +1,6 @@
 //! What `neap status` prints about tenants.
 
+use neap_api::control::policy::NO_POLICY_YET;
 use neap_api::control::tenants::{Tenant, Tenants};
 use neap_api::text::Plain;
 
@@ -25,7 +26,14 @@ pub(super) fn used(tenants: &Tenants) -> String {
     }
 }
 
-pub(super) fn warnings(tenants: &Tenants) -> impl Iterator<Item = String> {
+pub(super) fn warnings(tenants: &Tenants) -> Vec<String> {
+    if tenants.listed.iter().any(|it| it.name == NO_POLICY_YET) {
+        return vec![
+            "Warning: this node only relays until it has a policy, and refuses its own traffic. If no peer passes \
+             one on, run `neap apply` here."
+                .into(),
+        ];
+    }
     let differing = names(&tenants.differing_nodes).map(|nodes| match tenants.digest {
         Some(_) => format!("Warning: these nodes have other tenants than this one: {nodes}."),
         None => format!("Warning: this node has no tenants and keeps none apart, unlike {nodes}."),
@@ -36,7 +44,7 @@ pub(super) fn warnings(tenants: &Tenants) -> impl Iterator<Item = String> {
              need an upgrade. Packets that pass only such nodes go unchecked."
         )
     });
-    differing.into_iter().chain(unenforcing)
+    differing.into_iter().chain(unenforcing).collect()
 }
 
 fn names(nodes: &[String]) -> Option<String> {

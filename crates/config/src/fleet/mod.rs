@@ -127,7 +127,7 @@ impl Plan {
             policy = Policy::parse(&file, &text)?;
         }
         if last.is_none() && !is_first && policy.version == 1 {
-            let remedy = "if the fleet has a policy already, set a higher `version` under [policy]";
+            let remedy = "if the fleet has a policy already, copy a node's `state_dir/policy-ID` over it, and run this again";
             warnings.push(format!("there was no {}, so this is version 1; {remedy}", file.display()));
         }
         let reinstated = last.iter().flat_map(|last| policy.reinstated_since(last));

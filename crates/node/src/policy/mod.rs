@@ -104,6 +104,9 @@ impl Policies {
             stored: None,
             next_review: own.map_or(Time::NEVER, |_| now),
         };
+        if policies.is_uninstructed(&cx.config) {
+            tracing::info!("refusing this node's own traffic until it has a policy");
+        }
         policies.enforce_tenants(cx, &cx.config);
         policies.publish_versions(cx);
         policies

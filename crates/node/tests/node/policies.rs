@@ -372,8 +372,9 @@ fn two_policies_of_one_version_are_named_and_neither_replaces_the_other() {
     assert_eq!(fleet.network.status(2).policy.unwrap().conflicting_peers, ["to3"]);
     assert!(fleet.apply_on(3, "--force").error.unwrap().contains("two different policies of version 2"));
     fleet.signing += "\nversion = 3";
-    assert!(fleet.refused("--force").contains("whatever is revoked in version 2"));
-    fleet.applied("--reinstate");
+    let error = fleet.refused("--reinstate");
+    assert!(error.contains("node3 would refuse it") && error.contains("add --force"), "{error}");
+    fleet.applied("--force");
 }
 
 #[test]
@@ -395,9 +396,20 @@ fn a_twin_policy_that_lacks_a_revocation_keeps_its_holder_out_until_a_later_one_
     // The other side has no route to the nodes that hold the revocation, yet its next policy would reach them.
     fleet.unset("revoked = true");
     for node in [4, 5] {
-        let report = fleet.apply_on(node, "--force");
-        assert!(!report.applied && report.error.unwrap().contains("another policy of version 2, on node1"));
+        let report = fleet.apply_on(node, "--reinstate");
+        let error = report.error.unwrap();
+        assert!(
+            !report.applied && error.contains("\n  node1") && error.contains("would refuse it"),
+            "{error}"
+        );
+        assert!(!fleet.apply_on(node, "--force").applied);
     }
+    // One that was written without knowing of the revocation can be forced, and then lifts nothing.
+    fs::write(fleet.path("out/fleet.policy"), twin.text()).unwrap();
+    assert!(fleet.apply_on(4, "--force").applied);
+    let streams = fleet.streams_of_the_stolen(&[1, 2]);
+    fleet.network.run_for(Span::secs(5));
+    assert_eq!((fleet.arrived(&streams), fleet.version(1)), (0, 2));
     fleet.set(5, "revoked = true");
     fleet.hand_over(1, &fleet.write()).unwrap();
     fleet.network.until("it is admitted", |it| it.status(4).reachable == 3);
@@ -753,4 +765,30 @@ fn a_first_policy_needs_no_force_for_the_tenants_that_are_in_force_already() {
     assert!(fleet.refused("").contains("confined to tenant"));
     fleet.inventory = fleet.inventory.replace(&others, TWO_TENANTS);
     fleet.applied("");
+}
+
+#[test]
+fn a_policy_that_forgets_a_revoked_nodes_networks_must_be_meant() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+    fleet.set(3, "revoked = true\nconfig.announce = ['10.1.0.0/24']");
+    fleet.applied("--force");
+    fleet.inventory = Fleet::new(2, &[(1, 2)], true).inventory;
+    let key = fleet.network[3].key.public;
+    fleet.signing += &format!("\nversion = 9\nrevoked_ids = [3]\nrevoked_keys = ['{key}']");
+    fs::remove_dir_all(fleet.path("out")).unwrap();
+    let error = fleet.refused("");
+    assert!(error.contains("10.1.0.0/24") && error.contains("default route"), "{error}");
+    fs::write(fleet.path("out/fleet.policy"), fleet.network[1].disk.policy.as_ref().unwrap()).unwrap();
+    fleet.applied("");
+}
+
+#[test]
+fn the_status_of_a_node_that_starts_without_a_policy_says_why_it_carries_nothing() {
+    let mut fleet = Fleet::new(2, &[(1, 2)], false);
+    fleet.trust(2, None);
+    fleet.network.start_all();
+    let text = neap_cli::tables::status(&fleet.network.status(1));
+    assert!(text.contains("only relays") && !text.contains("enforce tenants"), "{text}");
+    fleet.lacking("");
+    assert!(!neap_cli::tables::status(&fleet.network.status(1)).contains("only relays"));
 }
