@@ -42,7 +42,7 @@ use self::bar::Bar;
 use self::bursts::Bursts;
 use self::darkness::Darkness;
 use self::estimate::Estimate;
-use self::evidence::Evidence;
+use self::evidence::{Evidence, SURE};
 use self::onset::{Finding, Onset};
 use self::shape::Shape;
 use super::liveness::{HELLO_INTERVAL, TICK, TIMES_BURST};
@@ -125,7 +125,7 @@ pub(crate) struct Health {
     dark_shape: Option<usize>,
     /// Until this time the link is not tested again for the failure of another tunnel.
     suspected_until: Time,
-    /// The heavy loss of all packets, whatever its diagnosis.
+    /// The heavy loss of all packets, or of data where most are data, whatever its diagnosis.
     dark: Darkness,
     /// The heavy loss of data that began in a sample which was diagnosed as unknown.
     dark_data: Darkness,
@@ -279,10 +279,13 @@ impl Health {
     /// data is counted by itself, as the hellos that pass would outnumber a thin flow.
     fn outlasts_excuses(&mut self, now: Time, sample: &Sample, diagnosis: Diagnosis) -> bool {
         let (data, is_unknown) = (sample.data + sample.padding, diagnosis == Diagnosis::Unknown);
-        let is_dark = sample.all.share() > 0.5;
-        self.dark.add(is_dark, sample.began, sample.all, ABOUT_HALF);
-        if self.is_paced && !is_dark {
-            // The tests of a limit can keep the loss near a half, but not over it all the time.
+        // Where most packets are data, it is judged alone. The hellos that pass would hide a loss of just over half.
+        let most = if 2.0 * data.packets > sample.all.packets { data } else { sample.all };
+        let is_dark = most.share() > 0.5;
+        self.dark.add(is_dark, sample.began, most, ABOUT_HALF);
+        let is_beyond_chance = || Evidence::new(most, sample.length).weight(0.5, Span::ZERO) > SURE / 4.0;
+        if self.is_paced && !is_dark && is_beyond_chance() {
+            // The tests of a limit can keep the loss near a half, but now and then take it clearly under.
             self.dark = Darkness::default();
         }
         self.dark_data.add(is_unknown && data.lost > 0.0, sample.began, data, 0.5);

@@ -319,6 +319,29 @@ fn nor_does_it_explain_a_loss_of_only_just_over_half() {
     assert!(tunnel.until(true, 9, |_| 0.53).is_some());
 }
 
+/// Whether a paced link is found lossy within 8 s of congestion. Each sample has 100 packets of data, of which these
+/// numbers are `lost` in turn, and so many `hellos` that pass.
+fn is_lossy_under_a_pace(lost: &[f64], hellos: f64) -> bool {
+    let mut health = Health { is_paced: true, ..Health::default() };
+    for (step, &lost) in (0..40).zip(lost.iter().cycle()) {
+        let (data, all) = (Tally { packets: 100.0, lost }, Tally { packets: 100.0 + hellos, lost });
+        let sample = Sample { began: Time(0) + STEP * step, length: STEP, all, data, ..Sample::default() };
+        health.sample(sample.ended(), &sample, Diagnosis::Congestion);
+    }
+    health.is_lossy()
+}
+
+#[test]
+fn a_pace_excuses_a_loss_of_about_half_only_if_that_sometimes_falls_by_more_than_chance() {
+    assert!(is_lossy_under_a_pace(&[55.0, 52.0, 57.0, 48.0], 0.0));
+    assert!(!is_lossy_under_a_pace(&[60.0, 60.0, 60.0, 32.0], 0.0));
+}
+
+#[test]
+fn the_hellos_of_a_paced_link_do_not_hide_that_it_loses_over_half_of_its_data() {
+    assert!(is_lossy_under_a_pace(&[54.0], 10.0));
+}
+
 #[test]
 fn a_black_hole_in_a_working_tunnel_is_one_failure_however_long_it_lasts() {
     let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
