@@ -34,7 +34,7 @@ use smallvec::SmallVec;
 use self::account::Account;
 pub(crate) use self::ledger::GRANT_LASTS;
 use self::relay::Watchers;
-pub(crate) use self::relay::has_jumped;
+pub(crate) use self::relay::{granted, has_jumped};
 pub(crate) use self::repair::RepairLoad;
 pub(crate) use self::room::FILL;
 use self::shedding::Shedding;

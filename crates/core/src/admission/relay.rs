@@ -251,7 +251,7 @@ fn brief(hop: Hop) -> Hop {
 }
 
 /// The rate that the tunnel can grant to the claim. Zero is a refusal.
-fn granted(hop: &Hop, claim: &Claim) -> Rate {
+pub(crate) fn granted(hop: &Hop, claim: &Claim) -> Rate {
     let most = match claim.elasticity {
         Elasticity::Bulk if hop.worth(hop.bulk_flows.saturating_add(1)) >= claim.least => return claim.rate,
         Elasticity::Bulk => return 0.0,

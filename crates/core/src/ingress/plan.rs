@@ -344,7 +344,7 @@ impl<'a> Planner<'a> {
     /// Plans shortcuts: moves to shorter paths with room. The highest priority goes first, and within it the
     /// lightest flows, so that as many as possible fit.
     pub fn shorten(&mut self) {
-        let mut stuck = BTreeSet::new();
+        let (mut stuck, is_changing) = (BTreeSet::new(), !self.moves.is_empty());
         self.flows.sort_by_key(|flow| flow.priority);
         self.flows.reverse();
         self.place_each(|this, flow| {
@@ -368,6 +368,7 @@ impl<'a> Planner<'a> {
             let Some(to) = found
                 .or_else(|| within_bid(gain(this.graph.distance(this.dest))))
                 .or_else(|| within_bid(0.0))
+                .filter(|to| is_changing || !this.refusals.is_worth_waiting(present, length(to)))
             else {
                 stuck.insert(this.kind(&flow));
                 return None;

@@ -6,26 +6,39 @@
 
 use std::collections::BTreeMap;
 
-use crate::Rate;
-use crate::map::Tunnel;
+use super::URGENT;
+use crate::map::{Tunnel, is_longer};
 use crate::wire::Elasticity;
+use crate::{Metric, Rate};
 
 /// A refusal or a search for one flow also stands for every flow of more than this share of its rate. That
 /// saves a claim or a search for each of many similar flows.
 pub(super) const ALIKE: f64 = 0.9;
 
-/// The rate of the lightest flow that each tunnel has refused, by the claim's elasticity and whether it was pressing.
-/// For bulk, it is the least worth that has been asked in vain.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Refusals(BTreeMap<(Tunnel, Elasticity, bool), Rate>);
+pub(super) struct Refusals {
+    /// The rate of the lightest flow that each tunnel has refused, by the claim's elasticity and whether it was pressing.
+    /// For bulk, it is the least worth that has been asked in vain.
+    rates: BTreeMap<(Tunnel, Elasticity, bool), Rate>,
+    /// The length of the first shortcut that was refused although it had room. A node refuses a tunnel in this way when
+    /// its own route has just left it, so the path will open within a hold.
+    pub deferred: Option<Metric>,
+}
 
 impl Refusals {
     pub fn add(&mut self, tunnel: Tunnel, (elasticity, pressing): (Elasticity, bool), rate: Rate) {
-        self.0.entry((tunnel, elasticity, pressing)).and_modify(|it| *it = it.min(rate)).or_insert(rate);
+        self.rates.entry((tunnel, elasticity, pressing)).and_modify(|it| *it = it.min(rate)).or_insert(rate);
+    }
+
+    /// Whether a flow should stay on its `present` path until the deferred one opens, rather than take a `shortcut`. It should
+    /// if the shortcut gains little and is urgently slow too, since the move would hold the flow there for longer.
+    pub fn is_worth_waiting(&self, present: Metric, shortcut: Metric) -> bool {
+        self.deferred.is_some_and(|it| is_longer(shortcut, URGENT, it))
+            && !is_longer(present, URGENT, shortcut)
     }
 
     pub fn bars(&self, tunnel: Tunnel, (elasticity, pressing): (Elasticity, bool), rate: Rate) -> bool {
-        self.0.get(&(tunnel, elasticity, pressing)).is_some_and(|&refused| rate > ALIKE * refused)
+        self.rates.get(&(tunnel, elasticity, pressing)).is_some_and(|&refused| rate > ALIKE * refused)
     }
 }
 

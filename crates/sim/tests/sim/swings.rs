@@ -32,6 +32,27 @@ fn a_relay_does_not_take_a_flow_back_to_the_detour_that_it_has_just_left() {
     assert!(left > 65.0 && (60.0..70.0).contains(&(returned - left)), "{moves:?}");
 }
 
+/// The relay leaves its direct tunnel at 15 s, and so refuses it to the flow for a minute. When its new way slows down,
+/// the one through `k` is a little better. A hold that began with that move would outlast the refusal by 20 s.
+#[test]
+fn a_flow_saves_its_move_for_a_far_shorter_tunnel_that_its_relay_has_just_left() {
+    let ways = [("a", "r", 1), ("r", "z", 2), ("r", "m", 8), ("m", "z", 8), ("r", "k", 10), ("k", "z", 10)];
+    let tunnels = json!(ways.map(|(a, b, ms)| tunnel(a, b, ms)));
+    let set = |(at_s, from, ms)| json!({"at_s": at_s, "do": "set", "a": from, "b": "z", "delay_ms": ms});
+    let moves = |slowed_to| {
+        let events = json!([(15, "r", 40), (20, "r", 2), (35, "m", slowed_to)].map(set));
+        times_of(
+            &scenario(110, tunnels.clone(), json!([flow("a", "z", 1.0)]), events),
+            1,
+            ["flow 0", "moved"],
+        )
+    };
+    let slight = moves(16);
+    assert!(matches!(slight[..], [left, back] if (60.0..65.0).contains(&(back - left))), "{slight:?}");
+    let grave = moves(40);
+    assert!((35.0..45.0).contains(&grave[1]), "a large gain does not wait: {grave:?}");
+}
+
 /// How often a detour is dropped in 48 draws. The direct tunnel is too narrow, and nothing on the way round fails.
 fn detours_dropped(way_round: Vec<Value>, events: Value) -> usize {
     let narrow = json!({"a": "a", "b": "z", "delay_ms": 5, "rate_mbit": 2});

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::Survey;
-use crate::admission::{GRANT_LASTS, has_jumped};
+use crate::admission::{self, GRANT_LASTS, has_jumped};
 use crate::ingress::plan::{Move, crosses};
 use crate::ingress::probes::{Probes, is_same, links, steps};
 use crate::ingress::refusals::{ALIKE, Refusals};
@@ -202,7 +202,7 @@ impl Claims {
             |(a, b): &(&Step, &Step)| (a.tunnel, a.to) != (b.tunnel, b.to) || has_jumped(a.cost, b.cost);
         let unplanned = to.iter().zip(&seen).find(differs).map(|(planned, _)| planned.tunnel);
         let mut granted = if unplanned.is_none() && is_same(&to, &seen) { probe.granted() } else { 0.0 };
-        let (before, least) = (self.secured.len(), claim_for(&moves, 0).least);
+        let (before, claim) = (self.secured.len(), claim_for(&moves, 0));
         if granted < probe.granted() {
             self.void.insert(probe.ticket, moves.clone());
         }
@@ -218,8 +218,16 @@ impl Claims {
             self.loose |= granted > (1.0 - ALIKE) * probe.granted() && elasticity != Elasticity::Bulk;
         } else {
             let reached = to[seen.len().clamp(1, to.len()) - 1].tunnel;
-            self.refusals.add(unplanned.unwrap_or(reached), (elasticity, pressing), least);
+            self.refusals.add(unplanned.unwrap_or(reached), (elasticity, pressing), claim.least);
+            // A report's rates are rounded, so the room must show with a margin.
+            let has_room =
+                |hop: &Hop| admission::granted(&Hop { firm: hop.firm / ALIKE, ..*hop }, &claim) > 0.0;
+            if claim.gain > 0.0 && unplanned.is_none() && probe.hops.last().is_some_and(has_room) {
+                self.refusals.deferred.get_or_insert(length(&to));
+            }
         }
+        // Once any flow is to move, the hold begins anyway, and waiting gains nothing.
+        self.refusals.deferred.take_if(|_| !self.secured.is_empty());
     }
 }
 
