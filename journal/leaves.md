@@ -79,7 +79,7 @@ On seeds 0 to 999, Repair went from 2 to 1, bounded flapping from 3 to 4, Locali
 
 It fails twice as often as in the plain family, and groups do not explain that. Seeds 0 to 999 break it 12 times with groups, 10 times in the same build with no leaf joining one, and 6 times under 0.3.0.
 Eight networks that failed here and not under 0.3.0 were each drawn eight more times. They failed 17 times with groups, 16 without, and 8 under 0.3.0, which was judged by its own judge.
-So something else has probably changed since that release. Seed 827 shows it best, with 4, 3 and 0 failures.
+So something else has probably changed since that release. Seed 827 shows it best, with 4, 3 and 0 failures. [Its cause](deferred-paths-and-paced-loss.md) has been mended.
 
 ## Open
 
