@@ -77,6 +77,23 @@ In the fifth row the simulated copies reached the third path only late. The run 
 - **Trusting the windows that far tunnels report** made 3, 1 and 0 flaps on `bursts`. Without them there are none, and the first network's raw loss rose from 0.017 to 0.024%.
 - **10 ms for a shared site** left most pairs in the largest one. With 40 ms, among other changes, the longest outage on 300 nodes went from 0.36 to 0.30 s, so some still share it.
 
+## Shortcuts at peak
+
+Protected flows took no ordinary shortcut, since that shuns loss. The table has their p99 excess in ms, with a tenth protected, in one run each of five generated networks at a load of 2.2 to 2.5 and of `bursts`.
+
+| | five networks | `bursts` |
+|---|---|---|
+| before | 2.2, 4.4, 1.2, 2.4, 1.8 | 0.2 |
+| the pair's claim bids as a shortcut does | 2.0, 4.2, 1.2, 2.2, 1.8 | 0.2 |
+| ordinary shortcuts from any path | 1.9, 2.4, 1.1, 1.7, 1.3 | 1.2 |
+| **those only from a path with no price for loss** | 1.9, 2.3, 1.1, 1.2, 1.3 | 0.2 |
+| **that, and both paths may change at once** | 1.3, 2.4, 1.1, 1.2, 1.3 | 0.2 |
+
+With the fourth row, `tidewell-faults` went from 5.5 ms to 2.2, against the other flows' 2.8. It also had two flaps on the wire, where it had none. They were not traced, and [shortcuts without a hold](correcting-haste.md) came in between too.
+The search fails 30 of 1,000 protected seeds before and after.
+
+One of the two paths used to have to stay in use. A mended path that shared a relay with each then took two changes, and the hold could forbid the second. That may be bug 688.
+
 ## Left
 
 - A flow that begins on a route on hold has only its own path for up to a minute.

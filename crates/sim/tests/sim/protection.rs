@@ -62,6 +62,21 @@ fn copies_return_to_the_only_other_path_each_time_that_it_does() {
     assert_no_gap(&scenario(50, tunnels(&THREE_WAYS[..4]), json!([game("a", 1.0, 15)]), events.into()));
 }
 
+/// The fastest path shares a relay with each of the two in use, so both must change.
+#[test]
+fn a_mended_tunnel_gives_the_originals_and_their_copies_new_paths() {
+    let ways = [("a", "p", 5), ("p", "z", 15), ("a", "q", 16), ("q", "z", 5), ("a", "r", 12), ("r", "z", 12)];
+    let tunnels = tunnels(&[&ways[..], &[("p", "q", 4)]].concat());
+    let events = json!([
+        on_tunnel(0.0, "cut", "p", "q"),
+        on_tunnel(20.0, "mend", "p", "q"),
+        on_node(40.0, "kill", "p")
+    ]);
+    let report = run(&scenario(45, tunnels, json!([game("a", 1.0, 2)]), events));
+    assert!(report.series.excess_p99_ms[38].unwrap() < 1.0, "{:?}", report.series.excess_p99_ms);
+    assert_eq!(report.outage_s.faults.last().unwrap().outage.max, 0.0, "{report}");
+}
+
 /// The tunnel is shunned after its second failure, so the originals come back to it late, and start the hold.
 #[test]
 fn copies_stay_behind_when_their_originals_leave_a_sole_path() {

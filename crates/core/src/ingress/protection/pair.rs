@@ -160,24 +160,11 @@ impl<'a> Chooser<'a> {
         Some(self.mapped(&self.graph.fastest(self.dest, under, |step| admits(step).then_some(toll))?))
     }
 
-    /// The best pair that has this first path. While copies arrive, one of the two present paths must stay in use.
+    /// The best pair that has this first path. Both paths may be new, since a claim proves each before it is used.
     fn pair_with(&self, first: Vec<Step>) -> Option<Pair> {
-        let present = self.present.second.map(|second| [self.present.first, second]);
-        let seconds = match present.filter(|paths| paths.iter().all(|path| !is_same(path, &first))) {
-            Some([old_first, second]) => {
-                let admits = self.admits(Elasticity::Repair, second);
-                [old_first, second]
-                    .into_iter()
-                    .filter(|it| it.iter().all(&admits))
-                    .map(|it| self.mapped(it))
-                    .collect()
-            }
-            None => Vec::from_iter(self.apart_from(&first)),
-        };
-        let is_useful =
-            |second: &Vec<Step>| !is_same(second, &first) && self.delay(second) < self.delay(&first) + LATEST;
-        let pairs = seconds.into_iter().filter(is_useful).map(|second| Pair { first: first.clone(), second });
-        pairs.min_by_key(|pair| self.score(pair))
+        let second = self.apart_from(&first)?;
+        let is_useful = !is_same(&second, &first) && self.delay(&second) < self.delay(&first) + LATEST;
+        is_useful.then_some(Pair { first, second })
     }
 
     /// The pair to use, which is the present one unless another is clearly better. The first path stays unless it

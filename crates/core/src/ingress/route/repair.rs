@@ -102,14 +102,17 @@ impl Route {
         busiest
     }
 
-    /// The first path, unless it is urgently slow. Protected flows take no ordinary shortcut from it, because that would
-    /// shun loss and heed no second path.
+    /// The first path, if it has a price for loss and is not urgently slow. Protected flows take no ordinary shortcut from
+    /// it, because that would give up delay to shun loss.
     pub fn settled_first(&self, graph: &Graph) -> Option<PathId> {
         let id = self.first?;
-        let delay = self.paths.get(&id)?.steps.iter().fold(Metric::ZERO, |sum, step| {
-            sum + graph.cost(step).map_or(step.cost, |cost| graph.delay(&Step { cost, ..*step }))
-        });
-        (!is_longer(delay, URGENT, graph.least_delay(self.dest))).then_some(id)
+        let (mut length, mut delay) = (Metric::ZERO, Metric::ZERO);
+        for step in &self.paths.get(&id)?.steps {
+            let cost = graph.cost(step);
+            length = length + cost.unwrap_or(step.cost);
+            delay = delay + cost.map_or(step.cost, |cost| graph.delay(&Step { cost, ..*step }));
+        }
+        (length > delay && !is_longer(delay, URGENT, graph.least_delay(self.dest))).then_some(id)
     }
 
     /// Giving up a path is no change, so the hold never forbids it.
