@@ -112,6 +112,8 @@ fn a_socket_that_connects_while_the_rules_are_gone_stays_refused_until_it_is_clo
     udp.send(b"x").unwrap_err();
     assert_eq!(world.counted(2), [0]);
     drop((udp, tcp));
+    // A child that another test has just forked holds them until it runs its program.
+    world.until("the sockets are closed", || world.run(1, "ss -Htuan dport = :9").is_empty());
     world.neap(1, "reload");
     assert_eq!(world.connects(Type::DGRAM, Some((OUTSIDE[0], 0)), SERVERS[0]), "default");
 }
