@@ -284,3 +284,21 @@ fn a_program_that_has_the_keepers_name_does_not_keep_it_from_running() {
     assert_eq!(keepers(&world, 1).len(), 1);
     restart_loses_nothing(world, 1, &[2]);
 }
+
+/// Two of the peers run, one plain and one encrypted. The others have keys, and never call.
+#[test]
+fn a_restart_of_a_node_with_4000_peers_loses_no_packet() {
+    let _alone = alone();
+    let mut world = World::new(3, &[(1, 2)]);
+    world.plug(1, 2);
+    let _line = world.plug_delayed(3, 1, 1);
+    let peer =
+        |number| format!("[[peer]]\nname = 'p{number}'\npublic_key = '{number:04}{}='\n", "Q".repeat(39));
+    let absent: String = (2..4000).map(peer).collect();
+    fs::write(world.path(1, "toml"), world.read(1, "toml") + &absent).unwrap();
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    assert_eq!(world.status(1).unwrap().peers, 4000);
+    [2, 3].into_iter().for_each(|other| world.ping(1, other));
+    restart_loses_nothing(world, 1, &[2, 3]);
+}
