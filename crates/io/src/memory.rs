@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::{io, mem};
 
-use neap_core::{LinkId, Time, Waited};
+use neap_core::{LinkId, Span, Time, Waited};
 use neap_packet::offload::{self, FRAME_HEADER};
 use neap_packet::path::{PLAIN, Path};
 use neap_plane::backend::ReceiveDrops;
@@ -46,6 +46,9 @@ impl Datagram {
 struct Queues {
     now: Time,
     arrived: VecDeque<(Time, Datagram)>,
+    /// Data that has arrived, and cannot be read until it is `data_lag` old.
+    lagging: VecDeque<(Time, Datagram)>,
+    data_lag: Option<Span>,
     from_host: VecDeque<Vec<u8>>,
     sent: Vec<Datagram>,
     delivered: Vec<Vec<u8>>,
@@ -79,11 +82,18 @@ impl Memory {
         self.queues.lock().now = now;
     }
 
+    /// Has data read this late, as by a thread that is short of a core. Control packets then overtake it.
+    pub fn read_data_late(&self, lag: Span) {
+        self.queues.lock().data_lag = Some(lag);
+    }
+
     /// A datagram reaches the host now.
     pub fn arrive(&self, datagram: Datagram) {
-        let Queues { now, arrived, drops, has_overrun, .. } = &mut *self.queues.lock();
+        let Queues { now, arrived, lagging, data_lag, drops, has_overrun, .. } = &mut *self.queues.lock();
         if arrived.len() >= RECEIVE_QUEUE && datagram.is_data() {
             (*drops, *has_overrun) = (*drops + 1, true);
+        } else if data_lag.is_some() && datagram.is_data() {
+            lagging.push_back((*now, datagram));
         } else {
             arrived.push_back((*now, datagram));
         }
@@ -118,8 +128,11 @@ impl Memory {
     /// Forwards all that is queued or due.
     pub fn step(&self, plane: &Plane) {
         let (now, has_overrun) = {
-            let mut queues = self.queues.lock();
-            (queues.now, mem::take(&mut queues.has_overrun))
+            let Queues { now, arrived, lagging, data_lag, has_overrun, .. } = &mut *self.queues.lock();
+            while let Some(due) = lagging.pop_front_if(|(at, _)| Some(*now - *at) >= *data_lag) {
+                arrived.push_back(due);
+            }
+            (*now, mem::take(has_overrun))
         };
         self.with_forwarder(plane, |forwarder| {
             forwarder.serve_waiting(plane, now);

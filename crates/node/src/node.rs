@@ -365,7 +365,7 @@ impl Node {
                 }
                 Event::LinkDown { link, neighbour, reason } => {
                     peers.link_down(link);
-                    restarts.link_down(now, link, neighbour, reason);
+                    restarts.link_down(cx, now, link, neighbour, reason);
                 }
                 Event::Route { dest, cause } => {
                     restarts.route_changed(now, dest, cause);

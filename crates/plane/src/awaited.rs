@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use neap_core::{LinkId, NodeId, Span, Time};
+use neap_core::{EpochTag, LinkId, NodeId, Span, Time};
 use neap_packet::STALE_AFTER;
 
 use crate::line::Source;
@@ -28,9 +28,18 @@ pub struct Awaited {
     pub held: BTreeSet<NodeId>,
     /// The links on which such a node has just begun a new epoch, if they were a good way to it.
     pub back: BTreeSet<LinkId>,
+    /// The epochs that awaited neighbours have just ended, each with its inbound tag and the time of its end here.
+    pub ended: BTreeMap<LinkId, (EpochTag, Time)>,
 }
 
 impl Awaited {
+    /// Whether data that reached this host `at` that time did so in its own epoch, which has ended since. On an interface
+    /// the goodbye is multicast, so it takes another receive queue than the data before it, and may be read first.
+    #[cold]
+    pub(crate) fn came_before_goodbye(&self, link: LinkId, tag: EpochTag, at: Time) -> bool {
+        self.ended.get(&link).is_some_and(|&(inbound, end)| tag == inbound && at <= end)
+    }
+
     /// How long a packet may wait for this node. A daemon that has just started may not know whose an address is.
     pub(crate) fn patience(&self, now: Time, source: Source, dest: Option<NodeId>) -> Span {
         let announced = dest.map_or_else(|| self.restarting.values().max(), |it| self.restarting.get(&it));
@@ -42,6 +51,16 @@ impl Awaited {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_ended_epoch_admits_only_its_own_data_that_had_arrived_by_then() {
+        let awaited = Awaited { ended: [(LinkId(1), (EpochTag(7), Time(100)))].into(), ..Awaited::default() };
+        let admits = |(link, tag, at)| awaited.came_before_goodbye(LinkId(link), EpochTag(tag), Time(at));
+        assert_eq!(
+            [(1, 7, 100), (1, 7, 101), (1, 8, 100), (2, 7, 100)].map(admits),
+            [true, false, false, false]
+        );
+    }
 
     #[test]
     fn a_new_daemons_packets_outwait_the_restart_of_a_node_that_could_not_announce_it() {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use neap_core::{Cause, DownReason, LinkId, Metric, NodeId, Span, Time};
+use neap_core::{Cause, DownReason, EpochTag, LinkId, Metric, NodeId, Span, Time};
 use neap_packet::STALE_AFTER;
 use neap_plane::{Awaited, RESTART_WAIT};
 
@@ -58,6 +58,8 @@ pub struct Restarts {
     nodes: BTreeMap<NodeId, Remote>,
     pub pauses: Pauses,
     returns: Returns,
+    /// As [`Awaited::ended`]. Each is kept until all its data would be dropped for its age.
+    ended: BTreeMap<LinkId, (EpochTag, Time)>,
 }
 
 impl Restarts {
@@ -93,10 +95,21 @@ impl Restarts {
             .fold(self.returns.deadline(last_turn), Time::min)
     }
 
-    pub fn link_down(&mut self, now: Time, link: LinkId, neighbour: NodeId, reason: DownReason) {
+    pub fn link_down(
+        &mut self,
+        cx: &Context,
+        now: Time,
+        link: LinkId,
+        neighbour: NodeId,
+        reason: DownReason,
+    ) {
         if reason == DownReason::Ended && self.awaits(neighbour) {
             self.nodes.entry(neighbour).or_default().just_left_until = Some(now + NEWS_SPREADS);
             self.returns.left(now, neighbour);
+            // The core has forgotten the epoch, but the table that was last published still has it.
+            if let Some(port) = cx.plane.snapshot.load().table.port(link) {
+                self.ended.insert(link, (port.inbound, now));
+            }
         }
         self.pauses.link_down(now, link, neighbour);
     }
@@ -186,6 +199,7 @@ impl Restarts {
             *remote != Remote::default()
         });
         self.pauses.expire(now);
+        self.ended.retain(|_, (_, end)| now - *end <= STALE_AFTER);
         given_up
     }
 
@@ -210,5 +224,6 @@ impl Restarts {
         awaited.held.extend(self.pauses.held());
         awaited.nodes.extend(&awaited.held);
         awaited.back = back;
+        awaited.ended = self.ended.clone();
     }
 }

@@ -71,6 +71,29 @@ fn a_restart_loses_no_packet_to_or_from_a_neighbour_or_a_node_beyond() {
     restart_loses_nothing(&mut Network::running(4, &[(1, 2), (2, 3), (3, 4), (4, 1)]), 1, &[2, 3]);
 }
 
+/// Node 2 delivers one stream and relays the other. After a long stall, the link has its next epoch by then.
+#[test]
+fn a_restart_loses_no_packet_that_the_neighbour_reads_after_the_goodbye() {
+    for (is_encrypted, is_long) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut network = Network::new(3, if is_encrypted { &[(2, 3)] } else { &[(1, 2), (2, 3)] });
+        if is_encrypted {
+            network.plug_delayed(&[(1, 2, 1)]);
+        }
+        network.start_all();
+        let streams = [2, 3].map(|to| network.stream(1, to, 4));
+        network[2].io.read_data_late(Span::millis(20));
+        network.begin_stop(1);
+        network.until("the daemon exits", |network| !network[1].is_running());
+        if is_long {
+            network[2].io.read_data_late(Span::secs(1));
+        }
+        network.restart(1);
+        network.until("the link is back", |network| network.status(2).peers_up == 2);
+        network[2].io.read_data_late(Span(0));
+        assert_eq!(network.lost(&streams), 0, "long stall: {is_long}, encrypted: {is_encrypted}");
+    }
+}
+
 #[test]
 fn a_restart_that_takes_over_two_seconds_loses_nothing_and_keeps_the_order() {
     let mut network = Network::running(3, &[(1, 2), (2, 3)]);

@@ -138,24 +138,47 @@ impl Filler<'_> {
         {
             return true;
         }
-        let fate = Switch::admit(view, origin.link, datagram).map(|packet| {
-            if ecn::decapsulate(origin.tos, packet.inner) {
-                self.transit(origin.at, packet, switch)
-            } else {
-                Fate::Congested
-            }
-        });
+        let fate =
+            Switch::admit(view, origin.link, datagram).map(|it| self.take_admitted(origin, it, switch));
         match fate {
-            // Data outruns the record that announces its source, which is fetched hop by hop.
-            Ok(fate)
-                if may_mend(fate) && (fate == Fate::ForeignSource || self.awaits_destination(datagram)) =>
-            {
-                self.wait(fate, Source::Tunnel, datagram, switch)
-            }
+            Ok(fate) => self.count_or_wait(fate, datagram, switch),
+            Err(Fate::Stale) if self.takes_late(origin, datagram, switch) => {}
             Err(Fate::Stale) if self.takes_early(origin, datagram, switch) => return true,
-            Ok(fate) | Err(fate) => self.count(fate),
+            Err(fate) => self.count(fate),
         }
         fate.is_ok_and(|fate| fate != Fate::Congested)
+    }
+
+    #[inline]
+    fn take_admitted(&mut self, origin: &Origin<'_>, packet: DataPacket<'_>, switch: &mut Switch) -> Fate {
+        if ecn::decapsulate(origin.tos, packet.inner) {
+            self.transit(origin.at, packet, switch)
+        } else {
+            Fate::Congested
+        }
+    }
+
+    #[inline]
+    fn count_or_wait(&mut self, fate: Fate, datagram: &mut [u8], switch: &mut Switch) {
+        // Data outruns the record that announces its source, which is fetched hop by hop.
+        if may_mend(fate) && (fate == Fate::ForeignSource || self.awaits_destination(datagram)) {
+            self.wait(fate, Source::Tunnel, datagram, switch);
+        } else {
+            self.count(fate);
+        }
+    }
+
+    /// Takes a packet that arrived in its epoch, and is read only after the neighbour's goodbye. It is routed by the
+    /// present table, and does not count for the link's next epoch.
+    #[cold]
+    fn takes_late(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
+        let awaited = &self.snapshot.awaited;
+        let is_late =
+            |it: &DataPacket<'_>| awaited.came_before_goodbye(origin.link, it.header.tag, origin.at);
+        let Some(packet) = DataPacket::parse(datagram).ok().filter(is_late) else { return false };
+        let fate = self.take_admitted(origin, packet, switch);
+        self.count_or_wait(fate, datagram, switch);
+        true
     }
 
     /// A neighbour sends what it has held for a restart as soon as it has a new epoch, which is before we have it. Such
