@@ -37,8 +37,8 @@ Nothing holds the packets for a node beyond a sole relay, so about 40 ms of them
 A restarting end seemed to lose up to 96 packets at 10,000 a second. The test's receiver had not yet bound its port, as the kernel's `UdpNoPorts` showed. With that mended,
 68 restarts lost none.
 
-**Open (703).** With four or five networks on each core, the test of a restart beside plain peers lost packets in 2 of 168 runs before these changes and 4 of 168 after. Stale
-drops were counted. The guess, untested, is that the last data is read after the goodbye, whose head start is only 5 ms.
+**Bug 703.** With four or five networks on each core, the test of a restart beside plain peers lost packets in 2 of 168 runs before these changes and 4 of 168 after. Stale
+drops were counted. The guess, untested, is that the last data is read after the goodbye, whose head start is only 5 ms. [The cause was found later](data-behind-a-goodbye.md).
 
 ## 100,000 prefixes
 
