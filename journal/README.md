@@ -17,8 +17,8 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 
 | state | bugs |
 |---|---|
-| open | 405, in which TCP stays behind UDP at a policer; [629](signed-policy.md), [640](sealing-exits.md), [675](a-large-hub.md), [703](a-dead-peer-at-the-gate.md) |
-| partly fixed | [295](loss-in-bursts.md), [302 and 401](invisible-load.md), [305](a-large-hub.md), [397](sealing-exits.md), [400, 402, 404 and 406](dark-tunnels.md), [497](leaves.md), [507](a-starved-hub.md), [631](signed-policy.md), [659](bug-655-660-tenants-and-sla-under-test.md), [670](af-xdp.md), [702](a-dead-peer-at-the-gate.md) |
+| open | 405, in which TCP stays behind UDP at a policer; [629](signed-policy.md), [640](sealing-exits.md), [675](a-large-hub.md), [687](check-of-all-promises.md), [732 and 733](deferred-paths-and-paced-loss.md), [740 and 744](signed-policy.md) |
+| partly fixed | [295](loss-in-bursts.md), [302 and 401](invisible-load.md), [305](a-large-hub.md), [397](sealing-exits.md), [400, 402, 404 and 406](dark-tunnels.md), [497](leaves.md), [507](a-starved-hub.md), [631](signed-policy.md), [659](bug-655-660-tenants-and-sla-under-test.md), [670](af-xdp.md), [702](a-dead-peer-at-the-gate.md), [703](data-behind-a-goodbye.md) |
 
 [The leads on answers and tunnels](leads-of-answers-and-tunnels.md) says what became of those.
 
@@ -39,6 +39,8 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 - [Lost traffic does not wait, and doubt does not refuse it](relief-without-waiting.md)
 - [A second fault, and many at once](second-faults.md)
 - [Relief among many small senders](many-small-senders.md)
+- [Correcting a hasty placement](correcting-haste.md)
+- [Two causes of the search's failures of Locality and Repair](deferred-paths-and-paced-loss.md)
 - [Checking paths from end to end (bugs 298 and 161)](paths-end-to-end.md)
 - [Classes](classes.md)
 - [Leaves](leaves.md)
@@ -104,6 +106,7 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 - [A large hub (bugs 273, 304 and 305)](a-large-hub.md)
 - [The restart gate on a late host (bug 480)](a-late-hosts-gate.md)
 - [A dead peer at the restart gate (bugs 700 to 703)](a-dead-peer-at-the-gate.md)
+- [Data that is read after a goodbye (bug 703)](data-behind-a-goodbye.md)
 - [AF_XDP and polling](af-xdp.md)
 - [One signed policy](signed-policy.md)
 - [A manual in five parts](manual.md)
@@ -128,6 +131,7 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 ## Runs
 
 - [Independent checks on separate machines](independent-check.md)
+- [One check of the grown system under faults](check-of-all-promises.md)
 - [Detours and capacity on real daemons](detours-on-real-daemons.md)
 - [What the core of 1788d2f scores under the new judge](baseline-1788d2f.md)
 - [What 1788d2f scores on real daemons, on an unkind underlay](released-on-real-daemons.md)

@@ -89,7 +89,7 @@ Protected flows took no ordinary shortcut, since that shuns loss. The table has 
 | **those only from a path with no price for loss** | 1.9, 2.3, 1.1, 1.2, 1.3 | 0.2 |
 | **that, and both paths may change at once** | 1.3, 2.4, 1.1, 1.2, 1.3 | 0.2 |
 
-With the fourth row, `tidewell-faults` went from 5.5 ms to 2.2, against the other flows' 2.8. It also had two flaps on the wire, where it had none. They were not traced, and [shortcuts without a hold](correcting-haste.md) came in between too.
+With the fourth row, `tidewell-faults` went from 5.5 ms to 2.2, against the other flows' 2.8. It also had two flaps on the wire, where it had none. They were not traced, and [shortcuts without a hold](correcting-haste.md) came in between too. The last row had 2.1 ms, and one flap.
 The search fails 30 of 1,000 protected seeds before and after.
 
 One of the two paths used to have to stay in use. A mended path that shared a relay with each then took two changes, and the hold could forbid the second. That may be bug 688.
