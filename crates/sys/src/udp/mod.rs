@@ -9,20 +9,25 @@
 //! different neighbours side by side, and one that floods us fills only its own queue.
 
 mod batch;
+mod headers;
+mod options;
 mod route;
 mod sample;
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::OnceLock;
 
 use neap_packet::path::Path;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{setsockopt, sockopt};
-use socket2::{Domain, SockFilter, SockRef, Type};
+use socket2::{SockFilter, SockRef};
 
 pub use self::batch::{BATCH, Received, Receiver, Sender};
+use self::headers::send_one;
+pub use self::options::MARK;
+use self::options::{marked, option};
 pub use self::route::{Route, route};
 pub use self::sample::Sample;
 
@@ -35,9 +40,6 @@ const SEND_BUFFER: usize = 32 << 20;
 const OUTLETS: usize = 256;
 /// As many as there can be forwarding threads.
 pub const QUEUES: usize = 8;
-
-/// The firewall mark on all that the sockets send. It keeps to the low byte, as firewalls claim the bits above.
-pub const MARK: u32 = 78;
 
 /// It takes both IP versions, or on a host without IPv6 the one that there is.
 pub struct Socket {
@@ -65,23 +67,6 @@ pub struct Backlog {
     pub limit: u32,
     /// Datagrams ever dropped, for lack of room or by [`Socket::refuse`].
     pub drops: u32,
-}
-
-/// Reads a socket option that consists of numbers.
-fn option<const N: usize>(socket: RawFd, level: libc::c_int, name: libc::c_int) -> io::Result<[u32; N]> {
-    let mut value = [0_u32; N];
-    let mut size = size_of_val(&value) as libc::socklen_t;
-    // SAFETY: the kernel writes at most `size` bytes, which is the size of `value`.
-    let result = unsafe { libc::getsockopt(socket, level, name, value.as_mut_ptr().cast(), &mut size) };
-    if result == 0 { Ok(value) } else { Err(io::Error::last_os_error()) }
-}
-
-/// A socket whose datagrams never take an exit node's route.
-fn marked(address: SocketAddr) -> io::Result<socket2::Socket> {
-    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-    // This fails only without CAP_NET_ADMIN, and then there is no such route either.
-    let _ = socket.set_mark(MARK);
-    Ok(socket)
 }
 
 /// A socket that is ready to be bound to `address`.
@@ -198,8 +183,8 @@ impl Socket {
     /// Sends one control datagram, in fragments if it is too large for the interface.
     /// Should other tunnels' control packets have filled the buffer, it takes its tunnel's outlet.
     pub fn send_to(&self, tunnel: usize, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
-        batch::send_one(&self.queues[0], datagram, tos, path).or_else(|error| match error.kind() {
-            io::ErrorKind::WouldBlock => batch::send_one(self.outlet(tunnel), datagram, tos, path),
+        send_one(&self.queues[0], datagram, tos, path).or_else(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => send_one(self.outlet(tunnel), datagram, tos, path),
             _ => Err(error),
         })
     }

@@ -9,7 +9,7 @@ use std::os::fd::AsRawFd;
 use neap_packet::path::Path;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, TimestampingFlag, recvmsg, setsockopt, sockopt};
 
-use super::batch;
+use super::headers::send_stamped;
 
 pub struct Sample {
     pub device: u32,
@@ -25,7 +25,7 @@ pub(super) fn send(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) ->
         .or_else(|_| setsockopt(socket, sockopt::Ipv4PacketInfo, &true))?;
     let mut frame = [0; 256];
     while next_frame(socket, &mut frame).is_some() {}
-    batch::send_stamped(socket, datagram, tos, path)?;
+    send_stamped(socket, datagram, tos, path)?;
     // Where devices are stacked, the first frame is that of the topmost.
     Ok(next_frame(socket, &mut frame).and_then(|(length, device)| {
         Some(Sample { device: device?, headers: frame[..length].strip_suffix(datagram)?.into() })
