@@ -42,3 +42,7 @@ pub fn age(seconds: f64) -> String {
 pub fn host_delay(ms: f64) -> Option<String> {
     (ms > 0.0).then(|| format!("packets wait {} for a processor", millis(Some(ms))))
 }
+
+pub fn joined(items: impl IntoIterator<Item = String>) -> String {
+    or_dash(Some(items.into_iter().collect::<Vec<_>>().join(", ")))
+}

@@ -6,8 +6,8 @@
 use neap_scenario::{Hop, Nanos, Scenario};
 use serde::Serialize;
 
-use crate::delivery::Period;
 use crate::ideal::Ideal;
+use crate::period::Period;
 use crate::report::Excess;
 use crate::timeline::Timeline;
 use crate::{Delays, Sample};

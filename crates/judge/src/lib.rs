@@ -20,6 +20,7 @@ mod locality;
 mod observation;
 mod outage;
 mod paths;
+mod period;
 mod placement;
 mod protected;
 pub mod report;

@@ -2,7 +2,7 @@
 
 use neap_scenario::{Nanos, Scenario};
 
-use crate::delivery::Period;
+use crate::period::Period;
 use crate::report::{self, Waits};
 
 pub struct Protected {

@@ -12,6 +12,7 @@ mod network;
 mod pipe;
 mod queue;
 mod resolve;
+mod time;
 
 pub use bursts::SharedBursts;
 pub use file::Error;
@@ -19,3 +20,4 @@ pub use model::*;
 pub use network::{Network, NodeState};
 pub use pipe::{Dropped, Payload, Pipe, Underlay};
 pub use queue::Grain;
+pub use time::{MILLISECOND, Nanos, SECOND, from_seconds, to_seconds};

@@ -7,12 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::file::ScenarioFile;
 pub use crate::file::{Arrivals, Disk, FlowKind, Priority};
+use crate::time::{MILLISECOND, Nanos, SECOND};
 use crate::{Error, SharedBursts};
-
-/// A span of time, or a moment counted from the scenario's time 0.
-pub type Nanos = u64;
-pub const MILLISECOND: Nanos = 1_000_000;
-pub const SECOND: Nanos = 1_000_000_000;
 
 /// An index into [`Scenario::nodes`].
 pub type NodeIx = usize;
@@ -52,14 +48,6 @@ impl From<NodeIx> for Hop {
     fn from(node: NodeIx) -> Self {
         Self { node: node as u16, nth: None }
     }
-}
-
-pub fn from_seconds(seconds: f64) -> Nanos {
-    (seconds * 1e9).round() as Nanos
-}
-
-pub fn to_seconds(time: Nanos) -> f64 {
-    time as f64 / 1e9
 }
 
 #[derive(Clone, Debug, PartialEq)]

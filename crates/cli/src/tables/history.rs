@@ -9,7 +9,7 @@ use neap_api::control::reading::{HostReading, TunnelReading};
 use neap_api::text::{self, Plain};
 use neap_core::Cause;
 
-use crate::columns::{age, host_delay, mbit, millis, or_dash, table};
+use crate::columns::{age, host_delay, joined, mbit, millis, or_dash, table};
 use crate::history::journey::{Journey, Sighting};
 
 const NOTHING: &str = "Nothing in the history matches.";
@@ -213,7 +213,7 @@ fn event(event: &Event, dest: &str) -> String {
                 if *uplink { "its uplink is " } else { "" },
                 mbit(Some(*offered_mbit)),
                 mbit(Some(*capacity_mbit)),
-                super::joined(senders.iter().map(sender)),
+                joined(senders.iter().map(sender)),
             )
         }
         Event::OverloadOver { lasted_s, dropped } => {

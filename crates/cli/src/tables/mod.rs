@@ -20,11 +20,7 @@ use neap_core::{Condition, Standing};
 pub use self::flows::flows;
 pub use self::history::{history, journey};
 pub use self::sla::sla;
-use crate::columns::{age, host_delay, mbit, millis, or_dash, table};
-
-fn joined(items: impl IntoIterator<Item = String>) -> String {
-    or_dash(Some(items.into_iter().collect::<Vec<_>>().join(", ")))
-}
+use crate::columns::{age, host_delay, joined, mbit, millis, or_dash, table};
 
 fn counter_row((name, total): (String, u64)) -> [String; 3] {
     let unit = Counters::unit(&name).map(|unit| format!("{unit}; each may have held many packets"));

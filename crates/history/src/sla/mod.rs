@@ -27,7 +27,7 @@ use self::files::Files;
 use self::minutes::{hour_of, minute_of};
 use self::recent::Recent;
 pub use self::recent::Update;
-use self::record::{Record, records};
+use self::record::{Record, records, sum_minutes};
 use self::series::AllSeries;
 pub use self::totals::Figures;
 use self::totals::{MOST_ROWS, Totals};
@@ -140,7 +140,7 @@ impl Written {
         }
         for hour in self.changed.extract_if(..present, |_| true) {
             let (bytes, mut totals) = (files::read(&files.minutes(hour))?, Totals::default());
-            query::sum_minutes(&mut totals, records(&bytes), hour * 60..hour * 60 + 60, None, Timestamp::MAX);
+            sum_minutes(&mut totals, records(&bytes), hour * 60..hour * 60 + 60, None, Timestamp::MAX);
             let summary = Record { minute: hour * 60, id: bytes.len() as u64, watched_us: 0, totals };
             let frame = summary.frame();
             if summary.totals.rows < MOST_ROWS && frame.len() <= MOST_SUMMARY_BYTES {

@@ -1,6 +1,6 @@
 //! Sums up the minutes of a span, from the files and from memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -10,40 +10,16 @@ use neap_api::control::sla::{Lacking, Query, Reason, Row, Sla};
 
 use super::minutes::{MINUTE_US, hour_of, minute_of};
 use super::recent::Recent;
-use super::record::{Record, records};
+use super::record::{Record, WATCHED_WITHIN_US, records, sum_minutes};
 use super::totals::{Figures, Minutes, Site, Totals};
 use super::{Store, files};
 
 const DAY: i64 = 24 * 60;
 const LONGEST_SPAN: i64 = 400 * DAY;
 const MOST_LACKING: usize = 1000;
-/// A slewed clock, or one that is read a little late, makes a minute seem shorter by up to this.
-const WATCHED_WITHIN_US: i64 = 1_000_000;
 
 fn start_of(minute: i64) -> Timestamp {
     Timestamp::from_second(minute * 60).unwrap_or(Timestamp::MIN)
-}
-
-/// Adds the records of these minutes to `totals`, and marks the minutes that they do not cover up to `now`. Of a
-/// record's versions, the first counts.
-pub(super) fn sum_minutes(
-    totals: &mut Totals,
-    records: impl Iterator<Item = Record>,
-    minutes: Range<i64>,
-    site: Option<&str>,
-    now: Timestamp,
-) {
-    let (mut seen, mut watched) = (BTreeSet::new(), BTreeMap::<_, i64>::new());
-    for record in records.filter(|it| minutes.contains(&it.minute) && seen.insert((it.minute, it.id))) {
-        totals.merge(&record.totals, site);
-        *watched.entry(record.minute).or_default() += record.watched_us.cast_signed();
-    }
-    for minute in minutes {
-        let passed = (now.as_microsecond() - minute * MINUTE_US).min(MINUTE_US);
-        if watched.get(&minute).unwrap_or(&0) + WATCHED_WITHIN_US < passed {
-            totals.lack("", Reason::Down, minute);
-        }
-    }
 }
 
 /// The minutes in which any of these sites lacks something.

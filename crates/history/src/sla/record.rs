@@ -4,10 +4,16 @@
 //! [`Record`] in postcard's encoding, deflated. A reader skips whatever is no sound frame, so a torn write or a later
 //! version's frame costs only its own minute.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use jiff::Timestamp;
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
+use neap_api::control::sla::Reason;
 use serde::{Deserialize, Serialize};
 
+use super::minutes::MINUTE_US;
 use super::totals::Totals;
 
 /// Its last byte is the version. Any change to the fields of a [`Record`] needs a new one.
@@ -17,6 +23,8 @@ pub(super) const MOST_BYTES: usize = 32 << 10;
 /// No more rows than this are tried in a minute's frame.
 const MOST_ROWS: usize = 2048;
 const MOST_INFLATED: usize = 64 << 20;
+/// A slewed clock, or one that is read a little late, makes a minute seem shorter by up to this.
+pub(super) const WATCHED_WITHIN_US: i64 = 1_000_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Record {
@@ -69,4 +77,26 @@ pub(super) fn records(mut bytes: &[u8]) -> impl Iterator<Item = Record> {
         bytes = rest;
         Some(record)
     })
+}
+
+/// Adds the records of these minutes to `totals`, and marks the minutes that they do not cover up to `now`. Of a
+/// record's versions, the first counts.
+pub(super) fn sum_minutes(
+    totals: &mut Totals,
+    records: impl Iterator<Item = Record>,
+    minutes: Range<i64>,
+    site: Option<&str>,
+    now: Timestamp,
+) {
+    let (mut seen, mut watched) = (BTreeSet::new(), BTreeMap::<_, i64>::new());
+    for record in records.filter(|it| minutes.contains(&it.minute) && seen.insert((it.minute, it.id))) {
+        totals.merge(&record.totals, site);
+        *watched.entry(record.minute).or_default() += record.watched_us.cast_signed();
+    }
+    for minute in minutes {
+        let passed = (now.as_microsecond() - minute * MINUTE_US).min(MINUTE_US);
+        if watched.get(&minute).unwrap_or(&0) + WATCHED_WITHIN_US < passed {
+            totals.lack("", Reason::Down, minute);
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::{Checked, check_name, entry, lifetime, within};
+use super::fields::{Checked, check_name, entry, lifetime, within};
 use crate::file::{BusyEntry, HostEntry, MAX_BUSY_SPELLS};
 use crate::*;
 

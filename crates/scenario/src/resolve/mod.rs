@@ -1,57 +1,20 @@
 //! Validates a [`ScenarioFile`] and turns it into a [`Scenario`].
 
+mod fields;
 mod hosts;
 mod tunnels;
 
 use std::collections::HashMap;
 use std::ops::{Range, RangeInclusive};
 
+use self::fields::{Checked, FLOW_MBIT, TIME_S, check_name, entry, lifetime, packet_size, within};
 use self::tunnels::Tunnels;
 use crate::file::{self, EventEntry, FlowEntry, HostEntry, NodeEntry, ScenarioFile, TunnelEntry, Verb};
 use crate::*;
 
-/// From an empty IPv4 datagram to the largest.
-const PACKET_BYTES: RangeInclusive<f64> = 28.0..=65_535.0;
 const PERIOD_MS: RangeInclusive<f64> = 0.1..=60_000.0;
-const FLOW_MBIT: RangeInclusive<f64> = 0.0..=1e7;
-const TIME_S: RangeInclusive<f64> = 0.0..=1e9;
 /// A century either way.
 const CLOCK_OFFSET_S: RangeInclusive<f64> = -3.2e9..=3.2e9;
-
-type Checked<T> = Result<T, Error>;
-
-fn within(field: &str, value: f64, range: RangeInclusive<f64>) -> Checked<f64> {
-    if range.contains(&value) {
-        return Ok(value);
-    }
-    let (least, most) = range.into_inner();
-    Err(Error::new(field, format!("{value:?} is out of range; use {least} to {most}")))
-}
-
-fn check_name(field: &str, name: &str) -> Checked<()> {
-    if name.is_empty() || name.len() > 255 || name.contains(char::is_control) {
-        return Err(Error::new(field, "use 1 to 255 bytes, without control characters"));
-    }
-    Ok(())
-}
-
-fn packet_size(field: &str, bytes: u32) -> Checked<usize> {
-    within(field, bytes.into(), PACKET_BYTES).map(|bytes| bytes as usize)
-}
-
-fn lifetime(start_s: Option<f64>, stop_s: Option<f64>) -> Checked<Range<Nanos>> {
-    let start = from_seconds(within("start_s", start_s.unwrap_or(0.0), TIME_S)?);
-    let stop = stop_s.map_or(Ok(Nanos::MAX), |s| within("stop_s", s, TIME_S).map(from_seconds))?;
-    if stop <= start {
-        return Err(Error::new("stop_s", "is not after `start_s`; give a later time"));
-    }
-    Ok(start..stop)
-}
-
-/// Puts an entry's place in front of the field that its error names.
-fn entry<T>(list: &str, index: usize, result: Checked<T>) -> Checked<T> {
-    result.map_err(|error| Error { field: format!("{list}[{index}].{}", error.field), ..error })
-}
 
 impl ScenarioFile {
     pub fn resolve(&self) -> Checked<Scenario> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use super::{Checked, FLOW_MBIT, check_name, packet_size, within};
+use super::fields::{Checked, FLOW_MBIT, check_name, packet_size, within};
 use crate::file::{EventEntry, SharedBurstsEntry, TunnelEntry};
 use crate::*;
 
