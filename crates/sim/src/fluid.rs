@@ -3,24 +3,30 @@
 //! A flow's path is found again only when something on it changes, and its rates only when a tunnel on it
 //! passes a different share. A change takes effect along the whole path at once.
 
+mod copies;
+mod flow;
+mod load;
 mod repair;
 
 use std::collections::BTreeSet;
 
-use neap_core::{FlowId, LinkId, NodeId, PathId, PathLabel, PathTest, Priority, StreamId, Table, Verdict};
+use neap_core::{FlowId, LinkId, PathId, PathLabel, PathTest, Priority, Table, Verdict};
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use self::repair::Repairs;
-pub use self::repair::Role;
+use self::copies::Repairs;
+use self::flow::Hop;
+pub use self::flow::{Flow, Role};
+use self::load::{Load, Sum};
 use crate::counts::{Ramp, Stream};
 use crate::meters::Meters;
-use crate::queue::{Offer, Queue};
+use crate::queue::Queue;
 use crate::tables::Tables;
 use crate::wire::{Shares, Wire};
-use crate::{MAX_HOPS, PACKET_BYTES, node_id, streams};
+use crate::work_list::WorkList;
+use crate::{MAX_HOPS, PACKET_BYTES, node_id};
 
 /// A tunnel's flows follow its shares when the part that it loses has moved by this much of itself.
 const SHARE_TOLERANCE: f64 = 0.002;
@@ -48,42 +54,6 @@ pub struct Fluid<'a> {
     pub changed_dirs: WorkList,
 }
 
-#[derive(Clone)]
-pub struct Flow {
-    pub role: Role,
-    id: FlowId,
-    source: u32,
-    dest: u32,
-    /// The path that its ingress last gave it, as long as that process lives.
-    pub path_id: Option<PathId>,
-    /// What the ingress's meter has for it.
-    metered: (PathId, u64),
-    tcp: bool,
-    priority: Priority,
-    /// The size of its packets on a tunnel, and how many bits it puts there for each of its own.
-    pub bytes: usize,
-    inflation: f64,
-    pub running: bool,
-    /// Whether the path reaches the destination.
-    pub lit: bool,
-    /// Its delay when it stopped, unless it was dark. A flow that has stopped has no path.
-    pub last_delay: Option<Nanos>,
-    pub hops: Vec<Hop>,
-    pub sent: Ramp,
-    pub delivered: Ramp,
-}
-
-/// A node that holds the flow's packets and is not their destination.
-#[derive(Clone, Copy)]
-pub struct Hop {
-    pub node: u32,
-    /// Where the node sends them, unless it drops them.
-    pub dir: Option<u32>,
-    /// Whether a waypoint chose `dir`, and not the vector.
-    pub on_detour: bool,
-    pub bps: u64,
-}
-
 /// What flows meet inside one node, apart from its paces.
 #[derive(Clone, Copy, Default)]
 pub struct Daemon {
@@ -107,84 +77,6 @@ pub struct PathChange<'t> {
     pub dest: NodeIx,
     pub left: BTreeSet<&'t [LinkId]>,
     pub taken: BTreeSet<&'t [LinkId]>,
-}
-
-/// The rates of some flows together. They are whole numbers, so that adding and removing them leaves no residue.
-#[derive(Clone, Copy, Default)]
-struct Sum {
-    bps: u64,
-    micro_pps: u128,
-}
-
-impl Sum {
-    /// A flow with packets of `bytes` changes its rate.
-    fn replace(&mut self, old_bps: u64, new_bps: u64, bytes: usize) {
-        let [old, new] = [old_bps, new_bps].map(|bps| u128::from((bps as f64 * 125e3 / bytes as f64) as u64));
-        *self = Self { bps: self.bps - old_bps + new_bps, micro_pps: self.micro_pps - old + new };
-    }
-
-    fn stream(self) -> Stream {
-        Stream::new(self.bps as f64, self.bps as f64 * 125e3 / self.micro_pps as f64)
-    }
-}
-
-/// The flows on one direction.
-#[derive(Clone)]
-struct Load {
-    /// Those whose packets fit `max_bytes`, and the others.
-    sums: [Sum; 2],
-    max_bytes: usize,
-    shares: Shares,
-    flows: Vec<u32>,
-    tcp_flows: u32,
-    /// The part of `sums` that is repair packets.
-    repair_bps: u64,
-    queue: Queue,
-    /// The flows or the pace have changed since `queue` was worked out.
-    stale: bool,
-}
-
-impl Load {
-    fn bps(&self) -> f64 {
-        (self.sums[0].bps + self.sums[1].bps) as f64
-    }
-
-    fn sum_for(&mut self, bytes: usize) -> &mut Sum {
-        &mut self.sums[usize::from(bytes > self.max_bytes)]
-    }
-
-    fn shares_for(&self, bytes: usize) -> Shares {
-        if bytes > self.max_bytes { Shares::NONE } else { self.shares }
-    }
-}
-
-/// A set of small numbers that remembers the order in which they came.
-#[derive(Clone)]
-pub struct WorkList {
-    listed: Vec<bool>,
-    items: Vec<u32>,
-}
-
-impl WorkList {
-    pub fn new(size: usize) -> Self {
-        Self { listed: vec![false; size], items: Vec::new() }
-    }
-
-    pub fn add(&mut self, item: u32) {
-        if !std::mem::replace(&mut self.listed[item as usize], true) {
-            self.items.push(item);
-        }
-    }
-
-    pub fn pop(&mut self) -> Option<usize> {
-        let item = self.items.pop()? as usize;
-        self.listed[item] = false;
-        Some(item)
-    }
-
-    fn add_all(&mut self, items: &[u32]) {
-        items.iter().for_each(|&item| self.add(item));
-    }
 }
 
 impl<'a> Fluid<'a> {
@@ -657,45 +549,5 @@ impl<'a> Fluid<'a> {
             self.loads[dir as usize].tcp_flows += u32::from(self.flows[index].tcp);
         }
         self.flows[index].hops.push(Hop { node, dir, on_detour: false, bps: 0 });
-    }
-}
-
-impl Flow {
-    /// The flow as a paced tunnel's queue sees it, where it has this rate. The flow must have a path.
-    pub fn offer(&self, bps: f64) -> Offer {
-        Offer {
-            ingress: self.hops[0].node,
-            bps,
-            tcp: self.tcp,
-            priority: self.priority,
-            repair: self.role.is_copy(),
-        }
-    }
-
-    /// The path that an ingress with this table gives the flow's next packet.
-    fn waypoints<'t>(&self, table: &'t Table) -> (PathId, &'t [LinkId]) {
-        let detours = table.detours(self.ends().1);
-        detours.map_or((PathId::VECTOR, &[]), |detours| detours.path_of(self.id, self.path_id))
-    }
-
-    fn ends(&self) -> (NodeId, NodeId) {
-        (node_id(self.source as NodeIx), node_id(self.dest as NodeIx))
-    }
-
-    fn stream(&self, path: PathLabel) -> streams::Key {
-        (self.ends().0, self.ends().1, StreamId { path, priority: self.priority })
-    }
-
-    fn metered_pps(&self) -> f64 {
-        self.metered.1 as f64 / (8.0 * self.bytes as f64)
-    }
-
-    fn bps_on(&self, dir: DirIx) -> u64 {
-        self.hops.iter().find(|hop| hop.dir == Some(dir as u32)).map_or(0, |hop| hop.bps)
-    }
-
-    /// The directions that the flow enters.
-    pub fn dirs(&self) -> impl Iterator<Item = DirIx> {
-        self.hops.iter().filter_map(|hop| Some(hop.dir? as DirIx))
     }
 }

@@ -31,6 +31,7 @@ mod tables;
 mod totals;
 mod trace;
 mod wire;
+mod work_list;
 mod world;
 
 use neap_judge::{Delays, Judge, Mode, Report, Setup};

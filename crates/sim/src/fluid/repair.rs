@@ -3,85 +3,17 @@
 //! Other flows lose the mean of a tunnel's loss. Here each burst counts when it happens, because only bursts that
 //! overlap lose anything. Random loss and overflow strike a packet and its copy independently.
 
-use std::collections::VecDeque;
+use neap_core::{LinkId, PathId, Protection, Table};
+use neap_packet::COPY_DELAY;
+use neap_scenario::{FlowIx, Nanos, NodeIx};
 
-use neap_core::{LinkId, PathId, Priority, Protection, Table};
-use neap_packet::{COPY_DELAY, Sequence};
-use neap_scenario::{FlowIx, Nanos, NodeIx, Scenario};
-
-use super::{Flow, Fluid};
+use super::Fluid;
+use super::flow::{Flow, Role};
 use crate::counts::Ramp;
 use crate::tables::Tables;
 
 /// How long after its original a copy leaves, if it takes the same path.
 const DELAY: Nanos = COPY_DELAY.0 * 1000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
-    Plain,
-    Original { copy: u32 },
-    Copy { of: u32 },
-}
-
-impl Role {
-    pub fn copy(self) -> Option<FlowIx> {
-        if let Self::Original { copy } = self { Some(copy as FlowIx) } else { None }
-    }
-
-    pub fn is_copy(self) -> bool {
-        matches!(self, Self::Copy { .. })
-    }
-}
-
-/// What becomes of one protected flow.
-#[derive(Clone, Default)]
-struct Repair {
-    /// Its copies take a second path.
-    is_apart: bool,
-    /// The shares of the originals and of the copies that are sent now and will arrive.
-    arriving: [f64; 2],
-    /// That share of the originals as it was a [`DELAY`] ago.
-    arriving_before: f64,
-    /// The bits that have arrived as originals, and as copies.
-    arrived: [Ramp; 2],
-    /// The bits that would have arrived as originals, had each tunnel lost just its mean.
-    expected: Ramp,
-    /// What it adds to its egress's [`CopyTally`](crate::counts::CopyTally).
-    counted: [f64; 4],
-}
-
-#[derive(Clone)]
-pub(super) struct Repairs {
-    /// The index of the first flow that is a copy. `each` has an entry for it and for all after it.
-    first: FlowIx,
-    each: Vec<Repair>,
-    /// The coming values of `arriving_before`, each with its time and its copy.
-    delayed: VecDeque<(Nanos, FlowIx, f64)>,
-}
-
-impl Repairs {
-    /// Adds the copies to the scenario's `flows`.
-    pub fn new(scenario: &Scenario, flows: &mut Vec<Flow>) -> Self {
-        let first = flows.len();
-        for index in (0..first).filter(|&index| scenario.flows[index].protect) {
-            let (copy, flow) = (flows.len() as u32, &mut flows[index]);
-            flow.role = Role::Original { copy };
-            flow.inflation *= (flow.bytes + Sequence::SIZE) as f64 / flow.bytes as f64;
-            let copy = Flow {
-                role: Role::Copy { of: index as u32 },
-                tcp: false,
-                priority: Priority::Low,
-                ..flow.clone()
-            };
-            flows.push(copy);
-        }
-        Self { first, each: vec![Repair::default(); flows.len() - first], delayed: VecDeque::new() }
-    }
-
-    fn of(&mut self, copy: FlowIx) -> &mut Repair {
-        &mut self.each[copy - self.first]
-    }
-}
 
 impl Flow {
     fn protection<'t>(&self, table: &'t Table) -> Option<&'t Protection> {

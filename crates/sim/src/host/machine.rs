@@ -103,3 +103,12 @@ impl Machine {
 fn exponential(mean_ns: f64, rng: &mut impl Rng) -> Nanos {
     (mean_ns * rng.sample::<f64, _>(Exp1)) as Nanos
 }
+
+/// Something that is due on a machine.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OnMachine {
+    SliceEnds { core: u16 },
+    Stall,
+    StallEnds,
+    Busy { spell: u8 },
+}

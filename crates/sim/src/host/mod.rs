@@ -5,6 +5,7 @@
 
 mod costs;
 mod machine;
+mod seat;
 mod sockets;
 mod threads;
 
@@ -23,9 +24,8 @@ use rand_chacha::ChaCha8Rng;
 
 pub use self::costs::steady_load;
 pub use self::machine::Machine;
-use self::machine::Role;
-use self::threads::OnMachine;
-pub use self::threads::Seat;
+use self::machine::{OnMachine, Role};
+pub use self::seat::Seat;
 use crate::describe::Interests;
 use crate::event_queue::EventQueue;
 use crate::gate::Gate;

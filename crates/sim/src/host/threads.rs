@@ -7,7 +7,8 @@
 use neap_core::can_wait;
 use neap_scenario::{MILLISECOND, Nanos};
 
-use super::machine::{Machine, Role, SLICE, Task};
+use super::machine::{Machine, OnMachine, Role, SLICE, Task};
+use super::seat::Seat;
 use super::sockets::Sockets;
 use super::{Environment, Group, Note, Wake, costs};
 use crate::node::{Arriving, Node};
@@ -20,51 +21,10 @@ const WAKE_AT: usize = 256;
 const INBOX_SHARED: usize = 1024;
 const INBOX_RESERVE: u16 = 16;
 
-#[derive(Clone, Copy, Default)]
-struct Thread {
-    /// Since when it has been waiting for a core or had one, unless it sleeps.
-    runnable_since: Option<Nanos>,
-    /// Whether it was woken after its last turn began.
-    is_wanted: bool,
-    /// Whether it has slept since its last turn.
-    is_cold: bool,
-    /// What that turn still costs.
-    work_left: Nanos,
-    /// The core that it last had.
-    core: usize,
-}
-
-/// One node's place on a machine of its group.
-#[derive(Clone)]
-pub struct Seat {
-    machine: u16,
-    threads: [Thread; 2],
-    sockets: Sockets,
-    /// The forwarding thread has read all that arrived by then.
-    pub read_until: Nanos,
-    /// When it began to read, if it has not yet caught up.
-    resumed: Option<Nanos>,
-    /// How long a packet waited for its last turn, apart from stalls and throttles.
-    last_wait: Nanos,
-    /// The control packets that it has passed on and that are still to be handled, by link.
-    passed_on: Vec<u16>,
-    /// Whether the control thread is to be woken when the forwarding thread's turn ends.
-    control_is_due: bool,
-}
-
 /// What a host does to the data that a node handles.
 pub struct Service {
     pub wait: Nanos,
     pub dropped: f64,
-}
-
-/// Something that is due on a machine.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum OnMachine {
-    SliceEnds { core: u16 },
-    Stall,
-    StallEnds,
-    Busy { spell: u8 },
 }
 
 impl Node {
@@ -315,12 +275,5 @@ impl Group {
         if pps > 0.0 {
             self.events.add(sockets.unread_from, (index, Wake::Read));
         }
-    }
-}
-
-impl Seat {
-    /// A new process finds nothing in its sockets.
-    pub fn restart(&mut self, now: Nanos) {
-        (self.sockets, self.read_until, self.last_wait) = (Sockets::EMPTY, now, 0);
     }
 }

@@ -10,12 +10,13 @@ use rand_chacha::ChaCha8Rng;
 
 use super::{Restless, Samples, Tracers, World};
 use crate::fleet::Fleet;
-use crate::fluid::{Fluid, WorkList};
+use crate::fluid::Fluid;
 use crate::host::Environment;
 use crate::observer::Observer;
 use crate::pool::WorkerPool;
 use crate::sessions::Sessions;
 use crate::tables::Tables;
+use crate::work_list::WorkList;
 
 pub struct Checkpoint<'a> {
     env: &'a Environment<'a>,

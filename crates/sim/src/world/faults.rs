@@ -1,29 +1,11 @@
 //! What happens to tunnels and to processes: the scenario's events, and the changes of restless tunnels.
 
-use std::collections::BTreeSet;
-
 use neap_core::LinkId;
-use neap_scenario::{Action, DirIx, Disk, NodeIx, Pipe, Scenario};
-use rand_chacha::ChaCha8Rng;
+use neap_scenario::{Action, DirIx, Disk, NodeIx, Pipe};
 
 use super::World;
 use crate::node::Slices;
 use crate::{handover, node_id};
-
-/// The directions that ever change with no event. They have random numbers of their own, and hold still until time 0,
-/// so that every law meets the same changes.
-#[derive(Clone)]
-pub struct Restless {
-    dirs: Vec<DirIx>,
-    rng: ChaCha8Rng,
-}
-
-impl Restless {
-    pub fn new(scenario: &Scenario, rng: ChaCha8Rng) -> Self {
-        let restless = scenario.params_ever().filter(|(_, params)| params.is_restless());
-        Self { dirs: restless.map(|(dir, _)| dir).collect::<BTreeSet<_>>().into_iter().collect(), rng }
-    }
-}
 
 impl World<'_, '_> {
     /// Lets rates swing, and bursts of loss begin and end.

@@ -7,6 +7,8 @@
 mod checkpoint;
 mod faults;
 mod follow;
+mod in_flight;
+mod restless;
 mod samples;
 mod tracer;
 
@@ -16,17 +18,17 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 pub use self::checkpoint::Checkpoint;
-use self::faults::Restless;
-use self::samples::Samples;
-use self::tracer::Tracers;
+use self::in_flight::{LEAD, Tracers};
+use self::restless::Restless;
 use crate::bulk::Bulk;
 use crate::fleet::Fleet;
-use crate::fluid::{Fluid, WorkList};
+use crate::fluid::Fluid;
 use crate::host::{Environment, Group, Note};
 use crate::pool::WorkerPool;
 use crate::sessions::Sessions;
 use crate::tables::Tables;
 use crate::totals::Totals;
+use crate::work_list::WorkList;
 use crate::{Observer, Progress, Trace, node_id, side_stream};
 
 /// How often flows follow the queues, and tracers are sent.
@@ -34,6 +36,30 @@ pub const TICK: Nanos = 10 * MILLISECOND;
 const PROGRESS_GAP: Nanos = SECOND / 10;
 /// A network that has not converged by then never will.
 const CONVERGENCE_LIMIT: Nanos = 60 * SECOND;
+/// How often everything is sampled. That also happens just before each event.
+pub const SAMPLE_GAP: Nanos = SECOND / 2;
+
+pub struct Samples {
+    /// When everything was last sampled.
+    taken: Nanos,
+    /// For each flow, when its present sample began, and its delay then, unless it was dark.
+    flows: Vec<(Nanos, Option<Nanos>)>,
+    /// For each direction, the wait in its queue when its flows were last looked at.
+    waits: Vec<Nanos>,
+    /// Directions whose queue may be changing.
+    pub watched: WorkList,
+}
+
+impl Samples {
+    pub fn new(scenario: &Scenario, now: Nanos) -> Self {
+        Self {
+            taken: now,
+            flows: vec![(now, None); scenario.flows.len()],
+            waits: vec![0; scenario.dirs()],
+            watched: WorkList::new(scenario.dirs()),
+        }
+    }
+}
 
 pub struct World<'a, 'o> {
     pub scenario: &'a Scenario,
@@ -191,7 +217,7 @@ impl<'a, 'o> World<'a, 'o> {
         let mut cues: Vec<_> =
             self.judge.table_checks().into_iter().map(|at| (at, Cue::CheckTables)).collect();
         for (index, event) in self.scenario.events.iter().enumerate() {
-            cues.push((event.at.saturating_sub(tracer::LEAD), Cue::Anticipate(index)));
+            cues.push((event.at.saturating_sub(LEAD), Cue::Anticipate(index)));
             cues.extend([(event.at, Cue::Sample), (event.at, Cue::Event(index))]);
         }
         cues.retain(|cue| cue.0 < self.scenario.duration);
@@ -227,7 +253,7 @@ impl<'a, 'o> World<'a, 'o> {
             self.start_and_stop_flows();
             self.sessions.draw_arrivals(self.now, scenario, &mut self.fluid);
             self.settle_flows();
-            if tick.is_multiple_of(samples::GAP) {
+            if tick.is_multiple_of(SAMPLE_GAP) {
                 self.sample_all(observer);
             }
             self.wander();

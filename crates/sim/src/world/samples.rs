@@ -4,42 +4,17 @@
 //! so a spike of delay counts for as long as it lasted, and a flow whose delay holds still costs nothing.
 
 use neap_judge::{Sample, TunnelSample};
-use neap_scenario::{DirIx, FlowIx, Nanos, SECOND, Scenario};
+use neap_scenario::{DirIx, FlowIx, Nanos};
 
 use super::World;
-use crate::fluid::WorkList;
 use crate::{Observer, PACKET_BYTES};
 
-/// How often everything is sampled. That also happens just before each event.
-pub const GAP: Nanos = SECOND / 2;
 /// A delay has moved once it has changed by this much, and by one part in `PARTS` of its own rise above the least.
 const LEAST_MOVE: Nanos = 250_000;
 const PARTS: Nanos = 16;
 
 fn has_moved(old: Nanos, new: Nanos, least: Nanos) -> bool {
     old.abs_diff(new) > LEAST_MOVE.max(old.saturating_sub(least) / PARTS)
-}
-
-pub struct Samples {
-    /// When everything was last sampled.
-    taken: Nanos,
-    /// For each flow, when its present sample began, and its delay then, unless it was dark.
-    flows: Vec<(Nanos, Option<Nanos>)>,
-    /// For each direction, the wait in its queue when its flows were last looked at.
-    waits: Vec<Nanos>,
-    /// Directions whose queue may be changing.
-    pub watched: WorkList,
-}
-
-impl Samples {
-    pub fn new(scenario: &Scenario, now: Nanos) -> Self {
-        Self {
-            taken: now,
-            flows: vec![(now, None); scenario.flows.len()],
-            waits: vec![0; scenario.dirs()],
-            watched: WorkList::new(scenario.dirs()),
-        }
-    }
 }
 
 impl World<'_, '_> {

@@ -7,107 +7,23 @@
 //! A protected flow's tracer has a copy, and the two meet in the forwarding plane's own [`Window`]. Unlike a daemon's, that
 //! outlasts a restart.
 
-use std::collections::{BTreeMap, VecDeque};
-
-use neap_core::{EpochTag, LinkId, Verdict};
+use neap_core::Verdict;
 use neap_judge::{Fate, Packet};
-use neap_packet::Window;
-use neap_scenario::{DirIx, FlowIx, Hop, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
+use neap_scenario::{FlowIx, Nanos, NodeIx, SECOND};
 use rand::RngExt;
-use rand_chacha::ChaCha8Rng;
 
+use super::in_flight::Tracer;
 use super::{TICK, World};
-use crate::event_queue::EventQueue;
-use crate::fleet::Fleet;
-use crate::node::Slices;
-use crate::wire::Wire;
-use crate::{MAX_HOPS, PACKET_BYTES, node_id};
+use crate::{MAX_HOPS, node_id};
 
 /// Every flow sends one tracer in this time, unless there are more flows than the budget allows.
 const ROUTINE_GAP: Nanos = SECOND / 2;
 const ROUTINE_PER_TICK: usize = 20;
-/// A flow of interest sends one in every tick for this long, within a budget of its own.
-const INTEREST_LASTS: Nanos = 1_500 * MILLISECOND;
 const INTERESTING_PER_TICK: usize = 60;
-/// How long before an event its flows become of interest, so that tracers are in flight when it comes.
-pub const LEAD: Nanos = 500 * MILLISECOND;
 /// How many runs of missing tracers a window waits for.
 const MOST_GAPS: usize = 64;
 /// How many tracers a paused node's sockets hold.
 const HELD_IN_PAUSE: usize = 256;
-
-#[derive(Default)]
-struct Tracer {
-    /// The fluid that it belongs to, which may be a copy, and its number if that is protected.
-    flow: FlowIx,
-    number: Option<u32>,
-    sent: Nanos,
-    last_seen: Nanos,
-    /// The nodes that it has reached, and the one that it is bound for.
-    nodes: Vec<Hop>,
-    /// The link on which it reaches the last node, and the tag that it bears.
-    entry: Option<(LinkId, EpochTag)>,
-    /// Those that are left of the waypoints with which it set out. The next is the last.
-    waypoints: Vec<LinkId>,
-    had_waypoints: bool,
-}
-
-pub struct Tracers {
-    slots: Vec<Tracer>,
-    free: Vec<u32>,
-    /// When each tracer in flight reaches its next node.
-    events: EventQueue<u32>,
-    /// For each node, the tracers that arrived during its pause.
-    held: Vec<Vec<u32>>,
-    /// Apart from the nodes' own, so that tracers never change what a router sees.
-    rng: ChaCha8Rng,
-    /// For each direction, as of the last tick: its delay, and the largest packet that it carries, unless it drops
-    /// all data. The wires themselves are in other threads' caches, and so are the nodes with their slices.
-    delays: Vec<Option<(Nanos, usize)>>,
-    pub slices: Vec<Slices>,
-    next_routine: usize,
-    routine_credit: f64,
-    interesting: VecDeque<u32>,
-    /// Zero for a flow that is not in `interesting`.
-    interest_ends: Vec<Nanos>,
-    /// For each protected flow, the window at its egress, and whether each of its tracers has been handed over.
-    windows: BTreeMap<FlowIx, (Window, Vec<bool>)>,
-}
-
-impl Tracers {
-    pub fn new(scenario: &Scenario, fleet: &Fleet, rng: ChaCha8Rng) -> Self {
-        Self {
-            slots: Vec::new(),
-            free: Vec::new(),
-            events: EventQueue::new(),
-            held: vec![Vec::new(); scenario.nodes.len()],
-            rng,
-            delays: (0..scenario.dirs()).map(|dir| delay(0, fleet.wire(dir))).collect(),
-            slices: vec![Slices::default(); scenario.nodes.len()],
-            next_routine: 0,
-            routine_credit: 0.0,
-            interesting: VecDeque::new(),
-            interest_ends: vec![0; scenario.flows.len()],
-            windows: BTreeMap::new(),
-        }
-    }
-
-    pub fn note_delay(&mut self, now: Nanos, dir: DirIx, wire: &Wire) {
-        self.delays[dir] = delay(now, wire);
-    }
-
-    pub fn take_interest(&mut self, now: Nanos, flow: u32) {
-        if std::mem::replace(&mut self.interest_ends[flow as usize], now + INTEREST_LASTS) == 0 {
-            self.interesting.push_front(flow);
-        }
-    }
-}
-
-fn delay(now: Nanos, wire: &Wire) -> Option<(Nanos, usize)> {
-    let pipe = wire.pipe();
-    let max_bytes = pipe.params().max_bytes.unwrap_or(usize::MAX);
-    (pipe.fluid_spared() > 0.0).then(|| (pipe.mean_delay(now, PACKET_BYTES), max_bytes))
-}
 
 impl World<'_, '_> {
     /// Sends the coming tick's tracers.
