@@ -33,6 +33,7 @@ mod router;
 mod routes;
 #[cfg(feature = "sabotage")]
 mod sabotage;
+mod stream_meter;
 mod streams;
 mod table;
 mod units;
@@ -63,7 +64,8 @@ pub use router::Router;
 pub use routes::exposed;
 #[cfg(feature = "sabotage")]
 pub use sabotage::Sabotage;
-pub use streams::{CopyCount, FlowSent, StreamCount, StreamId, StreamMeter};
+pub use stream_meter::StreamMeter;
+pub use streams::{CopyCount, FlowSent, StreamCount, StreamId};
 pub use table::{Detours, PathTest, Port, Protection, Table, Verdict};
 pub use units::{
     ByPriority, EpochTag, FlowId, LinkId, Metric, NodeId, PathId, PathLabel, Priority, Rate, Span, Time,

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use crate::admission::RepairLoad;
 use crate::link::{Allowances, Link};
 use crate::routes::Routes;
 use crate::wire::{Body, Era, MAX_HOPS, Message, Notice, Probe, Purpose};
@@ -26,6 +25,15 @@ pub(crate) const POLICER_WINDOW: Span = Span::secs(2);
 /// On its first so many hops, out and back, a refresh probe waits to travel with a hello. If it waited on
 /// more hops, it could come home after its detour had been dropped as unconfirmed.
 const LEISURELY_HOPS: usize = 9;
+
+/// The repair packets that a link has lately sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct RepairLoad {
+    pub rate: Rate,
+    pub bytes: u64,
+    pub read: Time,
+    pub offered_until: Time,
+}
 
 /// The state behind a [`Node`] that is kept from one call to the next.
 #[derive(Clone, Default)]

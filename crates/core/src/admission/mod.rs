@@ -22,6 +22,7 @@
 mod account;
 mod auction;
 mod ledger;
+mod queues;
 mod relay;
 mod repair;
 pub(crate) mod room;
@@ -29,25 +30,23 @@ mod shedding;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use smallvec::SmallVec;
-
 use self::account::Account;
 pub(crate) use self::ledger::GRANT_LASTS;
-use self::relay::Watchers;
+use self::queues::{Queue, queues, read_repair_loads, repair_rate};
 pub(crate) use self::relay::{granted, has_jumped};
-pub(crate) use self::repair::RepairLoad;
 pub(crate) use self::room::FILL;
 use self::shedding::Shedding;
-use crate::link::uplink_usage;
 use crate::node::Node;
 use crate::wire::{Elasticity, Hop, Offer, Probe};
-use crate::{LinkId, NodeId, Rate, Time, Unyielding, UplinkId, Usage};
+use crate::{LinkId, Metric, NodeId, Rate, Time, Usage};
 
-/// A place where this node's traffic can pile up: one link, or an uplink that several links share.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Queue {
-    Link(LinkId),
-    Uplink(UplinkId),
+/// The ingresses whose detours cross a link, and which are to be told if it fails.
+#[derive(Clone, Debug)]
+struct Watchers {
+    /// The link's lowest cost since it has been watched. A jump is measured from this.
+    cost: Metric,
+    /// For each ingress and the links that lead back to it, when it stops being watched for.
+    until: BTreeMap<(NodeId, Box<[LinkId]>), Time>,
 }
 
 #[derive(Clone, Default)]
@@ -58,40 +57,6 @@ pub(crate) struct Admission {
     /// Claims that wait for their link's capacity to be measured, each with the time at which it stops waiting.
     waiting: Vec<(Time, LinkId, Probe)>,
     waiting_bytes: usize,
-}
-
-/// The queues that the link's traffic passes: its uplink, if it shares one, and its own. A link that is down has none.
-/// Their loads leave out repair packets.
-fn queues(node: &Node<'_>, link: LinkId) -> SmallVec<[(Queue, Usage, Unyielding); 2]> {
-    let Some(usage) = node.usage(link) else { return SmallVec::new() };
-    let uplink =
-        usage.uplink.and_then(|id| Some((Queue::Uplink(id), uplink_usage(node.links, node.now, id)?)));
-    let with_firm_bulk = |(queue, usage): (Queue, Usage)| {
-        let unyielding = unyielding(node, queue, usage.bulk);
-        let offered = usage.offered - repair::rate(node, queue).min(usage.offered - usage.bulk).max(0.0);
-        (queue, Usage { offered, bulk: (usage.bulk - unyielding.total()).max(0.0), ..usage }, unyielding)
-    };
-    uplink.into_iter().chain([(Queue::Link(link), usage)]).map(with_firm_bulk).collect()
-}
-
-/// The part of a queue's `bulk` that makes no way for firm load, and so counts as firm itself.
-fn unyielding(node: &Node<'_>, queue: Queue, bulk: Rate) -> Unyielding {
-    if bulk == 0.0 {
-        return Unyielding::default();
-    }
-    let add = |sum: Unyielding, link| {
-        let Some(usage) = node.usage(link).filter(|usage| usage.bulk > 0.0) else { return sum };
-        let Unyielding { to_any, to_low } = node.meter.queued(link).unyielding;
-        let to_any = to_any.min(usage.bulk);
-        Unyielding { to_any: sum.to_any + to_any, to_low: sum.to_low + to_low.min(usage.bulk - to_any) }
-    };
-    match queue {
-        Queue::Link(link) => add(Unyielding::default(), link),
-        Queue::Uplink(id) => {
-            let shares = |&link: &LinkId| node.usage(link).is_some_and(|usage| usage.uplink == Some(id));
-            node.link_ids().filter(shares).fold(Unyielding::default(), add)
-        }
-    }
 }
 
 impl Admission {
@@ -119,7 +84,7 @@ impl Admission {
         let describe = |queue, account: &Account| {
             let hop = account.describe(hop);
             let repair = if kind == Elasticity::Repair {
-                account.repair_with_grants(repair::rate(node, queue))
+                account.repair_with_grants(repair_rate(node, queue))
             } else {
                 0.0
             };
@@ -142,9 +107,9 @@ impl Admission {
     /// Updates each queue's load, and starts a round of shedding on those that are full.
     pub fn tick(&mut self, node: &mut Node<'_>) {
         let (now, mut busy) = (node.now, BTreeSet::new());
-        repair::read_loads(node);
+        read_repair_loads(node);
         for (queue, usage, unyielding) in node.link_ids().flat_map(|link| queues(node, link)) {
-            let repair = repair::rate(node, queue);
+            let repair = repair_rate(node, queue);
             let is_busy = Account::is_needed_for(&Usage { offered: usage.offered + repair, ..usage });
             if (is_busy || self.accounts.contains_key(&queue)) && busy.insert(queue) {
                 let account = self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage));

@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use super::account::Account;
+use super::queues::{queues, repair_rate};
 use super::room::{FILL, REPAIR_FILL};
-use super::{Admission, queues, repair};
+use super::{Admission, Watchers};
 use crate::node::Node;
 use crate::wire::{Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
 use crate::{Capabilities, LinkId, Metric, NodeId, Rate, Span, Time};
@@ -25,15 +26,6 @@ const MOST_WAITING_BYTES: usize = 2 << 20;
 const WATCHED_FOR: Span = Span::secs(8);
 /// Bounds the memory that other nodes' probes can fill, for each link.
 const MOST_WATCHERS: usize = 2048;
-
-/// The ingresses whose detours cross a link, and which are to be told if it fails.
-#[derive(Clone, Debug)]
-pub(super) struct Watchers {
-    /// The link's lowest cost since it has been watched. A jump is measured from this.
-    cost: Metric,
-    /// For each ingress and the links that lead back to it, when it stops being watched for.
-    until: BTreeMap<(NodeId, Box<[LinkId]>), Time>,
-}
 
 /// Whether a link's cost has become far worse: over twice the `old` one, plus 2 ms.
 pub(crate) fn has_jumped(old: Metric, new: Metric) -> bool {
@@ -166,7 +158,7 @@ impl Admission {
         claim.rate = if barred { 0.0 } else { grant };
         for &(queue, usage, _) in &queues {
             let account = self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage));
-            account.repair = repair::rate(node, queue);
+            account.repair = repair_rate(node, queue);
             if !account.can_agree() {
                 node.routes.counters.overflows += 1;
                 claim.rate = 0.0;

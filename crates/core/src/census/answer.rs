@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use super::CensusAgent;
 use crate::admission::FILL;
 use crate::link::{Link, uplink_usage};
 use crate::wire::{FlowGroup, MAX_HOPS, NodeFacts, Parallel, TunnelFacts, TunnelReading, TunnelState};
-use crate::{Flow, LinkId, Span, Time, Usage};
+use crate::{Flow, LinkId, NodeId, Span, Time, Usage};
 
 /// The bytes that a segment has left for tunnels, beside the longest header, site name and versions.
 const TUNNEL_BYTES: usize = 970;
@@ -22,16 +21,21 @@ pub struct LocalNames {
     pub peers: BTreeMap<LinkId, String>,
 }
 
-pub(crate) fn tunnels(now: Time, census: &CensusAgent, links: &[Option<Link>]) -> Vec<TunnelFacts> {
+/// `former` has the neighbour that each link last led to.
+pub(super) fn tunnels(
+    now: Time,
+    names: &LocalNames,
+    former: &BTreeMap<LinkId, NodeId>,
+    links: &[Option<Link>],
+) -> Vec<TunnelFacts> {
     let present = (0..).map(LinkId).zip(links).filter_map(|(id, link)| Some((id, link.as_ref()?)));
-    let far_end = |id, link: &Link| {
-        link.epoch.as_ref().map(|epoch| epoch.port.neighbour).or(census.former.get(&id).copied())
-    };
+    let far_end =
+        |id, link: &Link| link.epoch.as_ref().map(|epoch| epoch.port.neighbour).or(former.get(&id).copied());
     let mut counts = BTreeMap::<_, usize>::new();
     present.clone().for_each(|(id, link)| *counts.entry(far_end(id, link)).or_default() += 1);
     let mut uplinks = BTreeMap::new();
     let facts = |(id, link): (LinkId, &Link)| {
-        let (to, peer) = (far_end(id, link), || census.names.peers.get(&id).cloned().unwrap_or_default());
+        let (to, peer) = (far_end(id, link), || names.peers.get(&id).cloned().unwrap_or_default());
         let state = link.usage(now).zip(link.epoch.as_ref()).map(|(usage, epoch)| {
             let key = (epoch.port.inbound.0 ^ epoch.port.outbound.0) as u16;
             let parallel = (counts[&to] > 1).then(|| Parallel { peer: peer(), key }.into());

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Poll;
 
-use super::{MOST_ALLOWANCE, PART_COST};
+use super::allowance::{MOST_ALLOWANCE, PART_COST};
 use crate::wire::{Census, CensusBody, MAX_HOPS};
 use crate::{NodeId, Span, Time};
 

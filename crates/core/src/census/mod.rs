@@ -7,28 +7,25 @@
 //!    spare. So routing and probes never wait behind them.
 //! 3. A relay sends one message for each that it receives, and a node answers at a bounded rate, whoever asks.
 
+mod allowance;
 mod answer;
 mod errands;
 mod round;
 
 use std::collections::BTreeMap;
 
+use self::allowance::{ANSWER_COST, MOST_ALLOWANCE, PART_COST};
 pub use self::answer::LocalNames;
-pub(crate) use self::answer::{flow_groups, tunnels};
+pub(crate) use self::answer::flow_groups;
 use self::errands::Errands;
 pub use self::errands::{ErrandId, MAX_REPLY, MAX_REQUEST};
+pub use self::round::Answers;
 use self::round::Round;
+use crate::link::Link;
 use crate::routes::{MessageQueue, Routes};
-use crate::wire::{Census, CensusBody, MAX_HOPS, Message, NodeFacts, Versions};
+use crate::wire::{Census, CensusBody, MAX_HOPS, Message, NodeFacts, TunnelFacts, Versions};
 use crate::{LinkId, NodeId, Span, Time};
 
-/// Answers are paid for from an allowance of time, which grows by a second each second. Every answer costs
-/// this much, besides its parts.
-const ANSWER_COST: Span = Span::millis(450);
-/// The cost of each part of an answer. A part is about 1 kB, so a node sends under 20 kB/s however it is asked.
-const PART_COST: Span = Span::millis(50);
-/// The most allowance that can be saved up. A question that finds none left is dropped.
-const MOST_ALLOWANCE: Span = Span::secs(8);
 /// The least time between the starts of two censuses, so that one asker alone does not use up other nodes' allowances.
 const CENSUS_GAP: Span = Span::secs(1);
 /// The most questions that may wait to be answered. The allowance would not pay for more.
@@ -37,9 +34,6 @@ const MOST_QUESTIONS: usize = 32;
 /// A node's own answer is queued all at once, so it gets this many bytes beyond a queue's usual bound. That holds the
 /// most tunnels with the longest names, and the most groups of flows.
 const LARGEST_ANSWER: usize = 640 << 10;
-
-/// The nodes that answered a census.
-pub type Answers = BTreeMap<NodeId, NodeFacts>;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Question {
@@ -65,6 +59,10 @@ pub(crate) struct CensusAgent {
 }
 
 impl CensusAgent {
+    pub fn tunnels(&self, now: Time, links: &[Option<Link>]) -> Vec<TunnelFacts> {
+        answer::tunnels(now, &self.names, &self.former, links)
+    }
+
     pub fn link_down(&mut self, link: LinkId, neighbour: NodeId) {
         self.queues.remove(&link);
         self.former.insert(link, neighbour);

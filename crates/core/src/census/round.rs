@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Answers;
 use super::answer::{MOST_GROUPS, MOST_TUNNELS};
 use crate::routes::Routes;
 use crate::wire::NodeFacts;
@@ -155,3 +154,6 @@ impl Round {
         }
     }
 }
+
+/// The nodes that answered a census.
+pub type Answers = BTreeMap<NodeId, NodeFacts>;

@@ -16,13 +16,11 @@
 //! up on it together, and it would owe each of them a table. So it always asks for some grace. It says
 //! that this is only a *precaution*, which puts off the end of a link's epoch, but not the repair of the traffic on it.
 
-use super::liveness::TICK;
+use super::liveness::{MOST_GRACE, TICK};
 use crate::{Span, Time};
 
 /// The grace of a node that has just started.
 const AT_START: Span = Span::millis(1500);
-/// The most grace that a node may have. Even with this much, a dead neighbour is found within five seconds.
-pub(crate) const MOST_GRACE: Span = Span::secs(3);
 /// Grace stays whole for this many half-lives before it begins to fade.
 const KEPT_FOR: u64 = 3;
 const HALF_LIFE_AT_START: Span = Span::secs(1);

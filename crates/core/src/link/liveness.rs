@@ -18,7 +18,6 @@
 //! is *deaf*, and says so in its hellos. The epoch ends only if the silence goes on. Otherwise the link
 //! resumes with all that it had learned, as soon as a hello sent since the suspension has been echoed.
 
-use super::grace::MOST_GRACE;
 use crate::{Span, Time};
 
 /// How often the router looks at its links, while any of them needs close watching.
@@ -72,6 +71,8 @@ const STEADY: u64 = 4;
 const PINGS_PER_TICK: u8 = 2;
 /// The natural logarithm of the accepted chance that a live neighbour is given up.
 const LOG_DOUBT: f64 = -20.0;
+/// The most grace that a node may have. Even with this much, a dead neighbour is found within five seconds.
+pub(crate) const MOST_GRACE: Span = Span::secs(3);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Liveness {

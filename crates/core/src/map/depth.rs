@@ -10,6 +10,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::graph::{Branch, dijkstra};
+use super::stagger::share_of;
 use crate::link::FAILED;
 use crate::routes::Routes;
 use crate::wire::{Adjacency, MAX_HOPS};
@@ -100,7 +101,7 @@ impl Depth {
         if self.pending.is_empty() {
             if self.outdated && self.next_repeat.is_none() && !std::mem::replace(&mut self.has_waited, true) {
                 let wait = (WAIT_PER_NODE * nodes.len() as u64).min(LONGEST_WAIT);
-                self.next_review = self.next_review.max(now + wait / 2 + super::share_of(wait / 2, me));
+                self.next_review = self.next_review.max(now + wait / 2 + share_of(wait / 2, me));
             }
             if now < self.next_review || !self.outdated && self.next_repeat.is_none_or(|due| now < due) {
                 return;

@@ -7,7 +7,8 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Map;
+use super::annex::own_annex;
+use super::{Map, Want};
 use crate::node::Node;
 use crate::routes::{Routes, is_short};
 use crate::wire::{Annex, GroupState, MAX_HOPS};
@@ -19,25 +20,6 @@ const READ_EVERY: Span = Span::millis(350);
 const WANTED_FOR: Span = Span::secs(60);
 /// How long a search for a detour waits for a member's list, which takes a round trip.
 const AWAITED_FOR: Span = Span::secs(1);
-
-/// This node's own need for a member's list.
-#[derive(Clone, Copy)]
-pub(super) struct Want {
-    since: Time,
-    until: Time,
-}
-
-/// The annex of this node's own list.
-pub(super) fn own_annex(now: Time, routes: &Routes) -> Annex {
-    let served = routes.served_groups(now).filter(|_| routes.table.transit);
-    let divided = routes.divided_groups(now).into_iter().map(|group| (group, GroupState::Divided));
-    Annex {
-        needs_all_routes: routes.has_neighbour_without_groups(),
-        groups: served.chain(divided).take(MAX_HOPS).collect(),
-        inward: routes.inward_tunnels().take(if routes.is_in_group() { MAX_HOPS } else { 0 }).collect(),
-        ..Annex::default()
-    }
-}
 
 impl Map {
     /// The nodes whose lists name the group.

@@ -5,21 +5,25 @@
 //! for that origin. Next hops form a tree, so a change crosses one link for each node, and what the origin
 //! says wins in the end without any sequence number. Lists have the vector's costs and never any load.
 
+mod annex;
 mod depth;
 mod graph;
 mod groups;
 mod mute;
 mod reach;
 mod snapshot;
+mod stagger;
 mod traits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use self::annex::{OwnTraits, are_alike, own_annex};
 pub(crate) use self::graph::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
 pub use self::mute::DARK;
 pub use self::snapshot::{MapSnapshot, OnwardPaths};
+use self::stagger::share_of;
 use crate::link::{FAILED, SHUNNED};
 use crate::node::Node;
 use crate::routes::{Routes, SlotSet};
@@ -42,6 +46,13 @@ const TESTED_WITHIN: Span = Span::secs(2);
 const MOST_EACH: usize = 4096;
 /// The most tunnels kept for all origins together. It bounds the memory that other nodes can fill.
 const MOST_IN_ALL: usize = 1 << 20;
+
+/// This node's own need for a member's list.
+#[derive(Clone, Copy)]
+struct Want {
+    since: Time,
+    until: Time,
+}
 
 #[derive(Clone, Default)]
 struct Origin {
@@ -111,11 +122,11 @@ pub(crate) struct Map {
     /// How many lists say that a route to every leaf is needed.
     in_need: usize,
     /// The members whose lists this node wants for itself.
-    wanted: BTreeMap<NodeId, groups::Want>,
+    wanted: BTreeMap<NodeId, Want>,
     next_reading: Time,
     /// The ids of the origins that some neighbour may be subscribed to.
     asked: SlotSet,
-    traits: traits::OwnTraits,
+    traits: OwnTraits,
 }
 
 /// A hash of a list (FNV-1a), which is zero only if there is no list. A subscriber sends it, so that it is
@@ -155,12 +166,6 @@ fn correction(cost: Metric) -> u32 {
 fn correction_gap(me: NodeId, nodes: usize) -> Span {
     let mean = CORRECTION_GAP * nodes as u64;
     mean / 2 + share_of(mean, me)
-}
-
-/// A part of the span that differs from one node to the next.
-fn share_of(span: Span, node: NodeId) -> Span {
-    // Multiples of the golden ratio spread any run of ids evenly.
-    span * node.0.wrapping_mul(0x9e37).into() / 0x1_0000
 }
 
 /// Whether the two lists have the same tunnels, at costs that differ by no more than `slack`.
@@ -398,7 +403,7 @@ impl Map {
         let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
         let listed = self.list(routes.me()).unwrap_or_default();
         let may_correct = now - self.issued >= correction_gap(routes.me(), self.origins.len());
-        let annex = self.with_traits(routes.me(), &own, groups::own_annex(now, routes));
+        let annex = self.with_traits(routes.me(), &own, own_annex(now, routes));
         let told = self.annex(routes.me());
         let is_regrouped = (&annex.groups, annex.needs_all_routes) != (&told.groups, told.needs_all_routes);
         let has_lost = own.len() < listed.len();
@@ -406,7 +411,7 @@ impl Map {
         let slack = if may_correct { noise } else { correction };
         let is_same = is_alike(listed, &own, slack)
             && is_alike(&told.inward, &annex.inward, slack)
-            && traits::are_alike([told, &annex], &own, slack);
+            && are_alike([told, &annex], &own, slack);
         if is_regrouped || is_due && !is_same {
             // A list that has lost a tunnel, or was empty, may be followed at once by the next. A tunnel that
             // has just come back is needed by whatever traffic overflowed without it.
@@ -503,6 +508,12 @@ impl Map {
         } else if routes.has_leisure(link) {
             routes.post_with_hello(link, Message::Subscribe { node, digest: None });
         }
+    }
+
+    pub fn snapshot(&self, me: NodeId) -> MapSnapshot {
+        let mut others = self.shared.clone();
+        others.set(me, None);
+        others
     }
 }
 

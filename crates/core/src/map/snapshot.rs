@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::Map;
 use super::graph::{Branch, dijkstra};
 use crate::link::LAST_RESORT;
 use crate::routes::SlotSet;
@@ -28,14 +27,6 @@ pub struct OnwardPaths {
     tree: Vec<Branch>,
     /// By node: how much longer than the shortest path another is at least, which comes to it from another node.
     rivals: Vec<Metric>,
-}
-
-impl Map {
-    pub fn snapshot(&self, me: NodeId) -> MapSnapshot {
-        let mut others = self.shared.clone();
-        others.set(me, None);
-        others
-    }
 }
 
 impl MapSnapshot {
@@ -148,6 +139,7 @@ impl OnwardPaths {
 mod tests {
     use super::*;
     use crate::LinkId;
+    use crate::map::Map;
 
     #[test]
     fn a_path_is_named_only_if_it_avoids_this_node_and_has_the_announced_length() {

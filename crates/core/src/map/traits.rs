@@ -4,34 +4,10 @@
 //! them. A node asks if it has a protected class or has been asked to carry copies, unless another node already does.
 
 use super::Map;
+use super::annex::OwnTraits;
 use crate::node::Node;
 use crate::wire::{Adjacency, Annex, MAX_HOPS, Traits};
-use crate::{Capabilities, LinkId, Metric, NodeId};
-
-#[derive(Clone, Default)]
-pub(super) struct OwnTraits {
-    /// This node knows of protected flows.
-    is_needed: bool,
-    /// How many lists ask for traits, this node's own included.
-    pub askers: usize,
-    /// Those of this node's links, while any list asks.
-    links: Vec<(LinkId, Traits)>,
-}
-
-fn traits_of(annex: &Annex, link: LinkId) -> Traits {
-    annex.traits.iter().find(|it| it.0 == link).map_or(Traits::default(), |it| it.1)
-}
-
-/// Whether the two annexes give the `listed` links the same traits, with prices that differ by no more than `slack`.
-pub(super) fn are_alike(annexes: [&Annex; 2], listed: &[Adjacency], slack: fn(Metric) -> u32) -> bool {
-    let is_alike = |it: &Adjacency| {
-        let [old, new] = annexes.map(|annex| traits_of(annex, it.link));
-        old == Traits { loss_price: old.loss_price, ..new }
-            && old.loss_price.0.abs_diff(new.loss_price.0) <= slack(it.cost)
-    };
-    annexes[0].wants_traits == annexes[1].wants_traits
-        && (annexes[0].traits == annexes[1].traits || listed.iter().all(is_alike))
-}
+use crate::{Capabilities, LinkId, NodeId};
 
 impl Map {
     pub fn need_traits(&mut self) {

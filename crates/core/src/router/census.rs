@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use super::Router;
-use crate::census::{flow_groups, tunnels};
+use crate::census::flow_groups;
 use crate::wire::{Adjacency, NodeFacts, Versions};
 use crate::{Answers, LinkId, LocalNames, Meter, NodeId, Time};
 
@@ -38,7 +38,7 @@ impl Router {
             never_transit: self.routes.never_transit,
             host_delay: self.host_delay.charge(),
             versions: self.census.versions,
-            tunnels: tunnels(now, &self.census, &self.links),
+            tunnels: self.census.tunnels(now, &self.links),
             flows: if flows { flow_groups(&meter.flows()) } else { Vec::new() },
         }
     }

@@ -1,129 +1,16 @@
 //! Runs admission, the ingress and the vector's optional changes, and carries probes and notices between them.
 
 use super::Router;
-use crate::admission::Admission;
-use crate::ingress::{Ingress, answer_copy_poll, answer_poll};
-use crate::map::{DARK, RECENT_MAP, Tunnel};
+use super::traffic::Traffic;
+use crate::map::{DARK, RECENT_MAP};
 use crate::node::Node;
-use crate::reroute::Rerouter;
-use crate::wire::{Body, Elasticity, Hop, MAX_HOPS, Message, Notice, Poll, Probe, Purpose, Receipt};
-use crate::{FAILED, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, ProtectionView, Span, Time};
+use crate::wire::Hop;
+use crate::{FAILED, Meter, Metric, NoTraffic, NodeId, PathId, ProtectionView, Span, Time};
 
 /// On its first so many hops, a routine poll or receipt waits to travel with a hello.
-const LEISURELY_HOPS: u8 = 6;
+pub(super) const LEISURELY_HOPS: u8 = 6;
 /// A host whose timers run later than this may hold packets back for long enough to make their path seem dark.
 const RUNS_LATE: Span = Span::millis(300);
-
-/// The parts of a router that decide by the traffic's load.
-#[derive(Clone, Default)]
-pub(super) struct Traffic {
-    pub admission: Admission,
-    pub ingress: Ingress,
-    rerouter: Rerouter,
-}
-
-impl Traffic {
-    pub fn deadline(&self) -> Time {
-        self.admission.deadline().min(self.ingress.deadline()).min(self.rerouter.deadline())
-    }
-
-    pub fn tick(&mut self, node: &mut Node<'_>, hello: bool) {
-        self.admission.tick(node);
-        if hello {
-            self.admission.forget_watchers(node.now);
-            self.ingress.cx.map.want_destinations(node);
-            self.ingress.cx.map.note_traits(node);
-            self.ingress.cx.map.tend(node.now, node.routes);
-            self.ingress.tick(node);
-            node.routes.flush(node.now);
-        }
-    }
-
-    /// Handles all the probes and notices that wait, and runs the auctions and timers that are due.
-    pub fn advance(&mut self, node: &mut Node<'_>) {
-        self.admission.report_failures(node);
-        loop {
-            if let Some((from, message)) = node.scratch.inbox.pop_front() {
-                match message {
-                    Message::Probe(probe) => self.hear_probe(node, from, *probe),
-                    Message::Notice(notice) => self.hear_notice(node, from, *notice),
-                    _ => {}
-                }
-            } else if self.admission.deadline() <= node.now {
-                self.admission.hold_auctions(node);
-            } else if !self.rerouter.tend_next(node, &mut self.ingress) && !self.ingress.tend_next(node) {
-                return;
-            }
-        }
-    }
-
-    fn hear_probe(&mut self, node: &mut Node<'_>, from: Option<LinkId>, mut probe: Probe) {
-        match (from, probe.homeward) {
-            (None, true) if probe.ingress == node.me() => self.ingress.hear_probe(node, &probe),
-            (Some(_), true) => self.admission.pass_back(node, probe),
-            (_, false)
-                if probe.back.len() + usize::from(from.is_some()) == probe.hops.len()
-                    && probe.hops.len() < MAX_HOPS =>
-            {
-                if matches!(probe.purpose, Purpose::Reserve(claim) if claim.elasticity == Elasticity::Repair)
-                {
-                    self.ingress.cx.map.need_traits();
-                }
-                probe.back.extend(from);
-                self.admission.pass(node, probe);
-            }
-            _ => node.routes.counters.nonsense += 1,
-        }
-    }
-
-    fn hear_notice(&mut self, node: &mut Node<'_>, arrived_by: Option<LinkId>, mut notice: Notice) {
-        let Notice { from, to, hops_left, .. } = notice;
-        if to != node.me() {
-            let may_send = hops_left > 0 && (node.routes.table.transit || arrived_by.is_none());
-            let link = match &mut notice.body {
-                Body::Report { back, .. } => back.pop(),
-                _ => node.routes.table.next_hop(to),
-            };
-            if let Some(link) = link.filter(|_| may_send) {
-                let hops_left = hops_left.min(MAX_HOPS as u8) - 1;
-                if let Body::Poll(poll) = &mut notice.body {
-                    let skew = node.links[link.index()].as_ref().and_then(|it| it.measured_skew(node.now));
-                    poll.skew = poll.skew.zip(skew).map(|(sum, more)| sum.plus(more));
-                }
-                let is_routine = matches!(
-                    notice.body,
-                    Body::Poll(Poll { urgent: false, .. })
-                        | Body::Receipt(Receipt { urgent: false, .. })
-                        | Body::CopyPoll
-                        | Body::CopyCount(_)
-                );
-                let message = Message::Notice(Notice { hops_left, ..notice }.into());
-                if is_routine && hops_left >= MAX_HOPS as u8 - LEISURELY_HOPS {
-                    node.routes.post_with_hello(link, message);
-                } else {
-                    node.routes.post(node.now, link, message);
-                }
-            }
-            return;
-        }
-        match notice.body {
-            Body::Report { hop, .. } => self.ingress.hear_report(node, from, hop),
-            Body::Solicit { dest, hop } => self.ingress.hear_solicit(node, from, dest, hop),
-            Body::Release(release) => self.ingress.hear_release(node, from, release),
-            Body::Poll(poll) => answer_poll(node, from, &poll),
-            Body::Receipt(receipt) => self.ingress.hear_receipt(node, from, &receipt),
-            Body::Evict { link, dest } => {
-                self.ingress.hear_eviction(node, Tunnel { owner: from, link }, dest)
-            }
-            Body::CopyPoll => answer_copy_poll(node, from),
-            Body::CopyCount(count) => self.ingress.hear_copy_count(node, from, count),
-            Body::Offer(offer) => self.admission.hear_offer(node, from, offer),
-            Body::Amend { link, dest, rate } => {
-                self.admission.complete_release(node, link, (from, dest), rate)
-            }
-        }
-    }
-}
 
 impl Router {
     pub(super) fn traffic<'a>(&'a mut self, now: Time, meter: &'a dyn Meter) -> (&'a mut Traffic, Node<'a>) {

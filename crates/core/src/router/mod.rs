@@ -11,14 +11,15 @@ mod receive;
 mod restarts;
 mod rotation;
 mod timers;
+mod traffic;
 
 use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use self::detours::Traffic;
 use self::rotation::Rotation;
+use self::traffic::Traffic;
 use crate::census::CensusAgent;
 use crate::gate::Gate;
 use crate::link::{

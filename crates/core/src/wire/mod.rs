@@ -16,6 +16,7 @@ mod pause;
 mod policy;
 mod probe;
 mod receipt;
+mod sizes;
 
 pub use capabilities::Capabilities;
 pub use census::{
@@ -37,13 +38,7 @@ pub use probe::{Claim, Detail, Elasticity, Hop, Probe, Purpose};
 pub use receipt::{FarClock, PathSkew, Poll, Receipt};
 
 use crate::NodeId;
-
-/// The largest control packet, without IP and UDP headers.
-pub const MAX_CONTROL_PACKET: usize = 1200;
-/// The most bytes of messages in a segment. The rest of a packet is enough for every other frame.
-pub const MAX_SEGMENT: usize = 1100;
-/// The IPv6 and UDP headers in front of a control packet.
-pub const OUTER_HEADERS: usize = 48;
+pub use sizes::{MAX_CONTROL_PACKET, MAX_SEGMENT, OUTER_HEADERS};
 
 /// What a control packet announces, for observers outside the core.
 #[derive(Clone, Debug, Default)]

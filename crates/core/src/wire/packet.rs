@@ -3,6 +3,7 @@
 use super::Capabilities;
 use super::clock::ClockState;
 use super::codec::{Decoded, Malformed, Reader, Writer};
+use super::sizes::MAX_CONTROL_PACKET;
 use crate::{EpochTag, NodeId, Span};
 
 pub(super) const VERSION: u8 = 0x10;
@@ -193,7 +194,7 @@ impl<'a> Packet<'a> {
         if first & VERSION_MASK != VERSION {
             return Err(Malformed::Version);
         }
-        if datagram.len() > super::MAX_CONTROL_PACKET {
+        if datagram.len() > MAX_CONTROL_PACKET {
             return Err(Malformed::Range);
         }
         let tag = Some(EpochTag(reader.u32()?)).filter(|tag| tag.0 != 0);

@@ -4,13 +4,14 @@ use super::Era;
 use super::blocks::{count, put_count, put_query, put_report, query, report, unzigzag, zigzag};
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{MAX_HOPS, list, put_list};
+use super::sizes::MAX_SEGMENT;
 use crate::{BlockQuery, BlockReports, Histogram, Span, StreamCount, StreamId, Uncounted};
 
 const SILENCE_STEP: Span = Span::millis(125);
 const AGE_STEP: Span = Span::millis(125);
 const CAUSES: [Uncounted; 3] = [Uncounted::Restart, Uncounted::NoRoom, Uncounted::OldRelay];
 /// What a segment holds of a receipt, after the headers of its message and its notice.
-const MOST_BYTES: usize = super::MAX_SEGMENT - 16;
+const MOST_BYTES: usize = MAX_SEGMENT - 16;
 
 /// To an egress: what has arrived of these streams, flows and blocks?
 #[derive(Clone, Debug, PartialEq, Eq)]

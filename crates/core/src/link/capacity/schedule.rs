@@ -7,7 +7,6 @@
 
 use super::bottleneck::{Bottleneck, RAREST_TEST};
 use super::estimate::{ALIKE, GAIN, ROUGHLY};
-use super::train::LARGE;
 use crate::link::allowance::LEAST_PACKET;
 use crate::link::sample::FILLER_BYTES;
 use crate::{Rate, Span, Time};
@@ -39,6 +38,9 @@ const MOST_CARS: f64 = 1000.0;
 /// A train looks for this many times the room that new traffic asks for. Other people's traffic may hide in a
 /// line that is several times as fast as the request.
 const FOR_A_NEWCOMER: f64 = 4.0;
+/// A train of this many cars is too large for chance to space them evenly. It gives an upper bound if it
+/// lasts for two batches.
+pub(super) const LARGE: usize = 100;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Schedule {

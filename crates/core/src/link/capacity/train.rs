@@ -11,7 +11,7 @@
 use std::ops::Range;
 
 use super::estimate::ALIKE;
-use super::schedule::Order;
+use super::schedule::{LARGE, Order};
 use crate::link::sample::{FILLER_BYTES, FILLER_HEADERS, Tally};
 use crate::wire::{Car, Reach};
 use crate::{Rate, Span, Time};
@@ -21,9 +21,6 @@ use crate::{Rate, Span, Time};
 const BATCH: Span = Span(500);
 /// A train gives an upper bound on the line's rate only if it took this long to pass, or is [`LARGE`].
 const LONG: Span = Span::millis(3);
-/// A train of this many cars is too large for chance to space them evenly. It gives an upper bound if it
-/// lasts for two batches.
-pub(super) const LARGE: usize = 100;
 /// The far end takes a train to have passed once no car has come for this long, unless a hello has said so
 /// sooner.
 const PASSED: Span = Span::millis(100);

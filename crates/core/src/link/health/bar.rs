@@ -6,7 +6,7 @@
 //! A spell of loss can also end by chance just as its traffic leaves. So the load that has left is offered again at
 //! once, as filler, while a policer's bucket would still be empty. If that passes, the bar is lifted too.
 
-use super::VERY_LOSSY;
+use super::levels::VERY_LOSSY;
 use crate::link::capacity::BUSY;
 use crate::link::sample::Sample;
 use crate::{Rate, Span, Time};

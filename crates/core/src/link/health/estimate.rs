@@ -12,7 +12,7 @@
 
 use super::bursts::MEMORY;
 use super::evidence::{Evidence, SURE};
-use super::{DARK, FAILURE, TOLERATED, VERY_LOSSY};
+use super::levels::{DARK, FAILURE, TOLERATED, VERY_LOSSY};
 use crate::Span;
 use crate::link::sample::Tally;
 

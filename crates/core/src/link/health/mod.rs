@@ -31,6 +31,7 @@ mod bursts;
 mod darkness;
 mod estimate;
 mod evidence;
+mod levels;
 mod onset;
 mod penalty;
 mod shape;
@@ -43,23 +44,13 @@ use self::bursts::Bursts;
 use self::darkness::Darkness;
 use self::estimate::Estimate;
 use self::evidence::{Evidence, SURE};
+use self::levels::{ALARMING, FAILURE, TOLERATED, VERY_LOSSY};
 use self::onset::{Finding, Onset};
 use self::shape::Shape;
 use super::liveness::{HELLO_INTERVAL, TICK, TIMES_BURST};
 use super::sample::{Diagnosis, Sample, Tally, USUAL_LENGTH};
 use crate::{Metric, Span, Time};
 
-/// A link may lose up to this share and be sound. The promise of Locality draws the same line for a path with room.
-const TOLERATED: f64 = 0.01;
-/// A link that has just begun to lose this share has failed. That is a change of topology, so routes may
-/// leave it in spite of their holds. Finding loss that may always have been there is no such change.
-const FAILURE: f64 = 0.05;
-/// A sample that loses more than this share makes hellos leave sooner, so that the next sample comes sooner.
-const ALARMING: f64 = 1.0 / 6.0;
-/// A link that loses this share is a last resort.
-const VERY_LOSSY: f64 = 0.25;
-/// A link that loses this share ranks below any hole.
-const DARK: f64 = 0.55;
 /// A link that has carried data before is shunned in a new epoch until a packet of padding has passed, but
 /// for no longer than this.
 const PROBATION: Span = Span::secs(3);

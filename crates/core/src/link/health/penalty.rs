@@ -5,7 +5,7 @@
 //! flows dark. Each rank outweighs a few of the one before. A tunnel that loses just under half may be
 //! measured at 50 to 55%, so that range ranks with the widest hole.
 
-use super::{DARK, TOLERATED, VERY_LOSSY};
+use super::levels::{DARK, TOLERATED, VERY_LOSSY};
 use crate::link::LAST_RESORT;
 use crate::{Metric, Span};
 
