@@ -15,18 +15,13 @@
 //!   its word counts again only when that settling window has ended.
 //! - Doubt ends when the map shows a way again, and in any case after [`DOUBTED_FOR`].
 
-use super::{Routes, Slot, Urgency};
+use super::dest::Doubt;
+use super::slots::Slot;
+use super::{Routes, Urgency};
 use crate::{Label, NodeId, Span, Time};
 
 /// Long enough for the last stale route to go, even in a large network that is short of processor time.
 pub(crate) const DOUBTED_FOR: Span = Span::secs(20);
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Doubt {
-    until: Time,
-    /// The newest seqno that was known when the doubt began, or when the route was lost if that was later.
-    pub seqno: u32,
-}
 
 impl Routes {
     /// Takes the map's word that no tunnel leads to `dest` any more. The map shows none to a member of a group anyway.

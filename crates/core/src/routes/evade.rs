@@ -17,8 +17,11 @@
 //! - If not, the route stays where it went. It never asked for room there, so its flows may leave an overflow
 //!   as they may after a repair.
 
-use super::select::{Candidate, could_contend, spans_last_resort};
-use super::{Peer, Routes, SETTLING, Slot, Urgency};
+use super::margins::{could_contend, spans_last_resort};
+use super::peer::Peer;
+use super::select::Candidate;
+use super::slots::Slot;
+use super::{Routes, SETTLING, Urgency};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// How long a route avoids a next hop that has made a plea. If there really was a failure, that neighbour

@@ -6,13 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use super::{Routes, Slot};
+use super::slots::Slot;
+use super::{Recalled, Routes};
+use crate::Label;
 use crate::wire::{Message, RecordPart, Request};
-use crate::{Label, NodeId};
-
-/// The last run's records, each with all its parts joined.
-#[derive(Clone, Default)]
-pub(super) struct Recalled(BTreeMap<NodeId, RecordPart>);
 
 impl Routes {
     /// Encodes the memento as protocol messages, because every later version can read those.
@@ -60,6 +57,7 @@ impl Routes {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::NodeId;
     use crate::wire::Update;
     use crate::{Edition, EpochTag, Law, LinkId, Metric, Port, Record, Span, Time};
 

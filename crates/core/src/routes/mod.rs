@@ -9,37 +9,44 @@
 //!
 //! Invariant: for every destination, this node's label is greater than the label heard from the next hop.
 
+mod dest;
 mod doubt;
 mod evade;
 #[cfg(feature = "sabotage")]
 pub mod exposed;
 mod groups;
+mod margins;
 mod memento;
 mod message_queue;
 mod outbox;
+mod peer;
 mod records;
 mod request;
 mod select;
+mod sending;
+mod slots;
 mod sweep;
 mod too_far;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 pub(crate) use self::message_queue::MessageQueue;
 pub(crate) use doubt::DOUBTED_FOR;
 pub(crate) use groups::is_short;
-pub(crate) use outbox::{SlotSet, Urgency};
-pub(crate) use select::{margin, spans_last_resort};
+pub(crate) use outbox::Urgency;
 
-use self::groups::{Group, Groups, Membership};
-use self::outbox::Outbox;
-use self::request::Pending;
+use self::dest::{Dest, Doubt, Heard, Pending, VACANT, bit};
+use self::groups::{Group, Groups};
+use self::margins::could_contend;
+pub(crate) use self::margins::{margin, spans_last_resort};
+use self::peer::Peer;
+use self::slots::Slot;
+pub(crate) use self::slots::SlotSet;
 use crate::link::hole_penalty;
-use crate::wire::{Adjacency, Attachment, RecordPart, Scope, Update};
+use crate::wire::{Adjacency, RecordPart, Scope, Update};
 use crate::{
-    Capabilities, Counters, Detours, Edition, Event, Label, Law, LinkId, Metric, NodeId, Port, Record, Span,
-    Table, Time,
+    Capabilities, Counters, Detours, Edition, Event, Label, Law, LinkId, Metric, NodeId, Port, Span, Table,
+    Time,
 };
 
 /// The length of a settling window: how long after a change of topology routes may change in spite of their
@@ -48,71 +55,6 @@ pub(crate) const SETTLING: Span = Span::millis(7500);
 
 /// Settling windows that end this close together are taken to come from the same change of topology.
 const SAME_NEWS: Span = Span::secs(2);
-
-/// A destination's index in this node's arrays. This node itself is slot 0.
-type Slot = usize;
-/// The node id that marks a free slot.
-const VACANT: NodeId = NodeId(0);
-
-/// What one neighbour last announced for one destination.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Heard {
-    label: Label,
-    metric: Metric,
-    edition: Edition,
-}
-
-impl Heard {
-    const NOTHING: Self = Self { label: Label::UNSET, metric: Metric::INFINITE, edition: Edition::UNKNOWN };
-}
-
-/// This node's route to one destination.
-#[derive(Clone, Debug)]
-struct Dest {
-    id: NodeId,
-    /// The scope of this node's announcement, which also tells a group from a node.
-    scope: Option<Scope>,
-    member: Membership,
-    next_hop: Option<LinkId>,
-    /// Its row of [`Routes::heard`]. Row 0 is empty, and is shared by all that no neighbour has announced.
-    row: u32,
-    /// The destination is in [`Routes::touched`], and so waits for its next hop to be chosen again.
-    touched: bool,
-    /// The next hop's metric plus the cost of the link to it.
-    metric: Metric,
-    /// The metric that the neighbours are told. It follows `metric`, but ignores changes within a small dead
-    /// band.
-    announced: Metric,
-    label: Label,
-    /// The end of the route's settling window, in which it may change in spite of its hold.
-    settle_until: Time,
-    /// The end of the route's *invitation*. A change of topology has improved the path through another
-    /// neighbour, and the route may move to one of the `inviters` in spite of its hold.
-    invited_until: Time,
-    /// The end of the settling window if only paths that came back or became better had opened it. Updates
-    /// use it to say whether a window is due to failures alone.
-    mended_until: Time,
-    /// The end of the latest such window in which a neighbour that had no route got one. See [`doubt`].
-    revived_until: Time,
-    /// The set of links whose improved paths made the invitation, with one [`bit`] for each.
-    inviters: u32,
-    hold_until: Time,
-    /// The next hop that the route last left outside a settling window. No flow may go back to it while the
-    /// hold lasts.
-    left: Option<LinkId>,
-    /// When the next hop last changed, for whatever cause.
-    changed: Time,
-    /// When the metric last rose by more than noise.
-    worsened: Time,
-    /// How many times the sweep has visited the destination since its route was lost.
-    sweeps_lost: u8,
-    /// The edition of the destination's record that this node announces, which is the one that the next hop
-    /// announces. The record itself may still be on its way.
-    edition: Edition,
-    record: Option<(Edition, Arc<Record>)>,
-    /// Some neighbour has asked for the record, and is sent it as soon as this node has the current edition.
-    record_wanted: bool,
-}
 
 /// Makes an array at least that long. These arrays are most of a router's memory, so they grow by an eighth and
 /// do not double.
@@ -123,97 +65,17 @@ fn lengthen<T: Clone>(array: &mut Vec<T>, len: usize, filler: T) {
     array.resize(len.max(array.len()), filler);
 }
 
-/// The bit that stands for a link in [`Dest::inviters`]. Links whose numbers differ by a multiple of 32 share
-/// a bit, and so cannot be told apart.
-fn bit(link: LinkId) -> u32 {
-    1 << (link.0 % 32)
-}
+/// The last run's records, each with all its parts joined.
+#[derive(Clone, Default)]
+struct Recalled(BTreeMap<NodeId, RecordPart>);
 
-impl Dest {
-    fn new(id: NodeId) -> Self {
-        Self {
-            id,
-            scope: None,
-            member: Membership::default(),
-            next_hop: None,
-            row: 0,
-            touched: false,
-            metric: Metric::INFINITE,
-            announced: Metric::INFINITE,
-            label: Label::UNSET,
-            settle_until: Time(0),
-            invited_until: Time(0),
-            mended_until: Time(0),
-            revived_until: Time(0),
-            inviters: 0,
-            hold_until: Time(0),
-            left: None,
-            changed: Time(0),
-            worsened: Time(0),
-            sweeps_lost: 0,
-            edition: Edition::UNKNOWN,
-            record: None,
-            record_wanted: false,
-        }
-    }
-
-    fn is_group(&self) -> bool {
-        self.scope == Some(Scope::Group)
-    }
-}
-
-/// What this layer keeps for one link.
-#[derive(Clone, Debug)]
-struct Peer {
-    in_epoch: bool,
-    /// The link's cost. It is infinite outside an epoch, and while the link is suspended.
-    cost: Metric,
-    /// The link has been silent for unusually long. See [`evade`].
-    suspect: bool,
-    /// The link is closely watched, and has not missed a beat.
-    just_heard: bool,
-    /// The largest packet that the link carries, if it drops larger ones.
-    fits: Option<u16>,
-    /// The end of the settling window that the latest change of this link itself opened.
-    settle_until: Time,
-    /// The end of the latest such window in which the link came up or its cost fell.
-    mended_until: Time,
-    outbox: Outbox,
-    /// The parts of a record that have arrived so far, joined.
-    partial: Option<RecordPart>,
-    /// The editions that the neighbour last named for destinations that this node has since forgotten. The
-    /// neighbour names an edition only once in an epoch, and may not have forgotten the destination.
-    former_editions: BTreeMap<NodeId, Edition>,
-    /// The leaves that the neighbour announces as members of a group, with that group.
-    scopes: BTreeMap<Slot, NodeId>,
-    /// Between a gateway and a leaf, what the gateway last said of the tunnel.
-    attachment: Option<Attachment>,
-    /// This leaf holds its table back until the neighbour has proposed a group.
-    awaits_proposal: bool,
-}
-
-impl Peer {
-    fn down() -> Self {
-        Self {
-            in_epoch: false,
-            cost: Metric::INFINITE,
-            suspect: false,
-            just_heard: false,
-            fits: None,
-            settle_until: Time(0),
-            mended_until: Time(0),
-            outbox: Outbox::new(),
-            partial: None,
-            former_editions: BTreeMap::new(),
-            scopes: BTreeMap::new(),
-            attachment: None,
-            awaits_proposal: false,
-        }
-    }
-
-    fn is_up(&self) -> bool {
-        self.in_epoch
-    }
+#[derive(Clone, Debug, Default)]
+struct Sweep {
+    step: usize,
+    /// Our edition of a destination's record and a neighbour's edition, if the two differed in the last
+    /// sweep.
+    disputes: BTreeMap<Slot, (Edition, Edition)>,
+    next_alarm: Time,
 }
 
 /// What has been lost since the map last looked.
@@ -270,7 +132,7 @@ pub(crate) struct Routes {
     /// their flows may leave a full tunnel in spite of their hold.
     evaded: BTreeMap<Slot, Time>,
     /// Destinations to which the map no longer shows a way.
-    doubts: BTreeMap<Slot, doubt::Doubt>,
+    doubts: BTreeMap<Slot, Doubt>,
     /// The neighbours' routes that have too many hops, by destination.
     too_far: BTreeSet<(NodeId, LinkId)>,
     /// Neighbours' requests that this node cannot answer yet.
@@ -282,10 +144,10 @@ pub(crate) struct Routes {
     retracted_by: BTreeMap<Slot, Time>,
     /// The link on which each awaited record has been asked for, and the edition that is expected.
     fetching: BTreeMap<Slot, (LinkId, Edition)>,
-    sweep: sweep::Sweep,
+    sweep: Sweep,
     /// The number of prefixes in all the other nodes' records.
     foreign_prefixes: usize,
-    recalled: memento::Recalled,
+    recalled: Recalled,
     #[cfg(feature = "sabotage")]
     pub ignore_feasibility: bool,
     #[cfg(feature = "sabotage")]
@@ -329,9 +191,9 @@ impl Routes {
             asked: BTreeMap::new(),
             retracted_by: BTreeMap::new(),
             fetching: BTreeMap::new(),
-            sweep: sweep::Sweep::default(),
+            sweep: Sweep::default(),
             foreign_prefixes: 0,
-            recalled: memento::Recalled::default(),
+            recalled: Recalled::default(),
             #[cfg(feature = "sabotage")]
             ignore_feasibility: false,
             #[cfg(feature = "sabotage")]
@@ -603,7 +465,7 @@ impl Routes {
         };
         let outbox = &mut self.peers[link.index()].outbox;
         if outbox.is_aside(slot)
-            && select::could_contend(self.dests[slot].announced + outbox.way_back(), update.metric)
+            && could_contend(self.dests[slot].announced + outbox.way_back(), update.metric)
         {
             outbox.mark(now, slot, Urgency::News);
         }

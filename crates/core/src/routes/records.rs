@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 
-use super::{Dest, Routes, Slot, Urgency};
+use super::dest::Dest;
+use super::slots::Slot;
+use super::{Routes, Urgency};
 use crate::wire::{Message, RecordPart};
 use crate::{
     Edition, Event, LinkId, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, MAX_WITHDRAWN, NodeId, Record, Time,

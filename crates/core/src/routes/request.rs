@@ -8,7 +8,9 @@
 
 use smallvec::SmallVec;
 
-use super::{Routes, SETTLING, Slot, Urgency};
+use super::dest::Pending;
+use super::slots::Slot;
+use super::{Routes, SETTLING, Urgency};
 use crate::wire::Request;
 use crate::{Label, LinkId, NodeId, Span, Time};
 
@@ -28,16 +30,6 @@ const LONG_LINK: Span = Span::millis(100);
 /// [`SLOW_TURN`] ago. A row of such nodes is a path that is turning round, and is taking long over it.
 const TURNED: u8 = 2;
 const SLOW_TURN: Span = Span::millis(100);
-
-/// Requests for one destination that cannot be answered yet.
-#[derive(Clone, Debug)]
-pub(super) struct Pending {
-    pub bound: Label,
-    pub links: SmallVec<[LinkId; 4]>,
-    pub urgency: Urgency,
-    pub relays: u8,
-    until: Time,
-}
 
 impl Routes {
     /// Asks the link's neighbour to make its route to `dest` feasible for this node, unless it already is.

@@ -1,9 +1,9 @@
 //! The *sweep* visits every destination once in ten seconds. It forgets those that are gone, and finds ids
 //! that two nodes use.
 
-use std::collections::BTreeMap;
-
-use super::{Routes, Slot, Urgency, VACANT};
+use super::dest::{Heard, VACANT};
+use super::slots::Slot;
+use super::{Routes, Urgency};
 use crate::wire::{MAX_HOPS, Message};
 use crate::{Edition, Event, Label, LinkId, NodeId, Span, Time};
 
@@ -15,15 +15,6 @@ const FORGET_LABEL: u8 = 3;
 /// A destination's record is forgotten after this many sweeps without a route, which take ten minutes.
 const FORGET_RECORD: u8 = 60;
 const ALARM_EVERY: Span = Span::secs(60);
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct Sweep {
-    step: usize,
-    /// Our edition of a destination's record and a neighbour's edition, if the two differed in the last
-    /// sweep.
-    disputes: BTreeMap<Slot, (Edition, Edition)>,
-    next_alarm: Time,
-}
 
 impl Routes {
     /// Does one step of the sweep. Every message written to a neighbour before `acknowledged` has been
@@ -91,9 +82,8 @@ impl Routes {
     /// running, a clash is sent along both routes.
     fn look_for_twin(&mut self, now: Time, slot: Slot) {
         let (id, ours) = (self.dests[slot].id, self.dests[slot].edition);
-        let differs = |heard: &super::Heard| {
-            heard.metric.is_finite() && ![ours, Edition::UNKNOWN].contains(&heard.edition)
-        };
+        let differs =
+            |heard: &Heard| heard.metric.is_finite() && ![ours, Edition::UNKNOWN].contains(&heard.edition);
         let Some(index) = self.row(slot).iter().position(differs).filter(|_| ours != Edition::UNKNOWN) else {
             self.sweep.disputes.remove(&slot);
             return;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{Routes, Slot};
+use super::Routes;
+use super::slots::Slot;
 use crate::map::DARK;
 use crate::{LinkId, Metric, NodeId};
 

@@ -8,7 +8,9 @@
 use std::collections::BTreeSet;
 
 use super::{FAR, NEAR, is_sound};
-use crate::routes::{Peer, Routes, Slot, Urgency};
+use crate::routes::peer::Peer;
+use crate::routes::slots::Slot;
+use crate::routes::{Routes, Urgency};
 use crate::wire::{Adjacency, Attachment, Message, Scope};
 use crate::{Capabilities, LinkId, Metric, NodeId, Port, Span, Time};
 

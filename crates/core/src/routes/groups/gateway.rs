@@ -7,13 +7,13 @@
 
 use std::collections::BTreeSet;
 
+use super::state::{DIVIDED_AFTER, Gateway};
 use super::{FAR, is_short, is_sound};
-use crate::routes::{Routes, SETTLING, Slot, Urgency, spans_last_resort};
+use crate::routes::slots::Slot;
+use crate::routes::{Routes, SETTLING, Urgency, spans_last_resort};
 use crate::wire::{GroupState, Scope};
 use crate::{Label, LinkId, Metric, NodeId, Span, Time};
 
-/// A group is divided once it has seemed so for this long. A gateway that has just died or started seems cut off too.
-const DIVIDED_AFTER: Span = Span::secs(2);
 /// How long a group stays open once nothing calls for that. By then the holds that the cause started have ended, so
 /// a route may change once more, to follow the group's.
 const OPEN_FOR: Span = Span::secs(150);
@@ -26,39 +26,6 @@ const STEADY_WITHIN: u32 = 250;
 /// It follows a larger change of delay once that has lasted this long. While a member goes or comes, some gateways
 /// reach it by way of others for a moment.
 const FOLLOWED_AFTER: Span = Span::secs(3);
-
-#[derive(Clone, Debug, Default)]
-pub(in crate::routes) struct Gateway {
-    /// The leaves that this node reaches as members of the group, directly or by another of its gateways.
-    pub leaves: BTreeSet<Slot>,
-    /// The members that the group's metric has failed to describe. They are remembered while the group is open, when
-    /// the other gateways no longer announce them as members.
-    outliers: BTreeSet<NodeId>,
-    /// Since when the group has seemed divided.
-    troubled: Option<Time>,
-    /// Some gateway that seems alive is cut off from this one.
-    is_cut_off: bool,
-    /// Such a gateway has said so too, so there is no need to wait for signs of its death.
-    is_confirmed: bool,
-    /// Until when a member counts as just lost, or as reached only by a way that has just gone bad.
-    stranded_until: Time,
-    /// The number of the group that this node's members are asked to change to.
-    new_number: Option<NodeId>,
-    /// Since when the group's metric has been out of date.
-    outdated: Option<Time>,
-    pub open_until: Option<Time>,
-    pub lingers_until: Option<Time>,
-}
-
-impl Gateway {
-    fn state(&self, now: Time) -> GroupState {
-        match self.troubled {
-            Some(since) if self.is_confirmed || now - since >= DIVIDED_AFTER => GroupState::Divided,
-            Some(_) if self.is_cut_off && now < self.stranded_until => GroupState::CutOff,
-            _ => GroupState::Whole,
-        }
-    }
-}
 
 impl Routes {
     /// Whether this node is a gateway to a leaf that the link's neighbour announces as a member of the group.

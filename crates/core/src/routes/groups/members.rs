@@ -6,9 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Group, REGROUPED_AFTER};
-use crate::routes::{MessageQueue, Routes, Urgency};
-use crate::wire::{Members, Message, WantMembers};
+use super::REGROUPED_AFTER;
+use super::state::Group;
+use crate::routes::{Routes, Urgency};
+use crate::wire::{Members, WantMembers};
 use crate::{Edition, LinkId, NodeId, Span, Time};
 
 /// A list outlasts its group's route by this long, so that a repair need not wait for it to come again.
@@ -16,56 +17,12 @@ const KEPT_FOR: Span = Span::secs(2);
 /// The most groups that may list one leaf. It bounds the memory that other nodes can fill.
 const MOST_LISTINGS: u8 = 8;
 
-/// The subscriptions on one link, in both directions.
-#[derive(Clone, Debug, Default)]
-pub(in crate::routes) struct Subscriptions {
-    /// This node's subscriptions that have yet to be sent.
-    pub unsent: BTreeMap<NodeId, WantMembers>,
-    /// The neighbour's ticket for each group that it has subscribed to.
-    pub tickets: BTreeMap<NodeId, u8>,
-    /// For each group, the leaves that the neighbour has yet to be told about, or `None` for the whole list.
-    pub owed: BTreeMap<NodeId, Option<BTreeSet<NodeId>>>,
-    /// The rest of what did not fit one segment.
-    parts: MessageQueue,
-}
-
 /// A hash of a list (FNV-1a). It is zero only for a list that has not come.
 fn digest(group: &Group) -> u64 {
     let words = group.members.iter().flat_map(|(leaf, edition)| [leaf.0.into(), u64::from(edition.0)]);
     let hash =
         words.fold(0xcbf2_9ce4_8422_2325_u64, |hash, word| (hash ^ word).wrapping_mul(0x100_0000_01b3));
     if group.known { hash.max(1) } else { 0 }
-}
-
-impl Subscriptions {
-    pub fn is_empty(&self) -> bool {
-        self.unsent.is_empty() && self.owed.is_empty() && self.parts.is_empty()
-    }
-
-    /// Moves messages into `segment`, for as long as they fit.
-    pub fn fill(&mut self, groups: &BTreeMap<NodeId, Group>, segment: &mut Vec<u8>) {
-        loop {
-            self.parts.fill(segment);
-            if !self.parts.is_empty() {
-                return;
-            }
-            if let Some((_, want)) = self.unsent.pop_first() {
-                self.parts.push(&Message::WantMembers(want));
-                continue;
-            }
-            let Some((group, changed)) = self.owed.pop_first() else { return };
-            let Some((it, &ticket)) = groups.get(&group).zip(self.tickets.get(&group)) else { continue };
-            let whole = changed.is_none();
-            let leaves = changed.unwrap_or_else(|| it.members.keys().copied().collect());
-            let leaves: Vec<_> = leaves.iter().map(|leaf| (*leaf, it.members.get(leaf).copied())).collect();
-            for start in (0..leaves.len().max(1)).step_by(Members::MOST) {
-                let end = leaves.len().min(start + Members::MOST);
-                let (first, last) = (whole && start == 0, whole && end == leaves.len());
-                let leaves = leaves[start..end].to_vec();
-                self.parts.push(&Message::Members(Members { group, ticket, first, last, leaves }));
-            }
-        }
-    }
 }
 
 impl Routes {

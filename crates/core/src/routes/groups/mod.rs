@@ -19,14 +19,15 @@
 mod attachment;
 mod gateway;
 mod members;
+mod state;
+mod subscriptions;
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use self::gateway::Gateway;
-pub(super) use self::members::Subscriptions;
-use super::{Routes, SETTLING, Slot, Urgency};
+pub(super) use self::state::{Group, Groups, Membership};
+pub(super) use self::subscriptions::Subscriptions;
+use super::slots::Slot;
+use super::{Routes, SETTLING, Urgency};
 use crate::wire::Scope;
-use crate::{Capabilities, Cause, Edition, Label, LinkId, Metric, NodeId, Span, Time};
+use crate::{Capabilities, Cause, Label, LinkId, Metric, NodeId, Span, Time};
 
 /// A leaf joins a group if none of its tunnels is longer than this.
 const NEAR: Metric = Metric(2_000);
@@ -47,61 +48,6 @@ pub(crate) fn is_short(cost: Metric) -> bool {
 /// Whether a tunnel of this cost is neither lossy, drained nor badly queued. That of a host which is only busy is sound.
 fn is_sound(cost: Metric) -> bool {
     cost.without_shunning() < Metric(50_000)
-}
-
-/// What a node knows of one group.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Group {
-    pub slot: Slot,
-    /// The members that the group's route leads to, with the editions of their records.
-    pub members: BTreeMap<NodeId, Edition>,
-    /// The list has come. The group is not announced before, since packets for its members could not be relayed.
-    pub known: bool,
-    /// The link on which the list is subscribed to, and that subscription's ticket.
-    pub source: Option<LinkId>,
-    pub ticket: u8,
-    /// The parts of a whole list that have come so far.
-    partial: Option<BTreeMap<NodeId, Edition>>,
-    /// This node originates the group's route.
-    pub originated: bool,
-    /// It does, or once did.
-    is_local: bool,
-}
-
-/// A node's place in the groups, as this node sees it.
-#[derive(Clone, Copy, Debug, Default, Hash)]
-pub(super) struct Membership {
-    /// The group that lists the node, or last did.
-    pub group: Option<NodeId>,
-    /// How many groups list it.
-    pub listings: u8,
-    /// Its route follows the group's.
-    pub follows: bool,
-    /// Some neighbour may still believe that this node announces a route to it.
-    pub offered: bool,
-    /// Its own route is still in use but has been retracted, so that it can follow the group's.
-    pub retiring: bool,
-}
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct Groups {
-    pub all: BTreeMap<NodeId, Group>,
-    /// The groups that this node is a gateway of.
-    pub served: BTreeMap<NodeId, Gateway>,
-    /// The groups that have lately been without a next hop, and since when.
-    pub unrouted: BTreeMap<NodeId, Time>,
-    /// The leaves that have lately left a group, and until when they may not count as members of another.
-    pub departures: BTreeMap<(Slot, NodeId), Time>,
-    /// The members whose own routes wait to be retired, and when each may be at the earliest.
-    pub surplus: BTreeMap<Slot, Time>,
-    /// This leaf has had to leave its group, and joins none before this time.
-    pub next_join: Time,
-    /// When all this leaf's tunnels were last short enough for a group.
-    fitted: Time,
-    /// When this leaf last had no two gateways that announce one group and cannot reach each other.
-    undivided: Time,
-    /// The neighbours that this leaf has had since it joined its group.
-    acquainted: BTreeSet<NodeId>,
 }
 
 impl Routes {
