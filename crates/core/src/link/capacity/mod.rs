@@ -42,6 +42,7 @@ mod load;
 mod pace;
 mod ramp;
 mod rehearsal;
+mod requested;
 mod schedule;
 mod sending;
 mod sizes;
@@ -67,10 +68,8 @@ use self::load::{Load, LoadMeter};
 use self::pace::LAG;
 use self::rehearsal::Rehearsal;
 use self::schedule::Schedule;
-use self::sending::Feeler;
 use self::survey::Survey;
-use self::train::Train;
-use self::uplink::Membership;
+use self::train::{Feeler, Train};
 use super::budget::LIGHT_DATA;
 use super::liveness::{HELLO_INTERVAL, TICK};
 use super::sample::{Diagnosis, FILLER_BYTES, Sample, Sent};
@@ -94,6 +93,16 @@ const EXPECTED_FOR: Span = Span::secs(3);
 const FLOODED_FOR: Span = Span::secs(120);
 /// A link counts as *jammed* for this long after a standing queue on it has lost packets.
 const JAMMED_FOR: Span = Span::secs(1);
+
+/// A link's place in an uplink.
+#[derive(Clone, Copy, Debug)]
+struct Membership {
+    pub id: UplinkId,
+    /// The load of all the uplink's links together.
+    pub load: Load,
+    /// Whether this link's hellos and trains measure the uplink.
+    pub leads: bool,
+}
 
 /// All that one link knows and does about its capacity.
 #[derive(Clone, Debug, Default)]

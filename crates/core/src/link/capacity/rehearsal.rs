@@ -3,7 +3,6 @@
 //! A shaper or a policer lets a train through on the tokens that it has saved up, and shows its rate only once they are
 //! spent. The rehearsal ends as soon as the link falls behind, so its own traffic suffers for well under a second.
 
-use super::Capacity;
 use crate::link::sample::Sample;
 use crate::{Rate, Span, Time};
 
@@ -22,7 +21,7 @@ const SENT: f64 = 0.9;
 const BEHIND: Span = Span::millis(40);
 
 /// The node's allowance never pays for more filler than this in one rehearsal.
-const MOST_BYTES: f64 = 8e6;
+pub(super) const MOST_BYTES: f64 = 8e6;
 
 /// What a rehearsal has shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -35,18 +34,23 @@ pub struct Rehearsed {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Rehearsal {
-    load: Rate,
-    until: Time,
+    pub(super) load: Rate,
+    pub(super) until: Time,
     window: Option<Sample>,
     /// The link fell behind in the last window.
     is_behind: bool,
     /// The sum of the windows since then.
     shortfall: Option<Sample>,
-    shown: Rehearsed,
+    pub(super) shown: Rehearsed,
 }
 
 impl Rehearsal {
-    fn is_over(&self, now: Time) -> bool {
+    pub fn new(now: Time, load: Rate) -> Self {
+        let (window, is_behind, shortfall, shown) = Default::default();
+        Self { load, until: now + LONGEST, window, is_behind, shortfall, shown }
+    }
+
+    pub(super) fn is_over(&self, now: Time) -> bool {
         let has_passed = self.shown.carried_for >= REHEARSED_FOR;
         now >= self.until || has_passed || self.shown.limit.is_some()
     }
@@ -73,37 +77,5 @@ impl Rehearsal {
             let behind = (1.0 - all.delivered() / all.offered()) * all.length.as_secs();
             self.shown.limit = (behind >= BEHIND.as_secs()).then(|| all.delivered());
         }
-    }
-}
-
-impl Capacity {
-    /// Begins to bring the load on the link, or on its shared uplink, up to this rate.
-    pub fn begin_rehearsal(&mut self, now: Time, load: Rate) {
-        let (window, is_behind, shortfall, shown) = Default::default();
-        self.rehearsal = Some(Rehearsal { load, until: now + LONGEST, window, is_behind, shortfall, shown });
-    }
-
-    /// Whether the link has just carried this `load` for so long, which ends the rehearsal. If `may_begin` is set, one is
-    /// begun unless another is under way.
-    pub fn carries(&mut self, now: Time, load: Rate, long_enough: Span, may_begin: bool) -> bool {
-        let present = self.rehearsal.filter(|it| now < it.until);
-        if may_begin && present.is_none() && load * long_enough.as_secs() < MOST_BYTES {
-            self.begin_rehearsal(now, load);
-        }
-        let has_passed =
-            |it: &mut Rehearsal| it.load == load && it.shown.carried_for >= long_enough.min(REHEARSED_FOR);
-        self.rehearsal.take_if(has_passed).is_some()
-    }
-
-    /// The load that is being rehearsed, if one is.
-    pub(super) fn rehearsed_load(&self, now: Time) -> Option<Rate> {
-        self.rehearsal.filter(|it| !it.is_over(now)).map(|it| it.load)
-    }
-
-    /// Ends the rehearsal and gives its result, unless it is still under way. One that was lost with its epoch has
-    /// shown nothing.
-    pub fn finish_rehearsal(&mut self, now: Time) -> Option<Rehearsed> {
-        let is_over = self.rehearsed_load(now).is_none();
-        is_over.then(|| self.rehearsal.take().map(|it| it.shown).unwrap_or_default())
     }
 }

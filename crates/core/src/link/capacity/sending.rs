@@ -3,7 +3,7 @@
 use super::detector::{BUSY, NOTABLE_QUEUE};
 use super::estimate::{ALIKE, GAIN, Line};
 use super::schedule::Order;
-use super::train::Train;
+use super::train::{Feeler, Train};
 use super::{ANSWERED_WITHIN, Capacity};
 use crate::link::allowance::{Allowance, Allowances, LEAST_PACKET};
 use crate::link::budget::LIGHT_DATA;
@@ -20,17 +20,6 @@ const MOST_FILLER_PACKETS: f64 = 40e3;
 const MOST_LOSS: f64 = 0.25;
 /// Filler leaves in clumps this far apart.
 const CLUMP: Span = Span::millis(1);
-
-/// A hello that measures the queue that a train makes. The train may be on this link or on another.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Feeler {
-    /// When the feeler is to leave. Once it has been echoed, this is when it did leave.
-    at: Option<Time>,
-    /// The queue that the last hello before the train met.
-    pub before: Span,
-    /// How much more queue than `before` the feeler met, once it has been echoed.
-    pub rise: Option<Span>,
-}
 
 impl Capacity {
     /// The link's load, if there is enough of it to be a reason for a train. Otherwise it is zero.

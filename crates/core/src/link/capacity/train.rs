@@ -162,6 +162,17 @@ impl Arrivals {
     }
 }
 
+/// A hello that measures the queue that a train makes. The train may be on this link or on another.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Feeler {
+    /// When the feeler is to leave. Once it has been echoed, this is when it did leave.
+    pub(super) at: Option<Time>,
+    /// The queue that the last hello before the train met.
+    pub before: Span,
+    /// How much more queue than `before` the feeler met, once it has been echoed.
+    pub rise: Option<Span>,
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -19,7 +19,7 @@ use super::detector::NOTABLE_QUEUE;
 use super::estimate::{ALIKE, Limit, ROUGHLY};
 use super::load::Load;
 use super::pace::LAG;
-use super::{ANSWERED_WITHIN, Capacity, UplinkId};
+use super::{ANSWERED_WITHIN, Capacity, Membership, UplinkId};
 use crate::link::allowance::Allowances;
 use crate::{LinkId, Rate, Time};
 
@@ -41,16 +41,6 @@ pub(crate) struct Uplinks {
     felt: BTreeMap<(usize, usize), u8>,
     /// The indices of the links of each uplink.
     groups: Vec<Vec<usize>>,
-}
-
-/// A link's place in an uplink.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Membership {
-    pub id: UplinkId,
-    /// The load of all the uplink's links together.
-    pub load: Load,
-    /// Whether this link's hellos and trains measure the uplink.
-    pub leads: bool,
 }
 
 fn each<L: AsMut<Capacity>>(links: &mut [Option<L>]) -> impl Iterator<Item = (usize, &mut Capacity)> {
