@@ -12,13 +12,15 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::envelope::{digest, pack, unpack, verify};
-use super::lifted::Lifted;
 use super::signer::Signer;
 use crate::classes::RawClass;
 use crate::keys::PublicKey;
 use crate::source::{Error, Source, Text, read};
 use crate::tenants::RawTenant;
 use crate::values::{network, node_name, routable, within};
+
+/// Each revocation's [name](Revocation::name), and the version that lifted it.
+pub type Lifted = BTreeMap<String, u64>;
 
 pub struct Policy {
     /// It rises with every change, from 1.

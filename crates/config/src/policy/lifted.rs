@@ -3,18 +3,13 @@
 //! A policy that was written from an outdated inventory lacks a revocation that its author never saw. So leaving one out
 //! lifts nothing: the policy must name it as lifted. Later ones go on naming it, for the nodes that were away.
 
-use std::collections::BTreeMap;
-
 use neap_api::text::Plain;
 use neap_core::NodeId;
 
-use super::contents::Policy;
+use super::contents::{Lifted, Policy};
 
 /// How the refusal of a policy begins that leaves a revocation out without lifting it.
 pub const OVERLOOKS: &str = "it was written without knowing of the revocation of";
-
-/// Each revocation's [name](Revocation::name), and the version that lifted it.
-pub type Lifted = BTreeMap<String, u64>;
 
 struct Revocation {
     /// It stays the same when a node is renamed.

@@ -8,9 +8,9 @@ mod envelope;
 mod lifted;
 mod signer;
 
+pub(crate) use self::contents::Lifted;
 pub use self::contents::{Member, Policy};
 pub(crate) use self::envelope::{Endorsement, seal};
 pub use self::envelope::{MAX_PACKED, digest};
-pub(crate) use self::lifted::Lifted;
 pub use self::lifted::OVERLOOKS;
 pub use self::signer::{Signer, SigningKey};

@@ -4,7 +4,7 @@
 //! going straight back would be a flap. They keep off holes that they do not already cross until a hold has passed, unless
 //! the vector's path loses about half.
 
-use super::{Context, URGENT};
+use super::context::{Context, URGENT};
 use crate::link::NEARLY_FAILED;
 use crate::map::{FRESH_MAP, Step, is_longer, length};
 use crate::node::Node;

@@ -16,6 +16,8 @@
 //! move. So the promise of Locality is met within one hold. A new flow starts on the cheapest path that the
 //! route already has, which does not count as a change.
 
+mod context;
+mod faults;
 mod holes;
 mod monitor;
 mod negotiation;
@@ -24,19 +26,21 @@ mod probes;
 mod protection;
 mod refusals;
 mod route;
+mod steps;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use self::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH, URGENT};
 use self::monitor::Monitor;
 pub(crate) use self::monitor::answer_poll;
 use self::negotiation::Negotiation;
 use self::plan::worth_taking;
-use self::probes::Probes;
 use self::protection::Protector;
 pub(crate) use self::protection::answer_copy_poll;
 pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
+use self::steps::links;
 use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::node::Node;
@@ -44,27 +48,14 @@ use crate::routes::{Routes, spans_last_resort};
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release};
 use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
 
-/// How often the paths of a route with few flows are probed. A detour then survives the loss of one probe,
-/// since it is dropped only after 7 s without an answer.
-const SLOWEST_REFRESH: Span = Span::secs(3);
 /// The shortest time between probes of a path. A route with more flows is probed more often, because it gains
 /// new flows more often and needs recent loads to place them.
 const FASTEST_REFRESH: Span = Span::millis(500);
-/// How often a route with a flow that could be faster looks for a shorter path with room. A route that passes
-/// [`URGENT`] looks more often, and so does one in a settling window.
-const REVIEW_EVERY: Span = Span::secs(8);
-/// A flow is urgently slow once its delay is this many times the shortest path's. The promise of Locality
-/// breaks at 2, so this leaves a margin for error.
-const URGENT: f64 = 1.8;
 /// How often the vector's metrics are compared with the map's shortest paths, to find slow flows.
 const COMPARE_EVERY: Span = Span::secs(3);
 /// The time allowed for a notice to travel here. It is taken off the settling window that the notice reports,
 /// so that we never act after the window has closed.
 const NOTICE_TAKES: Span = Span::secs(1);
-/// How long after a tunnel has come back a route on hold may claim room on it. The range starts once the
-/// vector's traffic, which asks nobody, has returned to the tunnel. It ends while enough of the settling
-/// window is left to finish the move.
-const MEND_IS_NEWS: Range<Span> = Span::millis(1200)..Span::millis(4200);
 /// How often a negotiation looks whether the tunnels that lead to its destination have come into the map.
 const LOOK_FOR_LIST: Span = Span::millis(10);
 /// How long the answer to an operator's trace is reused before the path is traced again.
@@ -76,17 +67,6 @@ struct Trace {
     /// When the probe was sent or, once there are `hops`, when it came back.
     at: Time,
     hops: Option<Vec<Hop>>,
-}
-
-/// The state that all of this node's routes share.
-#[derive(Clone, Default)]
-pub(crate) struct Context {
-    pub map: Map,
-    probes: Probes,
-    next_path: u16,
-    /// The routes that are testing a path.
-    testing: BTreeSet<NodeId>,
-    protection: protection::Shared,
 }
 
 /// A route with its timers. Only a route that has detours, dark paths or protected flows, is negotiating or is on hold has an entry.
@@ -237,7 +217,7 @@ impl Entry {
                 // They all have one move between them, so room for just one of them is not enough.
                 let is_urgent = |flow: &&Flow| is_longer(route.length_of(node, flow.path), URGENT, shortest);
                 let rate = flows.iter().filter(is_urgent).map(|flow| flow.rate).sum();
-                cx.probes.send(node, (route.dest, None), probes::links(&way), Purpose::Query(rate));
+                cx.probes.send(node, (route.dest, None), links(&way), Purpose::Query(rate));
             }
             if route.has_detours() || urgent && slowest > FAILED && held > Span::ZERO {
                 route.refresh(node, &mut cx.probes, period);

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
 use super::route::Faults;
+use super::steps::crosses;
 use crate::admission::room::{BULK_GAIN, FAR_GAIN};
 use crate::link::{BULK_SHARE, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, last_resort_limit, length};
@@ -84,10 +85,6 @@ pub(super) struct Planner<'a> {
     pub settled: Option<PathId>,
     /// The path of their copies, which they keep off when they are shed, if there is another way.
     pub copies: &'a [Step],
-}
-
-pub(super) fn crosses(path: &[Step], tunnel: Tunnel) -> bool {
-    path.iter().any(|step| step.tunnel == tunnel)
 }
 
 pub(super) fn elasticity(flow: &Flow) -> Elasticity {

@@ -31,10 +31,6 @@ pub(super) fn steps(ingress: NodeId, hops: &[Hop]) -> Vec<Step> {
         .collect()
 }
 
-pub(super) fn links(path: &[Step]) -> Vec<LinkId> {
-    path.iter().map(|step| step.tunnel.link).collect()
-}
-
 /// Whether the two paths cross the same tunnels, whatever their costs.
 pub(super) fn is_same(a: &[Step], b: &[Step]) -> bool {
     a.iter().map(|step| (step.tunnel, step.to)).eq(b.iter().map(|step| (step.tunnel, step.to)))

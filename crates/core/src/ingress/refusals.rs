@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use super::URGENT;
+use super::context::URGENT;
 use crate::map::{Tunnel, is_longer};
 use crate::wire::Elasticity;
 use crate::{Metric, Rate};

@@ -7,8 +7,6 @@ use crate::node::Node;
 use crate::wire::Hop;
 use crate::{FAILED, Meter, Metric, NoTraffic, NodeId, PathId, ProtectionView, Span, Time};
 
-/// On its first so many hops, a routine poll or receipt waits to travel with a hello.
-pub(super) const LEISURELY_HOPS: u8 = 6;
 /// A host whose timers run later than this may hold packets back for long enough to make their path seem dark.
 const RUNS_LATE: Span = Span::millis(300);
 

@@ -1,6 +1,5 @@
 //! Joins admission, the ingress and the vector's optional changes, and hands each its probes and notices.
 
-use super::detours::LEISURELY_HOPS;
 use crate::admission::Admission;
 use crate::ingress::{Ingress, answer_copy_poll, answer_poll};
 use crate::map::Tunnel;
@@ -8,6 +7,9 @@ use crate::node::Node;
 use crate::reroute::Rerouter;
 use crate::wire::{Body, Elasticity, MAX_HOPS, Message, Notice, Poll, Probe, Purpose, Receipt};
 use crate::{LinkId, Time};
+
+/// On its first so many hops, a routine poll or receipt waits to travel with a hello.
+pub(super) const LEISURELY_HOPS: u8 = 6;
 
 /// The parts of a router that decide by the traffic's load.
 #[derive(Clone, Default)]

@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::Survey;
+use super::survey::Survey;
 use crate::admission::{self, GRANT_LASTS, has_jumped};
-use crate::ingress::plan::{Move, crosses};
-use crate::ingress::probes::{Probes, is_same, links, steps};
+use crate::ingress::plan::Move;
+use crate::ingress::probes::{Probes, is_same, steps};
 use crate::ingress::refusals::{ALIKE, Refusals};
 use crate::ingress::route::MOST_DETOURS;
+use crate::ingress::steps::{crosses, links};
 use crate::map::{Step, Tunnel, length};
 use crate::node::Node;
 use crate::wire::{Claim, Elasticity, Hop, Probe, Purpose};

@@ -13,21 +13,25 @@
 
 mod claims;
 mod offers;
+mod survey;
 mod vector;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use self::claims::{Claims, batches, claim_for};
 pub(super) use self::claims::{MOVE_WITHIN, ROUNDING, fresh};
 use self::offers::Offers;
+use self::survey::Survey;
 use self::vector::Reroute;
+use super::context::Context;
+use super::holes;
 use super::plan::Planner;
-use super::probes::{is_same, links};
+use super::probes::is_same;
 use super::refusals::Refusals;
 use super::route::{NEXT_CALL, Route};
-use super::{Context, holes};
+use super::steps::links;
 use crate::admission::room::FILL;
 use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel};
 use crate::node::Node;
@@ -59,15 +63,6 @@ enum Stage {
     Querying { rounds_left: u8 },
     Offering,
     Claiming,
-}
-
-/// The route's flows, and its paths as they were when the survey ended.
-#[derive(Clone, Debug, Default)]
-struct Survey {
-    flows: Vec<Flow>,
-    paths: BTreeMap<PathId, Vec<Step>>,
-    /// See [`holes::must_stay_away`].
-    avoids_holes: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Survey;
 use super::claims::ROUNDING;
+use super::survey::Survey;
 use crate::admission::room::FILL;
 use crate::ingress::plan::{Move, Planner, Relief, is_bulk};
 use crate::ingress::probes::Reports;

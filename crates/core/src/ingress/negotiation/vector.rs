@@ -2,8 +2,9 @@
 //! that would follow it.
 
 use super::claims::fresh;
-use crate::ingress::probes::{Probes, links, steps};
+use crate::ingress::probes::{Probes, steps};
 use crate::ingress::route::Route;
+use crate::ingress::steps::links;
 use crate::map::Step;
 use crate::node::Node;
 use crate::wire::{Claim, Elasticity, Hop, Probe, Purpose};

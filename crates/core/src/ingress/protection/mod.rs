@@ -6,23 +6,25 @@
 //! negotiation of theirs, and is made at the same instant as the change that this ends in. A route that can have
 //! no second path claims room for repair packets on the first.
 
+mod all_routes;
 mod pair;
+pub(super) mod shared;
 mod together;
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use self::pair::{Chooser, Pair, Present, joint_elasticity};
-use self::together::{Evidence, Finding, Suspects};
+use self::shared::CHOICES_AHEAD;
+pub(super) use self::shared::Shared;
+use self::together::{Evidence, Finding};
+use super::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
 use super::negotiation::{MOVE_WITHIN, ROUNDING, fresh};
-use super::plan::crosses;
-use super::probes::{is_same, links, steps};
+use super::probes::{is_same, steps};
 use super::route::{Granted, Route};
-use super::{Context, Ingress, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
+use super::steps::{crosses, links};
 use crate::admission::has_jumped;
 use crate::map::{RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
 use crate::wire::{Body, Claim, Elasticity, Hop, Probe, Purpose};
-use crate::{CopyCount, Flow, NoSecondPath, NodeId, PathId, ProtectionView, Rate, Span, Time};
+use crate::{CopyCount, Flow, NoSecondPath, NodeId, PathId, Rate, Span, Time};
 
 /// How long the paths wait for another protected flow. The hold that adding them has started is over by then.
 const KEPT_IDLE: Span = Span::secs(60);
@@ -44,41 +46,6 @@ const REFUSALS_OF_FIRST: u8 = 2;
 const REFUSAL_KEEPS: Span = Span::secs(15);
 /// The same for one that has turned out worse than the map says.
 const MAP_LAGS_BY: Span = Span::secs(2);
-/// A node chooses at most one pair in this time on average, however many of its routes have failed at once.
-const CHOICE_TAKES: Span = Span::millis(20);
-/// It may be ahead of that by this long for routes that have just lost a path, and by half as long for reviews.
-const CHOICES_AHEAD: Span = Span::millis(320);
-
-/// What all of a node's protected routes share.
-#[derive(Clone, Default)]
-pub(super) struct Shared {
-    suspects: Suspects,
-    /// For each tunnel and kind of traffic, the rate that has lately been refused, and until when that counts.
-    refusals: BTreeMap<(Tunnel, Elasticity), (Rate, Time)>,
-    /// When the choices made so far will have had their [time](CHOICE_TAKES).
-    busy_until: Time,
-}
-
-impl Shared {
-    fn note_refusal(&mut self, now: Time, tunnel: Tunnel, kind: Elasticity, (rate, keeps): (Rate, Span)) {
-        self.refusals.retain(|_, (_, until)| now < *until);
-        self.refusals.insert((tunnel, kind), (rate, now + keeps));
-    }
-
-    fn has_refused(&self, now: Time, tunnel: Tunnel, kind: Elasticity, rate: Rate) -> bool {
-        self.refusals
-            .get(&(tunnel, kind))
-            .is_some_and(|&(refused, until)| now < until && rate >= refused / 2.0)
-    }
-
-    fn take_turn(&mut self, now: Time, is_urgent: bool) -> bool {
-        let has_turn = self.busy_until - now < if is_urgent { CHOICES_AHEAD } else { CHOICES_AHEAD / 2 };
-        if has_turn {
-            self.busy_until = self.busy_until.max(now) + CHOICE_TAKES;
-        }
-        has_turn
-    }
-}
 
 /// One claim for room, and its answer once it has been granted.
 #[derive(Clone, Debug)]
@@ -400,51 +367,5 @@ fn is_mended(now: Time, cx: &Context, path: &[Step]) -> bool {
 pub(crate) fn answer_copy_poll(node: &mut Node<'_>, ingress: NodeId) {
     if let Some(count) = node.meter.streams().and_then(|meter| meter.copies_from(ingress)) {
         node.notify(ingress, Body::CopyCount(count));
-    }
-}
-
-impl Ingress {
-    /// Gives a protector to each route that has a protected flow. Call it with every round of hellos.
-    pub(super) fn find_protected(&mut self, node: &mut Node<'_>) {
-        if !node.meter.protects() {
-            return;
-        }
-        self.cx.map.need_traits();
-        let is_new = |dest: &NodeId| self.entries.get(dest).is_none_or(|entry| entry.protector.is_none());
-        let dests: BTreeSet<_> =
-            node.all_flows().iter().filter(|it| it.protected).map(|it| it.dest).filter(is_new).collect();
-        for dest in dests {
-            self.with(node, dest, |entry, node, _| entry.protector = Some(Protector::new(node.now).into()));
-        }
-    }
-
-    fn with_protector(
-        &mut self,
-        node: &mut Node<'_>,
-        dest: NodeId,
-        act: impl FnOnce(&mut Protector, &mut Node<'_>, &mut Context, &mut Route),
-    ) {
-        if self.entries.contains_key(&dest) {
-            self.with(node, dest, |entry, node, cx| {
-                _ = entry.protector.as_mut().map(|it| act(it, node, cx, &mut entry.route))
-            });
-        }
-    }
-
-    pub fn hear_eviction(&mut self, node: &mut Node<'_>, tunnel: Tunnel, dest: NodeId) {
-        self.with_protector(node, dest, |protector, node, cx, route| {
-            protector.evict(node, cx, route, tunnel)
-        });
-    }
-
-    pub fn hear_copy_count(&mut self, node: &mut Node<'_>, dest: NodeId, count: CopyCount) {
-        self.with_protector(node, dest, |protector, node, cx, route| {
-            protector.hear_count(node, cx, route, count)
-        });
-    }
-
-    pub fn protection(&self, dest: NodeId) -> Option<ProtectionView> {
-        let entry = self.entries.get(&dest)?;
-        entry.protector.as_ref().map(|it| entry.route.protection_view(&it.first, it.lack))
     }
 }

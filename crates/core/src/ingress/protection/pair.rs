@@ -5,11 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use super::Shared;
+use super::shared::Shared;
 use crate::admission::room::{FILL, REPAIR_FILL};
-use crate::ingress::plan::{crosses, elasticity, worth_taking};
+use crate::ingress::plan::{elasticity, worth_taking};
 use crate::ingress::probes::{Reports, is_same};
 use crate::ingress::route::Faults;
+use crate::ingress::steps::crosses;
 use crate::link::SHUNNED;
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;

@@ -6,8 +6,8 @@
 
 use super::{Path, Route, carried};
 use crate::admission::room::OVERFLOWING;
-use crate::ingress::plan::crosses;
 use crate::ingress::probes::is_same;
+use crate::ingress::steps::crosses;
 use crate::map::length;
 use crate::node::{Node, typical_rate};
 use crate::wire::Hop;

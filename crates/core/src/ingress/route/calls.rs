@@ -3,9 +3,8 @@
 //! A call is over before it can be moved, so only the path on which it starts matters. The flows that have ended
 //! tell what the next one will be like, and a stand-in for that one takes part in the search for shorter paths.
 
-use super::{KEPT_UNUSED, Path, Route};
-use crate::ingress::Context;
-use crate::ingress::URGENT;
+use super::{Calls, KEPT_UNUSED, Path, Route};
+use crate::ingress::context::{Context, URGENT};
 use crate::map::{RECENT_MAP, is_longer, length};
 use crate::node::Node;
 use crate::{Flow, FlowId, Priority, Rate, Span, Time};
@@ -17,18 +16,6 @@ const FADING: Span = Span::secs(60);
 /// A detour that is far shorter than the vector's path waits this long for the next call. No call lasts long enough
 /// to gain by a detour that is made for it.
 const KEPT_FOR_CALLS: Span = Span::secs(600);
-
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Calls {
-    /// When the last one ended.
-    ended: Time,
-    /// Their number and the sum of their rates, which fade alike.
-    count: f64,
-    rates: Rate,
-    noted: Time,
-    /// The sum of the rates of those that had just ended then.
-    turnover: Rate,
-}
 
 impl Route {
     /// Takes note of the flows that have ended lately. Call it every few seconds.

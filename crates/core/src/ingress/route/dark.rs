@@ -6,14 +6,15 @@
 
 use std::collections::BTreeSet;
 
-use super::{MOST_DETOURS, Path, Route, nodes};
-use crate::ingress::Context;
+use super::{MOST_DETOURS, Path, Route};
+use crate::ingress::context::Context;
+use crate::ingress::faults::{Fault, Faults, Test};
 use crate::ingress::monitor::DarkPath;
-use crate::ingress::plan::crosses;
-use crate::ingress::probes::{is_same, links};
-use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel};
+use crate::ingress::probes::is_same;
+use crate::ingress::steps::{crosses, nodes};
+use crate::map::{FRESH_MAP, RECENT_MAP, Step};
 use crate::node::Node;
-use crate::{Cause, Event, Flow, FlowId, Metric, NodeId, PathId, PathTest, Span, Time};
+use crate::{Cause, Event, Flow, Metric, PathId, Span, Time};
 
 /// A route leaves at most this many dark paths within one hold. If all are dark, the fault is hardly theirs.
 const MOST_FAULTS: usize = 4;
@@ -30,86 +31,6 @@ const KEPT_AT_MOST: Span = Span::secs(3600);
 const TEST_PACKETS: u32 = 10;
 /// The most routes that run a test at once. Together they use under half of the allowance for links in trouble.
 const MOST_TESTS: usize = 6;
-
-#[derive(Clone, Debug)]
-struct Fault {
-    steps: Vec<Step>,
-    /// Never empty.
-    suspects: BTreeSet<Tunnel>,
-    /// The flows that the path fails, or `None` for all.
-    flows: Option<BTreeSet<FlowId>>,
-    found: Time,
-    /// When one of those flows was last seen running.
-    needed: Time,
-    /// The path itself passed its last test.
-    mended: bool,
-    tests: usize,
-}
-
-impl Fault {
-    fn hits(&self, flow: FlowId) -> bool {
-        self.flows.as_ref().is_none_or(|flows| flows.contains(&flow))
-    }
-
-    fn lies_on(&self, path: &[Step]) -> bool {
-        self.suspects.iter().all(|&tunnel| crosses(path, tunnel))
-    }
-
-    /// The path to test next: the way round each suspect in turn while there are several, and the dark path itself.
-    fn next_test(&mut self, graph: &Graph, dest: NodeId) -> Vec<Step> {
-        let suspect = self.suspects.iter().nth(self.tests % (self.suspects.len() + 1));
-        self.tests += 1;
-        let round = suspect.filter(|_| self.suspects.len() > 1).and_then(|&suspect| {
-            graph.shortest(dest, Metric::INFINITE, |step| (step.tunnel != suspect).then_some(step.cost))
-        });
-        round.unwrap_or_else(|| self.steps.clone())
-    }
-}
-
-#[derive(Clone, Debug)]
-struct Test {
-    steps: Vec<Step>,
-    flow: FlowId,
-    /// The packets sent and lost. `None` until the first receipt, which may count those of the test before.
-    tally: Option<(u32, u32)>,
-}
-
-/// A route's dark paths.
-#[derive(Clone, Debug, Default)]
-pub(in crate::ingress) struct Faults {
-    known: Vec<Fault>,
-    test: Option<Test>,
-    next_escape: Time,
-}
-
-impl Faults {
-    pub fn is_empty(&self) -> bool {
-        self.known.is_empty()
-    }
-
-    /// Whether the flow must not be moved onto the tunnel.
-    pub fn bars(&self, flow: FlowId, tunnel: Tunnel) -> bool {
-        self.known.iter().any(|fault| fault.hits(flow) && fault.suspects.contains(&tunnel))
-    }
-
-    /// Whether the path is dark for any new flow.
-    pub(super) fn closes(&self, path: &[Step]) -> bool {
-        self.known.iter().any(|fault| fault.flows.is_none() && fault.lies_on(path))
-    }
-
-    fn darkens(&self, flow: FlowId, path: &[Step]) -> bool {
-        self.known.iter().any(|fault| !fault.mended && fault.hits(flow) && fault.lies_on(path))
-    }
-
-    pub(super) fn test(&self) -> Option<PathTest> {
-        self.test.as_ref().map(|test| PathTest { links: links(&test.steps), flow: test.flow })
-    }
-
-    /// Each dark path, as the nodes after this one.
-    pub fn views(&self) -> Vec<Vec<NodeId>> {
-        self.known.iter().map(|fault| nodes(&fault.steps)).collect()
-    }
-}
 
 impl Route {
     /// Takes the verdict on a path. Returns whether its flows have left it.

@@ -5,7 +5,7 @@
 
 use super::{Route, carried};
 use crate::admission::has_jumped;
-use crate::ingress::plan::crosses;
+use crate::ingress::steps::crosses;
 use crate::link::{FAILED, LAST_RESORT};
 use crate::map::Tunnel;
 use crate::node::Node;

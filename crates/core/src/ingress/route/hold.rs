@@ -6,8 +6,9 @@
 //! never breaks a hold, and growth never moves a flow that has already moved within the hold.
 
 use super::{MOST_DETOURS, Route, carried};
-use crate::ingress::plan::{Move, crosses};
+use crate::ingress::plan::Move;
 use crate::ingress::probes::is_same;
+use crate::ingress::steps::crosses;
 use crate::link::FAILED;
 use crate::map::{Step, Tunnel};
 use crate::node::{Node, POLICER_WINDOW};
@@ -19,22 +20,6 @@ use crate::{Flow, FlowId, PathId, Span, Time};
 const LEAST_WINDOW: Span = Span::secs(1);
 /// How long the forwarding plane's meter takes to show the full rate of a new flow.
 const METERED_WITHIN: Span = Span::millis(300);
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct Hold {
-    /// Until this time, a change of topology on one of the route's paths excuses changes.
-    excused_until: Time,
-    /// The end of the hold for a route whose flows are all on detours. A repair of the next hop ends the
-    /// vector's hold, but has not moved those flows, and so must not free them.
-    held_until: Time,
-    /// When the route last changed. Growth is counted from then.
-    changed: Time,
-    /// Flows that began just before that change are still being metered, so the paths' baselines may yet rise.
-    baseline_is_open: bool,
-    /// The route has retreated from a policer, and until this time a window as short as a policer's excuses
-    /// nothing more.
-    retreated_until: Time,
-}
 
 impl Route {
     pub fn excuse(&mut self, until: Time) {

@@ -13,16 +13,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 
 pub(super) use self::birth::FEW_FLOWS;
-use self::calls::Calls;
 pub(super) use self::calls::NEXT_CALL;
-pub(super) use self::dark::Faults;
-use self::hold::Hold;
 pub(super) use self::repair::Granted;
-use self::repair::Second;
-use self::restart::Absence;
 pub use self::restart::SavedPath;
-use super::plan::{Move, crosses};
-use super::probes::{Probes, is_same, links, steps};
+pub(super) use super::faults::Faults;
+use super::plan::Move;
+use super::probes::{Probes, is_same, steps};
+use super::steps::{crosses, links, nodes};
 use crate::admission::{FILL, has_jumped};
 use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{Graph, Step, Tunnel, length};
@@ -50,6 +47,64 @@ const KEPT_UNUSED: Span = Span::secs(26);
 /// After [`KEPT_UNUSED`], a detour is kept for this much longer, so that a flow that has just started on it
 /// shows in the meter before it is dropped.
 const RETIRED_FOR: Span = Span::secs(4);
+
+#[derive(Clone, Debug)]
+pub(in crate::ingress) struct Second {
+    pub id: PathId,
+    pub path: Path,
+    /// The originals take this path too. It stays the copies' if they leave it, so the hold cannot keep the two together.
+    pub is_sole: bool,
+    /// When the path was found to have failed or become far worse. It stays in use until another is found, as its copies
+    /// may still arrive by the vector, or its destination may only be restarting.
+    pub failed: Option<Time>,
+    /// Until when that excuses a change.
+    excused_until: Time,
+}
+
+impl Second {
+    fn new(id: PathId, path: Path) -> Box<Self> {
+        Box::new(Self { id, path, is_sole: false, failed: None, excused_until: Time(0) })
+    }
+}
+
+/// A route's wait for its destination to restart.
+#[derive(Clone, Debug, Default)]
+struct Absence {
+    /// The detours whose last tunnel is down.
+    pub paths: BTreeSet<PathId>,
+    until: Time,
+    next_probe: Time,
+    /// Until when a report may be older than the destination's present record, and so from a restart that is over.
+    news_lags_until: Time,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Calls {
+    /// When the last one ended.
+    ended: Time,
+    /// Their number and the sum of their rates, which fade alike.
+    count: f64,
+    rates: Rate,
+    noted: Time,
+    /// The sum of the rates of those that had just ended then.
+    turnover: Rate,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Hold {
+    /// Until this time, a change of topology on one of the route's paths excuses changes.
+    excused_until: Time,
+    /// The end of the hold for a route whose flows are all on detours. A repair of the next hop ends the
+    /// vector's hold, but has not moved those flows, and so must not free them.
+    held_until: Time,
+    /// When the route last changed. Growth is counted from then.
+    changed: Time,
+    /// Flows that began just before that change are still being metered, so the paths' baselines may yet rise.
+    baseline_is_open: bool,
+    /// The route has retreated from a policer, and until this time a window as short as a policer's excuses
+    /// nothing more.
+    retreated_until: Time,
+}
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Path {
@@ -100,10 +155,6 @@ pub(super) struct Route {
 
 fn narrowest(hops: &[Hop]) -> Option<Rate> {
     hops.iter().filter(|hop| hop.measured).map(|hop| hop.capacity).reduce(Rate::min)
-}
-
-fn nodes(steps: &[Step]) -> Vec<NodeId> {
-    steps.iter().map(|step| step.to).collect()
 }
 
 fn view(id: PathId, steps: &[Step]) -> DetourView {
@@ -284,7 +335,7 @@ impl Route {
         let crosses = |path: &Path| path.steps.iter().any(|it| it.tunnel == tunnel && failed(it, path));
         let flows = hop.fits.map_or(Vec::new(), |_| node.flows(self.dest));
         let too_large = |id, path: &Path| {
-            super::plan::crosses(&path.steps, tunnel)
+            super::steps::crosses(&path.steps, tunnel)
                 && flows.iter().any(|flow| flow.path == id && Some(flow.largest) > hop.fits)
         };
         let left = self.detours().filter(|&(id, path)| crosses(path) && !too_large(id, path));

@@ -4,12 +4,11 @@
 //! between the ends have not changed, and the room that the flows had on them is still theirs. A detour that is kept is
 //! probed like any other, and is dropped if it does not lead to the destination soon after that is back.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
-use super::{Path, Route, Second, nodes};
+use super::{Path, Route, Second};
 use crate::ingress::probes::{Probes, steps};
+use crate::ingress::steps::nodes;
 use crate::map::{Tunnel, length};
 use crate::node::Node;
 use crate::routes::Routes;
@@ -35,17 +34,6 @@ pub struct SavedPath {
     /// The path is that of the copies of protected flows, and has no flows of its own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_second: bool,
-}
-
-/// A route's wait for its destination to restart.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Absence {
-    /// The detours whose last tunnel is down.
-    pub paths: BTreeSet<PathId>,
-    until: Time,
-    next_probe: Time,
-    /// Until when a report may be older than the destination's present record, and so from a restart that is over.
-    news_lags_until: Time,
 }
 
 /// A node that is about to stop says in its record that it is drained.

@@ -1,0 +1,34 @@
+//! The state and the timing that all routes of an ingress share.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use super::probes::Probes;
+use super::protection::Shared;
+use crate::map::Map;
+use crate::{NodeId, Span};
+
+/// How often the paths of a route with few flows are probed. A detour then survives the loss of one probe,
+/// since it is dropped only after 7 s without an answer.
+pub(super) const SLOWEST_REFRESH: Span = Span::secs(3);
+/// How often a route with a flow that could be faster looks for a shorter path with room. A route that passes
+/// [`URGENT`] looks more often, and so does one in a settling window.
+pub(super) const REVIEW_EVERY: Span = Span::secs(8);
+/// A flow is urgently slow once its delay is this many times the shortest path's. The promise of Locality
+/// breaks at 2, so this leaves a margin for error.
+pub(super) const URGENT: f64 = 1.8;
+/// How long after a tunnel has come back a route on hold may claim room on it. The range starts once the
+/// vector's traffic, which asks nobody, has returned to the tunnel. It ends while enough of the settling
+/// window is left to finish the move.
+pub(super) const MEND_IS_NEWS: Range<Span> = Span::millis(1200)..Span::millis(4200);
+
+/// The state that all of this node's routes share.
+#[derive(Clone, Default)]
+pub(crate) struct Context {
+    pub map: Map,
+    pub(super) probes: Probes,
+    pub(super) next_path: u16,
+    /// The routes that are testing a path.
+    pub(super) testing: BTreeSet<NodeId>,
+    pub(super) protection: Shared,
+}

@@ -1,0 +1,57 @@
+//! What the router asks of protection as a whole, rather than of one route.
+
+use std::collections::BTreeSet;
+
+use super::Protector;
+use crate::ingress::Ingress;
+use crate::ingress::context::Context;
+use crate::ingress::route::Route;
+use crate::map::Tunnel;
+use crate::node::Node;
+use crate::{CopyCount, NodeId, ProtectionView};
+
+impl Ingress {
+    /// Gives a protector to each route that has a protected flow. Call it with every round of hellos.
+    pub(in crate::ingress) fn find_protected(&mut self, node: &mut Node<'_>) {
+        if !node.meter.protects() {
+            return;
+        }
+        self.cx.map.need_traits();
+        let is_new = |dest: &NodeId| self.entries.get(dest).is_none_or(|entry| entry.protector.is_none());
+        let dests: BTreeSet<_> =
+            node.all_flows().iter().filter(|it| it.protected).map(|it| it.dest).filter(is_new).collect();
+        for dest in dests {
+            self.with(node, dest, |entry, node, _| entry.protector = Some(Protector::new(node.now).into()));
+        }
+    }
+
+    fn with_protector(
+        &mut self,
+        node: &mut Node<'_>,
+        dest: NodeId,
+        act: impl FnOnce(&mut Protector, &mut Node<'_>, &mut Context, &mut Route),
+    ) {
+        if self.entries.contains_key(&dest) {
+            self.with(node, dest, |entry, node, cx| {
+                _ = entry.protector.as_mut().map(|it| act(it, node, cx, &mut entry.route))
+            });
+        }
+    }
+
+    pub fn hear_eviction(&mut self, node: &mut Node<'_>, tunnel: Tunnel, dest: NodeId) {
+        self.with_protector(node, dest, |protector, node, cx, route| {
+            protector.evict(node, cx, route, tunnel)
+        });
+    }
+
+    pub fn hear_copy_count(&mut self, node: &mut Node<'_>, dest: NodeId, count: CopyCount) {
+        self.with_protector(node, dest, |protector, node, cx, route| {
+            protector.hear_count(node, cx, route, count)
+        });
+    }
+
+    pub fn protection(&self, dest: NodeId) -> Option<ProtectionView> {
+        let entry = self.entries.get(&dest)?;
+        entry.protector.as_ref().map(|it| entry.route.protection_view(&it.first, it.lack))
+    }
+}

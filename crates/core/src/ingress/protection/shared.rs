@@ -1,0 +1,50 @@
+//! What the protected routes of one ingress know in common.
+
+use std::collections::BTreeMap;
+
+use super::together::Suspects;
+use crate::map::Tunnel;
+use crate::wire::Elasticity;
+use crate::{Rate, Span, Time};
+
+/// A node chooses at most one pair in this time on average, however many of its routes have failed at once.
+const CHOICE_TAKES: Span = Span::millis(20);
+/// It may be ahead of that by this long for routes that have just lost a path, and by half as long for reviews.
+pub(super) const CHOICES_AHEAD: Span = Span::millis(320);
+
+/// What all of a node's protected routes share.
+#[derive(Clone, Default)]
+pub(in crate::ingress) struct Shared {
+    pub(super) suspects: Suspects,
+    /// For each tunnel and kind of traffic, the rate that has lately been refused, and until when that counts.
+    refusals: BTreeMap<(Tunnel, Elasticity), (Rate, Time)>,
+    /// When the choices made so far will have had their [time](CHOICE_TAKES).
+    busy_until: Time,
+}
+
+impl Shared {
+    pub(super) fn note_refusal(
+        &mut self,
+        now: Time,
+        tunnel: Tunnel,
+        kind: Elasticity,
+        (rate, keeps): (Rate, Span),
+    ) {
+        self.refusals.retain(|_, (_, until)| now < *until);
+        self.refusals.insert((tunnel, kind), (rate, now + keeps));
+    }
+
+    pub(super) fn has_refused(&self, now: Time, tunnel: Tunnel, kind: Elasticity, rate: Rate) -> bool {
+        self.refusals
+            .get(&(tunnel, kind))
+            .is_some_and(|&(refused, until)| now < until && rate >= refused / 2.0)
+    }
+
+    pub(super) fn take_turn(&mut self, now: Time, is_urgent: bool) -> bool {
+        let has_turn = self.busy_until - now < if is_urgent { CHOICES_AHEAD } else { CHOICES_AHEAD / 2 };
+        if has_turn {
+            self.busy_until = self.busy_until.max(now) + CHOICE_TAKES;
+        }
+        has_turn
+    }
+}
