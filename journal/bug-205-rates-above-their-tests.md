@@ -1,6 +1,6 @@
 # Bug 205: three fault scenarios failed more often than their tests said
 
-**Found** by the lead developer, a Claude model, on measuring the tests' rates again with 100 or 200 draws. The tests run 20 draws, which cannot tell such rates apart, so they passed.
+**Found** by a Claude model, on measuring the tests' rates again with 100 or 200 draws. The tests run 20 draws, which cannot tell such rates apart, so they passed.
 
 **How it showed.** The share of 100 or 200 draws that leave flows stuck beside room:
 

@@ -1,6 +1,6 @@
 # Bug 211: a thousand daemons on one machine took minutes to converge (partly fixed)
 
-**Found** by the lead developer, a Claude model, with `scripts/bench-fleet`: 132 s, where 0d14617 took 18.5 s. Our own fixes had caused it.
+**Found** by a Claude model, with `scripts/bench-fleet`: 132 s, where 0d14617 took 18.5 s. Our own fixes had caused it.
 
 **Causes.** A profile of the first 20 s showed two costs that 0d14617 did not have.
 

@@ -1,6 +1,6 @@
 # Bug 275: a surge of small packets taught a relay's senders half of its limit (partly fixed)
 
-**Found** by the lead developer, a Claude model, while timing what the fixes cost with `scripts/bench-forwarding`. It is a regression from the fix of [bug 4](bug-4-overloaded-relay.md).
+**Found** by a Claude model, while timing what the fixes cost with `scripts/bench-forwarding`. It is a regression from the fix of [bug 4](bug-4-overloaded-relay.md).
 
 **How it showed.** Eight edges began to send a million packets a second of mixed sizes through a relay. In two runs of three, under half arrived in the four measured seconds, while the relay used 1.3 of its 8 cores. With 0d14617 all arrived.
 

@@ -9,6 +9,6 @@ In 7 of 64 runs, over four builds with our fixes, a trial found the limit first,
 
 **Cause,** from reading only. A policer that is found after a failure under load opens no window. That keeps deep buckets from swinging flows, in [bug 75](bug-75-flaps-and-swings.md).
 
-**No fix was built,** as it was found in the round's last hour. The tester suggests keeping the rate that passed at the failure as the limit, so that only what fits returns.
+**No fix was built,** as it was found just before a release. The tester suggests keeping the rate that passed at the failure as the limit, so that only what fits returns.
 
 **Test.** `no_flow_returns_to_a_policer_with_a_deep_bucket` is expected to fail, and shows the same wait. None shows it with so small a bucket.

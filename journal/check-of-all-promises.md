@@ -12,7 +12,7 @@ taskset -c FOUR_IDLE_CORES scripts/check-promises OLD_NEAP SEED    # seven minut
 | option | outcome |
 |---|---|
 | `neap-lab run` with `--exec` and `--old-neap` | Its tunnels are TUN devices, which AF_XDP cannot use, and its configurations come from no inventory. |
-| `scripts/mixed-fleet`, `scripts/soak` | The first compares total loss between builds, and the second repeats the builders' own tests. |
+| `scripts/mixed-fleet`, `scripts/soak` | The first compares total loss between builds, and the second repeats the project's own tests. |
 | `neap-witness` | **Used,** for the five promises, integrity, order and clear text. It knows no classes, tenants or policy. |
 | veth with netem | This kernel has none. So all veth devices lead to one small shaper, which is 0.2 ms late at p99. |
 
