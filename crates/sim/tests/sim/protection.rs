@@ -62,6 +62,23 @@ fn copies_return_to_the_only_other_path_each_time_that_it_does() {
     assert_no_gap(&scenario(50, tunnels(&THREE_WAYS[..4]), json!([game("a", 1.0, 15)]), events.into()));
 }
 
+/// While `q` is paused, the copies must pass `p` too. They leave its tunnel to `z` once that to `r` has room, which starts
+/// the hold. The relay returns at each second between two reviews.
+#[test]
+fn copies_leave_a_shared_relay_when_another_returns_early_in_the_hold() {
+    let ways = [("a", "b", 1), ("b", "p", 5), ("p", "r", 5), ("r", "z", 5)];
+    let tunnels = tunnels(&[&THREE_WAYS[..4], &ways].concat());
+    let flows = json!([game("a", 1.0, 0), {"from": "p", "to": "r", "rate_mbit": 85, "stop_s": 27}]);
+    for at_s in (28..46).map(f64::from) {
+        let events = json!([
+            on_node(15.0, "pause", "q"),
+            on_node(at_s, "resume", "q"),
+            on_node(at_s + 4.0, "kill", "p")
+        ]);
+        assert_no_gap(&scenario(52, tunnels.clone(), flows.clone(), events));
+    }
+}
+
 /// The fastest path shares a relay with each of the two in use, so both must change.
 #[test]
 fn a_mended_tunnel_gives_the_originals_and_their_copies_new_paths() {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Protector;
 use crate::ingress::Ingress;
-use crate::ingress::context::Context;
+use crate::ingress::context::{Context, MEND_IS_NEWS};
 use crate::ingress::route::Route;
 use crate::map::Tunnel;
 use crate::node::Node;
@@ -22,6 +22,22 @@ impl Ingress {
             node.all_flows().iter().filter(|it| it.protected).map(|it| it.dest).filter(is_new).collect();
         for dest in dests {
             self.with(node, dest, |entry, node, _| entry.protector = Some(Protector::new(node.now).into()));
+        }
+        self.review_pairs_after_mend(node);
+    }
+
+    /// Has every pair chosen again while a tunnel that has come back still excuses a change. The next review may be later.
+    fn review_pairs_after_mend(&mut self, node: &mut Node<'_>) {
+        if !self.cx.map.has_mended(std::mem::replace(&mut self.cx.protection.mends_seen, node.now)) {
+            return;
+        }
+        let soon = node.now + MEND_IS_NEWS.start;
+        let late = self
+            .entries
+            .iter()
+            .filter(|(_, it)| it.protector.as_ref().is_some_and(|it| it.next_choice > soon));
+        for dest in late.map(|(&dest, _)| dest).collect::<Vec<_>>() {
+            self.with_protector(node, dest, |protector, _, _, _| protector.next_choice = soon);
         }
     }
 

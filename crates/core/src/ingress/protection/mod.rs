@@ -1,8 +1,10 @@
 //! Finds and keeps two paths for a route's protected flows.
 //!
 //! A route's [`Protector`] [chooses a pair](pair) from the map, claims room on both paths, and then changes the route once.
-//! It looks again when either path changes or fails, when the two turn out to [lose together](together), and every few
-//! seconds. A change obeys the route's hold. The originals may need the route's one change, so it waits for any
+//! It looks again when either path changes or fails, when any tunnel comes back, when the two turn out to
+//! [lose together](together), and every few seconds.
+//!
+//! A change obeys the route's hold. The originals may need the route's one change, so it waits for any
 //! negotiation of theirs, and is made at the same instant as the change that this ends in. A route that can have
 //! no second path claims room for repair packets on the first.
 
@@ -44,8 +46,9 @@ const MOST_REFUSALS: u8 = 5;
 const REFUSALS_OF_FIRST: u8 = 2;
 /// How long a tunnel that has refused a claim is not asked for as much again, by any route.
 const REFUSAL_KEEPS: Span = Span::secs(15);
-/// The same for one that has turned out worse than the map says.
-const MAP_LAGS_BY: Span = Span::secs(2);
+/// The same for one that has turned out worse than the map says, or whose load is settling after a change of topology.
+/// That change lets a route on hold move for only a few seconds.
+const BRIEF_REFUSAL: Span = Span::secs(2);
 
 /// One claim for room, and its answer once it has been granted.
 #[derive(Clone, Debug)]
@@ -309,7 +312,9 @@ impl Protector {
             }
             None => {}
             Some(step) => {
-                let refusal = if worse.is_some() { (0.0, MAP_LAGS_BY) } else { (rate, REFUSAL_KEEPS) };
+                let is_brief = worse.is_some() || probe.hops.iter().any(|hop| hop.window > Span::ZERO);
+                let keeps = if is_brief { BRIEF_REFUSAL } else { REFUSAL_KEEPS };
+                let refusal = (if worse.is_some() { 0.0 } else { rate }, keeps);
                 cx.protection.note_refusal(now, step.tunnel, elasticity, refusal);
                 (self.attempt, self.refusals) = (None, (self.refusals + 1) % MOST_REFUSALS);
                 if self.refusals > 0 {

@@ -20,6 +20,8 @@ pub(in crate::ingress) struct Shared {
     refusals: BTreeMap<(Tunnel, Elasticity), (Rate, Time)>,
     /// When the choices made so far will have had their [time](CHOICE_TAKES).
     busy_until: Time,
+    /// The routes have been told of the tunnels that came back before this time.
+    pub(super) mends_seen: Time,
 }
 
 impl Shared {
