@@ -113,6 +113,17 @@ impl Config {
             && !self.policy.as_ref().is_some_and(|policy| policy.nodes.contains_key(&self.id))
     }
 
+    /// The other nodes' prefixes in the policy, but for the addresses that the networks of this node's own already guard.
+    pub fn listed_prefixes(&self) -> impl Iterator<Item = IpNet> {
+        let own = BTreeSet::from_iter(self.record().prefixes);
+        let is_covered = |it: &IpNet| {
+            it.prefix_len() == it.max_prefix_len()
+                && self.addresses.iter().any(|network| network.contains(it))
+        };
+        let all = self.policy.iter().flat_map(|policy| policy.prefixes()).map(|(_, prefix)| prefix);
+        all.filter(move |it| !is_covered(it) && !own.contains(it))
+    }
+
     /// What is allowed, but is unlikely to do what its writer meant.
     pub fn warnings(&self) -> Vec<String> {
         let of_node =

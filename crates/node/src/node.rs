@@ -74,7 +74,7 @@ impl Node {
         plane.traffic.classes.configure(&config.classes);
         let (routed, log, out) = Default::default();
         let mut cx = Context { config, router, routed, plane, started: now, wall, log, out };
-        let peers = Peers::new(device, std::mem::take(&mut saved.peers));
+        let peers = Peers::new(device, saved.peers.clone());
         let mut handover = handover.and_then(Handover::parse);
         let mut node = Self {
             sla: Sla::new(&mut cx, now, std::mem::take(&mut saved.far_sites)),

@@ -9,7 +9,8 @@
 //! For the same reason it is left for a nearer one only after [`LASTING`].
 //! While a node has a prefix as its own address, nodes that announce it as a network do not count.
 //!
-//! A prefix that no node serves stays the overlay's for as long as the rule in [`guards`] says.
+//! A prefix that no node serves stays the overlay's for as long as the rule in [`guards`] says, or the fleet's
+//! policy [lists](Directory::set_listed) it.
 
 mod conflicts;
 mod entry;
@@ -56,6 +57,8 @@ pub struct Directory {
     mergeable: BTreeSet<(usize, NodeId)>,
     /// The nodes whose guards have been merged since [`Self::take_merged`].
     merged: BTreeSet<NodeId>,
+    /// See [`Self::set_listed`].
+    listed: BTreeSet<IpNet>,
     /// The host's own rules for prefixes, which a merged guard must obey too.
     filter: Filter,
     /// How many prefixes there are in `nodes` and `withheld` together.
@@ -98,6 +101,7 @@ impl Directory {
             withheld: BTreeMap::new(),
             mergeable: BTreeSet::new(),
             merged: BTreeSet::new(),
+            listed: BTreeSet::new(),
             filter: Filter::default(),
             claims: 0,
             drained: BTreeSet::new(),
@@ -197,6 +201,21 @@ impl Directory {
         self.table.set_filter(filter);
         self.filter.clone_from(filter);
         self.refiltered = true;
+    }
+
+    /// Replaces the prefixes that are the overlay's by the fleet's policy, whether or not a node has ever announced them.
+    pub fn set_listed(&mut self, listed: BTreeSet<IpNet>) {
+        for &prefix in listed.symmetric_difference(&self.listed) {
+            let entry = self.entries.entry(prefix).or_default();
+            entry.is_listed = listed.contains(&prefix);
+            entry.orphaned &= entry.is_listed;
+            self.dirty.insert(prefix);
+        }
+        self.listed = listed;
+    }
+
+    pub fn listed(&self) -> &BTreeSet<IpNet> {
+        &self.listed
     }
 
     /// Says which networks this node's addresses lie in. No exit is sent anything for those.
@@ -301,9 +320,7 @@ impl Directory {
         let mut idle = self.withheld(node).to_vec();
         idle.sort_unstable();
         let Some(guards) = self.guards.get_mut(&node) else { return };
-        guards.merge(&idle, |it| {
-            !is_default(it) && matches!(self.filter.check(it), Ok(()) | Err(Refusal::Attached))
-        });
+        guards.merge(&idle, |it| self.filter.may_guard(it));
         let role = |prefix| self.entries.get(&prefix).and_then(|it| it.role(node)).unwrap_or(Role::Absent);
         let roles = guards.prefixes().map(|prefix| (prefix, role(prefix))).collect();
         let has_record = self.has_record(node);
@@ -460,7 +477,8 @@ impl Directory {
             };
             let speakers = entry.speakers().filter(|&node| node != self.me).collect();
             let is_inherited = || entry.orphaned && self.recall.inherited.contains(&prefix);
-            let is_kept = is_vacant || entry.claimants().next().is_some() || is_inherited();
+            let is_kept =
+                is_vacant || entry.is_listed || entry.claimants().next().is_some() || is_inherited();
             changed |= self.table.set(prefix, is_kept.then_some(Slot { service, speakers }));
             match entry.announcers() {
                 0 | 1 => self.shared.remove(&prefix),

@@ -189,6 +189,11 @@ impl Filter {
         }
     }
 
+    /// Whether a prefix that no node has announced may get a guard. That must cost neither the default route nor a tunnel.
+    pub fn may_guard(&self, prefix: IpNet) -> bool {
+        !is_default(prefix) && matches!(self.check(prefix), Ok(()) | Err(Refusal::Attached))
+    }
+
     /// The networks that an exit node's route must leave to the host.
     pub fn holes(&self) -> impl Iterator<Item = IpNet> {
         self.protect.iter().chain(&UNROUTABLE).copied()

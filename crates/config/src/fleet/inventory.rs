@@ -231,7 +231,8 @@ impl Source<'_> {
             let entries = entries.map(|((Member { node, .. }, (config, _)), revoked_interfaces)| {
                 let keys = [&node.public_key, &node.next_public_key].into_iter().flatten();
                 let keys = keys.filter_map(|key| PublicKey::parse(key.get_ref())).collect();
-                Entry { config, keys, is_revoked: node.revoked, revoked_interfaces }
+                let addresses = &config.addresses[networks.len()..];
+                Entry { config, addresses, keys, is_revoked: node.revoked, revoked_interfaces }
             });
             let mut body = self.roster(raw, entries, last)?.to_string() + &std::mem::take(&mut table);
             write_tables(&mut body, "class", &inventory.class)

@@ -18,6 +18,8 @@ use crate::values::within;
 /// A node of the inventory.
 pub struct Entry<'a> {
     pub config: &'a Config,
+    /// Those of its addresses that do not follow from its id.
+    pub addresses: &'a [IpNet],
     pub keys: Vec<PublicKey>,
     pub is_revoked: bool,
     /// Its tunnels to revoked nodes, as far as those are interfaces.
@@ -101,7 +103,9 @@ impl Source<'_> {
 /// The name and prefixes that the last policy had for a node which the inventory no longer lists.
 fn last_known(last: &Policy, id: NodeId) -> Option<(String, Vec<IpNet>)> {
     match last.nodes.get(&id) {
-        Some(member) => Some((member.name.clone(), member.networks().collect())),
+        Some(member) => {
+            Some((member.name.clone(), member.networks().chain(member.addresses.clone()).collect()))
+        }
         None => Some((
             last.revoked_ids.get(&id)?.clone(),
             last.revoked_prefixes.get(&id).cloned().unwrap_or_default(),
@@ -125,9 +129,10 @@ impl Display for Roster<'_> {
             writeln!(out, "{id} = {}", Value::from(list(prefixes)))?;
         }
         writeln!(out, "\n[nodes]")?;
-        for (id, Entry { config, revoked_interfaces, .. }) in &self.nodes {
+        for (id, Entry { config, addresses, revoked_interfaces, .. }) in &self.nodes {
             write!(out, "{id} = {{ name = {}", Value::from(config.name.as_str()))?;
             let lists = [
+                ("addresses", list(addresses.iter().map(IpNet::addr))),
                 ("announce", list(&config.announce)),
                 ("announce_via_default", list(&config.announce_via_default)),
                 ("revoked_interfaces", list(revoked_interfaces)),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 use neap_core::NodeId;
-use neap_packet::{Class, Origins, Tenant};
+use neap_packet::{Class, Origins, Tenant, numbered};
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -53,6 +53,8 @@ pub struct Policy {
 #[derive(Debug, PartialEq)]
 pub struct Member {
     pub name: String,
+    /// Those of its addresses that do not follow from its id. Its own file sets them.
+    pub addresses: Vec<IpNet>,
     pub announce: Vec<IpNet>,
     pub announce_via_default: Vec<IpNet>,
     /// It has `interface` tunnels, whose endpoints a new network could draw into the overlay.
@@ -94,6 +96,8 @@ struct RawPolicy {
 struct RawMember {
     name: Text,
     #[serde(default)]
+    addresses: Vec<Text>,
+    #[serde(default)]
     announce: Vec<Text>,
     #[serde(default)]
     announce_via_default: Vec<Text>,
@@ -123,6 +127,14 @@ impl Policy {
     /// The file, byte for byte.
     pub fn text(&self) -> String {
         unpack(&self.packed).expect("it was packed here")
+    }
+
+    /// All that the nodes are meant to announce, each with its node. What one merely may announce is not among it.
+    pub fn prefixes(&self) -> impl Iterator<Item = (&Member, IpNet)> {
+        self.nodes.iter().flat_map(|(&id, member)| {
+            let by_id = self.origins.by_id.iter().filter_map(move |&it| numbered(it, id).map(IpNet::from));
+            by_id.chain(member.addresses.iter().copied()).chain(member.networks()).map(move |it| (member, it))
+        })
     }
 
     pub fn signer(&self) -> Signer {
@@ -187,6 +199,7 @@ impl Source<'_> {
         for (key, raw) in raw.nodes {
             let member = Member {
                 name: self.check("name", &raw.name, |name| node_name(name))?,
+                addresses: networks("addresses", &raw.addresses)?,
                 announce: networks("announce", &raw.announce)?,
                 announce_via_default: networks("announce_via_default", &raw.announce_via_default)?,
                 has_interfaces: raw.has_interfaces,

@@ -1,10 +1,12 @@
 //! The part of the saved state that the host starts from.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_config::{Config, PeerKind};
 use neap_host::{Inheritance, Peers};
+use neap_packet::Filter;
 
 use crate::state::State;
 
@@ -16,18 +18,24 @@ pub fn inheritance(state: &State, config: &Config) -> Inheritance {
         PeerKind::Interface(_) => None,
     });
     let last = state.node.peers.paths.values().map(|path| IpAddr::from(*path.remote.ip()));
+    let endpoints: BTreeSet<_> = configured.chain(last).map(|address| address.to_canonical()).collect();
+    let announced = state.node.nodes.values().flat_map(|node| Vec::from_iter(node.guards().prefixes()));
+    // The policy may be newer than the state. A state that knows of other nodes has the revoked ones' guards too, unless
+    // the operator has lifted them.
+    let revoked = config.policy.iter().filter(|_| state.node.nodes.is_empty());
+    let revoked = revoked.flat_map(|policy| policy.revoked_prefixes.values().flatten().copied());
+    let filter = Filter {
+        endpoints: state.node.endpoints().chain(endpoints.clone()).collect(),
+        ..config.filter.clone()
+    };
+    let listed = config.listed_prefixes().chain(revoked).filter(|&it| filter.may_guard(it));
     Inheritance {
         memory: state.host.memory.clone(),
         guards: state.host.guards.clone(),
-        claimed: state
-            .node
-            .nodes
-            .values()
-            .flat_map(|node| Vec::from_iter(node.guards().prefixes()))
-            .collect(),
+        claimed: announced.chain(listed).collect(),
         shared_addresses: theirs.filter(|&it| config.addresses.iter().any(|own| own.addr() == it)).collect(),
         peers: Peers {
-            endpoints: configured.chain(last).map(|address| address.to_canonical()).collect(),
+            endpoints,
             reached: state.node.reached.values().copied().collect(),
             far_ends: Vec::new(),
         },

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
+use crate::seal::Wire;
 use crate::together;
 use crate::world::World;
 
@@ -94,4 +95,56 @@ fn a_revocation_outlasts_a_bad_reload_a_restart_and_a_blank_disk() {
         (&drained["ok"], &drained["drained"], &drained["fits"]),
         (&json!(true), &json!(true), &Value::Null)
     );
+}
+
+/// Writes the files of two neighbours, and gives each its own. `rest` begins inside the entry of node 2.
+fn deploy(world: &World, has_policy: bool, rest: &str) {
+    let [key, file, out] = ["key", "inventory", "out"].map(|kind| world.path(0, kind));
+    world.neap(1, &format!("keygen --signing {key:?}"));
+    let mut inventory = if has_policy { format!("policy.key = {key:?}\n") } else { String::new() };
+    inventory += "networks = ['10.9.0.0/24', 'fd00:9::/64']\ninterface = 'to{id}'\n[[tunnel]]\na = 'node1'\nb = 'node2'\n";
+    for node in 1..=2 {
+        let [socket, state] = ["sock", "state"].map(|kind| world.path(node, kind));
+        inventory += &format!(
+            "[[node]]\nname = 'node{node}'\nconfig.control_socket = {socket:?}\nconfig.state_dir = {state:?}\n"
+        );
+    }
+    fs::write(&file, inventory + rest).unwrap();
+    world.neap(1, &format!("fleet {file:?} --out {out:?}"));
+    for node in 1..=2 {
+        fs::copy(out.join(format!("node{node}.toml")), world.path(node, "toml")).unwrap();
+        if has_policy {
+            fs::create_dir_all(world.path(node, "state")).unwrap();
+            fs::copy(out.join("fleet.policy"), world.path(node, "state/fleet.policy")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_listed_network_stays_off_the_uplink_from_the_boot_until_it_is_announced() {
+    let _turn = together();
+    let mut world = World::new(2, &[(1, 2)]);
+    world.plug(1, 2);
+    world.add_uplink(1);
+    let wire = Wire::tap(&world, 1);
+    // Beside its networks, node 2 has default routes, the uplink's own LAN and a wide allowance.
+    let networks = "'10.50.0.0/24', 'fd50::/64', '0.0.0.0/0', '::/0', '192.0.2.0/24'";
+    deploy(
+        &world,
+        true,
+        &format!("config.announce_via_default = [{networks}]\nmay_announce = ['172.16.0.0/12']"),
+    );
+    let check = |world: &World| {
+        let carried = wire.carries(world, 1, &["10.50.0.1", "fd50::1", "172.16.0.1", "20.0.0.1", "2a00::1"]);
+        assert_eq!(carried, [false, false, true, true, true]);
+    };
+    world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
+    check(&world);
+    world.start(1);
+    world.until("it runs", || world.status(1).is_some());
+    check(&world);
+    assert!(world.try_neap(1, "why 10.50.0.1").unwrap_err().contains("gives 10.50.0.0/24 to node2"));
+    world.start(2);
+    world.until("the network is routed", || world.way(1, "10.50.0.1") == "overlay");
+    check(&world);
 }

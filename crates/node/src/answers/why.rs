@@ -156,6 +156,9 @@ impl View<'_> {
                 move |it: &&IpNet| it.contains(&address) && !self.prefixes.directory().may_serve(node, **it);
             prefixes.filter(unserved).map(move |&prefix| (node, Plain(&record.name), prefix))
         });
+        let listed = self.cx.config.policy.iter().flat_map(|policy| policy.prefixes());
+        let listed = listed.filter(|(_, it)| it.contains(&address) && !is_default(*it));
+        let listed = listed.max_by_key(|(_, prefix)| prefix.prefix_len());
         let cause = match claims.max_by_key(|(_, _, prefix)| prefix.prefix_len()) {
             None if let Some(name) = self.prefixes.revoked_owner(address) => {
                 format!("{address} belongs to {}, which is revoked", Plain(name))
@@ -163,6 +166,12 @@ impl View<'_> {
             None => match self.prefixes.former_owner(address) {
                 Some((node, name)) => {
                     format!("{} (id {node}) announced {address}, and has not withdrawn it", Plain(name))
+                }
+                None if let Some((member, prefix)) = listed => {
+                    format!(
+                        "the policy gives {prefix} to {}, which has not announced it",
+                        Plain(&member.name)
+                    )
                 }
                 None => format!("no node announces {address}"),
             },

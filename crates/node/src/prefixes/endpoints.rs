@@ -37,6 +37,8 @@ pub struct Endpoints {
     /// The nodes that announce a prefix around any address of a peer.
     contested: BTreeSet<NodeId>,
     reached: Reached,
+    /// Where the last run had its peers.
+    of_last_run: BTreeSet<IpAddr>,
 }
 
 /// Whether a lost peer's name now gives an address that it was not last heard at, inside a network that a live
@@ -48,8 +50,13 @@ fn is_rival_answer(cx: &Context, locator: &Locator, ip: IpAddr) -> bool {
 }
 
 impl Endpoints {
-    pub fn new(reached: Reached) -> Self {
-        Self { reached, ..Self::default() }
+    pub fn new(reached: Reached, of_last_run: BTreeSet<IpAddr>) -> Self {
+        Self { reached, of_last_run, ..Self::default() }
+    }
+
+    /// Whether the last run had a peer in the prefix. Its name may have no answer yet, and the name server be there too.
+    pub fn had_one_in(&self, prefix: IpNet, filter: &Filter) -> bool {
+        self.of_last_run.range(prefix.network()..=prefix.broadcast()).any(|&ip| !filter.is_attached(ip))
     }
 
     pub fn set_contested(&mut self, node: NodeId, is_contested: bool) {

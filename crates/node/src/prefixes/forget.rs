@@ -37,6 +37,10 @@ impl Prefixes {
                 cx.out.ask_host(HostRequest::ForgetLost(Some(prefix)));
                 Ok(vec![prefix])
             }
+            ([], Some(prefix)) if self.directory.listed().contains(&prefix) => {
+                Err("is in the policy; take it out of the inventory, or list it in this node's `protect`"
+                    .into())
+            }
             ([], Some(prefix)) if self.directory.knows(prefix) => {
                 Err("still belongs to a node; see `neap routes`, and forget that".into())
             }

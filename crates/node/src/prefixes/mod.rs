@@ -5,6 +5,7 @@ mod conflicts;
 mod endpoints;
 mod forget;
 mod known;
+mod listed;
 mod sources;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -50,6 +51,8 @@ pub struct Prefixes {
     /// The networks that a policy took from unreachable nodes. Such a node may return before its new record does, and the
     /// old one must not bring their guards back.
     taken: BTreeSet<(NodeId, IpNet)>,
+    /// The policy or the filter has changed since the directory was told what the policy lists.
+    must_list: bool,
     /// The nodes that may still be reached by the second path of protected flows, and when each is given up.
     bridged: BTreeMap<NodeId, Time>,
     known: KnownNodes,
@@ -79,6 +82,7 @@ pub struct Refresh {
 impl Prefixes {
     /// `record` is this node's own.
     pub fn new(now: Time, config: &Config, record: &Record, saved: Saved) -> Self {
+        let last_endpoints = saved.endpoints().collect();
         let mut directory = Directory::new(config.id);
         directory.set_record(config.id, Some(record), |_| true);
         directory.set_filter(&config.filter);
@@ -89,13 +93,14 @@ impl Prefixes {
             filter: config.filter.clone(),
             forgotten: BTreeSet::new(),
             taken: BTreeSet::new(),
+            must_list: true,
             bridged: BTreeMap::new(),
             known: KnownNodes::new(saved.nodes),
             unread: BTreeSet::new(),
             slice: FIRST_SLICE,
             anycast: Anycast::new(saved.chosen, saved.anycast),
             conflicts: Conflicts::default(),
-            endpoints: Endpoints::new(saved.reached),
+            endpoints: Endpoints::new(saved.reached, last_endpoints),
             source_warnings: SourceWarnings::default(),
             refreshed: Time(0),
             is_urgent: false,
@@ -204,6 +209,7 @@ impl Prefixes {
     }
 
     pub fn reconfigure(&mut self, config: &Config) {
+        self.must_list = true;
         self.directory.set_own_addresses(&config.addresses);
     }
 
@@ -227,6 +233,7 @@ impl Prefixes {
 
     fn set_filter(&mut self, cx: &mut Context, now: Time, filter: Filter) {
         if filter != self.filter {
+            self.must_list = true;
             self.directory.set_filter(&filter);
             let old = std::mem::replace(&mut self.filter, filter);
             self.guard_the_revoked(cx, now, old.origins.as_ref().map_or(&BTreeSet::new(), |it| &it.revoked));
@@ -239,22 +246,6 @@ impl Prefixes {
                 nodes.extend(before.revoked.difference(&after.revoked));
             }
             nodes.into_iter().for_each(|node| self.read_record(cx, now, node));
-        }
-    }
-
-    /// Guards the prefixes of revoked nodes that this one has never heard, as on a new disk. It is done once for each
-    /// revocation, and not for those that were known `before`, so that `neap forget` lasts.
-    fn guard_the_revoked(&mut self, cx: &mut Context, now: Time, before: &BTreeSet<NodeId>) {
-        let Some(policy) = cx.config.policy.clone() else { return };
-        for (&node, name) in policy.revoked_ids.iter().filter(|(node, _)| !before.contains(node)) {
-            if let Some(prefixes) = policy.revoked_prefixes.get(&node)
-                && node != self.me
-                && self.directory.guards(node).is_none()
-            {
-                let record = Record { name: name.clone(), prefixes: prefixes.clone(), ..Record::default() };
-                self.directory.set_checked_record(node, Some(&record), |it| self.filter.check_from(node, it));
-                self.read_record(cx, now, node);
-            }
         }
     }
 
@@ -359,6 +350,9 @@ impl Prefixes {
     /// Decides anew who serves the prefixes that have had news, if that is due.
     pub fn refresh(&mut self, cx: &mut Context, now: Time, restarts: &Restarts) -> Refresh {
         let mut refresh = Refresh::default();
+        if std::mem::take(&mut self.must_list) {
+            self.guard_the_listed(&cx.config);
+        }
         self.bridged
             .extract_if(.., |_, until| now >= *until)
             .for_each(|(node, _)| self.directory.touch(node));

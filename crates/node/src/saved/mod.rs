@@ -49,6 +49,12 @@ pub enum Update {
 }
 
 impl Saved {
+    /// The addresses at which the encrypted peers last were.
+    pub fn endpoints(&self) -> impl Iterator<Item = IpAddr> {
+        let last = self.peers.paths.values().map(|path| path.remote.ip().to_canonical());
+        last.chain(self.reached.values().map(|&(peer, _)| peer))
+    }
+
     pub fn apply(&mut self, update: Update) {
         match update {
             Update::Drained(drained) => self.drained = drained,

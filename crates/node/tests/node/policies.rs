@@ -792,3 +792,39 @@ fn the_status_of_a_node_that_starts_without_a_policy_says_why_it_carries_nothing
     fleet.lacking("");
     assert!(!neap_cli::tables::status(&fleet.network.status(1)).contains("only relays"));
 }
+
+#[test]
+fn what_the_policy_lists_is_guarded_though_it_is_never_announced() {
+    for restarts in [false, true] {
+        let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], true);
+        fleet.network.configure(1, "accept = ['0.0.0.0/0']\nprotect = ['10.3.0.1']");
+        let networks = "'10.1.0.0/24', '10.2.0.0/24', '10.3.0.0/24', '192.0.2.0/24', '0.0.0.0/0'";
+        fleet.set(2, &format!("config.announce = [{networks}]\nmay_announce = ['172.16.0.0/12']"));
+        fleet.set(3, "config.addresses = ['10.4.0.1']");
+        // Node 2 is heard, but never learns of its networks. Node 3 never runs.
+        fleet.trust(2, Some("typo"));
+        (1..=2).for_each(|node| fleet.network.start(node));
+        fleet.network.converge();
+        let mut guarded_after = |change: fn(&mut Fleet)| {
+            change(&mut fleet);
+            fleet.hand_over(1, &fleet.write()).unwrap();
+            fleet.network.run_for(Span::secs(1));
+            if restarts {
+                fleet.network.restart(1);
+                fleet.network.run_for(Span::secs(25));
+            }
+            let host = &fleet.network[1];
+            for outside in ["10.3.0.0/24", "192.0.2.0/24", "0.0.0.0/0", "172.16.0.0/12", "10.9.0.1/32"] {
+                assert!(!host.guards(outside), "{outside}");
+            }
+            ["10.1.0.0/24", "10.2.0.0/24", "10.4.0.1/32", "10.9.0.3/32"].map(|it| host.guards(it))
+        };
+        assert_eq!(guarded_after(|_| {}), [true; 4]);
+        assert_eq!(
+            guarded_after(|it| _ = it.network.ask(1, Request::Forget { node: "10.1.0.0/24".into() })),
+            [true; 4]
+        );
+        assert_eq!(guarded_after(|it| it.unset("'10.1.0.0/24',")), [false, true, true, true]);
+        assert_eq!(guarded_after(|it| it.set(2, "revoked = true")), [false, true, true, true]);
+    }
+}

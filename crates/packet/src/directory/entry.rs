@@ -28,7 +28,7 @@ pub enum Change {
     Remote,
     /// It belongs to the overlay, but no node that announces it is reachable or remembered.
     Unreachable,
-    /// It belongs to the overlay, but its node has lost the way to it, or it is refused here for now.
+    /// It belongs to the overlay, but its node has lost the way to it or has yet to announce it, or it is refused here for now.
     Suspended,
     /// It was withdrawn, or is now this node's own.
     Gone,
@@ -96,6 +96,8 @@ pub struct Entry {
     outdone_since: Option<Time>,
     /// The last run guarded the prefix, and no node's claim to it has ended since.
     pub orphaned: bool,
+    /// The fleet's policy gives it to another node.
+    pub is_listed: bool,
 }
 
 impl Entry {
@@ -178,6 +180,7 @@ impl Entry {
             Some(node) if node != me => Change::Remote,
             None if self.announcers() == 0 && self.present_claimants().next().is_some() => Change::Suspended,
             None if self.orphaned || !self.claims.is_empty() => Change::Unreachable,
+            None if self.is_listed => Change::Suspended,
             _ => Change::Gone,
         }
     }
