@@ -13,6 +13,7 @@ mod peer;
 pub mod policy;
 mod settings;
 mod source;
+mod stored_policy;
 mod tenants;
 mod values;
 

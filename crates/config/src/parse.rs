@@ -81,7 +81,13 @@ impl Config {
 
     pub fn load_without_key(file: &Path) -> Result<Self, Error> {
         let text = read(file, "name the configuration with --config")?;
-        Ok(Self { version: Self::version_of(&text), ..Self::parse(file, &text)? })
+        let config = Self { version: Self::version_of(&text), ..Self::parse(file, &text)? };
+        config.check_drops_nothing().map_err(|message| Error {
+            file: file.to_owned(),
+            line: None,
+            message,
+        })?;
+        Ok(config)
     }
 
     /// `file` only names the text in errors. The private key is not read.

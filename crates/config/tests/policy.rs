@@ -141,3 +141,44 @@ fn slips_in_an_inventory_with_a_policy_are_named_and_change_nothing() {
     }
     assert!(desk.write(&good).unwrap().changes.is_empty());
 }
+
+#[test]
+fn a_file_without_policy_keys_must_say_all_that_the_stored_policy_enforced() {
+    for is_encrypted in [false, true] {
+        let desk = Desk::new();
+        let mut inventory = chain(3).replace("/var/lib/neap", desk.0.path().to_str().unwrap());
+        for node in (1..=3).filter(|_| is_encrypted) {
+            let (name, key) = (format!("name = 'n{node}'\n"), PrivateKey::new([node; 32]).public);
+            inventory = inventory
+                .replace(&name, &format!("{name}public_key = '{key}'\nendpoint = '20.0.0.{node}'\n"));
+        }
+        let file_of = |inventory: &str| {
+            desk.write(inventory).unwrap();
+            fs::read_to_string(desk.path("out/n2.toml")).unwrap()
+        };
+        let without_policy = |inventory: &str| file_of(&inventory.replace("[policy]\nkey = 'a'\n", ""));
+        let refusal = |text: &str| {
+            fs::write(desk.path("neap.toml"), text).unwrap();
+            Config::load_without_key(&desk.path("neap.toml"))
+                .map_or_else(|it| it.to_string(), |_| String::new())
+        };
+        let outdated = without_policy(&inventory);
+        inventory = inventory.replace("name = 'n3'\n", "name = 'n3'\nrevoked = true\n");
+        inventory += "[[tenant]]\nname = 'acme'\nprefixes = ['10.0.2.0/24']\n";
+        let current = file_of(&inventory);
+        fs::copy(desk.path("out/fleet.policy"), desk.path("policy-2")).unwrap();
+        let keyless = refusal(&current.replace("policy_keys", "# policy_keys"));
+        assert!(
+            keyless.contains("the tenants and revocations and networks and `may_announce` of"),
+            "{keyless}"
+        );
+        assert!(refusal(&outdated).contains("the tenants and revocations of"));
+        let (third, tunnels) =
+            (inventory.find("[[node]]\nname = 'n3'").unwrap(), inventory.find("[[tunnel]]").unwrap());
+        inventory.replace_range(third..tunnels, "");
+        let rewritten = without_policy(&inventory.replace("[[tunnel]]\na = 'n2'\nb = 'n3'\n", ""));
+        assert_eq!([refusal(&current), refusal(&rewritten)], ["", ""]);
+        fs::write(desk.path("policy-2"), "damaged").unwrap();
+        assert!(refusal(&outdated).contains("unreadable") && refusal(&current).is_empty());
+    }
+}

@@ -15,24 +15,28 @@ use crate::inbox::{Command, Inbox};
 /// How often a write that failed is tried again, and a file that was written is looked for.
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 
-/// It has the id in its name, since a directory may be shared with another node.
-fn path(config: &Config) -> Option<PathBuf> {
-    Some(config.state_dir.as_ref()?.join(format!("policy-{}", config.id)))
-}
-
 /// Joins a node's file with the policy that its last run stored, or with a newer one that was put there for its start.
 pub fn settings(file: Config) -> Settings {
     let read = |path: Option<PathBuf>| {
         let path = path.filter(|path| file.follows_policy() && path.is_file())?;
         Policy::load(&path).inspect_err(|error| tracing::error!("starting without {error}")).ok()
     };
-    let stored = read(path(&file));
+    let stored = read(file.policy_path());
     let provided = read(file.state_dir.as_ref().map(|dir| dir.join(fleet::POLICY_FILE)));
     let settings = Settings::new(file, stored);
     let with_provided = provided.map(|policy| settings.with_policy(policy)).transpose();
     let with_provided =
         with_provided.inspect_err(|why| tracing::info!("not using {}: {why}", fleet::POLICY_FILE));
     with_provided.ok().flatten().unwrap_or(settings)
+}
+
+/// Renames a policy whose place the node's file has taken, so that later files are no longer compared with it.
+pub fn set_aside_if_dropped(config: &Config) {
+    let Some(path) = config.dropped_policy() else { return };
+    match fs::rename(&path, path.with_added_extension("dropped")) {
+        Ok(()) => tracing::info!("no longer following a policy, as the configuration has no policy_keys"),
+        Err(error) => tracing::warn!("cannot set {} aside: {error}", path.display()),
+    }
 }
 
 /// Hands policies to a thread that stores them, so that no slow disk holds up a revocation.
@@ -49,7 +53,7 @@ impl PolicyWriter {
 
     /// Has the configuration's policy stored. The control thread is told how that went.
     pub fn store(&mut self, config: &Config) -> io::Result<()> {
-        let Some((policy, path)) = config.policy.clone().zip(path(config)) else { return Ok(()) };
+        let Some((policy, path)) = config.policy.clone().zip(config.policy_path()) else { return Ok(()) };
         if let Some(policies) = &self.policies {
             return policies.send(policy).map_err(io::Error::other);
         }

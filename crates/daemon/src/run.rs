@@ -89,6 +89,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
     // A daemon that cannot start must not keep the guards from applying, so this comes after all that can fail.
     keeper::maintain(device.as_fd().try_clone_to_owned()?, notes)?;
+    crate::policy_file::set_aside_if_dropped(&config);
     let (inbox, store, traffic) = (daemon.inbox.clone(), daemon.store.clone(), plane.traffic.clone());
     spawn("sweep", &inbox, move |_| sweep(&traffic))?;
     let (unsent, shared) = (unsent.map(|unsent| Unsent { frames, ..unsent }), plane.clone());

@@ -148,3 +148,30 @@ fn a_listed_network_stays_off_the_uplink_from_the_boot_until_it_is_announced() {
     world.until("the network is routed", || world.way(1, "10.50.0.1") == "overlay");
     check(&world);
 }
+
+#[test]
+fn tenants_stay_apart_when_the_policy_is_dropped() {
+    let _turn = together();
+    let mut world = World::new(2, &[(1, 2)]);
+    world.plug(1, 2);
+    let tenants =
+        "[[tenant]]\nname = 'a'\nprefixes = ['10.9.0.1']\n[[tenant]]\nname = 'b'\nprefixes = ['10.9.0.2']";
+    // Runs both nodes for a while, and says whether a ping crosses between the tenants' addresses.
+    let crosses = |world: &mut World| {
+        (1..=2).for_each(|node| world.start(node));
+        world.until("the nodes reach each other", || world.attempt(1, "ping -c1 -W1 fd00:9::2").is_ok());
+        let is_answered = world.attempt(1, "ping -c1 -W2 10.9.0.2").is_ok();
+        (1..=2).for_each(|node| world.crash(node));
+        is_answered
+    };
+    deploy(&world, true, tenants);
+    assert!(!crosses(&mut world));
+    fs::write(world.path(1, "toml"), world.read(1, "toml").replace("policy_keys", "# policy_keys")).unwrap();
+    world.start(1);
+    world.until("it refuses to start", || world.read(1, "log").contains("would lose the tenants"));
+    assert!(!world.reap(1));
+    deploy(&world, false, tenants);
+    assert!(!crosses(&mut world));
+    deploy(&world, false, "");
+    assert!(crosses(&mut world));
+}
