@@ -1,4 +1,5 @@
-//! A node that has just started may have missed a revocation, so it admits nobody until its peers have said what they hold.
+//! A node that has just started, or has been cut off, may have missed a revocation. So it admits nobody until its peers
+//! have said what they hold.
 //!
 //! It cannot tell a dead peer from a slow one, and a fleet must be able to start with no policy at all. So the wait is
 //! bounded. It counts from the first answer, since until then the host may have had no network.
@@ -18,6 +19,7 @@ const A_MOMENT: Span = Span::secs(1);
 /// The longest wait for a newer policy that a peer has offered. The largest takes 20 s on a sound tunnel.
 const FOR_A_FETCH: Span = Span::secs(30);
 
+#[derive(Default)]
 pub struct CatchUp {
     /// The names of the peers that get the whole wait, unless all do.
     expected: Option<BTreeSet<String>>,

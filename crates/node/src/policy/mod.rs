@@ -44,6 +44,8 @@ const REVIEW_EVERY: Span = Span::millis(250);
 const FAILURES_AWAITED: u32 = 2;
 /// A withheld greeting that is older than this is not worth handing to the core.
 const GREETING_LIFE: Span = Span::secs(1);
+/// A node that has heard no peer for this long catches up as after a crash. A sole peer's orderly restart is shorter.
+const CUT_OFF_AFTER: Span = Span::secs(4);
 
 pub struct Policies {
     /// The configuration that `own` was made from.
@@ -53,6 +55,9 @@ pub struct Policies {
     started_without: bool,
     neighbours: BTreeMap<LinkId, Neighbour>,
     catch_up: Option<CatchUp>,
+    /// When any peer was last heard, and when one was first heard after the node had last been cut off.
+    last_heard: Time,
+    rejoined: Time,
     /// The names of the peers that were up when the daemon began to stop.
     up_at_stop: BTreeSet<String>,
     fetches: BTreeMap<LinkId, Fetch>,
@@ -96,6 +101,8 @@ impl Policies {
             started_without: own.is_some() && cx.config.policy.is_none(),
             neighbours: BTreeMap::new(),
             catch_up: own.map(|own| CatchUp::new(now, own.digest, handover)),
+            last_heard: now,
+            rejoined: Time(0),
             up_at_stop: BTreeSet::new(),
             fetches: BTreeMap::new(),
             checking: None,
@@ -158,7 +165,9 @@ impl Policies {
     /// Follows a new configuration: ends the epochs of revoked neighbours, and tells the others of a new policy.
     pub fn reconfigure(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
         let old = std::mem::replace(&mut self.config, cx.config.clone());
-        self.own = summary(&cx.config);
+        if std::mem::replace(&mut self.own, summary(&cx.config)).is_none() {
+            self.last_heard = now;
+        }
         self.publish_versions(cx);
         let Some(own) = self.own else { return };
         let serials: BTreeMap<_, _> = peers.iter().map(|(link, peer)| (link, peer.serial)).collect();
@@ -278,9 +287,12 @@ impl Policies {
         let (Some(own), Envelope { link, serial, arrival, .. }) = (self.own, envelope) else {
             return PolicyFrame::decode(datagram).is_none();
         };
+        self.note_contact(cx, now, link);
+        // What has waited in the socket of a frozen process does not tell what its sender holds now.
+        let is_outdated = self.rejoined - arrival.at > GREETING_LIFE;
         if let Some(frame) = PolicyFrame::decode(datagram) {
             let neighbour = self.neighbours.entry(link).or_insert_with(|| Neighbour::new(serial));
-            if !neighbour.is_revoked(self.config.policy.as_deref()) {
+            if !is_outdated && !neighbour.is_revoked(self.config.policy.as_deref()) {
                 self.take_frame(cx, now, peers, link, own, frame);
             }
             return false;
@@ -288,6 +300,9 @@ impl Policies {
         let Some(Introduction { node, is_opening, policy }) = Introduction::decode(datagram) else {
             return true;
         };
+        if is_opening && is_outdated {
+            return false;
+        }
         self.neighbours.entry(link).or_insert_with(|| Neighbour::new(serial)).node = Some(node);
         if is_opening {
             self.hear(now, link, policy);
@@ -300,6 +315,25 @@ impl Policies {
             .entry(link)
             .and_modify(|it| it.withheld = (!is_admitted).then(|| (arrival, datagram.into())));
         is_admitted
+    }
+
+    /// After an outage the tunnels come back in any order, and that to a node which has since been revoked may be the first.
+    fn note_contact(&mut self, cx: &Context, now: Time, link: LinkId) {
+        if self.neighbours.get(&link).is_some_and(|it| it.is_revoked(self.config.policy.as_deref()))
+            || now - std::mem::replace(&mut self.last_heard, now) < CUT_OFF_AFTER
+        {
+            return;
+        }
+        (self.rejoined, self.next_review) = (now, now);
+        let catch_up = self.catch_up.insert(CatchUp::default());
+        // An epoch that has outlasted the silence brings no greeting.
+        if cx.is_up(link) {
+            catch_up.hear_answer(now);
+        }
+        for neighbour in self.neighbours.values_mut().filter(|it| it.offer.is_some()) {
+            neighbour.has_answered = false;
+            neighbour.tell_anew(now);
+        }
     }
 
     fn hear(&mut self, now: Time, link: LinkId, offer: Option<PolicySummary>) {

@@ -828,3 +828,51 @@ fn what_the_policy_lists_is_guarded_though_it_is_never_announced() {
         assert_eq!(guarded_after(|it| it.set(2, "revoked = true")), [false, true, true, true]);
     }
 }
+
+/// Node 4 is cut off from both its peers while node 5 is revoked. Its tunnel to node 5 comes back first, by `lead`.
+/// Gives the number of packets that pass between the two.
+fn exchanged_after_an_outage(is_encrypted: bool, lead: Span) -> usize {
+    let mut fleet = Fleet::running(5, &WHEEL, is_encrypted);
+    [1, 5].into_iter().for_each(|peer| fleet.set_cut(4, peer, true));
+    fleet.set(5, "revoked = true");
+    fleet.hand_over(1, &fleet.write()).unwrap();
+    fleet.network.run_for(Span::secs(6));
+    let streams = fleet.streams_of_the_stolen(&[4]);
+    fleet.set_cut(4, 5, false);
+    fleet.network.run_for(lead);
+    fleet.set_cut(4, 1, false);
+    fleet.network.until("node 4 is back", |it| it.peer(1, "to4").state == PeerState::Up);
+    fleet.arrived(&streams)
+}
+
+#[test]
+fn a_node_that_was_cut_off_catches_up_before_it_admits_a_peer() {
+    for is_encrypted in [false, true] {
+        assert_eq!(exchanged_after_an_outage(is_encrypted, Span::secs(2)), 0);
+    }
+}
+
+/// To node 4 this is just like the death of node 1, after which it must go on with its other peer.
+#[test]
+#[should_panic(expected = "known issue: only the stolen node answers")]
+fn a_node_that_only_the_stolen_one_answers_keeps_it_out() {
+    assert_eq!(
+        exchanged_after_an_outage(true, Span::secs(10)),
+        0,
+        "known issue: only the stolen node answers"
+    );
+}
+
+#[test]
+fn a_node_that_was_cut_off_waits_only_for_silent_peers_and_not_for_long() {
+    for is_encrypted in [false, true] {
+        for (back, within) in [(&[1, 3][..], 3), (&[1], 6)] {
+            let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], is_encrypted);
+            [1, 3].into_iter().for_each(|peer| fleet.set_cut(2, peer, true));
+            fleet.network.run_for(Span::secs(30));
+            back.iter().for_each(|&peer| fleet.set_cut(2, peer, false));
+            fleet.network.run_for(Span::secs(within));
+            assert_eq!(fleet.network.status(2).reachable, back.len());
+        }
+    }
+}
