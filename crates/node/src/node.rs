@@ -560,7 +560,7 @@ impl Node {
             Errand::Senders { link, limit } => Answer::Senders(self.view().senders(now, link, limit)),
             Errand::Heirs { node } => Answer::Heirs(self.view().heirs(now, NodeId(node))),
             Errand::Replies => Answer::Replies(self.view().replies(now)),
-            Errand::Policy => Answer::PolicyStatus(self.policies.status(&self.peers)),
+            Errand::Policy => Answer::PolicyStatus(self.policies.status(now, &self.peers)),
             Errand::Underlay => Answer::Underlay(self.view().underlay()),
             Errand::Known => Answer::Known(self.view().known_ids()),
             Errand::Turn { drain, seconds } => {

@@ -49,6 +49,8 @@ pub struct PolicyStatus {
     pub conflicting_peers: Vec<String>,
     /// The ids of their nodes.
     pub conflicting_ids: Vec<u16>,
+    /// The ids of the neighbours that are running, but have no tunnel up because they hold other revocations.
+    pub barred_ids: Vec<u16>,
     /// How many peers have not said, since the start, which policy they hold.
     pub silent_peers: usize,
 }

@@ -137,8 +137,10 @@ fn survey(daemon: &dyn Daemon, policy: &Policy) -> anyhow::Result<Survey> {
         .map_err(|why| anyhow!("{here} refuses the policy: {why}"))?;
     let (routes, map) = (control::ask(daemon, &Request::Routes, DEFAULT_TIMEOUT)?, census(daemon, false)?);
     let end = daemon.now() + DEFAULT_TIMEOUT;
-    let conflicting =
-        held.iter().flat_map(|it| cut_off_by_conflict(daemon, &map, &hex(it.digest), end)).collect();
+    let conflicting = held
+        .iter()
+        .flat_map(|it| cut_off_by_conflict(daemon, &map, &hex(it.digest), end).conflicting)
+        .collect();
     Ok(Survey { status, routes, map, held, conflicting })
 }
 

@@ -209,15 +209,18 @@ impl<'a> Confirmations<'a> {
         })
     }
 
-    /// Marks the nodes that are unreachable because their policy of the same version revokes others.
+    /// Marks the nodes that are unreachable because their policy revokes others.
     fn find_the_barred(&mut self, daemon: &dyn Daemon, map: &FleetMap, end: Instant) {
-        for id in cut_off_by_conflict(daemon, map, &hex(self.policy.digest), end + ASK_FOR) {
-            if let Some(lack @ (Reason::Unreachable, _)) = self.lacks.get_mut(&id) {
-                let version = self.policy.version;
-                *lack = (
-                    Reason::Conflict,
-                    format!("it holds a different policy of version {version}; apply a later one"),
-                );
+        let cut_off = cut_off_by_conflict(daemon, map, &hex(self.policy.digest), end + ASK_FOR);
+        let version = self.policy.version;
+        for (id, lack) in self.lacks.iter_mut().filter(|(_, lack)| lack.0 == Reason::Unreachable) {
+            if cut_off.conflicting.contains(id) {
+                let why = format!("it holds a different policy of version {version}; apply a later one");
+                *lack = (Reason::Conflict, why);
+            } else if cut_off.barred.contains(id) {
+                let why = "it is running, but is cut off as it holds other revocations and has not taken this policy; \
+                           `neap status` on it, or on its neighbour, gives the reason and the remedy";
+                *lack = (Reason::Refused, why.into());
             }
         }
     }

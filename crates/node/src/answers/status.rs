@@ -86,7 +86,7 @@ impl View<'_> {
             id: self.cx.config.id.0,
             version: env!("CARGO_PKG_VERSION").into(),
             config_version: Some(format!("{:08x}", self.cx.config.version)),
-            policy: self.policies.status(self.peers),
+            policy: self.policies.status(now, self.peers),
             uptime_s: (now - self.cx.started).as_secs(),
             device: self.cx.config.device.clone(),
             public_key: self.cx.config.encryption.key.as_ref().map(|key| key.public.to_string()),

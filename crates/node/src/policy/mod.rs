@@ -236,8 +236,8 @@ impl Policies {
         cx.router.set_versions(Versions { config: self.config.version, key, policy: self.own.map(|_| held) });
     }
 
-    pub fn status(&self, peers: &Peers) -> Option<PolicyStatus> {
-        let (own, policy) = (self.own?, self.config.policy.as_ref());
+    pub fn status(&self, now: Time, peers: &Peers) -> Option<PolicyStatus> {
+        let (own, policy) = (self.own?, self.config.policy.as_deref());
         let is_rival = |it: PolicySummary| it.version == own.version && it.digest != own.digest;
         let rivals = self.neighbours.iter().filter(|(_, it)| it.offer.is_some_and(is_rival));
         Some(PolicyStatus {
@@ -249,6 +249,11 @@ impl Policies {
             catching_up: self.catch_up.is_some(),
             untrusted: policy.is_some() && own.version == 0,
             refused: self.refused.clone(),
+            barred_ids: self
+                .neighbours
+                .values()
+                .filter_map(|it| Some(it.barred(now, policy, own)?.0))
+                .collect(),
             silent_peers: self.silent(peers).count(),
             conflicting_ids: rivals.clone().filter_map(|(_, it)| Some(it.node?.0)).collect(),
             conflicting_peers: rivals.map(|(&link, _)| peers.get(link).name.clone()).collect(),

@@ -14,6 +14,8 @@ const TRIES_IN_DOUBT: u32 = 6;
 /// A neighbour whose policy did not come, or was refused, is not asked for this long. It doubles with each failure.
 const FIRST_REST: Span = Span::secs(1);
 const LONGEST_REST: Span = Span::secs(60);
+/// A running neighbour greets more often than this while its tunnel is down.
+const GREETS_WITHIN: Span = Span::secs(5);
 
 #[derive(Default)]
 pub struct Neighbour {
@@ -25,6 +27,8 @@ pub struct Neighbour {
     pub has_answered: bool,
     /// What it holds, if it follows a policy.
     pub offer: Option<PolicySummary>,
+    /// When it last said so.
+    heard_at: Time,
     /// Its last greeting, if that was kept from the core.
     pub withheld: Option<(Arrival, Vec<u8>)>,
     /// When it is next told what this node holds, and how often it has been without answering.
@@ -48,7 +52,7 @@ impl Neighbour {
             self.failures = self.failures.min(1);
             self.tell_at = offer.map_or(Time::NEVER, |_| self.tell_at.min(now + COMPARE_EVERY));
         }
-        (self.has_answered, self.offer) = (true, offer);
+        (self.has_answered, self.offer, self.heard_at) = (true, offer, now);
         is_news
     }
 
@@ -67,6 +71,12 @@ impl Neighbour {
             false => (!self.has_answered || self.offer.is_some_and(lacks_revocations))
                 .then_some(PeerState::LacksPolicy),
         }
+    }
+
+    /// Its id, if it has just said that it holds other revocations than this node, and is not revoked itself.
+    pub fn barred(&self, now: Time, policy: Option<&Policy>, own: PolicySummary) -> Option<NodeId> {
+        let differs = self.offer.is_some_and(|it| it.revocations != own.revocations);
+        self.node.filter(|_| differs && now - self.heard_at < GREETS_WITHIN && !self.is_revoked(policy))
     }
 
     /// What it holds, if that is worth fetching.

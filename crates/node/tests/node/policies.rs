@@ -876,3 +876,39 @@ fn a_node_that_was_cut_off_waits_only_for_silent_peers_and_not_for_long() {
         }
     }
 }
+
+/// Only node 4 has the revocation of node 5. The others have a later policy, written without knowing of it.
+fn with_an_overlooked_revocation(is_encrypted: bool) -> Fleet {
+    let mut fleet = Fleet::running(5, &WHEEL, is_encrypted);
+    let first = fleet.write().text();
+    fleet.set_cut(1, 4, true);
+    fleet.set(5, "revoked = true");
+    fleet.hand_over(4, &fleet.write()).unwrap();
+    fleet.network.run_for(Span::secs(15));
+    fs::write(fleet.path("out/fleet.policy"), first).unwrap();
+    fleet.unset("revoked = true");
+    fleet.signing += "\nversion = 3";
+    fleet.hand_over(1, &fleet.write()).unwrap();
+    fleet.set_cut(1, 4, false);
+    fleet.network.run_for(Span::secs(20));
+    fleet
+}
+
+#[test]
+fn a_node_that_is_cut_off_for_refusing_a_policy_is_told_from_a_dead_one() {
+    for is_encrypted in [false, true] {
+        let mut fleet = with_an_overlooked_revocation(is_encrypted);
+        assert_eq!(fleet.lacking(""), [(4, Reason::Refused)]);
+        fleet.network.crash(4);
+        fleet.network.run_for(Span::secs(10));
+        assert_eq!(fleet.lacking(""), [(4, Reason::Unreachable)]);
+    }
+}
+
+/// The others still admit the revoked node, and only the administrator's key can make one policy of the two.
+#[test]
+#[should_panic(expected = "known issue: an overlooked revocation parts the fleet")]
+fn a_node_that_refuses_a_policy_for_lacking_a_revocation_rejoins() {
+    let fleet = with_an_overlooked_revocation(true);
+    assert!(fleet.network.status(4).reachable > 0, "known issue: an overlooked revocation parts the fleet");
+}
