@@ -78,6 +78,8 @@ pub struct Facts {
     pub faults: Faults,
     /// The host's addresses on the interfaces that have a default route.
     pub on_uplinks: Option<Vec<IpAddr>>,
+    /// Where the tunnels of `interface` peers send their outer packets, as far as the kernel tells.
+    pub tunnel_ends: Option<Vec<IpAddr>>,
     /// What to save for [`Inheritance::memory`] and [`Inheritance::guards`].
     pub memory: Option<Memory>,
     pub guards: Option<Vec<IpNet>>,

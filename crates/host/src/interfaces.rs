@@ -17,6 +17,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::netlink::Netlink;
+use super::remotes::Remote;
 use super::route_message::place;
 
 /// The interface group of our TUN device, by which a later run knows it under any name.
@@ -50,6 +51,7 @@ struct Entry {
     is_vrf: bool,
     /// It does more with a frame than pass it on, as a tunnel does.
     is_opaque: bool,
+    remote: Option<Remote>,
     /// The bridge, bond or VRF that it is a port of.
     controller: Option<u32>,
     mtu: u32,
@@ -111,6 +113,12 @@ impl Interfaces {
 
     pub fn is_running(&self, index: u32) -> bool {
         self.all.get(&index).is_some_and(|entry| entry.running)
+    }
+
+    /// The tunnels among the interfaces with these names, each with its index.
+    pub fn remotes(&self, names: BTreeSet<&String>) -> impl Iterator<Item = (u32, Remote)> {
+        let named = self.all.iter().filter(move |(_, entry)| names.contains(&entry.name));
+        named.filter_map(|(&index, entry)| Some((index, entry.remote?)))
     }
 
     pub fn mac(&self, index: u32) -> Option<[u8; 6]> {
@@ -215,6 +223,7 @@ impl Interfaces {
                         LinkAttribute::Mtu(mtu) => entry.mtu = mtu,
                         LinkAttribute::Controller(controller) => entry.controller = Some(controller),
                         LinkAttribute::Other(info) if info.kind() == libc::IFLA_LINKINFO => {
+                            entry.remote = Remote::of(info.value());
                             entry.is_vrf = is_kind(&info, "vrf");
                             entry.is_opaque =
                                 !["veth", "macvlan", "vlan", "bridge"].iter().any(|it| is_kind(&info, it));

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | the order of writes | `reconciler` |
 //! | what the kernel is given | `routes`, `fence`, `backing`, `seal`, `hairpin`, `steering`, `rules`, `exit`, `bypass`, `device`, `neighbours` |
-//! | what the host has of its own | `interfaces`, `mirror`, `on_link`, `subnets`, `ways`, `surroundings`, `overlaps` |
+//! | what the host has of its own | `interfaces`, `remotes`, `mirror`, `on_link`, `subnets`, `ways`, `surroundings`, `overlaps` |
 //! | talking to the kernel | `netlink`, `route_message`, `nftables`, `settings`, `lookup`, `egress` |
 
 mod backing;
@@ -31,6 +31,7 @@ mod on_link;
 mod overlaps;
 mod prefix;
 mod reconciler;
+mod remotes;
 mod route_message;
 mod routes;
 mod rules;

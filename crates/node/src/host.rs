@@ -17,6 +17,8 @@ pub struct HostView {
     pub faults: Faults,
     /// See [`Facts::on_uplinks`].
     pub on_uplinks: Vec<IpAddr>,
+    /// See [`Facts::tunnel_ends`].
+    pub tunnel_ends: Vec<IpAddr>,
     /// The prefixes that must not take the host's default route.
     pub guards: Vec<IpNet>,
     /// The prefixes that `announce_table` has lost, and whether it has lost more than are listed.
@@ -32,6 +34,9 @@ impl HostView {
         self.faults = facts.faults;
         if let Some(addresses) = facts.on_uplinks {
             self.on_uplinks = addresses;
+        }
+        if let Some(addresses) = facts.tunnel_ends {
+            self.tunnel_ends = addresses;
         }
         if let Some(guards) = facts.guards {
             self.guards = guards;

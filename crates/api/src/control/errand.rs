@@ -49,6 +49,8 @@ pub struct Underlay {
     pub addresses: BTreeSet<IpAddr>,
     /// Those on interfaces that have a default route.
     pub on_uplinks: BTreeSet<IpAddr>,
+    /// The far endpoints of its `interface` tunnels that an announced network could draw into the overlay.
+    pub tunnel_ends: BTreeSet<IpAddr>,
     /// The networks that it never routes into the overlay: its LANs, and those in `protect`.
     pub kept_outside: Vec<IpNet>,
 }

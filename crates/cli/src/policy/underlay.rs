@@ -1,7 +1,7 @@
 //! Finds the new networks that would draw the outer packets of `interface` tunnels into the overlay.
 //!
-//! That ends the tunnels, so no later policy can spread to undo it. Neap does not know such a tunnel's endpoint, but
-//! without NAT it is one of the addresses of the host at the far end.
+//! That ends the tunnels, so no later policy can spread to undo it. A node knows the endpoints of its kernel's tunnels.
+//! That of a tunnel in user space is unknown, but without NAT it is one of the addresses of the host at the far end.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -83,6 +83,11 @@ pub fn hazards(daemon: &dyn Daemon, survey: &Survey, policy: &Policy) -> Vec<Str
         survey.map.tunnels.iter().filter_map(|it| Some((it.from_id, it.to_id?))).collect();
     let mut taken = BTreeMap::<_, Vec<_>>::new();
     for (&id, host) in &hosts {
+        for &address in &host.tunnel_ends {
+            if let Some((network, _)) = networks.taking(address).filter(|(_, owners)| !owners.contains(&id)) {
+                taken.entry(network).or_default().push(format!("{address} from {}", name(id)));
+            }
+        }
         for address in &host.addresses | &host.on_uplinks {
             let Some((network, owners)) = networks.taking(address) else { continue };
             // Every gateway has an address in its own LAN, and tunnels seldom end there unless that is its way out too.

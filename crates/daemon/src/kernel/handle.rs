@@ -116,6 +116,7 @@ impl Kernel {
             new = Facts {
                 routed: old.routed,
                 on_uplinks: new.on_uplinks.or(old.on_uplinks),
+                tunnel_ends: new.tunnel_ends.or(old.tunnel_ends),
                 memory: new.memory.or(old.memory),
                 guards: new.guards.or(old.guards),
                 ..new

@@ -175,3 +175,51 @@ fn tenants_stay_apart_when_the_policy_is_dropped() {
     deploy(&world, false, "");
     assert!(crosses(&mut world));
 }
+
+/// Two neighbours with a policy, whose tunnel is VXLAN between 172.16.1.1 and 172.16.2.1 by their default routes.
+/// A second policy has been written, which gives node 2 a network around both.
+fn about_to_announce_the_underlay() -> (World, String) {
+    let mut world = World::new(2, &[(1, 2)]);
+    world.plug_named((1, "uplink"), (2, "uplink"));
+    deploy(&world, true, "");
+    for (near, far) in [(1, 2), (2, 1)] {
+        let script = format!(
+            "set -e; ip link set uplink mtu 1500; ip address add 172.16.{near}.1/24 dev uplink
+            ip address add 169.254.0.{near}/24 dev uplink; ip route add default via 169.254.0.{far}
+            ip link add to{far} up mtu 1420 type vxlan id 1 local 172.16.{near}.1 remote 172.16.{far}.1 dstport 4789"
+        );
+        world.run(near, &script);
+        world.start(near);
+    }
+    world.converge();
+    deploy(&world, true, "config.announce_via_default = ['172.16.0.0/16']");
+    let command = format!("apply {:?} --wait 0", world.path(0, "out/fleet.policy"));
+    (world, command)
+}
+
+#[test]
+fn a_network_around_the_endpoint_of_a_host_that_is_down_must_be_meant() {
+    let _turn = together();
+    let (mut world, apply) = about_to_announce_the_underlay();
+    world.crash(2);
+    world.until("node 2 is lost", || world.status(1).unwrap().reachable == 0);
+    let error = world.try_neap(1, &apply).unwrap_err();
+    assert!(
+        error.contains("tunnel to 172.16.2.1 from node1") && error.contains("Nothing has changed"),
+        "{error}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an announced network takes a tunnel's endpoint")]
+fn a_tunnels_outer_packets_pass_an_announced_network() {
+    let _turn = together();
+    let (world, apply) = about_to_announce_the_underlay();
+    let _ = world.try_neap(1, &format!("{apply} --force"));
+    world.until("the network is the overlay's", || world.way(1, "172.16.9.9") != "default");
+    assert_eq!(
+        world.way(1, "172.16.2.1"),
+        "default",
+        "known issue: an announced network takes a tunnel's endpoint"
+    );
+}

@@ -37,7 +37,7 @@ use crate::seal::{self, Overlay, Seal};
 use crate::steering::{self, Steering};
 use crate::subnets::Subnets;
 use crate::surroundings::{Scene, Surroundings};
-use crate::{hairpin, mirror, rules};
+use crate::{hairpin, mirror, remotes, rules};
 
 const SWEEP_EVERY: Span = Span::secs(5);
 const AUDIT_EVERY: Span = Span::secs(60);
@@ -548,6 +548,10 @@ impl Reconciler {
         let on_uplinks =
             self.interfaces.indices().filter(is_uplink).flat_map(|it| self.interfaces.addresses(it));
         self.facts.on_uplinks = Some(on_uplinks.map(|it| it.addr()).collect());
+        if self.config.follows_policy() {
+            let tunnels = self.config.peers.iter().filter_map(|peer| peer.interface()).collect();
+            self.facts.tunnel_ends = Some(remotes::read(self.interfaces.remotes(tunnels)));
+        }
         if self.routes.backlog() == 0 {
             let (memory, is_main) = (&mut self.memory, self.config.table == MAIN_TABLE);
             memory.backed = self.backing.prefixes().copied().collect();

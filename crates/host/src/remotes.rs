@@ -1,0 +1,139 @@
+//! The addresses to which the kernel's own tunnels send their outer packets.
+//!
+//! They only inform `neap apply`. No route or guard may depend on them, since WireGuard's follows whatever its peer last
+//! sent from, which can be an address in the overlay.
+
+use std::fmt::Debug;
+use std::io;
+use std::net::IpAddr;
+
+use netfilter_core::{
+    Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload, ParseableParametrized,
+};
+use netlink_packet_core::NlasIterator;
+use netlink_packet_generic::ctrl::nlas::GenlCtrlAttrs;
+use netlink_packet_generic::ctrl::{GenlCtrl, GenlCtrlCmd};
+use netlink_packet_generic::{GenlFamily, GenlHeader, GenlMessage};
+use netlink_packet_wireguard::{WireguardAttribute, WireguardCmd, WireguardMessage, WireguardPeerAttribute};
+use netlink_sys::Socket;
+
+#[derive(Clone, Copy)]
+pub enum Remote {
+    Fixed(IpAddr),
+    /// It moves without notice, and must be asked for.
+    WireGuard,
+}
+
+fn attribute(attributes: &[u8], kind: u16) -> Option<&[u8]> {
+    NlasIterator::new(attributes).ok()?.find(|it| it.kind_bare() == kind).map(|it| it.value())
+}
+
+impl Remote {
+    /// Takes the value of an interface's `IFLA_LINKINFO`.
+    pub fn of(link_info: &[u8]) -> Option<Self> {
+        // These are each kind's `IFLA_*_REMOTE` attributes, which VXLAN calls `GROUP`.
+        let kinds: &[u16] = match attribute(link_info, libc::IFLA_INFO_KIND)?.strip_suffix(&[0])? {
+            b"wireguard" => return Some(Self::WireGuard),
+            b"vxlan" => &[2, 16],
+            b"geneve" => &[2, 7],
+            b"gre" | b"gretap" | b"ip6gre" | b"ip6gretap" => &[7],
+            b"sit" | b"ip6tnl" => &[3],
+            b"vti" | b"vti6" => &[5],
+            _ => return None,
+        };
+        let data = attribute(link_info, libc::IFLA_INFO_DATA)?;
+        let bytes = kinds.iter().find_map(|&kind| attribute(data, kind))?;
+        let address =
+            <[u8; 4]>::try_from(bytes).map(IpAddr::from).or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
+        address.ok().map(Self::Fixed)
+    }
+}
+
+/// Takes tunnels, each with its interface's index. One that cannot be read is left out.
+pub fn read(tunnels: impl Iterator<Item = (u32, Remote)>) -> Vec<IpAddr> {
+    let mut family = None;
+    let addresses = |(index, remote)| match remote {
+        Remote::Fixed(address) => Some(vec![address]),
+        Remote::WireGuard => {
+            let family = (*family.get_or_insert_with(|| family_id(WireguardMessage::family_name())))?;
+            let attributes = vec![WireguardAttribute::IfIndex(index)];
+            dump(family, WireguardMessage { cmd: WireguardCmd::GetDevice, attributes }).ok().map(endpoints)
+        }
+    };
+    tunnels.filter_map(addresses).flatten().collect()
+}
+
+fn endpoints(device: Vec<WireguardMessage>) -> Vec<IpAddr> {
+    let peers = device.into_iter().flat_map(|it| it.attributes).flat_map(|it| match it {
+        WireguardAttribute::Peers(peers) => peers,
+        _ => Vec::new(),
+    });
+    let endpoint = |attribute| match attribute {
+        WireguardPeerAttribute::Endpoint(it) => Some(it.ip().to_canonical()),
+        _ => None,
+    };
+    peers.flat_map(|peer| peer.0).filter_map(endpoint).collect()
+}
+
+/// The number of a family of generic netlink, if the kernel has it.
+fn family_id(name: &str) -> Option<u16> {
+    let request = GenlCtrl { cmd: GenlCtrlCmd::GetFamily, nlas: Vec::new() };
+    let (families, name) = (dump(request.family_id(), request).ok()?, GenlCtrlAttrs::FamilyName(name.into()));
+    families.into_iter().find(|it| it.nlas.contains(&name))?.nlas.into_iter().find_map(|it| match it {
+        GenlCtrlAttrs::FamilyId(id) => Some(id),
+        _ => None,
+    })
+}
+
+fn dump<F>(family: u16, request: F) -> io::Result<Vec<F>>
+where
+    F: GenlFamily + Emitable + ParseableParametrized<[u8], GenlHeader> + Debug,
+{
+    let mut request = GenlMessage::from_payload(request);
+    request.set_resolved_family_id(family);
+    let mut request = NetlinkMessage::from(request);
+    request.header.flags = NLM_F_REQUEST | NLM_F_DUMP;
+    request.finalize();
+    let (socket, mut bytes) = (Socket::new(libc::NETLINK_GENERIC)?, vec![0; request.buffer_len()]);
+    request.serialize(&mut bytes);
+    socket.send(&bytes, 0)?;
+    // The kernel has each part ready by the time that it is read, so nothing is ever waited for.
+    socket.set_nonblocking(true)?;
+    let mut answers = Vec::new();
+    loop {
+        let (datagram, _) = socket.recv_from_full()?;
+        let mut rest = &datagram[..];
+        while !rest.is_empty() {
+            let answer = NetlinkMessage::<GenlMessage<F>>::deserialize(rest).map_err(io::Error::other)?;
+            rest = rest.get((answer.header.length as usize).next_multiple_of(4)..).unwrap_or_default();
+            match answer.payload {
+                NetlinkPayload::InnerMessage(message) => answers.push(message.payload),
+                NetlinkPayload::Error(error) => return Err(error.to_io()),
+                _ => return Ok(answers),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use netlink_packet_wireguard::WireguardPeer;
+
+    use super::*;
+
+    #[test]
+    fn a_family_is_found_by_its_name() {
+        assert_eq!(["nlctrl", "no such"].map(family_id), [Some(libc::GENL_ID_CTRL as u16), None]);
+    }
+
+    #[test]
+    fn each_wireguard_peer_that_has_an_endpoint_counts() {
+        let part = |endpoint: &str| {
+            let peer = WireguardPeer(Vec::from_iter(endpoint.parse().map(WireguardPeerAttribute::Endpoint)));
+            let attributes = vec![WireguardAttribute::IfIndex(7), WireguardAttribute::Peers(vec![peer])];
+            WireguardMessage { cmd: WireguardCmd::GetDevice, attributes }
+        };
+        let found = endpoints(["10.0.0.1:1", "", "[fd00::1]:2"].map(part).into());
+        assert_eq!(found, ["10.0.0.1", "fd00::1"].map(|it| it.parse::<IpAddr>().unwrap()));
+    }
+}
