@@ -126,11 +126,8 @@ impl Config {
 
     /// What is allowed, but is unlikely to do what its writer meant.
     pub fn warnings(&self) -> Vec<String> {
-        let of_node =
-            tenants::NODE_CHECKS.map(|check| check(&self.tenants, &self.addresses, &self.networks()));
-        of_node
+        tenants::sharing_a_node(&self.tenants, &self.networks())
             .into_iter()
-            .flatten()
             .chain(tenants::one_sided(&self.tenants))
             .chain(self.routing_warnings())
             .collect()

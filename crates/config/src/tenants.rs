@@ -109,12 +109,8 @@ fn first_overlap<T, N: Ord + Copy>(
     None
 }
 
-/// Takes a node's addresses and the networks that it announces, and warns of what is unlikely to do what was meant.
-type NodeCheck = fn(&[Tenant], &[IpNet], &[IpNet]) -> Option<String>;
-pub(crate) const NODE_CHECKS: [NodeCheck; 2] = [sharing_a_node, foreign_errors];
-
 /// The first two tenants that both have some of one node's networks.
-fn sharing_a_node(tenants: &[Tenant], _: &[IpNet], networks: &[IpNet]) -> Option<String> {
+pub(crate) fn sharing_a_node(tenants: &[Tenant], networks: &[IpNet]) -> Option<String> {
     let is_here = |tenant: &&Tenant| networks.iter().any(|&it| !is_default(it) && tenant.has_part_of(it));
     let mut here = tenants.iter().filter(is_here).map(|it| Plain(&it.name));
     here.next().zip(here.next()).map(|(one, other)| {
@@ -122,21 +118,6 @@ fn sharing_a_node(tenants: &[Tenant], _: &[IpNet], networks: &[IpNet]) -> Option
             "tenants `{one}` and `{other}` both have networks behind this node, and packets between those \
              never enter Neap; keep them apart with the host's firewall"
         )
-    })
-}
-
-/// A host sends its ICMP errors from its first address, and those from a tenant pass only if they are about that tenant.
-fn foreign_errors(tenants: &[Tenant], addresses: &[IpNet], networks: &[IpNet]) -> Option<String> {
-    [true, false].into_iter().find_map(|is_ipv4| {
-        let source = addresses.iter().map(IpNet::addr).find(|it| it.is_ipv4() == is_ipv4)?;
-        let tenant = tenants.iter().find(|it| it.has_part_of(source.into()))?;
-        let mut of_family = networks.iter().filter(|it| it.addr().is_ipv4() == is_ipv4);
-        let foreign = of_family.find(|&it| !tenant.prefixes.iter().any(|own| own.contains(it)))?;
-        Some(format!(
-            "path MTU discovery can fail for {foreign}, as this node's ICMP errors come from {source} of \
-             tenant `{}`; begin `addresses` with one that is in no tenant",
-            Plain(&tenant.name)
-        ))
     })
 }
 

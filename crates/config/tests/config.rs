@@ -354,20 +354,6 @@ fn every_one_sided_entry_of_may_reach_is_told_of() {
 }
 
 #[test]
-fn a_gateway_whose_errors_would_come_from_another_tenant_gets_a_warning() {
-    let warns = |addresses: &str, network: &str| {
-        let node = format!("name = 'a'\nid = 1\naddresses = [{addresses}]\nannounce = ['{network}']");
-        let text = format!("{node}\n[[tenant]]\nname = 'b'\nprefixes = '10.2.0.0/16'");
-        parse(&text).unwrap().warnings().iter().any(|it| it.contains("path MTU discovery"))
-    };
-    assert!(warns("'10.2.0.1', '10.126.0.1'", "10.3.1.0/24"));
-    assert!(warns("'fd00::1', '10.2.0.1'", "0.0.0.0/0"));
-    assert!(!warns("'10.126.0.1', '10.2.0.1'", "10.3.1.0/24"));
-    assert!(!warns("'10.2.0.1'", "10.2.1.0/24"));
-    assert!(!warns("'10.2.0.1'", "fd03::/64"));
-}
-
-#[test]
 fn what_tenants_cannot_do_gets_a_warning() {
     let warnings = |text: &str| parse(text).unwrap().warnings().join("\n");
     let text = with_tenant("name = 'b'\nprefixes = '10.2.0.0/16'\nmay_reach = '10.1.0.5'");

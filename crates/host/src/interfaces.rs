@@ -191,6 +191,12 @@ impl Interfaces {
         others.flat_map(|&index| self.addresses(index)).map(|it| it.addr())
     }
 
+    /// The routable addresses on every interface that is in no VRF.
+    pub fn local_addresses(&self) -> impl Iterator<Item = IpAddr> {
+        let indices = self.indices().filter(|&index| !self.is_in_vrf(index));
+        indices.flat_map(|index| self.addresses(index)).map(|it| it.addr())
+    }
+
     /// The networks on the interfaces that are down.
     pub fn dead_networks(&self) -> impl Iterator<Item = IpNet> {
         let dead = self.all.iter().filter(|&(&index, entry)| !entry.running && !self.is_in_vrf(index));

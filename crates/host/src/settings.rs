@@ -2,6 +2,7 @@
 
 use std::{fs, io};
 
+use neap_packet::UNFORWARDED_HOP_LIMIT;
 use netlink_packet_core::{DefaultNla, NLA_F_NESTED};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::link::{LinkAttribute, LinkMessage};
@@ -23,20 +24,28 @@ const SETTINGS: [(&str, &str, &str); 6] = [
     ("ipv6", "accept_ra", "0"),
 ];
 
-/// Makes the TUN device's. Warns of each that cannot be made, as in a container whose `/proc/sys` is read-only.
+/// Makes the TUN device's.
 pub fn apply(device: &str) {
-    for (version, name, value) in SETTINGS {
-        let file = format!("/proc/sys/net/{version}/conf/{device}/{name}");
-        let outcome = match fs::read_to_string(&file) {
-            Ok(present) if present.trim() == value => Ok(()),
-            Err(error) if error.kind() == io::ErrorKind::NotFound && version == "ipv6" => Ok(()),
-            _ => fs::write(&file, value),
-        };
-        if let Err(error) = outcome {
-            tracing::warn!(
-                "cannot set {file} to {value}: {error}; set net.{version}.conf.default.{name} before the device is made"
-            );
-        }
+    SETTINGS.into_iter().for_each(|setting| make(device, setting));
+}
+
+/// Lets the switch tell the host's own IPv6 packets from forwarded ones: see [`UNFORWARDED_HOP_LIMIT`].
+pub fn raise_hop_limit(device: &str) {
+    make(device, ("ipv6", "hop_limit", &UNFORWARDED_HOP_LIMIT.to_string()));
+}
+
+/// Warns if the setting cannot be made, as in a container whose `/proc/sys` is read-only.
+fn make(device: &str, (version, name, value): (&str, &str, &str)) {
+    let file = format!("/proc/sys/net/{version}/conf/{device}/{name}");
+    let outcome = match fs::read_to_string(&file) {
+        Ok(present) if present.trim() == value => Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound && version == "ipv6" => Ok(()),
+        _ => fs::write(&file, value),
+    };
+    if let Err(error) = outcome {
+        tracing::warn!(
+            "cannot set {file} to {value}: {error}; set net.{version}.conf.default.{name} before the device is made"
+        );
     }
 }
 

@@ -130,6 +130,8 @@ pub struct Filter {
     pub served: Vec<IpNet>,
     /// The broadcast addresses of the host's interfaces.
     pub broadcasts: Vec<IpAddr>,
+    /// The host's own addresses that belong to a tenant.
+    pub in_tenants: Vec<IpAddr>,
     /// Sources that are accepted from any node.
     pub accept_sources: Vec<IpNet>,
     /// The addresses of encrypted peers.

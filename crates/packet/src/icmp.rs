@@ -57,6 +57,23 @@ pub(crate) fn quoted_addresses(packet: &IpPacket<'_>) -> Option<[IpAddr; 2]> {
     IpView::starting(transport.bytes.get(ICMP_HEADER..)?).map(|quote| [quote.source(), quote.destination()])
 }
 
+/// Whether the packet is an error that means the same from any sender. With "time exceeded" the sender is the news.
+pub(crate) fn is_error_from_anywhere(packet: &IpPacket<'_>) -> bool {
+    let [time_exceeded, _] = if packet.is_v4() { TIME_EXCEEDED.v4 } else { TIME_EXCEEDED.v6 };
+    is_error(packet) && packet.transport().bytes[0] != time_exceeded
+}
+
+/// Gives a message another source of the same IP version.
+pub(crate) fn set_source(message: &mut IpPacket<'_>, source: IpAddr) {
+    // Only ICMPv6's checksum covers the addresses.
+    if let (IpAddr::V6(old), IpAddr::V6(new)) = (message.source(), source)
+        && let [_, _, high, low, ..] = message.transport_mut()
+    {
+        [*high, *low] = checksum(&[&[!*high, !*low], &(!old).octets(), &new.octets()]);
+    }
+    message.set_source(source);
+}
+
 pub(crate) fn is_icmp(packet: &IpPacket<'_>) -> bool {
     matches!(packet.transport().protocol, ICMP | ICMP_V6)
 }

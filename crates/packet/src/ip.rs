@@ -129,6 +129,18 @@ impl<'a> IpPacket<'a> {
         capable
     }
 
+    /// The address must be of the packet's IP version. The transport's checksum is left to the caller.
+    pub(crate) fn set_source(&mut self, source: IpAddr) {
+        match source {
+            IpAddr::V4(source) => {
+                let [a, b, c, d] = source.octets();
+                self.set_v4_word(12, [a, b]);
+                self.set_v4_word(14, [c, d]);
+            }
+            IpAddr::V6(source) => self.0[8..24].copy_from_slice(&source.octets()),
+        }
+    }
+
     fn set_v4_word(&mut self, at: usize, word: [u8; 2]) {
         let checksum = internet_checksum::update(self.field(10), &self.0[at..at + 2], &word);
         self.0[at..at + 2].copy_from_slice(&word);

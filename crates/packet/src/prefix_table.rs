@@ -53,6 +53,8 @@ pub struct PrefixTable {
     /// The networks that the host reaches outside the overlay, though a wider prefix may cover them.
     outside: PrefixMap<()>,
     broadcasts: BTreeSet<IpAddr>,
+    /// See [`Filter::in_tenants`].
+    pub(crate) in_tenants: BTreeSet<IpAddr>,
     /// Sources that any node may use.
     unchecked: PrefixMap<()>,
     anycast: BTreeMap<IpAddr, Anycast>,
@@ -200,6 +202,7 @@ impl PrefixTable {
     pub(crate) fn set_filter(&mut self, filter: &Filter) {
         self.outside = filter.attached.iter().chain(&filter.protect).copied().collect();
         self.broadcasts = filter.broadcasts.iter().copied().collect();
+        self.in_tenants = filter.in_tenants.iter().copied().collect();
         self.unchecked = filter.accept_sources.iter().copied().collect();
         self.note_change();
     }

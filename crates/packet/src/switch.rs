@@ -116,7 +116,7 @@ impl Switch {
         output: &mut impl Output,
     ) -> Fate {
         let Ok(mut inner) = IpPacket::parse(packet) else { return Fate::Malformed };
-        let Some(tenancy) = self.recorder.check_tenants(&inner) else {
+        let Some(tenancy) = self.recorder.check_entering(&view.prefixes.in_tenants, &mut inner) else {
             let is_for_the_link = matches!(self.border.enter(view, &inner), Err(Fate::Ignored));
             return if is_for_the_link { Fate::Ignored } else { Fate::Forbidden };
         };

@@ -241,15 +241,10 @@ impl Source<'_> {
             policy = Some((body, signing));
         }
         warnings.extend(tenants::one_sided(&tenants));
-        for check in tenants::NODE_CHECKS {
-            warnings.extend(admitted.iter().find_map(|(config, _)| {
-                Some(format!(
-                    "{}: {}",
-                    Plain(&config.name),
-                    check(&tenants, &config.addresses, &config.networks())?
-                ))
-            }));
-        }
+        warnings.extend(admitted.iter().find_map(|(config, _)| {
+            let warning = tenants::sharing_a_node(&tenants, &config.networks())?;
+            Some(format!("{}: {warning}", Plain(&config.name)))
+        }));
         if texts.iter().any(|text| (text.len() + table.len()) as u64 > MAX_FILE_MIB << 20) {
             return Err(self.error(
                 None,

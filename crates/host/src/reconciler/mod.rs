@@ -37,7 +37,7 @@ use crate::seal::{self, Overlay, Seal};
 use crate::steering::{self, Steering};
 use crate::subnets::Subnets;
 use crate::surroundings::{Scene, Surroundings};
-use crate::{hairpin, mirror, remotes, rules};
+use crate::{hairpin, mirror, remotes, rules, settings};
 
 const SWEEP_EVERY: Span = Span::secs(5);
 const AUDIT_EVERY: Span = Span::secs(60);
@@ -326,14 +326,20 @@ impl Reconciler {
             device.follow(now, by_name.values().find(|it| it.index == index).copied(), setting);
         }
         let attached = self.interfaces.networks(index, &self.faults.suspended);
-        let filter =
-            Filter { attached, broadcasts: self.interfaces.broadcasts(index), ..self.config.filter.clone() };
+        let is_in_tenant =
+            |&it: &IpAddr| self.config.tenants.iter().any(|tenant| tenant.has_part_of(it.into()));
+        let in_tenants = self.interfaces.local_addresses().filter(is_in_tenant).collect();
+        let broadcasts = self.interfaces.broadcasts(index);
+        let filter = Filter { attached, broadcasts, in_tenants, ..self.config.filter.clone() };
         let record = self.subnets.record(&self.config);
         let host = Host { config: self.config.clone(), record, interfaces: by_name, filter };
         self.seal.invalidate();
         if host != self.host {
             if host.filter.attached != self.host.filter.attached {
                 self.surroundings.invalidate();
+            }
+            if self.device.exists() && host.filter.in_tenants.iter().any(IpAddr::is_ipv6) {
+                settings::raise_hop_limit(&self.config.device);
             }
             self.facts.host = Some(host.clone());
             self.host = host;

@@ -1,8 +1,11 @@
 //! One thread's way to check packets against the tenants in force. It takes no lock.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use super::definition::Tenancy;
+use super::own_errors;
 use super::registry::Tenants;
 use super::rules::{TenantRules, Verdict};
 use crate::fragments::Fragment;
@@ -31,11 +34,31 @@ impl Checker {
         if tenants.is_empty() { Some(Tenancy::NONE) } else { self.check_by_rules(tenants, packet) }
     }
 
-    #[inline(never)]
-    fn check_by_rules(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Option<Tenancy> {
+    /// The same for a packet from the host, whose addresses in tenants are `own`. See [`own_errors`].
+    #[inline(always)]
+    pub fn check_entering(
+        &mut self,
+        tenants: &Tenants,
+        own: &BTreeSet<IpAddr>,
+        packet: &mut IpPacket<'_>,
+    ) -> Option<Tenancy> {
+        if !own.is_empty() {
+            self.refresh(tenants);
+            own_errors::fit_source(&self.rules, own, packet);
+        }
+        self.check(tenants, packet)
+    }
+
+    #[inline(always)]
+    fn refresh(&mut self, tenants: &Tenants) {
         if tenants.edition() != self.edition {
             *self = Self::new(tenants);
         }
+    }
+
+    #[inline(never)]
+    fn check_by_rules(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Option<Tenancy> {
+        self.refresh(tenants);
         let verdicts = self.verdicts.get_or_insert_with(PairCache::new);
         let verdict = self.rules.check_with(packet, |vni| {
             let work_out = || self.rules.between([packet.source(), packet.destination()], vni);

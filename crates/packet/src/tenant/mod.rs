@@ -5,11 +5,13 @@
 
 mod checker;
 mod definition;
+mod own_errors;
 mod registry;
 mod rules;
 
 pub(crate) use self::checker::Checker;
 pub(crate) use self::definition::name_key;
 pub use self::definition::{Tenancy, Tenant};
+pub use self::own_errors::UNFORWARDED_HOP_LIMIT;
 pub use self::registry::{TenantTotal, Tenants};
 pub use self::rules::{Denial, TenantRules};

@@ -338,6 +338,16 @@ impl Recorder {
         self.checker.check(&self.traffic.tenants, packet)
     }
 
+    /// The same for a packet from the host, whose addresses in tenants are `own`.
+    #[inline(always)]
+    pub(crate) fn check_entering(
+        &mut self,
+        own: &BTreeSet<IpAddr>,
+        packet: &mut IpPacket<'_>,
+    ) -> Option<Tenancy> {
+        self.checker.check_entering(&self.traffic.tenants, own, packet)
+    }
+
     /// Counts a tenant's packet that has entered the overlay here.
     #[inline]
     pub(crate) fn count_tenant(&self, tenancy: Tenancy, bytes: usize) {

@@ -4,9 +4,10 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use ipnet::IpNet;
-use neap_core::{LinkId, Time};
+use neap_core::{LinkId, Metric, NodeId, Time};
 use neap_packet::{
-    Denial, Fate, IpPacket, Outgoing, Output, Switch, Tenancy, Tenant, TenantRules, Traffic, is_default,
+    DataPacket, Denial, Directory, Fate, Filter, IpPacket, Outgoing, Output, Switch, Tenancy, Tenant,
+    TenantRules, Traffic, View, is_default,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -93,6 +94,46 @@ fn an_error_passes_only_if_it_is_about_a_packet_that_may_pass_and_from_no_third_
         assert!(check(&rules, error.clone()).is_err(), "{addresses:?} about {quoted:?}");
         error[6] = 0x20;
         assert!(check(&rules, error).is_err(), "a first fragment of {addresses:?} about {quoted:?}");
+    }
+}
+
+#[test]
+fn only_the_hosts_own_error_from_a_third_tenants_address_takes_the_quoted_destination_as_its_source() {
+    let tenants =
+        [tenant("a", &["10.0.0.0/24", "fd00::/64"], &[]), tenant("b", &["10.1.0.0/24", "fd01::/64"], &[])];
+    let mut directory = Directory::new(NodeId(2));
+    let in_tenants = ["10.1.0.1", "fd01::1", "10.0.0.2", "fd00::2"].map(|it| it.parse().unwrap()).into();
+    directory.set_filter(&Filter { in_tenants, ..Filter::default() });
+    directory
+        .set_prefixes(NodeId(3), Some(["10.0.0.3/32", "fd00::3/128"].map(|it| it.parse().unwrap()).into()));
+    directory.refresh(Time(0), |_| Metric(1), |_, _| {});
+    let source_sent = |mut packet: Vec<u8>, hops| {
+        let at = if packet[0] >> 4 == 4 { 8 } else { 7 };
+        packet[at] = hops;
+        let (view, mut seen) = (View { prefixes: directory.table(), ..view() }, Seen::default());
+        switch_with(&tenants).1.ingress(Time(0), view, &mut packet, &mut seen);
+        let (_, mut sent) = seen.0.pop()?;
+        Some(IpPacket::parse(DataPacket::parse(&mut sent).unwrap().inner).unwrap().source().to_string())
+    };
+    for ([host, b, host_in_a, client, server], type_at, time_exceeded) in [
+        (["10.1.0.1", "10.1.0.2", "10.0.0.2", "10.0.0.3", "10.0.0.9"], 20, 11),
+        (["fd01::1", "fd01::2", "fd00::2", "fd00::3", "fd00::9"], 40, 3),
+    ] {
+        let from = |source| too_big([source, client], [client, server]);
+        assert_eq!(source_sent(from(host), 255).unwrap(), server);
+        assert_eq!(source_sent(from(host_in_a), 255).unwrap(), host_in_a);
+        assert_eq!(source_sent(from(host), 254).is_none(), host.contains(':'));
+        let mut expired = from(host);
+        expired[type_at] = time_exceeded;
+        for refused in [
+            from(b),
+            expired,
+            udp([host, client]),
+            too_big([host, client], [client, b]),
+            too_big([host, client], [host_in_a, server]),
+        ] {
+            assert_eq!(source_sent(refused, 255), None);
+        }
     }
 }
 
