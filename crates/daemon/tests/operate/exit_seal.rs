@@ -11,6 +11,9 @@ use crate::{NEAP, World, together};
 
 const FLUSH_RULES: &str = "for v in -4 -6; do ip $v rule flush protocol 78; done";
 const FLUSH_ROUTES: &str = "for v in -4 -6; do ip $v route flush proto 78 table all; done";
+/// Deletes the IPv4 rules that keep traffic off the default route without the gate.
+const OPEN: &str =
+    "ip rule flush priority 32765 table 6328; ip rule delete priority 32765 not fwmark 78/254 unreachable";
 const SECOND_TABLE: &str =
     "ip route add default via 30.0.1.2 table 9 && ip route add default via 2b00:1::2 table 9";
 const SOURCE_RULES: &str = "ip rule add from 30.0.1.9 lookup 9 && ip -6 rule add from 2b00:1::9 lookup 9";
@@ -78,6 +81,71 @@ fn nor_does_one_together_with_a_flush_of_the_firewall() {
     world.run(1, &format!("{FLUSH_RULES}; nft flush ruleset"));
     let way = world.connects(Type::DGRAM, None, SERVERS[0]);
     assert_ne!(way, "default", "known issue: both defences can be down at once");
+}
+
+/// Deletes IPv4's rules 25 times under traffic, and gives the packets that have left in the clear.
+///
+/// The kernel empties its cache of routes only some microseconds after it has unlinked a rule. Until then the cache has
+/// the proof that a bound socket has earned.
+fn leaks_by_the_cache(deletion: &str) -> u64 {
+    let _together = together();
+    let world = client("");
+    world.firewall(2, "input", "iifname to1 udp dport 9 counter; iifname to1 udp dport 10 counter");
+    world.neap(1, "reload");
+    world.pause(1);
+    let saved = world.path(1, "rules");
+    let [unbound, bound] =
+        [ANY[0], OUTSIDE[0]].map(|it| world.within(1, || UdpSocket::bind((it, 0)).unwrap()));
+    let script = format!(
+        "set -e; ip rule save > {saved:?}
+        for it in $(seq 25); do {deletion}; ip rule flush protocol 78; ip rule restore < {saved:?}; done"
+    );
+    let mut flushes = world.spawn(1, &script);
+    while flushes.0.try_wait().unwrap().is_none() {
+        let _ = bound.send_to(b"x", (SERVERS[0], 10));
+        (0..20).for_each(|_| _ = unbound.send_to(b"x", (SERVERS[0], 9)));
+    }
+    assert!(flushes.0.wait().unwrap().success());
+    let counted = world.counted(2);
+    assert!(counted[1] > 0, "the bound socket was refused");
+    counted[0]
+}
+
+#[test]
+fn nor_does_a_flush_of_the_rules_that_follows_one_of_the_routes() {
+    assert_eq!(leaks_by_the_cache(FLUSH_ROUTES), 0);
+}
+
+#[test]
+#[ignore = "the race is lost only with a core for the sender and another for the deletions"]
+#[should_panic(expected = "known issue: the cache outlasts the last rule")]
+fn nor_does_a_deletion_of_the_rules_that_leaves_the_gate_to_the_last() {
+    assert!((0..20).all(|_| leaks_by_the_cache(OPEN) == 0), "known issue: the cache outlasts the last rule");
+}
+
+#[test]
+fn a_protected_network_is_reached_without_the_gate() {
+    let _together = together();
+    let world = network("protect = ['20.0.0.2']", "30.0.3.9");
+    world.browses_by_the_exit();
+    world.neap(1, "reload");
+    world.pause(1);
+    world.run(1, "ip rule delete priority 32765 goto 2140000000");
+    assert_eq!(
+        [SERVERS[0], "20.0.0.2"].map(|it| world.connects(Type::DGRAM, None, it)),
+        ["overlay", "default"]
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: the operator's table has no proof")]
+fn a_rule_for_the_uplinks_address_leads_past_an_exit_in_a_table_of_the_operators() {
+    let _together = together();
+    let world = client("table = 78");
+    world.run(1, SOURCE_RULES);
+    world.neap(1, "reload");
+    let way = world.connects(Type::DGRAM, Some((OUTSIDE[0], 0)), SERVERS[0]);
+    assert_eq!(way, "default", "known issue: the operator's table has no proof");
 }
 
 #[test]
@@ -175,7 +243,7 @@ fn so_does_an_ipv6_socket_that_a_rule_for_its_source_would_let_out() {
 
 #[test]
 fn so_does_a_socket_that_connects_while_the_gate_leads_nowhere() {
-    check_stray("true", "ip rule delete priority 2140000000; ip rule flush priority 32765 table 6328", 0);
+    check_stray("true", &format!("ip rule delete priority 2140000000; {OPEN}"), 0);
 }
 
 #[test]

@@ -23,12 +23,7 @@ const OURS: u32 = GATED + PRIORITY + 1;
 const TO_EXIT: u32 = GATED + 1_000_000;
 
 /// Adds the gate and the copy to our `rules`. `holes` are the networks that are left to the host's own routes.
-pub fn add(
-    rules: &mut Vec<Rule>,
-    family: AddressFamily,
-    holes: impl Iterator<Item = IpNet>,
-    found: &[Found],
-) {
+pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], found: &[Found]) {
     let theirs = || found.iter().filter(|it| !it.ours && it.priority > 0);
     let needs_proof = theirs().find(|it| it.rule.follows_source());
     let mut first = needs_proof.map_or(PRIORITY + 1, |it| it.priority.min(PRIORITY + 1));
@@ -64,14 +59,14 @@ pub fn add(
     let behind = theirs().filter(|it| it.priority > PRIORITY).map(|it| &it.rule);
     let behind = behind.filter(|it| it.table != 0 && !it.is_inverted);
     let direct = behind.clone().filter(|it| it.marks.mask == 0).map(|it| it.clone().only(Marks::DIRECT));
-    let holes = holes.flat_map(|to| {
+    let to_holes = holes.iter().flat_map(|&to| {
         behind
             .clone()
             .filter(|it| it.to.is_none())
             .map(move |it| Rule { to: Some(to).filter(|it| it.prefix_len() > 0), ..it.clone() })
     });
     let mut last = Vec::from_iter(rules.iter().filter(|it| it.priority.is_none()).map(moved));
-    let rest = last.pop().into_iter().chain(direct).chain(holes).zip(TO_EXIT..);
+    let rest = last.pop().into_iter().chain(direct).chain(to_holes).zip(TO_EXIT..);
     copy.extend(last.into_iter().zip(OURS..).chain(rest).map(|(rule, priority)| rule.at(priority)));
 
     for rule in
@@ -81,6 +76,19 @@ pub fn add(
     }
     rules.insert(0, Rule::jump(GATED).at(gate));
     rules.extend(copy);
+    if family == AddressFamily::Inet {
+        rules.extend(backstop(holes));
+    }
+}
+
+/// The last of our rules before the main table's. They refuse what the copy would, and matter only without the gate.
+///
+/// The kernel empties its cache of routes some microseconds after it has unlinked a rule. If the gate's deletion opened the
+/// way to the default route, a lookup in that time would find it cached with the realm. A flush deletes these after the gate.
+fn backstop(holes: &[IpNet]) -> impl Iterator<Item = Rule> {
+    let to_hole =
+        |&to: &IpNet| Rule { to: Some(to).filter(|it| it.prefix_len() > 0), ..Rule::jump(PRIORITY + 1) };
+    holes.iter().map(to_hole).chain([Rule::refuse().unless(Marks::DIRECT)])
 }
 
 /// Whether these rules keep a socket that has no source from getting the uplink's. Those of 0.3.0 have no gate.

@@ -214,6 +214,7 @@ fn no_rule_is_deleted_in_place_of_another() {
             let is_hit = |it: &&&Found| {
                 let present = write(FAMILIES[host.version], &it.rule).attributes;
                 it.rule.jump.is_some() == later.rule.jump.is_some()
+                    && it.rule.action == later.rule.action
                     && named.iter().all(|it| present.contains(it))
             };
             assert_eq!(ours[..position].iter().find(is_hit), None, "{later:?}");
