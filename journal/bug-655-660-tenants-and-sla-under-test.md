@@ -18,7 +18,7 @@ Three tenants on 12 Mbit/s, in % of what all three delivered. A reload changed t
 
 Weights divide bytes on the tunnel, so small packets deliver less. The TCP was BBR. In further runs, three to five at once, the lone flow that was due 75 got 58, 61, 68, 74 and 75, and with CUBIC 67, 72 and 75. In the worst, BBR's window stayed at 17 KB against 25 in the best. It was not tried on a quiet machine.
 
-**655, not mended: a gateway whose first address is a tenant's breaks path MTU discovery for the others.** Its kernel sends every error from that address, and an error from a third tenant is refused. It now gets a warning.
+**655, not mended: a gateway whose first address is a tenant's breaks path MTU discovery for the others.** Its kernel sends every error from that address, and an error from a third tenant is refused. It got a warning, and was [mended later](bug-655-a-gateways-own-errors.md).
 
 | option | why not |
 |---|---|

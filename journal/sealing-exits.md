@@ -86,3 +86,5 @@ The fixed wait had only hidden that order. Gaps are now looked for before any ro
 
 **640** (seed 1015, two packets) is the kernel's. It unlinks a rule, tells the listeners, and only then empties its cache of routes. If the exit's routes are gone too, a lookup in that instant finds the route that a bound socket left in the cache, with its realm.
 A bare namespace with three rules showed it for 13 packets in 300 deletions. A second gate to a copy without realms would close it for deletions in the usual order only, at twice the rules, and was not built.
+
+**Since then:** a flush [no longer does that](both-defences-down.md).

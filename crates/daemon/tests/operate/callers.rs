@@ -369,6 +369,18 @@ fn ssh_answers_from_outside_with_any_table_even_after_a_flush_while_no_daemon_ru
 }
 
 #[test]
+#[should_panic(expected = "known issue: no rule tells an answer from a call")]
+fn an_announced_address_answers_from_outside_without_nftables() {
+    let _together = together();
+    let (world, _servers) = managed("");
+    until_answered(&world, &SSH_ON_LO);
+    world.pause(1);
+    world.run(1, "nft flush ruleset");
+    until_answered(&world, &SSH);
+    assert!(answers_from_afar(&world, SSH_ON_LO[0]), "known issue: no rule tells an answer from a call");
+}
+
+#[test]
 fn a_client_that_cannot_write_its_nftables_table_uses_the_exit_and_answers_ssh() {
     let _together = together();
     let (mut world, _servers) = managed("");

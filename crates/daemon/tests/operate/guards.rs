@@ -412,6 +412,21 @@ fn the_nodes_own_ipv6_address_is_refused_while_the_device_is_down() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: both defences can be down at once")]
+fn a_host_without_an_exit_leaks_nothing_when_its_routes_and_its_firewall_are_flushed() {
+    let _together = together();
+    let world = star(["", "", BRANCH]);
+    let wire = Wire::tap(&world, 1);
+    world.until("the branch is routed", || world.way(1, HOST) == "overlay");
+    world.until("it is sealed", || world.run(1, "nft list ruleset").contains("10.70.0.0"));
+    world.pause(1);
+    world.run(1, "ip route flush proto 78");
+    assert_eq!(wire.carries(&world, 1, &[HOST]), [false]);
+    world.run(1, "nft flush ruleset");
+    assert_eq!(wire.carries(&world, 1, &[HOST]), [false], "known issue: both defences can be down at once");
+}
+
+#[test]
 fn what_an_untried_router_sends_back_for_a_dead_branch_goes_no_further() {
     assert_eq!(visits_by_an_untried_router(), 2);
 }
@@ -939,9 +954,8 @@ fn what_a_router_behind_a_tunnel_sends_back_for_a_dead_branch_goes_no_further() 
     assert_eq!(world.way(1, &format!("{HOST} from 10.9.0.2 iif wg")), "overlay");
 }
 
-#[test]
-fn a_guard_whose_owner_a_daemon_without_state_cannot_know_stays_until_it_is_forgotten() {
-    let _together = together();
+/// Node 3 has withdrawn its branch while node 1 was down, and node 1 has come back without its state.
+fn withdrawn_unheard() -> World {
     let mut world = star(["", "", BRANCH]);
     world.stop(1);
     fs::remove_dir_all(world.path(1, "state")).unwrap();
@@ -951,6 +965,24 @@ fn a_guard_whose_owner_a_daemon_without_state_cannot_know_stays_until_it_is_forg
     world.until("the new list is in force", || world.routes_to(1, "10.71.0.0/24"));
     assert_eq!(world.way(1, "10.72.0.7"), "default", "the host has no default route");
     world.until("the wait for its node is over", || world.way(1, HOST) != "overlay");
+    world
+}
+
+#[test]
+#[should_panic(expected = "known issue: only the state says whose a guard is")]
+fn a_prefix_that_is_withdrawn_while_a_daemon_without_state_is_down_loses_its_guard() {
+    let _together = together();
+    assert_eq!(
+        withdrawn_unheard().way(1, HOST),
+        "default",
+        "known issue: only the state says whose a guard is"
+    );
+}
+
+#[test]
+fn a_guard_whose_owner_a_daemon_without_state_cannot_know_stays_until_it_is_forgotten() {
+    let _together = together();
+    let world = withdrawn_unheard();
     let guard = world.run(1, "ip route show proto 78 type unreachable exact 10.70.0.0/24");
     assert!(!guard.is_empty(), "the guard is gone");
     world.neap(1, "forget 10.70.0.0/24");

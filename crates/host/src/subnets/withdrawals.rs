@@ -60,4 +60,16 @@ mod tests {
         assert_eq!(named(&[a], &[]), [c]);
         assert_eq!(withdrawals.hidden_by(PrefixDigest::default()), []);
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: a record names only the last withdrawals")]
+    fn every_withdrawal_is_named_beside_a_full_digest() {
+        let own = BTreeSet::from_iter(
+            (0..300).map(|it| IpNet::new_assert([0xfd00, 0, 0, 0, 0, 0, 0, it].into(), 128)),
+        );
+        let mut withdrawals = Withdrawals { own, recent: Vec::new() };
+        withdrawals.review(BTreeSet::new(), &BTreeSet::new());
+        let named = withdrawals.hidden_by(PrefixDigest([0xff; 32]));
+        assert_eq!(named.len(), 300, "known issue: a record names only the last withdrawals");
+    }
 }
