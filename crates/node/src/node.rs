@@ -426,7 +426,6 @@ impl Node {
                 tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
                 addresses: old.addresses.clone(),
                 tcp_mtu: old.tcp_mtu,
-                mtu: old.mtu,
                 awaited,
             }));
         }

@@ -30,7 +30,7 @@ fn cost(traffic: &Arc<Traffic>, thread: u8, nodes: u32, is_egress: bool) -> f64 
                 Header { options: Stamp { block, sent: now.0 as u32 / 32 }.write(&mut room), ..header };
             recorder.count_arrival(now, placed.dest, header, packet, Fate::Delivered);
         } else {
-            black_box(recorder.count_departure(now, &placed, packet, true));
+            black_box(recorder.count_departure(now, &placed, packet));
         }
         if number % BATCH == 0 {
             recorder.flush();

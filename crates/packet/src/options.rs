@@ -153,7 +153,7 @@ impl Sequence {
     pub const SIZE: usize = 10;
 }
 
-/// The option by which the egress measures loss, delay and gaps. Every packet that has room carries one.
+/// The option by which the egress measures loss, delay and gaps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stamp {
     pub block: BlockId,

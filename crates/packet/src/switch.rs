@@ -134,9 +134,8 @@ impl Switch {
         match self.next_hop(view, dest, trail, Waypoints::Chosen(placed.links)) {
             Ok(Some((link, tag, waypoints))) => {
                 let priority = placed.class.priority();
-                let (has_room, mut room) =
-                    (inner.bytes().len() + Stamp::SIZE < view.mtu.into(), [0; Stamp::SIZE]);
-                let (path, stamp) = self.recorder.count_departure(now, &placed, &inner, has_room);
+                let (path, stamp) = self.recorder.count_departure(now, &placed, &inner);
+                let mut room = [0; Stamp::SIZE];
                 let mut options = stamp.map_or(Options::NONE, |stamp| stamp.write(&mut room));
                 if let Some(all) = &mut protection {
                     all.add(options);

@@ -15,6 +15,4 @@ pub struct View<'a> {
     pub addresses: &'a [IpAddr],
     /// TCP that enters or leaves the overlay here is asked to send no larger packets.
     pub tcp_mtu: u16,
-    /// The device's MTU. A packet is stamped only if it stays within this, so a stamp never has it cut into pieces.
-    pub mtu: u16,
 }

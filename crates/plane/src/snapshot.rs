@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use neap_config::Config;
 use neap_core::Table;
-use neap_packet::{PrefixTable, View};
+use neap_packet::{Stamp, PrefixTable, View};
 
 use crate::awaited::Awaited;
 use crate::tunnel::Tunnels;
@@ -18,7 +18,6 @@ pub struct Snapshot {
     pub tunnels: Arc<Tunnels>,
     pub addresses: Arc<[IpAddr]>,
     pub tcp_mtu: u16,
-    pub mtu: u16,
     pub awaited: Arc<Awaited>,
 }
 
@@ -30,8 +29,8 @@ impl Snapshot {
             prefixes: Arc::default(),
             tunnels: Arc::default(),
             addresses: config.addresses.iter().map(|address| address.addr()).collect(),
-            tcp_mtu: config.tcp_mtu,
-            mtu: config.mtu,
+            // An operator may have fitted `mtu` to a tunnel exactly, so TCP leaves room for a stamp and its length byte.
+            tcp_mtu: config.tcp_mtu.min(config.mtu - 1 - Stamp::SIZE as u16),
             awaited: Arc::default(),
         }
     }
@@ -42,7 +41,20 @@ impl Snapshot {
             prefixes: &self.prefixes,
             addresses: &self.addresses,
             tcp_mtu: self.tcp_mtu,
-            mtu: self.mtu,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tcp_leaves_room_for_a_stamp_within_the_mtu() {
+        let tcp_mtu = |line: &str| {
+            let text = format!("name = 'a'\nid = 1\naddresses = ['10.9.0.1']\n{line}");
+            Snapshot::empty(&Config::parse("neap.toml".as_ref(), &text).unwrap()).tcp_mtu
+        };
+        assert_eq!(["", "mtu = 1400"].map(tcp_mtu), [1320, 1392]);
     }
 }

@@ -84,6 +84,7 @@ pub enum Reason {
     ClocksUnsteady,
     ClockStep,
     HostDrops,
+    /// Only stored minutes have it, from builds that left full-size packets unstamped.
     TooLarge,
     TooMany,
     HostLate,

@@ -50,10 +50,7 @@ fn reasons(outcome: &Outcome) -> impl Iterator<Item = Reason> {
         Unknown::Uncounted(Uncounted::OldRelay) => Reason::OldVersion,
     });
     let is_untimed = outcome.delays.packets() < (outcome.packets - outcome.lost).into();
-    // Large packets may fare worse than the others, and a hundredth of all is enough to decide the p99.
-    let is_partial = outcome.unstamped > outcome.packets / 100;
-    let others = [(is_untimed, Reason::ClocksUnsteady), (is_partial, Reason::TooLarge)];
-    others.into_iter().filter_map(|(holds, reason)| holds.then_some(reason)).chain(unknown)
+    is_untimed.then_some(Reason::ClocksUnsteady).into_iter().chain(unknown)
 }
 
 fn figures(outcome: &Outcome) -> Figures {
@@ -61,7 +58,7 @@ fn figures(outcome: &Outcome) -> Figures {
         outcome.delays.quantile(0.5).is_some_and(|median| outcome.skew > LEAST_SKEW.max(median / 20));
     Figures {
         packets: outcome.packets.into(),
-        unknown_packets: u64::from(outcome.unstamped) + outcome.unknown.map_or(0, |it| u64::from(it.0)),
+        unknown_packets: outcome.unknown.map_or(0, |it| u64::from(it.0)),
         lost: outcome.lost.into(),
         lost_before_repair: outcome.lost_before_repair.into(),
         worst_us: outcome.worst.0,

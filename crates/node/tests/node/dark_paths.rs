@@ -255,10 +255,13 @@ fn the_far_end_reports_loss_gaps_and_delay() {
 }
 
 #[test]
-fn a_stamp_never_makes_a_datagram_larger_than_that_of_a_full_packet() {
-    let mut network = Network::running(2, &[(1, 2)]);
-    let streams = [1314, 1315, 1322].map(|size| network.stream(1, 2, size));
-    network.wire(1, 2).drop_if(|datagram| datagram.bytes[0] == 0x80 && datagram.bytes.len() > 11 + 1350);
+fn a_full_packet_whose_stamp_outgrows_the_tunnel_is_delivered_and_measured() {
+    let mut network = Network::new(2, &[(1, 2)]);
+    network[1].interfaces.get_mut("to2").unwrap().mtu = 48 + 11 + 1350;
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let streams = [1315, 1317, 1322].map(|size| network.stream(1, 2, size));
+    network.wire(1, 2).drop_if(|datagram| datagram.bytes.len() > 11 + 1350);
     network.run_for(Span::secs(9));
     assert_eq!(network.lost(&streams), 0);
     assert!(network.why(1, "node2").unwrap().paths[0].deliveries[0].p50_ms.is_some());

@@ -295,14 +295,18 @@ fn hundreds_of_classes_to_one_node_are_each_counted() {
 }
 
 #[test]
-fn a_minute_is_lacking_if_a_few_of_its_packets_are_too_large_to_be_measured() {
+fn full_size_packets_are_measured_when_only_they_are_lost() {
     let (mut network, game) = line();
-    for size in [1350, 100, 100, 100, 100].repeat(50) {
-        network[game].size = size;
-        network.run_for(Span::millis(20));
+    for is_lossy in [false, true, false] {
+        network.wire(2, 3).drop_if(move |it| is_lossy && is_data(it) && it.bytes.len() > 1350);
+        for size in [1322, 100, 1315, 100, 100].repeat(10) {
+            network[game].size = size;
+            network.run_for(Span::millis(20));
+        }
     }
-    let (row, reasons) = finish(&mut network, game);
-    assert_eq!((row.unknown_packets, reasons), (50, vec![Reason::TooLarge]));
+    let (row, lacking) = finish(&mut network, game);
+    assert_exact(&network, game, &row);
+    assert_eq!((row.lost, row.unknown_packets, lacking), (20, 0, vec![]));
 }
 
 #[test]

@@ -28,8 +28,6 @@ const LEAST_SLIP_US: u32 = 300;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Departure {
     Stamped(StreamId),
-    /// It had no room for a stamp.
-    Unstamped,
     /// It had no route.
     Dropped,
 }
@@ -71,8 +69,7 @@ pub struct Outcome {
     pub lost_before_repair: u32,
     /// For each stream, the packets that were sent on it and those that it lost.
     pub streams: Vec<(StreamId, u32, u32)>,
-    /// Further packets, which were too large for a stamp.
-    pub unstamped: u32,
+    /// Further packets, whose fate is not.
     pub unknown: Option<(u32, Unknown)>,
     /// It lacks some delivered packets if the clocks were not in step.
     pub delays: Histogram,
@@ -96,7 +93,6 @@ struct Block {
     stamped_ticks: Ticks,
     dropped: u32,
     dropped_ticks: Ticks,
-    unstamped: u32,
     reported: Option<Box<Reported>>,
 }
 
@@ -158,7 +154,6 @@ impl Block {
             None => Err(Unknown::NoReport),
         };
         let mut outcome = Outcome {
-            unstamped: self.unstamped,
             longest_gap: self.longest_gap(reported.as_deref().ok(), gaps, far),
             ..self.take_dropped(class)
         };
@@ -211,12 +206,12 @@ impl SentBlocks {
         let index = match blocks.iter().rposition(|it| it.period.number == period.number) {
             Some(index) => index,
             None if Some(period.from) > *settled && self.table.reserve() => {
-                let (stamped, stamped_ticks, dropped, dropped_ticks, unstamped, reported) =
+                let (stamped, stamped_ticks, dropped, dropped_ticks, reported) =
                     Default::default();
                 let index = blocks.partition_point(|it| it.period.from < period.from);
                 blocks.insert(
                     index,
-                    Block { period, stamped, stamped_ticks, dropped, dropped_ticks, unstamped, reported },
+                    Block { period, stamped, stamped_ticks, dropped, dropped_ticks, reported },
                 );
                 index
             }
@@ -228,7 +223,6 @@ impl SentBlocks {
                 block.stamped.add(stream, packets);
                 block.stamped_ticks.insert(tick(stamped));
             }
-            Departure::Unstamped => block.unstamped += packets,
             Departure::Dropped => {
                 block.dropped += packets;
                 block.dropped_ticks.insert(tick(stamped));

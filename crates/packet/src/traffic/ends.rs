@@ -38,14 +38,13 @@ impl Traffic {
 }
 
 impl Recorder {
-    /// Counts a packet that enters the overlay here. Returns its label, and its stamp if it `has_room`.
+    /// Counts a packet that enters the overlay here. Returns its label, and its stamp if it is to be measured.
     #[inline]
     pub fn count_departure(
         &mut self,
         now: Time,
         placed: &Placement<'_>,
         packet: &IpPacket<'_>,
-        has_room: bool,
     ) -> (PathLabel, Option<Stamp>) {
         if packet.ttl() < LEAST_TTL {
             self.traffic.ends.low_ttl_flows.note(now, placed.flow.digest());
@@ -55,10 +54,8 @@ impl Recorder {
         if !self.sent.count(now, (placed.dest, id), packet) {
             return (id.path, None);
         }
-        let departure = if has_room { Departure::Stamped(id) } else { Departure::Unstamped };
-        let stamp =
-            self.blocks.depart(&self.traffic.blocks, now, (placed.dest, placed.class.number()), departure);
-        (id.path, has_room.then_some(stamp))
+        let key = (placed.dest, placed.class.number());
+        (id.path, Some(self.blocks.depart(&self.traffic.blocks, now, key, Departure::Stamped(id))))
     }
 
     /// Counts a packet of the host's that is dropped here for want of a route.

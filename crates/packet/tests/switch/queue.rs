@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use neap_core::{LinkId, NodeId, Priority, Span, Time, UNHINDERED};
 use neap_packet::{
     DataPacket, Dissection, FlowQueue, IpPacket, LONGEST_WAIT, Offer, Outgoing, Output, STALE_AFTER, Switch,
-    View,
 };
 
 use crate::common::{udp4, udp6};
@@ -85,15 +84,15 @@ fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Lef
         for flow in flows {
             let count = |at: u64| (at + flow.phase.0) * flow.per_second / 1_000_000;
             for nth in count(now.0 - TICK.0)..count(now.0) {
-                let mut packet = udp6(2, 3, 64, flow.port);
+                // A packet with so low a hop limit gets no stamp, so each has the size that its flow says.
+                let mut packet = udp6(2, 3, 31, flow.port);
                 packet.push((flow.first)(nth));
                 packet.extend(now.0.to_be_bytes());
                 packet.resize(flow.bytes, 0);
                 paced.2 = flow.ingress;
                 (packet[1], packet[6]) = (if flow.ecn { 0x20 } else { 0 }, flow.protocol);
                 packet[4..6].copy_from_slice(&(flow.bytes as u16 - 40).to_be_bytes());
-                // No packet has room for a stamp, so each has the size that its flow says.
-                switch.ingress(now, View { mtu: 0, ..view() }, &mut packet, &mut paced);
+                switch.ingress(now, view(), &mut packet, &mut paced);
                 due = Some(now);
             }
         }
