@@ -17,9 +17,9 @@ use crate::tenants;
 /// The UDP port at both ends of every tunnel that is an interface.
 pub const PORT: u16 = 6327;
 /// It carries IPv6's least MTU inside VXLAN over IPv6, and QUIC's first datagram. Over a tunnel of 1,420 bytes it leaves
-/// room for a trail of 6 nodes. Full packets cross later hops in pieces.
+/// room for a stamp and a trail of 3 nodes. Full packets cross later hops in pieces.
 pub const DEFAULT_MTU: u16 = 1350;
-/// TCP has no need of so much, and sends nearly all full packets. This leaves it room for a trail of 21 nodes.
+/// TCP has no need of so much, and sends nearly all full packets. This leaves it room for a trail of 18 nodes.
 pub(crate) const DEFAULT_TCP_MTU: u16 = 1320;
 pub const DEFAULT_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 6327);
 pub const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;

@@ -406,7 +406,7 @@ impl Node {
             self.records.prefixes_changed(cx, now, peers, prefixes.directory(), &refresh.changes);
             Arc::new(prefixes.directory().table().clone())
         });
-        self.sla.far_ends.publish(cx, now, prefixes);
+        self.sla.far_ends.publish(cx, now, prefixes, &refresh.changes);
         let version = Some(cx.router.table_version());
         if version != self.published_version
             || prefix_table.is_some()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use neap_config::Config;
 use neap_core::Table;
-use neap_packet::{Stamp, PrefixTable, View};
+use neap_packet::{PrefixTable, Stamp, View};
 
 use crate::awaited::Awaited;
 use crate::tunnel::Tunnels;

@@ -45,7 +45,7 @@ pub struct Row {
     /// The packets that were never delivered, and those that would not have been without repair.
     pub lost: u64,
     pub lost_before_repair: u64,
-    /// The same as shares of `packets`. They are missing, and not zero, if the packets that are lacking may have been lost.
+    /// The same as shares of `packets`. They are missing if the packets that are lacking could make them much higher.
     pub loss: Option<f64>,
     pub loss_before_repair: Option<f64>,
     /// The delivered packets whose one-way delay is known.
@@ -57,7 +57,10 @@ pub struct Row {
     /// `skew_ms` if it was not.
     pub skewed_packets: u64,
     pub skew_ms: f64,
+    /// It is missing if a longer gap may have gone unmeasured.
     pub longest_gap_ms: Option<f64>,
+    /// The longest gap that was measured.
+    pub measured_gap_ms: f64,
     /// The minutes in which something is lacking for the site.
     pub lacking_minutes: u64,
 }
@@ -88,6 +91,7 @@ pub enum Reason {
     TooLarge,
     TooMany,
     HostLate,
+    Refused,
 }
 
 impl Reason {
@@ -95,9 +99,8 @@ impl Reason {
         match self {
             Self::Down => "this daemon was not running, or its record is gone",
             Self::Restart => "one end restarted before some packets were reported",
-            Self::Unreachable => {
-                "a node or network there was unreachable; packets that the host refused are not counted"
-            }
+            Self::Unreachable => "a node or network there was unreachable",
+            Self::Refused => "this host may have refused packets, and those cannot be counted",
             Self::NoReport => "the far end sent no report",
             Self::OldVersion => "the far end or a relay runs the old version 0.3.0",
             Self::ClocksUnsteady => "some delays are unknown, as the two ends' clocks were not in step",

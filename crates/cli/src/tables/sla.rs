@@ -67,6 +67,14 @@ pub fn sla(sla: &Sla, zone: &TimeZone) -> String {
             Plain(class)
         ));
     }
+    let is_partial = |it: &&Row| it.lost > 0 && (it.loss.is_none() || it.longest_gap_ms.is_none());
+    for Row { site, class, lost, measured_gap_ms, .. } in sla.rows.iter().filter(is_partial) {
+        lines.push(format!(
+            "{}, {}: a dash means unknown. Lost packets were at least {lost}, and the longest gap at least {measured_gap_ms:.0} ms.",
+            Plain(site),
+            Plain(class)
+        ));
+    }
     if sla.lacking_minutes > 0 {
         lines.push(format!("Minutes that are lacking, wholly or in part: {}.", sla.lacking_minutes));
     }

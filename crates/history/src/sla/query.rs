@@ -17,6 +17,8 @@ use super::{Store, files};
 const DAY: i64 = 24 * 60;
 const LONGEST_SPAN: i64 = 400 * DAY;
 const MOST_LACKING: usize = 1000;
+/// A longest gap is given only if the true one cannot be longer by more than this.
+const GAP_WITHIN_MS: u64 = 10;
 
 fn start_of(minute: i64) -> Timestamp {
     Timestamp::from_second(minute * 60).unwrap_or(Timestamp::MIN)
@@ -33,12 +35,17 @@ fn row((name, site): (&str, &Site), class: &str, figures: &Figures, lacking_minu
     let &Figures { packets, unknown_packets, lost, lost_before_repair, skewed_packets, .. } = figures;
     let (millis, timed_packets) = (|micros: u64| micros as f64 / 1e3, figures.delays.packets());
     let quantile = |share| figures.delays.quantile(share).map(|it| millis(it.0.min(figures.worst_us)));
-    // These reasons leave out the very packets that are the likeliest to be lost, so a loss of none would be a guess.
     let lacks = |reason| site.lacking.contains_key(&reason);
-    let may_hide_loss = lacks(Reason::Unreachable)
-        || unknown_packets > 0 && (lacks(Reason::NoReport) || lacks(Reason::TooLarge));
-    let is_known = packets > 0 && (lost > 0 || !may_hide_loss);
-    let share = |part: u64| (is_known || part > 0).then(|| part as f64 / packets as f64);
+    // These reasons leave out the very packets that are the likeliest to be lost, so a loss of none would be a guess.
+    let is_unreported = lacks(Reason::NoReport) || lacks(Reason::TooLarge);
+    let may_hide_loss = lacks(Reason::Unreachable) || unknown_packets > 0 && is_unreported;
+    // Nor is a loss given that may be too low by over a tenth of itself, and by over 0.01% of all packets.
+    let may_be_far_more = lacks(Reason::Refused)
+        || unknown_packets > (lost / 10).max(packets / 10_000) && (is_unreported || lacks(Reason::Restart));
+    let is_telling = |figure: u64| figure > 0 || packets > 0 && !may_hide_loss;
+    let share = |part: u64| (is_telling(part) && !may_be_far_more).then(|| part as f64 / packets as f64);
+    let gap_ms = figures.longest_gap_ms;
+    let is_gap_known = is_telling(gap_ms.max(lost)) && figures.possible_gap_ms <= gap_ms + GAP_WITHIN_MS;
     Row {
         site: name.into(),
         class: class.into(),
@@ -54,7 +61,8 @@ fn row((name, site): (&str, &Site), class: &str, figures: &Figures, lacking_minu
         worst_ms: (timed_packets > 0).then(|| millis(figures.worst_us)),
         skewed_packets,
         skew_ms: millis(figures.skew_us),
-        longest_gap_ms: (is_known || figures.longest_gap_ms > 0).then_some(figures.longest_gap_ms as f64),
+        longest_gap_ms: is_gap_known.then_some(gap_ms as f64),
+        measured_gap_ms: gap_ms as f64,
         lacking_minutes,
     }
 }

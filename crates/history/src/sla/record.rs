@@ -1,8 +1,8 @@
 //! The stored form of a minute, or of an hour's summary.
 //!
 //! A file is a row of frames. Each has [`MAGIC`], the length and the CRC-32 of its body, and the body, which is a
-//! [`Record`] in postcard's encoding, deflated. A reader skips whatever is no sound frame, so a torn write or a later
-//! version's frame costs only its own minute.
+//! [`Record`] in postcard's encoding, deflated. A list of its rows' possible gaps may follow the record in the body.
+//! A reader skips whatever is no sound frame, so a torn write or a later version's frame costs only its own minute.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -40,7 +40,9 @@ pub(super) struct Record {
 
 impl Record {
     pub fn frame(&self) -> Vec<u8> {
-        let body = compress_to_vec(&postcard::to_stdvec(self).expect("a record has only plain fields"), 3);
+        let rows = self.totals.sites.values().flat_map(|site| site.classes.values());
+        let whole = (self, Vec::from_iter(rows.map(|it| it.possible_gap_ms)));
+        let body = compress_to_vec(&postcard::to_stdvec(&whole).expect("a record has only plain fields"), 3);
         [&MAGIC[..], &(body.len() as u32).to_le_bytes(), &crc32fast::hash(&body).to_le_bytes(), &body]
             .concat()
     }
@@ -68,7 +70,12 @@ fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
     let (&checksum, rest) = rest.split_first_chunk()?;
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(length) as usize)?;
     let body = Some(body).filter(|it| crc32fast::hash(it) == u32::from_le_bytes(checksum))?;
-    Some((postcard::from_bytes(&decompress_to_vec_with_limit(body, MOST_INFLATED).ok()?).ok()?, rest))
+    let body = decompress_to_vec_with_limit(body, MOST_INFLATED).ok()?;
+    let (mut record, gaps) = postcard::take_from_bytes::<Record>(&body).ok()?;
+    let gaps: Vec<u64> = if gaps.is_empty() { Vec::new() } else { postcard::from_bytes(gaps).ok()? };
+    let rows = record.totals.sites.values_mut().flat_map(|site| site.classes.values_mut());
+    rows.zip(gaps).for_each(|(row, gap)| row.possible_gap_ms = gap);
+    Some((record, rest))
 }
 
 pub(super) fn records(mut bytes: &[u8]) -> impl Iterator<Item = Record> {

@@ -171,3 +171,19 @@ fn a_stored_frame_of_the_first_version_is_read() {
     assert_eq!((record.minute, record.watched_us), (HOUR * 60 + 7, 60_000_000));
     assert_eq!((figures.packets, figures.delays.packets(), figures.worst_us), (100, 100, 80_000));
 }
+
+#[test]
+fn a_gap_that_may_have_been_longer_is_unknown_from_the_files_too_until_a_longer_one_is_measured() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    for (minute, longest_gap_ms, possible_gap_ms) in [(0, 100, 4000), (60, 5000, 0)] {
+        let figures = Figures { longest_gap_ms, possible_gap_ms, ..figures(100, 10) };
+        store.note(update(minute, [("lon".into(), "games".into(), figures)]));
+        run(&store, minute + 1..minute + 60);
+    }
+    store.save(true);
+    let store = open(dir.path());
+    run(&store, 120..121);
+    let gaps = [0..1, 0..60, 1..60, 0..61].map(|minutes| ask(&store, minutes).rows[0].longest_gap_ms);
+    assert_eq!(gaps, [None, None, Some(0.0), Some(5000.0)]);
+}

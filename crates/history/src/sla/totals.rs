@@ -23,6 +23,9 @@ pub struct Figures {
     pub skewed_packets: u64,
     pub skew_us: u64,
     pub longest_gap_ms: u64,
+    /// How long a gap may have been that could not be measured. A frame stores it behind its record.
+    #[serde(skip)]
+    pub possible_gap_ms: u64,
 }
 
 impl Figures {
@@ -36,6 +39,7 @@ impl Figures {
         self.skewed_packets += other.skewed_packets;
         self.skew_us = self.skew_us.max(other.skew_us);
         self.longest_gap_ms = self.longest_gap_ms.max(other.longest_gap_ms);
+        self.possible_gap_ms = self.possible_gap_ms.max(other.possible_gap_ms);
     }
 }
 

@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Span, Time};
+use neap_packet::Change;
 use neap_packet::blocks::FarEnd;
 
 use crate::context::Context;
@@ -18,8 +19,10 @@ use crate::saved::Update;
 
 /// A node that has a route is taken off the list when it has had no traffic for this long.
 const IDLE_AFTER: Span = Span::secs(24 * 3600);
-/// The host goes on handing over packets through a shorter loss of a route, so all of those are counted.
+/// A shorter loss of a route is a repair or a restart, and does not make its node count as lost.
 const BRIDGED_FOR: Span = Span::secs(3);
+/// The host hands over a lost node's packets for at least this long, so all of those are counted.
+const HANDED_OVER_FOR: Span = Span::millis(9500);
 /// A poll has been sent and answered within this time of a route's return.
 const STEADY_AFTER: Span = Span::secs(18);
 /// A node's prefixes may lead to it again a little later than its route returns.
@@ -29,17 +32,27 @@ const PREFIXES_RETURN_WITHIN: Span = Span::secs(3);
 struct Used {
     site: String,
     last: Time,
+    /// The classes that this run has sent there.
+    classes: BTreeSet<String>,
     /// As in [`FarEnd`].
     unrouted: Option<Range<Time>>,
     /// The networks that it has withdrawn for now, each with the address of a flow that was going there, if any was.
     withdrawn: BTreeMap<IpNet, Option<IpAddr>>,
-    /// No other node serves one of those addresses.
-    has_stranded_flows: bool,
+    /// The last time in which no node served one of those addresses. That ends at [`Time::NEVER`] while it lasts.
+    stranded: Option<Range<Time>>,
+}
+
+fn lasting_since(time: Option<&Range<Time>>) -> Option<Time> {
+    time.filter(|it| it.end == Time::NEVER).map(|it| it.start)
 }
 
 impl Used {
     fn lost_at(&self) -> Option<Time> {
-        self.unrouted.as_ref().filter(|it| it.end == Time::NEVER).map(|it| it.start)
+        lasting_since(self.unrouted.as_ref())
+    }
+
+    fn stranded_at(&self) -> Option<Time> {
+        lasting_since(self.stranded.as_ref())
     }
 }
 
@@ -93,6 +106,12 @@ impl FarEnds {
         site
     }
 
+    pub fn note_class(&mut self, node: NodeId, class: &str) {
+        if let Some(used) = self.used.get_mut(&node).filter(|it| !it.classes.contains(class)) {
+            used.classes.insert(class.into());
+        }
+    }
+
     pub fn reach_changed(&mut self, cx: &Context, now: Time, node: NodeId) {
         let Some(used) = self.used.get_mut(&node) else { return };
         match (used.lost_at(), cx.routed.contains(&node)) {
@@ -104,7 +123,10 @@ impl FarEnds {
     }
 
     /// Call it before the forwarding plane gets a table without the routes that have gone.
-    pub fn publish(&mut self, cx: &Context, now: Time, prefixes: &Prefixes) {
+    pub fn publish(&mut self, cx: &Context, now: Time, prefixes: &Prefixes, changes: &[(IpNet, Change)]) {
+        if changes.iter().any(|it| it.1 == Change::Suspended) {
+            self.follow_withdrawals(cx, now, prefixes);
+        }
         if !std::mem::replace(&mut self.is_published, true) {
             let lost = self.used.iter().filter(|(_, it)| {
                 it.unrouted.as_ref().is_some_and(|it| now - it.end < PREFIXES_RETURN_WITHIN)
@@ -132,16 +154,35 @@ impl FarEnds {
                 |it: IpNet| Some(targets.range((node, it.network())..=(node, it.broadcast())).next()?.1);
             let known = |&it: &IpNet| (it, used.withdrawn.get(&it).copied().unwrap_or_else(|| target(it)));
             used.withdrawn = directory.suspended(node).iter().map(known).collect();
-            used.has_stranded_flows =
+            let is_stranded =
                 used.withdrawn.values().flatten().any(|&it| directory.table().lookup(it).is_none());
+            match (used.stranded_at(), is_stranded) {
+                (None, true) => used.stranded = Some(now..Time::NEVER),
+                (Some(since), false) => used.stranded = Some(since..now),
+                _ => {}
+            }
         }
     }
 
-    /// The sites for which the host may be refusing packets.
+    /// For each node whose packets the host may have refused in this time: its site, its classes, and how long it had
+    /// been out of reach by then.
+    pub fn refusals(&self, time: Range<Time>) -> impl Iterator<Item = (&str, &BTreeSet<String>, Span)> {
+        let length = move |outage: &Option<Range<Time>>| {
+            outage.as_ref().filter(|it| it.end > time.start).map(|it| it.end.min(time.end) - it.start)
+        };
+        self.used.values().filter_map(move |it| {
+            let unrouted = length(&it.unrouted).filter(|&it| it > HANDED_OVER_FOR);
+            Some((&*it.site, &it.classes, unrouted.max(length(&it.stranded))?))
+        })
+    }
+
+    /// The sites of the nodes that are lost, or that have withdrawn a network in use.
     pub fn unreachable(&self, now: Time) -> impl Iterator<Item = &str> {
         self.used
             .values()
-            .filter(move |it| it.has_stranded_flows || it.lost_at().is_some_and(|at| now - at > BRIDGED_FOR))
+            .filter(move |it| {
+                it.stranded_at().is_some() || it.lost_at().is_some_and(|at| now - at > BRIDGED_FOR)
+            })
             .map(|it| &*it.site)
     }
 

@@ -65,6 +65,7 @@ fn figures(outcome: &Outcome) -> Figures {
         skewed_packets: if is_skewed { outcome.delays.packets() } else { 0 },
         skew_us: if is_skewed { outcome.skew.0 } else { 0 },
         longest_gap_ms: outcome.longest_gap.0 / 1000,
+        possible_gap_ms: outcome.possible_gap.0 / 1000,
         delays: outcome.delays.clone(),
     }
 }
@@ -104,6 +105,7 @@ impl Sla {
             let class =
                 cx.plane.traffic.classes.name_by_number(outcome.class).unwrap_or_else(|| OTHER.into());
             let sent = date(outcome.period.start + (outcome.period.end - outcome.period.start) / 2);
+            self.far_ends.note_class(dest, &class);
             self.note_latest(now, (dest, &class), &outcome);
             update.lacking.extend(reasons(&outcome).map(|reason| (sent, Some(site.clone()), reason)));
             update.figures.push((sent, site, class, figures(&outcome)));
@@ -116,6 +118,11 @@ impl Sla {
         update.lacking.extend(
             self.far_ends.unreachable(now).map(|site| (time, Some(site.into()), Reason::Unreachable)),
         );
+        for (site, classes, outage) in self.far_ends.refusals(then..now) {
+            update.lacking.push((time, Some(site.into()), Reason::Refused));
+            let figures = Figures { possible_gap_ms: outage.0 / 1000, ..Figures::default() };
+            update.figures.extend(classes.iter().map(|it| (time, site.into(), it.clone(), figures.clone())));
+        }
         self.far_ends.tidy(cx, now, prefixes);
         self.latest.retain(|_, it| now - it.period.end < LATEST_KEPT_FOR);
         cx.out.push(Output::Sla(update));

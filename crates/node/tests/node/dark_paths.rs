@@ -251,7 +251,7 @@ fn the_far_end_reports_loss_gaps_and_delay() {
     network.until("the loss is reported", |network| delivery(network).lost > 0);
     let Delivery { lost, longest_gap_ms, p50_ms, worst_ms, .. } = delivery(&network);
     assert_eq!((lost, [p50_ms, worst_ms].map(|ms| ms.unwrap().round())), (5, [10.0, 17.0]));
-    assert!((longest_gap_ms.unwrap() - 60.0).abs() < 8.2);
+    assert_eq!(longest_gap_ms.unwrap().round(), 60.0);
 }
 
 #[test]
@@ -261,6 +261,8 @@ fn a_full_packet_whose_stamp_outgrows_the_tunnel_is_delivered_and_measured() {
     network.start_all();
     network.run_for(Span::secs(10));
     let streams = [1315, 1317, 1322].map(|size| network.stream(1, 2, size));
+    // The kernel sends fragments until the node has noticed.
+    network.run_for(Span::millis(500));
     network.wire(1, 2).drop_if(|datagram| datagram.bytes.len() > 11 + 1350);
     network.run_for(Span::secs(9));
     assert_eq!(network.lost(&streams), 0);

@@ -95,7 +95,7 @@ fn assert_delays(network: &Network, game: StreamId, row: &Row) {
 #[track_caller]
 fn assert_gap(network: &Network, game: StreamId, row: &Row) {
     let seen = longest_gap_ms(network, game);
-    assert!((row.longest_gap_ms.unwrap() - seen).abs() <= 30.0, "a gap of {seen} ms: {row:?}");
+    assert!(row.longest_gap_ms.is_some_and(|it| (it - seen).abs() <= 30.0), "a gap of {seen} ms: {row:?}");
 }
 
 fn longest_gap_ms(network: &Network, game: StreamId) -> f64 {
@@ -204,14 +204,112 @@ fn a_long_outage_is_lacking_although_the_host_refuses_the_packets() {
     assert!(network[game].errors > 10_000 && ask(&network, "lon").lacking_minutes == 6);
     network.run_for(Span::secs(10));
     let (row, lacking) = finish(&mut network, game);
-    // The last block before the cut is never reported, so the gap begins only when the route goes.
-    assert!(
-        (0.0..500.0).contains(&(longest_gap_ms(&network, game) - row.longest_gap_ms.unwrap()))
-            && row.lost > 450,
-        "{row:?}"
-    );
+    assert!((300_000.0..300_300.0).contains(&row.longest_gap_ms.unwrap()) && row.lost > 450, "{row:?}");
+    assert_gap(&network, game, &row);
     assert_delays(&network, game, &row);
-    assert_eq!(lacking, [Reason::Unreachable, Reason::NoReport]);
+    assert_eq!(lacking, [Reason::Unreachable, Reason::NoReport, Reason::Refused]);
+    assert_eq!((row.loss, row.loss_before_repair), (None, None));
+}
+
+/// The loss is within a tenth and the gap within 30 ms, or they are unknown.
+#[track_caller]
+fn assert_right_or_unknown(network: &Network, game: StreamId, row: &Row) {
+    let loss = lost(network, game) as f64 / network[game].sent.len() as f64;
+    assert!(row.loss.is_none_or(|it| (it - loss).abs() <= loss / 10.0), "a loss of {loss}: {row:?}");
+    assert!(row.lost <= lost(network, game) && row.measured_gap_ms <= longest_gap_ms(network, game) + 30.0);
+    if row.longest_gap_ms.is_some() {
+        assert_gap(network, game, row);
+    }
+}
+
+const OUTAGES_MS: [u64; 7] = [300, 2000, 8000, 11_000, 30_000, 62_000, 100_000];
+
+#[test]
+fn a_cut_of_any_length_has_its_gap_and_no_loss_that_is_too_low() {
+    for (outage_ms, every_ms) in OUTAGES_MS.into_iter().flat_map(|it| [(it, 20), (it, 700)]) {
+        let (mut network, game) = line_with(unsynchronise);
+        network[game].every = Span::millis(every_ms);
+        network.run_for(Span::secs(3));
+        cut_for(&mut network, Span::millis(outage_ms + every_ms));
+        network.run_for(Span::secs(20));
+        let (row, _) = finish(&mut network, game);
+        assert_gap(&network, game, &row);
+        assert_right_or_unknown(&network, game, &row);
+        assert_eq!(row.loss.is_some(), outage_ms < 10_000, "{row:?}");
+    }
+}
+
+#[test]
+fn a_far_end_that_crashes_or_withdraws_its_network_gives_no_figure_that_is_too_low() {
+    for (outage_ms, crashes) in OUTAGES_MS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let (mut network, game) = line_to_a_network();
+        if crashes {
+            network.crash(3);
+            network.run_for(Span::millis(outage_ms));
+            network.start(3);
+        } else {
+            set_withdrawn(&mut network, true);
+            network.run_for(Span::millis(outage_ms));
+            set_withdrawn(&mut network, false);
+        }
+        network.run_for(Span::secs(20));
+        let (row, _) = finish(&mut network, game);
+        assert_right_or_unknown(&network, game, &row);
+    }
+}
+
+/// The game goes to a network behind node 3, and has lost a few packets already.
+fn line_to_a_network() -> (Network, StreamId) {
+    let (mut network, game) = line_with(|network| network.configure(3, "announce = ['10.5.0.0/24']"));
+    network[game].address = "10.5.0.1".parse().unwrap();
+    cut_for(&mut network, Span::millis(50));
+    network.run_for(Span::secs(10));
+    (network, game)
+}
+
+fn set_withdrawn(network: &mut Network, is_withdrawn: bool) {
+    network[3].has_lost_its_networks = is_withdrawn;
+    network.reload(3);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart forgets")]
+fn a_withdrawn_network_stays_lacking_after_a_restart() {
+    let (mut network, _) = line_to_a_network();
+    set_withdrawn(&mut network, true);
+    network.run_for(Span::secs(20));
+    assert_eq!(network.status(1).lost_destinations, 1);
+    network.restart(1);
+    network.run_for(Span::secs(20));
+    assert_eq!(network.status(1).lost_destinations, 1, "known issue: a restart forgets what was in use");
+}
+
+#[test]
+#[should_panic(expected = "known issue: other flows hide")]
+fn one_flows_outage_is_a_gap_beside_another_flow_of_its_class() {
+    let (mut network, game) =
+        line_with(|network| network[1].config = network[1].config.replace("'5000'", "'5000', '5001'"));
+    let other = network.stream(1, 3, 500);
+    network.wire(1, 2).drop_if(|it| is_data(it) && it.bytes.len() < 500);
+    network.run_for(Span::millis(300));
+    network.wire(1, 2).drop_if(|_| false);
+    network.run_for(Span::secs(1));
+    network[other].next = Time::NEVER;
+    let (row, _) = finish(&mut network, game);
+    assert_eq!(row.lost, 15);
+    assert!(row.longest_gap_ms.is_none_or(|it| it >= 290.0), "known issue: other flows hide a gap");
+}
+
+#[test]
+#[should_panic(expected = "known issue: packets with a low TTL")]
+fn packets_with_a_low_ttl_are_counted() {
+    let (mut network, game) = line();
+    finish(&mut network, game);
+    (network[game].ttl, network[game].next) = (31, network.now);
+    network.run_for(Span::secs(1));
+    let (row, _) = finish(&mut network, game);
+    let counted = (row.packets + row.unknown_packets) as usize;
+    assert_eq!(counted, network[game].sent.len(), "known issue: packets with a low TTL are left out");
 }
 
 #[test]
@@ -315,13 +413,13 @@ fn a_network_that_its_gateway_withdraws_makes_minutes_lacking_only_if_it_was_in_
         let (mut network, game) = line_with(|network| network.configure(3, "announce = ['10.5.0.0/24']"));
         let other = network.stream_to(1, 3, if is_used { "10.5.0.1" } else { "10.9.0.3" });
         for is_lost in [false, true, false] {
-            network[3].has_lost_its_networks = is_lost;
-            network.reload(3);
+            set_withdrawn(&mut network, is_lost);
             network.run_for(Span::secs(20));
             assert_eq!(network.status(1).lost_destinations, usize::from(is_lost && is_used));
         }
         network[other].next = Time::NEVER;
-        assert_eq!(finish(&mut network, game).1, Vec::from_iter(is_used.then_some(Reason::Unreachable)));
+        let lacking = if is_used { vec![Reason::Unreachable, Reason::Refused] } else { vec![] };
+        assert_eq!(finish(&mut network, game).1, lacking);
     }
 }
 

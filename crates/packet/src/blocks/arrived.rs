@@ -15,7 +15,11 @@ use super::table::{ByStream, Table};
 use crate::Stamp;
 
 /// A block is kept for longer than its ingress asks about it, so one that is not found has never arrived.
-pub(super) const KEPT_FOR: Span = Span::secs(90);
+const KEPT_FOR: Span = Span::secs(90);
+/// If its ingress never asks, the two have been cut apart. The time of the last delivery is then kept for this long.
+const LONGEST_CUT: Span = Span::secs(24 * 3600);
+/// Stands for the silence before a class's first packet. It is the longest that a report can hold.
+const UNKNOWN_SILENCE: Span = Span::millis(u32::MAX as u64);
 /// Virtual clocks that are in step can make a delay seem negative by up to this many microseconds.
 const CLOCK_ERROR: i64 = 1000;
 
@@ -51,6 +55,8 @@ struct Block {
 struct Inbound {
     blocks: Vec<Block>,
     stalls: Stalls,
+    /// Until then it is kept even without blocks.
+    kept_until: Time,
 }
 
 #[derive(Default)]
@@ -103,7 +109,7 @@ impl ArrivedBlocks {
     pub(super) fn add(&self, clock: &BlockClock, run: Arrivals, packets: u32) {
         let Arrivals { at, ingress, stamp: Stamp { block: id, sent: stamped }, arrival } = run;
         let mut shard = self.table.lock(ingress);
-        let Inbound { blocks, stalls } = match shard.entry((ingress, id.class)) {
+        let Inbound { blocks, stalls, .. } = match shard.entry((ingress, id.class)) {
             Entry::Vacant(_) if !self.table.reserve() => return self.note_no_room(run),
             entry => entry.or_default(),
         };
@@ -125,10 +131,9 @@ impl ArrivedBlocks {
             let delay = Span(micros.max(0).cast_unsigned());
             block.report.delays.add(delay, packets.into());
             block.report.worst = block.report.worst.max(delay);
-            // A class's first packet ends a silence of unknown length.
-            let first = Interval { silence: KEPT_FOR, spacing: KEPT_FOR, stall: Span::ZERO };
-            block.resume(tick(stamped), stalls.take(at, at.0.cast_signed() - micros).unwrap_or(first));
         }
+        let first = Interval { silence: UNKNOWN_SILENCE, spacing: UNKNOWN_SILENCE, stall: Span::ZERO };
+        block.resume(tick(stamped), stalls.take(at, at.0.cast_signed() - micros.max(0)).unwrap_or(first));
     }
 
     /// For [`StreamMeter::report_blocks`](neap_core::StreamMeter::report_blocks).
@@ -159,10 +164,14 @@ impl ArrivedBlocks {
         self.uncounted.lock().retain(|_, (at, _)| now - *at < KEPT_FOR);
         for mut shard in self.table.shards() {
             let mut freed = 0;
-            shard.retain(|_, Inbound { blocks, .. }| {
-                freed += blocks.extract_if(.., |it| now - it.began >= KEPT_FOR).count();
-                freed += usize::from(blocks.is_empty());
-                !blocks.is_empty()
+            shard.retain(|_, Inbound { blocks, kept_until, .. }| {
+                for block in blocks.extract_if(.., |it| now - it.began >= KEPT_FOR) {
+                    *kept_until = if block.is_reported { now } else { now + LONGEST_CUT };
+                    freed += 1;
+                }
+                let is_kept = !blocks.is_empty() || now < *kept_until;
+                freed += usize::from(!is_kept);
+                is_kept
             });
             self.table.release(freed);
         }

@@ -32,9 +32,7 @@ impl Gaps {
         let retries = self.outage.filter(|_| is_lost).map_or(Span::ZERO, |outage| SLOWEST + outage * 2);
         let counted = match unrouted {
             _ if silence <= (rhythm * 5 / 4).clamp(STEADY, SLOWEST).max(retries) => Some(silence),
-            Some(unrouted) if unrouted.contains(&last) && sent - unrouted.end <= SLOWEST => {
-                Some(silence - (sent - unrouted.end - STEADY))
-            }
+            Some(unrouted) if unrouted.contains(&last) && sent - unrouted.end <= SLOWEST => Some(silence),
             _ => None,
         };
         match counted {
@@ -139,8 +137,8 @@ mod tests {
         assert_eq!(longest([0, 20, 220, 620, 1420, 3020, 6220, 12_620], 20..7000, 0..0), 6220);
         let sent = |resumes| (0..11_000).step_by(20).chain((resumes..50_000).step_by(20));
         assert_eq!(
-            [30_020, 40_000].map(|at| longest(sent(at), 1000..30_000, 1300..30_000)),
-            [29_040, 10_000]
+            [30_020, 30_600, 40_000].map(|at| longest(sent(at), 1000..30_000, 1300..30_000)),
+            [29_040, 29_620, 10_000]
         );
     }
 

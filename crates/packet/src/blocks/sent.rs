@@ -10,8 +10,7 @@ use neap_core::{
 };
 use parking_lot::Mutex;
 
-use super::arrived::KEPT_FOR;
-use super::clock::{Period, tick};
+use super::clock::{Period, TICK, tick};
 use super::gaps::{Gaps, SLOWEST};
 use super::table::{ByStream, Key, Table};
 
@@ -77,6 +76,15 @@ pub struct Outcome {
     /// See [`InStep::skew`].
     pub skew: Span,
     pub longest_gap: Span,
+    /// How long a gap may have been, if packets of unknown fate were lost.
+    pub possible_gap: Span,
+}
+
+/// A class's outages, if all its packets of unknown fate were delivered, and if all were lost.
+#[derive(Default)]
+struct Outages {
+    certain: Gaps,
+    possible: Gaps,
 }
 
 struct Reported {
@@ -103,7 +111,7 @@ struct Outbound {
     blocks: VecDeque<Block>,
     /// When the last block to be settled began.
     settled: Option<Time>,
-    gaps: Gaps,
+    outages: Outages,
 }
 
 #[derive(Default)]
@@ -113,28 +121,62 @@ pub struct SentBlocks {
     uncounted: Mutex<BTreeMap<NodeId, (Period, u32)>>,
 }
 
+impl Reported {
+    fn stall(&self) -> Span {
+        self.clocks.map_or(Span::ZERO, |_| self.report.stall)
+    }
+
+    /// Adds to an outage how much slower the packet was that ended it in this tick.
+    fn with_lateness(&self, tick: u8, outage: Span) -> Span {
+        let (resumed, late_ms) = self.report.resumed;
+        let late_ms = if resumed == tick && self.clocks.is_some() { late_ms } else { 0 };
+        Span(outage.0.saturating_add_signed(i64::from(late_ms) * 1000))
+    }
+
+    /// The egress's own measure of an outage that ended in this tick, unless that includes a pause of the sender's.
+    fn silence_within(&self, tick: u8, outage: Span) -> Option<Span> {
+        // Without clocks, the lateness is not known.
+        let margin = if self.clocks.is_some() { TICK * 2 } else { SLOWEST };
+        let BlockReport { silence, resumed: (resumed, _), .. } = self.report;
+        let longest = self.with_lateness(tick, outage) + margin;
+        (resumed == tick && silence > Span::ZERO && silence <= longest).then_some(silence)
+    }
+
+    /// Estimates the gap that an outage made, from its length at the sender.
+    fn gap_of(&self, tick: u8, outage: Span) -> Span {
+        let gap = self.with_lateness(tick, outage);
+        // A queue that drops its oldest packets goes on delivering, so its outages are shorter than they seem from here.
+        if self.report.delivered > 0 { gap.min(self.report.silence) } else { gap }
+    }
+}
+
 impl Block {
     fn awaits_report(&self) -> bool {
         self.reported.is_none() && !self.stamped.0.is_empty()
     }
 
-    /// `reported` is `None` if the fate of the stamped packets is unknown. They then end a gap, and begin none.
-    fn longest_gap(&self, reported: Option<&Reported>, gaps: &mut Gaps, far: &FarEnd) -> Span {
+    /// The longest certain gap that ends in this block, and the longest possible one. `reported` is `None` if the fate
+    /// of the stamped packets is unknown.
+    fn gaps(&self, reported: Option<&Reported>, outages: &mut Outages, far: &FarEnd) -> (Span, Span) {
         let survivors = reported.and_then(|it| it.report.survivors.as_ref());
         let delivered = survivors.map_or(&self.stamped_ticks, |it| &it.ticks);
-        let timed = reported.filter(|it| it.clocks.is_some()).map(|it| &it.report);
         let sent =
             |&(tick, _): &(u8, Time)| self.stamped_ticks.contains(tick) || self.dropped_ticks.contains(tick);
-        let outages = self.period.ticks().filter(sent).filter_map(|(tick, time)| {
-            let outage = gaps.take(time, !delivered.contains(tick), far.unrouted.as_ref())?;
-            let late_ms = timed.filter(|it| it.resumed.0 == tick).map_or(0, |it| it.resumed.1);
-            Some(Span(outage.0.saturating_add_signed(i64::from(late_ms) * 1000)))
-        });
-        // A queue that drops its oldest packets goes on delivering, so its outages are shorter than they seem from here.
-        let most = timed.map(|it| it.silence).filter(|&it| it < KEPT_FOR && delivered != &Ticks::default());
-        outages
-            .map(|outage| most.unwrap_or(outage).min(outage))
-            .fold(timed.map_or(Span::ZERO, |it| it.stall), Span::max)
+        let (mut certain, mut possible) = (reported.map_or(Span::ZERO, Reported::stall), Span::ZERO);
+        for (tick, time) in self.period.ticks().filter(sent) {
+            let (is_lost, unrouted) = (!delivered.contains(tick), far.unrouted.as_ref());
+            let least = outages.certain.take(time, is_lost, unrouted);
+            let most = outages.possible.take(time, is_lost || reported.is_none(), unrouted);
+            let mut unexplained = most.filter(|_| most != least).unwrap_or_default();
+            if let Some(least) = least {
+                let silence = reported.and_then(|it| it.silence_within(tick, least.max(unexplained)));
+                let estimate = || reported.map_or(least, |it| it.gap_of(tick, least));
+                certain = certain.max(silence.unwrap_or_else(estimate));
+                unexplained = unexplained - silence.unwrap_or_default();
+            }
+            possible = possible.max(unexplained);
+        }
+        (certain, possible)
     }
 
     /// The packets that had no route need no report.
@@ -143,7 +185,7 @@ impl Block {
         Outcome { class, period, packets: lost, lost, lost_before_repair: lost, ..Outcome::default() }
     }
 
-    fn settle(mut self, class: u16, gaps: &mut Gaps, far: &FarEnd) -> Outcome {
+    fn settle(mut self, class: u16, outages: &mut Outages, far: &FarEnd) -> Outcome {
         let stamped = self.stamped.total();
         let reported = match self.reported.take() {
             Some(it) => match it.uncounted.filter(|_| it.report.survivors.is_some()) {
@@ -153,10 +195,8 @@ impl Block {
             None if far.seems_old => Err(Unknown::Uncounted(Uncounted::OldRelay)),
             None => Err(Unknown::NoReport),
         };
-        let mut outcome = Outcome {
-            longest_gap: self.longest_gap(reported.as_deref().ok(), gaps, far),
-            ..self.take_dropped(class)
-        };
+        let (longest_gap, possible_gap) = self.gaps(reported.as_deref().ok(), outages, far);
+        let mut outcome = Outcome { longest_gap, possible_gap, ..self.take_dropped(class) };
         let Reported { report, clocks, .. } = match reported {
             Ok(reported) => *reported,
             Err(why) => return Outcome { unknown: (stamped > 0).then_some((stamped, why)), ..outcome },
@@ -206,8 +246,7 @@ impl SentBlocks {
         let index = match blocks.iter().rposition(|it| it.period.number == period.number) {
             Some(index) => index,
             None if Some(period.from) > *settled && self.table.reserve() => {
-                let (stamped, stamped_ticks, dropped, dropped_ticks, reported) =
-                    Default::default();
+                let (stamped, stamped_ticks, dropped, dropped_ticks, reported) = Default::default();
                 let index = blocks.partition_point(|it| it.period.from < period.from);
                 blocks.insert(
                     index,
@@ -275,7 +314,7 @@ impl SentBlocks {
         let mut dropped = Vec::new();
         for mut shard in self.table.shards() {
             let (entries, settled_before) = (shard.len(), outcomes.len());
-            shard.retain(|&(dest, class), Outbound { blocks, settled, gaps }| {
+            shard.retain(|&(dest, class), Outbound { blocks, settled, outages }| {
                 let far = far_end(dest);
                 let patience = if far.seems_old { AWAITED_FROM_OLD_VERSION } else { AWAITED_FOR };
                 let is_done = |it: &mut Block| {
@@ -283,19 +322,21 @@ impl SentBlocks {
                 };
                 while let Some(block) = blocks.pop_front_if(is_done) {
                     *settled = Some(block.period.from);
-                    let mut outcome = block.settle(class, gaps, &far);
+                    let mut outcome = block.settle(class, outages, &far);
                     // An outage is measured best by the packet that ends it, but there may never be one.
-                    let unended = gaps.unended().filter(|&it| it > SLOWEST || blocks.is_empty());
+                    let (least, most) = (outages.certain.unended(), outages.possible.unended());
+                    let unended = least.filter(|&it| it > SLOWEST || blocks.is_empty());
                     outcome.longest_gap = outcome.longest_gap.max(unended.unwrap_or_default());
+                    let possible = most.filter(|_| most != least);
+                    outcome.possible_gap = outcome.possible_gap.max(possible.unwrap_or_default());
                     outcomes.push((dest, outcome));
                 }
                 // A dead node's last report is awaited for a minute, which must not hide the loss that is certain.
                 if far.unrouted.as_ref().is_some_and(|it| it.end == Time::NEVER) {
-                    let mut so_far = Gaps::default();
+                    let mut so_far = Outages::default();
                     for block in blocks.iter_mut().filter(|it| now - it.period.until >= COUNTED_WITHIN) {
-                        let longest_gap = block
-                            .longest_gap(None, &mut so_far, &far)
-                            .max(so_far.unended().unwrap_or_default());
+                        let (ended, _) = block.gaps(None, &mut so_far, &far);
+                        let longest_gap = ended.max(so_far.certain.unended().unwrap_or_default());
                         if block.dropped > 0 {
                             dropped.push((dest, Outcome { longest_gap, ..block.take_dropped(class) }));
                         }
@@ -305,7 +346,7 @@ impl SentBlocks {
                     let since = awaited.entry(dest).or_insert(Time::NEVER);
                     *since = oldest.period.from.min(*since);
                 }
-                let resumable = far.unrouted.filter(|_| gaps.unended().is_some()).map(|it| it.end);
+                let resumable = far.unrouted.filter(|_| outages.certain.unended().is_some()).map(|it| it.end);
                 !blocks.is_empty() || resumable.max(*settled).is_some_and(|last| now - last < AWAITED_FOR)
             });
             self.table.release(entries - shard.len() + outcomes.len() - settled_before);
