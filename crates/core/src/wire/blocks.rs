@@ -52,7 +52,7 @@ pub(super) fn put_report(report: &BlockReport, out: &mut Vec<u8>) {
     put_histogram(&report.delays, out);
     out.varint(report.worst.0 / DELAY_STEP.0);
     out.varint(report.stall.0 / STALL_STEP.0);
-    out.varint(report.silence.0 / STALL_STEP.0);
+    out.varint((report.silence + STALL_STEP / 2).0 / STALL_STEP.0);
     out.push(report.resumed.0);
     out.varint(zigzag(report.resumed.1));
     if let Some(survivors) = &report.survivors {

@@ -17,7 +17,11 @@ use crate::network::{HostClock, Network, StreamId};
 use crate::restarts::narrow;
 
 /// Node 1 sends a game of 50 packets a second to node 3, which is in `lon` and 20 ms away.
-fn line_with(configure: impl FnOnce(&mut Network)) -> (Network, StreamId) {
+/// The game begins only after `earlier`.
+fn line_after(
+    configure: impl FnOnce(&mut Network),
+    earlier: impl FnOnce(&mut Network),
+) -> (Network, StreamId) {
     let mut network = Network::new(3, &[(1, 2), (2, 3)]);
     for (from, to) in [(1, 2), (2, 1), (2, 3), (3, 2)] {
         network.wire(from, to).delay = Span::millis(10);
@@ -28,10 +32,15 @@ fn line_with(configure: impl FnOnce(&mut Network)) -> (Network, StreamId) {
     configure(&mut network);
     network.start_all();
     network.run_for(Span::secs(30));
+    earlier(&mut network);
     let game = network.stream(1, 3, 100);
     network[game].every = Span::millis(20);
     network.run_for(Span::secs(10));
     (network, game)
+}
+
+fn line_with(configure: impl FnOnce(&mut Network)) -> (Network, StreamId) {
+    line_after(configure, |_| {})
 }
 
 fn line() -> (Network, StreamId) {
@@ -356,6 +365,48 @@ fn a_step_of_any_hosts_clock_makes_delays_unknown_and_never_wrong() {
         assert_exact(&network, game, &row);
         assert!(lacking == [Reason::ClocksUnsteady] && row.timed_packets > row.packets / 2, "{row:?}");
     }
+}
+
+#[test]
+fn a_relay_that_sets_its_clock_through_a_queue_leaves_delays_right() {
+    for queued in [[(1, 2), (3, 2)], [(2, 1), (2, 3)], [(1, 2), (2, 3)]] {
+        let (mut network, game) = line_after(
+            |_| {},
+            |network| {
+                network.crash(2);
+                queued.into_iter().for_each(|(from, to)| network.wire(from, to).delay = Span::millis(14));
+                network.start(2);
+                network.run_for(Span::secs(4));
+                queued.into_iter().for_each(|(from, to)| network.wire(from, to).delay = Span::millis(10));
+                network.run_for(Span::secs(30));
+            },
+        );
+        let (row, _) = finish(&mut network, game);
+        assert_delays(&network, game, &row);
+    }
+}
+
+#[test]
+fn a_relay_that_restarts_between_clocks_that_have_slipped_leaves_delays_right() {
+    let (mut network, game) = line_after(
+        |_| {},
+        |network| {
+            network.crash(2);
+            network[3].clock.ahead_us += 2000;
+            network.start(2);
+            network.run_for(Span::secs(30));
+        },
+    );
+    let (row, _) = finish(&mut network, game);
+    assert_delays(&network, game, &row);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a standing asymmetry")]
+fn a_tunnel_that_has_always_been_longer_one_way_is_measured() {
+    let (mut network, game) = line_with(|network| network.wire(2, 3).delay = Span::millis(30));
+    let p50 = finish(&mut network, game).0.p50_ms.unwrap();
+    assert!((p50 - 40.0).abs() <= 2.0, "known issue: a standing asymmetry makes 40 ms read as {p50}");
 }
 
 #[test]

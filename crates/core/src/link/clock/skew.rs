@@ -28,6 +28,10 @@ const FIRST_DOUBT: Span = Span::secs(4);
 const LONGEST_DOUBT: Span = Span::secs(600);
 /// A skew that the clocks contradict for this long was measured wrongly, and is measured again.
 const CONTRADICTED_FOR: Span = Span::secs(20);
+/// Virtual clocks may be this many microseconds apart, so a new link's skew is taken to be real only if it is larger.
+const USUAL_SLIP: i64 = 5_000;
+/// For this long after a link's first measurement, a round trip that falls is taken for a queue that has drained.
+const NEW_FOR: Span = Span::secs(10);
 
 /// What a link says of the neighbour's virtual clock. All lengths are in microseconds.
 #[derive(Clone, Copy, Debug)]
@@ -67,6 +71,15 @@ struct Measured {
     half: i64,
 }
 
+/// What a link was like when it was new.
+#[derive(Clone, Copy, Debug, Default)]
+struct Baseline {
+    since: Time,
+    half: i64,
+    /// The part of its skew that was taken to be real.
+    asymmetry: i64,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Skew {
     /// This node's virtual clock.
@@ -84,8 +97,8 @@ pub(crate) struct Skew {
     measured: Option<Measured>,
     /// The skew at the end of the last measurement.
     completed: Option<Measured>,
-    /// The sum of the skew's changes that no change of the round trip has explained. The clocks have made those, as by
-    /// drifting apart during an outage.
+    baseline: Baseline,
+    /// The part of the skew that the clocks have made, as by drifting apart during an outage.
     slip: i64,
     /// The sum and the number of the samples so far, while a measurement is under way.
     measuring: Option<(i64, i64)>,
@@ -160,11 +173,11 @@ impl Skew {
             // The distance changes with this very sample, and the cost must not be wrong in between.
             Some(_) if moved => (self.measured, self.measuring) = (Some(sample), Some((0, 0))),
             Some(old) if self.measuring.is_none() => self.watch(now, old, sample),
-            _ => self.measure(sample),
+            _ => self.measure(now, sample),
         }
     }
 
-    fn measure(&mut self, sample: Measured) {
+    fn measure(&mut self, now: Time, sample: Measured) {
         let (sum, count) =
             self.measuring.map_or((sample.skew, 1), |(sum, count)| (sum + sample.skew, count + 1));
         self.measuring = Some((sum, count)).filter(|_| count < SAMPLES);
@@ -173,13 +186,37 @@ impl Skew {
         if count == SAMPLES && self.measured.is_none_or(differs) {
             self.measured = Some(Measured { skew, ..sample });
         }
-        if count == SAMPLES
-            && let Some(old) = self.completed.replace(Measured { skew, ..sample })
-        {
-            // A path that changes in one direction moves the skew by just as much as half the round trip.
-            let (change, explained) = (skew - old.skew, (sample.half - old.half).abs() * 5 / 4);
-            self.slip += change - change.clamp(-explained, explained);
+        if count == SAMPLES {
+            self.follow_slip(now, Measured { skew, ..sample });
         }
+    }
+
+    fn follow_slip(&mut self, now: Time, new: Measured) {
+        // A path that changes in one direction moves the skew by just as much as half the round trip.
+        let explained = |asymmetry: i64, earlier: i64, half: i64| {
+            let most = (new.half - half).abs() * 5 / 4;
+            asymmetry.clamp(earlier - most, earlier + most)
+        };
+        // The neighbours of a node that restarts take its clock's error for slip. Unless it does so too, that error no
+        // longer cancels along a path through it.
+        let begin = |since, asymmetry: i64| Baseline {
+            since,
+            half: new.half,
+            asymmetry: if asymmetry.abs() > USUAL_SLIP { asymmetry } else { 0 },
+        };
+        let Some(old) = self.completed.replace(new) else {
+            self.baseline = begin(now, new.skew);
+            self.slip = new.skew - self.baseline.asymmetry;
+            return;
+        };
+        let stepped = explained(new.skew - self.slip, old.skew - self.slip, old.half);
+        // A clock that is set while the round trip changes misleads that step. The error ends when the round trip returns.
+        let mut asymmetry = explained(stepped, self.baseline.asymmetry, self.baseline.half);
+        if now - self.baseline.since < NEW_FOR && new.half < self.baseline.half {
+            self.baseline = begin(self.baseline.since, asymmetry);
+            asymmetry = self.baseline.asymmetry;
+        }
+        self.slip = new.skew - asymmetry;
     }
 
     fn watch(&mut self, now: Time, old: Measured, sample: Measured) {
