@@ -207,7 +207,8 @@ impl Control for Memory {
     }
 
     fn has_read(&self, time: Time) -> bool {
-        self.queues.lock().arrived.front().is_none_or(|&(at, _)| at >= time)
+        let Queues { arrived, lagging, .. } = &*self.queues.lock();
+        arrived.iter().chain(lagging).all(|&(at, _)| at >= time)
     }
 
     /// The test looks at [`Plane::due`] before each step.

@@ -42,8 +42,10 @@ enum Stage {
         next_ask: Time,
         answered: BTreeMap<LinkId, Option<Call>>,
     },
-    /// The host's further packets stay in the device, and those that queue behind a pace leave.
+    /// The host's further packets stay in the device, and those that queue behind a pace leave. What arrived before
+    /// the neighbours `paused` is read, since their answers can overtake it on a busy host.
     Flushing {
+        paused: Time,
         until: Time,
     },
     /// The last packets get ahead of the goodbye.
@@ -167,9 +169,11 @@ impl Shutdown {
                     self.handover.calls = calls.into_iter().filter_map(|(_, call)| call).collect();
                     self.leave_host(cx, now, peers);
                     to_remember = Some(ToRemember::Choices);
-                    Stage::Flushing { until: now + QUEUE_EMPTIES }
+                    Stage::Flushing { paused: now, until: now + QUEUE_EMPTIES }
                 }
-                Stage::Flushing { until } if now >= *until || are_queues_empty() => {
+                Stage::Flushing { paused, until }
+                    if now >= *until || are_queues_empty() && cx.plane.has_read(*paused) =>
+                {
                     Stage::HeadStart { until: now + HEAD_START }
                 }
                 Stage::HeadStart { until } if now >= *until => {

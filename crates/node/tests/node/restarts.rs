@@ -428,3 +428,54 @@ fn a_dead_peer_that_has_a_new_endpoint_gets_the_whole_wait() {
     network[1].config = network[1].config.replace(&underlay_address(4).to_string(), "198.19.0.4");
     assert!(time_from_start_to_transit(&mut network) >= Span::secs(3));
 }
+
+#[test]
+#[should_panic(expected = "known issue: nothing holds the packets for a node beyond")]
+fn the_restart_of_a_sole_relay_loses_nothing() {
+    let lost = |tunnels: &[_]| {
+        let mut network = Network::running(4, tunnels);
+        network.run_for(Span::secs(10));
+        let streams = network.streams_between(1, 3);
+        lost_by_restart_of(&mut network, 2, &streams)
+    };
+    let square = [(1, 2), (2, 3), (3, 4), (4, 1)];
+    assert_eq!(lost(&square), 0);
+    assert_eq!(lost(&square[..3]), 0, "known issue: nothing holds the packets for a node beyond");
+}
+
+fn lost_by_restart_of_a_late_reader(lag_ms: u64) -> usize {
+    let mut network = Network::running(2, &[(1, 2)]);
+    let stream = network.stream(2, 1, 4);
+    network.run_for(Span::secs(10));
+    network[1].io.read_data_late(Span::millis(lag_ms));
+    network.restart(1);
+    network.lost(&[stream])
+}
+
+#[test]
+fn a_node_that_is_behind_in_reading_reads_its_last_packets_before_it_exits() {
+    assert_eq!([0, 20, 90].map(lost_by_restart_of_a_late_reader), [0; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a daemon exits with data unread")]
+fn so_does_one_that_is_far_behind() {
+    assert_eq!(lost_by_restart_of_a_late_reader(300), 0, "known issue: a daemon exits with data unread");
+}
+
+#[test]
+#[should_panic(expected = "known issue: catching up overfills a nearly full tunnel")]
+fn catching_up_drops_nothing_on_a_neighbours_tunnel_that_is_nearly_full() {
+    let loses = |mbit| {
+        let mut network = Network::new(2, &[]);
+        network.plug_delayed(&[(1, 2, 25)]);
+        narrow(&mut network, 2, 1, mbit, 100);
+        network.start_all();
+        let streams = [network.stream(2, 1, 1100)];
+        network.run_for(Span::secs(20));
+        assert_eq!(network.lost(&streams), 0, "the load does not fit");
+        (0..40).position(|_| lost_by_restart_of(&mut network, 1, &streams) > 0)
+    };
+    assert_eq!(loses(8.0), None);
+    assert_eq!(loses(5.1), None, "known issue: catching up overfills a nearly full tunnel");
+}
