@@ -151,6 +151,54 @@ fn a_thin_flow_whose_one_size_is_dropped_leaves_by_itself() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: one flow's trouble is lost in its stream")]
+fn a_flow_that_is_damaged_or_mostly_lost_leaves_though_the_others_on_its_path_arrive() {
+    let is_hit = |datagram: &Datagram| is_data_for_3(datagram) && datagram.bytes.len() > 500;
+    let leaves = |others, is_damaged| {
+        let (mut network, _) = diamond();
+        (0..others).for_each(|_| _ = stream_every(&mut network, 3, 200, 20));
+        let hit = stream_every(&mut network, 3, 500, 20);
+        network.run_for(Span::secs(5));
+        let mut turns = (0..4).cycle();
+        match is_damaged {
+            true => network.wire(1, 2).alter(move |it| *it.bytes.last_mut().unwrap() ^= u8::from(is_hit(it))),
+            false => network.wire(1, 2).drop_if(move |it| is_hit(it) && turns.next() != Some(0)),
+        }
+        network.run_for(REPAIR * 2);
+        let next = network[hit].sent.len();
+        network.run_for(Span::secs(1));
+        network[hit].arrived_since(next).count() > 40
+    };
+    assert_eq!([leaves(0, true), leaves(0, false)], [true; 2]);
+    assert_eq!(
+        [leaves(100, true), leaves(100, false)],
+        [true; 2],
+        "known issue: one flow's trouble is lost in its stream"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: padding clears a tunnel that drops only one flow")]
+fn a_flow_does_not_return_to_a_tunnel_that_drops_most_of_it_and_nothing_else() {
+    let lost_after_repair = |is_hit: fn(&Datagram) -> bool| {
+        let (mut network, _) = diamond();
+        let stream = stream_every(&mut network, 3, 500, 20);
+        network.run_for(Span::secs(5));
+        let mut turns = (0..4).cycle();
+        network.wire(1, 2).drop_if(move |it| it.bytes.len() > 500 && is_hit(it) && turns.next() != Some(0));
+        network.run_for(REPAIR);
+        let before = darkness(&network, stream);
+        network.run_for(REPAIR * 2);
+        darkness(&network, stream) > before + Span::millis(100)
+    };
+    assert!(!lost_after_repair(|_| true));
+    assert!(
+        !lost_after_repair(is_data_for_3),
+        "known issue: padding clears a tunnel that drops only one flow"
+    );
+}
+
+#[test]
 fn flows_whose_way_out_fails_do_not_stay_on_the_dark_path() {
     let (mut network, stream) = diamond();
     network.wire(1, 2).drop_if(is_data_for_3);

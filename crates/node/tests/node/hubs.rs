@@ -142,14 +142,14 @@ fn a_host_that_is_seconds_behind_in_reading_keeps_its_tunnels_and_finds_a_cut_on
     assert_eq!(network.status(1).peers_up, 0);
 }
 
-#[test]
-fn a_restart_among_many_prefixes_hands_them_over_and_sends_none_to_the_network_around_it() {
+/// Beyond node 2, each of nodes 3 to 12 announces so many networks inside node 2's.
+fn many_prefixes(each: usize) -> Network {
     let tunnels = Vec::from_iter([(1, 2)].into_iter().chain((3..=12).map(|node| (2, node))));
     let mut network = Network::new(12, &tunnels);
     network.configure(2, "announce = ['100.64.0.0/10']");
     for node in 3..=12 {
         let networks =
-            Vec::from_iter((0..1000).map(|nth| format!("100.{}.{}.{}/28", 64 + node, nth / 4, nth % 4 * 64)));
+            Vec::from_iter((0..each).map(|nth| format!("100.{}.{}.{}/28", 64 + node, nth / 4, nth % 4 * 64)));
         network.configure(node, &format!("announce = {networks:?}\naccept = ['10.9.0.0/24']"));
     }
     network.keep_state(1);
@@ -157,6 +157,36 @@ fn a_restart_among_many_prefixes_hands_them_over_and_sends_none_to_the_network_a
     network.until("the last record is there", |network| {
         (3..=12).all(|node| network.server_of(1, &format!("100.{}.0.1", 64 + node)) == node)
     });
+    network
+}
+
+/// Packets wait for all of this work, which takes no virtual time.
+#[test]
+#[ignore = "measures real time"]
+#[should_panic(expected = "known issue: the directory is built before the first packet")]
+#[expect(clippy::disallowed_methods, reason = "it times the node from outside")]
+fn a_start_takes_hardly_longer_among_many_prefixes() {
+    let [few, more, many] = [1, 2, 1000].map(|each| {
+        let mut network = many_prefixes(each);
+        let start = |_| {
+            network.run_for(Span::secs(1));
+            network.stop(1);
+            let began = std::time::Instant::now();
+            network.start(1);
+            began.elapsed()
+        };
+        (0..5).map(start).min().unwrap()
+    });
+    assert!(more < few * 10, "{more:?}, {few:?}");
+    assert!(
+        many < few * 10,
+        "known issue: the directory is built before the first packet: {many:?}, {few:?}"
+    );
+}
+
+#[test]
+fn a_restart_among_many_prefixes_hands_them_over_and_sends_none_to_the_network_around_it() {
+    let mut network = many_prefixes(1000);
     let streams =
         Vec::from_iter((3..=12).map(|node| network.stream_to(1, node, &format!("100.{}.7.1", 64 + node))));
     network.run_for(Span::secs(1));
@@ -165,4 +195,27 @@ fn a_restart_among_many_prefixes_hands_them_over_and_sends_none_to_the_network_a
     assert_eq!(listed.iter().filter(|&&(_, is_reachable)| is_reachable).count(), 10 * 1000 + 11 * 2 + 1);
     network.start(1);
     assert_eq!(network.lost(&streams), 0);
+}
+
+/// Key work is so slow here that each spoke stands for four hundred.
+#[test]
+#[should_panic(expected = "known issue: packets wait for every neighbour's key exchange")]
+fn a_hubs_restart_holds_packets_no_longer_for_its_many_neighbours() {
+    let longest_wait = |spokes: usize| {
+        let mut network = Network::new(1 + spokes, &[]);
+        network.plug_delayed(&Vec::from_iter((2..=1 + spokes).map(|spoke| (spoke, 1, 1))));
+        network.start_all();
+        network.run_for(Span::secs(3));
+        network[1].key_work_takes = Span::millis(20);
+        let streams = Vec::from_iter((2..=1 + spokes).map(|spoke| network.stream(spoke, 1, 4)));
+        network.restart(1);
+        assert_eq!(network.lost(&streams), 0);
+        streams.iter().map(|&stream| network[stream].longest_wait()).max().unwrap()
+    };
+    let [few, many] = [1, 10].map(longest_wait);
+    assert!(few < Span::millis(300), "{few:?}");
+    assert!(
+        many < Span::millis(300),
+        "known issue: packets wait for every neighbour's key exchange, {many:?}"
+    );
 }

@@ -105,3 +105,55 @@ fn why_and_map_show_the_leaves() {
     assert_eq!(Vec::from_iter(map.nodes.iter().filter(|it| it.never_transit).map(|it| it.id)), [3, 4, 6, 8]);
     assert_eq!(map.tunnels.iter().filter(|it| !it.down).count(), 22);
 }
+
+fn cut(network: &mut Network, a: usize, b: usize) {
+    [(a, b), (b, a)].into_iter().for_each(|(from, to)| network.wire(from, to).drop_if(|_| true));
+    network.run_for(Span::secs(10));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a gateway's restart strands a leaf's packets")]
+fn a_gateways_restart_costs_nothing_of_a_leaf_that_has_lost_its_tunnel_to_it() {
+    let loses = |is_cut, rounds| {
+        let mut network = start(sites());
+        if is_cut {
+            cut(&mut network, 1, 3);
+        }
+        let streams = [network.stream(6, 3, 4)];
+        // It shows in about one round of ten. The other gateway may be the leaf's only way, so its losses do not count.
+        (0..rounds).any(|round| {
+            lost_by_restart_of(&mut network, 2, &streams);
+            network.run_for(Span::millis(6000 + round * 730 % 5000));
+            lost_by_restart_of(&mut network, 1, &streams) > 0
+        })
+    };
+    assert!(!loses(false, 10));
+    assert!(!loses(true, 150), "known issue: a gateway's restart strands a leaf's packets");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a group hides the loss between its gateways")]
+fn a_leaf_is_as_soon_rid_of_a_lossy_tunnel_between_its_gateways_as_a_relay_would_be() {
+    let last_loss = |is_leaf: bool, phase: u64| {
+        let mut network = sites();
+        network[3].config = network[3].config.replace("transit = false", &format!("transit = {}", !is_leaf));
+        let mut network = start(network);
+        cut(&mut network, 1, 3);
+        network.run_for(Span::millis(130 * phase));
+        let stream = network.stream(6, 3, 4);
+        assert_eq!(network.until_nothing_is_lost(&[stream]), 0);
+        let began = network.now;
+        network.lose_at_random(1, 2, 0.6);
+        network.lose_at_random(2, 1, 0.3);
+        network.run_for(Span::secs(10));
+        let sent = network[stream].sent.len();
+        assert!(network.lost(&[stream]) > 0);
+        network[stream].sent[(0..sent).rfind(|it| !network[stream].arrived.contains_key(it)).unwrap()] - began
+    };
+    let [relay, leaf] =
+        [false, true].map(|is_leaf| Span((0..8).map(|phase| last_loss(is_leaf, phase).0 / 8).sum()));
+    assert!(
+        leaf < relay + Span::millis(300),
+        "known issue: a group hides the loss between its gateways: {leaf:?}, {relay:?}"
+    );
+}

@@ -151,3 +151,30 @@ fn a_relay_shares_by_weight_among_many_senders_that_mark_their_packets() {
         assert!((got[0] / got.iter().sum::<f64>() - share).abs() < 0.02, "{got:?}");
     }
 }
+
+/// `acme` sends well under its three quarters of the uplink.
+#[test]
+#[should_panic(expected = "known issue: an uplink is divided without regard to tenants")]
+fn a_tenants_flood_leaves_another_its_share_of_the_uplink() {
+    let delivered = |flooded| {
+        let mut network = network(3, &[(1, 2), (1, 3)], &[1, 2, 3]);
+        narrow(&mut network, 1, 2, 10.0, 100);
+        network.wire(1, 3).shaper = network.wire(1, 2).shaper.clone();
+        network.start_all();
+        let [acme, _] = [(1, 2, 2000), (2, flooded, 300)].map(|(tenant, to, every_us)| {
+            let id = stream(&mut network, (tenant, 1), (tenant, to));
+            (network[id].size, network[id].every) = (1000, Span(every_us));
+            id
+        });
+        network.run_for(Span::secs(20));
+        let first = network[acme].sent.len();
+        network.run_for(Span::secs(4));
+        network[acme].arrived_since(first).count() as f64 / (network[acme].sent.len() - first) as f64
+    };
+    let [same_tunnel, other_tunnel] = [2, 3].map(delivered);
+    assert!(same_tunnel > 0.9, "{same_tunnel}");
+    assert!(
+        other_tunnel > 0.9,
+        "known issue: an uplink is divided without regard to tenants: {other_tunnel}"
+    );
+}

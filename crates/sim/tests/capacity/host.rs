@@ -128,3 +128,33 @@ fn a_limit_that_a_host_owned_up_to_for_small_packets_lapses_for_large_ones() {
         );
     }
 }
+
+/// Only the sender's queue is fair to each flow.
+#[test]
+#[should_panic(expected = "known issue: a host sheds blindly until its senders are paced")]
+fn a_flood_is_paced_before_its_host_has_shed_for_a_second() {
+    let sheds_after = |seconds| {
+        let mut pair = flooded(SlowHost { packets: 20e3, owns_up: true }, seconds);
+        let before = pair.counts[1].waited().overruns;
+        pair.run(100 * MILLISECOND);
+        pair.counts[1].waited().overruns > before
+    };
+    assert!(sheds_after(0) && !sheds_after(3));
+    assert!(!sheds_after(1), "known issue: a host sheds blindly until its senders are paced");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a host's limit outlasts the surge")]
+fn a_host_that_has_caught_up_with_a_surge_is_sent_all_of_it_within_a_second() {
+    let lost_after = |overload_ms| {
+        let mut pair = flooded(SlowHost { packets: 20e3, owns_up: true }, 0);
+        pair.run(overload_ms * MILLISECOND);
+        pair.host = None;
+        pair.run(SECOND);
+        let before = pair.tunnels[0].lost;
+        pair.run(SECOND);
+        pair.tunnels[0].lost - before
+    };
+    assert_eq!(lost_after(700), 0);
+    assert_eq!(lost_after(2000), 0, "known issue: a host's limit outlasts the surge");
+}

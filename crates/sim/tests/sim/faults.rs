@@ -68,6 +68,21 @@ fn traffic_never_goes_back_to_a_tunnel_that_loses_over_half_in_long_bursts() {
     never_fails("heavy-loss-in-long-bursts", "repair");
 }
 
+/// The ring's overloaded uplink gets another buffer than its 1.8 s.
+#[test]
+#[should_panic(expected = "known issue: a repair's requests wait in a deep queue")]
+fn a_long_ring_turns_round_in_time_however_deep_a_queue_on_it_is() {
+    let is_late = |seed, buffer_ms: u64| {
+        let text =
+            include_str!("faults/ring-turns-behind-a-queue.json").replace("1800.211", &buffer_ms.to_string());
+        let options = Options { seed: Some(seed), ..Options::default() };
+        simulate(&Scenario::from_json(&text).unwrap(), options, |_| {}).broken().contains(&"repair")
+    };
+    assert!(!(0..8).any(|seed| is_late(seed, 100)));
+    let late = (0..20 * DRAWS).find(|&seed| is_late(seed, 3500));
+    assert_eq!(late, None, "known issue: a repair's requests wait in a deep queue");
+}
+
 #[test]
 fn a_tunnel_that_loses_almost_half_always_ranks_above_a_hole() {
     never_fails("repair-49-percent-loss-ranked-below-a-hole", "repair");

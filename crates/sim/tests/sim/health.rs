@@ -1,6 +1,8 @@
 //! Tunnels and hosts that fail in part, each beside a longer path that works.
 
 use neap_judge::Report;
+use neap_scenario::file::Verb;
+use neap_scenario::{SECOND, Scenario};
 use neap_sim::{Options, Trace, simulate};
 use serde_json::{Value, json};
 
@@ -16,15 +18,20 @@ impl Run {
     fn new(seed: u64, duration_s: u32, tunnels: Option<Value>, flows: Value, events: Value) -> Self {
         let roads =
             || json!([tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 15), tunnel("s", "z", 15)]);
-        let (scenario, mut trace) =
-            (scenario(duration_s, tunnels.unwrap_or_else(roads), flows, events), Vec::new());
+        let run = Self::unjudged(seed, &scenario(duration_s, tunnels.unwrap_or_else(roads), flows, events));
+        assert_eq!(run.report.exit_code(), 0, "{}", run.report);
+        run
+    }
+
+    /// A run that may break a promise.
+    fn unjudged(seed: u64, scenario: &Scenario) -> Self {
+        let mut trace = Vec::new();
         let options = Options {
             seed: Some(seed),
             trace: Some(Trace::new(&mut trace, Vec::new())),
             ..Options::default()
         };
-        let report = simulate(&scenario, options, |_| {});
-        assert_eq!(report.exit_code(), 0, "{report}");
+        let report = simulate(scenario, options, |_| {});
         Self { report, trace: String::from_utf8(trace).unwrap().replace('*', "") }
     }
 
@@ -457,4 +464,81 @@ fn a_spell_of_bursts_that_is_long_over_does_not_put_off_the_repair_of_a_cut() {
     let events = [blips(&[20.0, 25.0, 30.0, 35.0]), vec![cut]].concat();
     let left = Run::new(1, 130, None, json!([flow("a", "z", 1.0)]), events.into()).takes(120.0, "s");
     assert!(matches!(left[..], [at] if at < 121.0), "{left:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a cut passes for another burst")]
+fn two_brief_outages_do_not_put_off_the_repair_of_a_cut_soon_after() {
+    let repair_s = |outages: &[f64]| {
+        let events = [blips(outages), vec![json!({"at_s": 35, "do": "cut", "a": "a", "b": "f"})]].concat();
+        Run::new(1, 45, None, json!([flow("a", "z", 1.0)]), events.into())
+            .takes(35.0, "s")
+            .first()
+            .map(|at| at - 35.0)
+    };
+    assert!(repair_s(&[]).unwrap() < 1.0);
+    let took = repair_s(&[20.0, 25.0]);
+    assert!(took < Some(1.0), "known issue: a cut passes for another burst, for {took:?} s");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sound second passes for a recovery")]
+fn traffic_stays_off_a_tunnel_that_drops_its_data_every_other_second() {
+    let returns = |seed, period_s: u32| {
+        let tunnels =
+            json!([tunnel("a", "f", 5), tunnel("f", "z", 100), tunnel("a", "s", 205), tunnel("s", "z", 205)]);
+        let events = (20..80).map(|at| set(at.into(), "data_loss", json!(1 - at % period_s))).collect();
+        let run = Run::unjudged(seed, &scenario(80, tunnels, json!([flow("a", "z", 0.1)]), events));
+        !run.takes(35.0, "f").is_empty()
+    };
+    assert!(!(0..8).any(|seed| returns(seed, 1)));
+    assert_eq!(
+        (0..100).find(|&seed| returns(seed, 2)),
+        None,
+        "known issue: a sound second passes for a recovery"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a spell of loss passes for a policer")]
+fn a_spell_of_loss_that_ends_as_heavy_traffic_leaves_is_not_taken_for_a_policer() {
+    let is_avoided = |mbit| {
+        (0..8).any(|seed| {
+            let events = json!([set(20.0, "data_loss", json!(0.7)), set(20.8, "data_loss", json!(0))]);
+            let run = Run::new(seed, 50, None, json!([flow("a", "z", mbit)]), events);
+            run.takes(20.0, "s").last() > run.takes(20.0, "f").last()
+        })
+    };
+    assert!(!is_avoided(2.0));
+    assert!(!is_avoided(60.0), "known issue: a spell of loss passes for a policer");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a tunnel's price outlasts its heavy loss")]
+fn traffic_returns_within_ten_seconds_of_the_end_of_a_heavy_loss() {
+    let is_late = |seed, loss: f64| {
+        let events = json!([set(20.0, "loss", json!(loss)), set(26.0, "loss", json!(0))]);
+        let run = Run::new(seed, 36, None, json!([flow("a", "z", 1.0)]), events);
+        run.takes(20.0, "s").last() > run.takes(20.0, "f").last()
+    };
+    assert!(!(0..64).any(|seed| is_late(seed, 1.0)));
+    assert_eq!(
+        (0..200).find(|&seed| is_late(seed, 0.87)),
+        None,
+        "known issue: a tunnel's price outlasts its heavy loss"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a pause passes for loss")]
+fn a_sound_tunnel_is_not_found_lossy_after_its_ends_were_paused() {
+    let is_found_lossy = |has_pauses: bool| {
+        let mut file = neap_sim::search::scenario(9_501_547);
+        file.events.retain(|event| has_pauses || !matches!(event.verb, Verb::Pause | Verb::Resume));
+        let scenario = Scenario { duration: 20 * SECOND, ..file.resolve().unwrap() };
+        (0..16)
+            .any(|seed| !Run::unjudged(seed, &scenario).times(0.0, &["condition n0 > n1 Lossy"]).is_empty())
+    };
+    assert!(!is_found_lossy(false));
+    assert!(!is_found_lossy(true), "known issue: a pause passes for loss");
 }

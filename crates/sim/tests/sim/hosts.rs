@@ -7,7 +7,8 @@ use neap_sim::search::Family;
 use neap_sim::{Options, Trace, simulate};
 use serde_json::{Value, json};
 
-use crate::bare;
+use crate::known_issues::is_caused;
+use crate::{bare, flow, tunnel};
 
 /// `pps` packets of 125 bytes a second cross the relay, which is on a host with one core and these fields.
 fn row(fields: Value, pps: f64, events: Value) -> Scenario {
@@ -234,4 +235,56 @@ fn brief_stalls_do_not_let_a_one_way_tunnel_keep_a_restarted_node_from_relaying(
     let report = simulate(&Scenario::from_json(&file.to_string()).unwrap(), Options::default(), |_| {});
     let dark_s = report.last_minute.loss * 50.0;
     assert!((5.0..8.0).contains(&dark_s) && report.early_transit == 0, "{dark_s} s: {report}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stall passes for a failure")]
+fn no_route_flaps_between_two_relays_that_stall() {
+    let network = |stalls| {
+        let host = |name| json!({"name": name, "cores": 1, "stall_ms": if stalls { 400 } else { 0 }});
+        let file = json!({
+            "name": "test", "duration_s": 150, "hosts": [host("f"), host("s")],
+            "nodes": [{"name": "a"}, {"name": "f", "host": "f"}, {"name": "s", "host": "s"}, {"name": "z"}],
+            "tunnels": [tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 6), tunnel("s", "z", 6)],
+            "flows": [flow("a", "z", 1.0), flow("z", "a", 1.0)],
+        });
+        Scenario::from_json(&file.to_string()).unwrap()
+    };
+    assert!(
+        !is_caused(network, |report| report.broken().contains(&"bounded_flapping")),
+        "known issue: a stall passes for a failure"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a flooded host suspends sound tunnels")]
+fn a_hub_and_its_spokes_keep_their_tunnels_through_a_flood_on_their_one_core() {
+    let network = |is_flooded| {
+        let spokes = || (0..19).map(|nth| (format!("s{nth}"), format!("s{}", (nth + 1) % 19)));
+        let nodes =
+            spokes().map(|it| it.0).chain(["hub".into()]).map(|name| json!({"name": name, "host": "box"}));
+        let tunnels =
+            spokes().map(|(a, _)| json!({"a": a, "b": "hub", "delay_ms": 0.1, "rate_mbit": 10_000}));
+        let mbit = if is_flooded { 500.0 } else { 0.1 };
+        let flows = spokes().map(|(from, to)| json!({"from": from, "to": to, "rate_mbit": mbit, "packet_bytes": 125, "start_s": 15, "stop_s": 19}));
+        let file = json!({
+            "name": "test", "duration_s": 25, "hosts": [{"name": "box", "cores": 1}],
+            "nodes": Value::from_iter(nodes), "tunnels": Value::from_iter(tunnels), "flows": Value::from_iter(flows),
+        });
+        Scenario::from_json(&file.to_string()).unwrap()
+    };
+    assert!(
+        !is_caused(network, |report| report.false_downs > Some(0)),
+        "known issue: a flooded host suspends sound tunnels"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a crowded host repairs slowly")]
+fn a_sites_death_darkens_no_flow_for_seconds_on_a_host_that_is_short_of_time() {
+    let outage_s =
+        |speed| simulate(&fleet_on_one_core(speed, 30.0, true), Options::default(), |_| {}).outage_s.all.p99;
+    let [roomy, crowded] = [1.0, 0.12].map(outage_s);
+    assert!((0.01..2.0).contains(&roomy), "{roomy} s");
+    assert!(crowded < 2.0, "known issue: a crowded host repairs slowly, in {crowded} s");
 }

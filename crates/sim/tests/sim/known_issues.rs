@@ -5,12 +5,13 @@
 
 use neap_judge::Report;
 use neap_scenario::Scenario;
+use neap_scenario::generate::Provider;
 use neap_sim::{Options, simulate};
 use serde_json::{Value, json};
 
 use crate::rates::failures;
 use crate::relief::{crowd, new_delay, on_node, sized};
-use crate::{flow, scenario};
+use crate::{flow, scenario, tunnel};
 
 /// The first of the search's seeds whose network fails in this way, and the draw in which it does.
 fn first_to_fail(kind: &str, seeds: &[u64]) -> Option<(u64, u64)> {
@@ -58,9 +59,13 @@ fn no_flow_of_the_search_stays_slow_because_the_best_path_opened_just_after_its_
 }
 
 /// Whether `is_bad` holds in any of eight draws of the scenario with its cause. It must hold in none without.
-fn is_caused(scenario: impl Fn(bool) -> Scenario, is_bad: impl Fn(&Report) -> bool) -> bool {
+pub fn is_caused(scenario: impl Fn(bool) -> Scenario, is_bad: impl Fn(&Report) -> bool) -> bool {
+    is_caused_in(8, scenario, is_bad)
+}
+
+fn is_caused_in(draws: u64, scenario: impl Fn(bool) -> Scenario, is_bad: impl Fn(&Report) -> bool) -> bool {
     let any_draw = |scenario: Scenario| {
-        (0..8).any(|seed| {
+        (0..draws).any(|seed| {
             is_bad(&simulate(&scenario, Options { seed: Some(seed), ..Options::default() }, |_| {}))
         })
     };
@@ -213,4 +218,163 @@ fn no_flow_returns_to_a_line_that_was_fast_only_while_it_was_measured() {
         is_caused(|has_spell| scenario(90, two_ways_round(), crowd(30, 0.0), events(has_spell)), is_stuck)
     };
     assert!(!(20..50).step_by(2).any(is_drawn_back), "known issue: a fast spell of a line passes for room");
+}
+
+#[test]
+#[should_panic(expected = "known issue: flows overflow the vector until they have a new detour")]
+fn a_detours_failure_costs_its_flows_no_more_than_any_other_failure() {
+    let lost = |direct_mbit: u32| {
+        let mut tunnels = two_ways_round();
+        // A wide direct tunnel is made the longest way, so that the flows take the same paths without any detour.
+        tunnels[0] = sized("a", "z", if direct_mbit > 60 { 30 } else { 5 }, direct_mbit);
+        let scenario = scenario(85, tunnels, crowd(60, 0.0), json!([on_node(30.0, "kill", "b")]));
+        mean(&scenario, |report| report.last_minute.loss)
+    };
+    let (plain, detoured) = (lost(100), lost(10));
+    assert!(plain > 0.0);
+    assert!(
+        detoured < 1.25 * plain,
+        "known issue: flows overflow the vector until they have a new detour: {detoured}, {plain}"
+    );
+}
+
+fn mean(scenario: &Scenario, figure: impl Fn(Report) -> f64) -> f64 {
+    let draw = |seed| simulate(scenario, Options { seed: Some(seed), ..Options::default() }, |_| {});
+    (0..32).map(draw).map(figure).sum::<f64>() / 32.0
+}
+
+#[test]
+#[should_panic(expected = "known issue: a loss of just over half is left late")]
+fn no_flow_stays_on_a_tunnel_that_loses_just_over_half_beside_a_way_that_is_hardly_better() {
+    let is_late = |(field, value): (&str, Value)| {
+        let network = |is_flawed| {
+            let tunnels =
+                json!([tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 15), tunnel("s", "z", 15)]);
+            let flows = [200, 1200]
+                .map(|bytes| json!({"from": "a", "to": "z", "rate_mbit": 0.1, "packet_bytes": bytes}));
+            let mut events = vec![json!({"at_s": 30, "do": "set", "a": "f", "b": "z", "loss": 0.51})];
+            events.extend(bool::then(
+                is_flawed,
+                || json!({"at_s": 10, "do": "set", "a": "s", "b": "z", field: value}),
+            ));
+            scenario(70, tunnels, json!(flows), events.into())
+        };
+        is_caused_in(32, network, |report| report.broken().contains(&"repair"))
+    };
+    let late = [("max_bytes", json!(600)), ("loss", json!(0.48))].map(is_late);
+    assert_eq!(late, [false; 2], "known issue: a loss of just over half is left late");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new policer bars its tunnel")]
+fn what_fits_stays_on_a_new_policer_if_the_way_round_is_too_narrow_for_all() {
+    let network = |is_policed| {
+        let tunnels = json!([tunnel("a", "z", 8), sized("a", "b", 8, 27), tunnel("b", "z", 8)]);
+        let narrows =
+            json!({"at_s": 20, "do": "set", "a": "a", "b": "z", "rate_mbit": 10, "policed": is_policed});
+        scenario(70, tunnels, crowd(30, 0.0), json!([narrows]))
+    };
+    assert!(!is_caused(network, is_stuck), "known issue: a new policer bars its tunnel");
+}
+
+#[test]
+#[should_panic(expected = "known issue: TCP loses too little to show a policer")]
+fn bulk_leaves_a_policer_that_a_steady_sender_nearly_fills() {
+    let network = |is_policed| {
+        let shared = json!({"a": "r", "b": "z", "delay_ms": 10, "rate_mbit": 100, "policed": is_policed});
+        let tunnels =
+            json!([sized("u", "r", 1, 1000), sized("s", "r", 20, 1000), shared, tunnel("s", "z", 35)]);
+        let bulk = json!({"from": "s", "to": "z", "rate_mbit": 90, "kind": "bulk", "start_s": 15});
+        scenario(90, tunnels, json!([flow("u", "z", 80.0), bulk]), json!([]))
+    };
+    let is_starved = |report: &Report| report.last_minute.bulk_mbit < 85.0;
+    assert!(!is_caused(network, is_starved), "known issue: TCP loses too little to show a policer");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a refilled bucket passes for room")]
+fn no_flow_returns_to_a_policer_whose_bucket_outlasts_a_test() {
+    let returns = |(deep_ms, flows)| {
+        let network = |is_deep| {
+            let bucket_ms = if is_deep { deep_ms } else { 1000 };
+            let direct = json!({"a": "a", "b": "z", "delay_ms": 8, "rate_mbit": 20, "policed": true, "buffer_ms": bucket_ms});
+            scenario(
+                200,
+                json!([direct, tunnel("a", "b", 8), tunnel("b", "z", 8)]),
+                crowd(flows, 0.0),
+                json!([]),
+            )
+        };
+        is_caused(network, |report| report.last_minute.loss > 0.001)
+    };
+    assert_eq!(
+        [(10_000, 42), (4000, 21)].map(returns),
+        [false; 2],
+        "known issue: a refilled bucket passes for room"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: an uplink is divided without regard to priority")]
+fn a_flood_of_low_priority_leaves_its_share_to_bulk_in_another_tunnel_on_the_uplink() {
+    let network = |is_apart| {
+        let tunnels =
+            ["b", "c"].map(|to| json!({"a": "a", "b": to, "delay_ms": 20, "rate_mbit": 100, "uplink": "a"}));
+        let to = if is_apart { "c" } else { "b" };
+        let mut flows = vec![json!({"from": "a", "to": to, "rate_mbit": 20, "priority": "low"}); 8];
+        flows.push(json!({"from": "a", "to": "b", "rate_mbit": 1000, "kind": "bulk"}));
+        scenario(90, json!(tunnels), flows.into(), json!([]))
+    };
+    let is_starved = |report: &Report| report.last_minute.bulk_mbit < 80.0;
+    assert!(!is_caused(network, is_starved), "known issue: an uplink is divided without regard to priority");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the first detour to a leaf waits for its list")]
+fn a_crowd_that_begins_at_once_loses_no_more_on_its_way_to_a_leaf_than_to_a_relay() {
+    let lost = |leaves: &str| {
+        let ways = [("a", "g", 0, 1000), ("g", "h", 4, 100), ("g", "r", 3, 100), ("r", "h", 3, 100)];
+        let far = [("h", "k", 150, 10_000), ("k", "y", 0, 10_000), ("k", "z", 0, 10_000)];
+        let tunnels = ways.into_iter().chain(far).map(|(a, b, ms, mbit)| sized(a, b, ms, mbit));
+        let flows = vec![json!({"from": "a", "to": "z", "rate_mbit": 5, "start_s": 15}); 30];
+        let mut scenario = scenario(20, tunnels.collect(), flows.into(), json!([]));
+        scenario.nodes.iter_mut().for_each(|node| node.transit = !leaves.contains(&node.name));
+        mean(&scenario, |report| report.lost_gbit)
+    };
+    let [plain, beside_leaves, to_a_leaf] = ["", "a y", "a y z"].map(lost);
+    assert!(beside_leaves < 1.07 * plain, "{beside_leaves}, {plain}");
+    assert!(
+        to_a_leaf < 1.07 * plain,
+        "known issue: the first detour to a leaf waits for its list: {to_a_leaf}, {plain}"
+    );
+}
+
+/// The gateways of a large fleet, about two to a site. So many of the best joined site's die at 15 s, and return at 28 s.
+fn backbone(seed: u64, nodes: usize, load: f64, dying: usize, duration_s: f64) -> Scenario {
+    let (sites, tunnels, flows) = (Some(nodes / 2), Some(nodes * 5 / 2), Some(1500));
+    let provider = Provider { seed, duration_s, nodes, sites, tunnels, flows, load, faults: 0, churn: 0.0 };
+    let mut file = provider.generate().unwrap();
+    let site_of = |name: &String| &file.nodes.iter().find(|node| node.name == *name).unwrap().site;
+    let ends = Vec::from_iter(file.tunnels.iter().flat_map(|it| [&it.a, &it.b]).map(site_of));
+    let site = ends.iter().max_by_key(|&site| ends.iter().filter(|&it| it == site).count()).unwrap();
+    let gateways = file.nodes.iter().filter(|node| node.site == **site).take(dying);
+    let events = gateways.flat_map(|it| [on_node(15.0, "kill", &it.name), on_node(28.0, "start", &it.name)]);
+    file.events = serde_json::from_value(events.collect()).unwrap();
+    file.events.retain(|event| event.at_s < duration_s);
+    file.resolve().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "known issue: flows stay in a full queue at peak")]
+fn no_flow_of_a_backbone_at_peak_stays_in_a_full_queue() {
+    let network = |is_peak| backbone(3, 60, if is_peak { 2.0 } else { 0.3 }, usize::MAX, 45.0);
+    assert!(!is_caused_in(3, network, is_stuck), "known issue: flows stay in a full queue at peak");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a site's death is repaired slowly")]
+fn a_sites_death_is_repaired_about_as_soon_as_a_gateways() {
+    let network = |is_whole| backbone(2, 120, 0.3, if is_whole { usize::MAX } else { 1 }, 18.0);
+    let is_late = |report: &Report| report.outage_s.all.max > 0.5;
+    assert!(!is_caused_in(2, network, is_late), "known issue: a site's death is repaired slowly");
 }

@@ -271,6 +271,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: each retry is as patient as the first")]
+    fn a_ring_that_loses_data_again_is_left_at_the_first_check() {
+        let (mut sending, mut lost) = (Sending::default(), 0);
+        let seconds = Vec::from_iter((1..=60).map(|second| {
+            let now = Time(0) + Span::secs(second);
+            let takes_ring = sending.may_probe(now);
+            lost += 30 * u64::from(takes_ring);
+            sending.weigh_loss(now, 100 * second, lost, takes_ring);
+            takes_ring
+        }));
+        let mut spells = seconds.split(|takes_ring| !takes_ring).map(<[_]>::len).filter(|&it| it > 0);
+        assert_eq!(spells.next(), Some(3));
+        assert!(spells.all(|seconds| seconds == 1), "known issue: each retry is as patient as the first");
+    }
+
+    #[test]
     fn receiving_fails_only_if_what_was_picked_stays_missing() {
         let verdicts = |counts: [(u64, u64); 4]| {
             let (mut receiving, mut now) = (Receiving::default(), Time(0));

@@ -1,7 +1,9 @@
 //! One direction of a tunnel.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV6};
+use std::rc::Rc;
 
 use neap_config::PORT;
 use neap_core::{Span, Time};
@@ -23,27 +25,29 @@ pub fn length(datagram: &Datagram) -> usize {
     datagram.bytes.len() + datagram.path.headers()
 }
 
-/// A token bucket with a queue, as Linux's `tbf`. Without a queue it is a policer.
+/// A token bucket with a queue, as Linux's `tbf`. Without a queue it is a policer. Its clones share the bucket, as tunnels
+/// share an uplink.
+#[derive(Clone)]
 pub struct Shaper {
     mbit: f64,
     burst: usize,
     queue: Span,
     /// When the bucket would be full again, in microseconds.
-    full_at: f64,
+    full_at: Rc<Cell<f64>>,
 }
 
 impl Shaper {
     pub fn new(mbit: f64, burst: usize, queue: Span) -> Self {
-        Self { mbit, burst, queue, full_at: 0.0 }
+        Self { mbit, burst, queue, full_at: Rc::default() }
     }
 
     /// When a packet leaves, unless it is dropped.
     fn admit(&mut self, now: Time, bytes: usize) -> Option<Time> {
         let micros = |bytes: usize| bytes as f64 * 8.0 / self.mbit;
-        let full_at = self.full_at.max(now.0 as f64) + micros(bytes);
+        let full_at = self.full_at.get().max(now.0 as f64) + micros(bytes);
         let leaves = Time((full_at - micros(self.burst)).ceil() as u64).max(now);
         (leaves - now <= self.queue).then(|| {
-            self.full_at = full_at;
+            self.full_at.set(full_at);
             leaves
         })
     }
