@@ -41,3 +41,5 @@ Six of the losses towards the restarting node came in two groups of three, each 
 1 to 1.7 s to bring its tunnels up, so a stall of the whole host is the guess. None was seen without the rule, so a part of the rule in them is not excluded.
 The other two, one before and one after, show no drop at any running daemon. The old one may have given up waiting for the pause. Data that the network itself delivers after
 the goodbye's effect is still dropped.
+
+A stop also left data unread, which would show as no drop. That is [partly mended](tests-of-known-issues.md#data-unread-at-the-exit-bug-805).

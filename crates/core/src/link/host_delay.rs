@@ -205,6 +205,18 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a spell's end passes for the cuts' success")]
+    fn bulk_has_its_rate_back_soon_after_stalls_that_it_did_not_cause() {
+        let recovers = |spell_s: usize| {
+            let second = std::cell::Cell::new(0);
+            let stall_ms = |_| if second.replace(second.get() + 1) < spell_s { 40.0 } else { 0.0 };
+            beside_bulk(0, stall_ms)[spell_s + 3].0 > 90.0
+        };
+        assert!(recovers(0) && recovers(20));
+        assert!((1..8).all(recovers), "known issue: a spell's end passes for the cuts' success");
+    }
+
+    #[test]
     fn stalls_like_the_neighbours_limit_nothing() {
         assert!(beside_bulk(20, |_| 75.0).iter().all(|&it| it == (100.0, 75.0, 0)));
     }

@@ -378,3 +378,16 @@ fn a_sites_death_is_repaired_about_as_soon_as_a_gateways() {
     let is_late = |report: &Report| report.outage_s.all.max > 0.5;
     assert!(!is_caused_in(2, network, is_late), "known issue: a site's death is repaired slowly");
 }
+
+#[test]
+#[should_panic(expected = "known issue: only traffic finds a limit on larger packets")]
+fn no_flow_is_granted_more_packets_than_a_tunnel_passes() {
+    let network = |are_larger| {
+        let (bytes, max_pps) = if are_larger { (500, 2100) } else { (150, 7000) };
+        let mut tunnels = two_ways_round();
+        tunnels[2]["max_pps"] = max_pps.into();
+        let flow = json!({"from": "a", "to": "z", "rate_mbit": 0.5, "packet_bytes": bytes, "start_s": 20});
+        scenario(95, tunnels, vec![flow; 60].into(), json!([]))
+    };
+    assert!(!is_caused(network, is_stuck), "known issue: only traffic finds a limit on larger packets");
+}
