@@ -11,8 +11,10 @@ A second copy of all the rules had been thought necessary. One refusal at the en
 | one socket sends as fast as it can | flushes | packets in the clear |
 |---|---|---|
 | routes, then rules, before | 100 | 127 |
-| the same, now | 25 in each run | 0 |
+| the same, now | 375, in 15 runs | 0 |
 | the refusal and the exit's lookups are deleted first, and the gate after them | 25 | 43 |
+
+The random test of leaks then held on 41 seeds, once each, among them the four that had leaked. The new test also passed on Debian's Linux 6.1.
 
 The last row is **755**, and stays. It needs no flush of routes. Whichever rule is the last to keep lookups from the main table must also give the proof, as it cannot know that the others are gone. No rule helps, and at postrouting the seal cannot ask IPv4's rules.
 
