@@ -41,3 +41,4 @@ A game sent 50 packets a second for 35 s, and kept its own record. Loss was exac
 
 For 658, marking every withdrawn network would leave a site lacking for good over one unused LAN. So the flows are searched once, when a network is withdrawn. That is not kept across the ingress's restart.
 659 is only marked. To measure full-size packets, the header needs room for their stamps.
+Both were mended [later](bug-658-659-765-766-sla-too-low.md).

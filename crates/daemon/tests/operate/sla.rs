@@ -104,3 +104,22 @@ fn a_minute_in_which_packets_waited_unseen_for_a_paused_daemon_is_lacking() {
     world.signal(1, Signal::SIGCONT);
     world.until("it says so", || sla(&world).lacking.iter().any(|it| it.reason == Reason::HostLate));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the wait before a packet is read")]
+fn the_wait_for_a_paused_daemon_is_part_of_the_delay() {
+    let _together = together();
+    let world = World::chain(2);
+    let _load = Load::start(&world, 1, "10.9.0.2");
+    world.until("delays are measured", || sla(&world).rows.iter().any(|it| it.worst_ms.is_some()));
+    world.pause(1);
+    thread::sleep(Duration::from_secs(1));
+    world.signal(1, Signal::SIGCONT);
+    let resumed = jiff::Timestamp::now();
+    world.until("the pause is reported", || sla(&world).awaited_since > Some(resumed));
+    let Sla { rows, .. } = sla(&world);
+    assert!(
+        rows.iter().any(|it| it.worst_ms >= Some(900.0)),
+        "known issue: the wait before a packet is read is left out of {rows:?}"
+    );
+}
