@@ -17,7 +17,7 @@ Confirmations come by census. 0.3.0 drops the new fields as a relay, so the node
 
 ## What a starting node can know
 
-A dead peer and a peer that is cut off look the same, so a node that only the stolen one answers must either hang or admit it. It admits it after 3 s (bug 629, open).
+A dead peer and a peer that is cut off look the same, so a node that only the stolen one answers must either hang or admit it. It admits it after 3 s (bug 629, open; [narrowed since](policy-leaks.md)).
 A quorum would hang a node with two peers and one dead. Policies that expire would stop a fleet whose administrator is away.
 
 The protection is therefore on the other side: a node that has a revocation begins no epoch with one that lacks it. Without that rule, the tunnel to the stale node came back before a policy of 200 kB had crossed it.
@@ -40,11 +40,11 @@ The price is 3 s more for a start after a crash, if any peer is dead. A node wit
 | 635 | The prefixes of 627 can come from the inventory. They leaked again once the node had moved to `revoked_ids`. | They are carried from policy to policy. |
 | 685 | Before a first policy there are no tenants. A fleet that had them in its files needed `--force`. | Their digest is compared with the policy's. |
 | 686 | The fix of 632 can leave a node's own addresses in use. Those may be tenants' too, and 3 of 3 pings crossed. | Until a policy comes they are in a tenant of their own, which reaches nothing. Keeping the tenants in the files was dropped, as those go stale. |
-| 740 | "Restart without `policy_keys`" says how to drop a policy. With only that line deleted, a ping crossed between tenants and the networks were gone. | The guide says to write the files anew, which kept both. The daemon does not notice the mistake. |
+| 740 | "Restart without `policy_keys`" says how to drop a policy. With only that line deleted, a ping crossed between tenants and the networks were gone. | The guide says to write the files anew, which kept both. [The mistake is now refused](policy-leaks.md). |
 | 741 | A higher `version` makes up for a lost `--out`. The prefixes of 635 were lost with the words "changes only the version", and a blank host sent their traffic by its default route. A node that had slept through a lifting stayed cut off. | The advice is to restore the file from a node, and forgetting such prefixes needs `--force`. |
 | 742 | After 720, `--reinstate` still overrides a conflicting policy. Its holder refused the file, and stayed cut off. | That is a cut-off, so it needs `--force`, and the message gives the remedy. |
 | 743 | "None yet" explains a node that only relays. One that took up `policy_keys` by a reload says the same and carries traffic, and the warning blamed the other nodes' tenants. | `neap status` and the log say it. |
-| 744 | A network in the policy is guarded. One whose owner has never had a policy is never announced, and 41 of 41 pings took the default route. | Open. If it had been announced before the owner lost its disk, none did. |
+| 744 | A network in the policy is guarded. One whose owner has never had a policy is never announced, and 41 of 41 pings took the default route. | [Fixed later](policy-leaks.md). If it had been announced before the owner lost its disk, none did. |
 
 ## A network around the tunnels' endpoints (bug 631)
 
@@ -61,7 +61,7 @@ An address does not count if the neighbours are on its LAN or protect it, or if 
 
 On four real daemons, over VXLAN and over wireguard-go, a /16 around all endpoints and a /24 around one were refused, and an ordinary new LAN was not.
 
-It misses an endpoint that is a NAT's private address, a host that is down or runs 0.3.0, a host's addresses beyond 200, and the owner's own endpoint on an interface with no default route. A branch with one interface needs `--force` for its own LAN. Sixteen nodes are asked at a time, which would take 30 s for 5,000 at 100 ms; that was not measured.
+It misses an endpoint that is a NAT's private address, a host that is down or runs 0.3.0, a host's addresses beyond 200, and the owner's own endpoint on an interface with no default route. A branch with one interface needs `--force` for its own LAN. Sixteen nodes are asked at a time, which would take 30 s for 5,000 at 100 ms; that was not measured. [The tunnels' own endpoints are now checked too](policy-leaks.md).
 
 ## A revocation across a partition (bug 720)
 
