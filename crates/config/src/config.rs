@@ -147,15 +147,15 @@ impl Config {
         let foreign = foreign.map(|prefix| {
             format!("nodes with this one's `may_announce` will refuse its {prefix}; put it in the inventory")
         });
-        let calls_itself = |peer: &&PeerConfig| {
-            let PeerKind::Encrypted { endpoint: Some(endpoint), .. } = &peer.kind else { return false };
-            endpoint.literal().is_some_and(|it| self.addresses.iter().any(|own| own.addr() == it.ip()))
-        };
-        let looped = self.peers.iter().find(calls_itself).map(|peer| {
-            format!(
-                "peer {} has this node's own address as its endpoint; use the peer's outside the overlay",
+        let looped = self.peers.iter().find_map(|peer| {
+            let PeerKind::Encrypted { endpoint: Some(endpoint), .. } = &peer.kind else { return None };
+            let address = endpoint.literal()?.ip();
+            let network = self.addresses.iter().find(|own| own.contains(&address))?.trunc();
+            Some(format!(
+                "peer {} has its endpoint in this node's overlay network {network}; \
+                 use the peer's address outside the overlay",
                 Plain(&peer.name)
-            )
+            ))
         });
         let excess = Some(self.unannounced()).filter(|&count| count > 0).map(|count| {
             format!(

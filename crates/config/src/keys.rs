@@ -10,6 +10,7 @@ use anyhow::{Context, anyhow};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use boringtun::x25519;
 use curve25519_dalek::MontgomeryPoint;
+use neap_api::text::Plain;
 
 /// The characters of a key before its `=`.
 const DIGITS: usize = 43;
@@ -61,10 +62,17 @@ impl PrivateKey {
         Self { public: PublicKey(x25519::PublicKey::from(&secret).to_bytes()), secret }
     }
 
-    /// The error says what is wrong with the file, without naming it or quoting from it.
+    /// The error is meant to follow the file's name, and never quotes from the file.
     pub fn load(path: &Path) -> Result<Self, String> {
+        Self::load_made_by("neap keygen", path)
+    }
+
+    /// The same, for a kind of key that `command` makes.
+    pub(crate) fn load_made_by(command: &str, path: &Path) -> Result<Self, String> {
         let unreadable = |error: io::Error| match error.kind() {
-            io::ErrorKind::NotFound => "does not exist; make it with `neap keygen`".to_owned(),
+            io::ErrorKind::NotFound => {
+                format!("does not exist; make it with `{command} {}`", Plain(&path.to_string_lossy()))
+            }
             _ => format!("cannot be read: {error}"),
         };
         // Opening a pipe could wait for ever.

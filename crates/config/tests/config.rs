@@ -169,6 +169,20 @@ fn nothing_is_sent_in_the_clear_and_no_error_repeats_a_key() {
 }
 
 #[test]
+fn an_endpoint_inside_the_overlay_gets_a_warning() {
+    let warnings = |address: &str, endpoint: &str| {
+        let text = encrypted(&format!("public_key = '{KEY}'\nendpoint = '{endpoint}'"));
+        parse(&text.replace("10.0.0.1/32", address)).unwrap().warnings().join("\n")
+    };
+    assert!(warnings("10.0.0.1/24", "10.0.0.2").contains("overlay network 10.0.0.0/24"));
+    assert!(warnings("10.0.0.1/32", "10.0.0.1").contains("overlay network 10.0.0.1/32"));
+    assert!(warnings("fd01::1/64", "[fd01::2]:443").contains("overlay network fd01::/64"));
+    for outside in ["10.0.1.2", "lon-03.example.net"] {
+        assert_eq!(warnings("10.0.0.1/24", outside), "");
+    }
+}
+
+#[test]
 fn the_private_key_is_made_once_and_must_be_private() {
     let dir = tempfile::tempdir().unwrap();
     let [file, key] = ["neap.toml", "key"].map(|name| dir.path().join(name));
@@ -176,7 +190,7 @@ fn the_private_key_is_made_once_and_must_be_private() {
         fs::write(&file, encrypted(&format!("public_key = '{peer}'"))).unwrap();
         Config::load(&file).map_err(|error| error.to_string())
     };
-    assert!(load(KEY).unwrap_err().contains("make it with `neap keygen`"));
+    assert!(load(KEY).unwrap_err().contains(&format!("make it with `neap keygen {}`", key.display())));
     let public = neap_config::keys::keygen(&key).unwrap();
     assert_eq!(neap_config::keys::keygen(&key).unwrap(), public);
     let secret = fs::read_to_string(&key).unwrap();

@@ -124,6 +124,7 @@ fn slips_in_an_inventory_with_a_policy_are_named_and_change_nothing() {
     desk.policy(&good);
     for (right, wrong, problem) in [
         ("key = 'a'", "key = 'c'", "fleet.toml:4: policy.key: `c` does not exist"),
+        ("key = 'a'", "key = 'c'", "make it with `neap keygen --signing /"),
         ("key = 'a'", "key = 'b'", "did not sign the last policy"),
         ("key = 'a'", "key = 'a'\nspare_keys = ['x']", "is no signing key"),
         ("key = 'a'", "key = 'a'\nrevoked_ids = [2]", "belongs to n2"),

@@ -26,7 +26,7 @@ pub struct Args {
     /// Only say what would change, and whether that would be refused
     #[arg(long)]
     check: bool,
-    /// Apply it even though it cuts live nodes or prefixes off
+    /// Apply it even though it cuts off or diverts live traffic, or conflicts with another policy
     #[arg(long)]
     force: bool,
     /// Apply it even though it lets revoked nodes or keys back in

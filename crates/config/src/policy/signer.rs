@@ -58,7 +58,8 @@ pub struct SigningKey(Ed25519KeyPair);
 impl SigningKey {
     /// Its file has the same form as a node's private key, and the error is that of [`PrivateKey::load`].
     pub fn load(path: &Path) -> Result<Self, String> {
-        let pair = Ed25519KeyPair::from_seed_unchecked(PrivateKey::load(path)?.secret.as_bytes());
+        let key = PrivateKey::load_made_by("neap keygen --signing", path)?;
+        let pair = Ed25519KeyPair::from_seed_unchecked(key.secret.as_bytes());
         Ok(Self(pair.expect("any 32 bytes are a seed")))
     }
 
