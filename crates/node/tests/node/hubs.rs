@@ -144,10 +144,10 @@ fn a_host_that_is_seconds_behind_in_reading_keeps_its_tunnels_and_finds_a_cut_on
 
 /// Beyond node 2, each of nodes 3 to 12 announces so many networks inside node 2's.
 fn many_prefixes(each: usize) -> Network {
-    let tunnels = Vec::from_iter([(1, 2)].into_iter().chain((3..=12).map(|node| (2, node))));
-    let mut network = Network::new(12, &tunnels);
+    let tunnels = Vec::from_iter([(1, 2)].into_iter().chain((3..=22).map(|node| (2, node))));
+    let mut network = Network::new(22, &tunnels);
     network.configure(2, "announce = ['100.64.0.0/10']");
-    for node in 3..=12 {
+    for node in 3..=22 {
         let networks =
             Vec::from_iter((0..each).map(|nth| format!("100.{}.{}.{}/28", 64 + node, nth / 4, nth % 4 * 64)));
         network.configure(node, &format!("announce = {networks:?}\naccept = ['10.9.0.0/24']"));
@@ -155,7 +155,7 @@ fn many_prefixes(each: usize) -> Network {
     network.keep_state(1);
     network.start_all();
     network.until("the last record is there", |network| {
-        (3..=12).all(|node| network.server_of(1, &format!("100.{}.0.1", 64 + node)) == node)
+        (3..=22).all(|node| network.server_of(1, &format!("100.{}.0.1", 64 + node)) == node)
     });
     network
 }
@@ -188,11 +188,11 @@ fn a_start_takes_hardly_longer_among_many_prefixes() {
 fn a_restart_among_many_prefixes_hands_them_over_and_sends_none_to_the_network_around_it() {
     let mut network = many_prefixes(1000);
     let streams =
-        Vec::from_iter((3..=12).map(|node| network.stream_to(1, node, &format!("100.{}.7.1", 64 + node))));
+        Vec::from_iter((3..=22).map(|node| network.stream_to(1, node, &format!("100.{}.7.1", 64 + node))));
     network.run_for(Span::secs(1));
     network.stop(1);
     let listed = neap_node::handed_over_prefixes(network[1].handover.as_ref().unwrap()).unwrap();
-    assert_eq!(listed.iter().filter(|&&(_, is_reachable)| is_reachable).count(), 10 * 1000 + 11 * 2 + 1);
+    assert_eq!(listed.iter().filter(|&&(_, is_reachable)| is_reachable).count(), 20 * 1000 + 21 * 2 + 1);
     network.start(1);
     assert_eq!(network.lost(&streams), 0);
 }

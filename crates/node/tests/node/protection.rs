@@ -127,11 +127,11 @@ fn the_ingress_shows_exactly_what_was_saved_and_what_was_not() {
     }
     let [own, relayed] = [1, 2].map(|node| tables::flows(&flows(&mut network, node, None)));
     for shown in [own, tables::status(&network.status(1)), tables::why(&network.why(1, "node3").unwrap())] {
-        let row = shown.lines().skip_while(|line| !line.starts_with("PROTECTED")).nth(1).unwrap_or_default();
-        assert!(
-            row.contains(" 7 ") && (row.contains("all nodes") || row.contains("on the same path")),
-            "{shown}"
-        );
+        let mut lines = shown.lines().skip_while(|line| !line.starts_with("PROTECTED"));
+        let (headings, row) = lines.next().zip(lines.next()).expect(&shown);
+        let column_ends = headings.find("SAVED").expect(&shown) + "SAVED".len();
+        assert!(row[..=column_ends].ends_with(" 7 "), "{shown}");
+        assert!(row.contains("all nodes") || row.contains("on the same path"), "{shown}");
     }
     assert!(relayed.contains(" copies "));
 }
