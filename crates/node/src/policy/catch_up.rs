@@ -12,14 +12,13 @@ use crate::restart::Handover;
 
 /// The wait for the peers that are silent. It is the restart gate's, which is longer than any tunnel's round trip.
 const FOR_THE_SILENT: Span = Span::secs(3);
-/// The same where packets are waiting for the end of an orderly restart, and there is little to learn.
+/// The same where packets are waiting for the end of an orderly restart or an outage, and there is little to learn.
 const BRIEFLY: Span = Span::millis(100);
 /// A node that was away for no longer is as up to date as any that a policy has yet to spread to.
 const A_MOMENT: Span = Span::secs(1);
 /// The longest wait for a newer policy that a peer has offered. The largest takes 20 s on a sound tunnel.
 const FOR_A_FETCH: Span = Span::secs(30);
 
-#[derive(Default)]
 pub struct CatchUp {
     /// The names of the peers that get the whole wait, unless all do.
     expected: Option<BTreeSet<String>>,
@@ -36,6 +35,10 @@ impl CatchUp {
             expected: handover.filter(|it| !it.was_catching_up && it.policy == digest).map(expected),
             first_answer: None,
         }
+    }
+
+    pub fn after_outage(expected: BTreeSet<String>) -> Self {
+        Self { expected: Some(expected), first_answer: None }
     }
 
     pub fn hear_answer(&mut self, now: Time) {

@@ -292,7 +292,8 @@ impl Policies {
         let (Some(own), Envelope { link, serial, arrival, .. }) = (self.own, envelope) else {
             return PolicyFrame::decode(datagram).is_none();
         };
-        self.note_contact(cx, now, link);
+        self.note_contact(cx, now, peers, link);
+        self.neighbours.entry(link).or_insert_with(|| Neighbour::new(serial)).silent_since = now;
         // What has waited in the socket of a frozen process does not tell what its sender holds now.
         let is_outdated = self.rejoined - arrival.at > GREETING_LIFE;
         if let Some(frame) = PolicyFrame::decode(datagram) {
@@ -323,14 +324,25 @@ impl Policies {
     }
 
     /// After an outage the tunnels come back in any order, and that to a node which has since been revoked may be the first.
-    fn note_contact(&mut self, cx: &Context, now: Time, link: LinkId) {
-        if self.neighbours.get(&link).is_some_and(|it| it.is_revoked(self.config.policy.as_deref()))
-            || now - std::mem::replace(&mut self.last_heard, now) < CUT_OFF_AFTER
-        {
+    fn note_contact(&mut self, cx: &Context, now: Time, peers: &Peers, link: LinkId) {
+        if self.neighbours.get(&link).is_some_and(|it| it.is_revoked(self.config.policy.as_deref())) {
             return;
         }
+        let cut_off_at = std::mem::replace(&mut self.last_heard, now);
+        if now - cut_off_at < CUT_OFF_AFTER {
+            return;
+        }
+        // The node was already doing without the peers that had fallen silent earlier, and a hub always has some.
+        let mut expected = BTreeSet::new();
+        for (link, peer) in peers.iter() {
+            let neighbour = self.neighbours.entry(link).or_insert_with(|| Neighbour::new(peer.serial));
+            if cut_off_at < neighbour.silent_since.max(cx.started) + CUT_OFF_AFTER {
+                neighbour.silent_since = now;
+                expected.insert(peer.name.clone());
+            }
+        }
         (self.rejoined, self.next_review) = (now, now);
-        let catch_up = self.catch_up.insert(CatchUp::default());
+        let catch_up = self.catch_up.insert(CatchUp::after_outage(expected));
         // An epoch that has outlasted the silence brings no greeting.
         if cx.is_up(link) {
             catch_up.hear_answer(now);

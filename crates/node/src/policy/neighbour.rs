@@ -29,6 +29,8 @@ pub struct Neighbour {
     pub offer: Option<PolicySummary>,
     /// When it last said so.
     heard_at: Time,
+    /// When it was last heard at all, or last began to be waited for.
+    pub silent_since: Time,
     /// Its last greeting, if that was kept from the core.
     pub withheld: Option<(Arrival, Vec<u8>)>,
     /// When it is next told what this node holds, and how often it has been without answering.

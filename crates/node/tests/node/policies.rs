@@ -912,3 +912,32 @@ fn a_node_that_refuses_a_policy_for_lacking_a_revocation_rejoins() {
     let fleet = with_an_overlooked_revocation(true);
     assert!(fleet.network.status(4).reachable > 0, "known issue: an overlooked revocation parts the fleet");
 }
+
+#[test]
+fn a_node_that_was_cut_off_does_not_wait_for_a_peer_that_was_dead_before() {
+    for is_encrypted in [false, true] {
+        let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], is_encrypted);
+        for peer in [3, 1] {
+            fleet.set_cut(2, peer, true);
+            fleet.network.run_for(Span::secs(10));
+        }
+        fleet.set_cut(2, 1, false);
+        fleet.network.until("node 2 hears its peer", |it| it.status(2).policy.unwrap().catching_up);
+        fleet.network.run_for(Span::secs(1));
+        assert_eq!(fleet.network.peer(2, "to1").state, PeerState::Up);
+    }
+}
+
+#[test]
+fn a_moment_of_contact_amid_an_outage_excuses_no_peer_from_answering() {
+    let mut fleet = Fleet::running(5, &WHEEL, false);
+    [1, 5].into_iter().for_each(|peer| fleet.set_cut(4, peer, true));
+    fleet.set(5, "revoked = true");
+    fleet.hand_over(1, &fleet.write()).unwrap();
+    let streams = fleet.streams_of_the_stolen(&[4]);
+    for (is_cut, seconds) in [(true, 10), (false, 2), (true, 10), (false, 2)] {
+        fleet.set_cut(4, 5, is_cut);
+        fleet.network.run_for(Span::secs(seconds));
+    }
+    assert_eq!(fleet.arrived(&streams), 0);
+}
