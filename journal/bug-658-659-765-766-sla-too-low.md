@@ -17,6 +17,9 @@ With a relay or an egress of 6485eab nothing was lost, and all packets were unkn
 Every packet now has one. **The cost:** on a tunnel of 1,420 bytes, a packet of 1,350 stays whole for 3 hops where it did for 6, and then goes in pieces. That includes TCP inside VXLAN. Its speed was not measured.
 Plain TCP had room already with the default `mtu`, and is now clamped 8 bytes under one that is set.
 
+On a chain of seven daemons with such tunnels, 5 Mbit/s of full-size UDP lost nothing over 1 to 6 hops. Where the hosts dropped fragments, its first 2 s lost 243 of 945 packets over 4 hops, and then 549 of 946 over 6, against none before (836).
+That is the half second in which each tunnel notices its MTU. Giving every tunnel its limit when it comes up should end that loss, and has not been tried.
+
 | option | why not |
 |---|---|
 | a lower default MTU | 1,350 is the least that carries IPv6 inside VXLAN |

@@ -317,6 +317,23 @@ fn a_full_packet_whose_stamp_outgrows_the_tunnel_is_delivered_and_measured() {
     assert!(network.why(1, "node2").unwrap().paths[0].deliveries[0].p50_ms.is_some());
 }
 
+#[test]
+#[should_panic(expected = "known issue: the first packets that outgrow a tunnel")]
+fn a_full_packet_whose_stamp_outgrows_the_tunnel_needs_no_fragments() {
+    let lost = |size| {
+        let mut network = Network::new(2, &[(1, 2)]);
+        network[1].interfaces.get_mut("to2").unwrap().mtu = 48 + 11 + 1350;
+        network.wire(1, 2).drop_if(|datagram| datagram.bytes.len() > 11 + 1350);
+        network.start_all();
+        network.run_for(Span::secs(10));
+        let stream = network.stream(1, 2, size);
+        network.run_for(Span::secs(2));
+        network.lost(&[stream])
+    };
+    assert_eq!(lost(1314), 0);
+    assert_eq!(lost(1322), 0, "known issue: the first packets that outgrow a tunnel leave as fragments");
+}
+
 /// Has the stream wait twice as long after each packet, as TCP does while nothing is acknowledged. It takes 12.6 s.
 fn back_off(network: &mut Network, stream: StreamId, mut every_step: impl FnMut(&mut Network, Span)) {
     const STEP: Span = Span::millis(200);

@@ -142,7 +142,7 @@ fn a_host_that_is_seconds_behind_in_reading_keeps_its_tunnels_and_finds_a_cut_on
     assert_eq!(network.status(1).peers_up, 0);
 }
 
-/// Beyond node 2, each of nodes 3 to 12 announces so many networks inside node 2's.
+/// Beyond node 2, each of nodes 3 to 22 announces so many networks inside node 2's.
 fn many_prefixes(each: usize) -> Network {
     let tunnels = Vec::from_iter([(1, 2)].into_iter().chain((3..=22).map(|node| (2, node))));
     let mut network = Network::new(22, &tunnels);
