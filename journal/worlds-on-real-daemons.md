@@ -8,3 +8,5 @@ Do 2,500 real daemons keep every promise while a gateway dies, a twentieth of th
 
 One machine cannot tell. `world-1000` already takes 15 of 32 cores on average, and at the site's return its p99 excess is 1.7 s or more. With 2,500 daemons each event reaches 2.5 times as many, and each has more to do.
 Sixteen machines of 8 cores put 20 daemons on a core, against 31 here, which should leave a core about as much work for an event. With fewer, the run would measure the machines.
+
+That guess was wrong: on sixteen, every shaper was 14 ms late or more at p99, and four machines lost 214 to 408 s to their hosts' other tenants. The next run drops those four, and has 24 machines with seated shapers.
