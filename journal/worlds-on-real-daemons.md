@@ -10,3 +10,5 @@ One machine cannot tell. `world-1000` already takes 15 of 32 cores on average, a
 Sixteen machines of 8 cores put 20 daemons on a core, against 31 here, which should leave a core about as much work for an event. With fewer, the run would measure the machines.
 
 That guess was wrong: on sixteen, every shaper was 14 ms late or more at p99, and four machines lost 214 to 408 s to their hosts' other tenants. The next run drops those four, and has 24 machines with seated shapers.
+
+Seated shapers were worse, and that run was stopped while it was being judged. The question stands. Next: play 15 s on 28 machines, keep the 24 that keep time best, and play the whole on those, unseated.
