@@ -4,19 +4,19 @@
 //! outage. The logs show every spell in which a flow's next hops did not lead to its destination. They know nothing of
 //! detours, or of packets that a node holds or drops, so the probes are needed too.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use neap_scenario::{Flow, FlowIx, Hop, Nanos, Network, NodeIx, Scenario};
 
 use super::findings::Logged;
 
-/// By node and destination.
-type Tables = HashMap<(NodeIx, NodeIx), Option<Hop>>;
+/// By destination, and then by node.
+type Tables = [Vec<Option<Hop>>];
 
 fn is_routed(network: &Network<'_>, tables: &Tables, flow: &Flow) -> bool {
     let scenario = network.scenario();
     let onward = |&node: &NodeIx| {
-        let next = (*tables.get(&(node, flow.to))?)?;
+        let next = tables[flow.to][node]?;
         network.carries(scenario.dir(node, next)?).then(|| next.node())
     };
     std::iter::successors(Some(flow.from), onward).take(scenario.nodes.len()).any(|node| node == flow.to)
@@ -25,11 +25,14 @@ fn is_routed(network: &Network<'_>, tables: &Tables, flow: &Flow) -> bool {
 /// For each event and each flow that lacked a route after it, how long the flow took to have one for good. A flow counts
 /// only if its ends were connected both before the event and after it.
 pub fn waits(scenario: &Scenario, logs: &[(Nanos, Logged)]) -> Vec<Nanos> {
-    let (mut tables, mut changes) = (Tables::new(), Vec::new());
+    let nodes = scenario.nodes.len();
+    let (mut tables, mut changes) = (vec![vec![None; nodes]; nodes], Vec::new());
     for (at, logged) in logs {
         match *logged {
-            Logged::Initial { node, dest, next } => _ = tables.insert((node.into(), dest.into()), next),
-            Logged::Route { node, dest, next, .. } => changes.push((*at, (node.into(), dest.into()), next)),
+            Logged::Initial { node, dest, next } => tables[NodeIx::from(dest)][NodeIx::from(node)] = next,
+            Logged::Route { node, dest, next, .. } => {
+                changes.push((*at, [node, dest].map(NodeIx::from), next))
+            }
             _ => {}
         }
     }
@@ -45,34 +48,39 @@ pub fn waits(scenario: &Scenario, logs: &[(Nanos, Logged)]) -> Vec<Nanos> {
     };
     let mut was_connected = connected(&Network::new(scenario));
     // For each flow without a route, the event that it waits from. That is `None` if its ends had been parted.
-    let mut dark = BTreeMap::<FlowIx, Option<Nanos>>::new();
+    let mut dark = vec![None::<Option<Nanos>>; scenario.flows.len()];
     let mut waits = BTreeMap::new();
     for &[began, ends] in instants.array_windows() {
-        tables.extend(std::iter::from_fn(|| changes.next_if(|it| it.0 < began)).map(|it| (it.1, it.2)));
+        while let Some((_, [node, dest], next)) = changes.next_if(|it| it.0 < began) {
+            tables[dest][node] = next;
+        }
         let network = Network::at(scenario, began);
         let is_connected = connected(&network);
         let mut look = |at: Nanos, index: FlowIx, tables: &Tables| {
             let flow = &scenario.flows[index];
-            let since = dark.remove(&index);
+            let since = dark[index].take();
             if let Some(Some(event)) = since {
                 waits.insert((index, event), at.min(flow.stop) - event);
             }
             if is_connected[index] && flow.runs_at(at) && !is_routed(&network, tables, flow) {
-                dark.insert(index, since.unwrap_or(was_connected[index].then_some(began)));
+                dark[index] = Some(since.unwrap_or(was_connected[index].then_some(began)));
             }
         };
-        let mut flows_to = vec![Vec::new(); scenario.nodes.len()];
+        let mut flows_to = vec![Vec::new(); nodes];
         for (index, flow) in scenario.flows.iter().enumerate() {
             flows_to[flow.to].push(index);
             look(began, index, &tables);
         }
-        while let Some((at, route @ (_, dest), next)) = changes.next_if(|it| it.0 < ends) {
-            tables.insert(route, next);
+        // Destinations do not affect each other, and taking one at a time keeps its table and flows in the cache.
+        let mut following = Vec::from_iter(std::iter::from_fn(|| changes.next_if(|it| it.0 < ends)));
+        following.sort_by_key(|&(_, [_, dest], _)| dest);
+        for (at, [node, dest], next) in following {
+            tables[dest][node] = next;
             flows_to[dest].iter().for_each(|&index| look(at, index, &tables));
         }
         was_connected = is_connected;
     }
-    let unmended = dark.into_iter().filter_map(|(index, event)| Some((index, event?)));
+    let unmended = dark.into_iter().enumerate().filter_map(|(index, event)| Some((index, event.flatten()?)));
     waits.extend(unmended.map(|it| (it, scenario.duration.min(scenario.flows[it.0].stop) - it.1)));
     waits.into_values().collect()
 }
@@ -109,5 +117,27 @@ mod tests {
         assert_eq!(waits_ms(&[(10_400, Some(2))]), [400]);
         assert_eq!(waits_ms(&[(10_400, Some(2)), (13_000, None), (13_001, Some(2))]), [3001]);
         assert_eq!(waits_ms(&[(10_400, Some(2)), (13_000, Some(1))]), [20_000]);
+    }
+
+    #[test]
+    fn each_destination_has_its_own_changes_in_order_of_time() {
+        let scenario = Scenario::from_json(
+            r#"{"name": "t", "duration_s": 30, "nodes": [{"name": "a"}, {"name": "b"}, {"name": "c"}],
+                "tunnels": [{"a": "a", "b": "b", "delay_ms": 1, "rate_mbit": 1}],
+                "flows": [{"from": "a", "to": "b", "rate_mbit": 0.1}, {"from": "b", "to": "a", "rate_mbit": 0.1}],
+                "events": [{"at_s": 10, "do": "kill", "node": "c"}]}"#,
+        )
+        .unwrap();
+        let log = |node: u16, dest: u16, changes: Nanos| {
+            let hop = Some(Hop::from(NodeIx::from(dest)));
+            let later = (1..=changes).map(move |ms| {
+                let next = hop.filter(|_| ms % 2 == 0);
+                let route = Logged::Route { node, dest, before: None, next, moved_traffic: true };
+                ((10_000 + ms) * MILLISECOND, route)
+            });
+            later.chain([(0, Logged::Initial { node, dest, next: hop })])
+        };
+        let logs = Vec::from_iter(log(0, 1, 200).chain(log(1, 0, 100)));
+        assert_eq!(waits(&scenario, &logs), [200 * MILLISECOND, 100 * MILLISECOND]);
     }
 }
