@@ -137,7 +137,7 @@ mod tests {
             });
             later.chain([(0, Logged::Initial { node, dest, next: hop })])
         };
-        let logs = Vec::from_iter(log(0, 1, 200).chain(log(1, 0, 100)));
-        assert_eq!(waits(&scenario, &logs), [200 * MILLISECOND, 100 * MILLISECOND]);
+        let logs = Vec::from_iter(log(0, 1, 100).chain(log(1, 0, 200)));
+        assert_eq!(waits(&scenario, &logs), [100 * MILLISECOND, 200 * MILLISECOND]);
     }
 }
