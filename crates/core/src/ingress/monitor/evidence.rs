@@ -22,6 +22,9 @@ const BEYOND_CHANCE: f64 = 1e-7;
 const ONE_BURST: Span = Span::millis(100);
 /// The weight that the usual loss keeps at each interval.
 const MEMORY: f64 = 0.95;
+/// How many good intervals are kept apart. The one in which a flow fell silent must outlast all the urgent polls that
+/// follow, each of which adds another if other flows arrive.
+const RECENT: usize = 16;
 /// A receipt may understate a flow's silence by this much.
 const SILENCE_ERROR: Span = Span::millis(500);
 
@@ -62,7 +65,7 @@ pub(super) struct Account {
     /// Decaying sums of the packets that were sent and lost before the streak.
     usual: (f64, f64),
     /// The last good intervals in those sums, the latest first.
-    recent: [Interval; 4],
+    recent: [Interval; RECENT],
 }
 
 impl Account {
@@ -226,6 +229,24 @@ mod tests {
     #[test]
     fn an_outage_that_ends_leaves_no_suspicion() {
         assert_eq!(verdict((0..100).map(|second| (100 * second, 100 * (second / 4)))), None);
+    }
+
+    #[test]
+    fn the_window_that_a_flow_lost_as_it_fell_silent_never_becomes_the_usual_loss() {
+        let at = |poll: u32| Time(0) + Span::millis(700) * poll.into();
+        let (arrived, mut account) = (at(3) + ONE_BURST, Account::default());
+        for poll in 0..18 {
+            let intact = 50 * poll - if at(poll) > arrived { 20 } else { 0 };
+            account.observe(at(poll), 50 * poll, StreamCount { intact, ..Default::default() }, 0);
+            let silence = Silence {
+                first: (at(5), 1),
+                latest: (at(poll), 1),
+                early_tries: 1,
+                arrived,
+                last_packet: at(5),
+            };
+            assert!(account.usual_loss_beside(&silence) < 1e-9, "at poll {poll}");
+        }
     }
 
     #[test]
