@@ -55,7 +55,9 @@ pub struct Config {
     pub mtu: u16,
     /// The size of packets to which TCP's handshakes are clamped.
     pub tcp_mtu: u16,
-    /// Whether a tunnel's datagrams take the DSCP of the packets in them.
+    /// Whether a tunnel's datagrams take the DSCP of the packets in them, so that the underlay's queues can favour them.
+    /// It is off by default because it shows each packet's class to the underlay, which may also drop or police marked
+    /// datagrams. Turn it on where the underlay honours the marks. See `journal/silent-losses.md`.
     pub copy_dscp: bool,
     /// With both halves, a core relays about twice as many small packets among many tunnels. It is off by default because data
     /// then passes the host's firewall and qdisc by, and it needs more privileges. Turn it on at a gateway whose cores are

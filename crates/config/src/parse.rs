@@ -258,7 +258,7 @@ impl Source<'_> {
         Ok(config)
     }
 
-    /// A relative one starts at the configuration's, so that it is the same wherever a command is typed. Up to 0d14617 it
+    /// A relative one starts at the configuration's, so that it is the same wherever a command is typed. Before 0.3.0 it
     /// started at the working directory, and state that is only there is not left behind.
     fn directory(&self, text: &str, id: NodeId) -> Result<Option<PathBuf>, String> {
         if text.trim().starts_with('~') {

@@ -85,7 +85,6 @@ impl Daemon for Neap {
                 u32::from(LARGEST_MTU.min(DEFAULT_MTU + lab.probing.extra_mtu())).into(),
             );
         }
-        // Older builds know neither key.
         config.extend((!about.transit).then(|| ("transit".into(), false.into())));
         config.extend(about.drained.then(|| ("drained".into(), true.into())));
         let classes = classes::of(lab, node);
@@ -135,7 +134,7 @@ impl Insight for Neap {
         let (mut guard_drops, mut tunnels) = (0, HashMap::new());
         let mut table = vec![None; lab.scenario.nodes.len()];
         let mut replay = |line: &str| -> Result<()> {
-            // Older builds never say which tunnel they mean.
+            // Until the log has named a tunnel, the hop is only the neighbour.
             let hop_to = |id: &&str| -> Result<Hop> {
                 let neighbour = node_with_id(lab, id.parse()?)?;
                 Ok(tunnels.get(&neighbour).copied().unwrap_or(neighbour.into()))

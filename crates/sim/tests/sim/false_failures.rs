@@ -71,7 +71,7 @@ fn a_policer_with_a_deep_bucket_lifts_the_hold_only_once() {
     assert_eq!([5_000, 12_000].map(|bucket_ms| draws_that_flap(&policed(bucket_ms, 35))), [0; 2]);
 }
 
-/// The route is free when its policer's bucket runs dry, and the way round is narrow. It used to spend its hold on a
+/// The route is free when its policer's bucket runs dry, and the way round is narrow. It must not spend its hold on a
 /// hasty move, and the policer's window on a second.
 #[test]
 fn a_route_that_is_not_on_hold_retreats_from_a_policer_in_one_move() {
