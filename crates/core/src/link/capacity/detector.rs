@@ -311,7 +311,9 @@ impl Detector {
         // A link that loses over half of a load that it has been carrying is not congested. It has failed.
         let failed = 2.0 * it.all.share() > 1.0 && it.offered() < ALIKE * ALIKE * self.carried;
         let seconds = it.length.as_secs();
+        // A policer drops other packets too. If padding alone is lost, the tunnel dislikes its shape.
         self.is_losing(it.all)
+            && self.is_losing(it.all - it.padding)
             && (!failed || self.doubts_failure)
             && it.all.packets - it.all.lost > BUSY * seconds
             && it.all.lost > TESTABLE_LOSS * seconds
@@ -358,5 +360,21 @@ mod tests {
         assert_eq!(signs(&[(1.0, 0.1, 0), (1.0, 0.5, 0), (1.0, 0.1, 0), (1.0, 0.5, 0)]), [None; 4]);
         let after = |load| signs(&[&[(load, 0.0, 0); 30][..], &[(1.0, 0.7, 0); 3]].concat())[32];
         assert_eq!([after(0.2), after(1.0)], [Some(Sign::Losing), None]);
+    }
+
+    #[test]
+    fn the_loss_of_padding_alone_is_no_sign() {
+        let sign = |padding_lost| {
+            let mut detector = Detector::default();
+            for index in 0..3 {
+                let padding = Tally { packets: 20.0, lost: padding_lost };
+                detector.observe(
+                    Sample { padding, ..Sample::example(200 * index, 1.0, 0.1, [0; 2]) },
+                    Span::ZERO,
+                );
+            }
+            detector.sign(false, false).map(|sign| sign.0)
+        };
+        assert_eq!([2.0, 20.0].map(sign), [Some(Sign::Losing), None]);
     }
 }
