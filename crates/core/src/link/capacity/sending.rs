@@ -140,7 +140,9 @@ impl Capacity {
             reach.most = Rate::INFINITY;
         }
         line.reported(reach);
-        if self.keeps_limit() && line.rate > self.bottleneck.line.rate {
+        let known = self.bottleneck.line.exactly().filter(|_| !line.exact);
+        let is_bucket = known.is_some_and(|rate| train.may_owe_to_bucket(line.rate / rate));
+        if (self.keeps_limit() || is_bucket) && line.rate > self.bottleneck.line.rate {
             line = self.bottleneck.line;
         }
         self.bottleneck.sizes.hear_train(train.size as f64, reach.most, self.bottleneck.line);
@@ -236,5 +238,28 @@ impl Capacity {
             self.filler_sent.packets += 1;
             self.filler_sent.bytes += (zeros + FILLER_HEADERS) as u64;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::link::sample::FILLER_BYTES;
+
+    /// What a line of exactly 750 kB/s is taken for after a train of so many cars that gave these bounds.
+    fn line_after(cars: usize, least: Rate, most: Rate) -> Rate {
+        let mut capacity = Capacity::new(Time(0), None, false);
+        capacity.bottleneck.line = Line { rate: 750e3, exact: true };
+        capacity.train = Some(Train::new(Time(0), 0, Order { cars, size: FILLER_BYTES, rate: 750e3 }));
+        capacity.hear_report(Time(0) + ANSWERED_WITHIN * 2, Reach { least, most });
+        capacity.bottleneck.line.rate
+    }
+
+    #[test]
+    fn a_short_train_that_a_bucket_has_sped_up_leaves_an_exact_rate_as_it_is() {
+        assert_eq!(line_after(8, 1000e3, 1220e3), 750e3);
+        assert_eq!(line_after(8, 1000e3, 1000e3), 1000e3, "an even train");
+        assert_eq!(line_after(8, 2000e3, 2500e3), 2000e3, "a far faster one");
+        assert_eq!(line_after(40, 1000e3, 1220e3), 1000e3, "a long one");
     }
 }

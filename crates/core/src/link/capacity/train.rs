@@ -26,6 +26,8 @@ const LONG: Span = Span::millis(3);
 const PASSED: Span = Span::millis(100);
 /// The error to allow for in the time of a packet's arrival.
 const STAMP_ERROR: Span = Span(50);
+/// Even a shaper with a small bucket passes this many cars at once.
+const BUCKET_CARS: f64 = 4.0;
 
 /// A train of ours.
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +62,11 @@ impl Train {
 
     pub fn is_large(&self) -> bool {
         self.cars * self.size >= LARGE * FILLER_BYTES
+    }
+
+    /// Whether a shaper's bucket explains that the train passed unevenly, and so many times as fast as the line.
+    pub fn may_owe_to_bucket(&self, times: f64) -> bool {
+        times * (1.0 - BUCKET_CARS / self.cars as f64) < 1.0
     }
 
     pub fn is_leaving(&self) -> bool {
