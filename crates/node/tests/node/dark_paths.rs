@@ -135,8 +135,8 @@ fn a_path_that_damages_packets_is_left() {
     }
 }
 
-#[test]
-fn a_thin_flow_whose_one_size_is_dropped_leaves_by_itself() {
+/// Gives the one flow of large packets, and one of the 300 of small ones.
+fn thin_flow_among_many() -> (Network, StreamId, StreamId) {
     let (mut network, other) = diamond();
     for _ in 0..300 {
         stream_every(&mut network, 3, 200, 1000);
@@ -144,10 +144,26 @@ fn a_thin_flow_whose_one_size_is_dropped_leaves_by_itself() {
     }
     let thin = stream_every(&mut network, 3, 500, 1000);
     network.run_for(Span::secs(5));
-    network.wire(1, 2).drop_if(|datagram| datagram.bytes.len() == 17 + 28 + 500);
+    (network, thin, other)
+}
+
+#[test]
+fn a_thin_flow_whose_one_size_is_dropped_leaves_by_itself() {
+    let (mut network, thin, other) = thin_flow_among_many();
+    // Padding passes, so the tunnel's own checks cannot find the fault first.
+    network.wire(1, 2).drop_if(|it| is_data_for_3(it) && it.bytes.len() == 17 + 28 + 500);
     network.run_for(MINUTE);
     assert_repaired(&network, thin);
     assert!(network[other].longest_wait() < Span::millis(1));
+}
+
+#[test]
+fn padding_that_shares_a_thin_flows_fate_costs_other_flows_nothing() {
+    let (mut network, thin, _) = thin_flow_among_many();
+    network.wire(1, 2).drop_if(|it| (500..600).contains(&it.bytes.len()));
+    network.run_for(REPAIR * 2);
+    assert!(darkness(&network, thin) < REPAIR && network.wire(1, 2).filtered > 20);
+    assert_eq!(network.status(1).counters.data.pace_drops, 0);
 }
 
 #[test]
