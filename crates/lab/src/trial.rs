@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use neap_judge::Report;
 use neap_scenario::file::MAX_DURATION_S;
-use neap_scenario::{Scenario, from_seconds};
+use neap_scenario::{NodeIx, Scenario, from_seconds};
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
@@ -102,4 +102,10 @@ impl Progress {
             _ = writeln!(io::stderr(), "[{:4} s] {}", elapsed.as_secs(), state());
         }
     }
+}
+
+/// The node that an option names.
+pub(super) fn node_named(scenario: &Scenario, option: &str, name: &str) -> Result<NodeIx> {
+    let node = scenario.nodes.iter().position(|node| node.name == name);
+    node.with_context(|| format!("{option}: use the name of a node; the scenario has no {name:?}"))
 }

@@ -12,7 +12,8 @@ use netlink_packet_route::route::{RouteMessage, RouteProtocol, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::daemon::{Daemon, NodeFiles};
-use super::{Lab, hosts};
+use super::hosts;
+use super::lab::Lab;
 
 /// Quick hellos, and a cost that is nearly linear in delay.
 const TUNED: &str = "hello-interval 0.5 update-interval 10 split-horizon true rxcost 8 \

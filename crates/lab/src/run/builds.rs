@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use neap_scenario::{NodeIx, Scenario};
 
-use super::node_named;
+use crate::trial::node_named;
 
 #[derive(clap::Args)]
 #[group(id = "builds")]

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use neap_scenario::{FlowKind, NodeIx, Priority};
 use toml::Table;
 
-use super::{Lab, hosts, traffic};
+use super::lab::Lab;
+use super::{hosts, traffic};
 
 /// The `[[class]]` tables of one node. They tell its flows by protocol, far end and port.
 pub fn of(lab: &Lab, node: NodeIx) -> Vec<Table> {

@@ -5,13 +5,13 @@ use std::collections::HashSet;
 use neap_judge::{Causes, Fate, Judge, Packet, Sample, TunnelSample};
 use neap_scenario::{FlowKind, MILLISECOND, Nanos, NodeIx};
 
-use super::Lab;
 use super::copies::Twins;
-use super::figures::Carried;
 use super::findings::{Finding, Logged, Outcome};
+use super::lab::Lab;
 use super::outage_probes::HitTracker;
 use super::snapshots::Snapshots;
 use super::sys::priority;
+use super::tallies::Carried;
 
 /// A probe that takes longer than this beyond its time to reach another part has made the run invalid anyway.
 const LONGEST_CROSSING: Nanos = 200 * MILLISECOND;

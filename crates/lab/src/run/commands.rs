@@ -6,8 +6,9 @@ use anyhow::Result;
 use neap_scenario::{NodeIx, Scenario};
 
 use super::daemon::NodeFiles;
-use super::figures::CommandOutcome;
-use super::{Lab, node_named};
+use super::lab::Lab;
+use super::tallies::CommandOutcome;
+use crate::trial::node_named;
 
 pub struct Commands(Vec<Entry>);
 

@@ -12,9 +12,10 @@ use rayon::prelude::*;
 
 use super::daemon::Daemon;
 use super::fleet::Fleet;
+use super::lab::Lab;
 use super::packet::{Marker, SMALLEST_PROBE, TRIAL_FLOW};
+use super::probing;
 use super::traffic::{self, Receivers};
-use super::{Lab, probing};
 use crate::trial::Progress;
 
 const PATIENCE: Nanos = 180 * SECOND;

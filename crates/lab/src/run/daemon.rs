@@ -6,8 +6,8 @@ use anyhow::Result;
 use neap_sandbox::SCRATCH;
 use neap_scenario::{Nanos, NodeIx};
 
-use super::Lab;
 use super::findings::{Logged, Table};
+use super::lab::Lab;
 
 pub trait Daemon: Sync {
     /// `life` counts the node's earlier starts.

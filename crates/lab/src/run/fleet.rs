@@ -12,11 +12,12 @@ use nix::unistd::Pid;
 use rayon::prelude::*;
 
 use super::daemon::{Daemon, NodeFiles};
-use super::figures::Usage;
 use super::findings::{Finding, Logged};
+use super::lab::Lab;
+use super::seating;
 use super::sys::priority;
+use super::tallies::Usage;
 use super::usage::{self, Account};
-use super::{Lab, seating};
 
 pub struct Fleet<'a> {
     lab: &'a Lab,

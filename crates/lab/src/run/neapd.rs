@@ -14,7 +14,8 @@ use serde::Deserialize;
 use super::builds::Builds;
 use super::daemon::{Daemon, Insight, NodeFiles};
 use super::findings::{Logged, Table};
-use super::{Lab, classes, hosts};
+use super::lab::Lab;
+use super::{classes, hosts};
 
 /// The most that Neap's `mtu` may be.
 const LARGEST_MTU: u16 = 9000;

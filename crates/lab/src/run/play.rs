@@ -11,20 +11,24 @@ use neap_scenario::{MILLISECOND, Nanos, SECOND, from_seconds, to_seconds};
 use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
 
+use super::args::{Args, DaemonName};
 use super::collector::Collector;
 use super::commands::Commands;
 use super::daemon::Daemon;
-use super::figures::{Carried, Lateness, PartTally, RunFigures, ShaperTally, TransportTally};
+use super::figures::RunFigures;
 use super::findings::Logged;
 use super::fleet::Fleet;
+use super::lab::Lab;
 use super::parts::FIRST;
-use super::parts::transport::Incoming;
+use super::parts::transport::{Incoming, await_others, await_time};
 use super::recorder::Recorder;
 use super::shaper::{self, Shaper};
 use super::sys::priority;
+use super::tallies::{Carried, Lateness, PartTally, ShaperTally, TransportTally};
+use super::threads::{join, spawn, tell};
 use super::traffic::Clients;
 use super::watchdog::{self, Seat};
-use super::{Args, DaemonName, Lab, converge, join, spawn, tables, tell, unrouted};
+use super::{converge, tables, tcp, unrouted};
 use crate::trial::Progress;
 
 /// What one thread that sends probes is given to do.
@@ -103,7 +107,7 @@ pub fn play(
             (coordinator.me == FIRST).then(|| spawn("collector", move || Collector::new(lab, judge).run()));
         (collector, daemon.insight().map(read))
     })?;
-    lab.bulk.start(lab, zero)?;
+    tcp::start(lab, zero)?;
     clock.sleep_until(zero);
     commands.start(lab)?;
 
@@ -155,7 +159,7 @@ fn start_tunnels(lab: &'static Lab) -> Result<(Worker<TransportTally>, Vec<Worke
         seating.is_seated().then(|| spawn("watchdog", || watchdog::run(lab, seats)));
         spawn("arrivals", move || Incoming::new(lab, senders).run())
     })?;
-    lab.transport.await_time(lab)?;
+    await_time(lab)?;
     let shapers = receivers.into_iter().enumerate().map(|(share, arrivals)| {
         let shaper = Shaper::new(lab, share, arrivals)?;
         if !seating.is_seated() {
@@ -175,7 +179,7 @@ fn start_tunnels(lab: &'static Lab) -> Result<(Worker<TransportTally>, Vec<Worke
     let start = || shapers.collect::<Result<_>>();
     let shapers = if seating.apart { priority::set_aside(seating.shapers, start)? } else { start() }?;
     lab.coordinator.barrier()?;
-    lab.transport.await_others(lab)?;
+    await_others(lab)?;
     lab.coordinator.barrier()?;
     Ok((arrivals, shapers))
 }

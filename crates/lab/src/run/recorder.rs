@@ -10,10 +10,10 @@ use neap_judge::Fate;
 use neap_judge::terms::STALL;
 use neap_scenario::{MILLISECOND, Nanos, SECOND};
 
-use super::Lab;
 use super::copies::Arrived;
 use super::crowding::Crowding;
 use super::findings::{Batch, Finding, Outcome};
+use super::lab::Lab;
 use super::packet::Marker;
 use super::records::{Record, Seen};
 use super::sys::priority;

@@ -27,17 +27,18 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::copies::CopyReader;
-use super::figures::ShaperTally;
+use super::crowding;
 use super::findings::Finding;
 use super::in_flight::{Frame, InFlight, LONGEST_FRAME};
+use super::lab::Lab;
 use super::packet::{HEADERS, Kind, Marker, TRIAL_FLOW, Timing, Trail, classify, classify_opened, unpadded};
 use super::parts::transport::Outgoing;
 use super::paths::Known;
 use super::records::{Outbox, Seen};
 use super::stays::Sending;
 use super::sys::priority;
+use super::tallies::ShaperTally;
 use super::wiretap::Entered;
-use super::{Lab, crowding};
 
 /// A packet waits half of this on average to be read, and as long again to be written, unless the shaper is seated.
 pub const TICK: Nanos = 100_000;

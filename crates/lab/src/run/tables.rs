@@ -4,9 +4,10 @@ use anyhow::{Context, Result};
 use neap_scenario::{Nanos, Network, NodeIx};
 use rayon::prelude::*;
 
-use super::Lab;
 use super::daemon::Insight;
 use super::findings::Finding;
+use super::lab::Lab;
+use super::threads::tell;
 
 /// Returns when it has read the tables for the last of `times`. A daemon that does not answer has no routes.
 pub fn read_at(lab: &Lab, insight: &dyn Insight, times: Vec<Nanos>, zero: Nanos) -> Result<()> {
@@ -20,7 +21,7 @@ pub fn read_at(lab: &Lab, insight: &dyn Insight, times: Vec<Nanos>, zero: Nanos)
         let read = |node: NodeIx| {
             let name = &scenario.nodes[node].name;
             let table = insight.table(lab, node).with_context(|| format!("cannot read the routes of {name}"));
-            table.inspect_err(|error| super::tell(format!("{error:#}"))).unwrap_or_default()
+            table.inspect_err(|error| tell(format!("{error:#}"))).unwrap_or_default()
         };
         let running =
             lab.division.nodes.par_iter().filter(|&&node| networks.iter().all(|it| it.is_running(node)));

@@ -19,12 +19,13 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 
-use super::figures::Lateness;
+use super::hosts;
+use super::lab::Lab;
 use super::packet::{Marker, TRIAL_FLOW, Timing, build_probe};
 use super::probing::Probes;
 use super::records::{Outbox, Seen};
 use super::sys::priority;
-use super::{Lab, hosts};
+use super::tallies::Lateness;
 
 /// The kernel stamps each probe as it arrives, so they can be read at leisure.
 const DRAINING: Nanos = 2 * MILLISECOND;

@@ -9,7 +9,7 @@ use neap_scenario::{Nanos, to_seconds};
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 
-use super::figures::Usage;
+use super::tallies::Usage;
 
 /// A thread takes its account of waiting with it when it ends, so read them this many seconds apart.
 /// Neap's rest for twice as long before they end.

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
 use neap_scenario::Nanos;
 use nix::unistd::{Pid, gettid};
 
-use super::Lab;
+use super::lab::Lab;
 use super::sys::priority;
 
 /// A shaper is overdue after this long.

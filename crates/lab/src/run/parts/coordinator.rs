@@ -18,7 +18,7 @@ use super::{FIRST, PartIx, name};
 use crate::run::findings::Batch;
 use crate::run::outage_probes::Hits;
 use crate::run::sys::priority;
-use crate::run::{spawn, tell};
+use crate::run::threads::{spawn, tell};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 const SILENCE: Duration = Duration::from_secs(15);

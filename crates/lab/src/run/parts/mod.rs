@@ -7,6 +7,7 @@
 
 pub mod coordinator;
 pub mod division;
+pub(super) mod endpoint;
 pub mod rendezvous;
 mod timing;
 pub mod transport;

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{FIRST, PartIx, name};
-use crate::run::tell;
+use crate::run::threads::tell;
 use crate::trial::number_within;
 
 const RETRY: Duration = Duration::from_millis(20);

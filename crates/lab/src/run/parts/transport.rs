@@ -5,9 +5,8 @@
 //! and adds nothing unless it is the longer. Nothing is sent twice: what is lost or late is counted instead.
 
 use std::collections::HashMap;
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
@@ -15,17 +14,17 @@ use anyhow::{Result, bail};
 use neap_packet::offload::FRAME_HEADER;
 use neap_scenario::{DirIx, MILLISECOND, Nanos};
 use serde::{Deserialize, Serialize};
-use socket2::SockRef;
 
+use super::endpoint::{Header, Subject, append};
 use super::timing::Follower;
 use super::{FIRST, PartIx};
-use crate::run::Lab;
-use crate::run::figures::TransportTally;
 use crate::run::in_flight::{Frame, InFlight, LONGEST_FRAME};
+use crate::run::lab::Lab;
 use crate::run::packet::{Marker, Trail};
 use crate::run::paths::{Known, Nodes};
 use crate::run::records::{Outbox, Seen};
 use crate::run::sys::priority;
+use crate::run::tallies::TransportTally;
 
 /// A datagram leaves once it is this long. The kernel splits it if the network needs that.
 const FULL: usize = 30_000;
@@ -38,31 +37,6 @@ const HEARTBEAT: Nanos = 25 * MILLISECOND;
 const ASKING: Duration = Duration::from_millis(10);
 const PATIENCE: Duration = Duration::from_secs(10);
 
-#[derive(Serialize, Deserialize)]
-struct Header {
-    run: u64,
-    from: PartIx,
-    to: PartIx,
-    subject: Subject,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Subject {
-    /// Packets follow. Each shaper numbers its own datagrams to each part.
-    Packets {
-        shaper: usize,
-        number: u64,
-        begun: Nanos,
-    },
-    Question {
-        asked: Nanos,
-    },
-    Answer {
-        asked: Nanos,
-        time: Nanos,
-    },
-}
-
 /// One packet.
 #[derive(Serialize, Deserialize)]
 struct Envelope {
@@ -74,52 +48,14 @@ struct Envelope {
     path: Option<(Trail, Nodes)>,
 }
 
-pub struct Transport {
-    run: u64,
-    me: PartIx,
-    addresses: Vec<SocketAddr>,
-    socket: Option<UdpSocket>,
-    keeps_time: AtomicBool,
-    /// When the last datagram of packets that came from each part was begun.
-    heard: Vec<AtomicU64>,
+/// Returns once this part's clock follows the first's.
+pub fn await_time(lab: &Lab) -> Result<()> {
+    await_part(lab, || (!lab.transport.keeps_time.load(Relaxed)).then_some(FIRST))
 }
 
-impl Transport {
-    pub fn new(run: u64, me: PartIx, addresses: Vec<SocketAddr>, socket: Option<UdpSocket>) -> Self {
-        let heard = addresses.iter().map(|_| AtomicU64::new(0)).collect();
-        Self { run, me, addresses, socket, keeps_time: AtomicBool::new(me == FIRST), heard }
-    }
-
-    fn others(&self) -> impl Iterator<Item = PartIx> {
-        (0..self.addresses.len()).filter(|&part| part != self.me)
-    }
-
-    fn begin(&self, to: PartIx, subject: Subject, datagram: &mut Vec<u8>) {
-        append(&Header { run: self.run, from: self.me, to, subject }, datagram);
-    }
-
-    fn send(&self, datagram: &[u8], to: SocketAddr) {
-        if let Some(socket) = &self.socket {
-            // What cannot be sent now is missed by the far part, like any other loss.
-            _ = SockRef::from(socket).send_to_with_flags(datagram, &to.into(), libc::MSG_DONTWAIT);
-        }
-    }
-
-    fn say(&self, to: PartIx, address: SocketAddr, subject: Subject) {
-        let mut datagram = Vec::new();
-        self.begin(to, subject, &mut datagram);
-        self.send(&datagram, address);
-    }
-
-    /// Returns once this part's clock follows the first's.
-    pub fn await_time(&self, lab: &Lab) -> Result<()> {
-        await_part(lab, || (!self.keeps_time.load(Relaxed)).then_some(FIRST))
-    }
-
-    /// Returns once datagrams have come from the shapers of all other parts.
-    pub fn await_others(&self, lab: &Lab) -> Result<()> {
-        await_part(lab, || self.others().find(|&part| self.heard[part].load(Relaxed) == 0))
-    }
+/// Returns once datagrams have come from the shapers of all other parts.
+pub fn await_others(lab: &Lab) -> Result<()> {
+    await_part(lab, || lab.transport.others().find(|&part| lab.transport.heard[part].load(Relaxed) == 0))
 }
 
 fn await_part(lab: &Lab, unheard: impl Fn() -> Option<PartIx>) -> Result<()> {
@@ -132,10 +68,6 @@ fn await_part(lab: &Lab, unheard: impl Fn() -> Option<PartIx>) -> Result<()> {
         std::thread::sleep(ASKING);
     }
     Ok(())
-}
-
-fn append(value: &impl Serialize, datagram: &mut Vec<u8>) {
-    postcard::to_io(value, datagram).expect("a vector takes anything");
 }
 
 /// One shaper's datagrams that are being filled.
