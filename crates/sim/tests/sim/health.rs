@@ -493,7 +493,7 @@ fn traffic_stays_off_a_tunnel_that_drops_its_data_every_other_second() {
     };
     assert!(!(0..8).any(|seed| returns(seed, 1)));
     assert_eq!(
-        (0..100).find(|&seed| returns(seed, 2)),
+        (0..1000).find(|&seed| returns(seed, 2)),
         None,
         "known issue: a sound second passes for a recovery"
     );
