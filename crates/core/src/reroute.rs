@@ -143,7 +143,11 @@ impl Prospect {
             return Some(now + ASK_AGAIN);
         }
         if !careful || idle {
-            return (!node.routes.switch(now, dest, best.link)).then_some(now + ASK_AGAIN);
+            if !node.routes.switch(now, dest, best.link) {
+                return Some(now + ASK_AGAIN);
+            }
+            ingress.note_switch(node, dest);
+            return None;
         }
         if self.claimed.is_none_or(|claimed| now - claimed >= CLAIM_AGAIN) {
             self.claimed = Some(now);

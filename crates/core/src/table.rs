@@ -38,6 +38,8 @@ pub struct Protection {
     pub second: (PathId, Vec<LinkId>),
     /// The originals take that path too, so each copy follows its original after a delay.
     pub is_sole: bool,
+    /// The path only stands by. Copies have no room on it yet, and none is sent.
+    pub is_standby: bool,
 }
 
 impl Protection {
@@ -63,6 +65,11 @@ impl PathTest {
 }
 
 impl Detours {
+    /// The protection, if copies are to be sent.
+    pub fn copies(&self) -> Option<&Protection> {
+        self.protection.as_ref().filter(|it| !it.is_standby)
+    }
+
     pub fn has_moved(&self, flow: FlowId) -> bool {
         self.moved.binary_search_by_key(&flow, |&(flow, _)| flow).is_ok()
     }

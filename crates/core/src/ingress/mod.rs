@@ -224,6 +224,7 @@ impl Entry {
             } else if self.negotiation.is_none()
                 && held == Span::ZERO
                 && route.faults.is_empty()
+                && route.standby().is_none()
                 && self.protector.is_none()
             {
                 return None;
@@ -254,6 +255,7 @@ impl Entry {
         let protector =
             self.protector.as_mut().and_then(|it| it.tend(node, cx, &mut self.route, is_negotiating));
         self.protector.take_if(|_| protector.is_none());
+        protection::keep_standby(node, cx, &mut self.route);
         let route = route.min(protector.unwrap_or(Time::NEVER));
         Some(negotiation.min(self.next_refresh).min(silence).min(route).min(absence).min(vacated))
     }

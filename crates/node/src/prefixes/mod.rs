@@ -261,7 +261,7 @@ impl Prefixes {
             self.read_record(cx, now, node);
         }
         let table = cx.router.table();
-        let second = table.detours(node).and_then(|it| it.protection.as_ref()?.apart());
+        let second = table.detours(node).and_then(|it| it.copies()?.apart());
         if second.is_some() && table.next_hop(node).is_none() {
             self.bridged.insert(node, now + BRIDGED_FOR);
         }

@@ -17,7 +17,7 @@ fn takes_options(view: View<'_>, link: LinkId) -> bool {
 }
 
 fn protection(view: View<'_>, dest: NodeId) -> Option<&Protection> {
-    view.table.detours(dest)?.protection.as_ref()
+    view.table.detours(dest)?.copies()
 }
 
 /// The link on which a packet that starts here would leave.

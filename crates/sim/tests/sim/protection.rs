@@ -107,6 +107,26 @@ fn copies_stay_behind_when_their_originals_leave_a_sole_path() {
     }
 }
 
+/// The way by `p` becomes the fastest at 20 s, which is no change of topology, so the route that takes it is on hold.
+#[test]
+fn a_flow_that_begins_on_hold_has_a_second_path() {
+    let mut tunnels = tunnels(&THREE_WAYS[..4]);
+    (tunnels[1]["delay_ms"], tunnels[3]["delay_ms"]) = (30.into(), 20.into());
+    for plain in [None, Some(json!({"from": "a", "to": "z", "rate_mbit": 1, "stop_s": 70}))] {
+        let faster = json!({"at_s": 20, "do": "set", "a": "p", "b": "z", "delay_ms": 5});
+        let events = json!([faster, on_node(72.0, "kill", "p")]);
+        let flows = plain.into_iter().chain([game("a", 1.0, 70)]).collect();
+        assert_no_gap(&scenario(75, tunnels.clone(), flows, events));
+    }
+}
+
+#[test]
+fn copies_that_have_lost_their_room_return_to_it_within_the_hold() {
+    let surge = json!({"from": "q", "to": "z", "rate_mbit": 85, "start_s": 20, "stop_s": 23});
+    let flows = json!([game("a", 10.0, 15), surge]);
+    assert_no_gap(&scenario(45, tunnels(&THREE_WAYS[..4]), flows, json!([on_node(42.0, "kill", "p")])));
+}
+
 #[test]
 fn the_paths_outlast_an_orderly_restart_of_either_end() {
     let far = THREE_WAYS.map(|(a, b, delay_ms)| (a, b, if a == "a" { 1 } else { 40 * delay_ms }));

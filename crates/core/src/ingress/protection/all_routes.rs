@@ -41,6 +41,17 @@ impl Ingress {
         }
     }
 
+    /// The route has changed its next hop without a negotiation. If that has started its hold, it may need a
+    /// [standby path](super::keep_standby).
+    pub fn note_switch(&mut self, node: &mut Node<'_>, dest: NodeId) {
+        if node.routes.law.detours
+            && node.routes.hold_left(node.now, dest) == node.routes.law.hold
+            && node.meter.protects()
+        {
+            self.with(node, dest, |_, _, _| {});
+        }
+    }
+
     fn with_protector(
         &mut self,
         node: &mut Node<'_>,

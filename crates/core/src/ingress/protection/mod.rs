@@ -5,8 +5,8 @@
 //! [lose together](together), and every few seconds.
 //!
 //! A change obeys the route's hold. The originals may need the route's one change, so it waits for any
-//! negotiation of theirs, and is made at the same instant as the change that this ends in. A route that can have
-//! no second path claims room for repair packets on the first.
+//! negotiation of theirs, and is made at the same instant as the change that this ends in. A route that can add
+//! no second path claims room for repair packets on its [standby](keep_standby), or else on the first.
 
 mod all_routes;
 mod pair;
@@ -26,7 +26,7 @@ use crate::admission::has_jumped;
 use crate::map::{RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
 use crate::wire::{Body, Claim, Elasticity, Hop, Probe, Purpose};
-use crate::{CopyCount, Flow, NoSecondPath, NodeId, PathId, Rate, Span, Time};
+use crate::{CopyCount, Flow, Metric, NoSecondPath, NodeId, PathId, Rate, Span, Time};
 
 /// How long the paths wait for another protected flow. The hold that adding them has started is over by then.
 const KEPT_IDLE: Span = Span::secs(60);
@@ -62,7 +62,7 @@ struct Request {
 /// The claims for one change.
 #[derive(Clone, Debug)]
 struct Attempt {
-    /// For a pair, that of the originals and then that of the copies. For repair on the flows' own path, only the latter.
+    /// For a pair, that of the originals and then that of the copies. For a path that the route has, only the latter.
     requests: Vec<Request>,
     until: Time,
 }
@@ -242,8 +242,9 @@ impl Protector {
                 (it.first, &self.first, joint_elasticity(&moving), rate(&moving)),
                 (it.second, &copies, Elasticity::Repair, rate(flows)),
             ],
-            None if !has_repair && chooser.may_repair_on_first() => {
-                vec![(self.first.clone(), &copies, Elasticity::Repair, rate(flows))]
+            None if !has_repair => {
+                let path = chooser.without_change(route.standby());
+                Vec::from_iter(path.map(|path| (path.to_vec(), &copies, Elasticity::Repair, rate(flows))))
             }
             None => Vec::new(),
         };
@@ -277,7 +278,7 @@ impl Protector {
         self.refusals = 0;
         let pair = match <[Granted; 2]>::try_from(granted) {
             Ok(pair) => pair,
-            Err(mut sole) => return route.repair_on_first(node, sole.remove(0), &mut cx.next_path),
+            Err(mut one) => return route.start_repair(node, one.remove(0), &self.first, &mut cx.next_path),
         };
         let is_back = |it: &Granted| {
             is_mended(now, cx, &it.steps) && it.hops.iter().any(|hop| hop.window > MOVE_WITHIN)
@@ -348,6 +349,30 @@ impl Protector {
             self.condemned_until = now + node.routes.law.hold;
             route.condemn_second(now);
         }
+    }
+}
+
+/// Gives a route a standby path as part of the change that starts its hold, and drops it when the hold ends. A protected
+/// flow that begins meanwhile could otherwise have no second path. A node without a protected class does none of this.
+pub(super) fn keep_standby(node: &mut Node<'_>, cx: &mut Context, route: &mut Route) {
+    let (dest, held) = (route.dest, route.hold_left(node));
+    if held == Span::ZERO {
+        return route.drop_standby(node);
+    }
+    let is_wanted = held == node.routes.law.hold && route.second().is_none() && node.meter.protects();
+    if !is_wanted || !cx.protection.take_turn_for_standby(node.now) {
+        return;
+    }
+    let graph = cx.map.graph(node, RECENT_MAP);
+    let known = Some(route.newborn_path(node).to_vec()).filter(|path| !path.is_empty());
+    let Some(first) = known.or_else(|| graph.shortest(dest, Metric::INFINITE, |step| Some(step.cost))) else {
+        return;
+    };
+    let present = Present { first: &first, second: None };
+    let (reports, shared, faults) = (&cx.probes.reports, &cx.protection, &route.faults);
+    let chooser = Chooser { node, graph: &graph, reports, shared, faults, dest, flows: &[], present };
+    if let Some(steps) = chooser.second() {
+        route.add_standby(node, steps, &mut cx.next_path);
     }
 }
 

@@ -52,7 +52,7 @@ pub(super) struct Chooser<'a> {
     pub shared: &'a Shared,
     pub faults: &'a Faults,
     pub dest: NodeId,
-    /// All the route's protected flows.
+    /// All the route's protected flows. There are none if only a standby path is wanted.
     pub flows: &'a [Flow],
     pub present: Present<'a>,
 }
@@ -109,14 +109,14 @@ impl<'a> Chooser<'a> {
 
     /// Returns a test of whether this kind of traffic, which now takes the `present` path, may take a step.
     fn admits(&self, kind: Elasticity, present: &'a [Step]) -> impl Fn(&Step) -> bool {
-        let rate: Rate = self.flows.iter().map(|flow| flow.rate).sum();
-        let (is_repair, flow) = (kind == Elasticity::Repair, self.flows[0].id);
+        let rate = self.flows.iter().map(|flow| flow.rate).sum::<Rate>().max(1.0);
+        let (is_repair, flow) = (kind == Elasticity::Repair, self.flows.first());
         move |&Step { tunnel, to, cost }| {
             let report = self.reports.get(tunnel);
             let works = report.is_none_or(|hop| {
                 hop.to == to && hop.cost - cost < Metric(SHUNNED.0 / 2) && hop.fits.is_none()
             }) && !self.graph.holes.contains_key(&tunnel)
-                && !self.faults.bars(flow, tunnel);
+                && flow.is_none_or(|flow| !self.faults.bars(flow.id, tunnel));
             let fill = if is_repair { REPAIR_FILL } else { FILL };
             let has_room = report.is_none_or(|hop| !hop.measured || hop.room(kind, fill) >= rate)
                 && !self.shared.has_refused(self.node.now, tunnel, kind, rate)
@@ -125,8 +125,19 @@ impl<'a> Chooser<'a> {
         }
     }
 
-    pub fn may_repair_on_first(&self) -> bool {
-        self.present.first.iter().all(self.admits(Elasticity::Repair, &[]))
+    /// The path on which copies can start without a change of the route, if it has room. Taking the first path gives up
+    /// the `standby`, so they wait for room on that unless the first has losses to repair.
+    pub fn without_change<'p>(&'p self, standby: Option<&'p [Step]>) -> Option<&'p [Step]> {
+        let first = self.present.first;
+        let standby = standby.filter(|path| path.iter().all(|step| self.graph.cost(step).is_some()));
+        let is_lossy = first.iter().any(|step| self.graph.traits(step.tunnel).loss_price > Metric::ZERO);
+        let mut paths = standby.into_iter().chain((standby.is_none() || is_lossy).then_some(first));
+        paths.find(|path| path.iter().all(self.admits(Elasticity::Repair, &[])))
+    }
+
+    /// The best second path beside the present first.
+    pub fn second(&self) -> Option<Vec<Step>> {
+        Some(self.pair_with(self.mapped(self.present.first))?.second)
     }
 
     /// The path with the map's costs, so that it compares with any other.

@@ -20,6 +20,7 @@ pub(in crate::ingress) struct Shared {
     refusals: BTreeMap<(Tunnel, Elasticity), (Rate, Time)>,
     /// When the choices made so far will have had their [time](CHOICE_TAKES).
     busy_until: Time,
+    standby_busy_until: Time,
     /// The routes have been told of the tunnels that came back before this time.
     pub(super) mends_seen: Time,
 }
@@ -42,11 +43,27 @@ impl Shared {
             .is_some_and(|&(refused, until)| now < until && rate >= refused / 2.0)
     }
 
-    pub(super) fn take_turn(&mut self, now: Time, is_urgent: bool) -> bool {
-        let has_turn = self.busy_until - now < if is_urgent { CHOICES_AHEAD } else { CHOICES_AHEAD / 2 };
-        if has_turn {
-            self.busy_until = self.busy_until.max(now) + CHOICE_TAKES;
-        }
-        has_turn
+    /// A standby path takes one search, where a pair takes up to five. Its turns are counted apart, so that routes
+    /// without protected flows never keep one with such flows waiting.
+    pub(super) fn take_turn_for_standby(&mut self, now: Time) -> bool {
+        take_turn(&mut self.standby_busy_until, now, CHOICE_TAKES / 5, CHOICES_AHEAD)
     }
+
+    pub(super) fn take_turn(&mut self, now: Time, is_urgent: bool) -> bool {
+        take_turn(
+            &mut self.busy_until,
+            now,
+            CHOICE_TAKES,
+            if is_urgent { CHOICES_AHEAD } else { CHOICES_AHEAD / 2 },
+        )
+    }
+}
+
+/// Books the time that a choice `takes`, unless the bookings reach too far `ahead` already.
+fn take_turn(busy_until: &mut Time, now: Time, takes: Span, ahead: Span) -> bool {
+    let has_turn = *busy_until - now < ahead;
+    if has_turn {
+        *busy_until = now.max(*busy_until) + takes;
+    }
+    has_turn
 }

@@ -149,6 +149,8 @@ pub(super) struct Route {
     calls: Option<Calls>,
     pub faults: Faults,
     second: Option<Box<Second>>,
+    /// A path on which copies may start during the hold. Only a route without a `second` has one.
+    standby: Option<(PathId, Vec<Step>)>,
     /// The detour that keeps the protected flows apart from their copies. See [`repair`].
     first: Option<PathId>,
 }
@@ -176,6 +178,7 @@ impl Route {
             calls: None,
             faults: Faults::default(),
             second: None,
+            standby: None,
             first: None,
         }
     }

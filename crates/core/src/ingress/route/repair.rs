@@ -3,6 +3,9 @@
 //! The originals are ordinary flows, which may be shed from a full tunnel and fall back on the vector after a failure.
 //! But while they have a second path, their first is a detour even if it follows the vector's path. Otherwise any relay
 //! could lead them onto the second. Where there is only one path, the second is the same as the first.
+//!
+//! Adding a path is a change, but starting copies on one that the route has is none. So a route that is on hold and sends
+//! no copies keeps a *standby* path for them.
 
 use std::collections::BTreeSet;
 
@@ -45,10 +48,22 @@ impl Route {
 
     /// What the forwarding plane is to know.
     pub(super) fn protection(&self) -> Option<Protection> {
+        if let Some((id, steps)) = &self.standby {
+            return Some(Protection {
+                second: (*id, links(steps)),
+                is_standby: true,
+                ..Protection::default()
+            });
+        }
         let takes_more = |hop: &Hop| !hop.full && hop.fits.is_none();
         let is_open = |id: &PathId| self.paths.get(id).is_some_and(|path| path.hops.iter().all(takes_more));
         let &Second { id, ref path, is_sole, .. } = self.second()?;
-        Some(Protection { first: self.first.filter(is_open), second: (id, links(&path.steps)), is_sole })
+        Some(Protection {
+            first: self.first.filter(is_open),
+            second: (id, links(&path.steps)),
+            is_sole,
+            is_standby: false,
+        })
     }
 
     pub fn protection_view(&self, first: &[Step], lack: NoSecondPath) -> ProtectionView {
@@ -97,17 +112,53 @@ impl Route {
         (length > delay && !is_longer(delay, URGENT, graph.least_delay(self.dest))).then_some(id)
     }
 
-    /// Giving up a path is no change, so the hold never forbids it.
+    /// Giving up a path is no change, so the hold never forbids it. A sound one stands by for the rest of the hold.
     pub fn stop_repair(&mut self, node: &mut Node<'_>) {
-        (self.second, self.first) = (None, None);
+        if let Some(second) = self.second.take().filter(|it| !it.is_sole && it.failed.is_none())
+            && self.hold_left(node) > Span::ZERO
+        {
+            self.standby = Some((second.id, second.path.steps));
+        }
+        self.first = None;
         self.publish(node);
     }
 
-    /// Has the copies follow their originals on this path, which is no change either.
-    pub fn repair_on_first(&mut self, node: &mut Node<'_>, first: Granted, next_id: &mut u16) {
-        let second = Second::new(self.fresh_id(next_id), first.into_path(node.now));
-        self.second.insert(second).is_sole = true;
+    pub fn standby(&self) -> Option<&[Step]> {
+        self.standby.as_ref().map(|it| &it.1[..])
+    }
+
+    /// Adds a standby path. Call it only at the instant of another change, of which this is then a part.
+    pub fn add_standby(&mut self, node: &mut Node<'_>, steps: Vec<Step>, next_id: &mut u16) {
+        self.standby = Some((self.fresh_id(next_id), steps));
         self.publish(node);
+    }
+
+    pub fn drop_standby(&mut self, node: &mut Node<'_>) {
+        if self.standby.take().is_some() {
+            self.publish(node);
+        }
+    }
+
+    /// The path on which new flows start. It is empty if it is unknown.
+    pub fn newborn_path(&self, node: &Node<'_>) -> &[Step] {
+        let steps = self.paths.get(&self.newborn).map_or(&[][..], |path| &path.steps);
+        let link = steps.first().map(|step| step.tunnel.link);
+        if self.newborn != PathId::VECTOR || link == node.routes.table.next_hop(self.dest) {
+            steps
+        } else {
+            &[]
+        }
+    }
+
+    /// Starts the copies on this path, if it is the standby or their originals' `first`. That is no change either.
+    pub fn start_repair(&mut self, node: &mut Node<'_>, path: Granted, first: &[Step], next_id: &mut u16) {
+        let is_sole = is_same(&path.steps, first);
+        if is_sole || self.standby().is_some_and(|it| is_same(it, &path.steps)) {
+            self.standby = None;
+            let second = Second::new(self.fresh_id(next_id), path.into_path(node.now));
+            self.second.insert(second).is_sole = is_sole;
+            self.publish(node);
+        }
     }
 
     /// Whether the destination is restarting, so that its tunnels come and go one by one.
@@ -245,7 +296,7 @@ impl Route {
         let kept = self.second().filter(|it| is_same(&it.path.steps, &second.steps)).map(|it| it.id);
         self.second =
             Some(Second::new(kept.unwrap_or_else(|| self.fresh_id(next_id)), second.into_path(now)));
-        self.first = Some(id);
+        (self.first, self.standby) = (Some(id), None);
         self.rank_for_births(node);
         self.publish(node);
         if !joined.is_empty() {
