@@ -7,6 +7,7 @@ use neap_scenario::{DirIx, FlowIx, FlowKind, Hop, Nanos, NodeIx, SECOND, Scenari
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
+use crate::cover::{Carrier, Cover};
 use crate::delivery::Delivery;
 use crate::excuse::Record;
 use crate::flaps::Flaps;
@@ -44,6 +45,8 @@ pub struct Judge<'a> {
     locality: Locality,
     drops: Drops,
     tracks: Vec<Track>,
+    /// Only protected flows have one.
+    covers: BTreeMap<FlowIx, Cover>,
     routes: Routes<'a>,
     sightings: Sightings,
     unrouted: Unrouted,
@@ -73,6 +76,7 @@ impl<'a> Judge<'a> {
         let timeline = Timeline::new(scenario, setup.packet_bytes, setup.delays);
         let bounds = Bounds::new(&timeline);
         let seconds = scenario.duration.div_ceil(SECOND) as usize;
+        let protected = (0..scenario.flows.len()).filter(|&flow| scenario.flows[flow].protect);
         Self {
             scenario,
             ideal: Ideal::new(&timeline),
@@ -83,6 +87,7 @@ impl<'a> Judge<'a> {
             fullness: Fullness::new(&timeline),
             drops: Drops::new(scenario, setup.mode),
             tracks: vec![Track::default(); scenario.flows.len()],
+            covers: protected.map(|flow| (flow, Cover::default())).collect(),
             routes: Routes::new(scenario),
             sightings: Sightings::new(scenario),
             unrouted: Unrouted::new(setup.mode),
@@ -116,8 +121,25 @@ impl<'a> Judge<'a> {
     /// flows' paths and outages. Loss and delay come from [`Self::sample`], so an extra probe needs only this.
     /// A lost packet must be reported before any of its flow that was sent 30 s later.
     pub fn packet(&mut self, packet: Packet<impl Copy + Into<Hop>>) {
+        self.journey(packet, None);
+    }
+
+    /// The same for an `original` that was not delivered, but whose copy was, at the time `arrived`.
+    pub fn repaired(&mut self, original: Packet<impl Copy + Into<Hop>>, arrived: Nanos) {
+        self.journey(original, Some(arrived));
+    }
+
+    fn journey(&mut self, packet: Packet<impl Copy + Into<Hop>>, copy_arrived: Option<Nanos>) {
         let Packet { flow, sent, last_seen, nodes, detour, fate } = packet;
         let packet = Packet { flow, sent, last_seen, nodes: &hops(nodes), detour, fate };
+        if let Some(cover) = self.covers.get_mut(&flow).filter(|_| self.setup.mode == Mode::Run) {
+            cover.add_packet(
+                &self.timeline,
+                &packet,
+                copy_arrived.or((fate == Fate::Delivered).then_some(last_seen)),
+            );
+        }
+        let packet = Packet { fate: copy_arrived.map_or(fate, |_| Fate::Repaired), ..packet };
         self.packets += 1;
         self.check_revisit(packet.flow, packet.sent, packet.nodes);
         self.sightings.add(self.scenario, &packet, true);
@@ -151,12 +173,27 @@ impl<'a> Judge<'a> {
     /// far end of any tunnel that swallows it comes last. Call it when the flow starts and whenever that changes, in
     /// order of time for each flow.
     pub fn flow_path(&mut self, flow: FlowIx, at: Nanos, nodes: &[impl Copy + Into<Hop>], arrives: bool) {
-        self.tracks[flow].set_path(&self.timeline, flow, at, &hops(nodes), arrives);
+        let (scenario, nodes) = (self.scenario, hops(nodes));
+        self.tracks[flow].set_path(&self.timeline, flow, at, &nodes, arrives);
+        self.set_delay(flow, at, Carrier::Originals, arrives.then(|| scenario.dirs_along(&nodes)));
     }
 
-    /// In [`Mode::Sim`]: whether the protected flow's copies arrive by a second path from `at` on. Call it in order of time.
-    pub fn flow_covered(&mut self, flow: FlowIx, at: Nanos, is_covered: bool) {
-        self.tracks[flow].set_covered(at, is_covered);
+    /// In [`Mode::Sim`]: the path by which the protected flow's copies arrive from `at` on, if any. Call it in order of time.
+    pub fn flow_covered(&mut self, flow: FlowIx, at: Nanos, path: Option<impl IntoIterator<Item = DirIx>>) {
+        self.tracks[flow].set_covered(at, path.is_some());
+        self.set_delay(flow, at, Carrier::Copies, path);
+    }
+
+    fn set_delay(
+        &mut self,
+        flow: FlowIx,
+        at: Nanos,
+        carrier: Carrier,
+        path: Option<impl IntoIterator<Item = DirIx>>,
+    ) {
+        let (timeline, Some(cover)) = (&self.timeline, self.covers.get_mut(&flow)) else { return };
+        let delay = |dir| timeline.params(dir, at).empty_delay(timeline.bytes(flow));
+        cover.set_delay(at, carrier, path.map(|dirs| dirs.into_iter().map(delay).sum()));
     }
 
     /// A packet was handed to the far host for a second time.
@@ -426,8 +463,7 @@ impl<'a> Judge<'a> {
         let unrouted = self.unrouted.finish(&record, &self.routes);
         let sightings = self.sightings.finish();
         let wire_flaps = Flaps::on_the_wire(&record, &sightings);
-        self.tracks.iter_mut().for_each(Track::apply_cover);
-        let repairs = outage::assess(timeline, &self.tracks, &losses);
+        let repairs = outage::assess(timeline, self.setup.mode, &mut self.tracks, &mut self.covers, &losses);
         let wire_changes = sightings.iter().flat_map(|to_dest| distinct(to_dest)).map(|seen| seen[0].latest);
         let wire_moves = wire_changes.clone().filter(|at| last_minute.contains(at)).count() as u64;
         let mut changes_by_second = vec![0; self.control_by_second.len()];

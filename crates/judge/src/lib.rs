@@ -8,6 +8,7 @@
 //! small record of them, and decides at the end, when it also knows the daemons' logs.
 
 mod causes;
+mod cover;
 mod delivery;
 mod distances;
 mod excuse;

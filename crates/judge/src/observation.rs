@@ -69,7 +69,7 @@ pub struct Packet<'a, H = NodeIx> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     Delivered,
-    /// It was lost in any way, but a repair packet brought it to the far host. Its flow was not dark.
+    /// It was lost in any way, but a repair packet brought it to the far host. See [`Judge::repaired`](crate::Judge::repaired).
     Repaired,
     /// Dropped by a working tunnel's random loss. It says nothing of whether the flow is dark.
     Random,

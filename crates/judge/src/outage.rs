@@ -5,6 +5,8 @@ use std::ops::Range;
 
 use neap_scenario::{Action, FlowIx, Nanos, to_seconds};
 
+use crate::Mode;
+use crate::cover::Cover;
 use crate::delivery::Losses;
 use crate::report::{Fault, Outages, Waits};
 use crate::tally::{Tally, flow_name};
@@ -44,7 +46,7 @@ type FlowWaits = BTreeMap<(Cause, Nanos), Wait>;
 
 pub struct Repairs {
     pub outages: Outages,
-    /// The outages of the protected flows alone.
+    /// The outages of the protected flows alone, each with the wait for a slower path.
     pub protected: Waits,
     pub rejoins: Waits,
     pub strays: Waits,
@@ -201,7 +203,41 @@ fn fault(timeline: &Timeline, losses: &Losses, at: Nanos, waits: Vec<Nanos>) -> 
     Some(Fault { at_s: to_seconds(at), what, outage: summarise(waits), calm_after_s })
 }
 
-pub fn assess(timeline: &Timeline, tracks: &[Track], losses: &Losses) -> Repairs {
+/// The figures are those of what the far hosts got. But copies do not excuse a slow repair of their originals' path.
+pub fn assess(
+    timeline: &Timeline,
+    mode: Mode,
+    tracks: &mut [Track],
+    covers: &mut BTreeMap<FlowIx, Cover>,
+    losses: &Losses,
+) -> Repairs {
+    if covers.is_empty() {
+        return assess_tracks(timeline, tracks, covers, losses);
+    }
+    let mut originals = tracks.to_vec();
+    for (&flow, cover) in covers.iter_mut() {
+        cover.close();
+        tracks[flow].apply_cover();
+        if mode == Mode::Run {
+            originals[flow] = std::mem::take(&mut cover.originals);
+            originals[flow].finish(timeline, flow);
+        }
+    }
+    let [covered, bare] = [tracks, &mut originals].map(|it| assess_tracks(timeline, it, covers, losses));
+    let worse = |one, other| std::cmp::max_by_key(one, other, |it: &Tally| it.count);
+    Repairs {
+        too_slow: worse(bare.too_slow, covered.too_slow),
+        severe: worse(bare.severe, covered.severe),
+        ..covered
+    }
+}
+
+fn assess_tracks(
+    timeline: &Timeline,
+    tracks: &[Track],
+    covers: &BTreeMap<FlowIx, Cover>,
+    losses: &Losses,
+) -> Repairs {
     let mut by_instant = vec![Vec::new(); timeline.instants.len()];
     let (mut rejoins, mut strays, mut protected) = (Vec::new(), Vec::new(), Vec::new());
     let (mut dark_at_end, mut too_slow, mut severe) = (0, Tally::default(), Tally::default());
@@ -214,8 +250,8 @@ pub fn assess(timeline: &Timeline, tracks: &[Track], losses: &Losses) -> Repairs
         }
         for ((cause, at), Wait { lit, .. }) in waits {
             let wait = lit - at;
-            protected
-                .extend((cause == Cause::Fault && timeline.scenario.flows[index].protect).then_some(wait));
+            let cover = covers.get(&index).filter(|_| cause == Cause::Fault);
+            protected.extend(cover.map(|cover| wait + cover.lag(at..lit)));
             match cause {
                 Cause::Fault => by_instant[timeline.phase(at) - 1].push(wait),
                 Cause::Rejoin => rejoins.push(wait),

@@ -23,7 +23,7 @@ const LASTING: (u32, Nanos) = (3, 100 * MILLISECOND);
 /// A node that dies loses the packets that reached it just before.
 const IN_HAND: Nanos = 10 * MILLISECOND;
 /// It also loses those in its own queues. A probe waits there for half this long at most, unless the daemon is late.
-const IN_QUEUE: Nanos = 200 * MILLISECOND;
+pub const IN_QUEUE: Nanos = 200 * MILLISECOND;
 
 /// A daemon's queue excuses a flow's losses for this long, if none of its packets gets through.
 const STARVING: Nanos = SECOND;

@@ -129,14 +129,19 @@ impl<'a> Collector<'a> {
     /// Takes a probe's own journey, and that of its copy if only that was delivered.
     fn probe(&mut self, outcome: Outcome, copy: Option<Outcome>) {
         let Outcome { flow, sent, last_seen, ref nodes, detour, fate, .. } = outcome;
-        let (flow, fate) = (flow as usize, if copy.is_some() { Fate::Repaired } else { fate });
-        self.judge.packet(Packet { flow, sent, last_seen, nodes, detour, fate });
+        let flow = flow as usize;
+        let packet = Packet { flow, sent, last_seen, nodes, detour, fate };
+        if let Some(copy) = copy {
+            self.judge.repaired(packet, copy.last_seen);
+            return self.sample(copy);
+        }
+        self.judge.packet(packet);
         match fate {
             Fate::Delivered => self.tracker.delivered(flow, nodes.clone()),
             Fate::Lost => self.tracker.lost(flow, self.lab.clock.time()),
             Fate::Random | Fate::Congested | Fate::Crowded | Fate::Repaired => {}
         }
-        self.sample(copy.unwrap_or(outcome));
+        self.sample(outcome);
     }
 
     /// Tells the judge what the client got.

@@ -212,7 +212,11 @@ impl World<'_, '_> {
         if flow.role.is_copy() {
             let is_covered =
                 flow.lit && flow.dirs().all(|dir| self.fleet.wire(dir).pipe().fluid_spared() >= 0.5);
-            return self.judge.flow_covered(self.fluid.original(index), time, is_covered);
+            return self.judge.flow_covered(
+                self.fluid.original(index),
+                time,
+                is_covered.then(|| flow.dirs()),
+            );
         }
         let onward = flow.dirs().map(|dir| self.scenario.hop(dir));
         let nodes: SmallVec<[_; 16]> =
