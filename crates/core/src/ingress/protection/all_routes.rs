@@ -26,16 +26,19 @@ impl Ingress {
         self.review_pairs_after_mend(node);
     }
 
-    /// Has every pair chosen again while a tunnel that has come back still excuses a change. The next review may be later.
+    /// Has each pair that does not lie apart chosen again while a tunnel that has come back still excuses a change. The
+    /// next review may be too late for that. Other pairs can wait, since their change would hold the route's other flows.
     fn review_pairs_after_mend(&mut self, node: &mut Node<'_>) {
         if !self.cx.map.has_mended(std::mem::replace(&mut self.cx.protection.mends_seen, node.now)) {
             return;
         }
         let soon = node.now + MEND_IS_NEWS.start;
-        let late = self
-            .entries
-            .iter()
-            .filter(|(_, it)| it.protector.as_ref().is_some_and(|it| it.next_choice > soon));
+        let late = self.entries.iter().filter(|(_, entry)| {
+            entry
+                .protector
+                .as_ref()
+                .is_some_and(|it| it.next_choice > soon && !entry.route.has_copies_apart_from(&it.first))
+        });
         for dest in late.map(|(&dest, _)| dest).collect::<Vec<_>>() {
             self.with_protector(node, dest, |protector, _, _, _| protector.next_choice = soon);
         }

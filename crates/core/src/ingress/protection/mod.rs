@@ -1,7 +1,7 @@
 //! Finds and keeps two paths for a route's protected flows.
 //!
 //! A route's [`Protector`] [chooses a pair](pair) from the map, claims room on both paths, and then changes the route once.
-//! It looks again when either path changes or fails, when any tunnel comes back, when the two turn out to
+//! It looks again when either path changes or fails, when a tunnel comes back that may part them, when the two turn out to
 //! [lose together](together), and every few seconds.
 //!
 //! A change obeys the route's hold. The originals may need the route's one change, so it waits for any

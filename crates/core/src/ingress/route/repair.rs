@@ -74,6 +74,12 @@ impl Route {
         ProtectionView { is_repaired: self.second.is_some(), second, shared_relays }
     }
 
+    /// Whether the copies have a working path that shares no relay with the `first`.
+    pub fn has_copies_apart_from(&self, first: &[Step]) -> bool {
+        let is_own = |step: &Step| step.to == self.dest || first.iter().all(|it| it.to != step.to);
+        self.second().is_some_and(|it| !it.is_sole && it.failed.is_none() && it.path.steps.iter().all(is_own))
+    }
+
     pub fn protected_flows(&self, node: &mut Node<'_>) -> Vec<Flow> {
         let mut flows = node.flows(self.dest);
         flows.retain(|flow| flow.protected && self.paths.contains_key(&flow.path));
