@@ -294,13 +294,41 @@ fn a_fault_just_after_a_mend_is_hidden() {
     expect_gap(&scenario, "no second path just after a mend");
 }
 
+/// The relay `p` dies. Two fast ways pass it, and the only other takes twice `half_ms`.
+fn long_way_round(half_ms: u32) -> Scenario {
+    let beside = [("a", "b", 1), ("b", "p", 5), ("p", "y", 5), ("y", "z", 1)];
+    let tunnels = tunnels(&[&THREE_WAYS[..2], &beside, &[("a", "q", half_ms), ("q", "z", half_ms)]].concat());
+    scenario(25, tunnels, json!([game("a", 1.0, 0)]), json!([on_node(20.0, "kill", "p")]))
+}
+
+#[test]
+fn copies_take_a_long_way_round_a_relay() {
+    assert_eq!(lag_s(&long_way_round(65)), 0.12);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the second path is slower")]
+fn a_slow_second_path_leaves_no_gap() {
+    expect_gap(&long_way_round(65), "the second path is slower");
+}
+
 #[test]
 #[should_panic(expected = "known issue: both paths pass one relay")]
-fn the_death_of_a_relay_whose_way_round_is_long_loses_nothing() {
-    let beside = [("a", "b", 1), ("b", "p", 5), ("p", "y", 5), ("y", "z", 1), ("a", "q", 45), ("q", "z", 45)];
-    let tunnels = tunnels(&[&THREE_WAYS[..2], &beside].concat());
-    let report = run(&scenario(25, tunnels, json!([game("a", 1.0, 0)]), json!([on_node(20.0, "kill", "p")])));
-    assert_eq!(report.outage_s.all.max, 0.0, "known issue: both paths pass one relay");
+fn the_death_of_a_relay_whose_way_round_is_too_long_loses_nothing() {
+    assert_eq!(run(&long_way_round(90)).outage_s.all.max, 0.0, "known issue: both paths pass one relay");
+}
+
+/// The way by `q` avoids both relays, but is 170 ms slower. Each of its tunnels is near enough by itself.
+#[test]
+fn copies_share_relays_where_the_way_round_them_is_too_long() {
+    let fast = [("a", "p", 5), ("p", "r", 5), ("r", "z", 5), ("p", "b", 3), ("b", "r", 3), ("p", "q", 1)];
+    let tunnels = tunnels(&[&fast[..], &[("a", "q", 35), ("q", "y", 75), ("y", "z", 75)]].concat());
+    assert_no_gap(&scenario(
+        25,
+        tunnels,
+        json!([game("a", 1.0, 0)]),
+        json!([on_tunnel(20.0, "cut", "p", "r")]),
+    ));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Chooses the two paths of a route's protected flows, from the map. Nothing here sends a message.
 //!
 //! The first is the fastest with room, whatever it loses. The second is the shortest once each thing that it has in
-//! common with the first has been counted as a delay. A choice takes at most five searches.
+//! common with the first has been counted as a delay. A choice seldom takes more than five searches.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +21,7 @@ use crate::{Flow, Metric, NodeId, Rate};
 const LATEST: Metric = Metric(150_000);
 /// How much later the copies may come for the sake of not sharing each of these with the originals.
 const TUNNEL: Metric = LATEST;
-const RELAY: Metric = Metric(60_000);
+const RELAY: Metric = LATEST;
 /// A tunnel that has lost packets together with one of the first path's.
 const SUSPECT: Metric = Metric(40_000);
 const UPLINK: Metric = Metric(30_000);
@@ -155,13 +155,14 @@ impl<'a> Chooser<'a> {
             + u64::from((length(second) + self.fate(first).total(second)).0)
     }
 
-    /// The best second path beside this first, among those whose detours round it stay timely.
-    fn apart_from(&self, first: &[Step]) -> Option<Vec<Step>> {
+    /// The best second path beside this first, among those whose detours round it stay timely. What the two share
+    /// counts for less by the factor `leniency`.
+    fn apart_from(&self, first: &[Step], leniency: u32) -> Option<Vec<Step>> {
         let (fate, latest) = (self.fate(first), self.delay(first) + LATEST);
         let admits = self.admits(Elasticity::Repair, self.present.second.unwrap_or_default());
         let cost = |step: &Step| {
             let is_near = self.graph.least_delay(step.tunnel.owner) + self.graph.delay(step) < latest;
-            (is_near && admits(step)).then(|| step.cost + fate.charge(step))
+            (is_near && admits(step)).then(|| step.cost + Metric(fate.charge(step).0 / leniency))
         };
         Some(self.mapped(&self.graph.shortest(self.dest, length(first) + fate.total(first), cost)?))
     }
@@ -174,9 +175,10 @@ impl<'a> Chooser<'a> {
 
     /// The best pair that has this first path. Both paths may be new, since a claim proves each before it is used.
     fn pair_with(&self, first: Vec<Step>) -> Option<Pair> {
-        let second = self.apart_from(&first)?;
-        let is_useful = !is_same(&second, &first) && self.delay(&second) < self.delay(&first) + LATEST;
-        is_useful.then_some(Pair { first, second })
+        // The way round several relays may be too slow, and a path that shares some of them is better than none.
+        let mut seconds = [1, 4].into_iter().map_while(|leniency| self.apart_from(&first, leniency));
+        let second = seconds.find(|it| self.delay(it) < self.delay(&first) + LATEST)?;
+        (!is_same(&second, &first)).then_some(Pair { first, second })
     }
 
     /// The pair to use, which is the present one unless another is clearly better. The first path stays unless it

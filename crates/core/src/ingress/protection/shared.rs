@@ -43,7 +43,7 @@ impl Shared {
             .is_some_and(|&(refused, until)| now < until && rate >= refused / 2.0)
     }
 
-    /// A standby path takes one search, where a pair takes up to five. Its turns are counted apart, so that routes
+    /// A standby path takes one search, where a pair takes about five. Its turns are counted apart, so that routes
     /// without protected flows never keep one with such flows waiting.
     pub(super) fn take_turn_for_standby(&mut self, now: Time) -> bool {
         take_turn(&mut self.standby_busy_until, now, CHOICE_TAKES / 5, CHOICES_AHEAD)
