@@ -88,6 +88,16 @@ fn copies_leave_a_shared_relay_when_another_returns_early_in_the_hold() {
     }
 }
 
+#[test]
+fn news_of_a_mend_does_not_delay_the_first_copies() {
+    let far = THREE_WAYS.map(|(a, b, delay_ms)| (a, b, 10 * delay_ms));
+    for tenths in 145..160 {
+        let mend = on_tunnel(f64::from(tenths) / 10.0, "mend", "r", "z");
+        let events = json!([on_tunnel(0.0, "cut", "r", "z"), mend, on_node(16.0, "kill", "p")]);
+        assert_no_gap(&scenario(18, tunnels(&far), json!([game("a", 1.0, 15)]), events));
+    }
+}
+
 /// The fastest path shares a relay with each of the two in use, so both must change.
 #[test]
 fn a_mended_tunnel_gives_the_originals_and_their_copies_new_paths() {

@@ -37,7 +37,7 @@ impl Ingress {
             entry
                 .protector
                 .as_ref()
-                .is_some_and(|it| it.next_choice > soon && !entry.route.has_copies_apart_from(&it.first))
+                .is_some_and(|it| it.rests_past(soon) && !entry.route.has_copies_apart_from(&it.first))
         });
         for dest in late.map(|(&dest, _)| dest).collect::<Vec<_>>() {
             self.with_protector(node, dest, |protector, _, _, _| protector.next_choice = soon);

@@ -295,9 +295,19 @@ impl Protector {
         }
     }
 
+    /// Whether the next choice is to be made as soon as a survey of the vector's path has come back.
+    fn awaits_survey(&self) -> bool {
+        self.next_choice == self.next_survey
+    }
+
+    /// Whether nothing would have the pair chosen again by that time.
+    fn rests_past(&self, time: Time) -> bool {
+        self.next_choice > time && !self.awaits_survey()
+    }
+
     /// Takes a probe that has come back. `path` is the route's path that it followed, if any.
     pub fn hear_probe(&mut self, now: Time, cx: &mut Context, path: Option<PathId>, probe: &Probe) {
-        if path == Some(PathId::VECTOR) && self.next_choice == self.next_survey {
+        if path == Some(PathId::VECTOR) && self.awaits_survey() {
             self.next_choice = now;
         }
         let mut requests = self.attempt.iter_mut().flat_map(|attempt| &mut attempt.requests);
