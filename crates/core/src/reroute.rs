@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::ingress::Ingress;
+use crate::ingress::{Ingress, URGENT};
 use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, is_longer};
 use crate::node::Node;
@@ -112,7 +112,8 @@ impl Prospect {
         if settling && !fleeing {
             ready = ready.max(node.routes.worsened(dest) + SETBACK_SPREADS_IN);
         }
-        if !settling && !is_large && node.routes.has_left(now, dest, best.link, false) {
+        let is_urgent = is_longer(best.metric + gain, URGENT, best.metric);
+        if !settling && !is_urgent && node.routes.has_left(now, dest, best.link, false) {
             ready = ready.max(now + ASK_AGAIN);
         }
         let idle = node.vector_rate(dest) == 0.0 && !ingress.has_detours(dest);

@@ -16,7 +16,7 @@ pub(super) const SLOWEST_REFRESH: Span = Span::secs(3);
 pub(super) const REVIEW_EVERY: Span = Span::secs(8);
 /// A flow is urgently slow once its delay is this many times the shortest path's. The promise of Locality
 /// breaks at 2, so this leaves a margin for error.
-pub(super) const URGENT: f64 = 1.8;
+pub(crate) const URGENT: f64 = 1.8;
 /// How long after a tunnel has come back a route on hold may claim room on it. The range starts once the
 /// vector's traffic, which asks nobody, has returned to the tunnel. It ends while enough of the settling
 /// window is left to finish the move.

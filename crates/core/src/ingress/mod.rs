@@ -31,7 +31,8 @@ mod steps;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use self::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH, URGENT};
+pub(crate) use self::context::URGENT;
+use self::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
 use self::monitor::Monitor;
 pub(crate) use self::monitor::answer_poll;
 use self::negotiation::Negotiation;

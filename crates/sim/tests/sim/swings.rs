@@ -53,6 +53,41 @@ fn a_flow_saves_its_move_for_a_far_shorter_tunnel_that_its_relay_has_just_left()
     assert!((35.0..45.0).contains(&grave[1]), "a large gain does not wait: {grave:?}");
 }
 
+/// A relay's change may have taken the flow half of the way back, just before the hold ends.
+#[test]
+fn a_route_returns_a_second_after_its_hold_unless_locality_is_at_stake() {
+    let tunnels = json!([tunnel("a", "z", 10), tunnel("a", "m", 4), tunnel("m", "z", 10)]);
+    let stays_away = |way_round_ms: u32| {
+        let set = |(at_s, from, ms)| json!({"at_s": at_s, "do": "set", "a": from, "b": "z", "delay_ms": ms});
+        let events = json!([(15, "a", 80), (25, "a", 10), (30, "m", way_round_ms - 4)].map(set));
+        let scenario = scenario(90, tunnels.clone(), json!([flow("a", "z", 1.0)]), events);
+        let moves = times_of(&scenario, 1, ["flow 0", "moved"]);
+        let [left, back] = moves[..] else { panic!("{moves:?}") };
+        back - left
+    };
+    let [slight, grave] = [14, 30].map(stays_away);
+    assert!((61.0..63.0).contains(&slight) && (60.0..61.0).contains(&grave), "{slight} {grave}");
+}
+
+/// The relay stalls while the routes are still settling, so the way round it costs no hold. Two shortcuts then appear in turn.
+/// In about one draw of four, the first comes while flows could still leave an overflow on that way round.
+#[test]
+fn a_false_alarm_buys_no_second_shortcut() {
+    let ways = [("a", "r", 2), ("r", "z", 40), ("r", "m", 8), ("m", "z", 8), ("r", "k", 10), ("k", "z", 10)];
+    let tunnels = ways.into_iter().chain([("a", "b", 15), ("b", "z", 15)]).map(|(a, b, ms)| tunnel(a, b, ms));
+    let events = json!([
+        {"at_s": 6, "do": "pause", "node": "r"},
+        {"at_s": 6.12, "do": "resume", "node": "r"},
+        {"at_s": 6.5, "do": "set", "a": "m", "b": "z", "delay_ms": 60},
+        {"at_s": 9.5, "do": "set", "a": "r", "b": "z", "delay_ms": 5},
+        {"at_s": 20, "do": "set", "a": "r", "b": "z", "delay_ms": 40},
+    ]);
+    let scenario = scenario(40, tunnels.collect(), json!([flow("a", "z", 5.0)]), events);
+    let shortcuts =
+        Vec::from_iter((0..24).map(|seed| times_of(&scenario, seed, ["detour a to z", "Better"])));
+    assert_eq!(shortcuts.iter().map(Vec::len).max(), Some(1), "{shortcuts:?}");
+}
+
 /// How often a detour is dropped in 48 draws. The direct tunnel is too narrow, and nothing on the way round fails.
 fn detours_dropped(way_round: Vec<Value>, events: Value) -> usize {
     let narrow = json!({"a": "a", "b": "z", "delay_ms": 5, "rate_mbit": 2});
@@ -114,10 +149,10 @@ fn a_move_that_topology_excuses_leaves_no_copy_of_the_vector_as_a_detour() {
         // In about one draw of four no flow comes back while that is surely excused, and the draw shows nothing.
         if returns.first().is_some_and(|&at| at < 5.0) {
             returned += 1;
-            // Only a further return, after the window has closed at 7.5 s, may be pinned.
+            // Only a further return, between the two windows, may be pinned. Later lines go on listing its path.
             let pinned = times_of(&scenario, seed, ["detour a to d", "path 2 [b d]"]);
             assert!(
-                pinned.first().is_none_or(|at| *at > 7.5 && returns.contains(at)),
+                pinned.first().is_none_or(|at| (7.5..8.0).contains(at) && returns.contains(at)),
                 "seed {seed}: {pinned:?}"
             );
         }

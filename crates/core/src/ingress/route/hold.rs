@@ -91,9 +91,10 @@ impl Route {
     /// Starts the hold for a change that could wait. Returns false if the route is already on hold.
     ///
     /// A free route starts none in its settling window. Lost traffic was placed in haste there, and putting that right
-    /// takes several steps.
+    /// takes several steps. Going round a suspect link is no change of topology, so its window does not count here.
     pub fn begin_shortcut(&self, node: &mut Node<'_>) -> bool {
-        let is_correction = self.window(node) > LEAST_WINDOW && self.hold_left(node) == Span::ZERO;
+        let settling = self.window(node).min(node.routes.window(node.now, self.dest));
+        let is_correction = settling > LEAST_WINDOW && self.hold_left(node) == Span::ZERO;
         is_correction || node.now >= self.hold.held_until && node.routes.begin_hold(node.now, self.dest)
     }
 
