@@ -61,6 +61,8 @@ pub struct Router {
     /// The nodes to which a neighbour has repaired or lost its route since the last turn.
     rerouted: BTreeSet<NodeId>,
     reported_lost: BTreeSet<NodeId>,
+    /// The neighbours whose links have become suspect since the last turn.
+    suspected: Vec<NodeId>,
     /// When this node last found that it had not been running.
     stalled_at: Time,
     drained: bool,
@@ -120,6 +122,7 @@ impl Router {
             gate: Gate::default(),
             rerouted: BTreeSet::new(),
             reported_lost: BTreeSet::new(),
+            suspected: Vec::new(),
             stalled_at: Time(0),
             drained: false,
             leaving: None,

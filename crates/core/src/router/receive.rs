@@ -121,13 +121,14 @@ impl Router {
         }
     }
 
-    /// Looks at our own links to the nodes of which neighbours have just told bad news. All neighbours may tell the same, so
+    /// Looks at our own links to the nodes of which neighbours have just told bad news, and to their sites. All neighbours may tell the same, so
     /// this is done once for a turn.
     pub(super) fn follow_up_news(&mut self, now: Time) {
-        if self.rerouted.is_empty() && self.reported_lost.is_empty() {
+        if self.rerouted.is_empty() && self.reported_lost.is_empty() && self.suspected.is_empty() {
             return;
         }
         let (rerouted, lost) = (std::mem::take(&mut self.rerouted), std::mem::take(&mut self.reported_lost));
+        let suspected = std::mem::take(&mut self.suspected);
         for id in self.link_ids() {
             let Some(Port { neighbour, .. }) = self.routes.table.port(id) else { continue };
             // The neighbour that told us may turn to us next, and the fault may be at this node's provider.
@@ -136,8 +137,15 @@ impl Router {
             {
                 link.test_beside_failure(now, None);
             }
-            // It may have died, so it is pinged.
-            if lost.contains(&neighbour)
+            // It may have died, so it is pinged. Otherwise routes would try the gateways of a dead site one after another.
+            let is_beside = || {
+                !self.routes.is_late
+                    && lost
+                        .iter()
+                        .chain(&suspected)
+                        .any(|&it| it != neighbour && self.routes.leads_beside(id, it))
+            };
+            if (lost.contains(&neighbour) || is_beside())
                 && let Some(epoch) = self.links[id.index()].as_mut().and_then(|link| link.epoch.as_mut())
                 && epoch.liveness.hear_of_loss()
             {

@@ -242,6 +242,9 @@ impl Router {
             self.routes.set_fits(id, link.fits());
             self.routes.set_way_back(now, id, link.skew().unwrap_or(0), link.surcharge(now));
             self.routes.set_cost(id, distance, cost);
+            if review.suspect && !self.routes.is_suspect(id) {
+                self.suspected.push(epoch.port.neighbour);
+            }
             self.routes.set_suspect(id, review.suspect);
         }
     }

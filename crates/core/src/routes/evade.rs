@@ -78,6 +78,12 @@ impl Routes {
         }
     }
 
+    /// Whether the link leads to another site, in which `node` is too. Its neighbour may then have failed with that node.
+    pub fn leads_beside(&self, link: LinkId, node: NodeId) -> bool {
+        self.peers[link.index()].outbox.distance >= SHORT_LINK
+            && self.slot(node).is_some_and(|slot| self.row(slot)[link.index()].metric < SHORT_LINK.into())
+    }
+
     /// Sets whether the link has beats or data, and was heard in the last tick.
     pub fn set_just_heard(&mut self, link: LinkId, just_heard: bool) {
         self.peers[link.index()].just_heard = just_heard;

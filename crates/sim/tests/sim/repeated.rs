@@ -46,6 +46,19 @@ fn a_node_that_is_told_of_a_silent_relay_checks_its_own_link_to_it_at_once() {
     assert!((0.05..0.2).contains(&outage), "{outage} s");
 }
 
+#[test]
+fn the_idle_tunnels_to_a_dead_site_s_other_gateways_are_checked_together() {
+    let gateways = Vec::from_iter((0..6).map(|index| format!("g{index}")));
+    let mut tunnels = vec![tunnel("a", "b", 60), tunnel("b", "z", 10)];
+    for (index, gateway) in gateways.iter().enumerate() {
+        tunnels.extend([tunnel("a", gateway, 40 + index as u32), tunnel(gateway, "z", 10)]);
+        tunnels.extend(gateways[..index].iter().map(|other| tunnel(gateway, other, 1)));
+    }
+    let events = gateways.iter().map(|node| json!({"at_s": 25, "do": "kill", "node": node})).collect();
+    let outage = longest_of_twenty(&scenario(28, tunnels.into(), json!([flow("a", "z", 5.0)]), events));
+    assert!((0.1..0.35).contains(&outage), "{outage} s");
+}
+
 fn longest_of_twenty(scenario: &Scenario) -> f64 {
     let outage =
         |seed| run_with(scenario, Options { seed: Some(seed), ..Options::default() }).outage_s.all.max;
