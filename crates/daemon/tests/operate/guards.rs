@@ -1031,6 +1031,25 @@ fn boot(world: &mut World) {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the boot's guards know nothing of the LAN")]
+fn the_guards_from_a_boot_leave_the_host_all_of_its_lan() {
+    let _together = together();
+    let mut world = star(["", "announce_via_default = ['10.8.0.128/25']", ""]);
+    let ways = |world: &World| ["10.8.0.7", "10.8.0.200"].map(|it| world.way(1, it));
+    world.until_saved(1, "10.8.0.128/25");
+    world.run(1, "ip address add 10.8.0.1/24 dev uplink");
+    world.until("the LAN is the host's", || ways(&world) == ["default"; 2]);
+    world.stop(1);
+    world.run(1, "ip address delete 10.8.0.1/24 dev uplink");
+    world.forget_as_at_a_boot(1);
+    world.guard(1);
+    world.run(1, "ip address add 10.8.0.1/24 dev uplink");
+    let [outside, inside] = ways(&world);
+    assert_eq!(outside, "default");
+    assert_eq!(inside, "default", "known issue: the boot's guards know nothing of the LAN");
+}
+
+#[test]
 fn the_guards_from_a_boot_leave_a_gateway_its_network_inside_another_nodes() {
     let _together = together();
     let mut world = star(["announce = ['10.8.0.0/24']", "announce_via_default = ['10.8.0.0/16']", ""]);
