@@ -90,7 +90,7 @@ A refused first policy is now forced, so that it fails one check and not all tha
 - **Bug 685.** The first `neap apply` refused to confine live prefixes to the very tenants that were in force, so the changelog's steps failed.
 - **Bug 686,** found on two daemons while tracing that. Nodes that followed a policy and had none yet enforced no tenants, so one tenant reached another. Both were taken up after these builds.
 - **Bug 687.** While a gateway was paused, copies rightly shared the other with their originals. They still did 10 s after its return, and the other's death cost 12 packets. A small simulation parts them after 2.1 to 7.1 s.
-  The guess, not confirmed, is that the real route missed its window of 7.5 s and met the hold.
+  The guess, not confirmed, is that the real route missed its window of 7.5 s and met the hold. [It has since been traced and mended](gaps-of-protected-flows.md).
 - **Bug 688.** After a cut was mended, copies moved twice to paths through their originals' relay, though disjoint paths were there. Its pause, 32 s after the mend, cost 11 packets.
 - **The games' miss in the last run is unexplained.** Three flows, one on an unloaded way, were 40 to 100 ms late in the same four seconds, which suggests the machine. Stalls of 39 ms were seen.
   A valid run may have stalls of 50 ms, which is lax beside a limit of 15.

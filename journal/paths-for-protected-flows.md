@@ -96,6 +96,6 @@ One of the two paths used to have to stay in use. A mended path that shared a re
 
 ## Left
 
-- A flow that begins on a route on hold has only its own path for up to a minute.
+- A flow that begins on a route on hold has only its own path for up to a minute. [A standby path](gaps-of-protected-flows.md) has since mended most of that.
 - All of a route's protected flows need room together, and share one second path.
 - Two paths that share one bursty tunnel send both packets into it at once, without the sole path's delay.
