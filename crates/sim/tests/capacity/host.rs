@@ -75,10 +75,9 @@ fn a_host_that_keeps_shedding_hides_no_black_hole() {
 }
 
 /// The faster host's limit is beyond the reach of filler, so nothing can test it during the pause.
-#[test]
-fn a_limit_that_small_packets_taught_is_given_back_to_large_ones() {
+fn assert_large_packets_pass(owns_up: bool, within_s: u64) {
     for (packets, flood, pause) in [(20e3, 2, 0), (20e3, 9, 0), (20e3, 30, 2), (200e3, 2, 2), (200e3, 4, 9)] {
-        let mut pair = flooded(SlowHost { packets, owns_up: false }, flood);
+        let mut pair = flooded(SlowHost { packets, owns_up }, flood);
         let taught = packets * SMALL as f64 * MBIT;
         assert!(pair.least_told < 1.1 * taught, "{} with {packets}", pair.least_told);
         pair.tunnels[0].load = Load::default();
@@ -86,7 +85,7 @@ fn a_limit_that_small_packets_taught_is_given_back_to_large_ones() {
 
         pair.tunnels[0].packet = PACKET;
         pair.tunnels[0].load = Load { mbit: 2.0 * taught, window: Some(10_000) };
-        pair.run(3 * SECOND);
+        pair.run(within_s * SECOND);
         let before = pair.received(0).bytes;
         pair.run(SECOND);
         let mbit = (pair.received(0).bytes - before) as f64 * MBIT;
@@ -95,6 +94,11 @@ fn a_limit_that_small_packets_taught_is_given_back_to_large_ones() {
             "{mbit} Mbit/s with {packets}, {flood} s of flood and {pause} s of pause"
         );
     }
+}
+
+#[test]
+fn a_limit_that_small_packets_taught_is_given_back_to_large_ones() {
+    assert_large_packets_pass(false, 3);
 }
 
 /// Admission keeps the load under the limit, so no traffic ever refutes it.
@@ -109,24 +113,7 @@ fn a_host_that_was_slow_for_a_while_is_soon_granted_more_again() {
 
 #[test]
 fn a_limit_that_a_host_owned_up_to_for_small_packets_lapses_for_large_ones() {
-    for (packets, flood, pause) in [(20e3, 2, 0), (20e3, 9, 0), (20e3, 30, 2), (200e3, 2, 2), (200e3, 4, 9)] {
-        let mut pair = flooded(SlowHost { packets, owns_up: true }, flood);
-        let taught = packets * SMALL as f64 * MBIT;
-        assert!(pair.least_told < 1.1 * taught, "{} with {packets}", pair.least_told);
-        pair.tunnels[0].load = Load::default();
-        pair.run(pause * SECOND);
-
-        pair.tunnels[0].packet = PACKET;
-        pair.tunnels[0].load = Load { mbit: 2.0 * taught, window: Some(10_000) };
-        pair.run(8 * SECOND);
-        let before = pair.received(0).bytes;
-        pair.run(SECOND);
-        let mbit = (pair.received(0).bytes - before) as f64 * MBIT;
-        assert!(
-            mbit > 1.9 * taught,
-            "{mbit} Mbit/s with {packets}, {flood} s of flood and {pause} s of pause"
-        );
-    }
+    assert_large_packets_pass(true, 8);
 }
 
 /// Only the sender's queue is fair to each flow.
