@@ -18,7 +18,7 @@ No circle came from the design. Each came from a small thing that lay above one 
 The first guess was that `inbox` had to be split in two, as it carries both control packets and operators' requests. That would have cost a second wait in the control loop, and broken no circle.
 One real knot showed only at run time: the kernel thread waited on a cell that the control thread filled with the forwarding plane. It is now handed the plane.
 
-What is left are parents whose `impl` is spread over child files, as `Routes`, `Router`, `Node` and `World` are. Undoing those would make their fields public, so they stay. `Node` has since been [split into parts](node-without-io.md).
+What is left are parents whose `impl` is spread over child files, as `Routes`, `Router`, `Node` and `World` are. Undoing those seemed to need public fields, so they stayed [at first](#the-last-circles). `Node` has since been [split into parts](node-without-io.md).
 
 ## Rival laws
 The rivals' own code was already in the simulator, but the core had a boxed cost rule on every link and three branches for other ways to repair.
@@ -43,3 +43,18 @@ The daemon was one crate of 30,000 lines, and a comment was all that kept its la
 - The only logic that changed is that `Totals` became a type of its own, as Rust allows no methods on another crate's.
 
 The help of the program and of seven commands was the same byte for byte, and the tests kept their names and assertions. Forwarding speed was not compared.
+
+## The last circles
+
+A script that follows re-exports, and counts a parent and its child too, still found 23 circles. The largest had 22 files of the lab, 17 of the ingress and 10 of the vector.
+
+Most had one shape: a file held both a part of a large type's state and some of that type's methods.
+
+| option | verdict |
+|---|---|
+| move the large type to a file of its own | not built for the core. All its fields would have to be opened |
+| **move the part below the type, or beside it if it is only a few fields** | chosen. The large type's fields stay private, and some fields of the parts are opened to their folder |
+
+No file now imports one that imports it. Methods of one type still call each other across its files, as in `Routes`, `Route` and `World`.
+
+Eight scenarios and five seeds of each of the search's four families gave the same reports and traces, byte for byte. The lab's moves came later, and lie outside the simulator.
