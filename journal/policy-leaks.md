@@ -43,7 +43,7 @@ Only a start made a node catch up. One that had been cut off or frozen admitted 
 
 The stolen node's tunnel came back 2 s before the other. Of about 230 pings from it, 101 and 87 were answered after a cut, and 79 and 82 after a freeze, over encrypted and `interface` tunnels. Now none is. The price is 3 s more after such an outage, if a peer stays dead.
 
-At first that held for any dead peer, and a hub always has one (835). After cuts of 6 and 40 s, packets passed again after 2.9 and 3.0 s, against 0.01 and 0.02 s without the wait. Now the 3 s are only for peers that were heard in the last 4 s before the outage. The node was already admitting the others without that peer's word, so a thief gains nothing that it would not have by keeping its tunnel up.
+At first that held for any dead peer, and a hub always has one (835). After cuts of 6 and 40 s, packets passed again after 2.9 and 3.0 s, against 0.01 and 0.02 s without the wait. Now the 3 s are only for peers that were heard in the last 4 s before the outage. The node was already admitting the others without that peer's word, so a thief gains nothing that it would not have by keeping its tunnel up. The same cuts now end after 0.02 to 0.09 s, and the stolen node still gets no answer.
 
 The rest of 629 stays. A node whose only answer comes from the stolen one sees just what a node sees whose other peers have died, and that one must go on.
 

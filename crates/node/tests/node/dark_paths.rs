@@ -159,11 +159,12 @@ fn a_thin_flow_whose_one_size_is_dropped_leaves_by_itself() {
 
 #[test]
 fn padding_that_shares_a_thin_flows_fate_costs_other_flows_nothing() {
-    let (mut network, thin, _) = thin_flow_among_many();
+    let (mut network, thin, other) = thin_flow_among_many();
     network.wire(1, 2).drop_if(|it| (500..600).contains(&it.bytes.len()));
     network.run_for(REPAIR * 2);
     assert!(darkness(&network, thin) < REPAIR && network.wire(1, 2).filtered > 20);
     assert_eq!(network.status(1).counters.data.pace_drops, 0);
+    assert_eq!(network.lost(&[other]), 0);
 }
 
 #[test]
