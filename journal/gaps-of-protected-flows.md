@@ -87,3 +87,4 @@ On real daemons, with one flow of 500 packets a second, before bug 775 was mende
 |---|---|---|---|
 | with the standby | no: a core stalled for 857 ms | held | 22: a flap and lost packets at 59 to 64 s |
 | with relays at 150 ms | yes | held | 23: the witness could not follow one tracer, so loop freedom was not shown |
+| with bug 775 mended | yes | held | 23: an unprotected game lost one packet in its destination's upgrade, which was not traced |
