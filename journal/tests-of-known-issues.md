@@ -34,6 +34,7 @@ Each is given by its message, which follows `known issue:` in the code. Those wi
 | Repair over 10 s | a collapsed uplink passes for failed tunnels\*; a sudden flood passes for a failure\*; a repair's requests wait in a deep queue |
 | loss of 50 to 55% | a loss of just over half is left late; repair in heavy-loss-in-long-bursts\* |
 | a damaged or partly lost flow | one flow's trouble is lost in its stream; padding clears a tunnel that drops only one flow |
+| full protected packets | a full packet and its copy both go in pieces |
 | out every other second | a sound second passes for a recovery |
 | a cut after two outages | a cut passes for another burst |
 | one provider's failure | tunnels without bind cross providers\* |
