@@ -145,8 +145,16 @@ impl Trial {
             ROUGHLY * SIGNIFICANT
         };
         let most = SIGNIFICANT * line.exactly().unwrap_or(self.passed / LEAST_CUT);
-        (improvement(low, high, detector) > least && (0.0..most).contains(&rate))
-            .then(|| Limit::shared(line.refine(rate), low.offered(), passed))
+        // Other people's traffic cannot make a known policer faster. If it seems so, the loss that stayed is the line's own.
+        let is_lossy =
+            !self.queued && self.before.is_some_and(|it| !it.is_shared() && rate > ROUGHLY * it.rate);
+        (improvement(low, high, detector) > least && (0.0..most).contains(&rate)).then(|| {
+            if is_lossy {
+                Limit::exclusive(self.passed)
+            } else {
+                Limit::shared(line.refine(rate), low.offered(), passed)
+            }
+        })
     }
 }
 
