@@ -509,7 +509,8 @@ impl Routes {
             Some(_) if self.awaited.contains_key(&prefix) => (true, true),
             // A guard must not keep traffic from whoever serves a prefix around it or is awaited to, but must be there when that goes.
             // An exit node stands in only for another, as it would send that traffic to the Internet.
-            Some(want) => outwards(prefix)
+            Some(want) => self
+                .known_outwards(prefix)
                 .find_map(|around| match self.wanted.get(&around) {
                     _ if self.served.contains(&around) => Some(match self.returning.contains(&prefix) {
                         true => (true, matches!(want, Want::Lingering(_))),
@@ -522,6 +523,16 @@ impl Routes {
                 })
                 .unwrap_or((true, matches!(want, Want::Lingering(_)))),
         }
+    }
+
+    /// As [`outwards`], but it skips most prefixes that are neither wanted nor served. An IPv6 address has 128 around it, and
+    /// a daemon that starts looks around every prefix that it has saved. A prefix sorts before all that lie inside it.
+    fn known_outwards(&self, prefix: IpNet) -> impl Iterator<Item = IpNet> {
+        std::iter::successors(Some(prefix), |&inner| {
+            let wanted = self.wanted.range(..inner).next_back().map(|it| it.0);
+            let previous = wanted.max(self.served.range(..inner).next_back())?;
+            outwards(inner).find(|around| around <= previous)
+        })
     }
 
     /// The next batch: the prefixes that it settles, and the routes to add or remove for them, in order.

@@ -122,3 +122,22 @@ proptest! {
         }
     }
 }
+
+proptest! {
+    #[test]
+    fn the_way_outwards_misses_no_prefix_that_is_wanted_or_served(
+        known in prop::collection::vec((any::<u8>(), 22..=32u8, any::<bool>()), 0..30),
+        number: u8,
+    ) {
+        let mut routes = Routes::new(1, MAIN_TABLE);
+        for (number, length, is_served) in known {
+            let prefix = IpNet::new_assert(host(number).addr(), length).trunc();
+            match is_served {
+                true => _ = routes.served.insert(prefix),
+                false => _ = routes.wanted.insert(prefix, Want::Routed),
+            }
+        }
+        let is_known = |it: &IpNet| routes.has(*it) || routes.served.contains(it);
+        prop_assert!(routes.known_outwards(host(number)).filter(is_known).eq(outwards(host(number)).filter(is_known)));
+    }
+}
