@@ -21,6 +21,12 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 | partly fixed | [295](loss-in-bursts.md), [302 and 401](invisible-load.md), [305](a-large-hub.md), [397](sealing-exits.md), [400, 402, 404 and 406](dark-tunnels.md), [497](leaves.md), [507](a-starved-hub.md), [631](signed-policy.md), [659](bug-655-660-tenants-and-sla-under-test.md), [670](af-xdp.md), [702](a-dead-peer-at-the-gate.md), [703](data-behind-a-goodbye.md) |
 
 [The leads on answers and tunnels](leads-of-answers-and-tunnels.md) says what became of those.
+- [Bug 640: leaks when another program flushes what Neap wrote](both-defences-down.md)
+- [Bug 655: a gateway's ICMP errors came from another tenant](bug-655-a-gateways-own-errors.md)
+- [Bugs 658, 659, 765 and 766: four wrong answers of `neap sla`](bug-658-659-765-766-sla-too-low.md)
+- [The signed policy's last leaks (bugs 744, 740, 629, 631, 745, 746)](policy-leaks.md)
+- [A new user's mistakes (bugs 825 and 826)](first-mistakes.md)
+- [A policer on a lossy line passed for a shared queue (bug 845)](bug-845-a-lossy-policer.md)
 
 ## Routing
 
@@ -51,6 +57,9 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 - [Repairing a sole path: a delayed copy, or parity](protection-on-a-sole-path.md)
 - [Tenants](tenants.md)
 - [What flows met: `neap sla`](sla.md)
+- [A dead site's gateways are checked together](a-dead-sites-gateways.md)
+- [The flaps that were left on `bursts`](flaps-left-on-bursts.md)
+- [Gaps of protected flows](gaps-of-protected-flows.md)
 
 ## Links
 
@@ -127,6 +136,8 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 - [The cost of a hop in the lab](cost-of-a-hop.md)
 - [One scenario on many machines](many-machines.md)
 - [Bugs 655 to 660: tenants and `neap sla`, tried by someone who built neither](bug-655-660-tenants-and-sla-under-test.md)
+- [A test for each known issue](tests-of-known-issues.md)
+- [The tests of whole nodes, on other seeds](whole-nodes-on-other-seeds.md)
 
 ## Runs
 
@@ -148,6 +159,7 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 - [Headroom among a thousand daemons](a-thousand-daemons-headroom.md)
 - [A benchmark of a gateway's real load](forwarding-benchmark.md)
 - [The figures of 4e715d1, and others that the manual carried](figures-of-4e715d1.md)
+- [Sites of leaves on real daemons](worlds-on-real-daemons.md)
 
 ## Designs that were replaced
 
