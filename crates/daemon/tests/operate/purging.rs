@@ -80,7 +80,7 @@ fn going_back_leaves_only_rules_that_the_last_release_can_delete_and_they_still_
         world.way_once_dead(1, "fd00:9::3");
         assert_eq!(postrm(&world, &["sed", "grep", "ip", "nft", "dpkg"], "upgrade 0.3.0"), "");
         let left = world.run(1, "ip rule; ip -6 rule; ip link");
-        for unknown in ["/0xf", "unreachable", "21000", "21400", "21410", "neap-sink"] {
+        for unknown in ["/0xf", "unreachable", "goto", "21000", "21400", "21410", "neap-sink"] {
             assert!(!left.contains(unknown), "{left}");
         }
         assert_eq!(left.matches("not from all fwmark 0x4e lookup").count(), 2, "{left}");
