@@ -27,6 +27,7 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 - [The signed policy's last leaks (bugs 744, 740, 629, 631, 745, 746)](policy-leaks.md)
 - [A new user's mistakes (bugs 825 and 826)](first-mistakes.md)
 - [A policer on a lossy line passed for a shared queue (bug 845)](bug-845-a-lossy-policer.md)
+- [A trunk that is not relieved (bug 846, open)](a-trunk-that-is-not-relieved.md)
 
 ## Routing
 
@@ -160,6 +161,8 @@ Most bugs from 280 on are in the entry of the design that dealt with them. These
 - [A benchmark of a gateway's real load](forwarding-benchmark.md)
 - [The figures of 4e715d1, and others that the manual carried](figures-of-4e715d1.md)
 - [Sites of leaves on real daemons](worlds-on-real-daemons.md)
+- [The figures of 0.4.0 on real daemons](figures-of-0.4.0.md)
+- [Why runs of a thousand daemons are invalid](a-thousand-daemons-late-shapers.md)
 
 ## Designs that were replaced
 

@@ -104,3 +104,10 @@ Nanoseconds added to one datagram: the median of each of three runs, at idle pri
 | to a shared network behind a router, IPv6 | 1922, 1973, 1801 | 2353, 2109, 2316 |
 | to a LAN that no daemon has seen, IPv4 | 2481, 2584, 2473 | 2917, 2652, 3027 |
 | to a LAN that no daemon has seen, IPv6 | 3023, 3394, 3106 | 3504, 3371, 3635 |
+
+## The independent check
+`scripts/check-promises` ran on this build with seeds 1, 2 and 3, side by side, and held 24, 23 and 24 of its 24 points. In seed 2 the game behind the tunnel of 4 Mbit/s had a p99 of 18.7 ms over its least delay, against a limit of 15. The other two had 14.1 and 5.2 ms. We did not find why.
+An earlier build lost one packet in one upgrade, as a daemon of 0.3.0 stopped. That was not traced.
+
+## The simulator
+[The manual](../docs/performance.md) has the figures. The networks are seed 71 of `tidewell-sessions`, `tidewell-faults` and `world-5000`. The search had 31 swings, against 50 under 0.3.0.
