@@ -15,6 +15,7 @@ use std::num::NonZeroU64;
 pub(super) use self::birth::FEW_FLOWS;
 pub(super) use self::calls::NEXT_CALL;
 pub(super) use self::repair::Granted;
+use self::repair::Second;
 pub use self::restart::SavedPath;
 pub(super) use super::faults::Faults;
 use super::plan::Move;
@@ -47,25 +48,6 @@ const KEPT_UNUSED: Span = Span::secs(26);
 /// After [`KEPT_UNUSED`], a detour is kept for this much longer, so that a flow that has just started on it
 /// shows in the meter before it is dropped.
 const RETIRED_FOR: Span = Span::secs(4);
-
-#[derive(Clone, Debug)]
-pub(in crate::ingress) struct Second {
-    pub id: PathId,
-    pub path: Path,
-    /// The originals take this path too. It stays the copies' if they leave it, so the hold cannot keep the two together.
-    pub is_sole: bool,
-    /// When the path was found to have failed or become far worse. It stays in use until another is found, as its copies
-    /// may still arrive by the vector, or its destination may only be restarting.
-    pub failed: Option<Time>,
-    /// Until when that excuses a change.
-    excused_until: Time,
-}
-
-impl Second {
-    fn new(id: PathId, path: Path) -> Box<Self> {
-        Box::new(Self { id, path, is_sole: false, failed: None, excused_until: Time(0) })
-    }
-}
 
 /// A route's wait for its destination to restart.
 #[derive(Clone, Debug, Default)]

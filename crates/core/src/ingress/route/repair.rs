@@ -10,9 +10,7 @@
 use std::collections::BTreeSet;
 
 use super::restart::may_stop;
-use super::{
-    CONFIRMED_WITHIN, DOUBTED_AFTER, LONG, MOST_DETOURS, Path, Route, Second, carried, narrowest, view,
-};
+use super::{CONFIRMED_WITHIN, DOUBTED_AFTER, LONG, MOST_DETOURS, Path, Route, carried, narrowest, view};
 use crate::admission::has_jumped;
 use crate::ingress::context::URGENT;
 use crate::ingress::probes::{Probes, is_same, steps};
@@ -26,6 +24,26 @@ use crate::{Cause, Event, Flow, Metric, NoSecondPath, PathId, Protection, Protec
 
 /// The time in which a second path may be replaced in spite of the hold, if no tunnel's owner has reported its failure.
 const REPLACED_WITHIN: Span = Span::millis(2500);
+
+/// The path of a route's copies.
+#[derive(Clone, Debug)]
+pub(in crate::ingress) struct Second {
+    pub id: PathId,
+    pub path: Path,
+    /// The originals take this path too. It stays the copies' if they leave it, so the hold cannot keep the two together.
+    pub is_sole: bool,
+    /// When the path was found to have failed or become far worse. It stays in use until another is found, as its copies
+    /// may still arrive by the vector, or its destination may only be restarting.
+    pub failed: Option<Time>,
+    /// Until when that excuses a change.
+    excused_until: Time,
+}
+
+impl Second {
+    pub(super) fn new(id: PathId, path: Path) -> Box<Self> {
+        Box::new(Self { id, path, is_sole: false, failed: None, excused_until: Time(0) })
+    }
+}
 
 /// A path on which a claim has been granted, with the reports that it brought back.
 #[derive(Clone, Debug)]
