@@ -183,3 +183,26 @@ fn a_file_without_policy_keys_must_say_all_that_the_stored_policy_enforced() {
         assert!(refusal(&outdated).contains("unreadable") && refusal(&current).is_empty());
     }
 }
+
+#[test]
+fn a_replaced_key_never_signs_again() {
+    let (desk, first) = (Desk::new(), chain(1));
+    desk.policy(&first);
+    let ids = fs::read(desk.path("fleet.toml.ids")).unwrap();
+    desk.policy(&first.replace("key = 'a'", "key = 'b'\nformer_key = 'a'"));
+    let back = first.replace("key = 'a'", "key = 'a'\nformer_key = 'b'");
+    assert!(desk.write(&back).err().unwrap().contains("may never sign again"));
+    fs::write(desk.path("fleet.toml.ids"), ids).unwrap();
+    assert!(desk.write(&first).err().unwrap().contains("may never sign again"));
+}
+
+#[test]
+fn a_revocation_closes_the_nodes_former_tunnels_and_no_others() {
+    let tunnel = |far| format!("[[tunnel]]\na = 'n1'\nb = 'n{far}'\ninterface = 'line{far}'\n");
+    let desk = Desk::new();
+    desk.policy(&(chain(4) + &tunnel(3) + &tunnel(4)));
+    desk.policy(&chain(4));
+    let policy = desk.policy(&chain(4).replace("name = 'n4'", "name = 'n4'\nrevoked = true"));
+    let closed = Vec::from_iter(policy.nodes.values().map(|it| it.revoked_interfaces.join(" ")));
+    assert_eq!(closed, ["line4", "", "wg-n4"]);
+}

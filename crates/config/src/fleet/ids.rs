@@ -7,6 +7,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
+use super::doors::Doors;
 use super::signing::PastSigner;
 use crate::source::{Error, Source, read};
 
@@ -25,6 +26,9 @@ pub struct Ids {
     /// The keys that have signed the fleet's policies, the oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub signers: Vec<PastSigner>,
+    /// By id, what a revocation of that node must close. Only a fleet with a policy has these.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub doors: BTreeMap<u16, Doors>,
     /// The ids that were seen in use, though this file may not know of them.
     #[serde(skip)]
     pub seen: BTreeMap<String, u16>,
@@ -38,6 +42,7 @@ impl Default for Ids {
             former: BTreeMap::new(),
             strays: BTreeSet::new(),
             signers: Vec::new(),
+            doors: BTreeMap::new(),
             seen: BTreeMap::new(),
         }
     }

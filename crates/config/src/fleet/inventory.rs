@@ -11,6 +11,7 @@ use serde::Deserialize;
 use toml::{Spanned, Table, Value};
 
 use super::claims;
+use super::doors;
 use super::ids::Ids;
 use super::reach::{self, Joined};
 use super::roster::Entry;
@@ -19,7 +20,7 @@ use crate::classes::RawClass;
 use crate::config::Config;
 use crate::keys::PublicKey;
 use crate::parse_peers::RawEncrypted;
-use crate::peer::{DEFAULT_PORT, Endpoint};
+use crate::peer::{DEFAULT_PORT, Endpoint, PeerConfig};
 use crate::policy::Policy;
 use crate::source::{Error, MAX_FILE_MIB, Source, Text};
 use crate::tenants::{self, RawTenant};
@@ -102,6 +103,13 @@ struct Node {
     config: Table,
 }
 
+impl Node {
+    fn keys(&self) -> impl Iterator<Item = PublicKey> {
+        let keys = [&self.public_key, &self.next_public_key].into_iter().flatten();
+        keys.filter_map(|key| PublicKey::parse(key.get_ref()))
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a [[tunnel]] table")]
 struct Tunnel {
@@ -160,11 +168,13 @@ impl Index {
 }
 
 impl Source<'_> {
-    /// `last` is the policy that was written before. `warnings` gets what is allowed but looks like a slip.
+    /// `last` is the policy that was written before, and `files` reads each node's peers from that time.
+    /// `warnings` gets what is allowed but looks like a slip.
     pub(super) fn fleet(
         &self,
         ids: &mut Ids,
         last: Option<&Policy>,
+        files: impl FnOnce() -> BTreeMap<u16, Vec<PeerConfig>>,
         warnings: &mut Vec<String>,
     ) -> Result<Fleet, Error> {
         let inventory: Inventory = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
@@ -174,10 +184,14 @@ impl Source<'_> {
         let Classes { class, tenant } = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
         let tenants = self.tenants(&tenant)?;
         self.classes(&class, Some(&tenants))?;
-        let signing = inventory.policy.as_ref().map(|it| self.signing(it, &mut ids.signers)).transpose()?;
+        let signing =
+            inventory.policy.as_ref().map(|it| self.signing(it, &mut ids.signers, last)).transpose()?;
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;
+        if let Some(raw) = &inventory.policy {
+            inventory.record_doors(raw, &members, last, &files(), &mut ids.doors);
+        }
         let revoked_interfaces = self.disconnect_revoked(&inventory, &mut members)?;
         warnings.extend(oddities(&members));
         let numbering: Vec<_> = networks.iter().map(|&network| Network::new(network, &members)).collect();
@@ -229,12 +243,12 @@ impl Source<'_> {
         if let Some((raw, signing)) = inventory.policy.as_ref().zip(signing) {
             let entries = members.iter().zip(&claims).zip(revoked_interfaces);
             let entries = entries.map(|((Member { node, .. }, (config, _)), revoked_interfaces)| {
-                let keys = [&node.public_key, &node.next_public_key].into_iter().flatten();
-                let keys = keys.filter_map(|key| PublicKey::parse(key.get_ref())).collect();
+                let keys = node.keys().collect();
                 let addresses = &config.addresses[networks.len()..];
                 Entry { config, addresses, keys, is_revoked: node.revoked, revoked_interfaces }
             });
-            let mut body = self.roster(raw, entries, last)?.to_string() + &std::mem::take(&mut table);
+            let mut body =
+                self.roster(raw, entries, last, &ids.doors)?.to_string() + &std::mem::take(&mut table);
             write_tables(&mut body, "class", &inventory.class)
                 .and_then(|()| write_tables(&mut body, "tenant", &inventory.tenant))
                 .map_err(|problem| self.error(None, format!("it {problem}")))?;
@@ -272,10 +286,7 @@ impl Source<'_> {
             })?;
             for (near, name) in std::mem::take(&mut members[revoked].peers).into_keys() {
                 let Some(end) = members[near].peers.remove(&(revoked, name)) else { continue };
-                // A tunnel that could never be configured has no interface to close.
-                let peer =
-                    inventory.peer([&members[near], &members[revoked]], name, &end).unwrap_or_default();
-                interfaces[near].extend(peer.get("interface").and_then(Value::as_str).map(String::from));
+                interfaces[near].extend(inventory.interface([&members[near], &members[revoked]], name, &end));
             }
         }
         Ok(interfaces)
@@ -485,6 +496,54 @@ impl Inventory {
         Ok((text, in_policy.to_string()))
     }
 
+    fn usual_interface(&self) -> &str {
+        self.interface.as_deref().unwrap_or(DEFAULT_INTERFACE)
+    }
+
+    /// Adds to the `known` doors those of the inventory, and those in the `files` of the run that wrote the `last` policy.
+    fn record_doors(
+        &self,
+        raw: &RawPolicy,
+        members: &[Member<'_>],
+        last: Option<&Policy>,
+        files: &BTreeMap<u16, Vec<PeerConfig>>,
+        known: &mut BTreeMap<u16, doors::Doors>,
+    ) {
+        let former = Vec::from_iter(last.iter().flat_map(|it| &it.nodes).map(|(id, it)| (id.0, it)));
+        let usual = |id, name| interface_to(self.usual_interface(), id, name);
+        // With neither a record nor a file, a tunnel to a node that is revoked now can only be guessed from its usual name.
+        let revoked = members.iter().filter(|it| it.node.revoked).map(|it| i64::from(it.id));
+        let revoked: BTreeSet<_> = revoked.chain(raw.revoked_ids.iter().map(|it| *it.get_ref())).collect();
+        for &(id, far) in &former {
+            if far.has_interfaces && revoked.contains(&id.into()) && !known.contains_key(&id) {
+                let unread =
+                    former.iter().filter(|(near, it)| it.has_interfaces && !files.contains_key(near));
+                let (doors, name) = (known.entry(id).or_default(), usual(id, &far.name));
+                unread.for_each(|&(near, _)| doors.add_interface(near, &name));
+            }
+        }
+        for far in members {
+            let doors = known.entry(far.id).or_default();
+            doors.keys.extend(far.node.keys().map(|key| key.to_string()));
+        }
+        for near in members {
+            for (&(far, label), end) in &near.peers {
+                if let Some(name) = self.interface([near, &members[far]], label, end) {
+                    known.entry(members[far].id).or_default().add_interface(near.id, &name);
+                }
+            }
+        }
+        let nodes =
+            former.iter().map(|(id, it)| (*id, &*it.name)).chain(members.iter().map(|it| (it.id, it.name)));
+        let named = nodes.flat_map(|(id, name)| [(name.to_owned(), id), (usual(id, name), id)]);
+        doors::recover(known, files, &named.collect());
+    }
+
+    /// A tunnel that is encrypted, or that could never be configured, has no interface.
+    fn interface(&self, ends: [&Member<'_>; 2], name: Option<&str>, end: &End<'_>) -> Option<String> {
+        self.peer(ends, name, end).ok()?.get("interface")?.as_str().map(String::from)
+    }
+
     /// An endpoint that names no port has its node's `listen_port`. A bad one of either is refused later, by name.
     fn with_port(&self, endpoint: &Text, member: &Member<'_>) -> Text {
         let site = member.site.map(|site| &self.site[site].config);
@@ -524,9 +583,8 @@ impl Inventory {
             let fields = [("name", name.as_str()), ("public_key", key.get_ref())].into_iter().chain(optional);
             return Ok(fields.map(|(field, value)| (field.into(), value.into())).collect());
         }
-        let usual = || format!("{}{suffix}", self.interface.as_deref().unwrap_or(DEFAULT_INTERFACE));
-        let pattern = end.interface.map_or_else(usual, str::to_owned);
-        let interface = pattern.replace("{id}", &far.id.to_string()).replace("{name}", far.name);
+        let usual = || format!("{}{suffix}", self.usual_interface());
+        let interface = interface_to(&end.interface.map_or_else(usual, str::to_owned), far.id, far.name);
         let shown = Plain(&interface);
         visible(interface.trim()).map_err(|problem| format!("needs a tunnel `{shown}`, which {problem}"))?;
         let checked = interface_name(&interface).ok().filter(|name| !name.contains(['{', '}']));
@@ -536,6 +594,10 @@ impl Inventory {
         })?;
         Ok(Table::from_iter([("interface".into(), interface.into())]))
     }
+}
+
+fn interface_to(pattern: &str, id: u16, name: &str) -> String {
+    pattern.replace("{id}", &id.to_string()).replace("{name}", name)
 }
 
 fn write_tables<'a>(

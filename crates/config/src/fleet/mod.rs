@@ -3,6 +3,7 @@
 //! Everything is made and checked in memory first, so a bad inventory changes no file.
 
 mod claims;
+mod doors;
 mod ids;
 mod inventory;
 mod reach;
@@ -150,7 +151,9 @@ pub fn plan(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow:
     let policy_file = out.join(POLICY_FILE);
     let last = policy_file.symlink_metadata().is_ok().then(|| Policy::load(&policy_file)).transpose();
     let source = Source { file: inventory, text: &text };
-    let Fleet { configs, policy } = source.fleet(&mut ids, last.iter().flatten().next(), warnings)?;
+    let peers = |old: &Marked| Some((old.id, Config::parse(out, &old.text).ok()?.peers));
+    let files = || present.values().filter_map(peers).collect();
+    let Fleet { configs, policy } = source.fleet(&mut ids, last.iter().flatten().next(), files, warnings)?;
 
     let is_known = |name: &str, old: &Marked| known.as_ref().is_some_and(|it| it.has_given(name, old.id));
     for (name, config) in &configs {

@@ -8,6 +8,7 @@ use neap_api::text::Plain;
 use neap_core::NodeId;
 use toml::Value;
 
+use super::doors::{Doors, UNKNOWN};
 use super::signing::RawPolicy;
 use crate::config::Config;
 use crate::keys::PublicKey;
@@ -39,6 +40,7 @@ impl Source<'_> {
         raw: &RawPolicy,
         entries: impl Iterator<Item = Entry<'a>>,
         last: Option<&Policy>,
+        doors: &BTreeMap<u16, Doors>,
     ) -> Result<Roster<'a>, Error> {
         let (revoked, mut nodes): (BTreeMap<_, _>, BTreeMap<_, _>) =
             entries.map(|it| (it.config.id.0, it)).partition(|(_, it)| it.is_revoked);
@@ -56,9 +58,7 @@ impl Source<'_> {
         for id in &raw.revoked_ids {
             self.check("policy.revoked_ids", id, |id| {
                 let id = within(1..=u16::MAX)(id)?;
-                let (name, prefixes) = last.and_then(|it| last_known(it, NodeId(id))).unwrap_or_default();
-                revoked_ids.insert(id, name);
-                revoked_prefixes.extend((!prefixes.is_empty()).then_some((id, prefixes)));
+                revoked_ids.insert(id, last.and_then(|it| last_name(it, NodeId(id))).unwrap_or_default());
                 unused(nodes.get(&id))
             })?;
         }
@@ -87,12 +87,29 @@ impl Source<'_> {
             revoked_prefixes.insert(id, node.config.record().prefixes);
             revoked_keys.extend(node.keys);
         }
+        for &id in revoked_ids.keys() {
+            let mut prefixes: Vec<_> = revoked_prefixes.remove(&id).unwrap_or_default();
+            let mut listed = BTreeSet::from_iter(prefixes.clone());
+            prefixes.extend(
+                last.iter().flat_map(|it| it.prefixes_of(NodeId(id))).filter(|&it| listed.insert(it)),
+            );
+            revoked_prefixes.extend((!prefixes.is_empty()).then_some((id, prefixes)));
+            let keys =
+                doors.get(&id).into_iter().flat_map(|it| &it.keys).filter_map(|it| PublicKey::parse(it));
+            revoked_keys.extend(keys.filter(|key| !owners.contains_key(key)));
+        }
+        let is_new = |id: &&u16| last.is_none_or(|it| !it.revoked_ids.contains_key(&NodeId(**id)));
+        let unknown = revoked_ids.keys().find(is_new).map(|_| &UNKNOWN);
+        let mut to_close = BTreeMap::<_, Vec<_>>::new();
+        let behind = revoked_ids.keys().filter(is_new).chain(unknown).filter_map(|id| doors.get(id));
+        behind.flat_map(Doors::tunnels).for_each(|(node, name)| to_close.entry(node).or_default().push(name));
         // A tunnel stays closed when its revoked node leaves the inventory, since a node's file may still list it.
         for Entry { config, revoked_interfaces, .. } in nodes.values_mut() {
             let closed = last
                 .and_then(|it| it.nodes.get(&config.id))
                 .into_iter()
-                .flat_map(|it| &it.revoked_interfaces);
+                .flat_map(|it| &it.revoked_interfaces)
+                .chain(to_close.remove(&config.id.0).unwrap_or_default());
             let is_unused = |name: &&String| config.peers.iter().all(|peer| peer.interface() != Some(name));
             revoked_interfaces.extend(closed.filter(is_unused).cloned());
         }
@@ -100,17 +117,9 @@ impl Source<'_> {
     }
 }
 
-/// The name and prefixes that the last policy had for a node which the inventory no longer lists.
-fn last_known(last: &Policy, id: NodeId) -> Option<(String, Vec<IpNet>)> {
-    match last.nodes.get(&id) {
-        Some(member) => {
-            Some((member.name.clone(), member.networks().chain(member.addresses.clone()).collect()))
-        }
-        None => Some((
-            last.revoked_ids.get(&id)?.clone(),
-            last.revoked_prefixes.get(&id).cloned().unwrap_or_default(),
-        )),
-    }
+/// The name that the last policy had for a node which the inventory no longer lists.
+fn last_name(last: &Policy, id: NodeId) -> Option<String> {
+    last.nodes.get(&id).map(|it| &it.name).or(last.revoked_ids.get(&id)).cloned()
 }
 
 fn list<T: Display>(items: impl IntoIterator<Item = T>) -> Vec<String> {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
-use crate::policy::{Endorsement, Signer, SigningKey, seal};
+use crate::policy::{Endorsement, Policy, Signer, SigningKey, seal};
 use crate::source::{Error, Source, Text};
 
 #[derive(Deserialize)]
@@ -21,7 +21,7 @@ pub struct RawPolicy {
     pub revoked_keys: Vec<Text>,
 }
 
-/// One of the keys that have signed for the fleet. The ids file keeps them, so that a former key's file can be destroyed.
+/// One of the keys that have signed for the fleet. The ids file and the policy both keep them, so that a former key's file can be destroyed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PastSigner {
     key: Signer,
@@ -39,31 +39,70 @@ pub struct Signing {
     pub least_version: u64,
 }
 
+/// Adds what only the `last` policy tells, as when the ids file is lost or out of date.
+fn complete(history: &mut Vec<PastSigner>, last: &Policy) {
+    if history.iter().all(|it| it.key != last.signer()) {
+        history.retain(|it| !last.signers.contains(&it.key));
+        let endorsements =
+            [None].into_iter().chain(last.endorsements.iter().map(|it| Some(it.signature.clone())));
+        history.extend(
+            last.signers.iter().zip(endorsements).map(|(&key, endorsement)| PastSigner { key, endorsement }),
+        );
+    }
+    last.retired.iter().rev().for_each(|&key| add_retired(history, key));
+}
+
+/// The key goes first, where it parts no other from its endorsement.
+fn add_retired(history: &mut Vec<PastSigner>, key: Signer) {
+    if history.iter().all(|it| it.key != key) {
+        history.insert(0, PastSigner { key, endorsement: None });
+    }
+}
+
 impl Source<'_> {
-    /// Adds the inventory's key to the `history`, if it is new.
-    pub(super) fn signing(&self, raw: &RawPolicy, history: &mut Vec<PastSigner>) -> Result<Signing, Error> {
+    /// Adds the inventory's key to the `history`, if it is new. `policy` is the one that was written before.
+    pub(super) fn signing(
+        &self,
+        raw: &RawPolicy,
+        history: &mut Vec<PastSigner>,
+        policy: Option<&Policy>,
+    ) -> Result<Signing, Error> {
         let load = |field, name: &Text| {
             self.check(field, name, |name| SigningKey::load(&self.file.with_file_name("").join(name.trim())))
         };
+        policy.into_iter().for_each(|policy| complete(history, policy));
         let (key, last) = (load("policy.key", &raw.key)?, history.last().map(|it| it.key));
+        let is_former = last != Some(key.signer()) && history.iter().any(|it| it.key == key.signer());
+        if is_former || raw.lost_key == Some(key.signer()) {
+            return self.check("policy.key", &raw.key, |_| {
+                Err("has been replaced, and may never sign again; name its successor, or a new key".into())
+            });
+        }
+        // The thief of a key may have endorsed others, which are lost with it.
+        let is_lost = raw.lost_key == last
+            || policy
+                .is_some_and(|it| Some(it.signer()) == last && it.is_vouched_for_by(raw.lost_key.as_slice()));
         if last != Some(key.signer()) {
             let former = raw.former_key.as_ref().filter(|_| last.is_none() || raw.lost_key != last);
             let former = former.map(|name| load("policy.former_key", name)).transpose()?;
             let former = former.filter(|former| former.signer() != key.signer());
             match (last, former.as_ref().map(SigningKey::signer)) {
                 (None, first) => history.extend(first.map(|key| PastSigner { key, endorsement: None })),
-                (_, former) if former.or(raw.lost_key) == last => {}
-                _ => {
-                    return self.check("policy.key", &raw.key, |_| {
-                        Err("did not sign the last policy; name the file of the key that did as `former_key`, \
-                             or if that is gone, copy the ids file's last `key` to `lost_key`"
-                            .into())
-                    });
+                (_, former) if former == last || former.is_none() && is_lost => {}
+                (Some(last), _) => {
+                    let problem =
+                        "did not sign the last policy; name the file of the key that did as `former_key`";
+                    let mut error =
+                        self.check("policy.key", &raw.key, |_| Err::<(), _>(problem.into())).unwrap_err();
+                    // Errors hide all that looks like a key, but this one is public.
+                    error.message += &format!(", or if that is gone, add lost_key = \"{last}\"");
+                    return Err(error);
                 }
             }
             let endorsement = former.map(|former| Endorsement::new(&former, key.signer()).signature);
             history.push(PastSigner { key: key.signer(), endorsement });
         }
+        raw.lost_key.into_iter().for_each(|lost| add_retired(history, lost));
         let least_version = raw.version.as_ref().map_or(Ok(1), |version| {
             self.check("policy.version", version, |&version| match version {
                 1..=0xffff_ffff_ffff => Ok(version as u64),

@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use ipnet::IpNet;
 use neap_core::NodeId;
-use neap_packet::{Class, Origins, Tenant, numbered};
+use neap_packet::{Class, Origins, Tenant, is_default, numbered};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::envelope::{digest, pack, unpack, verify};
+use super::envelope::{Endorsement, digest, pack, unpack, verify};
 use super::signer::Signer;
 use crate::classes::RawClass;
 use crate::keys::PublicKey;
@@ -29,6 +29,8 @@ pub struct Policy {
     pub digest: u64,
     /// The keys that have signed the fleet's policies, each endorsed by the one before. The last signed this one.
     pub signers: Vec<Signer>,
+    /// Each of those keys' word for the next.
+    pub(crate) endorsements: Vec<Endorsement>,
     /// The keys that may sign no later policy.
     pub retired: Vec<Signer>,
     /// Every node of the inventory that is not revoked.
@@ -40,7 +42,7 @@ pub struct Policy {
     /// Each with the node's name, which is empty if the inventory no longer has it.
     pub revoked_ids: BTreeMap<NodeId, String>,
     pub revoked_keys: BTreeSet<PublicKey>,
-    /// What the revoked nodes used to announce, as far as the inventory still says.
+    /// What the revoked nodes used to announce.
     pub revoked_prefixes: BTreeMap<NodeId, Vec<IpNet>>,
     pub(crate) lifted: Lifted,
     /// The same for two policies that revoke the same, and zero if that is nothing.
@@ -115,8 +117,8 @@ impl Policy {
     /// `file` only names the text in errors. Whether its signer is to be trusted is for the caller to judge.
     pub fn parse(file: &Path, text: &str) -> Result<Self, Error> {
         let source = Source { file, text };
-        let signers = verify(text).map_err(|problem| source.error(None, problem))?;
-        source.policy(toml::from_str(text).map_err(|error| source.syntax(&error))?, signers)
+        let (endorsements, signer) = verify(text).map_err(|problem| source.error(None, problem))?;
+        source.policy(toml::from_str(text).map_err(|error| source.syntax(&error))?, endorsements, signer)
     }
 
     /// Reads what is [`Self::packed`]. The error is a sentence about the policy.
@@ -137,6 +139,18 @@ impl Policy {
         })
     }
 
+    /// The networks and further addresses that the node has, or had until it was revoked.
+    pub fn prefixes_of(&self, node: NodeId) -> impl Iterator<Item = IpNet> {
+        let member = self.nodes.get(&node).into_iter();
+        let present = member.flat_map(|it| it.networks().chain(it.addresses.iter().copied()));
+        present.chain(self.revoked_prefixes.get(&node).into_iter().flatten().copied())
+    }
+
+    /// Whether any node is to announce a default route.
+    pub fn lists_an_exit(&self) -> bool {
+        self.nodes.values().flat_map(Member::networks).any(is_default)
+    }
+
     pub fn signer(&self) -> Signer {
         *self.signers.last().expect("a policy has a signer")
     }
@@ -144,36 +158,6 @@ impl Policy {
     /// Whether one of these keys signed it, or endorsed its signer through any number of others.
     pub fn is_vouched_for_by(&self, keys: &[Signer]) -> bool {
         self.signers.iter().any(|signer| keys.contains(signer))
-    }
-
-    /// Fails unless a node that trusts these keys may put this in the place of the policy that it holds.
-    ///
-    /// A held policy for which none of the keys vouches gives way to any for which one does. That is the way back
-    /// from a stolen signing key, whatever version its thief has signed.
-    pub fn check_succeeds(&self, held: Option<&Self>, trusted: &[Signer]) -> Result<(), String> {
-        let (version, signer) = (self.version, self.signer());
-        if !self.is_vouched_for_by(trusted) {
-            return Err(format!(
-                "it is signed by {signer}, which is neither in `policy_keys` nor endorsed by one there"
-            ));
-        }
-        let Some(held) = held.filter(|held| held.is_vouched_for_by(trusted) && *held != self) else {
-            return Ok(());
-        };
-        let mut current: Vec<_> = trusted.iter().copied().filter(|key| !held.retired.contains(key)).collect();
-        current.push(held.signer());
-        if version < held.version {
-            Err(format!("its version {version} is older than version {}, which is in force", held.version))
-        } else if !self.is_vouched_for_by(&current) {
-            Err(format!("it is signed by {signer}, and that key has been replaced by {}", held.signer()))
-        } else if version == held.version {
-            Err(format!(
-                "there are two different policies of version {version}: this is {:016x}, and {:016x} is in force",
-                self.digest, held.digest
-            ))
-        } else {
-            self.check_overlooks_nothing(held)
-        }
     }
 }
 
@@ -190,7 +174,12 @@ impl fmt::Debug for Policy {
 }
 
 impl Source<'_> {
-    fn policy(&self, raw: RawPolicy, signers: Vec<Signer>) -> Result<Policy, Error> {
+    fn policy(
+        &self,
+        raw: RawPolicy,
+        endorsements: Vec<Endorsement>,
+        signer: Signer,
+    ) -> Result<Policy, Error> {
         let id = |field, text: &Text| {
             self.check(field, text, |it| within(1..=u16::MAX)(&it.parse().or(Err("is no id"))?).map(NodeId))
         };
@@ -224,7 +213,8 @@ impl Source<'_> {
         Ok(Policy {
             version: raw.version.get(),
             digest: digest(self.text.as_bytes()),
-            signers,
+            signers: endorsements.iter().map(|it| it.by).chain([signer]).collect(),
+            endorsements,
             retired: raw.retired_signers,
             nodes,
             origins: Arc::new(Origins { revoked, ..self.origins(&raw.may_announce)? }),

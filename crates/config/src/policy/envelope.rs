@@ -59,8 +59,8 @@ pub fn seal(body: &str, endorsements: &[Endorsement], key: &SigningKey) -> Strin
     text + &format!("{SIGNED}{} {signature}\n", key.signer())
 }
 
-/// Checks every signature. Gives the keys in the order in which each endorsed the next, so the signer is the last.
-pub(super) fn verify(text: &str) -> Result<Vec<Signer>, String> {
+/// Checks every signature. Gives the endorsements, the oldest first, and the signer.
+pub(super) fn verify(text: &str) -> Result<(Vec<Endorsement>, Signer), String> {
     if text.len() > MAX_BYTES {
         return Err(too_large());
     }
@@ -87,7 +87,10 @@ pub(super) fn verify(text: &str) -> Result<Vec<Signer>, String> {
     let keys: Vec<_> = endorsements.iter().map(|it| it.0).chain([signer]).collect();
     let mut links = endorsements.iter().zip(&keys[1..]);
     match links.all(|((by, signature), &next)| by.has_signed(&succession(next), signature)) {
-        true => Ok(keys),
+        true => Ok((
+            endorsements.iter().map(|&(by, it)| Endorsement { by, signature: it.into() }).collect(),
+            signer,
+        )),
         false => Err("a key that it names did not endorse the next one".into()),
     }
 }

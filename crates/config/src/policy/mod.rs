@@ -1,12 +1,13 @@
 //! The fleet's policy: what is the same for all nodes, in one file that an administrator's key signs.
 //!
-//! `signer` has the keys, `envelope` the signatures around the text, `contents` what the text says, and `lifted` when
-//! a revocation ends.
+//! `signer` has the keys, `envelope` the signatures around the text, `contents` what the text says, `lifted` when
+//! a revocation ends, and `succession` when one policy may replace another.
 
 mod contents;
 mod envelope;
 mod lifted;
 mod signer;
+mod succession;
 
 pub(crate) use self::contents::Lifted;
 pub use self::contents::{Member, Policy};
