@@ -235,6 +235,7 @@ mod tests {
         let peer = KnownPeer { identities: vec!["interface wg1".into()], ..KnownPeer::default() };
         let anycast = r#"{"fd53::1": {"node": 2, "others": [{"node": 3, "open": [18446744073709551615], "other": []}]}}"#;
         let node = Saved {
+            unguarded: [(3, "10.3.0.0/24".parse().unwrap())].into(),
             anycast: serde_json::from_str(anycast).unwrap(),
             drained: true,
             far_sites: [("7".into(), "lon".into())].into(),

@@ -33,7 +33,7 @@ pub use self::remembered::{AWAIT, Recollection};
 use self::remembered::{NEIGHBOURS_ANSWER, Recall};
 use crate::anycast::{Anycast, Standing};
 use crate::prefix_table::{PrefixTable, Service, Slot};
-use crate::{Filter, Refusal, is_default};
+use crate::{Filter, Refusal, is_default, longest_default};
 
 /// A packet that was delivered here just before its prefix was withdrawn may come back from the host. Sent on, it
 /// would start a new trail. So for this long nothing enters here for that prefix.
@@ -216,6 +216,17 @@ impl Directory {
 
     pub fn listed(&self) -> &BTreeSet<IpNet> {
         &self.listed
+    }
+
+    /// The default routes that are guarded on any account but this node's own.
+    pub fn guarded_defaults(&self) -> impl Iterator<Item = IpNet> {
+        let lengths = |all: IpNet| (0..=longest_default(all.addr().is_ipv4())).map(move |it| all.subnets(it));
+        let all = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
+        all.into_iter().flat_map(lengths).flatten().flatten().filter(|prefix| {
+            self.entries.get(prefix).is_some_and(|entry| {
+                entry.is_listed || entry.orphaned || entry.claimants().any(|node| node != self.me)
+            })
+        })
     }
 
     /// Says which networks this node's addresses lie in. No exit is sent anything for those.

@@ -20,10 +20,11 @@ pub fn inheritance(state: &State, config: &Config) -> Inheritance {
     let last = state.node.peers.paths.values().map(|path| IpAddr::from(*path.remote.ip()));
     let endpoints: BTreeSet<_> = configured.chain(last).map(|address| address.to_canonical()).collect();
     let announced = state.node.nodes.values().flat_map(|node| Vec::from_iter(node.guards().prefixes()));
-    // The policy may be newer than the state. A state that knows of other nodes has the revoked ones' guards too, unless
-    // the operator has lifted them.
-    let revoked = config.policy.iter().filter(|_| state.node.nodes.is_empty());
-    let revoked = revoked.flat_map(|policy| policy.revoked_prefixes.values().flatten().copied());
+    // The policy may be newer than the state.
+    let revoked =
+        config.policy.iter().flat_map(|policy| &policy.revoked_prefixes).flat_map(|(node, prefixes)| {
+            prefixes.iter().copied().filter(|&it| !state.node.unguarded.contains(&(node.0, it)))
+        });
     let filter = Filter {
         endpoints: state.node.endpoints().chain(endpoints.clone()).collect(),
         ..config.filter.clone()

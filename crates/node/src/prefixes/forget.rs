@@ -7,7 +7,7 @@ use neap_api::control::Forgotten;
 use neap_api::text::Plain;
 use neap_config::policy::Policy;
 use neap_core::{NodeId, Time};
-use neap_packet::{Change, Owner};
+use neap_packet::{Change, Owner, is_default};
 
 use super::Prefixes;
 use crate::context::Context;
@@ -37,7 +37,7 @@ impl Prefixes {
                 cx.out.ask_host(HostRequest::ForgetLost(Some(prefix)));
                 Ok(vec![prefix])
             }
-            ([], Some(prefix)) if self.directory.listed().contains(&prefix) => {
+            ([], Some(prefix)) if self.directory.listed().contains(&prefix) && !is_default(prefix) => {
                 Err("is in the policy; take it out of the inventory, or list it in this node's `protect`"
                     .into())
             }
@@ -53,6 +53,7 @@ impl Prefixes {
         };
         let prefixes = result.map_err(|problem| format!("`{}` {problem}", Plain(what)))?;
         prefixes.iter().for_each(|&prefix| self.directory.disinherit(prefix));
+        self.unlist(cx, &prefixes.iter().copied().collect());
         self.conflicts.invalidate();
         self.hurry();
         Ok(prefixes)
@@ -76,13 +77,15 @@ impl Prefixes {
 
     /// Lifts the guards of the networks that a new policy takes from unreachable nodes, as those would by withdrawing them.
     /// Such a network may be the very reason why its node is unreachable, if it lies around a tunnel's endpoint.
+    /// A default route never is, so only the operator lifts a lost exit's guard.
     pub fn forget_taken_networks(&mut self, cx: &mut Context, now: Time, old: &Policy, new: &Policy) {
         self.taken.retain(|&(node, network)| !new.origins.allow(node, network));
         let me = self.me;
         let stays = |node: &NodeId| *node != me && new.nodes.contains_key(node);
         for (&node, member) in old.nodes.iter().filter(|(node, _)| old != new && stays(node)) {
             let is_taken = |&network: &IpNet| !cx.routed.contains(&node) && !new.origins.allow(node, network);
-            let taken: BTreeSet<_> = member.networks().filter(is_taken).collect();
+            let taken: BTreeSet<_> =
+                member.networks().filter(|&it| !is_default(it)).filter(is_taken).collect();
             if taken.is_empty() {
                 continue;
             }

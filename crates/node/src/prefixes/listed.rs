@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use ipnet::IpNet;
-use neap_config::Config;
 use neap_core::{NodeId, Time};
-use neap_packet::{Guards, Refusal};
+use neap_packet::{Guards, Refusal, is_default};
 
 use super::Prefixes;
 use crate::context::Context;
+use crate::saved::Update;
 
 impl Prefixes {
     /// As with an announced prefix, one around a peer gets no new guard, but keeps the one that it has.
@@ -19,25 +19,62 @@ impl Prefixes {
         }
     }
 
-    /// Guards what the policy gives to other nodes, which may be long in announcing it.
-    pub(super) fn guard_the_listed(&mut self, config: &Config) {
-        self.directory.set_listed(config.listed_prefixes().filter(|&it| self.may_guard(it)).collect());
+    /// Brings the guards in line with the policy in force, however that came to be.
+    pub(super) fn guard_by_policy(&mut self, cx: &mut Context, now: Time) {
+        self.guard_the_revoked(cx, now);
+        // What the policy gives to other nodes may be long in being announced.
+        let mut listed: BTreeSet<_> = cx.config.listed_prefixes().filter(|&it| self.may_guard(it)).collect();
+        // A host that has had an exit stays sealed while one exit gives way to another.
+        if cx.config.policy.as_ref().is_some_and(|it| it.lists_an_exit()) {
+            let own = cx.config.record().prefixes;
+            let exits = self.directory.guarded_defaults();
+            listed.extend(exits.filter(|it| self.filter.check(*it).is_ok() && !own.contains(it)));
+        }
+        self.directory.set_listed(listed);
+        self.must_list = false;
     }
 
-    /// Guards the prefixes that revoked nodes have never announced to this one, as on a new disk. It is done once for each
-    /// revocation, and not for those that were known `before`, so that `neap forget` lasts.
-    pub(super) fn guard_the_revoked(&mut self, cx: &mut Context, now: Time, before: &BTreeSet<NodeId>) {
+    /// Has the policy take over the guards of a node that has turned out to be an exit.
+    pub(super) fn note_exit(&mut self, node: NodeId) {
+        let mut guarded = self.directory.guards(node).into_iter().flat_map(Guards::prefixes);
+        self.must_list |= guarded.any(|it| is_default(it) && !self.directory.listed().contains(&it));
+    }
+
+    /// Guards the prefixes that revoked nodes have never announced to this one, as on a new or a restored disk.
+    fn guard_the_revoked(&mut self, cx: &mut Context, now: Time) {
         let (Some(policy), me) = (cx.config.policy.clone(), self.me) else { return };
-        for (&node, name) in policy.revoked_ids.iter().filter(|(node, _)| !before.contains(node)) {
-            let Some(prefixes) = policy.revoked_prefixes.get(&node).filter(|_| node != me) else { continue };
+        for (&node, name) in policy.revoked_ids.iter().filter(|(node, _)| **node != me) {
             let mut guards = self.directory.guards(node).cloned().unwrap_or_else(|| {
                 let mut guards = Guards::default();
                 guards.latest.owner.name.clone_from(name);
                 guards
             });
-            guards.latest.prefixes.extend(prefixes.iter().filter(|&&it| self.may_guard(it)));
-            self.directory.restore_guards(node, guards);
-            self.read_record(cx, now, node);
+            let (had, prefixes) = (guards.latest.prefixes.len(), policy.prefixes_of(node));
+            let is_wanted = |&it: &IpNet| self.may_guard(it) && !self.unguarded.contains(&(node.0, it));
+            guards.latest.prefixes.extend(prefixes.filter(is_wanted));
+            if guards.latest.prefixes.len() > had {
+                self.directory.restore_guards(node, guards);
+                self.read_record(cx, now, node);
+            }
         }
+        // A node that is revoked a second time is guarded again.
+        if self.unguarded.extract_if(.., |it| policy.nodes.contains_key(&NodeId(it.0))).count() > 0 {
+            cx.out.update(Update::Unguarded(self.unguarded.clone()));
+        }
+    }
+
+    /// Keeps the policy from guarding a revoked node's prefix or a default route that the operator has had forgotten.
+    pub(super) fn unlist(&mut self, cx: &mut Context, forgotten: &BTreeSet<IpNet>) {
+        let Some(policy) = &cx.config.policy else { return };
+        for (node, prefixes) in &policy.revoked_prefixes {
+            let kept =
+                BTreeSet::from_iter(self.directory.guards(*node).into_iter().flat_map(Guards::prefixes));
+            let lifted = prefixes.iter().filter(|it| forgotten.contains(it) && !kept.contains(it));
+            self.unguarded.extend(lifted.map(|&it| (node.0, it)));
+        }
+        cx.out.update(Update::Unguarded(self.unguarded.clone()));
+        let listed = self.directory.listed().iter().copied();
+        self.directory.set_listed(listed.filter(|it| !is_default(*it) || !forgotten.contains(it)).collect());
+        self.must_list = true;
     }
 }

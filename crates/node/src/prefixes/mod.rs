@@ -51,6 +51,8 @@ pub struct Prefixes {
     /// The networks that a policy took from unreachable nodes. Such a node may return before its new record does, and the
     /// old one must not bring their guards back.
     taken: BTreeSet<(NodeId, IpNet)>,
+    /// See [`Saved::unguarded`].
+    unguarded: BTreeSet<(u16, IpNet)>,
     /// The policy or the filter has changed since the directory was told what the policy lists.
     must_list: bool,
     /// The nodes that may still be reached by the second path of protected flows, and when each is given up.
@@ -93,6 +95,7 @@ impl Prefixes {
             filter: config.filter.clone(),
             forgotten: BTreeSet::new(),
             taken: BTreeSet::new(),
+            unguarded: saved.unguarded,
             must_list: true,
             bridged: BTreeMap::new(),
             known: KnownNodes::new(saved.nodes),
@@ -140,9 +143,6 @@ impl Prefixes {
         let are_many = self.directory.backlog() > PREFIXES_AT_ONCE;
         if is_restart {
             self.anycast.resume_choices(&mut self.directory);
-        }
-        if restored.is_empty() {
-            self.guard_the_revoked(cx, now, &BTreeSet::new());
         }
         if let Some(mirror) = connections {
             self.anycast.complete_connections(mirror, |address| self.known.reachable_owner(address));
@@ -236,7 +236,6 @@ impl Prefixes {
             self.must_list = true;
             self.directory.set_filter(&filter);
             let old = std::mem::replace(&mut self.filter, filter);
-            self.guard_the_revoked(cx, now, old.origins.as_ref().map_or(&BTreeSet::new(), |it| &it.revoked));
             let mut nodes: Vec<_> = self.directory.guarded_nodes().collect();
             // A new policy mostly concerns a few nodes, and reading thousands of records again would make a long turn.
             if let Some((before, after)) = old.origins.clone().zip(self.filter.origins.as_ref()) {
@@ -325,6 +324,7 @@ impl Prefixes {
             }
             None => self.directory.set_checked_record(node, record, check),
         }
+        self.note_exit(node);
         self.conflicts.note_record(node, forbidden);
         self.known.copy_guards(cx, &mut self.directory, node);
     }
@@ -350,8 +350,8 @@ impl Prefixes {
     /// Decides anew who serves the prefixes that have had news, if that is due.
     pub fn refresh(&mut self, cx: &mut Context, now: Time, restarts: &Restarts) -> Refresh {
         let mut refresh = Refresh::default();
-        if std::mem::take(&mut self.must_list) {
-            self.guard_the_listed(&cx.config);
+        if self.must_list {
+            self.guard_by_policy(cx, now);
         }
         self.bridged
             .extract_if(.., |_, until| now >= *until)

@@ -27,6 +27,9 @@ pub struct Saved {
     pub peers: SavedPeers,
     /// By id, each other node's prefixes, so that it is known whose each guard is.
     pub nodes: BTreeMap<String, KnownNode>,
+    /// The prefixes of revoked nodes, with their ids, whose guards `neap forget` has lifted.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub unguarded: BTreeSet<(u16, IpNet)>,
     /// The node in use for each network that several announce.
     pub chosen: BTreeMap<IpNet, u16>,
     /// Which node has which of the connections that enter here for each anycast address.
@@ -42,6 +45,7 @@ pub enum Update {
     Drained(bool),
     Peers(SavedPeers),
     Node(NodeId, Option<KnownNode>),
+    Unguarded(BTreeSet<(u16, IpNet)>),
     Chosen(BTreeMap<IpNet, u16>),
     Anycast(BTreeMap<IpAddr, SavedAnycast>),
     Reached(Reached),
@@ -61,6 +65,7 @@ impl Saved {
             Update::Peers(peers) => self.peers = peers,
             Update::Node(node, Some(known)) => _ = self.nodes.insert(node.to_string(), known),
             Update::Node(node, None) => _ = self.nodes.remove(&node.to_string()),
+            Update::Unguarded(unguarded) => self.unguarded = unguarded,
             Update::Chosen(chosen) => self.chosen = chosen,
             Update::Anycast(anycast) => self.anycast = anycast,
             Update::Reached(reached) => self.reached = reached,
