@@ -1,6 +1,6 @@
 //! `neap apply`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -18,6 +18,10 @@ pub use crate::policy::confirm::{Reason, Unconfirmed};
 use crate::policy::conflicts::cut_off_by_conflict;
 use crate::policy::hazards::Survey;
 use crate::policy::{changes, underlay};
+
+/// A node that is running has a route within this time of a start or a failure, as Repair promises.
+const HEARD_WITHIN: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -78,13 +82,15 @@ fn carry_out(
 ) -> anyhow::Result<()> {
     let policy = Policy::load(&args.file)?;
     (report.version, report.digest) = (Some(policy.version), Some(hex(policy.digest)));
-    let survey = survey(daemon, &policy)?;
+    let patience = if args.force { Duration::ZERO } else { HEARD_WITHIN };
+    let (survey, doubts) = patient_survey(daemon, &policy, patience, say)?;
     let here = Plain(&survey.status.name);
     if survey.held.as_ref() == Some(&policy) {
         say(&format!("{policy:?} is already in force on {here}"));
     } else {
         report.changes = changes::between(survey.held.as_ref(), &policy);
-        report.hazards = survey.hazards(&policy);
+        report.hazards = survey.hazards(&policy, &BTreeSet::new());
+        report.hazards.extend(doubts);
         report.hazards.extend(underlay::hazards(daemon, &survey, &policy));
         report.reinstated = policy.lifted_since(survey.held.as_ref());
         say(&match report.changes.is_empty() {
@@ -118,6 +124,39 @@ fn carry_out(
     let lines: Vec<_> = by_reason.iter().map(|(why, names)| format!("{}: {why}", names.join(", "))).collect();
     ensure!(lines.is_empty(), "the policy is applied, but not confirmed by:{}", indented(&lines));
     Ok(())
+}
+
+/// Waits for the silent nodes that the policy would harm if they ran. They then count as dead, unless the daemon hears
+/// nobody at all. Also gives what remains in doubt.
+fn patient_survey(
+    daemon: &dyn Daemon,
+    policy: &Policy,
+    patience: Duration,
+    say: &dyn Fn(&str),
+) -> anyhow::Result<(Survey, Vec<String>)> {
+    let (mut end, mut was_alone) = (daemon.now() + patience, None);
+    loop {
+        let survey = survey(daemon, policy)?;
+        let (doubts, here) = (survey.doubts(policy), Plain(&survey.status.name).to_string());
+        // Routes come only after the first tunnel.
+        if was_alone == Some(true) && !survey.is_alone() {
+            (end, was_alone) = (daemon.now() + patience, Some(false));
+        }
+        if doubts.is_empty() || daemon.now() >= end {
+            let doubts = doubts.iter().filter(|_| survey.is_alone());
+            let doubts =
+                doubts.map(|it| format!("{here} hears no other node; if they are running, {it}")).collect();
+            return Ok((survey, doubts));
+        }
+        if was_alone.is_none() {
+            say(&format!(
+                "waiting {} s for nodes that it concerns, and that {here} does not hear",
+                patience.as_secs()
+            ));
+            was_alone = Some(survey.is_alone());
+        }
+        daemon.sleep(LOOK_EVERY);
+    }
 }
 
 /// Fails at once if the daemon would refuse the policy.

@@ -8,9 +8,11 @@ use neap_api::control::tenants::digest_text;
 use neap_api::control::{Route, Status};
 use neap_api::map::{FleetMap, Node, NodeState};
 use neap_api::text::Plain;
-use neap_config::policy::{Member, Policy};
+use neap_config::policy::Policy;
 use neap_core::NodeId;
 use neap_packet::{Tenant, TenantRules, is_default};
+
+use super::tenants::Comparison;
 
 /// The fleet as one daemon finds it.
 pub struct Survey {
@@ -33,8 +35,8 @@ struct Announced<'a> {
 }
 
 impl Survey {
-    /// One line for each thing that should be meant.
-    pub fn hazards(&self, new: &Policy) -> Vec<String> {
+    /// One line for each thing that should be meant. The `presumed` nodes count as announcing what their policy says.
+    pub fn hazards(&self, new: &Policy, presumed: &BTreeSet<u16>) -> Vec<String> {
         let revoked = self.revoked(new);
         let stranded = self.stranded(&revoked);
         let mut lines = Vec::new();
@@ -48,19 +50,28 @@ impl Survey {
                 lines.push(format!("{name} would be cut off, as every path to it crosses a revoked node"));
             }
         }
-        let announced = self.announced(new, |id| !revoked.contains(&id) && !stranded.contains(&id));
+        let mut announced = self.announced(new, |id| !revoked.contains(&id) && !stranded.contains(&id));
+        announced.extend(self.presumed(new, presumed));
         let kept: BTreeSet<_> = announced.iter().filter(|it| it.is_kept).map(|it| it.prefix).collect();
         let lost = announced.iter().filter(|it| !kept.contains(&it.prefix));
         lines.extend(
             lost.map(|it| format!("{} is live at {}, and would be cut off", it.prefix, Plain(it.name))),
         );
         if self.may_be_parted_by(&new.tenants) {
-            lines.extend(isolated(self.held.as_ref().map_or(&[], |it| &it.tenants), &new.tenants, &kept));
+            let old = self.held.as_ref().map_or(&[][..], |it| &it.tenants);
+            lines.extend(Comparison::new(old, &new.tenants, &kept).hazards());
+            if self.held.is_none() && self.status.tenants.digest.is_some() {
+                lines.push("its tenants differ from those that the nodes' files have put in force".into());
+            }
         }
-        lines.extend(diverted(self.held.as_ref(), new, &announced));
+        lines.extend(self.diverted(new, &announced));
+        lines.extend(self.held.iter().flat_map(|held| without_a_way(held, new, &announced)));
         lines.extend(self.unknown_keys(new, &revoked));
         lines.extend(self.rivals(new));
         lines.extend(self.held.as_ref().and_then(|held| unguarded(held, new)));
+        if self.held.as_ref().is_some_and(Policy::lists_an_exit) && !new.lists_an_exit() {
+            lines.push("it lists no exit, so clients may send their Internet traffic unencrypted".into());
+        }
         lines
     }
 
@@ -117,6 +128,52 @@ impl Survey {
         own.prefixes.iter().map(|prefix| (own.id, &own.name, prefix)).chain(theirs).map(judge).collect()
     }
 
+    /// What these nodes announce if they run. Giving a silent node's prefix to another is a repair, and cuts nothing off.
+    fn presumed(&self, new: &Policy, nodes: &BTreeSet<u16>) -> Vec<Announced<'_>> {
+        let Some(held) = self.held.as_ref().filter(|_| !nodes.is_empty()) else { return Vec::new() };
+        let given: BTreeSet<_> = new.prefixes().map(|it| it.1).collect();
+        let ids: BTreeMap<_, _> = nodes.iter().map(|&id| (&held.nodes[&NodeId(id)].name, id)).collect();
+        let theirs = held.prefixes().filter_map(|(member, prefix)| {
+            let (id, name) = (*ids.get(&member.name)?, &member.name);
+            let stays = !gives(held, id, prefix) && new.origins.allow(NodeId(id), prefix);
+            Some(Announced { id, name, prefix, is_kept: stays || given.contains(&prefix) })
+        });
+        theirs.collect()
+    }
+
+    /// The networks that a node would begin to serve, and that would draw traffic from another node's live prefix.
+    fn diverted(&self, new: &Policy, announced: &[Announced<'_>]) -> Vec<String> {
+        let (own, held) = (&self.status, self.held.as_ref());
+        let was_allowed = |id, prefix| held.is_none_or(|it| it.origins.allow(NodeId(id), prefix));
+        let mut servers = BTreeMap::<_, Vec<_>>::new();
+        for it in announced {
+            if it.is_kept && was_allowed(it.id, it.prefix) && new.origins.allow(NodeId(it.id), it.prefix) {
+                servers.entry(it.prefix).or_default().push(it);
+            }
+        }
+        let given =
+            new.nodes.iter().flat_map(|(id, it)| it.networks().map(move |network| (id.0, &it.name, network)));
+        let given = given.filter(|&(id, _, network)| !held.is_some_and(|it| gives(it, id, network)));
+        let routes = self.routes.iter().filter(|it| !it.next_hops.is_empty());
+        let offered =
+            routes.map(|it| (it.id, &it.name, &it.refused)).chain([(own.id, &own.name, &own.prefixes)]);
+        let offered = offered.flat_map(|(id, name, prefixes)| prefixes.iter().map(move |&it| (id, name, it)));
+        let allowed =
+            offered.filter(|&(id, _, it)| !was_allowed(id, it) && new.origins.allow(NodeId(id), it));
+        let describe = |(id, name, network): (u16, &String, IpNet)| {
+            let serving =
+                around(network).take_while(|&it| !is_default(it)).find_map(|it| servers.get(&it))?;
+            let (name, Announced { prefix, name: owner, .. }) = (Plain(name), serving[0]);
+            serving.iter().all(|it| it.id != id).then(|| {
+                format!(
+                    "{network} at {name} would draw traffic from {prefix}, which is live at {}",
+                    Plain(owner)
+                )
+            })
+        };
+        BTreeSet::from_iter(given.chain(allowed)).into_iter().filter_map(describe).collect()
+    }
+
     /// A newly revoked key may be that of any live node which has not said what its own is.
     fn unknown_keys(&self, new: &Policy, revoked: &BTreeSet<u16>) -> Option<String> {
         new.revoked_keys
@@ -163,22 +220,24 @@ impl Survey {
     }
 }
 
-/// The networks that a node would begin to announce, and that would draw traffic from another node's live prefix.
-fn diverted(held: Option<&Policy>, new: &Policy, announced: &[Announced<'_>]) -> Vec<String> {
-    let mut servers = BTreeMap::<_, Vec<_>>::new();
-    announced.iter().filter(|it| it.is_kept).for_each(|it| servers.entry(it.prefix).or_default().push(it));
-    let networks =
-        new.nodes.iter().flat_map(|(id, member)| member.networks().map(move |it| (id.0, member, it)));
-    let describe = |(id, member, network): (u16, &Member, IpNet)| {
-        let serving = around(network).take_while(|&it| !is_default(it)).find_map(|it| servers.get(&it))?;
-        let (name, Announced { prefix, name: owner, .. }) = (Plain(&member.name), serving[0]);
-        serving.iter().all(|it| it.id != id).then(|| {
-            format!("{network} at {name} would draw traffic from {prefix}, which is live at {}", Plain(owner))
-        })
+/// A node withdraws a network in `announce` if only its default route leads there.
+fn without_a_way(held: &Policy, new: &Policy, announced: &[Announced<'_>]) -> Vec<String> {
+    let is_behind_default = |policy: &Policy, it: &Announced<'_>| {
+        policy
+            .nodes
+            .get(&NodeId(it.id))
+            .is_some_and(|member| member.announce_via_default.contains(&it.prefix))
     };
-    networks
-        .filter(|&(id, _, network)| !held.is_some_and(|it| gives(it, id, network)))
-        .filter_map(describe)
+    let moved = announced.iter().filter(|it| {
+        is_behind_default(held, it)
+            && !is_behind_default(new, it)
+            && !is_default(it.prefix)
+            && gives(new, it.id, it.prefix)
+    });
+    moved
+        .map(|it| {
+            format!("{} would be cut off, unless {} has a route of its own to it", it.prefix, Plain(it.name))
+        })
         .collect()
 }
 
@@ -192,44 +251,6 @@ pub fn around(prefix: IpNet) -> impl Iterator<Item = IpNet> {
     std::iter::successors(Some(prefix), IpNet::supernet)
 }
 
-/// The live prefixes that a change of tenants would part from addresses which they can reach now.
-fn isolated(old: &[Tenant], new: &[Tenant], live: &BTreeSet<IpNet>) -> Vec<String> {
-    let starts: BTreeSet<_> = live.iter().filter(|&&it| !is_default(it)).map(IpNet::network).collect();
-    let is_live = |prefix: &IpNet| {
-        starts.range(prefix.network()..=prefix.broadcast()).next().is_some()
-            || around(*prefix).any(|it| live.contains(&it) && (it == *prefix || !is_default(it)))
-    };
-    let missing = |of: &[IpNet], from: &[IpNet]| {
-        let from: BTreeSet<_> = from.iter().collect();
-        Vec::from_iter(
-            of.iter().copied().filter(|&it| !around(it).any(|it| from.contains(&it))).filter(is_live),
-        )
-    };
-    let [old, new] = [old, new].map(|tenants| BTreeMap::from_iter(tenants.iter().map(|it| (&it.name, it))));
-    let mut lines = Vec::new();
-    for name in BTreeSet::from_iter(old.keys().chain(new.keys())) {
-        let [(had, reached), (has, reaches)] = [&old, &new]
-            .map(|it| it.get(name).map_or((&[][..], &[][..]), |it| (&it.prefixes, &it.may_reach)));
-        let name = Plain(name);
-        lines.extend(
-            missing(has, had)
-                .iter()
-                .map(|it| format!("{it} is live, and would be confined to tenant `{name}`")),
-        );
-        lines.extend(
-            missing(had, has).iter().map(|it| format!("{it} is live, and would leave tenant `{name}`")),
-        );
-        if has.iter().any(is_live) {
-            lines.extend(
-                missing(reached, reaches)
-                    .iter()
-                    .map(|it| format!("tenant `{name}` would no longer reach {it}")),
-            );
-        }
-    }
-    lines
-}
-
 /// No option makes a node give up a revocation that the new policy's author never saw.
 fn may_refuse(holders: &[String], theirs: &str) -> String {
     format!(
@@ -241,9 +262,14 @@ fn may_refuse(holders: &[String], theirs: &str) -> String {
 
 /// Once a revoked node has left the inventory, only the last policy tells `neap fleet` of its networks.
 fn unguarded(held: &Policy, new: &Policy) -> Option<String> {
-    let is_forgotten = |id| new.revoked_ids.contains_key(id) && !new.revoked_prefixes.contains_key(id);
-    let forgotten = held.revoked_prefixes.iter().filter(|(id, _)| is_forgotten(*id));
-    let prefixes: Vec<_> = forgotten.flat_map(|(_, it)| it).map(ToString::to_string).collect();
+    let revoked = new.revoked_prefixes.values().flatten().copied();
+    let listed: BTreeSet<_> =
+        new.prefixes().map(|it| it.1).chain(revoked).chain(new.origins.by_id.clone()).collect();
+    let ids = BTreeSet::from_iter(held.revoked_ids.keys().chain(new.revoked_ids.keys()));
+    let is_listed =
+        |prefix| around(prefix).any(|it| listed.contains(&it) && (it == prefix || !is_default(it)));
+    let forgotten = ids.into_iter().flat_map(|&id| held.prefixes_of(id)).filter(|&it| !is_listed(it));
+    let prefixes: Vec<_> = forgotten.map(|it| it.to_string()).collect();
     (!prefixes.is_empty()).then(|| {
         format!(
             "it forgets that revoked nodes had {}, so a node with a blank disk would send that traffic by its \

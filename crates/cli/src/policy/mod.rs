@@ -4,4 +4,6 @@ pub mod changes;
 pub mod confirm;
 pub mod conflicts;
 pub mod hazards;
+pub mod tenants;
 pub mod underlay;
+pub mod unheard;

@@ -1,5 +1,9 @@
 //! The fleet's policy: how it spreads, whom it keeps out, and what `neap apply` says.
 
+mod exits;
+mod harm;
+mod lasting;
+
 use std::fs;
 use std::path::PathBuf;
 
@@ -255,7 +259,8 @@ fn a_stolen_node_gains_nothing_by_another_id_nor_by_a_reload_of_its_peer() {
     fleet.inventory = Fleet::new(4, &WHEEL[..3], false).inventory;
     fleet.signing += "\nrevoked_ids = [5]";
     fleet.applied("");
-    // Without the last policy, nothing tells which tunnels led to the node.
+    // Without the last policy and the ids file, nothing tells which tunnels led to the node.
+    fs::remove_file(fleet.path("fleet.toml.ids")).unwrap();
     fs::remove_file(fleet.path("out/fleet.policy")).unwrap();
     fleet.signing += "\nversion = 9";
     assert!(fleet.refused("--force").contains("the tunnel to5 of node2"));
@@ -594,7 +599,8 @@ fn a_node_that_starts_without_a_policy_serves_no_network_until_it_knows_the_tena
 #[test]
 fn a_network_that_is_taken_from_an_unreachable_node_loses_its_guard() {
     for restarts in [false, true] {
-        let mut fleet = Fleet::running(2, &[(1, 2)], false);
+        // Node 3 shows node 1 that it is not itself cut off.
+        let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], false);
         fleet.set(2, "config.announce = ['10.1.0.0/24', '172.16.0.0/16']");
         fleet.applied("");
         fleet.network.crash(2);
@@ -608,7 +614,7 @@ fn a_network_that_is_taken_from_an_unreachable_node_loses_its_guard() {
         // It comes back with its old record, as the new policy does not reach it.
         fleet.network.wire(1, 2).drop_if(|datagram| PolicyFrame::decode(&datagram.bytes).is_some());
         fleet.network.start(2);
-        fleet.network.until("node 2 is back", |it| it.status(1).reachable == 1);
+        fleet.network.until("node 2 is back", |it| it.status(1).reachable == 2);
         fleet.network.run_for(Span::secs(1));
         assert_eq!(fleet.version(2), 2);
         assert!(!fleet.network[1].guards("172.16.0.0/16"));
@@ -814,9 +820,11 @@ fn what_the_policy_lists_is_guarded_though_it_is_never_announced() {
                 fleet.network.run_for(Span::secs(25));
             }
             let host = &fleet.network[1];
-            for outside in ["10.3.0.0/24", "192.0.2.0/24", "0.0.0.0/0", "172.16.0.0/12", "10.9.0.1/32"] {
+            for outside in ["10.3.0.0/24", "0.0.0.0/0", "172.16.0.0/12", "10.9.0.1/32"] {
                 assert!(!host.guards(outside), "{outside}");
             }
+            // This one holds the endpoint of node 2, which is a peer until it is revoked.
+            assert_eq!(host.guards("192.0.2.0/24"), fleet.network.peers(1).is_empty());
             ["10.1.0.0/24", "10.2.0.0/24", "10.4.0.1/32", "10.9.0.3/32"].map(|it| host.guards(it))
         };
         assert_eq!(guarded_after(|_| {}), [true; 4]);

@@ -117,6 +117,10 @@ impl TenantRules {
         self.addresses.of(number(address))
     }
 
+    pub fn vni_owner(&self, vni: u32) -> Option<usize> {
+        self.vnis.of(vni.into())
+    }
+
     pub(super) fn has_vnis(&self) -> bool {
         !self.vnis.lasts.is_empty()
     }
@@ -150,7 +154,7 @@ impl TenantRules {
             self.check_listed(from, ends[1], to)?;
             self.check_listed(to, ends[0], from)?;
         }
-        let inside = vni.and_then(|vni| self.vnis.of(vni.into()));
+        let inside = vni.and_then(|vni| self.vni_owner(vni));
         // A tenant that may reach a host could otherwise put frames into another's network there.
         match owners.into_iter().flatten().find(|&it| inside.is_some_and(|inside| it != inside)) {
             Some(tenant) => Err(Denial::ForeignVni { tenant }),

@@ -1,0 +1,43 @@
+//! What a policy would do to the nodes that the daemon does not hear.
+//!
+//! Those may be dead. But this daemon or theirs may also have only just started, or be cut off for a moment.
+
+use std::collections::BTreeSet;
+
+use neap_api::text::Plain;
+use neap_config::policy::Policy;
+
+use super::hazards::Survey;
+
+impl Survey {
+    /// Whether the daemon hears no other node, and so cannot tell whether any is dead.
+    pub fn is_alone(&self) -> bool {
+        self.status.peers_up == 0 || self.status.policy.as_ref().is_some_and(|it| it.catching_up)
+    }
+
+    /// The further hazards that there are if the nodes of the policy in force are all running.
+    pub fn doubts(&self, new: &Policy) -> Vec<String> {
+        let routed = self.routes.iter().filter(|it| !it.next_hops.is_empty() && !it.name.is_empty());
+        let heard: BTreeSet<_> = routed.map(|it| it.id).chain([self.status.id]).collect();
+        let (held, mut lines) = (self.held.as_ref(), Vec::new());
+        let version = held.map_or(0, |it| it.version);
+        if self.is_alone() && new.version > version + 1 && new.nodes.keys().any(|it| !heard.contains(&it.0)) {
+            lines.push(
+                "the others may hold a later policy than this node, and it was not compared with that".into(),
+            );
+        }
+        let unheard = held.iter().flat_map(|it| &it.nodes).filter(|(id, _)| !heard.contains(&id.0));
+        let (revoked, others): (Vec<_>, Vec<_>) =
+            unheard.partition(|(id, _)| new.revoked_ids.contains_key(id));
+        lines.extend(revoked.iter().map(|(_, it)| format!("{} would be revoked", Plain(&it.name))));
+        if !others.is_empty() {
+            let certain = BTreeSet::from_iter(self.hazards(new, &BTreeSet::new()));
+            let possible = self.hazards(new, &others.iter().map(|(id, _)| id.0).collect());
+            lines.extend(possible.into_iter().filter(|it| !certain.contains(it)));
+            if revoked.is_empty() && held.is_some_and(|it| !new.revoked_keys.is_subset(&it.revoked_keys)) {
+                lines.push("a node may still use a key that would be revoked".into());
+            }
+        }
+        lines
+    }
+}

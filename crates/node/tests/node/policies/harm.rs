@@ -1,0 +1,125 @@
+//! `neap apply` asks for `--force` whenever a policy may cut live traffic off, and not otherwise.
+
+use neap_core::Span;
+
+use super::Fleet;
+
+const LAN: &str = "config.announce = ['10.1.0.0/24']";
+
+#[test]
+fn a_node_that_has_not_heard_the_fleet_cuts_nothing_off() {
+    let faults: [fn(&mut Fleet); 4] = [
+        |fleet| {
+            [4, 1].into_iter().for_each(|node| fleet.network.crash(node));
+            fleet.network.start(1);
+        },
+        |fleet| {
+            [4, 1].into_iter().for_each(|node| fleet.network.crash(node));
+            (fleet.network[1].disk.file, fleet.network[1].disk.policy) = (None, None);
+            fleet.network.start(1);
+        },
+        |fleet| {
+            [2, 4].into_iter().for_each(|peer| fleet.set_cut(1, peer, true));
+            fleet.network.run_for(Span::secs(30));
+        },
+        |fleet| {
+            fleet.set_cut(2, 3, true);
+            fleet.network.run_for(Span::secs(5));
+            fleet.set_cut(2, 3, false);
+        },
+    ];
+    for (number, fault) in faults.into_iter().enumerate() {
+        let mut fleet = Fleet::running(4, &[(1, 2), (2, 3), (1, 4)], true);
+        fleet.set(3, LAN);
+        fleet.applied("");
+        fault(&mut fleet);
+        fleet.unset(LAN);
+        let report = fleet.apply_on(1, "");
+        assert!(!report.applied, "fault {number}");
+        assert!(report.error.unwrap().contains("10.1.0.0/24"), "fault {number}");
+    }
+}
+
+#[test]
+fn a_node_that_is_alone_takes_a_harmless_policy() {
+    let mut fleet = Fleet::new(2, &[(1, 2)], true);
+    fleet.network.start(1);
+    fleet.lacking("");
+    fleet.set(2, LAN);
+    fleet.lacking("");
+}
+
+/// What `neap apply` objects to, if the lines about the tenants acme and bolt change so. Node 3 is an exit.
+fn objections(before: [&str; 2], after: [&str; 2]) -> String {
+    let tenants = |[acme, bolt]: [&str; 2]| {
+        format!(
+            "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n{acme}\n\
+             [[tenant]]\nname = 'bolt'\nprefixes = ['10.2.0.0/16']\n{bolt}\n"
+        )
+    };
+    let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], true);
+    fleet.set(2, LAN);
+    fleet.set(3, "config.announce = ['10.2.0.0/24', '0.0.0.0/0']");
+    fleet.inventory += &tenants(before);
+    fleet.network.start_all();
+    fleet.applied("");
+    fleet.inventory = fleet.inventory.replace(&tenants(before), &tenants(after));
+    fleet.apply_on(1, "--check").hazards.join("\n")
+}
+
+#[test]
+fn a_change_of_tenants_that_would_refuse_live_traffic_must_be_meant() {
+    let bolt = "may_reach = ['10.1.0.0/16']";
+    for (before, after, words) in [
+        (["vni = [100, 101]", "vni = 200"], ["vni = 101", "vni = [100, 200]"], "VNI 100"),
+        (
+            ["may_reach = ['10.2.0.0/16', '0.0.0.0/0']", bolt],
+            ["may_reach = ['0.0.0.0/0']", bolt],
+            "10.2.0.0/16",
+        ),
+        (["may_reach = ['198.51.100.0/24']", ""], ["", ""], "198.51.100.0/24"),
+        (["may_reach = ['0.0.0.0/0']", ""], ["may_reach = ['0.0.0.0/1']", ""], "0.0.0.0/0"),
+    ] {
+        let objections = objections(before, after);
+        assert!(objections.contains(words), "{after:?}: {objections}");
+    }
+}
+
+#[test]
+fn a_change_of_tenants_that_refuses_nothing_live_needs_no_force() {
+    let bolt = "may_reach = ['10.1.0.0/16']";
+    for (before, after) in [
+        (["vni = 100", "vni = 200"], ["vni = ['100-109']", "vni = 200"]),
+        (["may_reach = ['10.2.0.0/16']", bolt], ["may_reach = ['10.2.0.0/17', '10.2.128.0/17']", bolt]),
+        (["may_reach = ['10.2.0.0/16']", ""], ["", ""]),
+        (["may_reach = ['2a00::/16']", ""], ["", "[[tenant]]\nname = 'cato'\nprefixes = ['10.3.0.0/16']"]),
+    ] {
+        assert_eq!(objections(before, after), "", "{after:?}");
+    }
+}
+
+#[test]
+fn a_network_that_leaves_the_default_route_must_be_meant() {
+    let mut fleet = Fleet::running(2, &[(1, 2)], true);
+    fleet.set(2, "config.announce_via_default = ['10.1.0.0/24']");
+    fleet.applied("");
+    fleet.unset("_via_default");
+    assert!(fleet.refused("").contains("10.1.0.0/24"));
+}
+
+#[test]
+fn allowing_a_prefix_that_would_divert_traffic_must_be_meant() {
+    let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], true);
+    fleet.set(2, LAN);
+    fleet.network.configure(3, "announce = ['10.1.0.0/25']");
+    fleet.network.start_all();
+    fleet.applied("");
+    fleet.set(3, "may_announce = ['10.1.0.0/16']");
+    for node in [1, 3] {
+        let hazards = fleet.apply_on(node, "--check").hazards;
+        assert_eq!(
+            hazards,
+            ["10.1.0.0/25 at node3 would draw traffic from 10.1.0.0/24, which is live at node2"]
+        );
+    }
+}

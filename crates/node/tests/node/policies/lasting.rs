@@ -1,0 +1,150 @@
+//! Revocations and retired keys outlast edits of the inventory, and old or missing files.
+
+use std::fs;
+
+use neap_api::control::Request;
+use neap_core::Span;
+
+use super::Fleet;
+
+const LAN: &str = "config.announce = ['10.1.0.0/24']";
+
+#[test]
+fn a_restored_state_beside_a_newer_policy_guards_the_revoked_networks() {
+    let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], false);
+    (1..=2).for_each(|node| fleet.network.start(node));
+    fleet.network.converge();
+    fleet.lacking("");
+    fleet.network.stop(2);
+    fleet.set(3, &format!("revoked = true\n{LAN}"));
+    fleet.network[2].disk.policy = Some(fleet.write().text());
+    fleet.network.start(2);
+    assert!(fleet.network[2].guards("10.1.0.0/24"));
+}
+
+#[test]
+fn a_revoked_network_is_guarded_once_the_host_accepts_it() {
+    let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], false);
+    fleet.network.configure(2, "protect = ['10.1.0.0/24']");
+    fleet.network.start_all();
+    fleet.set(3, &format!("revoked = true\n{LAN}"));
+    fleet.applied("--force");
+    assert!(!fleet.network[2].guards("10.1.0.0/24"));
+    fleet.network[2].config = fleet.network[2].config.replace("'10.1.0.0/24'", "");
+    fleet.network.reload(2);
+    fleet.network.run_for(Span::secs(1));
+    assert!(fleet.network[2].guards("10.1.0.0/24"));
+    fleet.network.ask(2, Request::Forget { node: "10.1.0.0/24".into() });
+    fleet.network.restart(2);
+    assert!(!fleet.network[2].guards("10.1.0.0/24") && fleet.network[2].guards("10.9.0.3/32"));
+}
+
+#[test]
+fn a_revoked_nodes_networks_outlast_its_announce_line() {
+    for is_one_edit in [false, true] {
+        let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+        fleet.set(3, LAN);
+        fleet.applied("");
+        fleet.set(3, "revoked = true");
+        if !is_one_edit {
+            fleet.applied("--force");
+        }
+        fleet.unset(LAN);
+        assert!(fleet.write().revoked_prefixes.values().flatten().any(|it| it.to_string() == "10.1.0.0/24"));
+        assert_eq!(fleet.write(), fleet.write());
+        fs::remove_file(fleet.path("out/fleet.policy")).unwrap();
+        fleet.signing += "\nversion = 9";
+        assert!(fleet.refused("").contains("forgets that revoked nodes had 10.1.0.0/24"));
+    }
+}
+
+#[test]
+fn a_lost_key_is_retired_whichever_files_were_lost_with_it() {
+    for lost in [&["fleet.toml.ids"][..], &["fleet.toml.ids", "out/fleet.policy"]] {
+        let mut fleet = Fleet::new(2, &[(1, 2)], false);
+        let spare = format!("policy_keys = ['{}', ", fleet.signer("b"));
+        (1..=2).for_each(|it| {
+            fleet.network[it].config = fleet.network[it].config.replace("policy_keys = [", &spare)
+        });
+        fleet.network.start_all();
+        fleet.applied("");
+        let mut thief = Fleet::new(2, &[], false);
+        fs::copy(fleet.path("a"), thief.path("a")).unwrap();
+        thief.signing += "\nversion = 99";
+        lost.iter().for_each(|file| fs::remove_file(fleet.path(file)).unwrap());
+        fleet.signing = format!("key = 'b'\nlost_key = '{}'\nversion = 2", fleet.signer("a"));
+        fleet.applied("");
+        assert!(fleet.hand_over(2, &thief.write()).unwrap_err().contains("has been replaced"));
+
+        // The line about the lost key is tidied away, and the files are lost again.
+        lost.iter().for_each(|file| fs::remove_file(fleet.path(file)).unwrap());
+        fleet.signing = "key = 'b'\nversion = 3".into();
+        assert_eq!(fleet.apply_on(1, "--force --reinstate").ok, lost.len() == 1);
+        assert!(fleet.hand_over(2, &thief.write()).unwrap_err().contains("has been replaced"));
+    }
+}
+
+#[test]
+fn a_node_that_slept_through_a_new_key_catches_up_though_the_ids_file_was_lost() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], false);
+    fleet.network.stop(3);
+    fleet.signer("b");
+    fleet.signing = "key = 'b'\nformer_key = 'a'".into();
+    fleet.lacking("");
+    fs::remove_file(fleet.path("fleet.toml.ids")).unwrap();
+    fleet.signing = "key = 'b'\nversion = 3".into();
+    fleet.lacking("");
+    fleet.network.start(3);
+    fleet.until_version(3, 3);
+}
+
+#[test]
+fn an_old_file_gives_a_retired_key_no_power() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], true);
+    let first = fleet.write();
+    let mut thief = Fleet::new(3, &[], false);
+    fs::copy(fleet.path("a"), thief.path("a")).unwrap();
+    thief.signing += "\nversion = 99";
+    fleet.signing = format!("key = 'b'\nlost_key = '{}'", fleet.signer("a"));
+    fleet.set(3, "revoked = true");
+    for node in [1, 2] {
+        fleet.trust(node, Some("b"));
+        fleet.network.reload(node);
+    }
+    fleet.applied("--force");
+    fleet.trust(1, Some("a"));
+    fleet.network.restart(1);
+    for policy in [first, thief.write()] {
+        assert!(fleet.hand_over(1, &policy).is_err(), "{policy:?} is taken");
+    }
+    fleet.network.run_for(Span::secs(10));
+    assert_eq!([2, 3].map(|node| fleet.network.status(node).peers_up), [1, 0]);
+}
+
+#[test]
+fn a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels() {
+    for is_encrypted in [false, true] {
+        let losses: [&[&str]; 4] =
+            [&[], &["fleet.toml.ids"], &["out/node2.toml"], &["fleet.toml.ids", "out/node2.toml"]];
+        // Nothing else knows a key once both files are lost.
+        for lost in &losses[..if is_encrypted { 3 } else { 4 }] {
+            for stays_listed in [false, true] {
+                let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], is_encrypted);
+                lost.iter().for_each(|file| fs::remove_file(fleet.path(file)).unwrap());
+                fleet.inventory = Fleet::new(2, &[(1, 2)], is_encrypted).inventory;
+                match stays_listed {
+                    true => fleet.inventory += "[[node]]\nname = 'node3'\nid = 3\nrevoked = true\n",
+                    false => fleet.signing += "\nrevoked_ids = [3]",
+                }
+                fleet.applied("--force");
+                assert_eq!(fleet.write().version, 2);
+                fleet.network.crash(3);
+                fleet.network[3].config = fleet.network[3].config.replace("id = 3", "id = 9");
+                fleet.trust(3, None);
+                fleet.network.start(3);
+                fleet.network.run_for(Span::secs(15));
+                assert_eq!(fleet.network.status(3).peers_up, 0, "{is_encrypted} {lost:?} {stays_listed}");
+            }
+        }
+    }
+}
