@@ -18,7 +18,8 @@ fn postrm(world: &World, programs: &[&str], arguments: &str) -> String {
         world.run(1, &format!("cd {:?} && echo '#!/bin/sh' >{name} && chmod +x {name}", bin.path()));
     }
     fs::write(world.path(1, "postrm"), POSTRM).unwrap();
-    world.run(1, &format!("PATH={:?} /bin/sh {:?} {arguments}", bin.path(), world.path(1, "postrm")))
+    let [root, script] = ["root", "postrm"].map(|it| world.path(1, it));
+    world.run(1, &format!("DPKG_ROOT={root:?} PATH={:?} /bin/sh {script:?} {arguments}", bin.path()))
 }
 
 #[test]
@@ -45,6 +46,26 @@ fn a_purge_leaves_nothing_or_says_that_it_lacks_iproute2() {
         assert_eq!(world.run(1, "sysctl net.ipv4.conf.to2.rp_filter"), settings);
         world.start(1);
     }
+}
+
+#[test]
+fn a_purge_takes_the_seal_out_of_a_saved_firewall_and_leaves_the_rest() {
+    let _together = together();
+    let mut world = crate::leaks::gateways(2, "");
+    world.firewall(1, "input", "tcp dport 23 drop");
+    world.crash(1);
+    let (root, saved) = (world.path(1, "root"), world.run(1, "nft -s list ruleset"));
+    let by_hand = "table inet neap_daemon {\n chain c { } }\ntable inet mine {\n}\n";
+    let files =
+        ["etc/nftables.conf", "etc/nftables.d/my rules.nft", "etc/by-hand.nft"].map(|it| root.join(it));
+    fs::create_dir_all(root.join("etc/nftables.d")).unwrap();
+    files.iter().zip([&saved, &saved, by_hand]).for_each(|(file, text)| fs::write(file, text).unwrap());
+    let said = postrm(&world, &["sed", "grep", "ip", "nft", "install"], "purge");
+    assert_eq!(said.matches("take the table").count(), 1, "{said}");
+    let rest = world.run(1, "nft -s list ruleset");
+    assert!(saved.contains("neap_daemon") && rest.contains("dport 23"));
+    assert_eq!(files.map(|it| fs::read_to_string(it).unwrap()), [&rest, &rest, by_hand]);
+    assert_eq!(fs::read_to_string(root.join("var/backups/neap/etc/nftables.conf")).unwrap(), saved);
 }
 
 #[test]

@@ -168,20 +168,19 @@ fn a_flush_or_a_saved_firewall_leaves_the_host_sealed_as_it_is_now() {
 }
 
 #[test]
-fn a_saved_seal_that_nobody_renews_stops_dropping_packets() {
+fn the_seal_and_a_saved_copy_of_it_hold_whatever_the_date() {
     let _together = together();
     let mut world = gateways(2, "");
     let wire = Wire::tap(&world, 1);
     world.crash(1);
     let saved = world.run(1, "nft list table inet neap_daemon");
-    let lapse = saved.split_once("meta time < \"").unwrap().1.split_once('"').unwrap().0;
-    let days_left = world.run(1, &format!("echo $((($(date -d '{lapse}' +%s) - $(date +%s)) / 86400))"));
-    assert!(["29", "30", "31"].contains(&days_left.trim()), "{days_left}");
-    for (table, is_carried) in [(saved.clone(), false), (saved.replace(lapse, "2020-01-01 00:00:00"), true)] {
+    // A namespace has no date of its own, so any date in the rules is moved back instead.
+    let aged = world.run(1, "nft list table inet neap_daemon | sed -E 's/\"[0-9]{4}-/\"2001-/'");
+    for table in [saved, aged] {
         world.run(1, "nft add table inet neap_daemon; ip link add neap1 group 6327 type veth");
         world.forget_as_at_a_boot(1);
         world.run(1, &format!("nft -f - <<'END'\n{table}\nEND"));
-        assert_eq!(wire.carries(&world, 1, &NODE_2), [is_carried; 2]);
+        assert_eq!(wire.carries(&world, 1, &NODE_2), [false; 2]);
     }
 }
 

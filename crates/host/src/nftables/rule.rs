@@ -343,14 +343,6 @@ impl Rule {
         self.look_up(fields, set, libc::NFT_LOOKUP_F_INV as u32)
     }
 
-    /// The wall clock has not reached this many seconds since 1970.
-    pub fn before(self, seconds: u64) -> Self {
-        let load =
-            Expressions::Meta(vec![Meta::Key(MetaKey::TimeNs), Meta::DestinationRegister(Register::Reg1)]);
-        let nanoseconds = seconds.saturating_mul(1_000_000_000).to_be_bytes();
-        self.then(load).in_network_order(8).compare(Operator::LessThan, nanoseconds)
-    }
-
     /// Puts the fields into a set made by [`Set::recent`](super::Set::recent). The rule ends here if that is full.
     pub fn remember(self, fields: &[Field], set: &str) -> Self {
         let numbers = [(3, libc::NFT_DYNSET_OP_UPDATE as u32), (4, libc::NFT_REG_1 as u32)];

@@ -67,7 +67,7 @@ fn every_kind_of_rule_and_set_prints_as_text_that_loads_again() {
             .within(&[Field::OifName], "names")
             .version(v4)
             .remember(&[Field::NextHop(v4), Field::OifName], "seen"),
-        rule().before(2_000_000_000).differs(Field::FibSaddrType, 2u32).drop(),
+        rule().differs(Field::FibSaddrType, 2u32).drop(),
     ];
     let first = [
         rule().is(Field::Iif, 0u32).set_bits(Field::Mark, 0xff, 78),

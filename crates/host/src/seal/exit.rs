@@ -38,8 +38,8 @@ pub struct ExitTraffic {
 }
 
 impl ExitTraffic {
-    /// `routes` are the host's own, each as its table, prefix and interface. `lapse` is when nothing is dropped any more.
-    pub fn table(&self, device: &str, routes: &[(u32, IpNet, &str)], ways: &OwnWays, lapse: u64) -> Table {
+    /// `routes` are the host's own, each as its table, prefix and interface.
+    pub fn table(&self, device: &str, routes: &[(u32, IpNet, &str)], ways: &OwnWays) -> Table {
         if self.destinations.is_empty() {
             return Table::default();
         }
@@ -86,7 +86,7 @@ impl ExitTraffic {
         let mut chains = vec![
             Chain::base("seal_exit", Hook::Postrouting, PRIORITY, entry),
             Chain::new(PAST, past),
-            Chain::new(STOP, [Rule::new().before(lapse).count().drop()]),
+            Chain::new(STOP, [Rule::new().count().drop()]),
         ];
         chains.extend(probe());
         Table { chains, sets }

@@ -14,7 +14,6 @@ mod tests;
 use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
-use std::time::SystemTime;
 
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
@@ -37,10 +36,6 @@ use crate::memory::{Memory, OwnWays, Way};
 
 /// The chains that count what the seal drops.
 pub const STOPS: [&str; 2] = [table::STOP, exit::STOP];
-const DAY_S: u64 = 24 * 3600;
-/// A seal that no daemon has renewed for this many days stops dropping packets, and leaves that to the guard routes.
-/// Otherwise a copy in a saved firewall would outlast the package for ever.
-const LAPSES_AFTER_DAYS: u64 = 30;
 /// A review looks at every prefix, so it is followed by a rest of this many times its processor time.
 const REST_PER_REVIEW: u64 = 20;
 /// While only the overlay's routes are changing, the rest is this long at least, and so many times the processor time.
@@ -55,14 +50,8 @@ pub struct Seal {
     /// It needs more of the kernel than [`Self::table`], and so is written as a part of its own.
     pub exit_table: Table,
     is_current: bool,
-    lapse: u64,
     next_review: Time,
     next_busy_review: Time,
-}
-
-fn lapse() -> u64 {
-    let today = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs() / DAY_S);
-    (today + 1 + LAPSES_AFTER_DAYS) * DAY_S
 }
 
 impl Overlay {
@@ -135,8 +124,7 @@ impl Seal {
     }
 
     pub fn due(&self) -> Time {
-        let review =
-            if self.is_current && self.lapse == lapse() { Time::NEVER } else { self.next_busy_review };
+        let review = if self.is_current { Time::NEVER } else { self.next_busy_review };
         review.min(self.host_routes.due()).max(self.next_review)
     }
 
@@ -175,12 +163,11 @@ impl Seal {
         let addresses = on_uplinks.flat_map(|index| interfaces.addresses(index)).map(|it| it.addr());
         self.ways.addresses = addresses.filter(IpAddr::is_ipv4).collect();
         self.ways.extend(expected);
-        self.lapse = lapse();
         let has_ipsec = std::path::Path::new("/proc/sys/net/ipv4/xfrm4_gc_thresh").exists();
-        self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec, self.lapse);
+        self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec);
         let routes = self.host_routes.routes().take_while(|_| !self.exit.destinations.is_empty());
         let routes = routes.filter_map(|it| Some((it.table, it.prefix, interfaces.name(it.interface?)?)));
-        self.exit_table = self.exit.table(&config.device, &Vec::from_iter(routes), &self.ways, self.lapse);
+        self.exit_table = self.exit.table(&config.device, &Vec::from_iter(routes), &self.ways);
         spent = spent + (sys::thread_time() - began);
         self.is_current = true;
         (self.next_review, self.next_busy_review) =

@@ -22,7 +22,7 @@
 //!     goto stop
 //! }
 //! chain stop {
-//!     meta time < LAPSE counter drop
+//!     counter drop
 //! }
 //! ```
 
@@ -49,8 +49,8 @@ pub fn name(set: &str, version: Version) -> String {
     format!("{set}{}", version.pick(4, 6))
 }
 
-/// `lapse` is when the seal stops dropping anything, in seconds since 1970. A set without members costs no rule.
-pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool, lapse: u64) -> Table {
+/// A set without members costs no rule.
+pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool) -> Table {
     let mut entry = vec![
         Rule::new().is(Field::OifName, device).accept(),
         Rule::new()
@@ -90,7 +90,7 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool, l
         chains: vec![
             Chain::base("seal", Hook::Postrouting, PRIORITY, entry),
             Chain::new(OWN_WAYS, rules),
-            Chain::new(STOP, [Rule::new().before(lapse).count().drop()]),
+            Chain::new(STOP, [Rule::new().count().drop()]),
         ],
         // A way must be there before the prefix that it is an exception to.
         sets: sets.into_iter().chain(destinations).collect(),
