@@ -46,7 +46,7 @@ fn last_in_force(file: &Path) -> Option<Config> {
 fn set_guards(config: Config, occasion: Occasion) -> anyhow::Result<()> {
     let inheritance = inheritance(&Store::of(&config).1, &config);
     if let Some(why) = Reconciler::guard(config.into(), inheritance, occasion)?.unsealed {
-        eprintln!(
+        anyhow::bail!(
             "the host is not sealed, so only routes guard the overlay's traffic: nftables failed: {why}"
         );
     }

@@ -168,6 +168,30 @@ fn a_flush_or_a_saved_firewall_leaves_the_host_sealed_as_it_is_now() {
 }
 
 #[test]
+fn neap_guard_seals_a_host_whose_daemon_is_frozen_or_has_only_just_gone() {
+    let _together = together();
+    for signal in [Signal::SIGTERM, Signal::SIGKILL, Signal::SIGSTOP] {
+        let mut world = gateways(2, "");
+        let wire = Wire::tap(&world, 1);
+        world.run(1, PAST_THE_GUARDS);
+        world.until_sealed(&wire, &NODE_2);
+        if signal == Signal::SIGSTOP {
+            world.pause(1);
+        } else {
+            world.signal(1, signal);
+            world.reap(1);
+        }
+        world.run(1, "nft flush ruleset");
+        world.guard(1);
+        assert_eq!(
+            wire.carries(&world, 1, &[NODE_2, INTERNET].concat()),
+            [false, false, true, true],
+            "{signal}"
+        );
+    }
+}
+
+#[test]
 fn the_seal_and_a_saved_copy_of_it_hold_whatever_the_date() {
     let _together = together();
     let mut world = gateways(2, "");
@@ -310,7 +334,8 @@ fn a_host_that_cannot_be_sealed_says_so_and_keeps_its_guard_routes() {
     assert!(world.neap(1, "metrics").contains("neap_sealed 0\n"));
     world.crash(1);
     world.way_once_dead(1, NODE_2[0]);
-    assert!(world.guard(1).contains("the host is not sealed"));
+    let guard = world.try_neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
+    assert!(guard.unwrap_err().contains("the host is not sealed"));
     assert_eq!(wire.carries(&world, 1, &NODE_2), [false; 2]);
 }
 

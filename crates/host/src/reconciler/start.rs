@@ -87,16 +87,18 @@ impl Reconciler {
     }
 
     /// Refuses the overlay's traffic until a daemon runs, and returns what is amiss. If one has run since the boot, its
-    /// routes stay as they are, and only the nftables table is written. While one is running, nothing is changed.
+    /// routes stay as they are, and only the nftables table is written.
+    ///
+    /// That is done even if one seems to run, since it may be stopping, or only its keeper may be left. A daemon that does
+    /// run hears of the change, and puts its own table back.
     pub fn guard(config: Arc<Config>, inheritance: Inheritance, occasion: Occasion) -> io::Result<Faults> {
         let (now, mut requests, mut interfaces) = (sys::now(), Netlink::open(0)?, Interfaces::default());
         interfaces.reload(&mut requests)?;
         let device = interfaces.by_name().remove(&config.device);
         let mut it = Self::adopt(now, config, requests, interfaces, Device::new(None), &inheritance)?;
         let has_guards = it.routes.guards().next().is_some();
-        if device.map_or(it.routes.lead_into_device(), |it| it.running)
-            || occasion == Occasion::FailedStart && (device.is_some() || !has_guards)
-        {
+        let has_run = device.is_some() || it.routes.lead_into_device();
+        if occasion == Occasion::FailedStart && (has_run || !has_guards) {
             return Ok(Faults::default());
         }
         it.routes.recall(now, &inheritance, &it.config.record().prefixes);
@@ -111,7 +113,7 @@ impl Reconciler {
         if it.faults.unsealed.is_none() {
             it.expected.covered = covered;
         }
-        Ok(if device.is_some() { it.faults } else { it.turn(now, true)?.faults })
+        Ok(if has_run { it.faults } else { it.turn(now, true)?.faults })
     }
 
     /// Reads back the routes that an earlier run left in the kernel.
