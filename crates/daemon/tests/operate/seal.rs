@@ -302,6 +302,37 @@ fn a_lan_and_a_bridge_that_no_daemon_has_seen_work_inside_another_nodes_prefix()
 }
 
 #[test]
+fn a_socket_on_a_second_port_reaches_its_lan_and_no_router_that_answers_for_the_overlay() {
+    let _together = together();
+    let mut world = gateways(2, "announce_via_default = ['10.61.0.0/16']");
+    world.until("it is routed", || world.way(1, "10.61.7.7") == "overlay");
+    let router = guest(&world, 1);
+    sh(
+        &router,
+        "ip address add 10.9.0.2 dev eth0; ip address add 10.61.7.7 dev eth0
+        nft 'table ip t { set seen { type ipv4_addr; flags dynamic; }
+            chain in { type filter hook prerouting priority 0; udp dport 9 add @seen { ip daddr }; }; }'",
+    );
+    let check = |world: &World| {
+        let socket = world.within(1, || UdpSocket::bind("0.0.0.0:0").unwrap());
+        socket2::SockRef::from(&socket).bind_device(Some(b"inner")).unwrap();
+        let addresses = [NODE_2[0], "10.61.7.7", "10.61.0.9"];
+        addresses.iter().for_each(|&to| _ = socket.send_to(b"secret", (to, 9)));
+        world.run(1, "ping -c1 -w9 10.61.0.9");
+        let seen = sh(&router, "nft list set ip t seen; nft flush set ip t seen");
+        assert_eq!(addresses.map(|it| seen.contains(it)), [false, false, true]);
+    };
+    world.neap(1, "reload");
+    check(&world);
+    // The last that the daemon sees of the port is that it is down.
+    world.run(1, "ip link set inner down");
+    world.neap(1, "reload");
+    world.crash(1);
+    world.run(1, "ip link set inner up && ping -c1 -w9 10.61.0.9");
+    check(&world);
+}
+
+#[test]
 fn a_table_that_no_rule_has_looked_in_seals_nothing_of_other_nodes() {
     let _together = together();
     let world = gateways(2, "table = 78");

@@ -26,7 +26,7 @@ use crate::device::{Device, Setting};
 use crate::fence::{Fence, Needs};
 use crate::intent::{Facts, Faults, Host, Intent, Peers};
 use crate::interfaces::{self, Interfaces};
-use crate::memory::Memory;
+use crate::memory::{Memory, OwnWays};
 use crate::neighbours::Neighbours;
 use crate::netlink::Netlink;
 use crate::nftables::{Table, Writer};
@@ -563,7 +563,7 @@ impl Reconciler {
             memory.backed = self.backing.prefixes().copied().collect();
             memory.returning.clone_from(&self.routes.returning);
             memory.doubted.clone_from(&self.steering.doubted);
-            memory.own_ways.clone_from(&self.seal.ways);
+            memory.own_ways = OwnWays { ports: BTreeSet::new(), ..self.seal.ways.clone() };
             memory.covered.clone_from(&self.surroundings.covered);
             memory.in_use = if is_main { BTreeSet::new() } else { self.steering.rules.in_use(&self.config) };
             (self.facts.memory, self.facts.guards) =

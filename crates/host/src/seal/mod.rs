@@ -157,11 +157,14 @@ impl Seal {
         let in_vrfs = interfaces.indices().filter(|&index| interfaces.is_in_vrf(index));
         self.ways =
             overlay.own_ways(&routes.collect::<Vec<_>>(), in_vrfs.filter_map(|index| interfaces.name(index)));
-        let on_uplinks = interfaces
-            .indices()
-            .filter(|&it| interfaces.name(it).is_some_and(|it| self.ways.uplinks.contains(it)));
-        let addresses = on_uplinks.flat_map(|index| interfaces.addresses(index)).map(|it| it.addr());
-        self.ways.addresses = addresses.filter(IpAddr::is_ipv4).collect();
+        self.ways.addresses.extend(config.addresses.iter().map(IpNet::addr).filter(IpAddr::is_ipv4));
+        for (index, name) in interfaces.indices().filter_map(|it| Some((it, interfaces.name(it)?))) {
+            self.ways.ports.extend(interfaces.is_lan(index).then(|| name.into()));
+            for address in interfaces.addresses(index).into_iter().filter(|it| it.addr().is_ipv4()) {
+                self.ways.addresses.insert(address.addr());
+                self.ways.lans.extend(interfaces.is_lan(index).then(|| (address.trunc(), name.into())));
+            }
+        }
         self.ways.extend(expected);
         let has_ipsec = std::path::Path::new("/proc/sys/net/ipv4/xfrm4_gc_thresh").exists();
         self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec);

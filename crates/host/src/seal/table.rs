@@ -16,7 +16,7 @@
 //!     rt ipsec exists ip daddr @own4 accept
 //!     fib daddr type local rt ip nexthop . oifname != @gateways4 accept
 //!     ... loopback, the device's group, @exempt, neighbour discovery, and frames that are only bridged
-//!     oifname @uplinks ip saddr @uplink_addresses4 goto stop
+//!     oifname @ports ip saddr @sources4 ip daddr . oifname != @lans4 goto stop
 //!     meta oiftype ether oifname != @direct_uplinks update @neighbours4 { rt ip nexthop . oifname }
 //!         ip daddr . oifname @neighbours4 accept
 //!     goto stop
@@ -158,16 +158,20 @@ pub fn exemptions(scope: &str, ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut
 /// A LAN that no daemon has seen yet is reached too: the packet goes straight to its destination, which must answer for
 /// that very address. No rule can compare two fields, so the next hop is put in a set and the destination is looked up there.
 pub fn new_lans((scope, stop): (&str, &str), ways: &OwnWays, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
-    let [uplinks, direct_uplinks, addresses, neighbours] =
-        ["uplinks", "direct_uplinks", "uplink_addresses4", "neighbours"].map(|it| format!("{scope}{it}"));
-    for (name, interfaces) in [(&uplinks, &ways.uplinks), (&direct_uplinks, &ways.direct_uplinks)] {
-        sets.push(Set::interfaces(name, interfaces.iter().map(String::as_str)));
-    }
-    // An IPv4 socket that is bound to an uplink takes a refused address to be on that link, and some gateways answer for
-    // any address. A new LAN there comes with a new source.
-    sets.push(Set::prefixes(&addresses, Version::V4, ways.addresses.iter().map(|&it| it.into())));
-    let on_uplink = Rule::new().within(&[Field::OifName], &uplinks).version(Version::V4);
-    rules.push(on_uplink.within(&[Field::Saddr(Version::V4)], &addresses).goto(stop));
+    let [ports, direct_uplinks, addresses, lans, neighbours] =
+        ["ports", "direct_uplinks", "sources4", "lans4", "neighbours"].map(|it| format!("{scope}{it}"));
+    let (v4, known) = (Version::V4, ways.lans.iter().map(|it| &it.1).chain(&ways.uplinks).chain(&ways.ports));
+    sets.extend([
+        Set::interfaces(&ports, known.map(String::as_str)),
+        Set::interfaces(&direct_uplinks, ways.direct_uplinks.iter().map(String::as_str)),
+        Set::prefixes(&addresses, v4, ways.addresses.iter().map(|&it| it.into())),
+        Set::networks(&lans, v4, ways.lans.iter().map(|it| (it.0, &*it.1))),
+    ]);
+    // An IPv4 socket that is bound to an interface takes a refused address to be on that link, and some routers answer for
+    // any address. A new LAN comes with a new source or a new interface.
+    let is_known =
+        Rule::new().within(&[Field::OifName], &ports).version(v4).within(&[Field::Saddr(v4)], &addresses);
+    rules.push(is_known.outside(&[Field::Daddr(v4), Field::OifName], &lans).goto(stop));
     for version in Version::BOTH {
         let name = name(&neighbours, version);
         sets.push(Set::recent(&name, version, NEIGHBOURS.0, NEIGHBOURS.1));
