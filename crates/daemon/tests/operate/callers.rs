@@ -77,6 +77,8 @@ fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
             world.until(address, || answers(&world, address));
         }
     }
+    // The seal looks at connections for as long as the host translates any.
+    world.run(1, "nft delete table inet docker");
     world.reload(1, &world.read(1, "toml").replace("accept =", "# ")).unwrap();
     assert!(!world.run(1, "nft list ruleset").contains("ct "), "the host goes on tracking for us");
     assert_eq!(world.run(1, "sysctl -n net.ipv4.conf.to2.src_valid_mark"), "0\n");

@@ -39,6 +39,7 @@ mod stopping;
 mod stored;
 mod taking_over;
 mod tenants;
+mod translating;
 mod turns;
 mod upheaval;
 mod vouching;

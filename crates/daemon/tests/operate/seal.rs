@@ -24,7 +24,7 @@ const PAST_THE_GUARDS: &str =
     "ip route replace default via 192.0.2.2 table 100; ip route replace default via 2001:db8::2 table 100
     for v in -4 -6; do ip $v rule add priority 101 ipproto udp dport 9 lookup 100; done";
 
-fn sh(namespace: &Namespace, script: &str) -> String {
+pub fn sh(namespace: &Namespace, script: &str) -> String {
     let script = format!("PATH=$PATH:/usr/sbin:/sbin; set -e; {script}");
     let output = namespace.within(|| Ok(Command::new("sh").args(["-c", &script]).output()?)).unwrap();
     assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
@@ -68,7 +68,7 @@ pub fn guest(world: &World, node: usize) -> Namespace {
 /// The far end of a node's uplink: its default gateway, and a second router at 192.0.2.7. It notes the destination of
 /// every datagram for the discard port.
 pub struct Wire {
-    far_end: Namespace,
+    pub far_end: Namespace,
     node: usize,
 }
 

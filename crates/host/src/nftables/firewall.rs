@@ -30,6 +30,8 @@ pub struct Firewall {
     port: u32,
     /// What the kernel has, if that is known.
     written: Option<Table>,
+    /// Whether any table has a chain that translates addresses, if that is known.
+    has_nat: Option<bool>,
 }
 
 /// What the notices say that other programs have done to the table.
@@ -52,7 +54,8 @@ impl Firewall {
         setsockopt(&requests, sockopt::SndBufForce, &SEND_BUFFER)
             .or_else(|_| setsockopt(&requests, sockopt::SndBuf, &SEND_BUFFER))?;
         notices.bind(&SocketAddr::new(0, 1 << (libc::NFNLGRP_NFTABLES - 1)))?;
-        let mut firewall = Self { requests, notices, buffer: vec![0; 1 << 16], port, written: None };
+        let mut firewall =
+            Self { requests, notices, buffer: vec![0; 1 << 16], port, written: None, has_nat: None };
         firewall.read_generation()?;
         Ok(firewall)
     }
@@ -101,17 +104,34 @@ impl Firewall {
         loop {
             match self.notices.recv(&mut self.buffer, libc::MSG_DONTWAIT) {
                 Ok(size) => {
+                    // The notice of a deleted chain does not give its type.
+                    if frames(&self.buffer[..size])
+                        .any(|it| it.is_nat_chain() || it.is(libc::NFT_MSG_DELCHAIN))
+                    {
+                        self.has_nat = None;
+                    }
                     if frames(&self.buffer[..size]).any(|it| it.port != self.port && it.is_about_our_table())
                     {
                         heard = Heard::Change;
                     }
                 }
                 Err(error) if error.raw_os_error() == Some(libc::ENOBUFS) => {
-                    heard = heard.max(Heard::TooMuch)
+                    (heard, self.has_nat) = (heard.max(Heard::TooMuch), None)
                 }
                 Err(_) => return heard,
             }
         }
+    }
+
+    /// Whether any table has a chain that translates addresses.
+    pub fn has_nat(&mut self) -> io::Result<bool> {
+        if self.has_nat.is_none() {
+            let (chains, mut found) = (Request::GetChain(ChainMessage { attributes: Vec::new() }), false);
+            let request = encode_for(NetfilterProtoFamily::Unspec, chains, NLM_F_DUMP);
+            self.ask(request, |it| found |= it.is_nat_chain())?;
+            self.has_nat = Some(found);
+        }
+        Ok(self.has_nat == Some(true))
     }
 
     pub(super) fn counts(&mut self) -> io::Result<Counts> {
@@ -208,7 +228,11 @@ impl AsFd for Firewall {
 }
 
 fn encode(inner: impl Into<NetfilterMessageInner>, flags: u16) -> Vec<u8> {
-    let header = NetfilterHeader::new(NetfilterProtoFamily::Inet, 0, libc::NFNL_SUBSYS_NFTABLES as u16);
+    encode_for(NetfilterProtoFamily::Inet, inner, flags)
+}
+
+fn encode_for(family: NetfilterProtoFamily, inner: impl Into<NetfilterMessageInner>, flags: u16) -> Vec<u8> {
+    let header = NetfilterHeader::new(family, 0, libc::NFNL_SUBSYS_NFTABLES as u16);
     let mut message = NetlinkMessage::from(NetfilterMessage::new(header, inner));
     message.header.flags = NLM_F_REQUEST | flags;
     message.finalize();
@@ -265,6 +289,14 @@ impl Frame<'_> {
         let read =
             |kind| attribute(attribute(counter.value(), 2)?, kind)?.try_into().ok().map(u64::from_be_bytes);
         Some([read(2)?, read(1)?])
+    }
+
+    fn is(&self, kind: i32) -> bool {
+        i32::from(self.kind & 0xff) == kind
+    }
+
+    fn is_nat_chain(&self) -> bool {
+        self.is(libc::NFT_MSG_NEWCHAIN) && self.text(7).as_deref() == Some("nat")
     }
 
     /// Every kind of object has its table's name as its first attribute.

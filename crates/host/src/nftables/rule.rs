@@ -28,6 +28,13 @@ impl Version {
     }
 }
 
+/// The values of [`Field::CtDirection`].
+pub const ORIGINAL: u8 = 0;
+pub const REPLY: u8 = 1;
+/// Bits of [`Field::CtStatus`].
+pub const STATUS_SNAT: u32 = 1 << 4;
+pub const STATUS_DNAT: u32 = 1 << 5;
+
 /// Something that a rule can read of a packet. A field with a [`Version`] needs [`Rule::version`] before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Field {
@@ -68,8 +75,10 @@ pub enum Field {
     /// `u32`. These three turn connection tracking on.
     CtMark,
     CtStatus,
-    /// `u8`: 0 is the original direction, and 1 the reply.
+    /// `u8`: [`ORIGINAL`] or [`REPLY`].
     CtDirection,
+    /// The destination of a connection's packets in this direction, before any translation. It turns tracking on too.
+    CtDaddr(Version, u8),
     /// `u32`, one of `RTN_`.
     FibSaddrType,
     FibDaddrType,
@@ -203,6 +212,9 @@ impl Field {
             Self::CtMark => tracked(libc::NFT_CT_MARK),
             Self::CtStatus => tracked(libc::NFT_CT_STATUS),
             Self::CtDirection => tracked(libc::NFT_CT_DIRECTION),
+            Self::CtDaddr(version, direction) => {
+                other("ct", &[(1, number), (2, version.pick(20, 22))], [DefaultNla::new(3, vec![direction])])
+            }
             Self::FibSaddrType => fib(saddr, address_type),
             Self::FibDaddrType => fib(daddr, address_type),
             Self::FibDaddrOif => fib(daddr, oif),

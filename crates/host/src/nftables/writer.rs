@@ -1,7 +1,8 @@
 //! Keeps the kernel's table as it is wanted, or says why it cannot.
 
-use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::path::Path;
+use std::{fs, io};
 
 use neap_core::{Span, Time};
 use neap_sys as sys;
@@ -48,6 +49,21 @@ impl Writer {
     /// Why the part at this position is not in the kernel.
     pub fn fault(&self, part: usize) -> Option<&str> {
         self.parts.get(part)?.1.as_deref()
+    }
+
+    /// Whether the host may translate addresses, and so tracks connections already. Only root may list the tables of the
+    /// legacy iptables, so for others its module stands for them.
+    pub fn host_translates(&mut self) -> bool {
+        if self.parts.is_empty() && self.firewall.is_none() {
+            self.firewall = Firewall::open().ok();
+        }
+        let has_legacy_nat = |ip: &str| match fs::read_to_string(format!("/proc/self/net/{ip}_tables_names"))
+        {
+            Ok(tables) => tables.contains("nat"),
+            Err(_) => Path::new(&format!("/sys/module/{ip}table_nat")).exists(),
+        };
+        self.firewall.as_mut().is_some_and(|it| it.has_nat().unwrap_or(true))
+            || ["ip", "ip6"].into_iter().any(has_legacy_nat)
     }
 
     /// The packets that these chains have counted.

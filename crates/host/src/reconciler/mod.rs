@@ -498,6 +498,7 @@ impl Reconciler {
 
     fn write_nftables(&mut self, now: Time, at_once: bool) -> io::Result<()> {
         self.seal.set_exit(self.steering.exit_traffic(&self.config, &self.expected.in_use));
+        self.seal.set_translates(self.nftables.host_translates());
         if at_once || now >= self.seal.due() {
             let Self { config, routes, backing, subnets, .. } = self;
             let in_use = &self.steering.rules.in_use(config) | &self.expected.in_use;
@@ -525,9 +526,10 @@ impl Reconciler {
                 &self.seal.exit_table,
                 "only rules and routes keep the exit's traffic off the host's default route",
             ),
+            (&self.seal.inbound_table, "overlay traffic that the host translates may take its default route"),
         ];
         self.nftables.write(now, &parts);
-        self.faults.unsealed = self.nftables.fault(0).or(self.nftables.fault(3)).map(Into::into);
+        self.faults.unsealed = [0, 3, 4].into_iter().find_map(|it| self.nftables.fault(it)).map(Into::into);
         self.steering.adjust_filters(&mut self.requests, self.nftables.fault(1).is_none());
         Ok(())
     }

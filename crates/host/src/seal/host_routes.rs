@@ -1,5 +1,6 @@
 //! Follows those of the host's own routes that the seal must know, in every table that the host looks in.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::io;
 
@@ -19,6 +20,8 @@ use crate::route_message::{FAMILIES, PROTOCOL};
 const REST_PER_READ: u64 = 30;
 const LOOK_UP_EVERY: Span = Span::millis(200);
 const MAX_LOOKUPS: usize = 2048;
+/// All routes are followed only on a host that has no more than this.
+pub const MAX_ALL: usize = 4096;
 
 #[derive(Default)]
 pub struct HostRoutes {
@@ -27,6 +30,8 @@ pub struct HostRoutes {
     /// The mirror may lack routes, or have some that are gone.
     is_stale: bool,
     next_read: Time,
+    /// The host has had more than [`MAX_ALL`] routes.
+    is_crowded: bool,
     /// What single lookups have found while the mirror is stale, and when to make them again.
     looked_up: BTreeSet<Route>,
     next_lookups: Time,
@@ -37,6 +42,8 @@ pub struct HostRoutes {
 struct Scope {
     tables: BTreeSet<u32>,
     regions: BTreeSet<IpNet>,
+    /// All other space is followed too.
+    is_all: bool,
 }
 
 /// The prefix, widened so far that new prefixes seldom need a new read.
@@ -51,6 +58,10 @@ fn is_private(prefix: IpNet) -> bool {
 
 impl Scope {
     fn has(&self, route: &Route) -> bool {
+        self.needs(route) || self.is_all && self.tables.contains(&route.table)
+    }
+
+    fn needs(&self, route: &Route) -> bool {
         let overlaps = |it: &IpNet| it.contains(&route.prefix) || route.prefix.contains(it);
         self.tables.contains(&route.table)
             && (is_default(route.prefix)
@@ -64,6 +75,18 @@ impl HostRoutes {
     /// Those without a carrier are among them, so that they can be used the moment that it returns.
     pub fn routes(&self) -> impl Iterator<Item = &Route> {
         self.mirror.routes().map(|(route, _)| route).chain(&self.looked_up)
+    }
+
+    /// Says whether the routes to any network are wanted.
+    pub fn want_all(&mut self, is_wanted: bool) {
+        if self.scope.is_all != (is_wanted && !self.is_crowded) {
+            self.scope.is_all ^= true;
+            (self.is_stale, self.next_read) = (true, Time(0));
+        }
+    }
+
+    pub fn has_all(&self) -> bool {
+        self.scope.is_all
     }
 
     pub fn invalidate(&mut self) {
@@ -111,6 +134,9 @@ impl HostRoutes {
         prefixes: impl Iterator<Item = IpNet>,
         mut tables: BTreeSet<u32>,
     ) -> io::Result<()> {
+        if self.scope.is_all && self.routes().nth(MAX_ALL).is_some() {
+            (self.is_crowded, self.scope.is_all, self.is_stale) = (true, false, true);
+        }
         let known = self.scope.regions.len();
         self.scope.regions.extend(prefixes.filter(|&it| !is_private(it)).map(region));
         let is_due = self.is_stale && now >= self.next_read;
@@ -129,8 +155,15 @@ impl HostRoutes {
         }
         self.scope.tables = tables;
         // A table that never stands still is left to the notices, and to the next audit.
-        self.mirror.read(netlink, &self.scope.tables, |route| self.scope.has(route))?;
-        (self.is_stale, self.next_read) = (false, now + (sys::thread_time() - before) * REST_PER_READ);
+        let count = Cell::new(0);
+        self.mirror.read(netlink, &self.scope.tables, |route| {
+            self.scope.has(route) && (count.replace(count.get() + 1) < MAX_ALL || self.scope.needs(route))
+        })?;
+        let is_cut_short = self.scope.is_all && count.get() > MAX_ALL;
+        if is_cut_short {
+            (self.is_crowded, self.scope.is_all) = (true, false);
+        }
+        (self.is_stale, self.next_read) = (is_cut_short, now + (sys::thread_time() - before) * REST_PER_READ);
         Ok(())
     }
 }

@@ -6,6 +6,7 @@
 
 mod exit;
 mod host_routes;
+mod inbound;
 mod policy;
 mod table;
 #[cfg(test)]
@@ -24,6 +25,7 @@ use netlink_packet_route::RouteNetlinkMessage as Message;
 
 pub use self::exit::{ExitTraffic, inherited_doubts};
 use self::host_routes::HostRoutes;
+use self::inbound::Inbound;
 use self::policy::HostRoute;
 pub use self::policy::Overlay;
 use super::interfaces::Interfaces;
@@ -35,7 +37,7 @@ use super::routes::{Routes, Standing};
 use crate::memory::{Memory, OwnWays, Way};
 
 /// The chains that count what the seal drops.
-pub const STOPS: [&str; 2] = [table::STOP, exit::STOP];
+pub const STOPS: [&str; 3] = [table::STOP, exit::STOP, inbound::STOP];
 /// A review looks at every prefix, so it is followed by a rest of this many times its processor time.
 const REST_PER_REVIEW: u64 = 20;
 /// While only the overlay's routes are changing, the rest is this long at least, and so many times the processor time.
@@ -49,6 +51,9 @@ pub struct Seal {
     exit: ExitTraffic,
     /// It needs more of the kernel than [`Self::table`], and so is written as a part of its own.
     pub exit_table: Table,
+    /// So is this, which is for what comes out of the overlay.
+    pub inbound_table: Table,
+    translates: bool,
     is_current: bool,
     next_review: Time,
     next_busy_review: Time,
@@ -111,6 +116,13 @@ impl Seal {
         }
     }
 
+    /// Says whether the host may translate addresses.
+    pub fn set_translates(&mut self, translates: bool) {
+        if std::mem::replace(&mut self.translates, translates) != translates {
+            (self.is_current, self.next_busy_review) = (false, Time(0));
+        }
+    }
+
     /// Says that routes may have changed without notice.
     pub fn doubt_routes(&mut self) {
         self.host_routes.invalidate();
@@ -142,6 +154,11 @@ impl Seal {
         let mut spent = sys::thread_time() - began;
         let tables = [MAIN_TABLE, config.table].into_iter().chain(config.announce_table).collect();
         let internet = self.exit.destinations.iter().filter_map(|&it| outwards(it).last());
+        let exits = config.announce.iter().chain(&config.announce_via_default);
+        let exits = BTreeSet::from_iter(exits.copied().filter(|&it| is_default(it)));
+        // An exit must masquerade, and would leak in the moment before the daemon has heard that it does.
+        let translates = self.translates || !exits.is_empty();
+        self.host_routes.want_all(translates);
         self.host_routes.refresh(now, netlink, overlay.prefixes().chain(internet), tables)?;
         began = sys::thread_time();
         self.host_routes.look_up(
@@ -154,9 +171,9 @@ impl Seal {
             let is_main = route.table == MAIN_TABLE;
             Some(HostRoute { prefix: route.prefix, interface, gateway: route.gateway, is_main })
         });
+        let mut routes = Vec::from_iter(routes);
         let in_vrfs = interfaces.indices().filter(|&index| interfaces.is_in_vrf(index));
-        self.ways =
-            overlay.own_ways(&routes.collect::<Vec<_>>(), in_vrfs.filter_map(|index| interfaces.name(index)));
+        self.ways = overlay.own_ways(&routes, in_vrfs.filter_map(|index| interfaces.name(index)));
         self.ways.addresses.extend(config.addresses.iter().map(IpNet::addr).filter(IpAddr::is_ipv4));
         for (index, name) in interfaces.indices().filter_map(|it| Some((it, interfaces.name(it)?))) {
             self.ways.ports.extend(interfaces.is_lan(index).then(|| name.into()));
@@ -168,6 +185,22 @@ impl Seal {
         self.ways.extend(expected);
         let has_ipsec = std::path::Path::new("/proc/sys/net/ipv4/xfrm4_gc_thresh").exists();
         self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec);
+        let has_all_routes = self.host_routes.has_all();
+        routes.retain(|it| has_all_routes || translates && self.ways.uplinks.contains(it.interface));
+        routes.truncate(host_routes::MAX_ALL);
+        let addresses = interfaces.local_addresses().chain(config.addresses.iter().map(IpNet::addr));
+        let inbound = Inbound {
+            device: &config.device,
+            overlay: &overlay,
+            ways: &self.ways,
+            exits,
+            addresses: addresses.map(IpNet::from).collect(),
+            routes: &routes,
+            has_all_routes,
+            translates,
+            has_ipsec,
+        };
+        self.inbound_table = inbound.table();
         let routes = self.host_routes.routes().take_while(|_| !self.exit.destinations.is_empty());
         let routes = routes.filter_map(|it| Some((it.table, it.prefix, interfaces.name(it.interface?)?)));
         self.exit_table = self.exit.table(&config.device, &Vec::from_iter(routes), &self.ways);

@@ -43,7 +43,7 @@ pub struct HostRoute<'a> {
 
 impl HostRoute<'_> {
     /// To nftables, a route by a gateway of the other IP version looks like one without a gateway.
-    fn next_hop(&self) -> Option<IpAddr> {
+    pub fn next_hop(&self) -> Option<IpAddr> {
         self.gateway.filter(|it| it.is_ipv4() == self.prefix.addr().is_ipv4())
     }
 }

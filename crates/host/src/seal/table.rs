@@ -82,7 +82,9 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool) -
         return Table::default();
     }
     let (mut rules, mut sets) = (Vec::new(), Vec::new());
-    Version::BOTH.into_iter().for_each(|version| known_ways(ways, version, has_ipsec, &mut rules, &mut sets));
+    Version::BOTH
+        .into_iter()
+        .for_each(|version| known_ways("", ways, version, has_ipsec, &mut rules, &mut sets));
     exemptions("", ways, &mut rules, &mut sets);
     new_lans(("", STOP), ways, &mut rules, &mut sets);
     rules.push(Rule::new().goto(STOP));
@@ -98,11 +100,18 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool) -
 }
 
 /// The next hop counts as well as the interface, since a network's router and the default gateway may share one.
-fn known_ways(ways: &OwnWays, version: Version, has_ipsec: bool, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
+pub fn known_ways(
+    scope: &str,
+    ways: &OwnWays,
+    version: Version,
+    has_ipsec: bool,
+    rules: &mut Vec<Rule>,
+    sets: &mut Vec<Set>,
+) {
     let (destination, next_hop) =
         ([Field::Daddr(version), Field::OifName], [Field::NextHop(version), Field::OifName]);
     let [links, routers, routed, gateways, own] =
-        ["links", "routers", "routed", "gateways", "own"].map(|it| name(it, version));
+        ["links", "routers", "routed", "gateways", "own"].map(|it| name(&format!("{scope}{it}"), version));
     let direct = ways.routes.iter().filter(|it| it.gateway.is_none()).map(|it| (it.network, &*it.interface));
     let indirect = ways.routes.iter().filter_map(|it| Some((it.network, &*it.interface, it.gateway?)));
     let by_default_gateway = indirect.clone().filter(|it| ways.gateways.contains(&(it.1.into(), it.2)));

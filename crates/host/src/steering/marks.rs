@@ -9,7 +9,7 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 
 use super::sink;
-use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
+use crate::nftables::{Chain, Field, Hook, REPLY, Rule, STATUS_DNAT, Set, Table, Version};
 use crate::rules::Marks;
 
 /// The conntrack labels of a connection that belongs to the overlay, and of one whose caller came from outside it.
@@ -18,8 +18,6 @@ const OUTSIDE: u8 = 79;
 /// A connection that began while no rule used labels has no room for one. If its answers may go astray, it gets this bit
 /// of its conntrack mark in place of [`OUTSIDE`]. No other does, since firewalls often copy or compare that mark whole.
 const UNLABELLED: u32 = 1 << 30;
-const STATUS_DNAT: u32 = 1 << 5;
-const REPLY: u8 = 1;
 const UDP: u8 = libc::IPPROTO_UDP as u8;
 const LOCAL: u32 = libc::RTN_LOCAL as u32;
 /// Before the reverse-path filters in iptables' `raw` table.

@@ -1,0 +1,132 @@
+//! What comes out of the overlay and is translated by a gateway (2), judged at the far end of its uplink.
+
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use neap_sandbox::Namespace;
+
+use crate::leaks::gateways;
+use crate::seal::{Wire, guest, sh};
+use crate::{World, together};
+
+const GATEWAY: [&str; 2] = ["10.9.0.2", "fd00:9::2"];
+const GUEST: [&str; 2] = ["10.61.0.9", "fd61::9"];
+const MAPPED: [&str; 2] = ["10.99.0.9", "fd99::9"];
+const ABROAD: [&str; 2] = ["20.0.0.1", "2a00::1"];
+/// A plain gateway, one that is an exit too, and one with another network behind its default route.
+const ROLES: [&str; 3] = [
+    "announce = ['10.99.0.0/24', 'fd99::/64']",
+    "announce = ['10.99.0.0/24', 'fd99::/64', '0.0.0.0/0', '::/0']",
+    "announce = ['10.99.0.0/24', 'fd99::/64']\nannounce_via_default = ['10.70.0.0/24', 'fd70::/64']",
+];
+
+/// Has the gateway send datagrams for the discard port to these addresses, and masquerade all that it forwards.
+fn translate(world: &World, [v4, v6]: [&str; 2]) {
+    world.run(
+        2,
+        &format!(
+            "nft 'table inet n; delete table inet n; table inet n {{
+            chain in {{ type nat hook prerouting priority -100; udp dport 9 dnat ip to {v4}; udp dport 9 dnat ip6 to {v6}; }};
+            chain out {{ type nat hook postrouting priority 100; udp dport 9 masquerade; }}; }}'"
+        ),
+    );
+    world.neap(2, "reload");
+}
+
+fn discard_port() -> UdpSocket {
+    let socket = UdpSocket::bind("[::]:9").unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    socket
+}
+
+fn on(machine: &Namespace) -> UdpSocket {
+    machine.within(|| Ok(discard_port())).unwrap()
+}
+
+/// Waits until what `send` sends has come out of the overlay, and gives the destinations that the uplink has carried.
+fn carried(world: &World, wire: &Wire, packets: u64, send: impl Fn()) -> Vec<String> {
+    let before = world.counters(2).delivered;
+    send();
+    world.until("they have come to the gateway", || world.counters(2).delivered >= before + packets);
+    wire.take(world).into_iter().collect()
+}
+
+fn send_from_1(world: &World, addresses: &[&str]) {
+    let socket = world.within(1, || UdpSocket::bind("[::]:0").unwrap());
+    for &to in addresses {
+        world.until("it is routed", || world.way(1, to) == "overlay");
+        socket.send_to(b"secret", (to, 9)).unwrap();
+    }
+}
+
+#[test]
+fn what_is_translated_to_a_lost_network_takes_no_default_route() {
+    let _together = together();
+    for role in ROLES {
+        let world = gateways(2, role);
+        let (wire, guest) = (Wire::tap(&world, 2), guest(&world, 2));
+        translate(&world, GUEST);
+        let (server, addresses) = (on(&guest), [GATEWAY, MAPPED].concat());
+        send_from_1(&world, &addresses);
+        addresses.iter().for_each(|_| world.until("it arrives", || server.recv(&mut [0; 9]).is_ok()));
+        world.run(2, "ip link set inner down");
+        for _ in 0..2 {
+            assert_eq!(carried(&world, &wire, 4, || send_from_1(&world, &addresses)), [""; 0], "{role}");
+            world.neap(2, "reload");
+        }
+    }
+}
+
+#[test]
+fn nor_do_the_answers_to_a_lost_network_that_was_masqueraded() {
+    let _together = together();
+    for role in ROLES {
+        let world = gateways(2, role);
+        let (wire, guest) = (Wire::tap(&world, 2), guest(&world, 2));
+        let node_1 = ["10.9.0.1", "fd00:9::1"];
+        translate(&world, node_1);
+        let (client, server) = (on(&guest), world.within(1, discard_port));
+        let callers = [node_1[0], node_1[1], "10.61.0.1", "fd61::1"].map(|to| {
+            client.send_to(b"call", (to, 9)).unwrap();
+            world.until("the call arrives", || server.peek_from(&mut [0; 9]).is_ok());
+            server.recv_from(&mut [0; 9]).unwrap().1
+        });
+        let answer = || callers.iter().for_each(|to| _ = server.send_to(b"secret", to).unwrap());
+        answer();
+        callers.iter().for_each(|_| world.until("it is answered", || client.recv(&mut [0; 9]).is_ok()));
+        world.run(2, "ip link set inner down");
+        assert_eq!(carried(&world, &wire, 4, answer), [""; 0], "{role}");
+    }
+}
+
+#[test]
+fn what_is_translated_takes_the_default_gateway_if_it_is_announced_there_or_has_a_route() {
+    let _together = together();
+    let world = gateways(2, ROLES[2]);
+    let wire = Wire::tap(&world, 2);
+    translate(&world, ABROAD);
+    let carried = |to: [&str; 2]| carried(&world, &wire, 2, || send_from_1(&world, &to));
+    assert_eq!(carried(["10.70.0.9", "fd70::9"]), ABROAD);
+    assert_eq!(carried(GATEWAY), [""; 0]);
+    world.run(2, "ip route add 20.0.0.0/24 via 192.0.2.2 && ip route add 2a00::/32 via 2001:db8::2");
+    world.neap(2, "reload");
+    assert_eq!(carried(GATEWAY), ABROAD);
+    world.run(2, "{ echo flush ruleset; nft list ruleset; } | nft -c -f -");
+}
+
+#[test]
+fn a_caller_from_the_internet_whom_dnat_leads_into_the_overlay_is_answered() {
+    let _together = together();
+    let world = gateways(2, "");
+    let wire = Wire::tap(&world, 2);
+    translate(&world, ["10.9.0.1", "fd00:9::1"]);
+    sh(&wire.far_end, "ip address add 20.0.0.1 dev world; ip address add 2a00::1 dev world nodad");
+    let server = world.within(1, discard_port);
+    for (from, to) in ABROAD.into_iter().zip(["192.0.2.1", "2001:db8::1"]) {
+        let client = wire.far_end.within(|| Ok(UdpSocket::bind((from, 9))?)).unwrap();
+        client.send_to(b"call", (to, 9)).unwrap();
+        world.until("the call arrives", || server.peek_from(&mut [0; 9]).is_ok());
+        let caller = server.recv_from(&mut [0; 9]).unwrap().1;
+        assert_eq!(carried(&world, &wire, 1, || _ = server.send_to(b"answer", caller).unwrap()), [from]);
+    }
+}

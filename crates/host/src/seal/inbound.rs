@@ -1,0 +1,145 @@
+//! The seal for what comes out of the overlay, whatever the host's firewall has made of its destination.
+//!
+//! Such a packet may take any of the host's routes but a default route. It takes that only if it was sent to something
+//! that this node announces through that route, or if it answers a caller from there whom DNAT has led into the overlay.
+
+use std::collections::BTreeSet;
+
+use ipnet::IpNet;
+use neap_packet::is_default;
+
+use super::policy::{HostRoute, Overlay};
+use super::table::{LOCAL, exemptions, known_ways, name, new_lans};
+use crate::memory::{OwnRoute, OwnWays};
+use crate::nftables::{
+    Chain, Field, Hook, ORIGINAL, REPLY, Rule, STATUS_DNAT, STATUS_SNAT, Set, Table, Version,
+};
+use crate::prefix::without;
+
+pub const STOP: &str = "inbound_stop";
+const WAYS: &str = "inbound_ways";
+const SCOPE: &str = "inbound_";
+/// Before masquerading, so that only the packets that the host has made or wrapped have its own source.
+const PRIORITY: i32 = libc::NF_IP_PRI_RAW - 10;
+/// The conntrack label of a connection that DNAT has led into the overlay from one of the host's own networks.
+const FROM_LAN: u8 = 80;
+
+pub struct Inbound<'a> {
+    pub device: &'a str,
+    pub overlay: &'a Overlay,
+    pub ways: &'a OwnWays,
+    /// The default routes that this node announces.
+    pub exits: BTreeSet<IpNet>,
+    /// The host's own addresses.
+    pub addresses: BTreeSet<IpNet>,
+    pub routes: &'a [HostRoute<'a>],
+    /// Those are all of the host's routes. Otherwise any next hop passes that is no default gateway.
+    pub has_all_routes: bool,
+    /// Whether the rules may look at connections. Any use of that turns tracking on for the whole host.
+    pub translates: bool,
+    pub has_ipsec: bool,
+}
+
+fn set_name(set: &str, version: Version) -> String {
+    name(&format!("{SCOPE}{set}"), version)
+}
+
+impl Inbound<'_> {
+    pub fn table(&self) -> Table {
+        let ways = self.all_ways();
+        let (mut entry, mut rules, mut sets, mut callers) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for version in Version::BOTH {
+            known_ways(SCOPE, &ways, version, false, &mut rules, &mut sets);
+            self.announced(version, &mut entry, &mut sets);
+        }
+        entry.push(Rule::new().goto(WAYS));
+        rules.push(Rule::new().is(Field::FibSaddrType, LOCAL).accept());
+        rules.extend(self.has_ipsec.then(|| Rule::new().is(Field::ForIpsec, 1_u8).accept()));
+        if self.translates {
+            let led_in = |direction| {
+                Rule::new().is(Field::CtDirection, direction).bits_not(Field::CtStatus, STATUS_DNAT, 0)
+            };
+            rules.push(led_in(REPLY).unlabelled(FROM_LAN).accept());
+            let calls = Rule::new().is(Field::OifName, self.device).and(led_in(ORIGINAL));
+            callers.extend(
+                from_lan(&ways, &mut sets).into_iter().map(|it| calls.clone().and(it).label(FROM_LAN)),
+            );
+        }
+        exemptions(SCOPE, &ways, &mut rules, &mut sets);
+        for version in Version::BOTH.into_iter().filter(|_| !self.has_all_routes) {
+            let rule =
+                Rule::new().outside(&[Field::OifName], &format!("{SCOPE}direct_uplinks")).version(version);
+            rules.push(
+                rule.outside(&[Field::NextHop(version), Field::OifName], &set_name("gateways", version))
+                    .accept(),
+            );
+        }
+        new_lans((SCOPE, STOP), &ways, &mut rules, &mut sets);
+        rules.push(Rule::new().goto(STOP));
+        let arrival = Rule::new().is(Field::IifName, self.device).goto("inbound");
+        let chains = vec![
+            Chain::base("seal_inbound", Hook::Postrouting, PRIORITY, callers.into_iter().chain([arrival])),
+            Chain::new("inbound", entry),
+            Chain::new(WAYS, rules),
+            Chain::new(STOP, [Rule::new().count().drop()]),
+        ];
+        Table { chains, sets }
+    }
+
+    /// The host's routes to any network, and its default gateways.
+    fn all_ways(&self) -> OwnWays {
+        let own = |it: &HostRoute| OwnRoute {
+            network: it.prefix,
+            interface: it.interface.into(),
+            gateway: it.next_hop(),
+        };
+        OwnWays {
+            routes: self.routes.iter().filter(|it| !is_default(it.prefix)).map(own).collect(),
+            uplinks: self.ways.uplinks.clone(),
+            direct_uplinks: self.ways.direct_uplinks.clone(),
+            gateways: self.ways.gateways.clone(),
+            exempt: self.ways.exempt.clone(),
+            ..OwnWays::default()
+        }
+    }
+
+    /// Passes what is for the node's networks, as the rest of the seal judges that, and what was sent to it as an exit.
+    fn announced(&self, version: Version, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
+        let Overlay { announced, via_default, .. } = self.overlay;
+        let [networks, open] = ["networks", "open"].map(|it| set_name(it, version));
+        let to = |set| Rule::new().version(version).within(&[Field::Daddr(version)], set).accept();
+        sets.push(Set::prefixes(&networks, version, announced.iter().chain(via_default).copied()));
+        rules.push(to(&networks));
+        let closed = &(announced | &self.addresses) - via_default;
+        let set = Set::prefixes(&open, version, without(&(&self.exits | via_default), &closed));
+        if set.is_empty() {
+            return;
+        }
+        sets.push(set);
+        if self.translates {
+            let rule = || Rule::new().version(version);
+            rules.extend([ORIGINAL, REPLY].map(|direction| {
+                rule()
+                    .is(Field::CtDirection, direction)
+                    .within(&[Field::CtDaddr(version, direction)], &open)
+                    .accept()
+            }));
+            rules.push(rule().bits_not(Field::CtStatus, STATUS_SNAT | STATUS_DNAT, 0).goto(WAYS));
+        }
+        rules.push(to(&open));
+    }
+}
+
+/// The conditions of a packet whose sender is not behind a default route.
+fn from_lan(ways: &OwnWays, sets: &mut Vec<Set>) -> Vec<Rule> {
+    let uplinks = format!("{SCOPE}uplinks");
+    sets.push(Set::interfaces(&uplinks, ways.uplinks.iter().map(String::as_str)));
+    let mut conditions = vec![Rule::new().outside(&[Field::IifName], &uplinks)];
+    for version in Version::BOTH {
+        let (near, routes) =
+            (set_name("near", version), ways.routes.iter().filter(|it| ways.uplinks.contains(&it.interface)));
+        sets.push(Set::prefixes(&near, version, routes.map(|it| it.network)));
+        conditions.push(Rule::new().version(version).within(&[Field::Saddr(version)], &near));
+    }
+    conditions
+}
