@@ -9,7 +9,8 @@ use neap_packet::offload::{self, FRAME_HEADER};
 use neap_packet::path::{PLAIN, Path};
 use neap_plane::backend::ReceiveDrops;
 use neap_plane::{
-    Backend, Batch, Control, Dropped, Envelope, Forwarder, Mailbox, Plane, Received, Transmit, Unsent,
+    Backend, Batch, Control, DeviceTimes, Dropped, Envelope, Forwarder, Mailbox, Plane, Received, Transmit,
+    Unsent,
 };
 use neap_tunnel::Handshake;
 use parking_lot::Mutex;
@@ -154,11 +155,13 @@ impl Memory {
                     forwarder.take_datagrams(plane, batch, now, messages)
                 });
             }
+            let came = DeviceTimes::default().read(plane.waits.stalled_since(now), now, true);
+            let mut times = DeviceTimes::spread(came, self.queues.lock().from_host.len());
             while plane.under_way().reads_host()
                 && let Some(mut read) = self.read(|queues| &mut queues.from_host)
             {
-                let frames = read.iter_mut().map(Vec::as_mut_slice);
-                pass(plane, forwarder, |forwarder, batch| forwarder.take_frames(plane, batch, now, frames));
+                let frames = read.iter_mut().map(Vec::as_mut_slice).zip(&mut times);
+                pass(plane, forwarder, |forwarder, batch| forwarder.take_frames(plane, batch, frames));
             }
             forwarder.serve_waiting(plane, now);
             while forwarder.serve_pacer(plane, now).is_some_and(|packets| packets > 0) {}

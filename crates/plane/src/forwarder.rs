@@ -63,16 +63,19 @@ impl<B: Backend> Forwarder<B> {
         })
     }
 
-    /// The same for the host's frames, as [`neap_packet::offload`] describes them.
+    /// The same for the host's frames, as [`neap_packet::offload`] describes them, each with the time at which it came.
     pub fn take_frames<'a>(
         &mut self,
         plane: &Plane,
         batch: &mut Batch,
-        read: Time,
-        frames: impl Iterator<Item = &'a mut [u8]>,
+        frames: impl Iterator<Item = (&'a mut [u8], Time)>,
     ) -> usize {
-        batch.fill(plane, self.backend.now(), read, |filler| {
-            frames.for_each(|frame| filler.take_frame(frame, &mut self.switch));
+        let now = self.backend.now();
+        batch.fill(plane, now, now, |filler| {
+            for (frame, came) in frames {
+                filler.read = came;
+                filler.take_frame(frame, &mut self.switch);
+            }
         })
     }
 

@@ -67,6 +67,12 @@ impl Waits {
         half_square(now - since).saturating_sub(half_square(known))
     }
 
+    /// The beginning of the stall that lasted at this time, or else that time.
+    pub fn stalled_since(&self, time: Time) -> Time {
+        let is_stalled = Time(self.stalled_until.load(Relaxed)) >= time;
+        if is_stalled { time.min(Time(self.stalled_from.load(Relaxed))) } else { time }
+    }
+
     /// How many messages have been taken from the receive queues so far.
     pub fn messages_read(&self) -> u64 {
         self.get().packets

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::BorrowedFd;
 
-use neap_core::Time;
+use neap_core::{Span, Time};
 use neap_sys::udp::QUEUES;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -12,6 +12,10 @@ use smallvec::SmallVec;
 
 use super::sockets::{ALARM, HOST, SOCKETS, SOURCES, Sockets};
 use super::timer::Timer;
+
+/// A process that is paused in a sleep gets the answer from before the pause. So after a sleep this long it asks again,
+/// as the host's packets can be dated only in one turn with the tunnels' datagrams.
+const MAY_HIDE_A_PAUSE: Span = Span::millis(25);
 
 const _: () = assert!(ALARM < u64::BITS as usize);
 
@@ -75,14 +79,19 @@ impl<'a> Sleeper<'a> {
             self.sockets.epoll.add(self.device, EpollEvent::new(EpollFlags::EPOLLIN, HOST as u64))?;
         }
         let (mut events, mut timeout) = ([EpollEvent::empty(); SOURCES + 2], EpollTimeout::ZERO);
-        if until == Time::NEVER || until > neap_sys::now() {
+        let began = neap_sys::now();
+        if until > began {
             self.timer.ring_by(until);
             timeout = EpollTimeout::NONE;
         }
-        let ready = match self.sockets.epoll.wait(&mut events, timeout) {
-            Err(Errno::EINTR) => 0,
-            ready => ready?,
+        let mut wait = |timeout| match self.sockets.epoll.wait(&mut events, timeout) {
+            Err(Errno::EINTR) => Ok(0),
+            ready => ready,
         };
+        let mut ready = wait(timeout)?;
+        if neap_sys::now() - began >= MAY_HIDE_A_PAUSE {
+            ready = wait(EpollTimeout::ZERO)?;
+        }
         Ok(Sources(events[..ready].iter().fold(0, |bits, event| bits | 1 << event.data()) & !(1 << ALARM)))
     }
 

@@ -13,12 +13,14 @@
 use std::io;
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 
 use anyhow::Context;
-use neap_core::Time;
+use neap_core::{Span, Time};
 use neap_plane::reorder::{Contents, Flows, ReorderBuffer, Ticket};
-use neap_plane::{Forwarder, Plane, UnderWay, Unsent, bump};
+use neap_plane::{DeviceTimes, Forwarder, Plane, UnderWay, Unsent, bump};
 use neap_sys as sys;
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
@@ -38,6 +40,8 @@ const LEAST_PART: usize = 8;
 /// On the fast path a thread gives up its core after a turn of fewer packets. It always finds a few in some ring, and the
 /// kernel's thread that fills another would wait for a whole slice. See `journal/af-xdp.md`.
 const SHORT_TURN: usize = 256;
+/// A wait for packets that ends sooner than this has found some that were there already.
+const LEAST_SLEEP: Span = Span(100);
 
 #[derive(Default)]
 struct Batch {
@@ -55,9 +59,19 @@ struct Source {
     under_way: ReorderBuffer<Box<Batch>>,
 }
 
+/// It is written in every turn, so it has a cache line of its own.
+#[derive(Default)]
+#[repr(align(64))]
+struct DeviceClock {
+    times: Mutex<DeviceTimes>,
+    /// When the first thread last looked at the device, or was woken from a sleep on it.
+    watched: AtomicU64,
+}
+
 struct Shared {
     plane: Arc<Plane>,
     device: Device,
+    device_clock: DeviceClock,
     sockets: Arc<Sockets>,
     timer: Timer,
     sources: [Source; SOURCES],
@@ -85,6 +99,7 @@ pub fn run(
     let shared = Arc::new(Shared {
         plane,
         device,
+        device_clock: DeviceClock::default(),
         sockets,
         timer: Timer::new()?,
         sources: std::array::from_fn(|_| Source::default()),
@@ -147,6 +162,11 @@ struct Worker<'a> {
     held: Vec<MutexGuard<'a, ReadState>>,
     /// The packets of this turn, or `None` while it has found nothing to do.
     handled: Option<usize>,
+    /// When this turn began, and the sleep before it, if there was one.
+    woken: Time,
+    fell_asleep: Option<Time>,
+    /// How much of that sleep was a stall, to judge by the times of the tunnels' datagrams.
+    overslept: Span,
     forwarder: Forwarder<Output<'a>>,
     migration: Migration,
 }
@@ -162,6 +182,9 @@ impl<'a> Worker<'a> {
             gathering: None,
             held: Vec::new(),
             handled: None,
+            woken: sys::now(),
+            fell_asleep: None,
+            overslept: Span::ZERO,
             forwarder: Forwarder::new(&shared.plane, Output::new(&shared.sockets, &shared.device)),
             migration: Migration::new(sys::now()),
         }
@@ -182,6 +205,12 @@ impl<'a> Worker<'a> {
     fn turn(&mut self, asked: Time, ready: Sources, waits: bool) -> io::Result<Option<usize>> {
         let Shared { plane, sockets, pool, .. } = &**self.shared;
         let woken = sys::now();
+        self.fell_asleep = (waits && woken - asked >= LEAST_SLEEP).then_some(asked);
+        self.overslept = Span::ZERO;
+        let last_turn = std::mem::replace(&mut self.woken, woken);
+        if self.rank == 0 {
+            self.shared.device_clock.watched.store(self.fell_asleep.map_or(last_turn, |_| woken).0, Relaxed);
+        }
         if let Some(packets) = self.forwarder.serve_waiting(plane, woken) {
             self.record(woken, packets, false);
         }
@@ -252,6 +281,11 @@ impl<'a> Worker<'a> {
             return self.read_host(state);
         }
         let read = state.read(plane, sockets, Queue(source), &mut self.buffers, woken);
+        if let Some(fell_asleep) = self.fell_asleep {
+            // A stall begins some time before the first datagram that it holds up.
+            let stall = (woken - plane.waits.stalled_since(woken)) * 2;
+            self.overslept = self.overslept.max(stall.min(woken - fell_asleep));
+        }
         self.take(source, state, &read);
         Ok(true)
     }
@@ -339,6 +373,8 @@ impl<'a> Worker<'a> {
             Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
             result => result.inspect_err(|_| bump(&plane.totals.device_errors, 1)).unwrap_or(true),
         };
+        let noticed = Time(self.shared.device_clock.watched.load(Relaxed).saturating_sub(self.overslept.0));
+        let came = self.shared.device_clock.times.lock().read(noticed, began, emptied);
         let is_full = !emptied || self.reader.bytes() >= BULK_BYTES;
         let (buffer, parts) =
             (&sources[HOST].under_way, (self.reader.count() / LEAST_PART).clamp(1, pool.threads()));
@@ -352,12 +388,9 @@ impl<'a> Worker<'a> {
         // They do with fragments too, as those of the next read need the word that their datagram's first one leaves.
         let turn = (self.reader.has_fragments() || plane.waiting.is_moving()).then_some(state);
         for (part, _, batch) in &mut batches {
-            packets += self.forwarder.take_frames(
-                plane,
-                &mut batch.packets,
-                began,
-                self.reader.frames(*part, parts),
-            );
+            let times = DeviceTimes::spread(came.clone(), self.reader.count().div_ceil(parts));
+            let frames = self.reader.frames(*part, parts).zip(times);
+            packets += self.forwarder.take_frames(plane, &mut batch.packets, frames);
         }
         drop(turn);
         batches.into_iter().for_each(|(_, ticket, batch)| self.hand_in(HOST, ticket, batch));

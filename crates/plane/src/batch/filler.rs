@@ -75,6 +75,7 @@ impl Filler<'_> {
         if self.is_our_tunnels(packet) {
             return bump(&self.plane.totals.nested_drops, 1);
         }
+        switch.set_times(self.read, self.now);
         if self.now > self.batch.good_until {
             switch.count_unsent(self.now, self.snapshot.view(), packet);
             return self.count(Fate::Stale);
@@ -83,7 +84,6 @@ impl Filler<'_> {
         {
             return;
         }
-        switch.set_times(self.read, self.now);
         let fate = self.ingress(packet, switch);
         if fate == Fate::NoRoute {
             if self.awaits_route(packet, switch) {

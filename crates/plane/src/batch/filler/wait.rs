@@ -58,6 +58,7 @@ impl Filler<'_> {
         fates.into_iter().for_each(|fate| self.count(fate));
         for mut packet in expired {
             note_foreign_source(self.plane, &mut packet);
+            switch.set_times(packet.since, now);
             self.give_up(packet.fate, packet.source, &mut packet.bytes, switch);
         }
     }
