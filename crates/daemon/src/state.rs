@@ -175,7 +175,7 @@ impl Store {
 mod tests {
     use std::fs;
 
-    use neap_node::saved::{KnownNode, KnownPath, SavedPeers};
+    use neap_node::saved::{KnownNode, KnownPath, SavedFarEnds, SavedPeers};
     use serde_json::Value;
 
     use super::file::FILE;
@@ -238,7 +238,12 @@ mod tests {
             unguarded: [(3, "10.3.0.0/24".parse().unwrap())].into(),
             anycast: serde_json::from_str(anycast).unwrap(),
             drained: true,
-            far_sites: [("7".into(), "lon".into())].into(),
+            far_ends: SavedFarEnds {
+                far_sites: [("7".into(), "lon".into())].into(),
+                far_uses: serde_json::from_str(r#"{"7": {"networks": {"10.5.0.0/24": "10.5.0.1"}}}"#)
+                    .unwrap(),
+                former_far_ends: vec![<_>::default()],
+            },
             reached: [("lon".into(), ([10, 4, 0, 1].into(), [10, 5, 0, 1].into()))].into(),
             nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
             chosen: [("0.0.0.0/0".parse().unwrap(), 7)].into(),

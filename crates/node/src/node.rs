@@ -77,7 +77,13 @@ impl Node {
         let peers = Peers::new(device, saved.peers.clone());
         let mut handover = handover.and_then(Handover::parse);
         let mut node = Self {
-            sla: Sla::new(&mut cx, now, std::mem::take(&mut saved.far_sites)),
+            sla: Sla::new(
+                &mut cx,
+                now,
+                std::mem::take(&mut saved.far_ends),
+                !inherited.is_empty(),
+                handover.as_ref(),
+            ),
             policies: Policies::new(&mut cx, now, handover.as_ref()),
             host: HostView::default(),
             drains: Drains::new(saved.drained),
@@ -86,7 +92,7 @@ impl Node {
             shutdown: Shutdown::default(),
             restarts: Restarts::default(),
             catching_up: CatchingUp::default(),
-            records: Records::new(&cx, now, &peers),
+            records: Records::new(&cx, now, &peers, handover.as_ref().and_then(|it| it.device_drops)),
             requests: Vec::new(),
             whys: Whys::default(),
             census: CensusClients::default(),
@@ -468,7 +474,8 @@ impl Node {
         self.records.stop(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
         self.sla.update(&mut self.cx, now, &self.prefixes, self.records.take_host_troubles());
         self.cx.out.save();
-        let handover = self.policies.hand_over(handover);
+        let (device_drops, open_gap_us) = (self.records.device_drops(), self.sla.open_gap.0);
+        let handover = self.policies.hand_over(Handover { device_drops, open_gap_us, ..handover });
         self.cx
             .out
             .push(Output::Exit(Handover { restarting: self.restarts.restarting(), ..handover }.encode()));
@@ -533,6 +540,7 @@ impl Node {
     fn forget(&mut self, now: Time, what: &str) -> Result<Answer, String> {
         let prefixes = self.prefixes.forget(&mut self.cx, now, &self.host, what)?;
         self.publish(now);
+        self.sla.far_ends.forget(&prefixes);
         Ok(Answer::Forgotten(self.prefixes.lift_guards(&mut self.cx, &mut self.host, what, prefixes)))
     }
 

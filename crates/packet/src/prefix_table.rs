@@ -93,6 +93,11 @@ impl PrefixTable {
         if let Service::By(node) = service { Some(node) } else { None }
     }
 
+    /// The longest prefix around the address, whether or not a node serves it.
+    pub fn prefix_of(&self, address: IpAddr) -> Option<IpNet> {
+        self.slots.longest(address).map(|(length, _)| IpNet::new_assert(address, length).trunc())
+    }
+
     /// Whether the address is in a prefix that a repair may bring back.
     pub fn awaits(&self, address: IpAddr) -> bool {
         self.services(address).any(|it| it == Service::Lost)

@@ -117,8 +117,11 @@ impl Switch {
     ) -> Fate {
         let Ok(mut inner) = IpPacket::parse(packet) else { return Fate::Malformed };
         let Some(tenancy) = self.recorder.check_entering(&view.prefixes.in_tenants, &mut inner) else {
-            let is_for_the_link = matches!(self.border.enter(view, &inner), Err(Fate::Ignored));
-            return if is_for_the_link { Fate::Ignored } else { Fate::Forbidden };
+            if matches!(self.border.enter(view, &inner), Err(Fate::Ignored)) {
+                return Fate::Ignored;
+            }
+            self.count_unsent(now, view, packet);
+            return Fate::Forbidden;
         };
         mss::clamp(&mut inner, view.tcp_mtu);
         let dest = match self.destination(now, view, &inner) {

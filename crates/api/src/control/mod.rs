@@ -392,6 +392,7 @@ pub enum Answer {
     Sla(sla::Sla),
     SlaSeries(Vec<sla::Series>),
     Site(String),
+    Whereabouts(sla::Whereabouts),
     Map(Arc<Findings>),
     Recalled(errand::Recalled),
     Measured(errand::Measured),

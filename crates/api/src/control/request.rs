@@ -33,6 +33,8 @@ pub enum Request {
     SlaSeries,
     /// Answered with the name of the site that a node or an address is in.
     Site { destination: String },
+    /// Answered with the `sla::Whereabouts` of a site, a node or an address.
+    Whereabouts { destination: String },
     /// Answered with a [`FleetMap`](crate::map::FleetMap). With `local` no other node is asked, and there are no flows.
     Map {
         #[serde(default)]
@@ -87,6 +89,7 @@ impl Request {
                 | Self::Routes
                 | Self::Flows(_)
                 | Self::Site { .. }
+                | Self::Whereabouts { .. }
                 | Self::Why { local: true, .. }
         )
     }

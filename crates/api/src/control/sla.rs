@@ -3,6 +3,8 @@
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::history::Named;
+
 /// Stands for the sites or classes that had no room of their own.
 pub const OTHER: &str = "(other)";
 
@@ -31,6 +33,18 @@ pub struct Sla {
     pub earlier_lacking: usize,
     /// Why the latest figures will not outlast a restart, if they will not.
     pub unsaved: Option<String>,
+    /// The files of the span that could not be read, each with its error. Their minutes are lacking.
+    #[serde(default)]
+    pub unreadable: Vec<String>,
+}
+
+/// Where a destination is and has been.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Whereabouts {
+    /// The node that it stands for, or last stood for. A site has none.
+    pub node: Option<Named>,
+    /// The sites that its traffic has counted under, each with the time when that ended, if it has.
+    pub sites: Vec<(String, Option<Timestamp>)>,
 }
 
 /// One class's packets to one site.
@@ -48,6 +62,8 @@ pub struct Row {
     /// The same as shares of `packets`. They are missing if the packets that are lacking could make them much higher.
     pub loss: Option<f64>,
     pub loss_before_repair: Option<f64>,
+    /// The loss if all unknown packets were lost. It is missing if further packets may have gone uncounted.
+    pub most_loss: Option<f64>,
     /// The delivered packets whose one-way delay is known.
     pub timed_packets: u64,
     pub p50_ms: Option<f64>,
@@ -61,6 +77,8 @@ pub struct Row {
     pub longest_gap_ms: Option<f64>,
     /// The longest gap that was measured.
     pub measured_gap_ms: f64,
+    /// The longest that there may have been. It is missing if part of the time was not watched.
+    pub most_gap_ms: Option<f64>,
     /// The minutes in which something is lacking for the site.
     pub lacking_minutes: u64,
 }
@@ -94,7 +112,32 @@ pub enum Reason {
     Refused,
 }
 
+/// What may be missing from the figures of a minute that is lacking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Missing {
+    /// Some delays are missing or inexact. No packet or gap is.
+    Delays,
+    /// The fate of some packets, which are counted as unknown.
+    Fates,
+    /// The same, and they are the likeliest to have been lost, so a loss of none would be a guess.
+    LikelyLosses,
+    /// Any number of packets, in an outage whose length is recorded.
+    Packets,
+    /// Any number of packets, and a gap of any length.
+    Anything,
+}
+
 impl Reason {
+    pub fn missing(self) -> Missing {
+        match self {
+            Self::ClocksUnsteady | Self::ClockStep | Self::HostLate => Missing::Delays,
+            Self::Restart | Self::OldVersion => Missing::Fates,
+            Self::Unreachable | Self::NoReport | Self::TooLarge => Missing::LikelyLosses,
+            Self::Refused => Missing::Packets,
+            Self::Down | Self::HostDrops | Self::TooMany => Missing::Anything,
+        }
+    }
+
     pub fn explanation(self) -> &'static str {
         match self {
             Self::Down => "this daemon was not running, or its record is gone",
@@ -106,7 +149,7 @@ impl Reason {
             Self::ClocksUnsteady => "some delays are unknown, as the two ends' clocks were not in step",
             Self::ClockStep => "this host's clock was set",
             Self::HostDrops => "this host dropped packets before the daemon could read them",
-            Self::HostLate => "this host ran late, so delays and gaps may have been longer",
+            Self::HostLate => "this host ran late, so some delays are estimates",
             Self::TooLarge => "over 1% of a class's packets had no room for a stamp",
             Self::TooMany => "there were too many sites and classes to keep apart",
         }

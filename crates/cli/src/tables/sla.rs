@@ -10,10 +10,26 @@ use crate::columns::{millis, or_dash, table};
 const LISTED_LACKING: usize = 20;
 
 /// A loss is never rounded to none.
-fn percent(share: Option<f64>) -> String {
-    or_dash(
-        share.map(|it| if it > 0.0 && it < 1e-5 { "<0.001%".into() } else { format!("{:.3}%", it * 100.0) }),
-    )
+fn percent(share: f64) -> String {
+    if share > 0.0 && share < 1e-5 { "<0.001".into() } else { format!("{:.3}", share * 100.0) }
+}
+
+/// A figure that is not known exactly. It has a star unless the range holds for all of the span.
+fn range([least, most]: [String; 2], unit: &str, is_whole: bool) -> String {
+    let star = if is_whole { "" } else { "*" };
+    if least == most { format!("{least}{unit}{star}") } else { format!("{least}-{most}{unit}{star}") }
+}
+
+fn loss(row: &Row, share: Option<f64>, lost: u64) -> String {
+    let of_all = |part: u64| percent(part as f64 / (row.packets + row.unknown_packets) as f64);
+    let bounds = || range([lost, lost + row.unknown_packets].map(of_all), "%", row.most_loss.is_some());
+    or_dash(share.map(|it| percent(it) + "%").or_else(|| (row.packets > 0).then(bounds)))
+}
+
+fn gap(row: &Row) -> String {
+    let ends = [row.measured_gap_ms, row.most_gap_ms.unwrap_or(row.measured_gap_ms)];
+    let bounds = || range(ends.map(|ms| format!("{ms:.0}")), " ms", row.most_gap_ms.is_some());
+    or_dash(row.longest_gap_ms.map(|ms| format!("{ms:.0} ms")).or_else(|| (row.packets > 0).then(bounds)))
 }
 
 fn figures(rows: &[Row]) -> String {
@@ -38,9 +54,9 @@ fn figures(rows: &[Row]) -> String {
             millis(row.p50_ms),
             millis(row.p99_ms),
             millis(row.worst_ms),
-            percent(row.loss_before_repair),
-            percent(row.loss),
-            or_dash(row.longest_gap_ms.map(|ms| format!("{ms:.0} ms"))),
+            loss(row, row.loss_before_repair, row.lost_before_repair),
+            loss(row, row.loss, row.lost),
+            gap(row),
             row.unknown_packets.to_string(),
             format!("{} min", row.lacking_minutes),
         ]
@@ -67,13 +83,9 @@ pub fn sla(sla: &Sla, zone: &TimeZone) -> String {
             Plain(class)
         ));
     }
-    let is_partial = |it: &&Row| it.lost > 0 && (it.loss.is_none() || it.longest_gap_ms.is_none());
-    for Row { site, class, lost, measured_gap_ms, .. } in sla.rows.iter().filter(is_partial) {
-        lines.push(format!(
-            "{}, {}: a dash means unknown. Lost packets were at least {lost}, and the longest gap at least {measured_gap_ms:.0} ms.",
-            Plain(site),
-            Plain(class)
-        ));
+    let is_partial = |it: &Row| it.loss.or(it.most_loss).and(it.longest_gap_ms.or(it.most_gap_ms)).is_none();
+    if sla.rows.iter().any(|it| it.packets > 0 && is_partial(it)) {
+        lines.push("* Only of what was counted. The lacking minutes may have been much worse.".into());
     }
     if sla.lacking_minutes > 0 {
         lines.push(format!("Minutes that are lacking, wholly or in part: {}.", sla.lacking_minutes));
@@ -89,6 +101,7 @@ pub fn sla(sla: &Sla, zone: &TimeZone) -> String {
         let site = Plain(site.as_deref().unwrap_or("all sites"));
         lines.push(format!("  {}, {site}: {}", span(*since, *until), reason.explanation()));
     }
+    lines.extend(sla.unreadable.iter().take(LISTED_LACKING).map(|it| format!("Cannot read {}", Plain(it))));
     lines.extend(
         sla.awaited_since
             .map(|it| format!("Some packets since {} still await their reports.", time(it, "%T"))),

@@ -58,8 +58,8 @@ impl Daemon {
     /// A name needs no looking up, so the history of a node that is gone can still be asked for.
     fn recall(&self, mut query: history::Query) -> Answer {
         if let Some(destination) = query.destination.take_if(|it| neap_config::prefix(it).is_ok()) {
-            match self.ask(Request::Why { destination, local: true, sender: <_>::default() }) {
-                Answer::Explained(why) => query.destination = Some(why.id.to_string()),
+            match self.ask(Request::Whereabouts { destination }) {
+                Answer::Whereabouts(found) => query.destination = found.node.map(|it| it.id.to_string()),
                 refusal => return refusal,
             }
         }
@@ -103,9 +103,10 @@ impl Daemon {
                 Err(why) => Answer::refused(why),
             },
             Ok(Request::History(query)) => self.recall(query),
-            Ok(Request::Sla(query)) => {
-                self.history.sla.answer(&query, |it| self.ask(Request::Site { destination: it.into() }))
-            }
+            Ok(Request::Sla(query)) => self
+                .history
+                .sla
+                .answer(&query, |it| self.ask(Request::Whereabouts { destination: it.into() })),
             Ok(Request::SlaSeries) => Answer::SlaSeries(self.history.sla.series()),
             Ok(request) => match self.ask_while_wanted(request, is_closed) {
                 Answer::Drained(drained) => {

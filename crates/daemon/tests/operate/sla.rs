@@ -106,20 +106,20 @@ fn a_minute_in_which_packets_waited_unseen_for_a_paused_daemon_is_lacking() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the wait before a packet is read")]
-fn the_wait_for_a_paused_daemon_is_part_of_the_delay() {
+fn the_wait_for_a_paused_daemon_is_part_of_the_delay_or_of_the_gap() {
     let _together = together();
     let world = World::chain(2);
     let _load = Load::start(&world, 1, "10.9.0.2");
     world.until("delays are measured", || sla(&world).rows.iter().any(|it| it.worst_ms.is_some()));
-    world.pause(1);
-    thread::sleep(Duration::from_secs(1));
-    world.signal(1, Signal::SIGCONT);
-    let resumed = jiff::Timestamp::now();
-    world.until("the pause is reported", || sla(&world).awaited_since > Some(resumed));
+    // The second pause ends the tunnel's epoch, so its packets are lost.
+    for pause_ms in [300, 1000] {
+        thread::sleep(Duration::from_secs(1));
+        world.pause(1);
+        thread::sleep(Duration::from_millis(pause_ms));
+        world.signal(1, Signal::SIGCONT);
+    }
+    let resumed = jiff::Timestamp::now() + Duration::from_secs(1);
+    world.until("the pauses are reported", || sla(&world).awaited_since > Some(resumed));
     let Sla { rows, .. } = sla(&world);
-    assert!(
-        rows.iter().any(|it| it.worst_ms >= Some(900.0)),
-        "known issue: the wait before a packet is read is left out of {rows:?}"
-    );
+    assert!(rows.iter().any(|it| it.worst_ms >= Some(270.0) && it.most_gap_ms >= Some(900.0)), "{rows:?}");
 }

@@ -34,12 +34,29 @@ fn or_empty<T: Default>(result: io::Result<T>) -> io::Result<T> {
     })
 }
 
+fn naming(file: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", file.display()))
+}
+
 pub(super) fn read(file: &Path) -> io::Result<Vec<u8>> {
-    or_empty(fs::read(file))
+    or_empty(fs::read(file)).map_err(naming(file))
 }
 
 pub(super) fn length(file: &Path) -> io::Result<u64> {
     or_empty(fs::metadata(file).map(|it| it.len()))
+}
+
+/// Reads the files of one query. One that cannot be read is empty, and costs only its own minutes.
+#[derive(Default)]
+pub(super) struct Reader {
+    /// Each such file with its error.
+    pub failures: Vec<String>,
+}
+
+impl Reader {
+    pub fn read(&mut self, file: &Path) -> Vec<u8> {
+        read(file).inspect_err(|error| self.failures.push(error.to_string())).unwrap_or_default()
+    }
 }
 
 impl Files {
@@ -75,7 +92,8 @@ impl Files {
     /// A frame that would overfill its hour is dropped.
     pub fn append(&self, hour: i64, frame: &[u8]) -> io::Result<()> {
         self.prepare()?;
-        let mut file = OpenOptions::new().create(true).append(true).open(self.minutes(hour))?;
+        let path = self.minutes(hour);
+        let mut file = OpenOptions::new().create(true).append(true).open(&path).map_err(naming(&path))?;
         let before = file.metadata()?.len();
         if before as usize + frame.len() > MOST_IN_AN_HOUR {
             return Ok(());
@@ -89,6 +107,8 @@ impl Files {
         }
         let draft = self.0.join("draft");
         self.prepare()?;
+        // Another user's draft could not be written to.
+        or_empty(fs::remove_file(&draft))?;
         fs::write(&draft, contents)?;
         fs::rename(draft, file)
     }

@@ -9,6 +9,7 @@ mod minutes;
 mod query;
 mod recent;
 mod record;
+mod rows;
 mod series;
 #[cfg(test)]
 mod tests;
@@ -113,11 +114,19 @@ impl Store {
     }
 
     fn write(&self, files: &Files, written: &mut Written, ends: bool) -> io::Result<()> {
-        let oldest = || self.recent.lock().unsaved.front().cloned();
-        while let Some((minute, frame)) = oldest() {
-            files.append(hour_of(minute), &frame)?;
-            self.recent.lock().drop_oldest_frame();
-            written.changed.insert(hour_of(minute));
+        // An hour whose file cannot be written to keeps its frames in memory, and holds up no other.
+        let (mut kept, mut failure) = (0, None);
+        let unsaved = |index| self.recent.lock().unsaved.get(index).cloned();
+        while let Some((minute, frame)) = unsaved(kept) {
+            let hour = hour_of(minute);
+            if failure.as_ref().is_some_and(|(failed, _)| *failed == hour) {
+                kept += 1;
+            } else if let Err(error) = files.append(hour, &frame) {
+                failure = Some((hour, error));
+            } else {
+                self.recent.lock().drop_frame(kept);
+                written.changed.insert(hour);
+            }
         }
         let mut recent = self.recent.lock().clone();
         recent.give_up(true);
@@ -126,7 +135,8 @@ impl Store {
         files.replace(
             &files.open(),
             &Vec::from_iter(open.flat_map(|it| Arc::unwrap_or_clone(it).bounded_frame())),
-        )
+        )?;
+        failure.map_or(Ok(()), |(_, error)| Err(error))
     }
 }
 

@@ -1,81 +1,38 @@
 //! Sums up the minutes of a span, from the files and from memory.
 
-use std::collections::BTreeMap;
-use std::io;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use jiff::Timestamp;
 use neap_api::control::Answer;
-use neap_api::control::sla::{Lacking, Query, Reason, Row, Sla};
+use neap_api::control::sla::{Lacking, Query, Sla};
 
+use super::Store;
+use super::files::{self, Reader};
 use super::minutes::{MINUTE_US, hour_of, minute_of};
 use super::recent::Recent;
 use super::record::{Record, WATCHED_WITHIN_US, records, sum_minutes};
-use super::totals::{Figures, Minutes, Site, Totals};
-use super::{Store, files};
+use super::rows::{Doubts, lacking_minutes};
+use super::totals::Totals;
 
 const DAY: i64 = 24 * 60;
 const LONGEST_SPAN: i64 = 400 * DAY;
 const MOST_LACKING: usize = 1000;
-/// A longest gap is given only if the true one cannot be longer by more than this.
-const GAP_WITHIN_MS: u64 = 10;
 
 fn start_of(minute: i64) -> Timestamp {
     Timestamp::from_second(minute * 60).unwrap_or(Timestamp::MIN)
 }
 
-/// The minutes in which any of these sites lacks something.
-fn lacking_minutes<'a>(sites: impl Iterator<Item = &'a Site>) -> u64 {
-    let mut all = Minutes::default();
-    sites.flat_map(|site| site.lacking.values()).for_each(|minutes| all.merge(minutes));
-    all.count()
-}
-
-fn row((name, site): (&str, &Site), class: &str, figures: &Figures, lacking_minutes: u64) -> Row {
-    let &Figures { packets, unknown_packets, lost, lost_before_repair, skewed_packets, .. } = figures;
-    let (millis, timed_packets) = (|micros: u64| micros as f64 / 1e3, figures.delays.packets());
-    let quantile = |share| figures.delays.quantile(share).map(|it| millis(it.0.min(figures.worst_us)));
-    let lacks = |reason| site.lacking.contains_key(&reason);
-    // These reasons leave out the very packets that are the likeliest to be lost, so a loss of none would be a guess.
-    let is_unreported = lacks(Reason::NoReport) || lacks(Reason::TooLarge);
-    let may_hide_loss = lacks(Reason::Unreachable) || unknown_packets > 0 && is_unreported;
-    // Nor is a loss given that may be too low by over a tenth of itself, and by over 0.01% of all packets.
-    let may_be_far_more = lacks(Reason::Refused)
-        || unknown_packets > (lost / 10).max(packets / 10_000) && (is_unreported || lacks(Reason::Restart));
-    let is_telling = |figure: u64| figure > 0 || packets > 0 && !may_hide_loss;
-    let share = |part: u64| (is_telling(part) && !may_be_far_more).then(|| part as f64 / packets as f64);
-    let gap_ms = figures.longest_gap_ms;
-    let is_gap_known = is_telling(gap_ms.max(lost)) && figures.possible_gap_ms <= gap_ms + GAP_WITHIN_MS;
-    Row {
-        site: name.into(),
-        class: class.into(),
-        packets,
-        unknown_packets,
-        lost,
-        lost_before_repair,
-        loss: share(lost),
-        loss_before_repair: share(lost_before_repair),
-        timed_packets,
-        p50_ms: quantile(0.5),
-        p99_ms: quantile(0.99),
-        worst_ms: (timed_packets > 0).then(|| millis(figures.worst_us)),
-        skewed_packets,
-        skew_ms: millis(figures.skew_us),
-        longest_gap_ms: is_gap_known.then_some(gap_ms as f64),
-        measured_gap_ms: gap_ms as f64,
-        lacking_minutes,
-    }
-}
-
 impl Store {
-    /// `site_of` gives the site of a destination that the node knows. Any other is taken for a site that is gone.
-    pub fn answer(&self, query: &Query, site_of: impl FnOnce(&str) -> Answer) -> Answer {
-        let (site, refusal) = match query.destination.as_deref().map(|it| (it, site_of(it))) {
+    /// `find` gives the [`Answer::Whereabouts`] of a destination that the node knows. Any other is taken for a site that
+    /// is gone.
+    pub fn answer(&self, query: &Query, find: impl FnOnce(&str) -> Answer) -> Answer {
+        let (sites, refusal) = match query.destination.as_deref().map(|it| (it, find(it))) {
             None => (None, None),
-            Some((_, Answer::Site(site))) => (Some(site), None),
-            Some((destination, refusal)) => (Some(destination.trim().into()), Some(refusal)),
+            Some((_, Answer::Whereabouts(found))) => (Some(found.sites), None),
+            Some((destination, refusal)) => (Some(vec![(destination.trim().into(), None)]), Some(refusal)),
         };
-        match (self.read(query, site.as_deref()), refusal) {
+        match (self.read(query, sites.as_deref()), refusal) {
             (Err(why), _) => Answer::refused(why),
             // A misspelt name must not pass for a quiet month.
             (Ok(sla), Some(refusal))
@@ -87,12 +44,16 @@ impl Store {
         }
     }
 
-    pub(super) fn read(&self, query: &Query, site: Option<&str>) -> Result<Sla, String> {
+    pub(super) fn read(
+        &self,
+        query: &Query,
+        sites: Option<&[(String, Option<Timestamp>)]>,
+    ) -> Result<Sla, String> {
         self.recover();
         // Memory is read first, since a record leaves it only once it is in a file.
         let mut recent = self.recent.lock().clone();
         recent.give_up(false);
-        let unreadable = |error| format!("cannot read the figures: {error}");
+        let (mut reader, first_recorded) = (Reader::default(), self.first_minute(&recent));
         // The last update may be a second or two old.
         let present = (recent.time.as_microsecond() + 2 * WATCHED_WITHIN_US).div_euclid(MINUTE_US);
         let last = query
@@ -100,7 +61,7 @@ impl Store {
             .map_or(present, |until| (until.as_microsecond() - 1).div_euclid(MINUTE_US).min(present));
         let first = match query.since {
             Some(since) => minute_of(since),
-            None => self.first_minute(&recent).map_err(unreadable)?.clamp(last + 1 - DAY, last),
+            None => first_recorded.clamp(last + 1 - DAY, last),
         };
         if first > present {
             return Err("the span lies in the future".into());
@@ -108,14 +69,23 @@ impl Store {
             return Err("the span is over 400 days long, and figures are kept for 35".into());
         }
         let minutes = first..last.max(first) + 1;
-        let totals = self.sum(&recent, minutes.clone(), site).map_err(unreadable)?;
+        let sites = sites.map(|all| {
+            let in_span = all.iter().filter(|(_, until)| until.is_none_or(|it| minute_of(it) >= first));
+            BTreeSet::from_iter(in_span.map(|(site, _)| site.as_str()))
+        });
+        let totals = self.sum(&mut reader, &recent, minutes.clone(), sites.as_ref());
 
+        let ends_on_a_record =
+            self.sum(&mut Reader::default(), &recent, minutes.end - 1..minutes.end, None).rows > 0;
         let (mut rows, mut lacking, mut earlier_lacking) = (Vec::new(), Vec::new(), 0);
         for (name, site) in &totals.sites {
-            let incomplete = lacking_minutes(totals.sites.get("").into_iter().chain([site]));
-            rows.extend(
-                site.classes.iter().map(|(class, figures)| row((name, site), class, figures, incomplete)),
+            let doubts = Doubts::new(
+                totals.sites.get(""),
+                site,
+                first_recorded,
+                ends_on_a_record.then_some(minutes.end - 1),
             );
+            rows.extend(site.classes.iter().map(|(class, figures)| doubts.row(name, class, figures)));
             for (&reason, minutes) in &site.lacking {
                 lacking.extend(minutes.spans().into_iter().map(|span| Lacking {
                     since: start_of(span.start),
@@ -128,7 +98,10 @@ impl Store {
             }
         }
         let (since, until) = (start_of(minutes.start), start_of(minutes.end));
-        let awaited = recent.awaited.iter().filter(|(name, _)| site.is_none_or(|it| it == *name));
+        let awaited = recent
+            .awaited
+            .iter()
+            .filter(|(name, _)| sites.as_ref().is_none_or(|it| it.contains(name.as_str())));
         Ok(Sla {
             since,
             until,
@@ -138,23 +111,29 @@ impl Store {
             lacking,
             earlier_lacking,
             unsaved: if self.files.is_some() { recent.failure } else { Some("there is no state_dir".into()) },
+            unreadable: reader.failures,
         })
     }
 
-    fn first_minute(&self, recent: &Recent) -> io::Result<i64> {
-        let mut stored = None;
-        if let Some(files) = &self.files
-            && let Some(&hour) = files.hours()?.first()
-        {
-            stored = Some(
-                records(&files::read(&files.minutes(hour))?).map(|it| it.minute).min().unwrap_or(hour * 60),
-            );
-        }
+    /// The first minute that has a record, or may have had one.
+    fn first_minute(&self, recent: &Recent) -> i64 {
+        let stored = self.files.as_ref().and_then(|files| {
+            let Ok(hours) = files.hours() else { return Some(i64::MIN) };
+            let &hour = hours.first()?;
+            let bytes = files::read(&files.minutes(hour)).unwrap_or_default();
+            Some(records(&bytes).map(|it| it.minute).min().unwrap_or(hour * 60))
+        });
         let in_memory = recent.open.keys().copied().chain(recent.closing.iter().map(|it| it.minute));
-        Ok(in_memory.chain(recent.unsaved.iter().map(|it| it.0)).chain(stored).min().unwrap_or(i64::MAX))
+        in_memory.chain(recent.unsaved.iter().map(|it| it.0)).chain(stored).min().unwrap_or(i64::MAX)
     }
 
-    fn sum(&self, recent: &Recent, minutes: Range<i64>, site: Option<&str>) -> io::Result<Totals> {
+    fn sum(
+        &self,
+        reader: &mut Reader,
+        recent: &Recent,
+        minutes: Range<i64>,
+        sites: Option<&BTreeSet<&str>>,
+    ) -> Totals {
         let (mut totals, mut unsaved) = (Totals::default(), BTreeMap::<_, Vec<u8>>::new());
         recent
             .unsaved
@@ -170,17 +149,18 @@ impl Store {
                 if part.end - part.start == 60
                     && open.is_empty()
                     && unsaved.is_empty()
-                    && let Some(summary) = records(&files::read(&files.summary(hour))?).next()
-                    && summary.id == files::length(&files.minutes(hour))?
+                    && let Some(summary) =
+                        records(&files::read(&files.summary(hour)).unwrap_or_default()).next()
+                    && files::length(&files.minutes(hour)).is_ok_and(|it| it == summary.id)
                 {
-                    totals.merge(&summary.totals, site);
+                    totals.merge(summary.totals, sites);
                     continue;
                 }
-                stored = files::read(&files.minutes(hour))?;
+                stored = reader.read(&files.minutes(hour));
             }
             let all = records(&stored).chain(records(&unsaved)).chain(open);
-            sum_minutes(&mut totals, all, part, site, recent.time);
+            sum_minutes(&mut totals, all, part, sites, recent.time);
         }
-        Ok(totals)
+        totals
     }
 }

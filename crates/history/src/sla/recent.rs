@@ -19,18 +19,22 @@ const MOST_UNSAVED: usize = 36 * 24 * 60;
 /// On a working path, every report comes within this time.
 const REPORTED_WITHIN: Span = Span::secs(12);
 
+/// Figures, after the time when their packets were sent, their far site and their class.
+type Dated = (Timestamp, String, String, Figures);
+
 /// What the node has learned since its last update.
 #[derive(Default)]
 pub struct Update {
     pub time: Timestamp,
     /// For how long before that the daemon has been running.
     pub watched: Span,
-    /// When the packets were sent, their far site and their class.
-    pub figures: Vec<(Timestamp, String, String, Figures)>,
+    pub figures: Vec<Dated>,
     /// The minutes that are incomplete for a site, or for all.
     pub lacking: Vec<(Timestamp, Option<String>, Reason)>,
     /// By site, when the oldest packets were sent that have no report yet.
     pub awaited: BTreeMap<String, Timestamp>,
+    /// The figures of those packets, should their reports never be heard.
+    pub unreported: Arc<[Dated]>,
 }
 
 #[derive(Clone, Default)]
@@ -38,6 +42,7 @@ pub(super) struct Recent {
     /// The time of the last update.
     pub time: Timestamp,
     pub awaited: BTreeMap<String, Timestamp>,
+    unreported: Arc<[Dated]>,
     /// By minute. They are shared, so that a copy of them all is quick.
     pub open: BTreeMap<i64, Arc<Record>>,
     /// The minutes that have ended, while their frames are being made.
@@ -61,7 +66,7 @@ impl Recent {
     }
 
     pub fn note(&mut self, update: Update) {
-        (self.time, self.awaited) = (update.time, update.awaited);
+        (self.time, self.awaited, self.unreported) = (update.time, update.awaited, update.unreported);
         let until = update.time.as_microsecond();
         let since = until.saturating_sub_unsigned(update.watched.0);
         for minute in since.div_euclid(MINUTE_US)..=minute_of(update.time) {
@@ -87,8 +92,8 @@ impl Recent {
         }
     }
 
-    /// Marks as lacking the minutes with packets that await their reports: all of them if the daemon `ends` now, and
-    /// otherwise those that have waited for too long. It is meant for a copy.
+    /// Counts as unknown the packets that await their reports, and marks their minutes as lacking: all of them if the
+    /// daemon `ends` now, and otherwise those that have waited for too long. It is meant for a copy.
     pub fn give_up(&mut self, ends: bool) {
         let (reason, patience) =
             if ends { (Reason::Restart, Span::ZERO) } else { (Reason::NoReport, REPORTED_WITHIN) };
@@ -96,6 +101,11 @@ impl Recent {
         for (site, &since) in self.awaited.iter().filter(|(_, since)| since.as_microsecond() <= due) {
             for (&minute, record) in self.open.range_mut(minute_of(since)..) {
                 Arc::make_mut(record).totals.lack(site, reason, minute);
+            }
+        }
+        for (time, site, class, figures) in self.unreported.iter().filter(|it| it.0.as_microsecond() <= due) {
+            if let Some(record) = self.open.get_mut(&minute_of(*time)) {
+                Arc::make_mut(record).totals.add(site, class, figures);
             }
         }
     }
@@ -114,11 +124,11 @@ impl Recent {
         self.unsaved_bytes += frames.iter().map(|it| it.1.len()).sum::<usize>();
         self.unsaved.extend(frames);
         while self.unsaved_bytes > MOST_UNSAVED_BYTES || self.unsaved.len() > MOST_UNSAVED {
-            self.drop_oldest_frame();
+            self.drop_frame(0);
         }
     }
 
-    pub fn drop_oldest_frame(&mut self) {
-        self.unsaved_bytes -= self.unsaved.pop_front().map_or(0, |it| it.1.len());
+    pub fn drop_frame(&mut self, index: usize) {
+        self.unsaved_bytes -= self.unsaved.remove(index).map_or(0, |it| it.1.len());
     }
 }

@@ -1,7 +1,7 @@
 //! The stored form of a minute, or of an hour's summary.
 //!
 //! A file is a row of frames. Each has [`MAGIC`], the length and the CRC-32 of its body, and the body, which is a
-//! [`Record`] in postcard's encoding, deflated. A list of its rows' possible gaps may follow the record in the body.
+//! [`Record`] in postcard's encoding, deflated. Lists of its rows' possible gaps and busiest minutes may follow it.
 //! A reader skips whatever is no sound frame, so a torn write or a later version's frame costs only its own minute.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,7 +14,7 @@ use neap_api::control::sla::Reason;
 use serde::{Deserialize, Serialize};
 
 use super::minutes::MINUTE_US;
-use super::totals::Totals;
+use super::totals::{Figures, Totals};
 
 /// Its last byte is the version. Any change to the fields of a [`Record`] needs a new one.
 const MAGIC: &[u8; 5] = b"NSLA\x01";
@@ -41,7 +41,8 @@ pub(super) struct Record {
 impl Record {
     pub fn frame(&self) -> Vec<u8> {
         let rows = self.totals.sites.values().flat_map(|site| site.classes.values());
-        let whole = (self, Vec::from_iter(rows.map(|it| it.possible_gap_ms)));
+        let lists: (Vec<_>, Vec<_>) = rows.map(|it| (it.possible_gap_ms, it.busiest_minute)).unzip();
+        let whole = (self, lists);
         let body = compress_to_vec(&postcard::to_stdvec(&whole).expect("a record has only plain fields"), 3);
         [&MAGIC[..], &(body.len() as u32).to_le_bytes(), &crc32fast::hash(&body).to_le_bytes(), &body]
             .concat()
@@ -71,10 +72,15 @@ fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
     let (body, rest) = rest.split_at_checked(u32::from_le_bytes(length) as usize)?;
     let body = Some(body).filter(|it| crc32fast::hash(it) == u32::from_le_bytes(checksum))?;
     let body = decompress_to_vec_with_limit(body, MOST_INFLATED).ok()?;
-    let (mut record, gaps) = postcard::take_from_bytes::<Record>(&body).ok()?;
-    let gaps: Vec<u64> = if gaps.is_empty() { Vec::new() } else { postcard::from_bytes(gaps).ok()? };
-    let rows = record.totals.sites.values_mut().flat_map(|site| site.classes.values_mut());
-    rows.zip(gaps).for_each(|(row, gap)| row.possible_gap_ms = gap);
+    let (mut record, mut lists) = postcard::take_from_bytes::<Record>(&body).ok()?;
+    let fields: [fn(&mut Figures) -> &mut u64; 2] =
+        [|it| &mut it.possible_gap_ms, |it| &mut it.busiest_minute];
+    for field in fields {
+        let Ok((values, further)) = postcard::take_from_bytes::<Vec<u64>>(lists) else { break };
+        let rows = record.totals.sites.values_mut().flat_map(|site| site.classes.values_mut());
+        rows.zip(values).for_each(|(row, value)| *field(row) = value);
+        lists = further;
+    }
     Some((record, rest))
 }
 
@@ -92,12 +98,12 @@ pub(super) fn sum_minutes(
     totals: &mut Totals,
     records: impl Iterator<Item = Record>,
     minutes: Range<i64>,
-    site: Option<&str>,
+    sites: Option<&BTreeSet<&str>>,
     now: Timestamp,
 ) {
     let (mut seen, mut watched) = (BTreeSet::new(), BTreeMap::<_, i64>::new());
     for record in records.filter(|it| minutes.contains(&it.minute) && seen.insert((it.minute, it.id))) {
-        totals.merge(&record.totals, site);
+        totals.merge(record.totals, sites);
         *watched.entry(record.minute).or_default() += record.watched_us.cast_signed();
     }
     for minute in minutes {

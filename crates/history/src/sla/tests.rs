@@ -187,3 +187,28 @@ fn a_gap_that_may_have_been_longer_is_unknown_from_the_files_too_until_a_longer_
     let gaps = [0..1, 0..60, 1..60, 0..61].map(|minutes| ask(&store, minutes).rows[0].longest_gap_ms);
     assert_eq!(gaps, [None, None, Some(0.0), Some(5000.0)]);
 }
+
+#[test]
+fn a_file_that_cannot_be_read_or_written_costs_only_its_own_hour_and_is_named() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    let files = store.files.as_ref().unwrap();
+    [files.minutes(HOUR), files.summary(HOUR + 1)].iter().for_each(|it| fs::create_dir_all(it).unwrap());
+    run(&store, 50..130);
+    assert_eq!(counted(&store, 50..130), (8000, vec![]));
+    let store = open(dir.path());
+    run(&store, 130..131);
+    assert_eq!(counted(&store, 0..131), (7100, vec![[0, 60]]));
+    assert!(ask(&store, 0..131).unreadable.concat().contains("500000.minutes"));
+}
+
+#[test]
+fn a_minute_without_a_daemon_makes_the_loss_of_an_hour_unknown_and_not_that_of_ten_days() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(dir.path());
+    run(&store, 0..30);
+    run(&store, 31..10 * 24 * 60);
+    let rows = [-5..30, 0..60, 0..10 * 24 * 60].map(|minutes| ask(&store, minutes).rows.remove(0));
+    assert_eq!(rows.each_ref().map(|it| it.loss), [Some(0.0), None, Some(0.0)]);
+    assert_eq!(rows.map(|it| it.longest_gap_ms), [Some(0.0), None, None]);
+}

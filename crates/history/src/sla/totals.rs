@@ -1,7 +1,7 @@
 //! The figures of any number of minutes. A minute, an hour and the answer to a query are all sums of this one kind.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use neap_api::control::sla::{OTHER, Reason};
@@ -26,6 +26,9 @@ pub struct Figures {
     /// How long a gap may have been that could not be measured. A frame stores it behind its record.
     #[serde(skip)]
     pub possible_gap_ms: u64,
+    /// The most packets in any one minute. Only sums of minutes have it, and a frame stores it behind the gaps.
+    #[serde(skip)]
+    pub busiest_minute: u64,
 }
 
 impl Figures {
@@ -40,6 +43,7 @@ impl Figures {
         self.skew_us = self.skew_us.max(other.skew_us);
         self.longest_gap_ms = self.longest_gap_ms.max(other.longest_gap_ms);
         self.possible_gap_ms = self.possible_gap_ms.max(other.possible_gap_ms);
+        self.busiest_minute = self.busiest_minute.max(other.busiest_minute);
     }
 }
 
@@ -62,11 +66,14 @@ impl Minutes {
         self.0.values().map(|bits| u64::from(bits.count_ones())).sum()
     }
 
-    pub fn spans(&self) -> Vec<Range<i64>> {
-        let minutes = self.0.iter().flat_map(|(word, bits)| {
+    pub fn iter(&self) -> impl Iterator<Item = i64> {
+        self.0.iter().flat_map(|(word, bits)| {
             (0..64).filter(move |bit| bits >> bit & 1 == 1).map(move |bit| word << 6 | bit)
-        });
-        Vec::from_iter(minutes)
+        })
+    }
+
+    pub fn spans(&self) -> Vec<Range<i64>> {
+        Vec::from_iter(self.iter())
             .chunk_by(|a, b| a + 1 == *b)
             .map(|run| run[0]..run[0] + run.len() as i64)
             .collect()
@@ -113,14 +120,21 @@ impl Totals {
         named(&mut self.sites, site).lacking.entry(reason).or_default().extend([minute]);
     }
 
-    /// Adds all of `other`, or what bears on `only` one site.
-    pub fn merge(&mut self, other: &Self, only: Option<&str>) {
-        for (name, site) in
-            other.sites.iter().filter(|(name, _)| name.is_empty() || only.is_none_or(|it| it == *name))
+    /// Adds all of `other`, or what bears on `only` some sites.
+    pub fn merge(&mut self, other: Self, only: Option<&BTreeSet<&str>>) {
+        for (name, site) in other
+            .sites
+            .into_iter()
+            .filter(|(name, _)| name.is_empty() || only.is_none_or(|it| it.contains(name.as_str())))
         {
-            site.classes.iter().for_each(|(class, figures)| self.add(name, class, figures));
+            for (class, mut figures) in site.classes {
+                if figures.busiest_minute == 0 {
+                    figures.busiest_minute = figures.packets + figures.unknown_packets;
+                }
+                self.add(&name, &class, &figures);
+            }
             for (&reason, minutes) in &site.lacking {
-                named(&mut self.sites, name).lacking.entry(reason).or_default().merge(minutes);
+                named(&mut self.sites, &name).lacking.entry(reason).or_default().merge(minutes);
             }
         }
     }

@@ -1,4 +1,4 @@
-//! What the far end has reported of a path, for `neap why`, and which site a destination is in, for `neap sla`.
+//! What the far end has reported of a path, for `neap why`.
 
 use neap_api::control::Delivery;
 use neap_core::{NodeId, PathId, Time};
@@ -27,20 +27,5 @@ impl View<'_> {
             }
         });
         views.collect()
-    }
-
-    /// The site that the text names, or that of the node or address which it names.
-    pub(super) fn site(&self, text: &str) -> Result<String, String> {
-        let sites = || {
-            self.cx
-                .router
-                .records()
-                .filter_map(|(_, record)| record.site.as_ref())
-                .filter(|it| !it.is_empty())
-        };
-        match sites().find(|it| *it == text).or_else(|| sites().find(|it| it.eq_ignore_ascii_case(text))) {
-            Some(site) => Ok(site.clone()),
-            None => self.find(text).map(|(node, _)| self.sla.far_ends.site(self.cx, node)),
-        }
     }
 }

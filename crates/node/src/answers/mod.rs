@@ -15,6 +15,7 @@ mod status;
 mod tenants;
 mod underlay;
 mod view;
+mod whereabouts;
 mod why;
 
 pub use self::census::CensusClients;

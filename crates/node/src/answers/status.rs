@@ -38,6 +38,9 @@ impl View<'_> {
             Request::Site { destination } => {
                 self.site(destination.trim()).map_or_else(Answer::refused, Answer::Site)
             }
+            Request::Whereabouts { destination } => {
+                self.whereabouts(now, destination.trim()).map_or_else(Answer::refused, Answer::Whereabouts)
+            }
             Request::History(_)
             | Request::Sla(_)
             | Request::SlaSeries

@@ -3,43 +3,42 @@
 //! The host soon refuses packets for a node or network that is lost, and the daemon then sees none. Without this list,
 //! such a time would pass for an idle one.
 
-use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::ops::Range;
 
 use ipnet::IpNet;
+use jiff::SignedDuration;
 use neap_core::{NodeId, Span, Time};
-use neap_packet::Change;
 use neap_packet::blocks::FarEnd;
+use neap_packet::{Change, FORGET_AFTER};
 
+use super::networks::{IDLE_AFTER, MOST_SAVED, Networks};
+use super::sla::date;
 use crate::context::Context;
 use crate::prefixes::Prefixes;
-use crate::saved::Update;
+use crate::saved::{FarPlace, FarUse, SavedFarEnds, Update};
 
-/// A node that has a route is taken off the list when it has had no traffic for this long.
-const IDLE_AFTER: Span = Span::secs(24 * 3600);
+/// A former site is remembered for as long as its figures are kept.
+const FORMER_KEPT_FOR: SignedDuration = SignedDuration::from_hours(36 * 24);
+const MOST_FORMER: usize = 8192;
 /// A shorter loss of a route is a repair or a restart, and does not make its node count as lost.
 const BRIDGED_FOR: Span = Span::secs(3);
 /// The host hands over a lost node's packets for at least this long, so all of those are counted.
 const HANDED_OVER_FOR: Span = Span::millis(9500);
-/// A poll has been sent and answered within this time of a route's return.
-const STEADY_AFTER: Span = Span::secs(18);
 /// A node's prefixes may lead to it again a little later than its route returns.
 const PREFIXES_RETURN_WITHIN: Span = Span::secs(3);
 
 #[derive(Default)]
 struct Used {
+    name: String,
     site: String,
     last: Time,
-    /// The classes that this run has sent there.
     classes: BTreeSet<String>,
     /// As in [`FarEnd`].
     unrouted: Option<Range<Time>>,
-    /// The networks that it has withdrawn for now, each with the address of a flow that was going there, if any was.
-    withdrawn: BTreeMap<IpNet, Option<IpAddr>>,
-    /// The last time in which no node served one of those addresses. That ends at [`Time::NEVER`] while it lasts.
-    stranded: Option<Range<Time>>,
+    /// Other nodes have served all its networks in use since its route went.
+    is_replaced: bool,
+    networks: Networks,
 }
 
 fn lasting_since(time: Option<&Range<Time>>) -> Option<Time> {
@@ -51,13 +50,25 @@ impl Used {
         lasting_since(self.unrouted.as_ref())
     }
 
-    fn stranded_at(&self) -> Option<Time> {
-        lasting_since(self.stranded.as_ref())
+    fn place(&self, cx: &Context, now: Time, node: NodeId) -> FarPlace {
+        let (name, site, networks) =
+            (self.name.clone(), self.site.clone(), self.networks.prefixes().collect());
+        FarPlace { id: node.0, name, site, networks, until: date(cx, now, self.last) }
     }
 }
 
+#[derive(Default)]
 pub struct FarEnds {
     used: BTreeMap<NodeId, Used>,
+    /// By id, name and site.
+    former: BTreeMap<(u16, String, String), FarPlace>,
+    /// The last time in which each of the other nodes had no route.
+    unused: BTreeMap<NodeId, Range<Time>>,
+    /// The start of a daemon that follows another. Guards may have refused packets for any node since then.
+    guarded_since: Option<Time>,
+    /// The sites of the nodes whose traffic was first seen as a long outage ended, each with that outage.
+    pub revealed: Vec<(String, Range<Time>)>,
+    next_search: Time,
     is_saved: bool,
     /// The forwarding plane has the prefixes of those that are lost.
     is_published: bool,
@@ -66,24 +77,38 @@ pub struct FarEnds {
 }
 
 impl FarEnds {
-    /// Takes [`Saved::far_sites`](crate::saved::Saved::far_sites).
-    pub fn new(now: Time, sites: BTreeMap<String, String>) -> Self {
-        let used = sites.into_iter().filter_map(|(id, site)| {
-            Some((
-                NodeId(id.parse().ok()?),
-                Used { site, last: now, unrouted: Some(now..Time::NEVER), ..Used::default() },
-            ))
+    pub fn new(now: Time, saved: SavedFarEnds, follows_a_run: bool) -> Self {
+        let SavedFarEnds { far_sites, mut far_uses, former_far_ends } = saved;
+        let used = far_sites.into_iter().filter_map(|(id, site)| {
+            let FarUse { name, classes, networks } = far_uses.remove(&id).unwrap_or_default();
+            let unrouted = Some(now..Time::NEVER);
+            let mut used = Used { name, site, last: now, classes, unrouted, ..Used::default() };
+            networks.into_iter().for_each(|(prefix, address)| _ = used.networks.note(now, prefix, address));
+            Some((NodeId(id.parse().ok()?), used))
         });
-        Self { used: used.collect(), is_saved: true, is_published: false, has_returned_nodes: false }
+        let guarded_since = follows_a_run.then_some(now);
+        let mut far_ends = Self { used: used.collect(), guarded_since, ..Self::default() };
+        former_far_ends.into_iter().for_each(|place| far_ends.remember(place));
+        Self { is_saved: true, ..far_ends }
     }
 
-    pub fn get(&self, cx: &Context, now: Time, node: NodeId) -> FarEnd {
-        let unrouted = self.used.get(&node).and_then(|it| it.unrouted.clone());
-        // Version 0.3.0 ignores polls, and neither sends nor relays a token. Nothing else loses polls on a steady route.
-        let seems_old = cx.router.ignores_polls(node)
-            && unrouted.as_ref().is_none_or(|it| now - it.end > STEADY_AFTER)
-            && cx.router.record(node).is_some_and(|it| it.roles.is_none_or(|roles| roles.token.is_none()));
-        FarEnd { unrouted, seems_old }
+    fn remember(&mut self, mut place: FarPlace) {
+        let key = (place.id, place.name.clone(), place.site.clone());
+        let earlier = self.former.remove(&key).into_iter().flat_map(|it| it.networks);
+        place.networks = place.networks.into_iter().chain(earlier).take(2 * MOST_SAVED).collect();
+        self.former.insert(key, place);
+        self.is_saved = false;
+    }
+
+    /// Where all traffic has counted whose figures may still be kept.
+    pub fn places(&self, cx: &Context, now: Time) -> Vec<FarPlace> {
+        let present =
+            self.used.iter().map(|(&node, it)| FarPlace { until: cx.wall, ..it.place(cx, now, node) });
+        self.former.values().cloned().chain(present).collect()
+    }
+
+    pub fn get(&self, node: NodeId) -> FarEnd {
+        FarEnd { unrouted: self.used.get(&node).and_then(|it| it.unrouted.clone()) }
     }
 
     /// A node without a site is a site of its own.
@@ -96,36 +121,57 @@ impl FarEnds {
     }
 
     /// Gives the node's site.
-    pub fn note_traffic(&mut self, cx: &Context, now: Time, node: NodeId) -> String {
-        let site = self.site(cx, node);
+    pub fn note_traffic(&mut self, cx: &Context, now: Time, node: NodeId, class: &str) -> String {
+        let (site, name) = (self.site(cx, node), cx.router.record(node).map(|it| &it.name));
+        match self.used.get(&node) {
+            Some(used) if used.site == site && name.is_none_or(|it| *it == used.name) => {}
+            Some(used) => self.remember(used.place(cx, now, node)),
+            None => {
+                let has_just_ended = |it: &Range<Time>| it.end <= now && now - it.end < FORGET_AFTER;
+                let outage = self.unused.remove(&node).filter(has_just_ended);
+                let long = outage.filter(|it| it.end - it.start > HANDED_OVER_FOR);
+                self.revealed.extend(long.map(|it| (site.clone(), it)));
+            }
+        }
         let used = self.used.entry(node).or_default();
-        self.is_saved &= used.site == site;
         used.site.clone_from(&site);
+        name.inspect(|name| used.name.clone_from(name));
         used.last = now;
+        if !used.classes.contains(class) {
+            used.classes.insert(class.into());
+            self.is_saved = false;
+        }
         self.reach_changed(cx, now, node);
         site
     }
 
-    pub fn note_class(&mut self, node: NodeId, class: &str) {
-        if let Some(used) = self.used.get_mut(&node).filter(|it| !it.classes.contains(class)) {
-            used.classes.insert(class.into());
-        }
-    }
-
     pub fn reach_changed(&mut self, cx: &Context, now: Time, node: NodeId) {
-        let Some(used) = self.used.get_mut(&node) else { return };
-        match (used.lost_at(), cx.routed.contains(&node)) {
-            (None, false) => used.unrouted = Some(now..Time::NEVER),
+        let is_routed = cx.routed.contains(&node);
+        let Some(used) = self.used.get_mut(&node) else {
+            let lost_at = self.unused.get(&node).map(|it| it.start).or(self.guarded_since).unwrap_or(now);
+            self.unused.insert(node, if is_routed { lost_at..now } else { now..Time::NEVER });
+            return;
+        };
+        match (used.lost_at(), is_routed) {
+            (None, false) => (used.unrouted, used.is_replaced) = (Some(now..Time::NEVER), false),
             (Some(lost_at), true) => used.unrouted = Some(lost_at..now),
             _ => return,
         }
         self.is_published = false;
     }
 
+    /// The operator has said that these prefixes are retired.
+    pub fn forget(&mut self, prefixes: &[IpNet]) {
+        for used in self.used.values_mut() {
+            prefixes.iter().for_each(|&prefix| self.is_saved &= !used.networks.forget(prefix));
+        }
+    }
+
     /// Call it before the forwarding plane gets a table without the routes that have gone.
     pub fn publish(&mut self, cx: &Context, now: Time, prefixes: &Prefixes, changes: &[(IpNet, Change)]) {
-        if changes.iter().any(|it| it.1 == Change::Suspended) {
-            self.follow_withdrawals(cx, now, prefixes);
+        if changes.iter().any(|it| matches!(it.1, Change::Suspended | Change::Gone)) {
+            self.next_search = now;
+            self.follow_networks(cx, now, prefixes);
         }
         if !std::mem::replace(&mut self.is_published, true) {
             let lost = self.used.iter().filter(|(_, it)| {
@@ -139,27 +185,22 @@ impl FarEnds {
         }
     }
 
-    /// Notes the networks that were withdrawn while in use. It searches the flows only if there is a new one.
-    pub fn follow_withdrawals(&mut self, cx: &Context, now: Time, prefixes: &Prefixes) {
-        let directory = prefixes.directory();
-        let targets = LazyCell::new(|| {
-            let flows =
-                cx.plane.traffic.remembered_flows(now, |node, _| !directory.suspended(node).is_empty());
-            BTreeSet::from_iter(
-                flows.iter().map(|(flow, headers, _)| (flow.dest, headers.outer_addresses()[1])),
-            )
-        });
+    /// Notes which networks are in use, and whether they are served. It searches the flows often enough to miss none.
+    pub fn follow_networks(&mut self, cx: &Context, now: Time, prefixes: &Prefixes) {
+        if now >= self.next_search && !self.used.is_empty() {
+            self.next_search = now + FORGET_AFTER * 3 / 4;
+            let table = &cx.plane.snapshot.load().prefixes;
+            for (flow, headers, _) in cx.plane.traffic.remembered_flows(now, |_, _| true) {
+                let address = headers.outer_addresses()[1];
+                if let Some((used, prefix)) = self.used.get_mut(&flow.dest).zip(table.prefix_of(address)) {
+                    self.is_saved &= !used.networks.note(now, prefix, address);
+                }
+            }
+        }
         for (&node, used) in &mut self.used {
-            let target =
-                |it: IpNet| Some(targets.range((node, it.network())..=(node, it.broadcast())).next()?.1);
-            let known = |&it: &IpNet| (it, used.withdrawn.get(&it).copied().unwrap_or_else(|| target(it)));
-            used.withdrawn = directory.suspended(node).iter().map(known).collect();
-            let is_stranded =
-                used.withdrawn.values().flatten().any(|&it| directory.table().lookup(it).is_none());
-            match (used.stranded_at(), is_stranded) {
-                (None, true) => used.stranded = Some(now..Time::NEVER),
-                (Some(since), false) => used.stranded = Some(since..now),
-                _ => {}
+            self.is_saved &= !used.networks.follow(now, node, prefixes.directory());
+            if used.lost_at().is_some() {
+                used.is_replaced = used.networks.are_served();
             }
         }
     }
@@ -171,33 +212,48 @@ impl FarEnds {
             outage.as_ref().filter(|it| it.end > time.start).map(|it| it.end.min(time.end) - it.start)
         };
         self.used.values().filter_map(move |it| {
-            let unrouted = length(&it.unrouted).filter(|&it| it > HANDED_OVER_FOR);
-            Some((&*it.site, &it.classes, unrouted.max(length(&it.stranded))?))
+            let unrouted = length(&it.unrouted).filter(|&length| length > HANDED_OVER_FOR && !it.is_replaced);
+            Some((&*it.site, &it.classes, unrouted.max(length(&it.networks.stranded))?))
         })
     }
 
-    /// The sites of the nodes that are lost, or that have withdrawn a network in use.
+    /// The sites of the nodes that are lost with nobody in their place, or that have withdrawn a network in use.
     pub fn unreachable(&self, now: Time) -> impl Iterator<Item = &str> {
-        self.used
-            .values()
-            .filter(move |it| {
-                it.stranded_at().is_some() || it.lost_at().is_some_and(|at| now - at > BRIDGED_FOR)
-            })
-            .map(|it| &*it.site)
+        let is_lost =
+            move |it: &Used| !it.is_replaced && it.lost_at().is_some_and(|at| now - at > BRIDGED_FOR);
+        let is_stranded = |it: &Used| lasting_since(it.networks.stranded.as_ref()).is_some();
+        self.used.values().filter(move |it| is_lost(it) || is_stranded(it)).map(|it| &*it.site)
     }
 
     /// Drops the nodes that are idle, or that the operator has had forgotten.
     pub fn tidy(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes) {
-        let before = self.used.len();
-        self.used.retain(|node, it| match it.lost_at() {
-            Some(_) => prefixes.known_nodes().contains_key(node),
-            None => now - it.last < IDLE_AFTER,
-        });
-        self.is_published &= self.used.len() == before && !self.has_returned_nodes;
-        if !std::mem::replace(&mut self.is_saved, true) || self.used.len() < before {
-            cx.out.update(Update::FarSites(
-                self.used.iter().map(|(node, it)| (node.to_string(), it.site.clone())).collect(),
-            ));
+        let gone = Vec::from_iter(self.used.extract_if(.., |node, it| match it.lost_at() {
+            Some(_) if !it.is_replaced => !prefixes.known_nodes().contains_key(node),
+            _ => now - it.last >= IDLE_AFTER,
+        }));
+        self.is_published &= gone.is_empty() && !self.has_returned_nodes;
+        gone.into_iter().for_each(|(node, it)| self.remember(it.place(cx, now, node)));
+        if !std::mem::replace(&mut self.is_saved, true) {
+            let mut ends = Vec::from_iter(self.former.values().map(|it| it.until));
+            ends.sort_unstable();
+            let crowded_out = ends.into_iter().nth_back(MOST_FORMER);
+            self.former.retain(|_, it| {
+                Some(it.until) > crowded_out && cx.wall.duration_since(it.until) < FORMER_KEPT_FOR
+            });
+            cx.out.update(Update::FarEnds(self.to_save()));
+        }
+    }
+
+    fn to_save(&self) -> SavedFarEnds {
+        let uses = |it: &Used| FarUse {
+            name: it.name.clone(),
+            classes: it.classes.clone(),
+            networks: it.networks.to_save(),
+        };
+        SavedFarEnds {
+            far_sites: self.used.iter().map(|(node, it)| (node.to_string(), it.site.clone())).collect(),
+            far_uses: self.used.iter().map(|(node, it)| (node.to_string(), uses(it))).collect(),
+            former_far_ends: self.former.values().cloned().collect(),
         }
     }
 }

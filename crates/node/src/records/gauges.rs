@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use jiff::SignedDuration;
+use neap_api::control::DataCounters;
 use neap_api::control::history::{Entry, Event};
 use neap_api::control::reading::{HostReading, TunnelReading};
 use neap_api::control::sla::Reason;
@@ -29,7 +30,7 @@ pub struct Gauges {
     /// The packets that the host had taken from its device or given to it.
     through_device: u64,
     /// The device outlives a daemon, so its count is `None` until it has been read once.
-    device_drops: Option<u64>,
+    pub device_drops: Option<u64>,
     other_drops: u64,
     /// Why packets may have fared worse in the device than their stamps show.
     pub troubles: BTreeSet<Reason>,
@@ -54,13 +55,54 @@ fn fullness(usage: Usage) -> Option<f64> {
     (measured && capacity > 0.0).then(|| rounded(offered / capacity))
 }
 
+/// The packets that the host has dropped to somebody's harm. Every counter is named, so that a new one must be judged.
+fn harmful_drops(totals: &DataCounters) -> u64 {
+    let &DataCounters {
+        overload_drops,
+        stale_drops,
+        send_drops,
+        guard_drops,
+        no_transit_drops,
+        not_ours_drops,
+        source_drops,
+        tenant_drops,
+        session_drops,
+        nested_drops,
+        device_errors,
+        // These cost no packet.
+        originated: _,
+        relayed: _,
+        delivered: _,
+        eliminated: _,
+        copy_drops: _,
+        // Stray packets and traceroutes end so all the time. If real traffic does, its ingress notes the loss.
+        no_route_drops: _,
+        ttl_drops: _,
+        link_local_drops: _,
+        // If these were a peer's data, the reading of its tunnel has them as lost.
+        congestion_drops: _,
+        malformed_drops: _,
+        stranger_drops: _,
+        unauthentic_drops: _,
+        replay_drops: _,
+        checksum_drops: _,
+        piece_drops: _,
+        pace_drops: _,
+        lost_in_tunnels: _,
+        // The kernel is asked for these.
+        device_drops: _,
+    } = totals;
+    let refused = guard_drops + no_transit_drops + not_ours_drops + source_drops + tenant_drops;
+    refused + overload_drops + stale_drops + send_drops + session_drops + nested_drops + device_errors
+}
+
 impl Gauges {
-    pub fn new(now: Time) -> Self {
+    pub fn new(now: Time, device_drops: Option<u64>) -> Self {
         Self {
             read: now,
             tunnels: BTreeMap::new(),
             through_device: 0,
-            device_drops: None,
+            device_drops,
             other_drops: 0,
             troubles: BTreeSet::new(),
         }
@@ -142,16 +184,7 @@ impl Gauges {
 
     fn read_host(&mut self, seen: Observed<'_>, carries_traffic: bool, is_drained: bool) -> HostReading {
         let totals = seen.plane.totals.read();
-        // Stray packets and traceroutes find no route or run out of TTL all the time, and a lost route has its own entry.
-        let other_drops = seen.plane.socket_drops()
-            + totals.overload_drops
-            + totals.stale_drops
-            + totals.send_drops
-            + totals.guard_drops
-            + totals.no_transit_drops
-            + totals.not_ours_drops
-            + totals.source_drops
-            + totals.device_errors;
+        let other_drops = seen.plane.socket_drops() + harmful_drops(&totals);
         let mut dropped = other_drops.saturating_sub(std::mem::replace(&mut self.other_drops, other_drops));
         // The device drops nothing unless it is in use, so an idle node reads no file.
         let through_device =

@@ -3,6 +3,7 @@
 mod event_log;
 mod far_ends;
 mod gauges;
+mod networks;
 mod observed;
 mod overloads;
 mod recent;
@@ -38,11 +39,12 @@ pub struct Records {
 }
 
 impl Records {
-    pub fn new(cx: &Context, now: Time, peers: &Peers) -> Self {
+    /// `device_drops` is the device's count when the last run handed it over.
+    pub fn new(cx: &Context, now: Time, peers: &Peers, device_drops: Option<u64>) -> Self {
         Self {
             log: EventLog::default(),
             recorder: Recorder::new(Observed::new(cx, now, peers)),
-            gauges: Gauges::new(now),
+            gauges: Gauges::new(now, device_drops),
             recent: Recent::default(),
         }
     }
@@ -140,6 +142,10 @@ impl Records {
     /// What may have befallen packets in the device since the last call, unmeasured.
     pub fn take_host_troubles(&mut self) -> BTreeSet<Reason> {
         std::mem::take(&mut self.gauges.troubles)
+    }
+
+    pub fn device_drops(&self) -> Option<u64> {
+        self.gauges.device_drops
     }
 
     pub fn history_refused(&mut self, batch: Vec<Draft>) {

@@ -13,6 +13,8 @@ use super::far_ends::FarEnds;
 use crate::context::Context;
 use crate::interface::Output;
 use crate::prefixes::Prefixes;
+use crate::restart::Handover;
+use crate::saved::SavedFarEnds;
 
 const UPDATE_EVERY: Span = Span::secs(1);
 /// A daemon that takes longer than this from one update to the next has been paused.
@@ -21,6 +23,12 @@ const LEAST_CLOCK_STEP: SignedDuration = SignedDuration::from_secs(1);
 /// A skew is worth telling if it is over this, and over a twentieth of the delay.
 const LEAST_SKEW: Span = Span::millis(1);
 const LATEST_KEPT_FOR: Span = Span::secs(60);
+/// Of an outage that shows only afterwards, so many of the last minutes are marked.
+const REVEALED_MINUTES: u64 = 6;
+/// An outage that seems to have begun this soon after the start may have begun in the last run.
+const RESUMED_WITHIN: Span = Span::secs(5);
+/// A shorter gap is only the unevenness of a flow.
+const LEAST_OUTAGE: Span = Span::millis(10);
 
 /// The outcomes of one class on one path that were settled last.
 pub struct Latest {
@@ -36,18 +44,28 @@ pub struct Sla {
     pub latest: BTreeMap<(NodeId, StreamId, String), Latest>,
     /// Both clocks at the last update.
     updated: (Time, Timestamp),
+    /// How long any outage may have lasted by the last update, and by the end of the last run.
+    pub open_gap: Span,
+    inherited_gap: Span,
 }
 
 fn duration(span: Span) -> SignedDuration {
     SignedDuration::from_micros(span.0.cast_signed())
 }
 
+/// What the wall clock showed `at` an earlier time.
+pub(super) fn date(cx: &Context, now: Time, at: Time) -> Timestamp {
+    cx.wall.checked_sub(duration(now - at)).unwrap_or(cx.wall)
+}
+
 fn reasons(outcome: &Outcome) -> impl Iterator<Item = Reason> {
-    let unknown = outcome.unknown.map(|(_, why)| match why {
-        Unknown::NoReport => Reason::NoReport,
-        Unknown::Uncounted(Uncounted::Restart) => Reason::Restart,
-        Unknown::Uncounted(Uncounted::NoRoom) => Reason::TooMany,
-        Unknown::Uncounted(Uncounted::OldRelay) => Reason::OldVersion,
+    let unknown = outcome.unknown.and_then(|(_, why)| match why {
+        Unknown::NoReport => Some(Reason::NoReport),
+        Unknown::Uncounted(Uncounted::Restart) => Some(Reason::Restart),
+        Unknown::Uncounted(Uncounted::NoRoom) => Some(Reason::TooMany),
+        Unknown::Uncounted(Uncounted::OldRelay) => Some(Reason::OldVersion),
+        // The records are whole, and only the sender knows what it meant.
+        Unknown::Expired => None,
     });
     let is_untimed = outcome.delays.packets() < (outcome.packets - outcome.lost).into();
     is_untimed.then_some(Reason::ClocksUnsteady).into_iter().chain(unknown)
@@ -67,17 +85,38 @@ fn figures(outcome: &Outcome) -> Figures {
         longest_gap_ms: outcome.longest_gap.0 / 1000,
         possible_gap_ms: outcome.possible_gap.0 / 1000,
         delays: outcome.delays.clone(),
+        busiest_minute: 0,
     }
 }
 
 impl Sla {
-    pub fn new(cx: &mut Context, now: Time, far_sites: BTreeMap<String, String>) -> Self {
+    /// `has_inherited` says that the host had routes or guards of the overlay already.
+    pub fn new(
+        cx: &mut Context,
+        now: Time,
+        saved: SavedFarEnds,
+        has_inherited: bool,
+        handover: Option<&Handover>,
+    ) -> Self {
         let blocks = &cx.plane.traffic.blocks;
         blocks.clock.restart(now);
         blocks.clock.set(now, cx.router.clock_shift(), cx.wall.as_microsecond());
         blocks.arrived.start(now);
-        cx.out.push(Output::Sla(Update { time: cx.wall, ..Update::default() }));
-        Self { far_ends: FarEnds::new(now, far_sites), latest: BTreeMap::new(), updated: (now, cx.wall) }
+        let follows_a_run = has_inherited || !saved.far_sites.is_empty();
+        let mut update = Update { time: cx.wall, ..Update::default() };
+        // Only a handover proves that the packets since the last run are all waiting to be counted.
+        match handover {
+            Some(handover) => update.watched = (now - Time(handover.written_us)).min(PAUSED_AFTER),
+            None => update.lacking.extend(follows_a_run.then_some((cx.wall, None, Reason::Refused))),
+        }
+        cx.out.push(Output::Sla(update));
+        Self {
+            far_ends: FarEnds::new(now, saved, follows_a_run),
+            latest: BTreeMap::new(),
+            updated: (now, cx.wall),
+            open_gap: Span::ZERO,
+            inherited_gap: Span(handover.map_or(0, |it| it.open_gap_us)),
+        }
     }
 
     /// Gives the forwarding plane the clocks, and says whether an [update](Self::update) is due.
@@ -89,7 +128,7 @@ impl Sla {
     /// The host's `troubles` since the last update bear on all sites.
     pub fn update(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes, troubles: BTreeSet<Reason>) {
         let ((then, wall_then), time) = (std::mem::replace(&mut self.updated, (now, cx.wall)), cx.wall);
-        let date = |at: Time| time.checked_sub(duration(now - at)).unwrap_or(time);
+        let date = |at: Time| date(cx, now, at);
         let watched = if now - then > PAUSED_AFTER { Span::ZERO } else { now - then };
         let mut update = Update { time, watched, ..Update::default() };
         if (time.duration_since(wall_then) - duration(now - then)).abs() >= LEAST_CLOCK_STEP {
@@ -98,34 +137,62 @@ impl Sla {
         for reason in troubles {
             update.lacking.extend([date(then), time].map(|at| (at, None, reason)));
         }
-        let (outcomes, awaited) =
-            cx.plane.traffic.blocks.sent.settle(now, |dest| self.far_ends.get(cx, now, dest));
+        let [mut outcomes, mut awaited] =
+            cx.plane.traffic.blocks.sent.settle(now, |dest| self.far_ends.get(dest));
+        for (_, it) in outcomes.iter_mut().chain(&mut awaited) {
+            it.possible_gap = self.with_last_run(cx, it.period.end, it.possible_gap.max(it.longest_gap));
+        }
         for (dest, outcome) in outcomes {
-            let site = self.far_ends.note_traffic(cx, now, dest);
-            let class =
-                cx.plane.traffic.classes.name_by_number(outcome.class).unwrap_or_else(|| OTHER.into());
-            let sent = date(outcome.period.start + (outcome.period.end - outcome.period.start) / 2);
-            self.far_ends.note_class(dest, &class);
+            let (sent, site, class, figures) = self.label(cx, now, dest, &outcome);
             self.note_latest(now, (dest, &class), &outcome);
             update.lacking.extend(reasons(&outcome).map(|reason| (sent, Some(site.clone()), reason)));
-            update.figures.push((sent, site, class, figures(&outcome)));
+            update.figures.push((sent, site, class, figures));
         }
-        for (dest, since) in awaited {
-            let earliest = update.awaited.entry(self.far_ends.note_traffic(cx, now, dest)).or_insert(time);
-            *earliest = date(since).min(*earliest);
+        update.unreported = awaited.iter().map(|(dest, it)| self.label(cx, now, *dest, it)).collect();
+        for ((_, site, ..), (_, outcome)) in update.unreported.iter().zip(&awaited) {
+            let earliest = update.awaited.entry(site.clone()).or_insert(time);
+            *earliest = date(outcome.period.start).min(*earliest);
         }
-        self.far_ends.follow_withdrawals(cx, now, prefixes);
+        self.open_gap = awaited.iter().map(|(_, it)| it.possible_gap).max().unwrap_or_default();
+        for (site, outage) in self.far_ends.revealed.drain(..) {
+            let minutes =
+                (0..REVEALED_MINUTES).map(|it| Time(outage.end.0.saturating_sub(Span::secs(60 * it).0)));
+            let times = minutes.map(|at| date(at.max(outage.start)));
+            update.lacking.extend(times.map(|at| (at, Some(site.clone()), Reason::Refused)));
+        }
+        self.far_ends.follow_networks(cx, now, prefixes);
         update.lacking.extend(
             self.far_ends.unreachable(now).map(|site| (time, Some(site.into()), Reason::Unreachable)),
         );
         for (site, classes, outage) in self.far_ends.refusals(then..now) {
             update.lacking.push((time, Some(site.into()), Reason::Refused));
+            let outage = self.with_last_run(cx, now, outage);
+            self.open_gap = self.open_gap.max(outage);
             let figures = Figures { possible_gap_ms: outage.0 / 1000, ..Figures::default() };
             update.figures.extend(classes.iter().map(|it| (time, site.into(), it.clone(), figures.clone())));
         }
         self.far_ends.tidy(cx, now, prefixes);
         self.latest.retain(|_, it| now - it.period.end < LATEST_KEPT_FOR);
         cx.out.push(Output::Sla(update));
+    }
+
+    fn label(
+        &mut self,
+        cx: &Context,
+        now: Time,
+        dest: NodeId,
+        outcome: &Outcome,
+    ) -> (Timestamp, String, String, Figures) {
+        let class = cx.plane.traffic.classes.name_by_number(outcome.class).unwrap_or_else(|| OTHER.into());
+        let site = self.far_ends.note_traffic(cx, now, dest, &class);
+        let sent = date(cx, now, outcome.period.start + (outcome.period.end - outcome.period.start) / 2);
+        (sent, site, class, figures(outcome))
+    }
+
+    /// How long an outage of this length that `ended` then may have been, with its part in the last run.
+    fn with_last_run(&self, cx: &Context, ended: Time, gap: Span) -> Span {
+        let may_be_inherited = gap > LEAST_OUTAGE && ended - cx.started < gap + RESUMED_WITHIN;
+        if may_be_inherited { gap + self.inherited_gap } else { gap }
     }
 
     fn note_latest(&mut self, now: Time, (dest, class): (NodeId, &str), outcome: &Outcome) {

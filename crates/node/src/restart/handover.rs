@@ -54,6 +54,9 @@ pub struct Handover {
     pub was_catching_up: bool,
     /// The names of the peers that were up, if the daemon followed a policy.
     pub peers_up: BTreeSet<String>,
+    /// The device's count of drops as last read, and how long an outage that was not yet measured may have lasted.
+    pub device_drops: Option<u64>,
+    pub open_gap_us: u64,
     /// See [`neap_core::Router::memento`].
     #[serde(skip)]
     pub memento: Vec<u8>,

@@ -2,6 +2,7 @@
 //!
 //! Each field has one owner among the node's parts, which takes it at the start and sends an [`Update`] when it changes.
 
+mod far_ends;
 mod peers;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use neap_core::NodeId;
 use neap_packet::{Guards, Holding, Owner, SavedAnycast};
 use serde::{Deserialize, Serialize};
 
+pub use self::far_ends::{FarPlace, FarUse, SavedFarEnds};
 pub use self::peers::{KnownPath, KnownPeer, SavedPeers};
 pub(crate) use self::peers::{TunnelFaults, identities};
 
@@ -35,9 +37,8 @@ pub struct Saved {
     /// Which node has which of the connections that enter here for each anycast address.
     pub anycast: BTreeMap<IpAddr, SavedAnycast>,
     pub reached: Reached,
-    /// By id, the site of each node that this one has lately sent its own traffic to.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub far_sites: BTreeMap<String, String>,
+    #[serde(flatten)]
+    pub far_ends: SavedFarEnds,
 }
 
 /// A new value for one field of [`Saved`], or for one of its nodes.
@@ -49,7 +50,7 @@ pub enum Update {
     Chosen(BTreeMap<IpNet, u16>),
     Anycast(BTreeMap<IpAddr, SavedAnycast>),
     Reached(Reached),
-    FarSites(BTreeMap<String, String>),
+    FarEnds(SavedFarEnds),
 }
 
 impl Saved {
@@ -69,7 +70,7 @@ impl Saved {
             Update::Chosen(chosen) => self.chosen = chosen,
             Update::Anycast(anycast) => self.anycast = anycast,
             Update::Reached(reached) => self.reached = reached,
-            Update::FarSites(sites) => self.far_sites = sites,
+            Update::FarEnds(far_ends) => self.far_ends = far_ends,
         }
     }
 }

@@ -1,5 +1,7 @@
 //! The figures of `neap sla`, beside what a game's two ends saw for themselves.
 
+mod unseen;
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -29,6 +31,7 @@ fn line_after(
     network.configure(3, "site = 'lon'");
     network[1].config += "[[class]]\nname = 'games'\nmatch = [{ protocol = 'udp', ports = ['5000'] }]\n";
     network.keep_state(1);
+    network[1].sla_dir = Some(tempfile::tempdir().unwrap());
     configure(&mut network);
     network.start_all();
     network.run_for(Span::secs(30));
@@ -56,7 +59,7 @@ fn unsynchronise(network: &mut Network) {
 /// It leaves out the minute in which the daemons started.
 fn ask(network: &Network, destination: &str) -> Sla {
     let since = Some(jiff::Timestamp::from_second(1_800_001_020).unwrap());
-    let site_of = |it: &str| network[1].read(network.now, &Request::Site { destination: it.into() });
+    let site_of = |it: &str| network[1].read(network.now, &Request::Whereabouts { destination: it.into() });
     match network[1].sla.answer(&Query { destination: Some(destination.into()), since, until: None }, site_of)
     {
         Answer::Sla(sla) => sla,
@@ -282,7 +285,6 @@ fn set_withdrawn(network: &mut Network, is_withdrawn: bool) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart forgets")]
 fn a_withdrawn_network_stays_lacking_after_a_restart() {
     let (mut network, _) = line_to_a_network();
     set_withdrawn(&mut network, true);
@@ -290,7 +292,7 @@ fn a_withdrawn_network_stays_lacking_after_a_restart() {
     assert_eq!(network.status(1).lost_destinations, 1);
     network.restart(1);
     network.run_for(Span::secs(20));
-    assert_eq!(network.status(1).lost_destinations, 1, "known issue: a restart forgets what was in use");
+    assert_eq!(network.status(1).lost_destinations, 1);
 }
 
 #[test]
@@ -310,7 +312,6 @@ fn one_flows_outage_is_a_gap_beside_another_flow_of_its_class() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: packets with a low TTL")]
 fn packets_with_a_low_ttl_are_counted() {
     let (mut network, game) = line();
     finish(&mut network, game);
@@ -318,7 +319,7 @@ fn packets_with_a_low_ttl_are_counted() {
     network.run_for(Span::secs(1));
     let (row, _) = finish(&mut network, game);
     let counted = (row.packets + row.unknown_packets) as usize;
-    assert_eq!(counted, network[game].sent.len(), "known issue: packets with a low TTL are left out");
+    assert_eq!(counted, network[game].sent.len());
 }
 
 #[test]
@@ -410,16 +411,16 @@ fn a_tunnel_that_has_always_been_longer_one_way_is_measured() {
 }
 
 #[test]
-fn a_relay_or_a_far_end_of_the_old_version_is_named_and_loses_nothing() {
-    let changes: [(_, _, fn(&mut Datagram)); 2] = [(2, 3, strip_label), (3, 2, remove_receipts)];
-    for (from, to, change) in changes {
+fn an_old_relay_or_a_far_end_that_never_reports_is_named_and_loses_nothing() {
+    let changes: [(_, _, fn(&mut Datagram), _); 2] =
+        [(2, 3, strip_label, Reason::OldVersion), (3, 2, remove_receipts, Reason::NoReport)];
+    for (from, to, change, reason) in changes {
         let (mut network, game) = line_with(|network| network.wire(from, to).alter(change));
+        network[game].next = Time::NEVER;
+        network.run_for(Span::secs(60));
         let (row, lacking) = finish(&mut network, game);
         assert_eq!((row.loss, row.p99_ms, row.longest_gap_ms), (None, None, None));
-        assert_eq!(
-            (row.unknown_packets, lacking),
-            (network[game].sent.len() as u64, vec![Reason::OldVersion])
-        );
+        assert_eq!((row.unknown_packets, lacking), (network[game].sent.len() as u64, vec![reason]));
     }
 }
 

@@ -8,12 +8,13 @@ use neap_core::{BlockId, Span, Time};
 use crate::Stamp;
 
 /// It divides a minute, and is a little shorter than 256 ticks.
-const BLOCK: Span = Span::secs(2);
+pub(super) const BLOCK: Span = Span::secs(2);
 /// A stamp counts in units of 2^5 µs, and a tick is 2^8 of those.
 const UNIT_BITS: u32 = 5;
 pub(super) const TICK: Span = Span(1 << UNIT_BITS << 8);
 /// A packet may have been read this many ticks before its block began.
 const EARLY_TICKS: u8 = 6;
+pub(super) const DATED_WITHIN: Span = Span(TICK.0 * EARLY_TICKS as u64);
 /// A virtual clock that moves by more than this at once begins a new block, or the block's ticks would be misdated.
 const JUMP: Span = Span::millis(4);
 /// Blocks follow the wall clock's even seconds to within this.
@@ -46,10 +47,8 @@ pub(super) const fn tick(stamped: u32) -> u8 {
 impl Period {
     /// Each tick with about its time, in order.
     pub fn ticks(self) -> impl Iterator<Item = (u8, Time)> {
-        let (first, from) = (
-            self.first_tick.wrapping_sub(EARLY_TICKS),
-            self.from.0.saturating_sub(TICK.0 * u64::from(EARLY_TICKS)),
-        );
+        let (first, from) =
+            (self.first_tick.wrapping_sub(EARLY_TICKS), self.from.0.saturating_sub(DATED_WITHIN.0));
         (0..=u8::MAX).map(move |index| (first.wrapping_add(index), Time(from) + TICK * index.into()))
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use neap_core::{Span, Time};
 
 /// A sender that is silent for no longer than this has not paused.
-const STEADY: Span = Span::millis(130);
+pub(super) const STEADY: Span = Span::millis(130);
 /// Nor has one that keeps to its own rhythm, if that is no slower than this.
 pub(super) const SLOWEST: Span = Span::millis(1100);
 /// A packet that is this much slower than the one before has interrupted its stream.
@@ -32,6 +32,8 @@ impl Gaps {
         let retries = self.outage.filter(|_| is_lost).map_or(Span::ZERO, |outage| SLOWEST + outage * 2);
         let counted = match unrouted {
             _ if silence <= (rhythm * 5 / 4).clamp(STEADY, SLOWEST).max(retries) => Some(silence),
+            // A sender of any speed has not paused if it has kept the same time twice in a row.
+            _ if (rhythm * 3 / 4..=rhythm * 5 / 4).contains(&silence) => Some(silence),
             Some(unrouted) if unrouted.contains(&last) && sent - unrouted.end <= SLOWEST => Some(silence),
             _ => None,
         };
@@ -43,6 +45,11 @@ impl Gaps {
             None if is_lost => self.outage.replace(Span::ZERO),
             _ => Some(self.outage.take()? + counted.unwrap_or_default()),
         }
+    }
+
+    /// Says that the present outage, if there is one, began so much earlier.
+    pub fn lengthen(&mut self, by: Span) {
+        self.outage = self.outage.map(|it| it + by);
     }
 
     /// How long the outage has lasted that no packet has ended yet.

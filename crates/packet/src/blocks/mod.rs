@@ -18,4 +18,5 @@ pub use self::clock::BlockClock;
 pub(crate) use self::sent::Departure;
 pub use self::sent::{FarEnd, Outcome, SentBlocks, Unknown};
 pub use self::shared::Blocks;
+pub(crate) use self::table::key;
 pub(crate) use self::tally::Tally;

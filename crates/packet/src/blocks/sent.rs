@@ -10,24 +10,23 @@ use neap_core::{
 };
 use parking_lot::Mutex;
 
-use super::clock::{Period, TICK, tick};
-use super::gaps::{Gaps, SLOWEST};
-use super::table::{ByStream, Key, Table};
+use super::clock::{BLOCK, DATED_WITHIN, Period, TICK};
+use super::gaps::{Gaps, SLOWEST, STEADY};
+use super::table::{ByStream, Key, MAY_EXPIRE, Table, class_of};
 
 /// By this long after its end, every forwarding thread has counted its part of a block.
 const COUNTED_WITHIN: Span = Span::millis(50);
 /// A packet that has not arrived this long after the end of its block is lost.
 const LOST_AFTER: Span = Span::secs(4);
-/// A block without a report is given up after this long, or sooner if none is to be expected.
+/// A block without a report is given up after this long.
 const AWAITED_FOR: Span = Span::secs(60);
-const AWAITED_FROM_OLD_VERSION: Span = Span::secs(10);
 /// A smaller slip of the clocks is not corrected, since that rounds each delay a second time.
 const LEAST_SLIP_US: u32 = 300;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Departure {
     Stamped(StreamId),
-    /// It had no route.
+    /// It had no route, or this node refused it.
     Dropped,
 }
 
@@ -36,7 +35,9 @@ pub(crate) enum Departure {
 pub(super) struct Departures {
     pub key: Key,
     pub period: Period,
-    pub stamped: u32,
+    pub tick: u8,
+    /// How long they had been in this host.
+    pub waited: Span,
     pub departure: Departure,
 }
 
@@ -45,8 +46,6 @@ pub(super) struct Departures {
 pub struct FarEnd {
     /// The last time in which it had no route. That ends at [`Time::NEVER`] while it lasts.
     pub unrouted: Option<Range<Time>>,
-    /// It runs version 0.3.0, or lies behind a relay that does.
-    pub seems_old: bool,
 }
 
 /// Why it is not known what became of some packets.
@@ -54,6 +53,8 @@ pub struct FarEnd {
 pub enum Unknown {
     NoReport,
     Uncounted(Uncounted),
+    /// They did not arrive, but had so low a TTL that they may not have been meant to.
+    Expired,
 }
 
 /// What became of a block.
@@ -101,6 +102,7 @@ struct Block {
     stamped_ticks: Ticks,
     dropped: u32,
     dropped_ticks: Ticks,
+    longest_wait: Span,
     reported: Option<Box<Reported>>,
 }
 
@@ -176,13 +178,41 @@ impl Block {
             }
             possible = possible.max(unexplained);
         }
-        (certain, possible)
+        (certain, possible.max(self.unmeasured_gap(reported, certain, outages)))
     }
 
-    /// The packets that had no route need no report.
+    /// The longest gap that the block's times could hide.
+    fn unmeasured_gap(&self, reported: Option<&Reported>, measured: Span, outages: &mut Outages) -> Span {
+        // Without clocks, a packet that seems late may be so, or its clock may have jumped.
+        let stall = reported.map(|it| it.report.stall).filter(|&it| it > STEADY).unwrap_or_default();
+        let is_whole = self.dropped == 0 && reported.is_some_and(|it| it.report.survivors.is_none());
+        if is_whole || self.longest_wait <= DATED_WITHIN {
+            return stall;
+        }
+        // The ticks do not reach back to when some of the packets were sent.
+        outages.possible.lengthen(self.longest_wait);
+        let longest = self.longest_wait + BLOCK + measured;
+        stall.max(reported.map_or(longest, |it| it.report.silence.min(longest)))
+    }
+
+    /// What is left of the block if the daemon ends before it is settled.
+    fn if_given_up(&self, class: u16, possible_gap: Span) -> Outcome {
+        let unknown = Some((self.stamped.total() + self.dropped, Unknown::NoReport));
+        let (class, period) = (class_of(class), self.period.from..self.period.until);
+        Outcome { class, period, unknown, possible_gap, ..Outcome::default() }
+    }
+
+    /// The packets that were dropped here need no report.
     fn take_dropped(&mut self, class: u16) -> Outcome {
         let (lost, period) = (std::mem::take(&mut self.dropped), self.period.from..self.period.until);
-        Outcome { class, period, packets: lost, lost, lost_before_repair: lost, ..Outcome::default() }
+        Outcome {
+            class: class_of(class),
+            period,
+            packets: lost,
+            lost,
+            lost_before_repair: lost,
+            ..Outcome::default()
+        }
     }
 
     fn settle(mut self, class: u16, outages: &mut Outages, far: &FarEnd) -> Outcome {
@@ -192,7 +222,6 @@ impl Block {
                 Some(cause) => Err(Unknown::Uncounted(cause)),
                 None => Ok(it),
             },
-            None if far.seems_old => Err(Unknown::Uncounted(Uncounted::OldRelay)),
             None => Err(Unknown::NoReport),
         };
         let (longest_gap, possible_gap) = self.gaps(reported.as_deref().ok(), outages, far);
@@ -206,12 +235,17 @@ impl Block {
             None => (stamped, ByStream(self.stamped.0.clone())),
         };
         let (lost, unarrived) = (stamped.saturating_sub(delivered), stamped.saturating_sub(arrived.total()));
-        // A packet that has only lost its label is missing from its stream, but not from the total.
-        let missing = |it: &StreamCount| it.intact.saturating_sub(arrived.of(it.id)).min(unarrived);
-        outcome.streams = self.stamped.0.iter().map(|it| (it.id, it.intact, missing(it))).collect();
-        outcome.packets += stamped;
-        outcome.lost += lost;
-        outcome.lost_before_repair += lost.max(unarrived);
+        if class & MAY_EXPIRE == 0 {
+            // A packet that has only lost its label is missing from its stream, but not from the total.
+            let missing = |it: &StreamCount| it.intact.saturating_sub(arrived.of(it.id)).min(unarrived);
+            outcome.streams = self.stamped.0.iter().map(|it| (it.id, it.intact, missing(it))).collect();
+            outcome.packets += stamped;
+            outcome.lost += lost;
+            outcome.lost_before_repair += lost.max(unarrived);
+        } else {
+            outcome.packets += stamped - lost;
+            outcome.unknown = (lost > 0).then_some((lost, Unknown::Expired));
+        }
         match clocks {
             Some(InStep { skew, slip, .. }) => {
                 let slip = if slip.unsigned_abs() < LEAST_SLIP_US { 0 } else { i64::from(slip) };
@@ -237,7 +271,7 @@ impl SentBlocks {
     }
 
     pub(super) fn add(&self, run: Departures, packets: u32) {
-        let Departures { key, period, stamped, departure } = run;
+        let Departures { key, period, tick, waited, departure } = run;
         let mut shard = self.table.lock(key.0);
         let Outbound { blocks, settled, .. } = match shard.entry(key) {
             Entry::Vacant(_) if !self.table.reserve() => return self.note_uncounted(run, packets),
@@ -246,27 +280,38 @@ impl SentBlocks {
         let index = match blocks.iter().rposition(|it| it.period.number == period.number) {
             Some(index) => index,
             None if Some(period.from) > *settled && self.table.reserve() => {
-                let (stamped, stamped_ticks, dropped, dropped_ticks, reported) = Default::default();
+                let (stamped, stamped_ticks, dropped, dropped_ticks, longest_wait, reported) =
+                    Default::default();
                 let index = blocks.partition_point(|it| it.period.from < period.from);
                 blocks.insert(
                     index,
-                    Block { period, stamped, stamped_ticks, dropped, dropped_ticks, reported },
+                    Block { period, stamped, stamped_ticks, dropped, dropped_ticks, longest_wait, reported },
                 );
                 index
             }
             None => return self.note_uncounted(run, packets),
         };
         let block = &mut blocks[index];
+        block.longest_wait = block.longest_wait.max(waited);
         match departure {
             Departure::Stamped(stream) => {
                 block.stamped.add(stream, packets);
-                block.stamped_ticks.insert(tick(stamped));
+                block.stamped_ticks.insert(tick);
             }
             Departure::Dropped => {
                 block.dropped += packets;
-                block.dropped_ticks.insert(tick(stamped));
+                block.dropped_ticks.insert(tick);
             }
         }
+    }
+
+    /// Those that get packets with a low TTL, which are in no stream.
+    pub(crate) fn low_ttl_destinations(&self) -> Vec<NodeId> {
+        let mut nodes = Vec::new();
+        for shard in self.table.shards() {
+            nodes.extend(shard.keys().filter(|key| key.1 & MAY_EXPIRE != 0).map(|key| key.0));
+        }
+        nodes
     }
 
     /// For [`StreamMeter::block_queries`](neap_core::StreamMeter::block_queries).
@@ -303,22 +348,17 @@ impl SentBlocks {
         }
     }
 
-    /// Takes out the blocks that have their reports, or have waited too long. It also gives, for each destination that
-    /// has any left, when the oldest of those began.
-    pub fn settle(
-        &self,
-        now: Time,
-        far_end: impl Fn(NodeId) -> FarEnd,
-    ) -> (Vec<(NodeId, Outcome)>, BTreeMap<NodeId, Time>) {
-        let (mut outcomes, mut awaited) = (Vec::new(), BTreeMap::new());
+    /// Takes out the blocks that have their reports, or have waited too long. It also gives the outcomes that the
+    /// others will have if the daemon ends now.
+    pub fn settle(&self, now: Time, far_end: impl Fn(NodeId) -> FarEnd) -> [Vec<(NodeId, Outcome)>; 2] {
+        let (mut outcomes, mut awaited) = (Vec::new(), Vec::new());
         let mut dropped = Vec::new();
         for mut shard in self.table.shards() {
             let (entries, settled_before) = (shard.len(), outcomes.len());
             shard.retain(|&(dest, class), Outbound { blocks, settled, outages }| {
                 let far = far_end(dest);
-                let patience = if far.seems_old { AWAITED_FROM_OLD_VERSION } else { AWAITED_FOR };
                 let is_done = |it: &mut Block| {
-                    now - it.period.until >= if it.awaits_report() { patience } else { COUNTED_WITHIN }
+                    now - it.period.until >= if it.awaits_report() { AWAITED_FOR } else { COUNTED_WITHIN }
                 };
                 while let Some(block) = blocks.pop_front_if(is_done) {
                     *settled = Some(block.period.from);
@@ -329,6 +369,11 @@ impl SentBlocks {
                     outcome.longest_gap = outcome.longest_gap.max(unended.unwrap_or_default());
                     let possible = most.filter(|_| most != least);
                     outcome.possible_gap = outcome.possible_gap.max(possible.unwrap_or_default());
+                    // A gap that lateness cannot explain may be one of packets that were meant to expire.
+                    if class & MAY_EXPIRE != 0 && outcome.longest_gap > outcome.worst + STEADY {
+                        outcome.possible_gap =
+                            outcome.possible_gap.max(std::mem::take(&mut outcome.longest_gap));
+                    }
                     outcomes.push((dest, outcome));
                 }
                 // A dead node's last report is awaited for a minute, which must not hide the loss that is certain.
@@ -343,8 +388,8 @@ impl SentBlocks {
                     }
                 }
                 if let Some(oldest) = blocks.front() {
-                    let since = awaited.entry(dest).or_insert(Time::NEVER);
-                    *since = oldest.period.from.min(*since);
+                    let gap = outages.possible.unended().unwrap_or_default() + (now - oldest.period.from);
+                    awaited.extend(blocks.iter().map(|it| (dest, it.if_given_up(class, gap))));
                 }
                 let resumable = far.unrouted.filter(|_| outages.certain.unended().is_some()).map(|it| it.end);
                 !blocks.is_empty() || resumable.max(*settled).is_some_and(|last| now - last < AWAITED_FOR)
@@ -359,6 +404,6 @@ impl SentBlocks {
                 Outcome { class: u16::MAX, period: period.from..period.until, unknown, ..Outcome::default() },
             ));
         }
-        (outcomes, awaited)
+        [outcomes, awaited]
     }
 }

@@ -3,10 +3,14 @@
 use neap_core::{BlockId, NodeId, Span, Time};
 
 use super::arrived::{Arrival, Arrivals};
+use super::clock::{DATED_WITHIN, tick};
 use super::sent::{Departure, Departures};
 use super::shared::Blocks;
 use super::table::Key;
 use crate::Stamp;
+
+/// A stamp's time wraps, so a packet that has waited for longer is stamped as if it had not.
+const LONGEST_WAIT: Span = Span::secs(25);
 
 #[derive(Default)]
 pub(crate) struct Tally {
@@ -15,6 +19,8 @@ pub(crate) struct Tally {
     waited: Span,
     /// When the last run of departures was read and sent.
     last_departure: (Time, Time),
+    /// The time in its stamps.
+    stamped: u32,
     departures: Vec<(Departures, u32)>,
     arrivals: Vec<(Arrivals, u32)>,
     stripped: Vec<(NodeId, Time)>,
@@ -28,17 +34,19 @@ impl Tally {
 
     #[inline]
     pub fn depart(&mut self, blocks: &Blocks, now: Time, key: Key, departure: Departure) -> Stamp {
-        let read = Time(now.0.saturating_sub(self.waited.0));
+        let read = Time(now.0.saturating_sub(self.waited.min(LONGEST_WAIT).0));
         let is_same_time = std::mem::replace(&mut self.last_departure, (read, now)) == (read, now);
         let (run, packets) = match self.departures.last_mut() {
             Some(last) if is_same_time && (last.0.key, last.0.departure) == (key, departure) => last,
             _ => {
-                let (period, stamped) = (blocks.clock.period(now), blocks.clock.stamp(read));
-                self.departures.push_mut((Departures { key, period, stamped, departure }, 0))
+                let (period, waited) = (blocks.clock.period(now), self.waited);
+                self.stamped = blocks.clock.stamp(read);
+                let tick = tick(if waited > DATED_WITHIN { blocks.clock.stamp(now) } else { self.stamped });
+                self.departures.push_mut((Departures { key, period, tick, waited, departure }, 0))
             }
         };
         *packets += 1;
-        Stamp { block: BlockId { class: key.1, number: run.period.number }, sent: run.stamped }
+        Stamp { block: BlockId { class: key.1, number: run.period.number }, sent: self.stamped }
     }
 
     /// Takes a packet that reached the host `at` that time.

@@ -49,6 +49,12 @@ impl Checker {
         self.check(tenants, packet)
     }
 
+    /// Whose the packet is, even if it is refused. It counts nothing.
+    pub fn whose(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Tenancy {
+        self.refresh(tenants);
+        self.rules.tenancy(self.rules.check(packet).unwrap_or_else(|denial| Some(denial.tenant())))
+    }
+
     #[inline(always)]
     fn refresh(&mut self, tenants: &Tenants) {
         if tenants.edition() != self.edition {

@@ -1,11 +1,13 @@
 //! Feeds the counts of [streams](crate::streams) and [blocks](crate::blocks) from the packets that enter and leave the
 //! overlay here, and shows the streams to the core.
 
+use std::collections::BTreeSet;
+
 use neap_core::{FlowId, FlowSent, NodeId, PathLabel, Span, StreamCount, StreamId, Time};
 
 use super::table::Key;
 use super::{Placement, Recorder, Traffic, flow_of};
-use crate::blocks::{Arrival, Departure};
+use crate::blocks::{self, Arrival, Departure};
 use crate::{Dissection, Fate, Header, IpPacket, PrefixTable, Stamp};
 
 /// A packet with a lower TTL may be meant to expire on the way, as those of `traceroute` are. Its loss says nothing.
@@ -16,7 +18,8 @@ const LOW_TTL_EXCUSES: Span = Span::secs(10);
 /// For [`StreamMeter`](neap_core::StreamMeter).
 impl Traffic {
     pub fn destinations(&self) -> Vec<NodeId> {
-        self.ends.sent.nodes()
+        let all = self.ends.sent.nodes().into_iter().chain(self.blocks.sent.low_ttl_destinations());
+        BTreeSet::from_iter(all).into_iter().collect()
     }
 
     pub fn sent_to(&self, dest: NodeId) -> Vec<StreamCount> {
@@ -46,27 +49,31 @@ impl Recorder {
         placed: &Placement<'_>,
         packet: &IpPacket<'_>,
     ) -> (PathLabel, Option<Stamp>) {
-        if packet.ttl() < LEAST_TTL {
+        let may_expire = packet.ttl() < LEAST_TTL;
+        let path = if may_expire { PathLabel::UNKNOWN } else { placed.path.label() };
+        let id = StreamId { path, priority: placed.class.priority() };
+        if may_expire {
             self.traffic.ends.low_ttl_flows.note(now, placed.flow.digest());
-            return (PathLabel::UNKNOWN, None);
-        }
-        let id = StreamId { path: placed.path.label(), priority: placed.class.priority() };
-        if !self.sent.count(now, (placed.dest, id), packet) {
+        } else if !self.sent.count(now, (placed.dest, id), packet) {
             return (id.path, None);
         }
-        let key = (placed.dest, placed.class.number());
+        let key = blocks::key(placed.dest, placed.class, may_expire);
         (id.path, Some(self.blocks.depart(&self.traffic.blocks, now, key, Departure::Stamped(id))))
     }
 
-    /// Counts a packet of the host's that is dropped here for want of a route.
+    /// Counts a packet of the host's that is dropped here.
     #[cold]
     pub(crate) fn count_unsent(&mut self, now: Time, prefixes: &PrefixTable, packet: &IpPacket<'_>) {
         let (blocks, address) = (&self.traffic.blocks, packet.destination());
-        if let Some(dest) = prefixes.lookup(address).or_else(|| blocks.lost_node(address))
-            && let Some(tenancy) = self.check_tenants(packet)
-        {
+        if let Some(dest) = prefixes.lookup(address).or_else(|| blocks.lost_node(address)) {
+            let tenancy = self.checker.whose(&self.traffic.tenants, packet);
             let class = self.place(now, dest, &Dissection::of(packet), tenancy, None).class;
-            self.blocks.depart(&self.traffic.blocks, now, (dest, class.number()), Departure::Dropped);
+            self.blocks.depart(
+                &self.traffic.blocks,
+                now,
+                blocks::key(dest, class, false),
+                Departure::Dropped,
+            );
         }
     }
 

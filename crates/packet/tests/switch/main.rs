@@ -70,7 +70,8 @@ fn the_ingress_starts_the_trail_and_leaves_the_ttl() {
     assert_eq!(switch.ingress(Time(0), view(), &mut udp6(2, 4, 1, 9), &mut seen), Fate::NoRoute);
     assert_eq!(switch.ingress(Time(0), view(), &mut udp6(2, 2, 1, 9), &mut seen), Fate::NoRoute);
     assert_eq!(seen.0.len(), 1);
-    assert_eq!(seen.0[0].1[6..], [&[0, 3, 1, 0, 2][..], &udp6(2, 3, 1, 9)].concat());
+    let stamp = [7, 0x16, 0, 0, 0, 0, 0x80, 0];
+    assert_eq!(seen.0[0].1[6..], [&[0, 3, 1, 0, 2][..], &stamp, &udp6(2, 3, 1, 9)].concat());
 }
 
 #[test]

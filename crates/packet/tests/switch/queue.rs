@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use neap_core::{LinkId, NodeId, Priority, Span, Time, UNHINDERED};
 use neap_packet::{
-    DataPacket, Dissection, FlowQueue, IpPacket, LONGEST_WAIT, Offer, Outgoing, Output, STALE_AFTER, Switch,
+    DataPacket, Dissection, FlowQueue, Header, IpPacket, LONGEST_WAIT, Offer, Outgoing, Output, STALE_AFTER,
+    Switch, Trail, Waypoints,
 };
 
 use crate::common::{udp4, udp6};
@@ -53,12 +54,14 @@ struct Paced(FlowQueue, Time, u8);
 
 impl Output for Paced {
     fn send(&mut self, _: LinkId, packet: &Outgoing<'_>) -> usize {
-        let mut datagram = Vec::new();
-        packet.encode(&mut datagram);
+        // The stamp is left out, so that each packet has the size that its flow says.
+        let (mut datagram, header) = (Vec::new(), Header::basic(packet.header.tag, packet.header.dest));
+        header.encode(Trail::default(), packet.ingress(), Waypoints::NONE, &mut datagram);
+        datagram.extend(packet.inner.bytes());
         self.0.push(
             self.1,
             RATE,
-            Offer::new(NodeId(self.2.into()), Priority::Normal, packet.size(), packet.inner),
+            Offer::new(NodeId(self.2.into()), Priority::Normal, datagram.len(), packet.inner),
             &mut datagram,
         );
         packet.size() + OVERHEAD
@@ -84,7 +87,6 @@ fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Lef
         for flow in flows {
             let count = |at: u64| (at + flow.phase.0) * flow.per_second / 1_000_000;
             for nth in count(now.0 - TICK.0)..count(now.0) {
-                // A packet with so low a hop limit gets no stamp, so each has the size that its flow says.
                 let mut packet = udp6(2, 3, 31, flow.port);
                 packet.push((flow.first)(nth));
                 packet.extend(now.0.to_be_bytes());

@@ -113,9 +113,15 @@ pub struct Machine {
     pub key_work_count: usize,
     pub clock: HostClock,
     pub sla: neap_history::sla::Store,
+    /// With this, each daemon finds only the figures that the last one has written there.
+    pub sla_dir: Option<tempfile::TempDir>,
+    /// All of the daemon's threads stand still.
+    pub is_stalled: bool,
     pub change_log: String,
     /// What the history was told, but for changes of routes.
     pub events: Vec<Event>,
+    /// The readings that showed a trouble.
+    pub troubles: Vec<Event>,
     pub io: Arc<Memory>,
     pub answers: BTreeMap<ClientId, Answer>,
     /// The kernel's routes for the overlay's prefixes, and until when each leads into the device. After that it is a guard.
@@ -144,8 +150,11 @@ impl Machine {
             key_work_count: 0,
             clock: HostClock::default(),
             sla: neap_history::sla::Store::new(None),
+            sla_dir: None,
+            is_stalled: false,
             change_log: String::new(),
             events: Vec::new(),
+            troubles: Vec::new(),
             io: Memory::new(),
             answers: BTreeMap::new(),
             routes: BTreeMap::new(),
@@ -243,6 +252,9 @@ impl Machine {
         self.io = if is_kept { self.io.restart() } else { Memory::new() };
         self.io.set_time(now.time);
         self.disk.latest = self.disk.read();
+        if let Some(dir) = &self.sla_dir {
+            self.sla = neap_history::sla::Store::new(Some(dir.path().into()));
+        }
         let stored = self.disk.policy.as_ref().and_then(|text| Policy::parse("policy".as_ref(), text).ok());
         let settings = Settings::new(self.file(), stored);
         let (host, inbox) = (self.host(settings.in_force.clone()), Arc::<Inbox>::default());
@@ -304,7 +316,7 @@ impl Machine {
     }
 
     pub fn due(&self) -> Time {
-        match &self.daemon {
+        match self.daemon.as_ref().filter(|_| !self.is_stalled) {
             None => Time::NEVER,
             Some(daemon) if daemon.inbox.is_urgent.load(Relaxed) => Time(0),
             Some(daemon) => self.clock.reaches(
@@ -318,6 +330,9 @@ impl Machine {
     }
 
     pub fn step(&mut self, now: Now) {
+        if self.is_stalled {
+            return;
+        }
         let now = self.clock.both_at(now);
         let Some(Daemon { node, plane, inbox, next_sweep, key_work, .. }) = &mut self.daemon else { return };
         self.io.step(plane);
@@ -379,11 +394,16 @@ impl Machine {
                         _ => None,
                     }));
                 }
+                Output::Readings(host, tunnels) => {
+                    let events = tunnels.into_iter().chain([host]).map(|it| it.event);
+                    self.troubles.extend(events.filter(Event::is_trouble));
+                }
                 Output::CheckPolicy(packed) => {
                     let outcome = self.adopt_policy(now, &packed);
                     self.give(now, Input::PolicyChecked(outcome));
                 }
                 Output::Exit(handover) => {
+                    self.sla.save(true);
                     self.handover = Some(handover);
                     self.kill(now.time);
                 }

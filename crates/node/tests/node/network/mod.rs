@@ -261,6 +261,12 @@ impl Network {
         self.run_for(START_TAKES);
     }
 
+    pub fn stall(&mut self, node: usize, span: Span) {
+        self[node].is_stalled = true;
+        self.run_for(span);
+        self[node].is_stalled = false;
+    }
+
     pub fn restart(&mut self, node: usize) {
         self.stop(node);
         self.start(node);

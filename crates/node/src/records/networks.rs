@@ -1,0 +1,85 @@
+//! The prefixes of one far node that this one has sent traffic to, and when no node has served them.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::ops::Range;
+
+use ipnet::IpNet;
+use neap_core::{NodeId, Span, Time};
+use neap_packet::{Directory, PrefixTable, is_default};
+
+/// A node or network that is served is no longer in use when it has had no traffic for this long.
+pub(super) const IDLE_AFTER: Span = Span::secs(24 * 3600);
+/// One that has left the overlay may have been retired on purpose, so it is missed for only this long.
+const MISSED_FOR: Span = Span::secs(3600);
+/// The state file has at most so many of a node's networks.
+pub(super) const MOST_SAVED: usize = 64;
+
+struct Network {
+    /// One of the addresses that the traffic went to.
+    address: IpAddr,
+    last: Time,
+    is_served: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Networks {
+    used: BTreeMap<IpNet, Network>,
+    /// The last time in which the host refused one of them whether or not its node had a route. That ends at
+    /// [`Time::NEVER`] while it lasts.
+    pub stranded: Option<Range<Time>>,
+}
+
+/// An exit does not stand in for a network that has gone.
+fn is_served(table: &PrefixTable, prefix: IpNet, address: IpAddr) -> bool {
+    table.lookup(address).is_some()
+        && (is_default(prefix) || !table.prefix_of(address).is_some_and(is_default))
+}
+
+impl Networks {
+    /// Says whether the prefix is new.
+    pub fn note(&mut self, now: Time, prefix: IpNet, address: IpAddr) -> bool {
+        self.used.insert(prefix, Network { address, last: now, is_served: false }).is_none()
+    }
+
+    /// Looks at who serves each of the `node`'s networks now. Says whether what is saved of them has changed.
+    pub fn follow(&mut self, now: Time, node: NodeId, directory: &Directory) -> bool {
+        let (before, mut is_stranded) = (self.used.len(), false);
+        self.used.retain(|&prefix, it| {
+            it.is_served = is_served(directory.table(), prefix, it.address);
+            let is_withdrawn =
+                !it.is_served && directory.has_record(node) && !directory.may_serve(node, prefix);
+            let is_kept = match it.is_served {
+                true => now - it.last < IDLE_AFTER,
+                false => directory.remembers(prefix) || now - it.last < MISSED_FOR,
+            };
+            is_stranded |= is_kept && is_withdrawn;
+            is_kept
+        });
+        match (self.stranded.as_mut().filter(|it| it.end == Time::NEVER), is_stranded) {
+            (None, true) => self.stranded = Some(now..Time::NEVER),
+            (Some(stranded), false) => stranded.end = now,
+            _ => return self.used.len() < before,
+        }
+        true
+    }
+
+    /// Whether traffic can go on to all that it went to, if need be by other nodes.
+    pub fn are_served(&self) -> bool {
+        !self.used.is_empty() && self.used.values().all(|it| it.is_served)
+    }
+
+    pub fn forget(&mut self, prefix: IpNet) -> bool {
+        self.used.remove(&prefix).is_some()
+    }
+
+    pub fn prefixes(&self) -> impl Iterator<Item = IpNet> {
+        self.used.keys().copied()
+    }
+
+    /// Those that no node serves come first.
+    pub fn to_save(&self) -> BTreeMap<IpNet, IpAddr> {
+        let those = |is_served| self.used.iter().filter(move |(_, it)| it.is_served == is_served);
+        those(false).chain(those(true)).take(MOST_SAVED).map(|(&prefix, it)| (prefix, it.address)).collect()
+    }
+}

@@ -1,0 +1,42 @@
+//! What the node remembers of the nodes that it has sent its own traffic to.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SavedFarEnds {
+    /// By id, the site of each node that has had traffic lately.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub far_sites: BTreeMap<String, String>,
+    /// By id, the rest of what is known of those.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub far_uses: BTreeMap<String, FarUse>,
+    /// The oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub former_far_ends: Vec<FarPlace>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FarUse {
+    pub name: String,
+    pub classes: BTreeSet<String>,
+    /// Its prefixes that have had traffic, each with one of the addresses that it went to.
+    pub networks: BTreeMap<IpNet, IpAddr>,
+}
+
+/// The site that the traffic to a node and its networks has counted under.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FarPlace {
+    pub id: u16,
+    pub name: String,
+    pub site: String,
+    pub networks: BTreeSet<IpNet>,
+    pub until: Timestamp,
+}

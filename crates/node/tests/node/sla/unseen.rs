@@ -1,0 +1,201 @@
+//! Loss that the blocks alone do not show: the sender's own faults, refusals, and far ends that change.
+
+use super::*;
+
+/// The game has gone on into a second minute.
+fn settled_line() -> (Network, StreamId) {
+    let (mut network, game) = line_to_a_network();
+    network.run_for(Span::secs(40));
+    (network, game)
+}
+
+#[test]
+fn a_crash_of_the_sender_gives_no_figure_that_is_too_low() {
+    for (down_ms, loses_its_disk) in
+        [300, 2000, 8000, 100_000].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut network, game) = settled_line();
+        network.crash(1);
+        network.run_for(Span::millis(down_ms));
+        if loses_its_disk {
+            (network[1].disk.file, network[1].sla_dir) = (None, Some(tempfile::tempdir().unwrap()));
+        }
+        network.start(1);
+        network.run_for(Span::secs(20));
+        let (row, _) = finish(&mut network, game);
+        assert_right_or_unknown(&network, game, &row);
+    }
+}
+
+#[test]
+fn loss_that_is_unreported_when_the_sender_restarts_is_not_left_out() {
+    let (mut network, game) = settled_line();
+    network.wire(2, 3).drop_if(is_data);
+    network.run_for(Span::secs(2));
+    network.restart(1);
+    network.run_for(Span::secs(7));
+    network.wire(2, 3).drop_if(|_| false);
+    network.run_for(Span::secs(20));
+    let (row, _) = finish(&mut network, game);
+    assert_right_or_unknown(&network, game, &row);
+    assert_eq!(row.packets + row.unknown_packets, network[game].sent.len() as u64);
+}
+
+#[test]
+fn a_stall_of_the_sender_gives_no_figure_that_is_too_low() {
+    for stall_ms in [80, 250, 700, 1500, 3000, 8000, 40_000] {
+        let (mut network, game) = settled_line();
+        network.stall(1, Span::millis(stall_ms));
+        network.run_for(Span::secs(20));
+        let (row, _) = finish(&mut network, game);
+        assert_right_or_unknown(&network, game, &row);
+    }
+}
+
+#[test]
+fn the_wait_for_a_stalled_sender_is_part_of_the_delay() {
+    let (mut network, game) = line();
+    network.stall(1, Span::millis(300));
+    network.run_for(Span::secs(5));
+    let (row, _) = finish(&mut network, game);
+    assert!(row.worst_ms.is_some_and(|it| (240.0..=330.0).contains(&it)), "{row:?}");
+    assert_right_or_unknown(&network, game, &row);
+}
+
+/// Has a node run with one part of its configuration replaced.
+pub fn slip(network: &mut Network, node: usize, [right, wrong]: [&str; 2], span: Span) {
+    let config = network[node].config.clone();
+    network[node].config = config.replacen(right, wrong, 1);
+    assert_ne!(network[node].config, config);
+    network.reload(node);
+    network.run_for(span);
+    network[node].config = config;
+    network.reload(node);
+}
+
+pub const UNANNOUNCED: [&str; 2] = ["announce = ['10.5.0.0/24']", ""];
+pub const NOT_ALLOWED: [&str; 2] = ["", "may_announce = { by_id = ['10.9.0.0/16', 'fd00:9::/64'] }\n"];
+pub const OTHER_TENANT: [&str; 2] = ["", "tenant = [{ name = 'acme', prefixes = ['10.5.0.0/24'] }]\n"];
+
+#[test]
+fn a_network_that_a_slip_refuses_gives_no_figure_that_is_too_low() {
+    for (node, change) in
+        [(3, UNANNOUNCED), (1, NOT_ALLOWED), (1, OTHER_TENANT), (2, OTHER_TENANT), (3, OTHER_TENANT)]
+    {
+        for lasts_ms in [300, 10_000, 100_000] {
+            let (mut network, game) = settled_line();
+            slip(&mut network, node, change, Span::millis(lasts_ms));
+            network.run_for(Span::secs(20));
+            let (row, _) = finish(&mut network, game);
+            assert!(lost(&network, game) > lasts_ms / 40, "{change:?} at {node} lost nothing");
+            assert_right_or_unknown(&network, game, &row);
+            assert!(row.loss.is_some() || change != OTHER_TENANT, "{row:?}");
+        }
+    }
+}
+
+#[test]
+fn a_network_that_is_seldom_used_is_lacking_while_it_is_refused() {
+    let (mut network, game) = settled_line();
+    network[game].every = Span::secs(40);
+    network.run_for(Span::secs(70));
+    slip(&mut network, 3, UNANNOUNCED, Span::secs(30));
+    assert!(finish(&mut network, game).1.contains(&Reason::Refused));
+}
+
+#[test]
+fn a_flow_that_begins_while_its_far_end_is_long_dead_is_not_called_lossless() {
+    let (mut network, game) = line_after(
+        |_| {},
+        |network| {
+            network.crash(3);
+            network.run_for(Span::secs(60));
+        },
+    );
+    network.start(3);
+    network.run_for(Span::secs(20));
+    let (row, _) = finish(&mut network, game);
+    assert_right_or_unknown(&network, game, &row);
+}
+
+#[test]
+fn a_dead_gateway_whose_network_another_serves_leaves_its_sites_loss_known() {
+    let (mut network, game) = line_with(|network| {
+        network.configure(2, "site = 'lon'");
+        [2, 3].into_iter().for_each(|it| network.configure(it, "announce = ['10.5.0.0/24']"));
+        network.plug((1, "to3"), (3, "to1"));
+    });
+    network[game].next = Time::NEVER;
+    network.stop(1);
+    network[1].disk.file = None;
+    network.start(1);
+    network.run_for(Span::secs(70));
+    (network[game].address, network[game].next) = ("10.5.0.1".parse().unwrap(), network.now);
+    network.run_for(Span::secs(20));
+    assert_eq!(network.server_of(1, "10.5.0.1"), 3);
+    network.crash(3);
+    network.run_for(Span::secs(240));
+    let Sla { lacking, .. } = ask(&network, "lon");
+    assert!(
+        lacking.iter().all(|it| ![Reason::Refused, Reason::Unreachable].contains(&it.reason)),
+        "{lacking:?}"
+    );
+}
+
+#[test]
+fn a_node_keeps_its_figures_when_its_site_name_or_network_changes() {
+    let (mut network, game) = settled_line();
+    cut_for(&mut network, Span::secs(1));
+    network.run_for(Span::secs(15));
+    network[3].config = network[3].config.replace("'lon'", "'ams'").replace("node3", "renamed");
+    network.reload(3);
+    network.run_for(Span::secs(15));
+    network[game].next = Time::NEVER;
+    network.run_for(Span::secs(15));
+    network[3].config = network[3].config.replace(UNANNOUNCED[0], "");
+    network.configure(2, UNANNOUNCED[0]);
+    [2, 3].into_iter().for_each(|it| network.reload(it));
+    for is_dead in [false, true] {
+        if is_dead {
+            network.crash(3);
+            network.restart(1);
+        }
+        network.run_for(Span::secs(15));
+        for destination in ["3", "node3", "renamed", "10.9.0.3", "10.5.0.1"] {
+            let told: u64 = ask(&network, destination).rows.iter().map(|it| it.lost).sum();
+            assert_eq!(told, lost(&network, game), "{destination}");
+        }
+    }
+}
+
+#[test]
+fn a_sparse_flows_outage_is_a_gap() {
+    let (mut network, game) = line();
+    network[game].every = Span::secs(5);
+    network.run_for(Span::secs(32));
+    network.wire(2, 3).drop_if(is_data);
+    network.run_for(Span::secs(15));
+    network.wire(2, 3).drop_if(|_| false);
+    network.run_for(Span::secs(20));
+    let (row, _) = finish(&mut network, game);
+    assert_gap(&network, game, &row);
+}
+
+#[test]
+fn a_far_end_that_does_not_report_has_no_loss_beside_a_short_cut() {
+    let (mut network, game) = line_with(|network| network.wire(2, 3).alter(strip_label));
+    cut_for(&mut network, Span::secs(2));
+    network.run_for(Span::secs(30));
+    let (row, _) = finish(&mut network, game);
+    assert_right_or_unknown(&network, game, &row);
+}
+
+#[test]
+fn packets_that_tenants_refuse_are_a_trouble_of_that_host() {
+    for node in 1..=3 {
+        let (mut network, _) = settled_line();
+        network[node].troubles.clear();
+        slip(&mut network, node, OTHER_TENANT, Span::secs(3));
+        assert!(!network[node].troubles.is_empty(), "node {node} read no trouble");
+    }
+}
