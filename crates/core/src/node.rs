@@ -155,17 +155,6 @@ impl Node<'_> {
         self.scratch.typical
     }
 
-    /// The rate that this node sends to its next hop for `dest`, both its own traffic and what it relays. It
-    /// includes the traffic for the other leaves whose routes follow the same group's.
-    pub fn vector_rate(&mut self, dest: NodeId) -> Rate {
-        let Some(link) = self.routes.table.next_hop(dest) else { return 0.0 };
-        self.senders(link)
-            .iter()
-            .filter(|it| !it.repair && self.routes.share_route(dest, it.dest))
-            .map(|it| it.rate)
-            .sum()
-    }
-
     /// Our flows to `dest`, the heaviest first, each with the path that its next packet will take.
     pub fn flows(&mut self, dest: NodeId) -> Vec<Flow> {
         let (all, detours) = (self.all_flows(), self.routes.table.detours(dest));

@@ -116,7 +116,7 @@ impl Prospect {
         if !settling && !is_urgent && node.routes.has_left(now, dest, best.link, false) {
             ready = ready.max(now + ASK_AGAIN);
         }
-        let idle = node.vector_rate(dest) == 0.0 && !ingress.has_detours(dest);
+        let idle = ingress.passengers(node, dest).is_empty();
         let is_minor = careful && idle && !settling && !is_large;
         if is_minor {
             let due = self.since.max(self.held_until) + turn(node.me(), dest, node.routes.size());

@@ -27,9 +27,11 @@ mod protection;
 mod refusals;
 mod route;
 mod steps;
+mod switch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 pub(crate) use self::context::URGENT;
 use self::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
@@ -42,12 +44,13 @@ pub(crate) use self::protection::answer_copy_poll;
 pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
 use self::steps::links;
+use self::switch::Switch;
 use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
 use crate::node::Node;
 use crate::routes::{Routes, spans_last_resort};
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Receipt, Release};
-use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
+use crate::{DetourView, Flow, Metric, NodeId, PathId, Span, Time};
 
 /// The shortest time between probes of a path. A route with more flows is probed more often, because it gains
 /// new flows more often and needs recent loads to place them.
@@ -93,6 +96,8 @@ pub(crate) struct Ingress {
     pub cx: Context,
     entries: BTreeMap<NodeId, Entry>,
     timers: BTreeSet<(Time, NodeId)>,
+    /// The change of a next hop that each destination is a passenger of.
+    switches: BTreeMap<NodeId, Arc<Switch>>,
     next_comparison: Time,
     traces: BTreeMap<(NodeId, PathId), Trace>,
     monitor: Monitor,
@@ -164,6 +169,13 @@ impl Entry {
             self.unanswered = Some(tunnel);
         }
         taken
+    }
+
+    /// Answers the request that came too late for the negotiation that has just ended, if one did.
+    fn answer_late(&mut self, node: &mut Node<'_>, cx: &mut Context) {
+        if let Some(tunnel) = self.unanswered.take() {
+            self.answer(node, cx, tunnel);
+        }
     }
 
     /// Does the route's work that is due. Returns when more is due, or `None` if the entry is no longer needed.
@@ -242,9 +254,7 @@ impl Entry {
         {
             if !negotiation.step(node, cx, &mut self.route) {
                 self.negotiation = None;
-                if let Some(tunnel) = self.unanswered.take() {
-                    self.answer(node, cx, tunnel);
-                }
+                self.answer_late(node, cx);
             }
         }
         let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline).max(mapped);
@@ -301,6 +311,7 @@ impl Ingress {
             }
             None => drop(self.entries.remove(&dest)),
         }
+        self.decide_switch(node, dest);
     }
 
     /// Tends the route that is most overdue. Returns false if none is due.
@@ -335,19 +346,6 @@ impl Ingress {
                 self.with(node, dest, |entry, _, _| entry.next_refresh = now);
             }
         }
-    }
-
-    /// Starts a negotiation that makes `link` the vector's next hop, if the path through it grants room for
-    /// the traffic.
-    pub fn reroute(&mut self, node: &mut Node<'_>, dest: NodeId, link: LinkId) {
-        self.with(node, dest, |entry, node, cx| {
-            if entry.negotiation.is_none()
-                && entry.route.hold_left(node) == Span::ZERO
-                && !is_worth_waiting(node, cx, dest)
-            {
-                entry.negotiation = Some(Negotiation::begin(node, cx, &entry.route, Some(link)));
-            }
-        });
     }
 
     /// The paths of each route that has detours.

@@ -127,6 +127,13 @@ pub struct Detail {
     pub relay_delay: Span,
 }
 
+impl Claim {
+    /// An ordinary claim, for which nothing under the whole `rate` is of use.
+    pub fn whole(elasticity: Elasticity, rate: Rate, fresh: u64) -> Self {
+        Self { elasticity, pressing: false, hasty: false, rate, least: rate, gain: 0.0, fresh }
+    }
+}
+
 impl Hop {
     /// The report on a link that leads nowhere. `owner` stands in for its far end.
     pub fn dead(owner: NodeId, link: LinkId) -> Self {

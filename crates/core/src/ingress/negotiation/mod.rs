@@ -8,6 +8,7 @@
 //! | `Querying` | probes of the likely ways round the full tunnels | the plan names no unknown tunnel, or traffic is being lost |
 //! | `Offering` | to each full tunnel, what leaving it would cost | each has said how much is to leave |
 //! | `Claiming` | claims for that much, and for any flow that a shorter path can take | nothing more can move |
+//! | `Ready` | nothing. Only a change of the next hop has this stage | the other destinations that share the next hop are ready too |
 //!
 //! Any stage may time out. Then whatever has been secured moves, and the owners ask again for the rest.
 
@@ -25,6 +26,7 @@ pub(super) use self::claims::{MOVE_WITHIN, ROUNDING, fresh};
 use self::offers::Offers;
 use self::survey::Survey;
 use self::vector::Reroute;
+pub(super) use self::vector::vector_rates;
 use super::context::Context;
 use super::holes;
 use super::plan::Planner;
@@ -60,9 +62,25 @@ const MOST_QUERY_ROUNDS: u8 = 3;
 enum Stage {
     Surveying,
     Rerouting,
-    Querying { rounds_left: u8 },
+    Querying {
+        rounds_left: u8,
+    },
     Offering,
     Claiming,
+    Ready,
+    /// It has been ready for as long as its grants allow.
+    Due,
+}
+
+/// How far a negotiation has come with its part in a change of the next hop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Progress {
+    Asking,
+    /// The new path has granted room, and the route's other moves are still being prepared.
+    Granted,
+    Ready,
+    /// It is ready, and its grants are about to lapse.
+    Due,
 }
 
 #[derive(Clone, Debug)]
@@ -152,6 +170,7 @@ impl Negotiation {
     /// When [`Self::step`] is due, which is at once if the stage has all its answers.
     pub fn deadline(&self) -> Time {
         match self.stage {
+            Stage::Ready | Stage::Due => self.timeout,
             Stage::Offering if self.offers.is_waiting() => self.timeout,
             Stage::Claiming if self.claims.is_waiting() => self.timeout.min(self.claims.move_by()),
             _ if !self.awaited.is_empty() || !self.unsurveyed.is_empty() => self.timeout,
@@ -198,7 +217,9 @@ impl Negotiation {
                 self.offers.asked_by = [tunnel].into();
                 self.query_or_offer(node, cx, route, 0);
             }
-            Stage::Offering | Stage::Claiming => return self.offers.waits_for(tunnel),
+            Stage::Offering | Stage::Claiming | Stage::Ready | Stage::Due => {
+                return self.offers.waits_for(tunnel);
+            }
             // The likeliest detour is queried beside the survey, which saves a round trip.
             Stage::Surveying if self.offers.asked_by.insert(tunnel) => {
                 let cost = |step: &Step| {
@@ -231,7 +252,7 @@ impl Negotiation {
     pub fn hear_probe(&mut self, now: Time, path: Option<PathId>, probe: &Probe) {
         self.unsurveyed.retain(|&id| Some(id) != path);
         if self.awaited.remove(&probe.ticket) {
-            self.reroute.iter_mut().for_each(|reroute| reroute.hear(probe));
+            self.reroute.iter_mut().for_each(|reroute| reroute.hear(now, probe));
         }
         self.claims.hear(now, probe);
     }
@@ -257,7 +278,7 @@ impl Negotiation {
                 self.stage = Stage::Rerouting;
             }
             Stage::Rerouting => {
-                self.reroute.take_if(|reroute| !reroute.granted);
+                self.reroute.take_if(|reroute| !reroute.is_granted());
                 let path = self.reroute.as_ref().and_then(|reroute| reroute.path(node.me()));
                 self.survey.paths.extend(path.map(|path| (PathId::VECTOR, path)));
                 self.stage = Stage::Querying { rounds_left: MOST_QUERY_ROUNDS };
@@ -268,14 +289,32 @@ impl Negotiation {
             Stage::Offering => (self.stage, self.claims) = (Stage::Claiming, Claims::begin(node.now)),
             Stage::Claiming => {
                 self.claims.give_back(node, &mut cx.probes, &self.survey);
-                if !self.search_on(node, cx, route) {
-                    self.finish(node, cx, route);
+                if self.search_on(node, cx, route) {
+                    self.timeout = self.timeout.min(self.claims.answered_by(node.now));
+                } else if let Some(reroute) = &self.reroute {
+                    (self.stage, self.timeout) = (Stage::Ready, reroute.move_by().min(self.claims.move_by()));
+                } else {
+                    self.finish(node, cx, route, false);
                     return false;
                 }
-                self.timeout = self.timeout.min(self.claims.answered_by(node.now));
+            }
+            Stage::Ready => self.stage = Stage::Due,
+            Stage::Due => {
+                self.finish(node, cx, route, false);
+                return false;
             }
         }
         true
+    }
+
+    /// `None` unless the negotiation is for a change of the next hop, and has not been refused room for that.
+    pub fn progress(&self) -> Option<Progress> {
+        self.reroute.as_ref().map(|reroute| match self.stage {
+            Stage::Due => Progress::Due,
+            Stage::Ready => Progress::Ready,
+            _ if reroute.is_granted() => Progress::Granted,
+            _ => Progress::Asking,
+        })
     }
 
     fn graph(&self, node: &Node<'_>, cx: &mut Context) -> Arc<Graph> {
@@ -400,7 +439,9 @@ impl Negotiation {
         self.claims.send(node, &mut cx.probes, &self.survey, moves)
     }
 
-    fn finish(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) {
+    /// Moves the flows that have a grant, if the hold allows. Those of a negotiation for a change of the next hop move
+    /// only if that `has_switched`.
+    pub fn finish(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route, has_switched: bool) {
         // A claim leaves out the tunnels that the flow already crosses. If the flow's detour has failed
         // since, it has left those tunnels and has no grant for them.
         self.claims.secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
@@ -408,7 +449,14 @@ impl Negotiation {
         let grown = self.offers.has_grown(node, route);
         let secured = &mut self.claims.secured;
         let changed = match &self.reroute {
-            Some(reroute) => reroute.take(node, route),
+            Some(reroute) if has_switched => {
+                reroute.confirm(node, route);
+                true
+            }
+            Some(reroute) => {
+                reroute.give_back(node, &mut cx.probes);
+                false
+            }
             None if secured.iter().any(|(it, _)| !it.relieves.is_empty()) => {
                 route.begin_spill(node, grown || mended)
             }

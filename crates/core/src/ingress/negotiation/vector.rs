@@ -1,70 +1,91 @@
-//! Before the distance vector takes a better next hop, claims room along the new path for all the traffic
-//! that would follow it.
+//! Before the distance vector takes a better next hop, claims room along the whole new path for all of one
+//! destination's traffic that would follow it.
 
-use super::claims::fresh;
+use std::collections::BTreeMap;
+
+use super::claims::{MOVE_WITHIN, fresh};
 use crate::ingress::probes::{Probes, steps};
 use crate::ingress::route::Route;
 use crate::ingress::steps::links;
 use crate::map::Step;
 use crate::node::Node;
 use crate::wire::{Claim, Elasticity, Hop, Probe, Purpose};
-use crate::{LinkId, NodeId, PathId};
+use crate::{LinkId, NodeId, PathId, Rate, Time};
+
+/// The traffic that a change of the next hop for `dest` would move, both this node's own and what it relays. There
+/// is a rate for each destination that has any, since the leaves whose routes follow one group's all move together.
+pub(in crate::ingress) fn vector_rates(node: &mut Node<'_>, dest: NodeId) -> BTreeMap<NodeId, Rate> {
+    let mut rates = BTreeMap::new();
+    let Some(link) = node.routes.table.next_hop(dest) else { return rates };
+    for sender in node.senders(link).iter() {
+        if !sender.repair && sender.rate > 0.0 && node.routes.share_route(dest, sender.dest) {
+            *rates.entry(sender.dest).or_default() += sender.rate;
+        }
+    }
+    rates
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Reroute {
     dest: NodeId,
-    link: LinkId,
     /// The ticket of the latest probe along the new path.
     pub ticket: u16,
     /// The reports in the latest probe that came back.
     hops: Option<Vec<Hop>>,
-    pub granted: bool,
+    /// As in [`Claim::fresh`].
+    fresh: u64,
+    /// When the grant was heard.
+    granted: Option<Time>,
 }
 
 impl Reroute {
     /// Sends a probe through `link`, to learn which tunnels the path through that next hop crosses.
     pub fn explore(node: &mut Node<'_>, probes: &mut Probes, dest: NodeId, link: LinkId) -> Self {
         let ticket = probes.send(node, (dest, None), vec![link], Purpose::Query(0.0));
-        Self { dest, link, ticket, hops: None, granted: false }
+        Self { dest, ticket, hops: None, fresh: 0, granted: None }
     }
 
-    pub fn hear(&mut self, probe: &Probe) {
+    pub fn hear(&mut self, now: Time, probe: &Probe) {
         if probe.ticket == self.ticket {
-            (self.hops, self.granted) = (Some(probe.hops.clone()), probe.granted() > 0.0);
+            (self.hops, self.granted) = (Some(probe.hops.clone()), (probe.granted() > 0.0).then_some(now));
         }
+    }
+
+    pub fn is_granted(&self) -> bool {
+        self.granted.is_some()
+    }
+
+    pub fn move_by(&self) -> Time {
+        self.granted.map_or(Time::NEVER, |at| at + MOVE_WITHIN)
     }
 
     pub fn path(&self, me: NodeId) -> Option<Vec<Step>> {
         self.hops.as_ref().map(|hops| steps(me, hops))
     }
 
+    fn reserve(&self, rate: Rate) -> Purpose {
+        Purpose::Reserve(Claim { least: rate, ..Claim::whole(Elasticity::Steady, rate.max(1.0), self.fresh) })
+    }
+
     /// Claims room on the tunnels of the new path that the `present` path does not cross. Returns the claim's
     /// ticket, or `None` if the new path is unknown.
     pub fn claim(&mut self, node: &mut Node<'_>, probes: &mut Probes, present: &[Step]) -> Option<u16> {
-        self.granted = false;
-        let (to, rate) = (self.path(node.me())?, node.vector_rate(self.dest));
-        // A group's traffic parts before the last tunnel.
-        let shared = to.len().saturating_sub(node.routes.followed_group(self.dest).is_some().into());
-        let (elasticity, fresh) = (Elasticity::Steady, fresh(present, &to[..shared]));
-        let claim = Claim {
-            elasticity,
-            pressing: false,
-            hasty: false,
-            rate: rate.max(1.0),
-            least: rate,
-            gain: 0.0,
-            fresh,
-        };
-        self.ticket = probes.send(node, (self.dest, None), links(&to), Purpose::Reserve(claim));
+        let to = self.path(node.me())?;
+        let rate = vector_rates(node, self.dest).remove(&self.dest).unwrap_or(0.0);
+        self.fresh = fresh(present, &to);
+        self.ticket = probes.send(node, (self.dest, None), links(&to), self.reserve(rate));
         Some(self.ticket)
     }
 
-    /// Changes the next hop. Returns false if the hold or the feasibility condition has come to forbid that.
-    pub fn take(&self, node: &mut Node<'_>, route: &mut Route) -> bool {
-        let switched = node.routes.switch(node.now, self.dest, self.link);
-        if switched {
-            route.confirm(node, PathId::VECTOR, node.now, self.hops.as_deref().unwrap_or_default());
+    /// Shrinks a grant that will not be used to next to nothing, so that it keeps nobody else out.
+    pub fn give_back(&self, node: &mut Node<'_>, probes: &mut Probes) {
+        if let Some(to) = self.path(node.me()).filter(|_| self.fresh != 0) {
+            probes.send_as(self.ticket, node, (self.dest, None), links(&to), self.reserve(0.0));
         }
-        switched
+    }
+
+    /// Tells the route of its new path. Call it once the next hop has changed.
+    pub fn confirm(&self, node: &mut Node<'_>, route: &mut Route) {
+        route.confirm(node, PathId::VECTOR, node.now, self.hops.as_deref().unwrap_or_default());
     }
 }

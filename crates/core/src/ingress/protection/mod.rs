@@ -250,8 +250,7 @@ impl Protector {
         };
         let request = |(steps, from, elasticity, rate): (Vec<Step>, &Vec<Step>, Elasticity, Rate)| {
             let fresh = fresh(from, &steps);
-            let claim =
-                Claim { elasticity, pressing: false, hasty: false, rate, least: rate, gain: 0.0, fresh };
+            let claim = Claim::whole(elasticity, rate, fresh);
             let ticket = cx.probes.send(node, (dest, None), links(&steps), Purpose::Reserve(claim));
             Request { ticket, steps, claim, granted: None }
         };

@@ -78,6 +78,13 @@ impl Routes {
         one == other || self.followed_group(one).is_some_and(|it| Some(it) == self.followed_group(other))
     }
 
+    /// The destinations that [share](Self::share_route) the route to `dest`, which is among them.
+    pub fn sharing_route(&self, dest: NodeId) -> impl Iterator<Item = NodeId> {
+        let group = self.followed_group(dest).and_then(|id| self.groups.all.get(&id));
+        let members = group.into_iter().flat_map(|it| it.members.keys().copied());
+        members.filter(move |&it| it != dest && self.share_route(dest, it)).chain([dest])
+    }
+
     /// Whether some group lists the node. It is then in the map only of the nodes that ask for it.
     pub fn is_member(&self, node: NodeId) -> bool {
         self.slot(node).is_some_and(|slot| self.dests[slot].member.listings > 0)
