@@ -10,7 +10,7 @@ use super::queues::{queues, repair_rate};
 use super::room::{FILL, REPAIR_FILL};
 use super::{Admission, Watchers};
 use crate::node::Node;
-use crate::wire::{Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
+use crate::wire::{Age, Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
 use crate::{Capabilities, LinkId, Metric, NodeId, Rate, Span, Time};
 
 /// The longest that a claim waits for its link's capacity to be measured. The ingress moves its flows 1.8 s
@@ -147,13 +147,18 @@ impl Admission {
             }
         }
         // Flows that have just followed the vector off this link must not come back to it by a detour, which
-        // would be a flap. An ingress that sends nothing by this node's route has no such flows.
+        // would be a flap. An ingress that sends nothing by this node's route has no such flows, and flows that
+        // have begun since are none.
         let barred = if claim.elasticity == Elasticity::Repair {
             // Repair packets have left no link, but version 0.3.0 would drop them.
             node.routes.table.port(link).is_none_or(|it| !it.capabilities.has(Capabilities::EXTENDED_HEADER))
         } else {
-            node.routes.has_left(now, probe.dest, link, claim.gain == 0.0)
-                && follows_vector(node, probe.ingress, probe.dest)
+            let ago_on_arrival = latest - node.routes.changed(probe.dest) - MEASURED_WITHIN;
+            let would_return = node.routes.has_left(now, probe.dest, link, claim.gain == 0.0)
+                && claim.oldest.is_none_or(|age| age.span() > ago_on_arrival)
+                && follows_vector(node, probe.ingress, probe.dest);
+            claim.left = Age::new(ago_on_arrival).filter(|_| would_return);
+            would_return
         };
         claim.rate = if barred { 0.0 } else { grant };
         for &(queue, usage, _) in &queues {

@@ -16,6 +16,7 @@
 //! move. So the promise of Locality is met within one hold. A new flow starts on the cheapest path that the
 //! route already has, which does not count as a change.
 
+mod baselines;
 mod context;
 mod faults;
 mod holes;
@@ -33,6 +34,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use self::baselines::Baselines;
 pub(crate) use self::context::URGENT;
 use self::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
 use self::monitor::Monitor;
@@ -98,6 +100,7 @@ pub(crate) struct Ingress {
     timers: BTreeSet<(Time, NodeId)>,
     /// The change of a next hop that each destination is a passenger of.
     switches: BTreeMap<NodeId, Arc<Switch>>,
+    baselines: Baselines,
     next_comparison: Time,
     traces: BTreeMap<(NodeId, PathId), Trace>,
     monitor: Monitor,
@@ -302,6 +305,7 @@ impl Ingress {
         self.cx.map.want(node.now, node.routes, dest);
         let entry = self.entries.entry(dest).or_insert_with(new);
         self.timers.remove(&(entry.due, dest));
+        self.baselines.hand_over(node, &mut entry.route);
         entry.route.note_use(node);
         act(entry, node, &mut self.cx);
         match entry.tend(node, &mut self.cx) {
@@ -328,6 +332,7 @@ impl Ingress {
         self.traces.retain(|_, trace| now - trace.at < TRACE_KEEPS * 2);
         if node.routes.law.detours {
             self.monitor.tick(node, &mut self.cx.probes);
+            self.baselines.tick(node);
             self.find_protected(node);
         }
         if now < self.next_comparison || !node.routes.law.detours {

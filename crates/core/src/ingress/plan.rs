@@ -163,9 +163,10 @@ impl<'a> Planner<'a> {
     fn passes(&self, flow: &Flow, tunnel: Tunnel) -> bool {
         let fits = self.reports.get(tunnel).map_or(self.graph.holes.get(&tunnel).copied(), |hop| hop.fits);
         let is_open = || !self.avoids_holes || crosses(&self.paths[&flow.path], tunnel);
-        let is_suspect = self.faults.is_some_and(|faults| faults.bars(flow.id, tunnel));
+        let is_barred = self.faults.is_some_and(|faults| faults.bars(flow.id, tunnel))
+            || self.refusals.would_return(flow, tunnel);
         fits.is_none_or(|fits| flow.largest <= fits && !flow.elastic && is_open())
-            && (!is_suspect || crosses(&self.paths[&flow.path], tunnel))
+            && (!is_barred || crosses(&self.paths[&flow.path], tunnel))
     }
 
     /// Groups the flows that have the same paths to choose from, provided that their rates are equal.

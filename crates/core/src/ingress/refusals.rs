@@ -2,14 +2,14 @@
 //!
 //! The refusing tunnel's report is not enough for that: its rates are rounded, and a later report may give
 //! only a lower bound of the capacity. Each refusal lowers the rate that may be claimed of a tunnel by a
-//! tenth or more, so a negotiation's claims come to an end.
+//! tenth or more, or bars a flow from it, so a negotiation's claims come to an end.
 
 use std::collections::BTreeMap;
 
 use super::context::URGENT;
 use crate::map::{Tunnel, is_longer};
 use crate::wire::Elasticity;
-use crate::{Metric, Rate};
+use crate::{Flow, Metric, Rate, Time};
 
 /// A refusal or a search for one flow also stands for every flow of more than this share of its rate. That
 /// saves a claim or a search for each of many similar flows.
@@ -20,6 +20,8 @@ pub(super) struct Refusals {
     /// The rate of the lightest flow that each tunnel has refused, by the claim's elasticity and whether it was pressing.
     /// For bulk, it is the least worth that has been asked in vain.
     rates: BTreeMap<(Tunnel, Elasticity, bool), Rate>,
+    /// When its owner's route left each tunnel that was refused for that reason. It is open to flows that began later.
+    departures: BTreeMap<Tunnel, Time>,
     /// The length of the first shortcut that was refused although it had room. A node refuses a tunnel in this way when
     /// its own route has just left it, so the path will open within a hold.
     pub deferred: Option<Metric>,
@@ -28,6 +30,15 @@ pub(super) struct Refusals {
 impl Refusals {
     pub fn add(&mut self, tunnel: Tunnel, (elasticity, pressing): (Elasticity, bool), rate: Rate) {
         self.rates.entry((tunnel, elasticity, pressing)).and_modify(|it| *it = it.min(rate)).or_insert(rate);
+    }
+
+    pub fn add_departure(&mut self, tunnel: Tunnel, at: Time) {
+        self.departures.entry(tunnel).and_modify(|it| *it = at.max(*it)).or_insert(at);
+    }
+
+    /// Whether the flow may have been taken off the tunnel by its owner, less than a hold ago.
+    pub fn would_return(&self, flow: &Flow, tunnel: Tunnel) -> bool {
+        self.departures.get(&tunnel).is_some_and(|&at| flow.began <= at)
     }
 
     /// Whether a flow should stay on its `present` path until the deferred one opens, rather than take a `shortcut`. It should

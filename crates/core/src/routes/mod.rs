@@ -107,6 +107,8 @@ pub(crate) struct Routes {
     pub rerouted: SlotSet,
     /// The end of the latest settling window that this node has heard of, for any route.
     pub settling_until: Time,
+    /// When any route last changed its next hop for a mere gain, which starts its hold.
+    pub last_switch: Time,
     /// Something has failed, here or elsewhere, since the router last checked its resting links.
     pub alarmed: bool,
     /// The host is short of processor time, so what repairs nothing waits for a hello.
@@ -171,6 +173,7 @@ impl Routes {
             restless: Vec::new(),
             rerouted: SlotSet::default(),
             settling_until: Time(0),
+            last_switch: Time(0),
             alarmed: false,
             is_late: false,
             losses: Losses::default(),

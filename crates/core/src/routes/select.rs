@@ -74,6 +74,12 @@ impl Routes {
         self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
     }
 
+    /// When the next hop changed, if the route is still on the hold that this started.
+    pub fn switched(&self, now: Time, dest: NodeId) -> Option<Time> {
+        let Dest { changed, hold_until, .. } = self.dests[self.slot(dest)?];
+        (now < hold_until && hold_until == changed + self.law.hold).then_some(changed)
+    }
+
     /// Whether the next hop may change regardless of the hold, and without starting one. It may in the
     /// route's settling window, or if the best link has invited the route.
     pub fn may_settle(&self, now: Time, dest: NodeId) -> bool {
@@ -172,6 +178,8 @@ impl Routes {
             self.dests[slot].settle_until = settle_until.max(invited_until);
             self.dests[slot].mended_until = mended_until.max(invited_until);
             self.dests[slot].hold_until = Time(0);
+        } else {
+            self.last_switch = now;
         }
         (self.dests[slot].changed, self.dests[slot].left, self.dests[slot].next_hop) = (now, None, link);
         if self.dests[slot].is_group() {

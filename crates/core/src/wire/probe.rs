@@ -1,6 +1,6 @@
 //! The probe: a message that travels along a path and back, collects a report on each tunnel, and can reserve room.
 
-use std::num::NonZeroU16;
+use std::num::{NonZeroU8, NonZeroU16};
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{link, list, put_list, put_rate, put_sized_link, rate, sized_link};
@@ -55,6 +55,10 @@ pub struct Claim {
     /// The traffic is being lost, and its route may move again if this proves a mistake. So only a capacity that has
     /// been measured bounds the grant, and the claim waits for no measurement.
     pub hasty: bool,
+    /// For flows that are to leave a full tunnel, at least how long the oldest has run. `None` stands for any age.
+    pub oldest: Option<Age>,
+    /// Set by a node that refuses the claim because its own route left the link so long ago. Younger flows may have it.
+    pub left: Option<Age>,
     /// The rate that is asked for. Each tunnel lowers it to the room that it has, and zero is a refusal.
     pub rate: Rate,
     /// The smallest grant that is of any use. For a bulk flow, it is the least that each tunnel must be worth
@@ -127,10 +131,37 @@ pub struct Detail {
     pub relay_delay: Span,
 }
 
+/// A time of up to about a minute, in whole steps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Age(NonZeroU8);
+
+impl Age {
+    pub const STEP: Span = Span::millis(250);
+
+    /// Rounds down. Returns `None` if the time is under a step, or too long.
+    pub fn new(span: Span) -> Option<Self> {
+        u8::try_from(span.0 / Self::STEP.0).ok().and_then(NonZeroU8::new).map(Self)
+    }
+
+    pub fn span(self) -> Span {
+        Self::STEP * self.0.get().into()
+    }
+}
+
 impl Claim {
     /// An ordinary claim, for which nothing under the whole `rate` is of use.
     pub fn whole(elasticity: Elasticity, rate: Rate, fresh: u64) -> Self {
-        Self { elasticity, pressing: false, hasty: false, rate, least: rate, gain: 0.0, fresh }
+        Self {
+            elasticity,
+            pressing: false,
+            hasty: false,
+            oldest: None,
+            left: None,
+            rate,
+            least: rate,
+            gain: 0.0,
+            fresh,
+        }
     }
 }
 
@@ -280,10 +311,12 @@ impl Probe {
         put_list(out, &self.back, |link, out| out.varint(link.0));
         put_list(out, &self.hops, Hop::encode);
         let steps = self.packet_size.and_then(|size| u8::try_from(size.get().div_ceil(SIZE_STEP)).ok());
-        match self.purpose {
-            Purpose::Reserve(Claim { hasty: true, .. }) => out.extend([steps.unwrap_or(0), HASTY]),
-            _ => out.extend(steps),
+        let mut tail = [steps.unwrap_or(0), 0, 0, 0];
+        if let Purpose::Reserve(Claim { hasty, oldest, left, .. }) = self.purpose {
+            let [oldest, left] = [oldest, left].map(|age| age.map_or(0, |it| it.0.get()));
+            tail[1..].copy_from_slice(&[if hasty { HASTY } else { 0 }, oldest, left]);
         }
+        out.extend(&tail[..tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)]);
     }
 
     /// Returns `None` for a purpose that this version does not know.
@@ -299,6 +332,8 @@ impl Probe {
                     [usize::from(claim / 2 - 2)],
                 pressing: claim % 2 == 1,
                 hasty: false,
+                oldest: None,
+                left: None,
                 rate: rate(body)?,
                 least: rate(body)?,
                 gain: rate(body)?,
@@ -314,6 +349,7 @@ impl Probe {
         let packet_size = NonZeroU16::new(SIZE_STEP * u16::from(steps));
         if let Purpose::Reserve(claim) = &mut purpose {
             claim.hasty = body.u8() == Ok(HASTY);
+            [claim.oldest, claim.left] = [(); 2].map(|()| body.u8().ok().and_then(NonZeroU8::new).map(Age));
         }
         Ok(Some(Self {
             ingress,

@@ -116,6 +116,8 @@ impl Dice {
             least: self.rate(),
             gain: self.rate(),
             hasty: self.flag(),
+            oldest: None,
+            left: None,
             fresh: self.up_to(u64::MAX),
         }
     }

@@ -205,6 +205,8 @@ const SLIGHT: Claim = Claim {
     elasticity: Elasticity::Bulk,
     pressing: true,
     hasty: true,
+    oldest: None,
+    left: None,
     rate: 0.0,
     least: 0.0,
     gain: 0.0,

@@ -205,6 +205,8 @@ fn messages() -> Vec<(Message, &'static str)> {
             elasticity,
             pressing,
             hasty: false,
+            oldest: None,
+            left: None,
             rate: 2.0,
             least: 1.0,
             gain: 0.5,

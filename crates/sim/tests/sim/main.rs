@@ -11,6 +11,7 @@ mod known_issues;
 mod least_bad;
 mod lines;
 mod model;
+mod next_hops;
 mod pacing;
 mod parallel;
 mod priorities;

@@ -15,7 +15,7 @@ use crate::ingress::route::MOST_DETOURS;
 use crate::ingress::steps::{crosses, links};
 use crate::map::{Step, Tunnel, length};
 use crate::node::Node;
-use crate::wire::{Claim, Elasticity, Hop, Probe, Purpose};
+use crate::wire::{Age, Claim, Elasticity, Hop, Probe, Purpose};
 use crate::{Flow, FlowId, Metric, Rate, Span, Time};
 
 /// How long a negotiation keeps sending claims while none is granted.
@@ -38,6 +38,9 @@ pub(in crate::ingress) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
 /// Rates on the wire are rounded by up to 0.4%. A grant or a relief counts as whole from this share on, so
 /// that rounding neither costs a flow its path nor moves one flow too many.
 pub(in crate::ingress) const ROUNDING: f64 = 0.99;
+
+/// A claim for fewer packets a second than this tells no age. So sparse a flow seems to begin anew after each pause.
+const TRICKLE: f64 = 40.0;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Claims {
@@ -122,7 +125,7 @@ impl Claims {
                 node,
                 (batch[0].flow.dest, None),
                 links(&batch[0].to),
-                reserve(&batch, survey, self.hasty),
+                reserve(node.now, &batch, survey, self.hasty),
             );
             self.awaited.insert(ticket, batch);
         }
@@ -166,7 +169,7 @@ impl Claims {
         let send = |batch: &[Move]| {
             let Move { flow, to, .. } = &batch[0];
             (
-                probes.send(node, (flow.dest, None), links(to), reserve(batch, survey, self.hasty)),
+                probes.send(node, (flow.dest, None), links(to), reserve(node.now, batch, survey, self.hasty)),
                 batch.to_vec(),
             )
         };
@@ -204,6 +207,12 @@ impl Claims {
         let unplanned = to.iter().zip(&seen).find(differs).map(|(planned, _)| planned.tunnel);
         let mut granted = if unplanned.is_none() && is_same(&to, &seen) { probe.granted() } else { 0.0 };
         let (before, claim) = (self.secured.len(), claim_for(&moves, 0));
+        let left = match probe.purpose {
+            Purpose::Reserve(Claim { left: Some(ago), .. }) if !moves[0].relieves.is_empty() => {
+                Some(Time(now.0.saturating_sub(ago.span().0)).max(first_began(&moves)))
+            }
+            _ => None,
+        };
         if granted < probe.granted() {
             self.void.insert(probe.ticket, moves.clone());
         }
@@ -219,7 +228,10 @@ impl Claims {
             self.loose |= granted > (1.0 - ALIKE) * probe.granted() && elasticity != Elasticity::Bulk;
         } else {
             let reached = to[seen.len().clamp(1, to.len()) - 1].tunnel;
-            self.refusals.add(unplanned.unwrap_or(reached), (elasticity, pressing), claim.least);
+            match left.filter(|_| unplanned.is_none()) {
+                Some(left) => self.refusals.add_departure(reached, left),
+                None => self.refusals.add(unplanned.unwrap_or(reached), (elasticity, pressing), claim.least),
+            }
             // A report's rates are rounded, so the room must show with a margin.
             let has_room =
                 |hop: &Hop| admission::granted(&Hop { firm: hop.firm / ALIKE, ..*hop }, &claim) > 0.0;
@@ -232,10 +244,18 @@ impl Claims {
     }
 }
 
-fn reserve(batch: &[Move], survey: &Survey, hasty: bool) -> Purpose {
+fn reserve(now: Time, batch: &[Move], survey: &Survey, hasty: bool) -> Purpose {
     let Move { flow, to, elasticity, relieves, .. } = &batch[0];
     let hasty = hasty && !relieves.is_empty() && *elasticity != Elasticity::Bulk;
-    Purpose::Reserve(Claim { hasty, ..claim_for(batch, fresh(&survey.paths[&flow.path], to)) })
+    let packets: f64 = batch.iter().map(|it| it.flow.rate / f64::from(it.flow.largest.max(1))).sum();
+    // One step makes up for the rounding, and one for a claim that travels more slowly than the flows did.
+    let oldest = Age::new(now - first_began(batch) + Age::STEP * 2)
+        .filter(|_| !relieves.is_empty() && packets >= TRICKLE);
+    Purpose::Reserve(Claim { hasty, oldest, ..claim_for(batch, fresh(&survey.paths[&flow.path], to)) })
+}
+
+fn first_began(moves: &[Move]) -> Time {
+    moves.iter().map(|it| it.flow.began).min().unwrap_or_default()
 }
 
 fn lightest(moves: &[Move]) -> Rate {
@@ -262,7 +282,7 @@ pub(super) fn claim_for(batch: &[Move], fresh: u64) -> Claim {
         _ => (batch.iter().map(|it| it.flow.rate).sum(), lightest(batch)),
     };
     let gain = batch.iter().map(Move::gain).fold(f64::INFINITY, f64::min);
-    Claim { elasticity, pressing, hasty: false, rate, least, gain, fresh }
+    Claim { pressing, least, gain, ..Claim::whole(elasticity, rate, fresh) }
 }
 
 #[cfg(test)]

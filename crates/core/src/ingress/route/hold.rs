@@ -14,12 +14,12 @@ use crate::map::{Step, Tunnel};
 use crate::node::{Node, POLICER_WINDOW};
 use crate::routes::SETTLING;
 use crate::wire::{Growth, Hop};
-use crate::{Flow, FlowId, PathId, Span, Time};
+use crate::{Flow, FlowId, PathId, Rate, Span, Time};
 
 /// A window with no more than this left may have closed by the time that the flows move.
 const LEAST_WINDOW: Span = Span::secs(1);
 /// How long the forwarding plane's meter takes to show the full rate of a new flow.
-const METERED_WITHIN: Span = Span::millis(300);
+pub(in crate::ingress) const METERED_WITHIN: Span = Span::millis(300);
 
 impl Route {
     pub fn excuse(&mut self, until: Time) {
@@ -150,7 +150,7 @@ impl Route {
 
     /// How much more these flows send into the tunnel than the route did at its last change.
     ///
-    /// If only the vector's next hop changed then, no baseline was noted, and the growth is given as zero.
+    /// The growth is given as zero until the load that the hold began with is known.
     pub fn growth(&self, node: &Node<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
         let age = node.routes.law.hold - self.hold_left(node);
         let noted = node.now - self.hold.changed <= age + METERED_WITHIN && !self.hold.baseline_is_open;
@@ -180,6 +180,15 @@ impl Route {
     /// Whether the route has changed at this very instant, so that a further step is part of that change.
     pub(super) fn is_changing(&self, now: Time) -> bool {
         self.hold.changed == now
+    }
+
+    /// Takes up a change of the next hop alone, unless the route knows of it or of a later change. `baseline` gives what
+    /// each path carried then. If that `is_open`, [`Self::finish_baseline`] has yet to find it out.
+    pub fn note_switch(&mut self, at: Time, is_open: bool, baseline: impl Fn(PathId) -> Rate) {
+        if at > self.hold.changed {
+            self.paths.iter_mut().for_each(|(&id, path)| path.baseline = baseline(id));
+            (self.hold.changed, self.hold.baseline_is_open) = (at, is_open);
+        }
     }
 
     pub(super) fn note_change(&mut self, node: &mut Node<'_>) {

@@ -14,6 +14,7 @@ use std::num::NonZeroU64;
 
 pub(super) use self::birth::FEW_FLOWS;
 pub(super) use self::calls::NEXT_CALL;
+pub(super) use self::hold::METERED_WITHIN;
 pub(super) use self::repair::Granted;
 use self::repair::Second;
 pub use self::restart::SavedPath;
