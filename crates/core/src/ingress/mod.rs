@@ -261,7 +261,7 @@ impl Entry {
             }
         }
         let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline).max(mapped);
-        let vacated = self.route.finish_vacating(node, self.negotiation.is_none());
+        let vacated = self.route.finish_vacating(node, cx, self.negotiation.is_none());
         let silence = self.route.check_silence(node, &mut cx.probes);
         let escape = self.route.stay_off_dark_paths(node, cx);
         let route = self.route.finish_baseline(node).min(self.route.watch_births(node)).min(escape);

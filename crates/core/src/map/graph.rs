@@ -257,6 +257,11 @@ impl Graph {
         self.search(dest, under, &self.distances, |step| step.cost, cost)
     }
 
+    /// The path with the least sum of `weight`, however many last resorts it has. Its steps have their weights for costs.
+    pub fn lightest(&self, dest: NodeId, weight: impl Fn(&Step) -> Option<Metric>) -> Option<Vec<Step>> {
+        self.a_star(dest, Metric::INFINITE, |_| Metric::ZERO, |_| Metric::ZERO, weight)
+    }
+
     /// As [`Self::shortest`], but by the [delay](Self::delay) of each step. The `surcharge` adds to that, or forbids the step.
     pub fn fastest(
         &self,
@@ -273,7 +278,8 @@ impl Graph {
         )
     }
 
-    /// A* backwards from `dest`. No step costs less than its `floor`, and the `distances` from this node by those are the estimate.
+    /// Searches among the paths that have no needless last resort. No step costs less than its `floor`, and the `distances`
+    /// from this node are by those.
     fn search(
         &self,
         dest: NodeId,
@@ -283,7 +289,18 @@ impl Graph {
         cost: impl Fn(&Step) -> Option<Metric>,
     ) -> Option<Vec<Step>> {
         let distance = |node| self.distance_in(distances, node, |cost| cost);
-        let under = under.min(last_resort_limit(distance(dest)));
+        self.a_star(dest, under.min(last_resort_limit(distance(dest))), distance, floor, cost)
+    }
+
+    /// A* backwards from `dest`. The `distance` from this node is the estimate.
+    fn a_star(
+        &self,
+        dest: NodeId,
+        under: Metric,
+        distance: impl Fn(NodeId) -> Metric,
+        floor: impl Fn(&Step) -> Metric,
+        cost: impl Fn(&Step) -> Option<Metric>,
+    ) -> Option<Vec<Step>> {
         if distance(dest) >= under {
             return None;
         }
@@ -303,7 +320,7 @@ impl Graph {
                 continue;
             }
             for step in self.steps_to(node) {
-                let (from, before) = (step.tunnel.owner, distances[index(step.tunnel.owner)]);
+                let (from, before) = (step.tunnel.owner, distance(step.tunnel.owner));
                 let helps =
                     |cost: &Metric| rest + *cost < onward[index(from)].0 && before + *cost + rest < under;
                 if let Some(cost) = Some(floor(step)).filter(helps).and_then(|_| cost(step)).filter(helps) {

@@ -12,6 +12,7 @@ use crate::ingress::faults::{Fault, Faults, Test};
 use crate::ingress::monitor::DarkPath;
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::{crosses, nodes};
+use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step};
 use crate::node::Node;
 use crate::{Cause, Event, Flow, Metric, PathId, Span, Time};
@@ -23,6 +24,8 @@ const ESCAPE_GAP: Span = Span::millis(500);
 /// What a suspect and a full tunnel add to a path, in the search for a way out.
 const SUSPECT: Metric = Metric(1_000_000);
 const FULL: Metric = Metric(200_000);
+/// In the search among last resorts, costs count this many times less. A suspect then outweighs eight of them.
+const SHRUNK: u32 = 256;
 /// A fault is forgotten once none of its flows has run for this long.
 const KEPT_IDLE: Span = Span::secs(60);
 /// And after this long in any case, since no test passes a relay of version 0.3.0.
@@ -95,20 +98,43 @@ impl Route {
         true
     }
 
-    /// The shortest of the paths with the fewest suspects, unless it is known to be dark for these flows too.
-    fn way_out(&self, node: &Node<'_>, cx: &mut Context, flows: &[Flow]) -> Option<Vec<Step>> {
+    /// The shortest of the paths with the fewest suspects, unless it is known to be dark for these flows too. A path that
+    /// delivers beats one that does not, so if no ordinary one is left, it may be a last resort, or have a hole that they pass.
+    pub(super) fn way_out(&self, node: &Node<'_>, cx: &mut Context, flows: &[Flow]) -> Option<Vec<Step>> {
         let bears = |fault: &&Fault| fault.flows.is_none() || flows.iter().any(|flow| fault.hits(flow.id));
         let faults: Vec<_> = self.faults.known.iter().filter(bears).collect();
-        let graph = cx.map.graph(node, FRESH_MAP);
-        let mut way = graph.shortest(self.dest, Metric::INFINITE, |step| {
-            let suspicions = faults.iter().filter(|fault| fault.suspects.contains(&step.tunnel)).count();
-            let report = cx.probes.reports.get(step.tunnel);
-            let (cost, is_full) = report.map_or((step.cost, false), |hop| (hop.cost, hop.full));
-            let penalty = Metric(SUSPECT.0 * suspicions as u32 + FULL.0 * u32::from(is_full));
-            (!graph.holes.contains_key(&step.tunnel)).then_some(cost + penalty)
-        })?;
+        let (graph, reports) = (cx.map.graph(node, FRESH_MAP), &cx.probes.reports);
+        let suspicions =
+            |step: &Step| faults.iter().filter(|it| it.suspects.contains(&step.tunnel)).count() as u32;
+        let cost = |step: &Step| {
+            reports.get(step.tunnel).map_or(step.cost, |hop| hop.cost + Metric(FULL.0 * u32::from(hop.full)))
+        };
+        let passes = |step: &Step| {
+            let hole = graph.holes.get(&step.tunnel);
+            hole.is_none_or(|&fits| flows.iter().all(|flow| flow.largest <= fits && !flow.elastic))
+        };
+        let may_deliver = |way: &Vec<Step>| !faults.iter().any(|fault| !fault.mended && fault.lies_on(way));
+        let ordinary = graph.shortest(self.dest, Metric::INFINITE, |step| {
+            (!graph.holes.contains_key(&step.tunnel))
+                .then(|| cost(step) + Metric(SUSPECT.0 * suspicions(step)))
+        });
+        let last_resort = || {
+            graph.lightest(self.dest, |step| {
+                let weight = Metric(cost(step).0 / SHRUNK + 1 + SUSPECT.0 * suspicions(step));
+                (cost(step) < FAILED && passes(step)).then_some(weight)
+            })
+        };
+        let mut way = ordinary.filter(may_deliver).or_else(|| last_resort().filter(may_deliver))?;
         way.iter_mut().for_each(|step| step.cost = graph.cost(step).unwrap_or(step.cost));
-        (!faults.iter().any(|fault| !fault.mended && fault.lies_on(&way))).then_some(way)
+        Some(way)
+    }
+
+    /// Whether the detour is a *refuge*: it has flows for which the vector's path is dark, or may be as it is unknown.
+    pub(super) fn is_refuge(&self, node: &mut Node<'_>, id: PathId) -> bool {
+        let vector = &self.paths[&PathId::VECTOR].steps;
+        let has_fled =
+            |flow: &Flow| flow.path == id && (vector.is_empty() || self.faults.darkens(flow.id, vector));
+        !self.faults.is_empty() && node.flows(self.dest).iter().any(has_fled)
     }
 
     /// Moves the flows that have come back onto a dark path, as they do when their detour fails. Returns when to
