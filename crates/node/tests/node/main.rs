@@ -11,6 +11,7 @@ mod drains;
 mod gateways;
 mod heirs;
 mod hubs;
+mod last_resorts;
 mod leaves;
 mod network;
 mod overloads;

@@ -58,9 +58,13 @@ fn data_rate(sample: &Sample) -> f64 {
 }
 
 impl Bar {
-    /// Notes that the link has been found to lose this share, which is more than before.
-    pub fn loss_rose(&mut self, now: Time, found: f64, was_lossy: bool) {
-        let misled = self.misled.filter(|&(cleared, _)| was_lossy || now - cleared <= RELAPSE);
+    /// Notes that the link has been found to lose this share, which is more than `before`.
+    pub fn loss_rose(&mut self, now: Time, found: f64, before: f64) {
+        // Traffic whose other ways are last resorts comes back as soon as the loss falls, long before the link is cleared.
+        if !self.holds && found.min(self.found) >= VERY_LOSSY && 0.0 < before && before <= self.found / 2.0 {
+            self.cleared(now);
+        }
+        let misled = self.misled.filter(|&(cleared, _)| before > 0.0 || now - cleared <= RELAPSE);
         let term = misled.map_or(Span::ZERO, |(_, times)| FIRST_TERM * (1 << times.min(MOST_DOUBLINGS)));
         *self = Self { found, until: now + term, padding_passed: true, misled, ..Self::default() };
     }
@@ -112,9 +116,13 @@ impl Bar {
         self.load.is_some()
     }
 
-    /// The least loss that the link is held to. It is capped, since such a link may yet be sound, and so is
-    /// preferred to one that is surely dark.
+    /// The loss that traffic would meet if it came back, as far as the bar knows.
+    pub fn barred_for(&self) -> f64 {
+        if self.holds { self.found } else { 0.0 }
+    }
+
+    /// The least loss that the link is held to. It is capped, so that a loss which does show is still found as a step up.
     pub fn loss(&self) -> f64 {
-        if self.holds { self.found.min(VERY_LOSSY) } else { 0.0 }
+        self.barred_for().min(VERY_LOSSY)
     }
 }

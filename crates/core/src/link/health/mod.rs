@@ -260,7 +260,7 @@ impl Health {
         if share <= allowed(before) {
             return None;
         }
-        self.bar.loss_rose(now, self.loss(), before > 0.0);
+        self.bar.loss_rose(now, self.loss(), before);
         let began = changed_at?;
         self.bar.suspect_load(now, sample);
         Some(began.min(known_until))
@@ -442,7 +442,8 @@ impl Health {
 
     /// What loss and holes add to the cost of a link with this `distance`.
     pub fn penalty(&self, distance: Span) -> Metric {
-        penalty::of_loss(self.priced_loss(), distance) + penalty::of_hole(self.fits)
+        let of_bar = penalty::of_bar(self.bar.barred_for(), distance);
+        penalty::of_loss(self.priced_loss(), distance).max(of_bar) + penalty::of_hole(self.fits)
     }
 }
 

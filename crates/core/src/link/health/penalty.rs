@@ -1,9 +1,20 @@
 //! What loss and holes add to a link's cost.
 //!
-//! Where every path is bad, the least bad must win. So faults are ranked by multiples of the last-resort
-//! penalty: first loss that a flow survives, then a hole that only small packets pass, then loss that leaves
-//! flows dark. Each rank outweighs a few of the one before. A tunnel that loses just under half may be
-//! measured at 50 to 55%, so that range ranks with the widest hole.
+//! Where every path is bad, the least bad must win, and a path that delivers must beat one that does not. So faults are
+//! ranked by multiples of the last-resort penalty. This is the whole order:
+//!
+//! | last resorts | the tunnel | delivers |
+//! |---|---|---|
+//! | a half | is shunned, or yet to be tested | all |
+//! | 1 | is drained, or leaves a drained relay | all |
+//! | 1 | loses from 25% | most |
+//! | 3 | loses from 45% | about half |
+//! | 4 | is barred for having lost over half, though tests pass | probably little |
+//! | 5 to 12 | has a hole. A loss of 50 to 55% ranks with the widest, as it may really be just under half | small packets |
+//! | 16 or more | loses from 55% | little |
+//!
+//! A path that its ingress has found dark from end to end has no price, since only that ingress knows. Its flows leave it
+//! for any path whose tunnels each cost less than [`FAILED`] for packets of their size.
 
 use super::levels::{DARK, TOLERATED, VERY_LOSSY};
 use crate::link::LAST_RESORT;
@@ -36,6 +47,11 @@ pub(super) fn of_loss(loss: f64, distance: Span) -> Metric {
         + PER_ROOT * (loss.sqrt() - TOLERATED.sqrt()).max(0.0)
         + PER_LOSS * (loss - UNUSABLE).max(0.0);
     Metric(price as u32 + last_resorts * LAST_RESORT.0)
+}
+
+/// The penalty of a link that is barred for this loss. It may yet be sound, so it ranks before any that surely fails.
+pub(super) fn of_bar(loss: f64, distance: Span) -> Metric {
+    of_loss(loss, distance).min(FAILED + of_loss(0.5, distance).plain())
 }
 
 /// The penalty of a link that carries only packets of up to `fits` bytes. The narrower the hole, the higher it is.

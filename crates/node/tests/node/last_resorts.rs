@@ -1,0 +1,97 @@
+//! A path that delivers beats one that does not, even if it is drained or lossy.
+
+use neap_core::Span;
+use neap_io::memory::Datagram;
+use neap_packet::DataPacket;
+
+use crate::network::{Network, StreamId};
+
+const REPAIR: Span = Span::secs(10);
+
+/// From node 1 to node 3 it is 4 ms by node 2, and 9 ms by nodes 4 and 5.
+fn two_ways(every_ms: u64) -> (Network, StreamId) {
+    let tunnels = [(1, 2, 2), (2, 3, 2), (1, 4, 3), (4, 5, 3), (5, 3, 3)];
+    let mut network = Network::new(5, &tunnels.map(|(a, b, _)| (a, b)));
+    for (a, b, delay_ms) in tunnels {
+        network.wire(a, b).delay = Span::millis(delay_ms);
+        network.wire(b, a).delay = Span::millis(delay_ms);
+    }
+    network.start_all();
+    network.run_for(Span::secs(8));
+    let stream = network.stream(1, 3, 200);
+    network[stream].every = Span::millis(every_ms);
+    network.run_for(Span::secs(8));
+    (network, stream)
+}
+
+/// So much else enters the first tunnel that only the check of the whole path can find the stream's loss.
+fn two_ways_with_a_thin_stream() -> (Network, StreamId) {
+    let (mut network, stream) = two_ways(200);
+    let other = network.stream(1, 2, 200);
+    network[other].every = Span(1250);
+    network.run_for(Span::secs(4));
+    (network, stream)
+}
+
+fn darken(network: &mut Network) {
+    network.wire(1, 2).drop_if(|datagram: &Datagram| {
+        DataPacket::parse(&mut datagram.bytes.clone()).is_ok_and(|packet| packet.header.dest.0 == 3)
+    });
+    network.run_for(REPAIR);
+}
+
+fn share_lost(network: &mut Network, stream: StreamId, during: Span) -> f64 {
+    let first = network[stream].sent.len();
+    network.run_for(during);
+    1.0 - network[stream].arrived_since(first).count() as f64 / (network[stream].sent.len() - first) as f64
+}
+
+#[test]
+fn a_drain_puts_no_flow_back_on_a_dark_path() {
+    let (mut network, stream) = two_ways_with_a_thin_stream();
+    darken(&mut network);
+    network.drain(4, None);
+    let lost = share_lost(&mut network, stream, REPAIR * 3);
+    assert!(lost < 0.01, "{lost}\n{}", network[1].change_log);
+    assert_eq!(network[1].change_log.matches("detour 3").count(), 1);
+
+    network.wire(1, 2).drop_if(|_| false);
+    network.run_for(Span::secs(45));
+    assert!(network[stream].arrived.last_key_value().unwrap().1.delay < Span::millis(6));
+}
+
+#[test]
+fn a_dark_path_is_left_for_a_drained_one() {
+    let (mut network, stream) = two_ways_with_a_thin_stream();
+    [4, 5].into_iter().for_each(|relay| network.drain(relay, None));
+    darken(&mut network);
+    let lost = share_lost(&mut network, stream, REPAIR * 3);
+    assert!(lost < 0.01, "{lost}\n{}", network[1].change_log);
+}
+
+#[test]
+fn a_very_lossy_path_beats_a_dark_one_whichever_fault_came_first() {
+    for is_dark_first in [false, true] {
+        let (mut network, stream) = two_ways_with_a_thin_stream();
+        if is_dark_first {
+            darken(&mut network);
+        }
+        network.lose_at_random(4, 5, 0.33);
+        network.run_for(REPAIR * 3);
+        darken(&mut network);
+        let lost = share_lost(&mut network, stream, REPAIR * 6);
+        assert!(lost < 0.5, "dark first: {is_dark_first}, {lost}\n{}", network[1].change_log);
+    }
+}
+
+/// Padding passes the tunnel, so only traffic can show that it still drops data. It is tried once in this time.
+#[test]
+fn a_barred_tunnel_draws_no_traffic_from_drained_relays() {
+    for drained in [&[][..], &[4], &[4, 5]] {
+        let (mut network, stream) = two_ways(20);
+        drained.iter().for_each(|&relay| network.drain(relay, None));
+        darken(&mut network);
+        let lost = share_lost(&mut network, stream, REPAIR * 5);
+        assert!(lost < 0.05, "drained: {drained:?}, {lost}\n{}", network[1].change_log);
+    }
+}
