@@ -249,6 +249,7 @@ impl Entry {
                 self.next_refresh = self.next_refresh.min(now + held);
             }
         }
+        self.route.review_kept_reports(node);
         if self.negotiation.is_none() && self.route.is_vacating() {
             self.negotiation = Some(Negotiation::review(node, cx, &self.route));
         }
@@ -441,6 +442,7 @@ impl Ingress {
             (has_ended_wait
                 || entry.route.is_waiting()
                 || entry.route.is_vacating()
+                || entry.route.has_kept_report()
                 || !entry.route.faults.is_empty())
             .then_some(dest)
         });

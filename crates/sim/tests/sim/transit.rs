@@ -3,6 +3,7 @@
 use neap_scenario::Scenario;
 use serde_json::{Value, json};
 
+use crate::relief::{on_node, sized};
 use crate::{flow, run, scenario, tunnel};
 
 /// Node `s` offers `a` and `b` a far faster way than any other.
@@ -105,5 +106,24 @@ fn a_restarted_relay_waits_for_a_dead_neighbour_that_has_just_come_back() {
             let report = run(&scenario(35, tunnels.clone(), json!([flow("a", "b", 1.0)]), json!(events)));
             assert_eq!(report.early_transit, 0, "{far_ms} ms away, back at {back_at_s} s: {report}");
         }
+    }
+}
+
+/// The vector and a detour both cross the relay, so its report comes while the vector still has its drain in its metric.
+#[test]
+fn an_orderly_stop_darkens_no_flow_whose_detour_shares_the_relay_with_the_vector() {
+    let wide = |a, b, delay_ms| sized(a, b, delay_ms, 1000);
+    let tunnels = json!([
+        wide("a", "b", 2),
+        wide("b", "relay", 2),
+        sized("relay", "z", 2, 25),
+        wide("relay", "c", 2),
+        wide("c", "z", 2),
+        wide("a", "z", 30),
+    ]);
+    for phase in 0..12 {
+        let stop = json!([on_node(20.0 + 0.25 * f64::from(phase), "stop", "relay")]);
+        let report = run(&scenario(30, tunnels.clone(), vec![flow("a", "z", 10.0); 3].into(), stop));
+        assert_eq!(report.outage_s.all.max, 0.0, "phase {phase}: {report}");
     }
 }

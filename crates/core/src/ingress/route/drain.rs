@@ -3,6 +3,9 @@
 //! Such a detour still works, and the vector's path is usually the full one that its flows have left. So they stay
 //! for one negotiation, which looks for other room. Those for which it finds none then follow the vector, unless its path
 //! is dark for them.
+//!
+//! A detour is left only if the vector avoids the relay, since there may be no way round it. The relay's report can come
+//! before the vector has found that way, so it is kept, and acted on then.
 
 use super::{Path, Route, carried};
 use crate::admission::has_jumped;
@@ -13,12 +16,48 @@ use crate::link::{FAILED, LAST_RESORT};
 use crate::map::Tunnel;
 use crate::node::Node;
 use crate::wire::Hop;
-use crate::{PathId, Span, Time};
+use crate::{Metric, NodeId, PathId, Span, Time};
 
 /// The longest that flows stay. It covers a claim's wait for a measurement, and a relay that stops waits longer.
 const VACATED_WITHIN: Span = Span::millis(1500);
 
+/// How often a route looks whether the vector has left a drained relay.
+const LOOK_EVERY: Span = Span::millis(200);
+
+/// A report of a tunnel that is a last resort, which was made no earlier than `since`.
+#[derive(Clone, Debug)]
+pub(super) struct Drained {
+    pub since: Time,
+    owner: NodeId,
+    hop: Hop,
+}
+
 impl Route {
+    /// Keeps the report for the detours that cross a new last resort, and are not leaving it yet.
+    pub(super) fn keep_report(&mut self, node: &Node<'_>, since: Time, tunnel: Tunnel, hop: &Hop) {
+        // No path avoids this node's own drain.
+        let own = if tunnel.owner == node.me() { node.routes.drain_penalty } else { Metric::ZERO };
+        if hop.cost - own < LAST_RESORT || node.now >= since + hop.window {
+            return;
+        }
+        for path in self.paths.values_mut().skip(1) {
+            if path.vacated_by.is_none() && crosses(&path.steps, tunnel) {
+                path.drained = Some(Drained { since, owner: tunnel.owner, hop: *hop }.into());
+            }
+        }
+    }
+
+    pub fn has_kept_report(&self) -> bool {
+        self.paths.values().any(|path| path.drained.is_some())
+    }
+
+    /// Compares the kept reports with the vector's present metric.
+    pub fn review_kept_reports(&mut self, node: &mut Node<'_>) {
+        for it in Vec::from_iter(self.paths.values_mut().filter_map(|path| path.drained.take())) {
+            self.hear_report(node, it.since, it.owner, &it.hop);
+        }
+    }
+
     /// Takes a report on a tunnel for which the detour `id` is to be left. Returns true if its flows may stay for now,
     /// which they may if the tunnel has become a last resort and is no worse than it was. On a [refuge](Self::is_refuge)
     /// they may unless it has failed.
@@ -57,6 +96,7 @@ impl Route {
             }
         }
         self.abandon(node, |_, path| is_due(path));
-        self.paths.values().filter_map(|path| path.vacated_by).min().unwrap_or(Time::NEVER)
+        let due = |path: &Path| path.vacated_by.or(path.drained.as_ref().map(|_| now + LOOK_EVERY));
+        self.paths.values().filter_map(due).min().unwrap_or(Time::NEVER)
     }
 }

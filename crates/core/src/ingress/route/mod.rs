@@ -14,6 +14,7 @@ use std::num::NonZeroU64;
 
 pub(super) use self::birth::FEW_FLOWS;
 pub(super) use self::calls::NEXT_CALL;
+use self::drain::Drained;
 pub(super) use self::hold::METERED_WITHIN;
 pub(super) use self::repair::Granted;
 use self::repair::Second;
@@ -109,6 +110,8 @@ pub(super) struct Path {
     narrowest: Option<Rate>,
     /// When the flows must have left, if a node on the path is drained. See [`drain`].
     vacated_by: Option<Time>,
+    /// The report that one of its tunnels has become a last resort, while the vector may yet find a way round that.
+    drained: Option<Box<Drained>>,
     /// See [`quota`].
     quota: Option<NonZeroU64>,
     /// Set for a detour that only copies the vector's path, until this time. See [`Route::must_pin`].
@@ -269,6 +272,7 @@ impl Route {
                 self.release_pins(node);
             }
         } else if whole && is_same(&path.steps, &seen) {
+            path.drained.take_if(|it| it.since < sent);
             seen.iter()
                 .zip(hops)
                 .for_each(|(step, hop)| self.hear_report(node, sent, step.tunnel.owner, hop));
@@ -331,6 +335,7 @@ impl Route {
         if self.abandon(node, is_dropped) || !staying.is_empty() {
             self.excuse(since + hop.window);
         }
+        self.keep_report(node, since, tunnel, hop);
     }
 
     /// Probes the detours that go unconfirmed, and drops them if that does not help. Returns when to call it again.
