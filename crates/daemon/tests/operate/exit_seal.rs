@@ -16,9 +16,9 @@ const OPEN: &str =
     "ip rule flush priority 32765 table 6328; ip rule delete priority 32765 not fwmark 78/254 unreachable";
 const SECOND_TABLE: &str =
     "ip route add default via 30.0.1.2 table 9 && ip route add default via 2b00:1::2 table 9";
-const SOURCE_RULES: &str = "ip rule add from 30.0.1.9 lookup 9 && ip -6 rule add from 2b00:1::9 lookup 9";
+pub const SOURCE_RULES: &str = "ip rule add from 30.0.1.9 lookup 9 && ip -6 rule add from 2b00:1::9 lookup 9";
 
-fn client(table: &str) -> World {
+pub fn client(table: &str) -> World {
     let world = network(table, "30.0.3.9");
     world.run(1, SECOND_TABLE);
     if !table.is_empty() {
@@ -243,7 +243,7 @@ fn so_does_an_ipv6_socket_that_a_rule_for_its_source_would_let_out() {
 
 #[test]
 fn so_does_a_socket_that_connects_while_the_gate_leads_nowhere() {
-    check_stray("true", &format!("ip rule delete priority 2140000000; {OPEN}"), 0);
+    check_stray("true", &format!("ip rule flush priority 2140000000; {OPEN}"), 0);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What an operator does to running daemons: asks, reloads, drains, and fits them in with other programs.
 
+mod answering;
 mod anycast;
 mod callers;
 mod causes;
@@ -20,6 +21,7 @@ mod leaks;
 mod map;
 mod measuring;
 mod moving;
+mod naming;
 mod owners;
 mod policy;
 mod purging;

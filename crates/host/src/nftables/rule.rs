@@ -95,6 +95,8 @@ pub enum Field {
     Ipsec,
     /// `u8`: whether IPsec is about to wrap the packet. A kernel without IPsec refuses it.
     ForIpsec,
+    /// `u8`: whether the packet's socket is bound to no address.
+    IsWildcard,
     /// `u8`.
     TcpFlags,
     /// 128 bits. It turns connection tracking on.
@@ -222,6 +224,7 @@ impl Field {
             Self::ReversePath => fib(saddr | iif, oif),
             Self::MarkedReversePath => fib(saddr | mark | iif, oif),
             Self::Ipsec => meta(MetaKey::Secpath),
+            Self::IsWildcard => other("socket", &[(1, 2), (2, number)], []),
             Self::TcpFlags => payload(libc::NFT_PAYLOAD_TRANSPORT_HEADER, (13, 1)),
             Self::CtLabels => tracked(libc::NFT_CT_LABELS),
         }
@@ -359,6 +362,30 @@ impl Rule {
     pub fn remember(self, fields: &[Field], set: &str) -> Self {
         let numbers = [(3, libc::NFT_DYNSET_OP_UPDATE as u32), (4, libc::NFT_REG_1 as u32)];
         self.key(fields).then(other("dynset", &numbers, [text(1, set)]))
+    }
+
+    /// The same for a set [with addresses](super::Set::with_addresses). A member keeps the address that it has.
+    pub fn remember_with(self, fields: &[Field], address: Field, set: &str) -> Self {
+        let word: u32 = fields.iter().map(|it| it.words()).sum();
+        let numbers = [
+            (3, libc::NFT_DYNSET_OP_UPDATE as u32),
+            (4, libc::NFT_REG_1 as u32),
+            (5, libc::NFT_REG32_00 as u32 + word),
+        ];
+        self.key(fields).then(address.load(word)).then(other("dynset", &numbers, [text(1, set)]))
+    }
+
+    /// Makes the address that the set has for the fields the packet's source. The rule ends here if it has none.
+    pub fn set_source(self, version: Version, fields: &[Field], set: &str) -> Self {
+        let (register, (offset, length)) = (libc::NFT_REG_1 as u32, version.pick((12, 4), (8, 16)));
+        let place = [(5, register), (2, libc::NFT_PAYLOAD_NETWORK_HEADER as u32), (3, offset), (4, length)];
+        // These mend IPv4's own checksum, and that of the transport's header.
+        let checksums = [(6, version.pick(1, 0)), (7, version.pick(10, 0)), (8, 1)];
+        self.key(fields).then(other("lookup", &[(2, register), (3, register)], [text(1, set)])).then(other(
+            "payload",
+            &[&place[..], &checksums].concat(),
+            [],
+        ))
     }
 
     /// Gives the masked bits of [`Field::Mark`] or [`Field::CtMark`] this value, and leaves the others.

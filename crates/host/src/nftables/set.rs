@@ -21,6 +21,7 @@ pub(super) type Element = (Vec<u8>, Vec<u8>);
 enum Part {
     Address(Version),
     Interface,
+    Port,
 }
 
 impl Part {
@@ -29,11 +30,12 @@ impl Part {
         match self {
             Self::Address(version) => version.pick(7, 8),
             Self::Interface => 41,
+            Self::Port => 13,
         }
     }
 
     fn length(self) -> u32 {
-        if self == Self::Address(Version::V4) { 4 } else { 16 }
+        if matches!(self, Self::Address(Version::V4) | Self::Port) { 4 } else { 16 }
     }
 }
 
@@ -45,6 +47,8 @@ enum Kind {
     Recent {
         lifetime: Duration,
         limit: u32,
+        /// What each member is mapped to.
+        value: Option<Part>,
     },
 }
 
@@ -93,8 +97,25 @@ impl Set {
 
     /// Its key is an address and an interface, which [rules put there](super::Rule::remember) for a while.
     pub fn recent(name: &str, version: Version, lifetime: Duration, limit: u32) -> Self {
-        let (key, kind) = (vec![Part::Address(version), Part::Interface], Kind::Recent { lifetime, limit });
+        let (key, kind) =
+            (vec![Part::Address(version), Part::Interface], Kind::Recent { lifetime, limit, value: None });
         Self { name: name.into(), key, kind, elements: BTreeSet::new() }
+    }
+
+    /// The same with a key of two ports and an address. In any other order, `nft` 1.0.6 aborts as it loads a saved copy.
+    pub fn flows(name: &str, version: Version, lifetime: Duration, limit: u32) -> Self {
+        Self {
+            key: vec![Part::Port, Part::Port, Part::Address(version)],
+            ..Self::recent(name, version, lifetime, limit)
+        }
+    }
+
+    /// Has each member that rules add come with an address.
+    pub fn with_addresses(mut self, version: Version) -> Self {
+        if let Kind::Recent { value, .. } = &mut self.kind {
+            *value = Some(Part::Address(version));
+        }
+        self
     }
 
     /// Each member is a prefix, and the rest of its key.
@@ -146,11 +167,17 @@ impl Set {
                     )]),
                 ]);
             }
-            Kind::Recent { lifetime, limit } => attributes.extend([
-                SetAttribute::Flags(SetFlags::Eval | SetFlags::Timeout),
-                SetAttribute::Timeout(lifetime.as_millis() as u64),
-                SetAttribute::Description(vec![SetDescription::Size(limit)]),
-            ]),
+            Kind::Recent { lifetime, limit, value } => {
+                let map = value.map_or(SetFlags::empty(), |_| SetFlags::Map);
+                attributes.extend([
+                    SetAttribute::Flags(SetFlags::Eval | SetFlags::Timeout | map),
+                    SetAttribute::Timeout(lifetime.as_millis() as u64),
+                    SetAttribute::Description(vec![SetDescription::Size(limit)]),
+                ]);
+                let data =
+                    |it: Part| [SetAttribute::DataType(it.datatype()), SetAttribute::DataLen(it.length())];
+                attributes.extend(value.into_iter().flat_map(data));
+            }
         }
         attributes
     }

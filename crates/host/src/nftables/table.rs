@@ -23,6 +23,7 @@ pub(super) type Counts = BTreeMap<String, [u64; 2]>;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Hook {
     Prerouting,
+    Input,
     Forward,
     /// For what the host itself sends. A packet whose mark has changed is routed again.
     Route,
@@ -53,6 +54,7 @@ impl Chain {
         if let Some((hook, priority)) = self.hook {
             let number = HookNumber::Inet(match hook {
                 Hook::Prerouting => InetHookNumber::PreRouting,
+                Hook::Input => InetHookNumber::LocalIn,
                 Hook::Forward => InetHookNumber::Forward,
                 Hook::Route => InetHookNumber::LocalOut,
                 Hook::Postrouting => InetHookNumber::PostRouting,

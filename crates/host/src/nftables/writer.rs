@@ -79,9 +79,12 @@ impl Writer {
             return;
         }
         let (began, is_retry) = (sys::thread_time(), now >= self.next_retry);
-        // A part that has failed is left out until the next retry, so that the others need only one transaction.
+        // A part that has failed is left out until the next retry or until its rules change, so that the others need only one transaction.
         let known = Vec::from_iter((0..parts.len()).map(|position| self.fault(position).map(str::to_owned)));
         let mut faults = if is_retry { vec![None; parts.len()] } else { known.clone() };
+        for ((fault, new), old) in faults.iter_mut().zip(parts).zip(&self.parts) {
+            fault.take_if(|_| new.0.chains != old.0.chains);
+        }
         let mut outcome = self.attempt(parts, &faults);
         if outcome.is_err() && faults != known {
             (outcome, faults) = (self.attempt(parts, &known), known);

@@ -374,6 +374,9 @@ impl Reconciler {
         let Self { config, interfaces, routes, .. } = self;
         let facts = steering::Facts { config, interfaces, routes, device: self.device.index };
         self.stale.rules |= self.steering.follow(facts, &endpoints);
+        self.stale.rules |= self
+            .steering
+            .follow_interfaces(facts, self.seal.ways.uplinks.union(&self.memory.own_ways.uplinks));
         if self.stale.rules {
             let fenced = self.steering.rules.intent.fenced.clone();
             self.steering.survey(now, &mut self.requests, facts, fenced)?;
@@ -497,7 +500,8 @@ impl Reconciler {
     }
 
     fn write_nftables(&mut self, now: Time, at_once: bool) -> io::Result<()> {
-        self.seal.set_exit(self.steering.exit_traffic(&self.config, &self.expected.in_use));
+        let had_marks = self.nftables.fault(1).is_none();
+        self.seal.set_exit(self.steering.exit_traffic(&self.config, &self.expected.in_use, had_marks));
         self.seal.set_translates(self.nftables.host_translates());
         if at_once || now >= self.seal.due() {
             let Self { config, routes, backing, subnets, .. } = self;
@@ -506,7 +510,10 @@ impl Reconciler {
             let announced = subnets.networks().chain(self.faults.suspended.iter().copied());
             let overlay = || Overlay::of(config, routes, &in_use, shared, announced, &self.memory);
             let host = (&self.interfaces, self.device.index);
+            let uplinks = self.seal.ways.uplinks.clone();
             self.seal.review(now, &mut self.requests, config, host, &self.expected.own_ways, overlay)?;
+            self.stale.fence |=
+                uplinks != self.seal.ways.uplinks && self.steering.exit().routes().next().is_some();
             self.hairpins = self.hairpins();
         }
         let parts = [
@@ -527,8 +534,16 @@ impl Reconciler {
                 "only rules and routes keep the exit's traffic off the host's default route",
             ),
             (&self.seal.inbound_table, "overlay traffic that the host translates may take its default route"),
+            (
+                &self.steering.wildcards,
+                "beside the exit, a UDP server that is bound to no address answers no caller from outside",
+            ),
         ];
         self.nftables.write(now, &parts);
+        // A kernel that cannot track connections must still get the exit's seal.
+        if had_marks && self.nftables.fault(1).is_some() {
+            return self.write_nftables(now, true);
+        }
         self.faults.unsealed = [0, 3, 4].into_iter().find_map(|it| self.nftables.fault(it)).map(Into::into);
         self.steering.adjust_filters(&mut self.requests, self.nftables.fault(1).is_none());
         Ok(())

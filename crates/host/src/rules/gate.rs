@@ -13,6 +13,7 @@ use netlink_packet_route::route::RouteRealm;
 use netlink_packet_route::rule::RuleAction;
 
 use super::message::{Found, GATED, Marks, PRIORITY, Rule};
+use super::named::{self, Named};
 use crate::tables;
 
 /// The source realm of an IPv4 route that was found behind the gate.
@@ -23,7 +24,7 @@ const OURS: u32 = GATED + PRIORITY + 1;
 const TO_EXIT: u32 = GATED + 1_000_000;
 
 /// Adds the gate and the copy to our `rules`. `holes` are the networks that are left to the host's own routes.
-pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], found: &[Found]) {
+pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], named: &Named, found: &[Found]) {
     let theirs = || found.iter().filter(|it| !it.ours && it.priority > 0);
     let needs_proof = theirs().find(|it| it.rule.follows_source());
     let mut first = needs_proof.map_or(PRIORITY + 1, |it| it.priority.min(PRIORITY + 1));
@@ -43,8 +44,10 @@ pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], found:
             Rule::jump(TO_EXIT).only(Marks::ROUTE_PROBE).at(GATED),
             Rule::refuse().only(Marks::ROUTE_PROBE).at(GATED + 1),
         ],
-        _ => vec![Rule { action: Some(RuleAction::Nop), ..Rule::default() }.at(GATED)],
+        _ => vec![Rule::nop().at(GATED)],
     };
+    copy.extend(named.fork(family));
+    let head = copy.len();
 
     let between = theirs().filter(|it| (gate + 1..=PRIORITY).contains(&it.priority)).map(|it| &it.rule);
     let has_last = theirs().any(|it| it.priority == PRIORITY);
@@ -65,9 +68,15 @@ pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], found:
             .filter(|it| it.to.is_none())
             .map(move |it| Rule { to: Some(to).filter(|it| it.prefix_len() > 0), ..it.clone() })
     });
+    // IPv6 comes here only if the exit's routes do not match, and has no rule yet for an address that is new.
+    let answers = named.answers(family).filter(|_| family == AddressFamily::Inet6);
+    let answers = answers.map(|it| Rule { table: MAIN_TABLE, ..it.local() });
     let mut last = Vec::from_iter(rules.iter().filter(|it| it.priority.is_none()).map(moved));
-    let rest = last.pop().into_iter().chain(direct).chain(to_holes).zip(TO_EXIT..);
+    let rest = last.pop().into_iter().chain(direct).chain(to_holes).chain(answers).zip(TO_EXIT..);
     copy.extend(last.into_iter().zip(OURS..).chain(rest).map(|(rule, priority)| rule.at(priority)));
+    let is_needed =
+        |it: &&Rule| it.from.is_none() || it.priority <= Some(OURS) || it.priority > Some(TO_EXIT);
+    copy.extend(named::copy(family, copy[head..].iter().filter(is_needed)));
 
     for rule in
         copy.iter_mut().filter(|it| family == AddressFamily::Inet && ![0, tables::EXIT].contains(&it.table))

@@ -5,11 +5,13 @@ use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
 
+use super::named::Named;
 use crate::exit::Exit;
 
 #[derive(Default)]
 pub struct Intent {
     pub exit: Exit,
+    pub named: Named,
     /// The sources that the kernel picks for what goes to the sink. An IP version that has no sink has none.
     pub sink_sources: Vec<IpAddr>,
     /// The listening TCP sockets whose answers must pass the exit by even without a mark.

@@ -48,6 +48,8 @@ impl Marks {
     /// The seal's two questions to [the gate](super::gate). No packet keeps these.
     pub const GATE_PROBE: Self = Self::ours(MARK + 3);
     pub const ROUTE_PROBE: Self = Self::ours(MARK + 4);
+    /// A call from a port that a server might have. It is routed again, and this time not as an answer: see [`super::named`].
+    pub const CALL: Self = Self::ours(MARK + 5);
     /// [`Self::TUNNELS`] and [`Self::OUTSIDE`], which differ only in their last bit.
     pub const DIRECT: Self = Self { value: MARK, mask: Self::MASK - 1 };
 
@@ -104,6 +106,11 @@ impl Rule {
         Self { jump: Some(priority), ..Self::default() }
     }
 
+    /// It does nothing, and so serves as the target of a jump.
+    pub fn nop() -> Self {
+        Self { action: Some(RuleAction::Nop), ..Self::default() }
+    }
+
     pub fn refuse() -> Self {
         Self { action: Some(RuleAction::Unreachable), ..Self::default() }
     }
@@ -134,7 +141,11 @@ impl Rule {
 
     /// Whether it looks at the source, or at the interface that a socket is bound to.
     pub fn follows_source(&self) -> bool {
-        self.from.is_some() || self.more.iter().any(|it| matches!(it, RuleAttribute::OifName(_)))
+        self.from.is_some() || self.names_interface()
+    }
+
+    pub fn names_interface(&self) -> bool {
+        self.more.iter().any(|it| matches!(it, RuleAttribute::OifName(_)))
     }
 }
 

@@ -14,6 +14,7 @@ mod early;
 mod gate;
 mod intent;
 mod message;
+mod named;
 mod plan;
 mod selectors;
 mod sources;

@@ -45,7 +45,13 @@ impl Intent {
             let all = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
             let unserved = without(&all.into(), &self.exit.routes().collect());
             let holes = self.exit.holes.iter().map(|it| it.1).chain(unserved);
-            gate::add(&mut rules, family, &IpNet::aggregate(&holes.filter(of_family).collect()), found);
+            gate::add(
+                &mut rules,
+                family,
+                &IpNet::aggregate(&holes.filter(of_family).collect()),
+                &self.named,
+                found,
+            );
         }
         rules.sort_by_key(|rule| (rule.priority.is_none(), rule.priority));
         rules

@@ -11,6 +11,7 @@ use netlink_packet_route::{AddressFamily, IpProtocol};
 use super::early::Early;
 use super::intent::Intent;
 use super::message::{ANY_PORT, Marks, PRIORITY, Rule};
+use super::named;
 use crate::netlink;
 use crate::tables;
 
@@ -62,6 +63,7 @@ impl<'a> ToExit<'a> {
         rules.extend(outside().map(|rule| if is_ipv6 { tcp(rule) } else { rule }));
         let announced = self.intent.exit.announced(self.family);
         rules.extend(self.services().chain(self.tunnels(announced)).map(by_main_table));
+        rules.extend((!is_ipv6).then(named::dhcp).map(by_main_table));
         if is_ipv6 {
             let unmarked = exit.clone().only(Marks::NONE);
             rules.push(Rule { destination_ports: ANY_PORT, ..unmarked.clone() });

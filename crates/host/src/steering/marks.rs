@@ -1,7 +1,7 @@
 //! The nftables chains that give packets the [`Marks`] by which the rules steer them.
 //!
-//! A connection is labelled by the way that its caller came, and its answers are marked to go back that way. Nothing
-//! here is needed for safety: a packet without a mark takes the exit, or is refused.
+//! A connection is labelled by the way that its caller came, and its answers are marked to go back that way. An
+//! answer without a mark takes the exit, or is refused.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -9,19 +9,19 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 
 use super::sink;
-use crate::nftables::{Chain, Field, Hook, REPLY, Rule, STATUS_DNAT, Set, Table, Version};
+use crate::nftables::{Chain, Field, Hook, ORIGINAL, REPLY, Rule, STATUS_DNAT, Set, Table, Version};
 use crate::rules::Marks;
 
 /// The conntrack labels of a connection that belongs to the overlay, and of one whose caller came from outside it.
 const INSIDE: u8 = 78;
-const OUTSIDE: u8 = 79;
+pub const OUTSIDE: u8 = 79;
 /// A connection that began while no rule used labels has no room for one. If its answers may go astray, it gets this bit
 /// of its conntrack mark in place of [`OUTSIDE`]. No other does, since firewalls often copy or compare that mark whole.
 const UNLABELLED: u32 = 1 << 30;
-const UDP: u8 = libc::IPPROTO_UDP as u8;
+pub const UDP: u8 = libc::IPPROTO_UDP as u8;
 const LOCAL: u32 = libc::RTN_LOCAL as u32;
 /// Before the reverse-path filters in iptables' `raw` table.
-const FIRST: i32 = libc::NF_IP_PRI_RAW - 10;
+pub const FIRST: i32 = libc::NF_IP_PRI_RAW - 10;
 const BEFORE_DNAT: i32 = libc::NF_IP_PRI_NAT_DST - 10;
 /// This is after the chains in which an operator sets marks, too.
 const AFTER_DNAT: i32 = libc::NF_IP_PRI_NAT_DST + 10;
@@ -43,6 +43,12 @@ pub struct Marking<'a> {
     pub foreign: BTreeSet<Marks>,
     /// The interfaces whose strict [filter](super::filters) is applied here in place of the kernel's, with their MAC addresses.
     pub loosened: Vec<(&'a str, Option<[u8; 6]>)>,
+    /// The ranges of the ports that the kernel gives to no socket unasked.
+    pub server_ports: &'a [(u16, u16)],
+    /// The exit is in no table of the operator's.
+    pub has_gate: bool,
+    /// The networks on the host's interfaces, and those that the exit leaves to the host.
+    pub near: Vec<IpNet>,
 }
 
 /// The condition of an answer to a caller from outside the overlay.
@@ -64,8 +70,12 @@ fn forget_copied_marks() -> Vec<Rule> {
     [Marks::OUTSIDE, Marks::INSIDE].map(copied).into()
 }
 
-fn inside_set(version: Version) -> &'static str {
+pub fn inside_set(version: Version) -> &'static str {
     version.pick("addresses4", "addresses6")
+}
+
+fn near_set(version: Version) -> &'static str {
+    version.pick("near4", "near6")
 }
 
 fn serving_set(version: Version) -> &'static str {
@@ -87,6 +97,8 @@ impl Marking<'_> {
             table.sets.extend(Version::BOTH.map(|it| Set::prefixes(inside_set(it), it, hosts())));
             let serving = || self.serving.iter().copied().map(IpNet::from);
             table.sets.extend(Version::BOTH.map(|it| Set::prefixes(serving_set(it), it, serving())));
+            let near = || self.near.iter().copied();
+            table.sets.extend(Version::BOTH.map(|it| Set::prefixes(near_set(it), it, near())));
             table.chains.extend(self.labels().into_iter().chain(self.arriving()));
         }
         if self.is_tracking || self.has_sink {
@@ -185,6 +197,11 @@ impl Marking<'_> {
             answers.push(Rule::new().labelled(INSIDE).back());
             answers.extend(if_outside(&Rule::new().is(Field::OifName, self.device), "direct"));
             answers.extend(if_outside(&to_sink, "direct"));
+            // After a failed lookup, IPv4 takes the caller to be on the link that the server's socket names.
+            let is_lost = Rule::new()
+                .version(Version::V4)
+                .outside(&[Field::NextHop(Version::V4)], near_set(Version::V4));
+            answers.extend(if_outside(&is_lost, "direct"));
             chains.push(Chain::new("direct", [mark(Rule::new(), Marks::OUTSIDE)]));
             chains.push(Chain::new("answers", answers));
             // A call from a listening port has met that port's rule. Its packets are led back to the exit as such answers are.
@@ -199,9 +216,28 @@ impl Marking<'_> {
             let replies = Rule::new().is(Field::CtDirection, REPLY);
             let called = Rule::new().differs(Field::CtDirection, REPLY).labelled(INSIDE);
             rules.splice(..0, calls.into_iter().chain([replies, called].map(|it| it.jump("answers"))));
+            if self.has_gate {
+                let call = self.marked_by_others().map(Rule::accept).chain([mark(astray, Marks::CALL)]);
+                chains.push(Chain::new("call", call));
+                rules.extend(self.calls_like_answers().map(|it| it.goto("call")));
+            }
         }
         chains.push(Chain::base("sent", Hook::Route, AFTER_DNAT, rules));
         chains
+    }
+
+    /// The conditions of the calls that the rules may have taken for a server's answers.
+    fn calls_like_answers(&self) -> impl Iterator<Item = Rule> {
+        let far = |it| Rule::new().version(it).outside(&[Field::Daddr(it)], near_set(it));
+        let datagram = far(Version::V6).is(Field::CtDirection, ORIGINAL).is(Field::L4Proto, UDP);
+        let calls = Version::BOTH.map(|it| far(it).opens_tcp()).into_iter().chain([datagram]);
+        calls.flat_map(|it| self.on_server_ports().map(move |ports| it.clone().and(ports)))
+    }
+
+    pub fn on_server_ports(&self) -> impl Iterator<Item = Rule> {
+        self.server_ports
+            .iter()
+            .map(|it| Rule::new().between(Field::Sport, it.0.to_be_bytes(), it.1.to_be_bytes()))
     }
 
     /// The conditions of a packet that keeps its mark: one with our bits in use, or one that would lose its own rule by them.

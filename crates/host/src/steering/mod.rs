@@ -14,11 +14,12 @@ mod services;
 mod sink;
 mod sockets;
 mod strays;
+mod wildcards;
 
 use std::collections::BTreeSet;
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
-use std::{fs, io};
 
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
@@ -39,10 +40,13 @@ use super::rules::{self, Rules};
 use super::seal::{self, ExitTraffic};
 use crate::tables;
 
-/// No notice tells of a new listening socket, of connection tracking or of a filter's settings.
+/// No notice tells of a new listening socket, of the range of ports or of a filter's settings.
 const LOOK_EVERY: Span = Span::secs(5);
 /// A packet that was routed while the rules were gone can reach the seal after they are back, if its sender was preempted.
 const GAP_LINGERS: Span = Span::millis(500);
+
+/// In place of an index, this stands for the settings that new interfaces get.
+const NEW_INTERFACES: u32 = 0;
 
 /// What steering needs to know of the node and its host.
 #[derive(Clone, Copy)]
@@ -87,6 +91,8 @@ pub struct Steering {
     /// `None` if an earlier run may have adjusted any interface.
     adjustments: Option<Vec<Adjustment>>,
     table: Table,
+    /// It changes packets, which the kernel may refuse, and so is written as a part of its own.
+    pub wildcards: Table,
     next_look: Option<Time>,
     /// How often [`Self::mend`] has run.
     mends: u8,
@@ -110,7 +116,8 @@ impl Steering {
     }
 
     /// What the seal must know of the exit. `expected` are destinations for which the host will use the configured table.
-    pub fn exit_traffic(&self, config: &Config, expected: &BTreeSet<IpNet>) -> ExitTraffic {
+    /// `has_table` says that the kernel has taken [`Self::table`], and so can track connections.
+    pub fn exit_traffic(&self, config: &Config, expected: &BTreeSet<IpNet>, has_table: bool) -> ExitTraffic {
         let exit = self.exit();
         let holes = BTreeSet::from_iter(exit.holes.iter().map(|it| it.1));
         let routes =
@@ -124,7 +131,7 @@ impl Steering {
             in_use: &self.rules.in_use(config) | expected,
             selectors: self.rules.selectors().cloned().collect(),
             inside: config.addresses.iter().map(IpNet::addr).chain(exit.announced.iter().copied()).collect(),
-            answer: self.is_tracking.then(marks::answer),
+            answer: has_table.then(marks::answer),
             doubted: self.doubted.iter().map(|&it| it.into()).chain(self.gaps.iter().copied()).collect(),
         }
     }
@@ -199,6 +206,24 @@ impl Steering {
         std::mem::replace(&mut self.rules.intent.exit, exit) != *self.exit() || has_new_cover || has_new_mac
     }
 
+    /// Follows the interfaces that a socket might leave by, and says whether they have changed. An interface stays among
+    /// them for as long as it exists, since its address or its default route may come back at any moment.
+    pub fn follow_interfaces<'a>(&mut self, facts: Facts, uplinks: impl Iterator<Item = &'a String>) -> bool {
+        let (interfaces, intent) = (facts.interfaces, &mut self.rules.intent);
+        let mut names = BTreeSet::new();
+        if intent.exit.routes().next().is_some() {
+            let is_outside = |it: &IpNet| intent.exit.addresses.contains(&it.addr());
+            let all = interfaces.indices().filter(|&it| it != facts.device && !interfaces.is_in_vrf(it));
+            let all = all.filter_map(|index| Some((index, interfaces.name(index)?)));
+            let found = all.filter(|&(index, name)| {
+                intent.named.interfaces.contains(name)
+                    || name != "lo" && interfaces.addresses(index).iter().any(is_outside)
+            });
+            names.extend(found.map(|it| it.1.into()).chain(uplinks.cloned()));
+        }
+        std::mem::replace(&mut intent.named.interfaces, names) != intent.named.interfaces
+    }
+
     /// Reads the host's rules and makes [`Self::table`], but changes nothing in the kernel. `fenced` are the fence's tables.
     pub fn survey(
         &mut self,
@@ -207,7 +232,7 @@ impl Steering {
         facts: Facts,
         fenced: BTreeSet<u32>,
     ) -> io::Result<()> {
-        self.follow_tracking(facts.config);
+        self.follow_host();
         self.rules.intent.fenced = fenced;
         self.rules.plan(now, netlink, facts.config, facts.guards())?;
         self.plan_marks(facts);
@@ -230,8 +255,8 @@ impl Steering {
         }
         let has_exit = self.exit().routes().next().is_some();
         self.next_look = has_exit.then_some(now + LOOK_EVERY);
-        self.follow_tracking(config);
-        let places = sink_routes(self.exit(), config.table, self.is_tracking);
+        self.follow_host();
+        let places = sink_routes(self.exit(), config.table);
         self.sink.raise(netlink, &places, facts.routes.source(IpNet::V6(Default::default())))?;
         let intent = &mut self.rules.intent;
         intent.fenced = fenced;
@@ -289,20 +314,17 @@ impl Steering {
         }
     }
 
-    /// A host that does not track connections has no DNAT either. It is turned on only for answers that nothing else
-    /// can tell: those of an announced address, and those that a rule for a source leads past the operator's table.
-    fn follow_tracking(&mut self, config: &Config) {
-        let exit = self.exit();
-        let is_needed = exit.announced.iter().any(|&it| exit.covers(it))
-            || config.table != MAIN_TABLE
-                && self.rules.selectors().any(|it| it.follows_source && it.table != config.table);
-        let has_exit = exit.routes().next().is_some();
-        self.is_tracking = has_exit && (self.is_tracking || is_needed || has_tracked_connections());
+    /// Only tracking tells all answers from calls, so an exit turns it on.
+    fn follow_host(&mut self) {
+        self.is_tracking = self.rules.intent.exit.routes().next().is_some();
+        self.rules.intent.named.server_ports = services::server_ports();
     }
 
     fn plan_marks(&mut self, facts: Facts) {
         self.plan_filters(facts);
-        self.table = self.marking(facts.config).table();
+        let marking = self.marking(facts);
+        (self.table, self.wildcards) =
+            (marking.table(), wildcards::table(&marking, facts.config.encryption.port));
     }
 
     fn plan_filters(&mut self, facts: Facts) {
@@ -310,10 +332,15 @@ impl Steering {
         let exit = &self.rules.intent.exit;
         let is_called = |it: &IpAddr| it.is_ipv4() && self.is_tracking && exit.covers(*it);
         // An announced address may be called by any interface, and the others by their own.
-        let is_any_called = exit.announced.iter().any(is_called);
+        // At a boot the addresses are yet to come, and so are some interfaces.
+        let is_boot = !self.is_daemon
+            && interfaces.indices().all(|it| interfaces.name(it) != Some(&facts.config.device));
+        let is_awaited = is_boot && exit.routes().any(|it| it.addr().is_ipv4());
+        let is_any_called = is_awaited || exit.announced.iter().any(is_called);
         let has_callers = |index| {
             let is_outside = |it: &IpNet| is_called(&it.addr()) && exit.addresses.contains(&it.addr());
             match index == device {
+                _ if index == NEW_INTERFACES => is_awaited,
                 true => self.rules.intent.services.iter().any(SocketAddr::is_ipv4),
                 false => is_any_called || interfaces.addresses(index).iter().any(is_outside),
             }
@@ -323,13 +350,14 @@ impl Steering {
         let (all, [ipv4_marks, _]) =
             (std::cell::LazyCell::new(|| Filter::read("all")), self.rules.foreign_marks());
         let adjustment = |index| {
-            let name = interfaces.name(index).filter(|&name| name != SINK && name != "lo")?;
+            let name = interfaces.name(index).or((index == NEW_INTERFACES).then_some("default"));
+            let name = name.filter(|&name| name != SINK && name != "lo")?;
             let present = (has_callers(index) || was_adjusted(index)).then(|| Filter::read(name))?;
             let own = present.original();
             let wanted = match has_callers(index) {
                 false => own,
                 // A service's rule would fail the callers that came by the exit. The daemon has checked their sources.
-                true if index == device => present.loosened(*all),
+                true if self.is_daemon && index == device => present.loosened(*all),
                 true => present.for_callers(*all, !ipv4_marks.is_empty()),
             };
             (present != own || wanted != own).then(|| Adjustment {
@@ -340,11 +368,12 @@ impl Steering {
                 wanted,
             })
         };
-        self.adjustments = Some(interfaces.indices().filter_map(adjustment).collect());
+        self.adjustments =
+            Some(interfaces.indices().chain([NEW_INTERFACES]).filter_map(adjustment).collect());
     }
 
-    fn marking<'a>(&'a self, config: &'a Config) -> Marking<'a> {
-        let intent = &self.rules.intent;
+    fn marking<'a>(&'a self, facts: Facts<'a>) -> Marking<'a> {
+        let (config, intent) = (facts.config, &self.rules.intent);
         let loosened = self
             .adjustments
             .iter()
@@ -360,23 +389,21 @@ impl Steering {
             device: &config.device,
             addresses: &config.addresses,
             serving: without_own_rule(&intent.exit, config.table, has_ipv6_sink),
-            has_sink: !sink_routes(&intent.exit, config.table, self.is_tracking).is_empty(),
+            has_sink: !sink_routes(&intent.exit, config.table).is_empty(),
             is_tracking: self.is_tracking,
             tunnel_port: (needs_mark && config.encryption.key.is_some()).then_some(config.encryption.port),
             foreign: self.rules.foreign_marks().into_iter().flatten().collect(),
             loosened,
+            server_ports: &intent.named.server_ports,
+            has_gate: config.table == MAIN_TABLE,
+            near: facts.routes.attached().iter().copied().chain(config.filter.holes()).collect(),
         }
     }
 }
 
-fn has_tracked_connections() -> bool {
-    fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count").is_ok_and(|it| it.trim() != "0")
-}
-
-/// IPv6 needs the sink before every guard that a rule for a source passes by. IPv4 needs it only for answers: those that
-/// get a mark, and those that look in the operator's `table`, where a guard would end their lookup.
-fn sink_routes(exit: &Exit, table: u32, is_tracking: bool) -> Places {
-    let routes = exit.routes().filter(|it| it.addr().is_ipv6() || is_tracking || table != MAIN_TABLE);
+/// IPv6 needs the sink before every guard that a rule for a source passes by. Answers need it before the exit's guard.
+fn sink_routes(exit: &Exit, table: u32) -> Places {
+    let routes = exit.routes();
     let sieves = exit.sieves.iter().filter(|it| it.addr().is_ipv6()).map(|&it| (tables::EXIT, it));
     routes.map(|it| (tables::table_for(it, table), it)).chain(sieves).collect()
 }

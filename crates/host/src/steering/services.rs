@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::RangeInclusive;
 use std::{fs, io};
 
 use netlink_packet_sock_diag::IPPROTO_TCP;
@@ -15,15 +16,28 @@ use super::sockets;
 /// Each takes a rule, and the kernel tries those in turn.
 const MAX_SERVICES: usize = 256;
 
+fn ephemeral_ports() -> RangeInclusive<u16> {
+    let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
+    let mut range = range.split_whitespace().filter_map(|it| it.parse().ok());
+    range.next().unwrap_or(1024)..=range.next().unwrap_or(u16::MAX)
+}
+
+/// The ranges of the ports that the kernel gives to no socket unasked, as far as a rule can name them.
+pub fn server_ports() -> Vec<(u16, u16)> {
+    let (first, last) = ephemeral_ports().into_inner();
+    [(1, first.saturating_sub(1)), (last.saturating_add(1), u16::MAX - 1)]
+        .into_iter()
+        .filter(|it| it.0 <= it.1)
+        .collect()
+}
+
 /// The services at these addresses.
 pub fn read(addresses: &[IpAddr]) -> io::Result<Vec<SocketAddr>> {
     if addresses.is_empty() {
         return Ok(Vec::new());
     }
     let listeners = listeners()?;
-    let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").unwrap_or_default();
-    let mut range = range.split_whitespace().filter_map(|it| it.parse().ok());
-    let ephemeral = range.next().unwrap_or(1024)..=range.next().unwrap_or(u16::MAX);
+    let ephemeral = ephemeral_ports();
     // The kernel would give such a port to a call as soon as its listener had gone. No rule can name the last port.
     Ok(services(addresses, listeners.filter(|it| !ephemeral.contains(&it.port()) && it.port() < u16::MAX)))
 }

@@ -28,7 +28,7 @@ const METRIC: u32 = 1_000_000_000;
 const MTU: u32 = 1280;
 /// The routes' sources, but for IPv6 on a node that has such an address. No packet can leave the host from these, and
 /// the kernel picks them for no other route.
-const SOURCES: [IpAddr; 2] =
+pub const SOURCES: [IpAddr; 2] =
     [IpAddr::V4(Ipv4Addr::new(127, 0, 0, 78)), IpAddr::V6(Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, 0, 0x78))];
 /// Each of these drops what it is given and has a carrier. The first that the kernel has will do.
 const KINDS: [&str; 3] = ["dummy", "ifb", "bridge"];

@@ -1,0 +1,130 @@
+//! Every kind of server on an exit's client (1) answers callers from outside, with no firewall of the operator's.
+
+use std::net::{SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use socket2::{Domain, SockRef, Socket, Type};
+
+use crate::exit_seal::client;
+use crate::exit_table::{ANY, OUTSIDE};
+use crate::exits::SERVERS;
+use crate::naming::{NO_PROXY_ARP, name_uplink};
+use crate::{World, together};
+
+fn bind(world: &World, node: usize, address: &str, port: u16) -> UdpSocket {
+    let address = SocketAddr::new(address.parse().unwrap(), port);
+    let socket = world.within(node, || Socket::new(Domain::for_address(address), Type::DGRAM, None).unwrap());
+    socket.set_reuse_address(true).unwrap();
+    socket.bind(&address.into()).unwrap();
+    socket.set_read_timeout(Some(Duration::from_millis(300))).unwrap();
+    socket.into()
+}
+
+/// Whether the server gets the caller's datagram, and the caller its answer.
+fn is_answered(caller: &UdpSocket, to: (&str, u16), server: &UdpSocket) -> bool {
+    let _ = caller.send_to(b"call", to);
+    let _ = server.recv_from(&mut [0; 9]).and_then(|(_, from)| server.send_to(b"answer", from));
+    caller.recv_from(&mut [0; 9]).is_ok_and(|(_, from)| (&*from.ip().to_string(), from.port()) == to)
+}
+
+/// Only the first user namespace may change a packet's source, and the daemon says so in any other.
+fn can_rewrite(world: &World) -> bool {
+    let is_first = world.run(1, "cat /proc/self/uid_map").contains("4294967295");
+    is_first || !world.read(1, "log").contains("a UDP server that is bound to no address")
+}
+
+/// The servers take the ports from `first` on.
+fn check_servers(world: &World, addresses: [&str; 2], first: u16) {
+    world.run(2, NO_PROXY_ARP);
+    let mut ports = first..;
+    for (version, address) in addresses.into_iter().enumerate() {
+        let bound = [address].into_iter().chain(can_rewrite(world).then_some(ANY[version]));
+        for ((bound, is_named), port) in bound.flat_map(|it| [(it, false), (it, true)]).zip(&mut ports) {
+            let at = |address: &str, port| SocketAddr::new(address.parse().unwrap(), port);
+            let tcp = |node| {
+                world.within(node, || {
+                    Socket::new(Domain::for_address(at(bound, 0)), Type::STREAM, None).unwrap()
+                })
+            };
+            let (server, listener) = (bind(world, 1, bound, port), tcp(1));
+            if is_named {
+                name_uplink(&SockRef::from(&server));
+                name_uplink(&listener);
+            }
+            listener.bind(&at(bound, port).into()).and_then(|()| listener.listen(99)).unwrap();
+            let (caller, what) =
+                (bind(world, 2, SERVERS[version], 0), format!("{bound} port {port}, named: {is_named}"));
+            world.until(&format!("UDP answers on {what}"), || is_answered(&caller, (address, port), &server));
+            world.until(&format!("TCP answers on {what}"), || {
+                let caller = tcp(2);
+                caller.bind(&at(SERVERS[version], 0).into()).unwrap();
+                caller.connect_timeout(&at(address, port).into(), Duration::from_secs(1)).is_ok()
+            });
+        }
+        world.run(2, &format!("ping -c1 -w9 -I {} {address}", SERVERS[version]));
+    }
+}
+
+fn lease(world: &World, host: u8) {
+    world.run(
+        1,
+        &format!(
+            "set -e; ip address add 30.0.1.{host}/24 dev to2; ip address add 2b00:1::{host}/64 dev to2 nodad
+            ip route replace default via 30.0.1.2; ip route replace default via 2b00:1::2"
+        ),
+    );
+}
+
+#[test]
+fn all_servers_answer_with_and_without_a_daemon() {
+    let _together = together();
+    let mut world = client("");
+    check_servers(&world, OUTSIDE, 100);
+    world.crash(1);
+    world.way_once_dead(1, "fd00:9::3");
+    check_servers(&world, OUTSIDE, 200);
+    world.run(1, "nft -j list ruleset >/dev/null && { echo flush ruleset; nft list ruleset; } | nft -f -");
+    world.guard(1);
+    check_servers(&world, OUTSIDE, 300);
+}
+
+#[test]
+fn they_answer_on_an_address_that_no_daemon_has_seen() {
+    let _together = together();
+    let mut world = client("");
+    world.crash(1);
+    world.way_once_dead(1, "fd00:9::3");
+    world.run(1, "ip address flush dev to2 scope global");
+    lease(&world, 11);
+    check_servers(&world, ["30.0.1.11", "2b00:1::11"], 100);
+}
+
+#[test]
+fn they_answer_from_a_boot() {
+    let _together = together();
+    let mut world = client("");
+    world.until("it is saved", || world.read(1, "state/state.json").contains("::/0"));
+    world.crash(1);
+    world.forget_as_at_a_boot(1);
+    world.run(1, "ip address flush dev to2 scope global; sysctl -qw net.ipv4.conf.to2.src_valid_mark=0");
+    world.guard(1);
+    lease(&world, 9);
+    check_servers(&world, OUTSIDE, 100);
+    assert_eq!(SERVERS.map(|it| world.connects(Type::DGRAM, None, it)), ["refused"; 2]);
+}
+
+#[test]
+fn no_datagram_from_outside_draws_a_flow_out_of_the_exit() {
+    let _together = together();
+    let world = client("");
+    for (version, port) in [(0, 0), (0, 5000), (1, 0), (1, 5001)] {
+        let (own, far) = (bind(&world, 1, ANY[version], port), bind(&world, 2, SERVERS[version], 0));
+        let to = (SERVERS[version], far.local_addr().unwrap().port());
+        world.until("the exit carries it", || is_answered(&own, to, &far));
+        far.send_to(b"forged", (OUTSIDE[version], own.local_addr().unwrap().port())).unwrap();
+        let _ = own.recv(&mut [0; 9]);
+        world.firewall(2, "input", &format!("iifname to1 udp dport {} counter", to.1));
+        world.until("it still does", || is_answered(&own, to, &far));
+        assert_eq!(world.counted(2), [0]);
+    }
+}

@@ -1,0 +1,110 @@
+//! Sockets on an exit's client (1) that name its uplink.
+
+use std::net::SocketAddr;
+
+use socket2::{Socket, Type};
+
+use crate::exit_seal::{SOURCE_RULES, client};
+use crate::exit_table::ANY;
+use crate::exits::SERVERS;
+use crate::{World, together};
+
+/// The provider has the Internet's addresses itself, and otherwise answers for them on every link.
+pub const NO_PROXY_ARP: &str = "sysctl -qw net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.arp_announce=2";
+
+pub fn name_uplink(socket: &Socket) {
+    socket.bind_device(Some(b"to2")).unwrap();
+}
+
+/// The way of a call from this port, by a socket that is bound to the uplink and to no address.
+fn way(world: &World, kind: Type, port: Option<u16>, to: (&str, u16)) -> &'static str {
+    let to = SocketAddr::new(to.0.parse().unwrap(), to.1);
+    world.sends(kind, 0, to, |socket| {
+        name_uplink(socket);
+        socket.set_reuse_address(true).unwrap();
+        let any = ANY[usize::from(to.is_ipv6())].parse().unwrap();
+        port.inspect(|&port| socket.bind(&SocketAddr::new(any, port).into()).unwrap());
+    })
+}
+
+/// Calls the Internet in each way that names the uplink `but` one, and gives the number of packets that have come in the clear.
+fn leaks(world: &World, ports: &[&str], but: &str) -> u64 {
+    let index: u32 = world.run(1, "ip -o link show to2 | cut -d: -f1").trim().parse().unwrap();
+    let mut script = String::new();
+    for (server, any, option) in [("20.0.0.1", "0.0.0.0", "0:50"), ("[2a00::1]", "[::]", "41:76")] {
+        let binds = ports.iter().map(|port| format!(",reuseaddr,bind={any}:{port}")).chain([String::new()]);
+        for bind in binds {
+            let unicast_if = format!("setsockopt-listen={option}:x{index:08x}");
+            for (kind, name) in
+                [("TCP", "if=to2"), ("UDP", "if=to2"), ("UDP-SENDTO", "if=to2"), ("UDP", &unicast_if)]
+            {
+                let call = format!("echo secret | timeout 1 socat -u - {kind}:{server}:9{bind},{name} &\n");
+                script.extend(Some(call).filter(|it| !it.contains(but)));
+            }
+        }
+        script += &format!("ping -c1 -W0.3 -I to2 {} &\n", server.trim_matches(['[', ']']));
+    }
+    world.firewall(
+        2,
+        "input",
+        "iifname to1 ip daddr 20.0.0.1 counter; iifname to1 ip6 daddr 2a00::1 counter",
+    );
+    world.run(1, &format!("{script} wait"));
+    world.counted(2).iter().sum()
+}
+
+#[test]
+fn naming_the_uplink_leads_no_call_past_the_exit() {
+    let _together = together();
+    // The last test of this file is for the call that is left out here.
+    for (rules, but) in [("true", "none"), (SOURCE_RULES, "[::]:5000,setsockopt")] {
+        let mut world = client("");
+        world.run(1, rules);
+        world.neap(1, "reload");
+        assert_eq!(leaks(&world, &["0", "5000"], but), 0, "{rules}");
+        world.crash(1);
+        world.way_once_dead(1, "fd00:9::3");
+        assert_eq!(leaks(&world, &["0", "5000"], but), 0, "with no daemon: {rules}");
+        world.run(2, NO_PROXY_ARP);
+        world.run(1, "nft flush ruleset");
+        assert_eq!(leaks(&world, &["0"], but), 0, "without nftables: {rules}");
+    }
+}
+
+#[test]
+fn a_socket_that_names_the_uplink_passes_for_each_listed_reason() {
+    let _together = together();
+    let world = client("");
+    world.reload(1, &format!("protect = ['20.0.0.2', '2a00::2']\n{}", world.read(1, "toml"))).unwrap();
+    world.run(1, "ip route add 20.0.0.3 via 30.0.1.2 && ip route add 2a00::3 via 2b00:1::2");
+    world.neap(1, "reload");
+    let check = |addresses: &[&str]| {
+        for (&to, port) in addresses.iter().flat_map(|to| [(to, None), (to, Some(5000))]) {
+            assert_eq!(
+                [Type::DGRAM, Type::STREAM].map(|it| way(&world, it, port, (to, 9))),
+                ["default"; 2],
+                "{to} {port:?}"
+            );
+        }
+    };
+    check(&["30.0.1.2", "2b00:1::2", "20.0.0.2", "2a00::2", "20.0.0.3", "2a00::3"]);
+    assert_eq!(way(&world, Type::DGRAM, Some(68), (SERVERS[0], 67)), "default", "DHCP");
+    for (node, ends) in [(1, "local 30.0.1.9 remote 20.0.0.1 dev to2"), (2, "local 20.0.0.1 remote 30.0.1.9")]
+    {
+        world.run(node, &format!("ip link add vx up type vxlan id 7 dstport 4789 {ends} && ip address add 10.77.0.{node}/24 dev vx"));
+    }
+    world.run(1, "ping -c1 -w9 10.77.0.2");
+    world.run(1, "for v in -4 -6; do ip $v rule add oif to2 lookup main; done");
+    world.neap(1, "reload");
+    check(&SERVERS);
+}
+
+#[test]
+#[should_panic(expected = "known issue: routing again forgets IPV6_UNICAST_IF")]
+fn an_ipv6_call_from_a_servers_port_that_only_prefers_the_uplink_meets_no_rule_for_a_source() {
+    let _together = together();
+    let world = client("");
+    world.run(1, SOURCE_RULES);
+    world.neap(1, "reload");
+    assert_eq!(leaks(&world, &["5000"], "if=to2"), 0, "known issue: routing again forgets IPV6_UNICAST_IF");
+}

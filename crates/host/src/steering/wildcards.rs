@@ -1,0 +1,55 @@
+//! Lets a UDP server on the wildcard address answer callers from outside the overlay.
+//!
+//! Such a server leaves the source of its answer to the route, which is the exit's. The answer then belongs to no
+//! connection, and so gets no [mark](super::marks). So the address that each caller has called is noted, and is made the
+//! source of the answers before tracking sees them.
+
+use std::time::Duration;
+
+use super::marks::{FIRST, Marking, OUTSIDE, UDP, inside_set};
+use super::sink;
+use crate::nftables::{Chain, Field, Hook, ORIGINAL, Rule, Set, Table, Version};
+
+/// Tracking remembers an idle stream of datagrams as long, and by default at most as many.
+const REMEMBERED_FOR: Duration = Duration::from_secs(120);
+const MAX_FLOWS: u32 = 262_144;
+/// Behind the operator's firewall, so that a caller whom that drops leaves no trace.
+const LAST: i32 = i32::MAX - 1;
+
+pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
+    if !marking.is_tracking {
+        return Table::default();
+    }
+    let (mut sets, mut heard, mut sent, mut calls, mut answers) = (vec![], vec![], vec![], vec![], vec![]);
+    calls.extend(marking.on_server_ports().map(|it| Rule::new().is(Field::L4Proto, UDP).and(it).back()));
+    for version in Version::BOTH {
+        let [called, inside] = version.pick(["called4", "by_overlay4"], ["called6", "by_overlay6"]);
+        sets.push(Set::flows(called, version, REMEMBERED_FOR, MAX_FLOWS).with_addresses(version));
+        sets.push(Set::flows(inside, version, REMEMBERED_FOR, MAX_FLOWS));
+        let (source, destination) = (Field::Saddr(version), Field::Daddr(version));
+        let (from, to) = ([Field::Sport, Field::Dport, source], [Field::Dport, Field::Sport, destination]);
+        let datagram = || Rule::new().version(version).is(Field::L4Proto, UDP);
+        let wildcard = |rule: Rule| rule.is(Field::IsWildcard, 1_u8);
+        let outsider = datagram().differs(Field::Dport, tunnel_port.to_be_bytes());
+        let outsider = outsider.is(Field::CtDirection, ORIGINAL).labelled(OUTSIDE);
+        // A flow that uses the overlay stays there, so that no forged packet can draw it out.
+        heard.push(wildcard(datagram().is(Field::IifName, marking.device)).remember(&from, inside));
+        heard.push(wildcard(outsider).remember_with(&from, destination, called));
+        calls.push(datagram().remember(&to, inside));
+        let by_route = [
+            datagram().within(&[source], inside_set(version)),
+            datagram().is(source, sink::SOURCES[version.pick(0, 1)]),
+        ];
+        sent.extend(by_route.map(|it| wildcard(it).goto("wildcard_answers")));
+        let answer = datagram().outside(&to, inside).set_source(version, &to, called);
+        answers.push(answer.remember_with(&to, source, called).accept());
+    }
+    answers.push(Rule::new().goto("wildcard_calls"));
+    let chains = vec![
+        Chain::base("wildcard_heard", Hook::Input, LAST, heard),
+        Chain::base("wildcard_sent", Hook::Route, FIRST, sent),
+        Chain::new("wildcard_answers", answers),
+        Chain::new("wildcard_calls", calls),
+    ];
+    Table { chains, sets }
+}
