@@ -62,6 +62,12 @@ pub fn read_ipv4(interface: &str, name: &str) -> Option<u32> {
     fs::read_to_string(format!("/proc/sys/net/ipv4/conf/{interface}/{name}")).ok()?.trim().parse().ok()
 }
 
+/// Whether the host forwards what arrives on the interface.
+pub fn forwards(interface: &str, ipv4: bool) -> bool {
+    let place = if ipv4 { &format!("ipv4/conf/{interface}") } else { "ipv6/conf/all" };
+    fs::read_to_string(format!("/proc/sys/net/{place}/forwarding")).is_ok_and(|it| it.trim() != "0")
+}
+
 pub fn write_ipv4(interface: &str, name: &str, value: u32) -> io::Result<()> {
     fs::write(format!("/proc/sys/net/ipv4/conf/{interface}/{name}"), value.to_string())
 }

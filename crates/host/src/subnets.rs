@@ -5,6 +5,7 @@
 
 mod full_table;
 mod listing;
+mod ways_out;
 mod withdrawals;
 
 use std::cmp::Reverse;
@@ -19,12 +20,14 @@ use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use self::listing::{Listing, Source};
+use self::ways_out::Asker;
 use self::withdrawals::Withdrawals;
 use super::interfaces::Interfaces;
 use super::mirror::{GONE_AFTER_DUMPS, LOCAL_TABLE, Mirror, Route};
 use super::netlink::{Netlink, family};
 use super::prefix::outwards;
-use super::rules;
+use super::routes::Routes;
+use super::rules::{self, Lookups};
 use super::ways::{Found, Ways};
 use crate::memory::Memory;
 
@@ -100,6 +103,8 @@ pub struct Subnets {
     scope: Scope,
     mirror: Mirror,
     ways: Ways,
+    /// See [`Memory::unmarked_exits`].
+    unmarked_exits: BTreeSet<IpNet>,
     listing: Listing,
     withdrawals: Withdrawals,
     /// See [`neap_core::Roles::token`].
@@ -129,6 +134,7 @@ impl Subnets {
     pub fn recall(now: Time, memory: &Memory, token: Option<u64>) -> Self {
         Self {
             ways: Ways::recall(memory),
+            unmarked_exits: memory.unmarked_exits.clone(),
             listing: Listing::recall(now, memory),
             withdrawals: Withdrawals::recall(memory),
             token,
@@ -139,6 +145,7 @@ impl Subnets {
 
     pub fn remember(&self, memory: &mut Memory) {
         self.ways.remember(memory);
+        memory.unmarked_exits.clone_from(&self.unmarked_exits);
         self.listing.remember(memory);
         self.withdrawals.remember(memory);
     }
@@ -212,6 +219,7 @@ impl Subnets {
         config: &Config,
         interfaces: &Interfaces,
         device: u32,
+        overlay: &Routes,
     ) -> io::Result<()> {
         let exempt = |it: &IpNet| {
             let is_own = config.addresses.iter().any(|own| *it == own.addr().into());
@@ -219,9 +227,12 @@ impl Subnets {
         };
         let (exits, announce): (Vec<_>, Vec<_>) =
             config.announce.iter().filter(|it| !exempt(it)).partition(|&&it| is_default(it));
+        let is_own = |source| interfaces.local_addresses().any(|it| source == IpNet::from(it));
+        let lookups =
+            if exits.is_empty() { Lookups::default() } else { rules::lookups(netlink, config, is_own)? };
         let scope = Scope {
             announce: announce.into_iter().collect(),
-            exit_tables: if exits.is_empty() { BTreeSet::new() } else { rules::tables(netlink, config)? },
+            exit_tables: lookups.tables.clone(),
             exits,
             announce_table: config.announce_table,
             filter: config.announce_table.map(|_| config.filter.clone()).unwrap_or_default(),
@@ -244,7 +255,21 @@ impl Subnets {
         let copies: BTreeSet<_> = copies.map(|it| place(it.0)).collect();
         let routes = self.mirror.routes().filter(|it| !copies.contains(&place(it.0)));
         let works = |route: &Route| route.interface.is_none_or(|index| interfaces.is_running(index));
-        let routes: Vec<_> = routes.map(|(route, alive)| (*route, alive && works(route))).collect();
+        self.unmarked_exits.retain(|it| self.scope.exits.contains(it));
+        let mut asker =
+            Asker { netlink, device: (device, &config.device), lookups: &lookups, routes: overlay };
+        let mut taken = [None, None];
+        for &exit in &self.scope.exits {
+            if let Some(tables) = asker.tables(exit, &mut self.unmarked_exits) {
+                taken[usize::from(exit.addr().is_ipv6())].get_or_insert_with(BTreeSet::new).extend(tables);
+            }
+        }
+        let is_taken = |route: &Route| {
+            let tables = taken[usize::from(route.prefix.addr().is_ipv6())].as_ref();
+            !is_default(route.prefix) || tables.is_none_or(|it| it.contains(&route.table))
+        };
+        let routes: Vec<_> =
+            routes.map(|(route, alive)| (*route, alive && works(route) && is_taken(route))).collect();
         self.relied_on = routes.iter().filter(|it| it.1).filter_map(|it| it.0.interface).collect();
         self.served = config.announce_via_default.iter().copied().filter(|&it| !is_default(it)).collect();
         let is_way_out = |route: &Route| {

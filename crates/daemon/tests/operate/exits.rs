@@ -228,3 +228,32 @@ fn a_reload_returns_only_when_the_kernel_has_the_change() {
     world.reload(1, &config).unwrap();
     assert!(world.routes_to(1, "100.1.199.0/24"));
 }
+
+#[test]
+fn an_exit_is_announced_only_while_its_clients_packets_have_a_way_out() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    let both = |script: &str| {
+        world.run(3, &format!("set -e; for gw in 30.0.3.2 2b00:3::2; do case $gw in *:*) ip='ip -6';; *) ip=ip;; esac; {script}; done"));
+    };
+    world.run(3, "ip route add 30.0.1.9 via 30.0.3.2");
+    both(
+        "$ip rule add fwmark 1 lookup 100; $ip route add local default dev lo table 100
+        $ip route add default via $gw table 101; $ip rule add oif to2 lookup 101; $ip rule add from $gw/24 lookup 101
+        $ip rule add fwmark 2 lookup 101; $ip rule add uidrange 1000-1000 lookup 101",
+    );
+    world.browses_by_the_exit();
+    world.neap(3, "reload");
+    for (loss, repair) in [
+        ("$ip route delete default", "$ip rule add iif neap0 lookup 101"),
+        (
+            "$ip route add default via $gw; $ip rule add iif neap0 blackhole",
+            "$ip rule delete iif neap0 blackhole",
+        ),
+    ] {
+        both(loss);
+        world.until_refused(1, &SERVERS);
+        both(repair);
+        world.browses_by_the_exit();
+    }
+}

@@ -284,6 +284,7 @@ impl Reconciler {
                 &self.config,
                 &self.interfaces,
                 self.device.index,
+                &self.routes,
             )?;
             self.faults.suspended = self.subnets.suspended();
             self.stale.rules |= self.steering.rules.set_lost(&self.config, &self.faults.suspended);

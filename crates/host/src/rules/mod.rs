@@ -245,19 +245,34 @@ pub fn lead_to_exit(netlink: &mut Netlink, version: Version, are_inherited: bool
     Ok(gate::holds(&dump(netlink, version.pick(FAMILIES[0], FAMILIES[1]))?, are_inherited))
 }
 
-/// The tables in which the host may look for what comes out of the overlay.
-pub fn tables(netlink: &mut Netlink, config: &Config) -> io::Result<BTreeSet<u32>> {
-    let mut tables = BTreeSet::from([MAIN_TABLE]);
+/// What the host's rules may do with what comes out of the overlay.
+#[derive(Default)]
+pub struct Lookups {
+    pub tables: BTreeSet<u32>,
+    /// The sources and the marks that they ask for.
+    pub sources: BTreeSet<IpNet>,
+    pub marks: BTreeSet<u32>,
+}
+
+/// `is_own` tells the host's addresses. A rule for one of those is for none of the overlay's packets.
+pub fn lookups(
+    netlink: &mut Netlink,
+    config: &Config,
+    is_own: impl Fn(IpNet) -> bool,
+) -> io::Result<Lookups> {
+    let mut all = Lookups { tables: [MAIN_TABLE].into(), ..Lookups::default() };
     for family in FAMILIES {
-        let applies = |it: &Found| {
-            let Rule { table, ref from_device, to, longer_than, .. } = it.rule;
-            let is_lookup =
-                !it.ours && longer_than.is_none() && to.is_none() && table != 0 && table != LOCAL_TABLE;
-            // A rule for one source is how a host sends from one of its own addresses.
-            let is_for_one = it.rule.from.is_some_and(|it| it.prefix_len() == it.max_prefix_len());
-            is_lookup && !is_for_one && from_device.as_ref().is_none_or(|it| *it == config.device)
-        };
-        tables.extend(dump(netlink, family)?.into_iter().filter(applies).map(|it| it.rule.table));
+        for Found { rule, .. } in dump(netlink, family)?.into_iter().filter(|it| !it.ours) {
+            if rule.is_inverted
+                || rule.from_device.is_none_or(|it| it == config.device) && !rule.from.is_some_and(&is_own)
+            {
+                let is_lookup = rule.longer_than.is_none() && ![0, LOCAL_TABLE].contains(&rule.table);
+                let is_for_all = rule.is_inverted || rule.to.is_none_or(is_default);
+                all.tables.extend(Some(rule.table).filter(|_| is_lookup && is_for_all));
+                all.sources.extend(rule.from);
+                all.marks.extend(Some(rule.marks.value).filter(|&it| it != 0));
+            }
+        }
     }
-    Ok(tables)
+    Ok(all)
 }

@@ -29,8 +29,12 @@ fn ipv4_sample() -> Vec<IpAddr> {
     (1..224).filter(|first| ![10, 127].contains(first)).map(address).collect()
 }
 
+pub fn sample(ipv4: bool) -> Vec<IpAddr> {
+    if ipv4 { ipv4_sample() } else { IPV6.map(IpAddr::from).into() }
+}
+
 pub fn is_present(ipv4: bool, mut has_route: impl FnMut(IpAddr) -> bool) -> bool {
-    let sample = if ipv4 { ipv4_sample() } else { IPV6.map(IpAddr::from).into() };
+    let sample = sample(ipv4);
     // Nobody announces about a sixth of the IPv4 space. A root server may have moved, or lie behind a dispute over peering.
     let may_lack = if ipv4 { sample.len() / 3 } else { 2 };
     sample.into_iter().filter(|&address| !has_route(address)).nth(may_lack).is_none()
