@@ -321,3 +321,40 @@ fn a_bound_call_keeps_its_mark() {
         assert_eq!(way, "default");
     }
 }
+
+#[test]
+fn a_rule_for_users_or_for_the_host_exempts_all_that_the_kernel_takes_it_for() {
+    let _together = together();
+    for table in ["", "table = 78"] {
+        let world = client(table);
+        let guest = crate::seal::guest(&world, 1);
+        world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
+        for (version, server) in SERVERS.into_iter().enumerate() {
+            let tunnel = format!("vx{version} up type vxlan id 7{version} dstport 4789 remote {server}");
+            world.run(
+                1,
+                &format!("ip link add {tunnel} && ip address add 10.77.{version}.1/24 dev vx{version}"),
+            );
+        }
+        world.run(1, "for it in 10.0.0.0/8 fd00::/8; do ip route add throw $it table 9; done");
+        for (rule, expected) in [
+            ("not uidrange 1000-1000", [true; 4]),
+            ("uidrange 0-999", [true; 4]),
+            ("uidrange 1000-1000", [false; 4]),
+            ("iif lo", [false, false, true, true]),
+            ("not iif lo", [true, true, false, false]),
+        ] {
+            world.run(1, &format!("for v in -4 -6; do ip $v rule flush table 9; ip $v rule add priority 50 {rule} lookup 9; done"));
+            // A tunnel keeps its route until the routes change.
+            world.run(1, "for verb in add delete; do ip route $verb 2a99::1 dev to2; done");
+            world.neap(1, "reload");
+            let count = |port| {
+                ["ipv4", "ipv6"].map(|it| format!("iifname to1 meta nfproto {it} udp dport {port} counter"))
+            };
+            world.firewall(2, "prerouting", &[count(9), count(4789)].concat().join("; "));
+            SERVERS.into_iter().for_each(|it| crate::seal::send_from(&guest, it));
+            world.run(1, "for it in 0 1; do ping -b -c1 -W0.1 10.77.$it.255; done; ping -c1 -w9 2b00:1::2");
+            assert_eq!(Vec::from_iter(world.counted(2).iter().map(|&it| it > 0)), expected, "{rule} {table}");
+        }
+    }
+}

@@ -26,7 +26,7 @@ const TO_EXIT: u32 = GATED + 1_000_000;
 /// Adds the gate and the copy to our `rules`. `holes` are the networks that are left to the host's own routes.
 pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], named: &Named, found: &[Found]) {
     let theirs = || found.iter().filter(|it| !it.ours && it.priority > 0);
-    let needs_proof = theirs().find(|it| it.rule.follows_source());
+    let needs_proof = theirs().find(|it| it.rule.needs_proof());
     let mut first = needs_proof.map_or(PRIORITY + 1, |it| it.priority.min(PRIORITY + 1));
     // No jump may lead over the gate. And the kernel caches a route with the realm of its first lookup, so all lookups in
     // a table must pass the gate if any does.

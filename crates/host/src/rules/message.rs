@@ -144,6 +144,13 @@ impl Rule {
         self.from.is_some() || self.names_interface()
     }
 
+    /// Whether only the kernel's own decision shows that a packet has rightly met this rule. The packet does not say which
+    /// user, protocol, ports or class its lookup had, nor whether that was the host's own.
+    pub fn needs_proof(&self) -> bool {
+        let from_device = self.from_device.clone().filter(|it| it == "lo");
+        Self { from_device, marks: Marks::default(), is_inverted: false, ..self.clone() }.is_selective()
+    }
+
     pub fn names_interface(&self) -> bool {
         self.more.iter().any(|it| matches!(it, RuleAttribute::OifName(_)))
     }

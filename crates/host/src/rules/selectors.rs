@@ -31,8 +31,10 @@ pub fn read(version: Version, table: u32, found: &[Found]) -> Vec<Selector> {
         let Some(parts) = parts(version, rule) else { continue };
         let start = nftables::Rule::new().version(version);
         let alternatives: Vec<_> = match rule.is_inverted {
-            true => parts.into_iter().map(|it| start.clone().and(it.negated())).collect(),
-            false => vec![parts.into_iter().fold(start, nftables::Rule::and)],
+            true => parts.into_iter().flat_map(|it| it.failed).map(|it| start.clone().and(it)).collect(),
+            false => parts.into_iter().fold(vec![start], |all, part| {
+                all.iter().flat_map(|rest| part.met.iter().map(|it| rest.clone().and(it.clone()))).collect()
+            }),
         };
         for table in behind.map(|it| it.rule.table).chain([rule.table]) {
             let selector =
@@ -43,13 +45,34 @@ pub fn read(version: Version, table: u32, found: &[Found]) -> Vec<Selector> {
     selectors
 }
 
-/// One comparison for each thing that the rule asks. `None` if nftables cannot ask one of them.
-fn parts(version: Version, rule: &Rule) -> Option<Vec<nftables::Rule>> {
+/// One thing that a rule asks, as the conditions of the packets that meet it and of those that fail it.
+struct Part {
+    met: Vec<nftables::Rule>,
+    failed: Vec<nftables::Rule>,
+}
+
+impl Part {
+    fn of(comparison: nftables::Rule) -> Self {
+        Self { met: vec![comparison.clone()], failed: vec![comparison.negated()] }
+    }
+
+    /// To routing, what the host forwards or wraps belongs to root.
+    fn users(first: u32, last: u32) -> Self {
+        let mut part = Self::of(nftables::Rule::new().is(Field::Iif, 0_u32).sent_by(first, last));
+        let side = if first == 0 { &mut part.met } else { &mut part.failed };
+        side.push(nftables::Rule::new().differs(Field::Iif, 0_u32));
+        part
+    }
+}
+
+/// One part for each thing that the rule asks. `None` if nftables cannot ask one of them.
+fn parts(version: Version, rule: &Rule) -> Option<Vec<Part>> {
     let (new, mut parts) = (nftables::Rule::new, Vec::new());
     parts.extend(rule.from.map(|it| new().in_prefix(Field::Saddr(version), it)));
     parts.extend(rule.to.map(|it| new().in_prefix(Field::Daddr(version), it)));
+    // The outer packets of the host's tunnels come from `lo` too, though nftables gives them the tunnel as their interface.
     parts.extend(rule.from_device.as_deref().map(|name| match name {
-        "lo" => new().is(Field::Iif, 0_u32),
+        "lo" => new().is(Field::FibSaddrType, u32::from(libc::RTN_LOCAL)),
         name => new().is(Field::IifName, name),
     }));
     let marks = rule.marks;
@@ -59,13 +82,14 @@ fn parts(version: Version, rule: &Rule) -> Option<Vec<nftables::Rule>> {
     for (field, ports) in [(Field::Sport, rule.source_ports), (Field::Dport, rule.destination_ports)] {
         parts.extend(ports.map(|it| new().between(field, it.0.to_be_bytes(), it.1.to_be_bytes())));
     }
+    let mut by_user = None;
     for attribute in &rule.more {
         match attribute {
-            RuleAttribute::UidRange(users) => parts.push(new().sent_by(users.start, users.end)),
+            RuleAttribute::UidRange(users) => by_user = Some(Part::users(users.start, users.end)),
             RuleAttribute::OifName(name) => parts.push(new().is(Field::OifName, name.as_str())),
             RuleAttribute::Dscp(dscp) => parts.push(new().dscp(version, *dscp)),
             _ => return None,
         }
     }
-    Some(parts)
+    Some(parts.into_iter().map(Part::of).chain(by_user).collect())
 }
