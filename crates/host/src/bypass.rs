@@ -1,10 +1,10 @@
-//! The way past the overlay for calls to a lost peer whose name leads into another node's network.
+//! The ways past the overlay for tunnels whose far ends lie in one of its networks.
 //!
-//! That network stays in use, since the name may be wrong from where this host is. No rule can skip one route of a table, so
-//! [`tables::BYPASS`] has a copy of the host's own way to each such address. Only the tunnels' datagrams look there.
+//! Such a network stays in use, or guarded. No rule can skip one route of a table, so another table has a copy of the host's
+//! own way there. Only the tunnels' packets look in that.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::IpAddr;
 
@@ -17,8 +17,8 @@ use netlink_packet_route::route::{RouteAttribute, RouteFlags, RouteMessage, Rout
 
 use super::mirror::{Mirror, Route};
 use super::netlink::Netlink;
-use super::route_message::{FAMILIES, ours, place, route_to};
-use crate::tables;
+use super::route_message::{FAMILIES, PROTOCOL, ours, place, route_to};
+use crate::prefix::{outwards, within};
 
 /// No other route of ours has it, so their audit passes these by.
 const METRIC: u32 = 1;
@@ -26,59 +26,93 @@ const METRIC: u32 = 1;
 const READ_EVERY: Span = Span::secs(5);
 const REST_FACTOR: u64 = 50;
 
-#[derive(Default)]
 pub struct Bypass {
-    addresses: BTreeSet<IpAddr>,
+    table: u32,
+    networks: BTreeSet<IpNet>,
+    /// For some of them, the length from which a route of the host's wins over the overlay's, and so needs no copy.
+    wins_from: BTreeMap<IpNet, u8>,
     /// The first time is at once, to remove what the last run left.
     pub due: Time,
 }
 
 impl Bypass {
-    pub fn set(&mut self, addresses: BTreeSet<IpAddr>) {
-        *self = Self { addresses, due: Time(0) };
+    pub fn new(table: u32) -> Self {
+        Self { table, networks: BTreeSet::new(), wins_from: BTreeMap::new(), due: Time(0) }
+    }
+
+    pub fn set(&mut self, networks: BTreeSet<IpNet>) {
+        *self = Self { networks, ..Self::new(self.table) };
+    }
+
+    /// Takes networks, each with the length of the overlay's prefix around it.
+    pub fn set_covered(&mut self, wins_from: BTreeMap<IpNet, u8>) {
+        if wins_from != self.wins_from {
+            *self =
+                Self { networks: wins_from.keys().copied().collect(), wins_from, ..Self::new(self.table) };
+        }
+    }
+
+    /// A copy follows the host's own route at once.
+    pub fn notice(&mut self, notice: &Message) {
+        if let Message::NewRoute(route) | Message::DelRoute(route) = notice
+            && u8::from(route.header.protocol) != PROTOCOL
+            && place(route).is_some_and(|(table, prefix)| table == MAIN_TABLE && self.overlaps(prefix))
+        {
+            self.due = Time(0);
+        }
+    }
+
+    fn holds(&self, prefix: IpNet) -> bool {
+        !self.networks.is_empty() && outwards(prefix).any(|it| self.networks.contains(&it))
+    }
+
+    fn overlaps(&self, prefix: IpNet) -> bool {
+        self.holds(prefix) || within(&self.networks, prefix).next().is_some()
     }
 
     pub fn mend(&mut self, netlink: &mut Netlink) -> io::Result<()> {
         let (began, mut host) = (sys::now(), Mirror::default());
-        if !self.addresses.is_empty() {
-            let leads_to_one = |it: &Route| self.addresses.iter().any(|address| it.prefix.contains(address));
-            host.read(netlink, &[MAIN_TABLE].into(), leads_to_one)?;
+        if !self.networks.is_empty() {
+            host.read(netlink, &[MAIN_TABLE].into(), |it| self.overlaps(it.prefix))?;
         }
-        let way = |&address: &IpAddr| {
-            let ways = host.routes().filter(|(it, is_alive)| *is_alive && it.prefix.contains(&address));
-            let (best, _) = ways.min_by_key(|(it, _)| (Reverse(it.prefix.prefix_len()), it.metric))?;
-            Some((IpNet::from(address), copy(best, address)?))
+        let mut alive: Vec<_> = host.routes().filter(|it| it.1).map(|(it, _)| (it.prefix, it)).collect();
+        // Of the routes to one prefix, the last is kept.
+        alive.sort_by_key(|(_, it)| Reverse((it.metric, host.position(it))));
+        let best = BTreeMap::from_iter(alive);
+        let way = |network: IpNet| {
+            let way = outwards(network).find_map(|it| best.get(&it))?;
+            let is_hidden =
+                self.wins_from.get(&network).is_none_or(|&length| way.prefix.prefix_len() < length);
+            Some((network, copy(self.table, way, network).filter(|_| is_hidden)?))
         };
-        let (wanted, copies): (BTreeSet<_>, Vec<_>) = self.addresses.iter().filter_map(way).unzip();
+        let parts = best.keys().filter(|&&it| self.holds(it) && !self.networks.contains(&it));
+        let (wanted, copies): (BTreeSet<_>, Vec<_>) =
+            self.networks.iter().chain(parts).copied().filter_map(way).unzip();
         let mut changes = Vec::from_iter(copies.into_iter().map(Message::NewRoute));
         for family in FAMILIES {
             let mut request = ours(family);
-            request.attributes.push(RouteAttribute::Table(tables::BYPASS));
+            request.attributes.push(RouteAttribute::Table(self.table));
             netlink.dump(Message::GetRoute(request), |message| {
                 if let Message::NewRoute(route) = message
-                    && let Some((tables::BYPASS, prefix)) = place(&route).filter(|it| !wanted.contains(&it.1))
+                    && let Some((_, prefix)) =
+                        place(&route).filter(|it| it.0 == self.table && !wanted.contains(&it.1))
                 {
-                    changes.push(Message::DelRoute(route_to(
-                        tables::BYPASS,
-                        prefix,
-                        RouteType::Unicast,
-                        METRIC,
-                    )));
+                    changes.push(Message::DelRoute(route_to(self.table, prefix, RouteType::Unicast, METRIC)));
                 }
             })?;
         }
         netlink.change_all(changes)?;
         let rest = READ_EVERY.max((sys::now() - began) * REST_FACTOR);
-        self.due = if self.addresses.is_empty() { Time::NEVER } else { sys::now() + rest };
+        self.due = if self.networks.is_empty() { Time::NEVER } else { sys::now() + rest };
         Ok(())
     }
 }
 
-fn copy(way: &Route, address: IpAddr) -> Option<RouteMessage> {
-    let mut route = route_to(tables::BYPASS, address.into(), RouteType::Unicast, METRIC);
+fn copy(table: u32, way: &Route, network: IpNet) -> Option<RouteMessage> {
+    let mut route = route_to(table, network, RouteType::Unicast, METRIC);
     route.attributes.push(RouteAttribute::Oif(way.interface?));
     route.attributes.extend(way.gateway.map(|gateway| match gateway {
-        IpAddr::V6(gateway) if address.is_ipv4() => RouteAttribute::Via(RouteVia::Inet6(gateway)),
+        IpAddr::V6(gateway) if network.addr().is_ipv4() => RouteAttribute::Via(RouteVia::Inet6(gateway)),
         gateway => RouteAttribute::Gateway(gateway.into()),
     }));
     route.header.flags.set(RouteFlags::OnLink, way.gateway.is_some());

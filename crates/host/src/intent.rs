@@ -20,8 +20,8 @@ pub type Shared = (BTreeSet<IpAddr>, BTreeSet<IpNet>);
 pub struct Intent {
     pub routes: BTreeMap<IpNet, Change>,
     pub shared: Option<Shared>,
-    /// The addresses at which peers must be called by the host's own routes, though the overlay has a route there.
-    pub bypassed: Option<BTreeSet<IpAddr>>,
+    /// Where encrypted peers must be reached by the host's own routes, though the overlay has a route or a guard there.
+    pub bypassed: Option<BTreeSet<IpNet>>,
     /// The prefixes that `announce_table` has lost and that the operator gives up. `None` stands for all of them.
     pub forgotten: Vec<Option<IpNet>>,
     /// Other nodes' prefixes that seem not to be in this node's networks. With an address, that machine in one of those

@@ -7,7 +7,7 @@
 //! | layer | modules |
 //! |---|---|
 //! | the order of writes | `reconciler` |
-//! | what the kernel is given | `routes`, `fence`, `backing`, `seal`, `hairpin`, `steering`, `rules`, `exit`, `bypass`, `device`, `neighbours` |
+//! | what the kernel is given | `routes`, `fence`, `backing`, `seal`, `hairpin`, `steering`, `rules`, `exit`, `bypass`, `outer`, `device`, `neighbours` |
 //! | what the host has of its own | `interfaces`, `remotes`, `mirror`, `on_link`, `subnets`, `ways`, `surroundings`, `overlaps` |
 //! | talking to the kernel | `netlink`, `route_message`, `nftables`, `settings`, `lookup`, `egress` |
 
@@ -28,6 +28,7 @@ mod neighbours;
 mod netlink;
 mod nftables;
 mod on_link;
+mod outer;
 mod overlaps;
 mod prefix;
 mod reconciler;

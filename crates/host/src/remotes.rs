@@ -1,7 +1,7 @@
 //! The addresses to which the kernel's own tunnels send their outer packets.
 //!
-//! They only inform `neap apply`. No route or guard may depend on them, since WireGuard's follows whatever its peer last
-//! sent from, which can be an address in the overlay.
+//! No guard may be lifted for them, since WireGuard's follows whatever its peer last sent from, which can be an address in
+//! the overlay. So only the outer packets themselves pass the overlay's routes and the seal.
 
 use std::fmt::Debug;
 use std::io;
@@ -17,9 +17,25 @@ use netlink_packet_generic::{GenlFamily, GenlHeader, GenlMessage};
 use netlink_packet_wireguard::{WireguardAttribute, WireguardCmd, WireguardMessage, WireguardPeerAttribute};
 use netlink_sys::Socket;
 
+/// What tells a tunnel's outer packets from the host's others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wrapping {
+    /// They are UDP, with this port at the far end or at this one.
+    ToPort(u16),
+    FromPort(u16),
+    Protocol(u8),
+}
+
+/// A tunnel's outer packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Outer {
+    pub wrapping: Wrapping,
+    pub remote: IpAddr,
+}
+
 #[derive(Clone, Copy)]
 pub enum Remote {
-    Fixed(IpAddr),
+    Fixed(Outer),
     /// It moves without notice, and must be asked for.
     WireGuard,
 }
@@ -31,29 +47,32 @@ fn attribute(attributes: &[u8], kind: u16) -> Option<&[u8]> {
 impl Remote {
     /// Takes the value of an interface's `IFLA_LINKINFO`.
     pub fn of(link_info: &[u8]) -> Option<Self> {
-        // These are each kind's `IFLA_*_REMOTE` attributes, which VXLAN calls `GROUP`.
-        let kinds: &[u16] = match attribute(link_info, libc::IFLA_INFO_KIND)?.strip_suffix(&[0])? {
-            b"wireguard" => return Some(Self::WireGuard),
-            b"vxlan" => &[2, 16],
-            b"geneve" => &[2, 7],
-            b"gre" | b"gretap" | b"ip6gre" | b"ip6gretap" => &[7],
-            b"sit" | b"ip6tnl" => &[3],
-            b"vti" | b"vti6" => &[5],
-            _ => return None,
-        };
-        let data = attribute(link_info, libc::IFLA_INFO_DATA)?;
-        let bytes = kinds.iter().find_map(|&kind| attribute(data, kind))?;
+        let data = |kind| attribute(attribute(link_info, libc::IFLA_INFO_DATA)?, kind);
+        let port = |kind| Some(Wrapping::ToPort(u16::from_be_bytes(data(kind)?.try_into().ok()?)));
+        let protocol = |number| Wrapping::Protocol(number as u8);
+        // The numbers are each kind's `IFLA_*_REMOTE` attributes, which VXLAN calls `GROUP`, and its `IFLA_*_PORT`.
+        let (kinds, wrapping): (&[u16], _) =
+            match attribute(link_info, libc::IFLA_INFO_KIND)?.strip_suffix(&[0])? {
+                b"wireguard" => return Some(Self::WireGuard),
+                b"vxlan" => (&[2, 16], port(15)?),
+                b"geneve" => (&[2, 7], port(5)?),
+                b"gre" | b"gretap" | b"ip6gre" | b"ip6gretap" => (&[7], protocol(libc::IPPROTO_GRE)),
+                b"sit" | b"ip6tnl" => (&[3], protocol(libc::IPPROTO_IPV6)),
+                b"vti" | b"vti6" => (&[5], protocol(libc::IPPROTO_ESP)),
+                _ => return None,
+            };
+        let bytes = kinds.iter().find_map(|&kind| data(kind))?;
         let address =
             <[u8; 4]>::try_from(bytes).map(IpAddr::from).or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
-        address.ok().map(Self::Fixed)
+        Some(Self::Fixed(Outer { wrapping, remote: address.ok()? }))
     }
 }
 
 /// Takes tunnels, each with its interface's index. One that cannot be read is left out.
-pub fn read(tunnels: impl Iterator<Item = (u32, Remote)>) -> Vec<IpAddr> {
+pub fn read(tunnels: impl Iterator<Item = (u32, Remote)>) -> Vec<Outer> {
     let mut family = None;
     let addresses = |(index, remote)| match remote {
-        Remote::Fixed(address) => Some(vec![address]),
+        Remote::Fixed(outer) => Some(vec![outer]),
         Remote::WireGuard => {
             let family = (*family.get_or_insert_with(|| family_id(WireguardMessage::family_name())))?;
             let attributes = vec![WireguardAttribute::IfIndex(index)];
@@ -63,13 +82,19 @@ pub fn read(tunnels: impl Iterator<Item = (u32, Remote)>) -> Vec<IpAddr> {
     tunnels.filter_map(addresses).flatten().collect()
 }
 
-fn endpoints(device: Vec<WireguardMessage>) -> Vec<IpAddr> {
+fn endpoints(device: Vec<WireguardMessage>) -> Vec<Outer> {
+    let wrapping = device.iter().flat_map(|it| &it.attributes).find_map(|it| match *it {
+        WireguardAttribute::ListenPort(port) => Some(Wrapping::FromPort(port)),
+        _ => None,
+    });
     let peers = device.into_iter().flat_map(|it| it.attributes).flat_map(|it| match it {
         WireguardAttribute::Peers(peers) => peers,
         _ => Vec::new(),
     });
     let endpoint = |attribute| match attribute {
-        WireguardPeerAttribute::Endpoint(it) => Some(it.ip().to_canonical()),
+        WireguardPeerAttribute::Endpoint(it) => {
+            Some(Outer { wrapping: wrapping?, remote: it.ip().to_canonical() })
+        }
         _ => None,
     };
     peers.flat_map(|peer| peer.0).filter_map(endpoint).collect()
@@ -130,10 +155,14 @@ mod tests {
     fn each_wireguard_peer_that_has_an_endpoint_counts() {
         let part = |endpoint: &str| {
             let peer = WireguardPeer(Vec::from_iter(endpoint.parse().map(WireguardPeerAttribute::Endpoint)));
-            let attributes = vec![WireguardAttribute::IfIndex(7), WireguardAttribute::Peers(vec![peer])];
+            let attributes = vec![WireguardAttribute::ListenPort(7), WireguardAttribute::Peers(vec![peer])];
             WireguardMessage { cmd: WireguardCmd::GetDevice, attributes }
         };
         let found = endpoints(["10.0.0.1:1", "", "[fd00::1]:2"].map(part).into());
-        assert_eq!(found, ["10.0.0.1", "fd00::1"].map(|it| it.parse::<IpAddr>().unwrap()));
+        assert_eq!(
+            found,
+            ["10.0.0.1", "fd00::1"]
+                .map(|it| Outer { wrapping: Wrapping::FromPort(7), remote: it.parse().unwrap() })
+        );
     }
 }

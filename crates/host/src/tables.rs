@@ -10,9 +10,11 @@ pub const FENCE: u32 = 6327;
 pub const EXIT: u32 = 6328;
 /// The single addresses that the host reaches by the overlay, in spite of a route of its own that has no carrier.
 pub const DIVERSIONS: u32 = 6329;
+/// The host's own ways to the far ends of `interface` tunnels that lie in the overlay's networks.
+pub const OUTER: u32 = 632_899_998;
 /// The guards behind the host's own routes to networks that a peer is in.
 pub const BACKING: u32 = 632_899_999;
-/// The host's own ways to peers whose names lead into another node's network.
+/// The host's own ways to encrypted peers that may be in the overlay's networks.
 pub const BYPASS: u32 = 632_900_000;
 
 /// The table for what the routers on this interface send back. No interface has the index 0.

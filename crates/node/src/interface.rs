@@ -114,7 +114,7 @@ pub enum Output {
 pub enum HostRequest {
     Routes(Vec<(IpNet, Change)>),
     Shared(Shared),
-    Bypassed(BTreeSet<IpAddr>),
+    Bypassed(BTreeSet<IpNet>),
     Reached(Vec<(IpAddr, IpAddr)>),
     ForgetLost(Option<IpNet>),
 }

@@ -176,6 +176,11 @@ impl Directory {
         self.entries.contains_key(&prefix)
     }
 
+    /// Whether a node served the prefix at the last refresh.
+    pub fn is_served(&self, prefix: IpNet) -> bool {
+        self.entries.get(&prefix).is_some_and(|entry| entry.chosen.is_some())
+    }
+
     pub fn has_record(&self, node: NodeId) -> bool {
         self.nodes.contains_key(&node)
     }

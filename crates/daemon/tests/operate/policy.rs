@@ -211,15 +211,85 @@ fn a_network_around_the_endpoint_of_a_host_that_is_down_must_be_meant() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an announced network takes a tunnel's endpoint")]
 fn a_tunnels_outer_packets_pass_an_announced_network() {
     let _turn = together();
-    let (world, apply) = about_to_announce_the_underlay();
+    let (mut world, apply) = about_to_announce_the_underlay();
+    world.run(1, "echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter");
+    world.run(
+        2,
+        "nft 'table ip wire { chain in { type filter hook prerouting priority 0; iifname uplink udp dport 9 counter; }; }'",
+    );
     let _ = world.try_neap(1, &format!("{apply} --force"));
     world.until("the network is the overlay's", || world.way(1, "172.16.9.9") != "default");
-    assert_eq!(
-        world.way(1, "172.16.2.1"),
-        "default",
-        "known issue: an announced network takes a tunnel's endpoint"
-    );
+    let check = |world: &World| {
+        assert!(world.attempt(1, "ping -c3 -i0.2 -w5 10.9.0.2").is_ok(), "the tunnel has ended");
+        world.until("all else takes the overlay", || world.way(1, "172.16.2.1") == "overlay");
+    };
+    check(&world);
+    assert_eq!(world.peers(2)[0].downs, 0);
+    // Only the outer packets pass the guard and the seal.
+    world.crash(1);
+    world.run(1, "ip route add default via 169.254.0.2 table 7; ip rule add dport 9 lookup 7");
+    let _ = world.attempt(1, "bash -c 'echo >/dev/udp/172.16.2.1/9'");
+    assert!(world.run(2, "nft list table ip wire").contains("packets 0"));
+    world.forget_as_at_a_boot(1);
+    world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
+    world.start(1);
+    world.converge();
+    check(&world);
+}
+
+#[test]
+fn a_peer_that_calls_from_inside_a_listed_network_joins() {
+    let _turn = together();
+    // The network is the caller's own, or that of a node which has never run. The third host is the underlay's router.
+    for (hub, branch, length, owner) in [("172.20.1.2", "172.21.2.2", 24, 2), ("fd20::2", "fd21::2", 64, 3)] {
+        let mut world = World::new(3, &[]);
+        let [key, file, out] = ["key", "inventory", "out"].map(|kind| world.path(0, kind));
+        world.neap(1, &format!("keygen --signing {key:?}"));
+        let mut inventory = format!(
+            "policy.key = {key:?}\nnetworks = ['10.9.0.0/24', 'fd00:9::/64']\n[[tunnel]]\na = 'node1'\nb = 'node2'\n"
+        );
+        let lan = format!("{branch}/{length}").parse::<ipnet::IpNet>().unwrap().trunc();
+        for node in 1..=3 {
+            let [socket, state, secret] = ["sock", "state", "secret"].map(|kind| world.path(node, kind));
+            inventory += &format!(
+                "[[node]]\nname = 'node{node}'\npublic_key = '{}'\nconfig.private_key_file = {secret:?}\n\
+                 config.control_socket = {socket:?}\nconfig.state_dir = {state:?}\n",
+                world.neap(1, &format!("keygen {secret:?} 2>/dev/null")).trim()
+            );
+            inventory.extend((node == 1).then(|| format!("endpoint = '{hub}'\n")));
+            inventory.extend((node == owner).then(|| format!("config.announce = ['{lan}']\n")));
+        }
+        fs::write(&file, inventory).unwrap();
+        world.neap(1, &format!("fleet {file:?} --out {out:?}"));
+        world.run(3, "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1");
+        for (near, address) in [(1, hub), (2, branch)] {
+            let router = format!("{}1", address.strip_suffix('2').unwrap());
+            world.plug_named((3, &format!("to{near}")), (near, "uplink"));
+            world.run(
+                3,
+                &format!(
+                    "for a in {router}/{length} fe80::1/64; do ip address add $a dev to{near} nodad; done"
+                ),
+            );
+            let script = format!(
+                "set -e; ip address add {address}/{length} dev uplink nodad; ip route add default via {router}
+                sysctl -qw net.ipv4.conf.all.rp_filter=1"
+            );
+            world.run(near, &script);
+            fs::copy(out.join(format!("node{near}.toml")), world.path(near, "toml")).unwrap();
+        }
+        fs::create_dir_all(world.path(1, "state")).unwrap();
+        fs::copy(out.join("fleet.policy"), world.path(1, "state/fleet.policy")).unwrap();
+        world.start(1);
+        world.until("the network is guarded", || {
+            world.status(1).is_some() && world.way(1, branch) == "refused"
+        });
+        world.start(2);
+        world.until("the branch has joined", || world.status(1).unwrap().reachable == 1);
+        world.converge();
+        world.ping(2, 1);
+        world.attempt(1, &format!("ping -c1 -W1 {branch}")).unwrap_err();
+    }
 }

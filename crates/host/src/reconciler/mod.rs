@@ -31,13 +31,14 @@ use crate::neighbours::Neighbours;
 use crate::netlink::Netlink;
 use crate::nftables::{Table, Writer};
 use crate::on_link::OnLink;
+use crate::outer::OuterPackets;
 use crate::prefix::outwards;
 use crate::routes::{self, Routes};
 use crate::seal::{self, Overlay, Seal};
 use crate::steering::{self, Steering};
 use crate::subnets::Subnets;
 use crate::surroundings::{Scene, Surroundings};
-use crate::{hairpin, mirror, remotes, rules, settings};
+use crate::{hairpin, mirror, rules, settings};
 
 const SWEEP_EVERY: Span = Span::secs(5);
 const AUDIT_EVERY: Span = Span::secs(60);
@@ -87,6 +88,7 @@ pub struct Reconciler {
     backing: Backing,
     fence: Fence,
     bypass: Bypass,
+    outer: OuterPackets,
     steering: Steering,
     seal: Seal,
     hairpins: Table,
@@ -122,7 +124,7 @@ impl Reconciler {
             [self.next_look, self.on_link.due(), self.subnets.due(&self.interfaces), self.surroundings.due()];
         let writing =
             [self.routes.due(), self.bypass.due, self.steering.due(), self.seal.due(), self.nftables.due()];
-        let chores = [self.next_sweep, self.next_audit, self.device.due()];
+        let chores = [self.next_sweep, self.next_audit, self.device.due(), self.outer.bypass.due];
         reading.into_iter().chain(writing).chain(chores).fold(Time::NEVER, Time::min)
     }
 
@@ -203,6 +205,7 @@ impl Reconciler {
                     self.subnets.notice(&notice);
                     self.on_link.notice(&notice, &self.interfaces);
                     self.seal.notice(&notice);
+                    [&mut self.bypass, &mut self.outer.bypass].into_iter().for_each(|it| it.notice(&notice));
                     self.surroundings.notice(&notice, &self.routes);
                     self.steering.notice(&notice);
                     if self.device.notice(now, &notice)
@@ -247,6 +250,7 @@ impl Reconciler {
         for (prefix, source) in returning {
             self.surroundings.add_sender(&mut self.requests, &mut self.routes, prefix, source);
         }
+        self.outer.is_stale |= !routes.is_empty();
         routes.into_iter().for_each(|(prefix, change)| self.routes.set(now, prefix, change));
         if self.routes.backlog() > routes::MANY && self.notices.take().is_some() {
             self.next_look = now + LOOK_EVERY;
@@ -255,9 +259,9 @@ impl Reconciler {
         if let Some(peers) = peers {
             self.peers = peers;
         }
-        if let Some(addresses) = bypassed {
-            self.steering.rules.set_bypassed(&addresses);
-            self.bypass.set(addresses);
+        if let Some(networks) = bypassed {
+            self.steering.rules.set_bypassed(&networks);
+            self.bypass.set(networks);
         }
         if let Some((addresses, prefixes)) = shared {
             let (device, setting) = self.device();
@@ -369,7 +373,12 @@ impl Reconciler {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.routes.sweep(now);
+            self.facts.tunnel_ends = Some(self.outer.read(&self.config, &self.interfaces));
             (self.stale.fence, self.stale.memory) = (true, true);
+        }
+        if let Some(outer) = self.outer.review(&self.routes, &self.host.filter) {
+            self.stale.rules |= outer != self.steering.rules.intent.outer;
+            self.steering.rules.intent.outer = outer;
         }
 
         let Self { config, interfaces, routes, .. } = self;
@@ -426,8 +435,8 @@ impl Reconciler {
             self.install_routes(now, true)?;
         }
         // 3. The rules.
-        if now >= self.bypass.due {
-            self.bypass.mend(&mut self.requests)?;
+        for bypass in [&mut self.bypass, &mut self.outer.bypass].into_iter().filter(|it| now >= it.due) {
+            bypass.mend(&mut self.requests)?;
         }
         let has_new_tables = has_new_fence && self.fence.tables() != self.steering.rules.intent.fenced;
         if std::mem::take(&mut self.stale.rules) || has_new_tables || now >= self.steering.due() {
@@ -509,7 +518,11 @@ impl Reconciler {
             let in_use = &self.steering.rules.in_use(config) | &self.expected.in_use;
             let shared = backing.shared.iter().chain(backing.prefixes()).copied();
             let announced = subnets.networks().chain(self.faults.suspended.iter().copied());
-            let overlay = || Overlay::of(config, routes, &in_use, shared, announced, &self.memory);
+            let outer = &self.steering.rules.intent.outer;
+            let overlay = || Overlay {
+                outer: outer.clone(),
+                ..Overlay::of(config, routes, &in_use, shared, announced, &self.memory)
+            };
             let host = (&self.interfaces, self.device.index);
             let uplinks = self.seal.ways.uplinks.clone();
             self.seal.review(now, &mut self.requests, config, host, &self.expected.own_ways, overlay)?;
@@ -572,10 +585,6 @@ impl Reconciler {
         let on_uplinks =
             self.interfaces.indices().filter(is_uplink).flat_map(|it| self.interfaces.addresses(it));
         self.facts.on_uplinks = Some(on_uplinks.map(|it| it.addr()).collect());
-        if self.config.follows_policy() {
-            let tunnels = self.config.peers.iter().filter_map(|peer| peer.interface()).collect();
-            self.facts.tunnel_ends = Some(remotes::read(self.interfaces.remotes(tunnels)));
-        }
         if self.routes.backlog() == 0 {
             let (memory, is_main) = (&mut self.memory, self.config.table == MAIN_TABLE);
             memory.backed = self.backing.prefixes().copied().collect();

@@ -12,6 +12,7 @@ use neap_sys as sys;
 
 use super::{AUDIT_EVERY, Reconciler, Stale, open_notices};
 use crate::backing::Backing;
+use crate::bypass::Bypass;
 use crate::device::{Device, KNOWN_AFTER};
 use crate::fence::Fence;
 use crate::intent::{Facts, Faults, Host, Inheritance, Occasion};
@@ -22,6 +23,7 @@ use crate::routes::Routes;
 use crate::settings;
 use crate::steering::Steering;
 use crate::subnets::Subnets;
+use crate::tables;
 
 /// Packets wait during a take-over, and sealing takes some 10 µs for each prefix. With more than this, the last run's seal
 /// stays until the first [`Reconciler::apply`].
@@ -160,7 +162,8 @@ impl Reconciler {
             subnets: Subnets::recall(now, &inheritance.memory, inheritance.token),
             surroundings: Default::default(),
             neighbours: Default::default(),
-            bypass: Default::default(),
+            bypass: Bypass::new(tables::BYPASS),
+            outer: Default::default(),
             steering: Steering::default(),
             seal: Default::default(),
             hairpins: Default::default(),

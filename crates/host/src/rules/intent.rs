@@ -7,6 +7,7 @@ use ipnet::IpNet;
 
 use super::named::Named;
 use crate::exit::Exit;
+use crate::remotes::Outer;
 
 #[derive(Default)]
 pub struct Intent {
@@ -22,8 +23,10 @@ pub struct Intent {
     pub wide: Vec<IpNet>,
     /// The fence's tables.
     pub fenced: BTreeSet<u32>,
-    /// The peers' addresses whose calls take the [bypass](crate::bypass).
-    pub bypassed: BTreeSet<IpAddr>,
+    /// The networks in which encrypted peers are reached by the [bypass](crate::bypass).
+    pub bypassed: BTreeSet<IpNet>,
+    /// The kernel's tunnels that take it.
+    pub outer: BTreeSet<Outer>,
     /// The networks that this node has lost its way to.
     pub lost: Vec<IpNet>,
     /// See [`super::sources::cover`].

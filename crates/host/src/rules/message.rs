@@ -213,7 +213,7 @@ pub fn read(message: &RuleMessage) -> Found {
     // An operator may have given a rule for `table` our protocol number. None of ours is such a plain lookup.
     found.ours &= rule.priority.is_none_or(|it| it >= LATE)
         || rule.table == 0
-        || rule.table == tables::BYPASS
+        || [tables::BYPASS, tables::OUTER].contains(&rule.table)
         || rule.marks.value == Marks::OUTSIDE.value
         || (rule.from_device.is_some() || rule.to.is_some()) && rule.longer_than.is_some();
     found

@@ -24,7 +24,6 @@ mod to_exit;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
@@ -99,8 +98,8 @@ impl Rules {
         std::mem::replace(&mut self.intent.lost, lost) != self.intent.lost
     }
 
-    pub fn set_bypassed(&mut self, addresses: &BTreeSet<IpAddr>) {
-        self.intent.bypassed.clone_from(addresses);
+    pub fn set_bypassed(&mut self, networks: &BTreeSet<IpNet>) {
+        self.intent.bypassed.clone_from(networks);
         self.invalidate();
     }
 

@@ -13,6 +13,7 @@ use super::to_exit::ToExit;
 use super::{gate, sources};
 use crate::netlink;
 use crate::prefix::without;
+use crate::remotes::{Outer, Wrapping};
 use crate::tables;
 
 impl Intent {
@@ -27,8 +28,9 @@ impl Intent {
     ) -> Vec<Rule> {
         let of_family = |it: &IpNet| netlink::family(*it) == family;
         let to_exit = self.exit.serves(family).then(|| ToExit::new(self, config, family));
-        let has_bypass = self.bypassed.iter().any(|&it| of_family(&it.into()));
+        let has_bypass = self.bypassed.iter().any(of_family);
         let mut bypass = if has_bypass { to_bypass(config, family) } else { Vec::new() };
+        bypass.extend(to_far_ends(&self.outer, family));
         let mut rules = Vec::new();
         if let Some(early) = Early::find(config, found) {
             let exit = to_exit.iter().flat_map(|it| it.before_operators_rule(&early));
@@ -103,4 +105,23 @@ fn to_bypass(config: &Config, family: AddressFamily) -> Vec<Rule> {
     let answer = Rule { source_ports: Some((port, port)), ..udp.clone() }.local();
     let is_asked = family == AddressFamily::Inet && port < u16::MAX;
     [udp.only(Marks::TUNNELS)].into_iter().chain(is_asked.then_some(answer)).collect()
+}
+
+/// The same for the kernel's tunnels. The first rule is only there to have the ports read for the reverse-path filter.
+fn to_far_ends(tunnels: &BTreeSet<Outer>, family: AddressFamily) -> Vec<Rule> {
+    let tunnels = tunnels.iter().filter(|it| netlink::family(it.remote.into()) == family);
+    let both_ways = |it: &Outer| match it.wrapping {
+        Wrapping::ToPort(port) if family == AddressFamily::Inet => [it.wrapping, Wrapping::FromPort(port)],
+        wrapping => [wrapping; 2],
+    };
+    let wrappings: BTreeSet<_> = tunnels.flat_map(both_ways).collect();
+    let udp = Rule { protocol: Some(IpProtocol::Udp), ..Rule::lookup(tables::OUTER) };
+    let rule = |&wrapping| match wrapping {
+        Wrapping::ToPort(0 | u16::MAX) | Wrapping::FromPort(0 | u16::MAX) => None,
+        Wrapping::ToPort(port) => Some(Rule { destination_ports: Some((port, port)), ..udp.clone() }),
+        Wrapping::FromPort(port) => Some(Rule { source_ports: Some((port, port)), ..udp.clone() }),
+        Wrapping::Protocol(number) => Some(Rule { protocol: Some(number.into()), ..udp.clone() }),
+    };
+    let first = (!wrappings.is_empty()).then(|| udp.clone().only(Marks::TUNNELS));
+    first.into_iter().chain(wrappings.iter().filter_map(rule).map(Rule::local)).collect()
 }

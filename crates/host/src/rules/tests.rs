@@ -1,5 +1,7 @@
 //! The planned rules, run through a model of the kernel's lookup.
 
+use std::net::IpAddr;
+
 use std::net::SocketAddr;
 
 use netlink_packet_route::IpProtocol;

@@ -8,6 +8,7 @@ use neap_packet::is_default;
 
 use crate::memory::{OwnRoute, OwnWays};
 use crate::prefix::{outwards, within, without};
+use crate::remotes::Outer;
 
 /// What the daemon wants kept off the host's other routes. No default route is among these prefixes.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -29,6 +30,8 @@ pub struct Overlay {
     pub is_in_main_table: bool,
     /// The interfaces of `interface` peers.
     pub tunnels: BTreeSet<String>,
+    /// Their outer packets that go to a sealed address.
+    pub outer: BTreeSet<Outer>,
 }
 
 /// One next hop of a route of the host's own.

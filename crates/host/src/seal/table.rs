@@ -5,6 +5,7 @@
 //!     type filter hook postrouting priority 2147483646
 //!     oifname "neap0" accept
 //!     meta mark & 0xff == 78 meta l4proto udp meta iif 0 accept
+//!     iifname @tunnels udp dport 4789 ip daddr @outer_to4789_4 accept
 //!     ip daddr @sealed4 goto own_ways
 //!     meta iif != 0 ip daddr @around_peers4 goto own_ways
 //!     iifname "neap0" ip daddr @announced4 goto own_ways
@@ -35,6 +36,7 @@ use crate::interfaces::DEVICE_GROUP;
 use crate::memory::OwnWays;
 use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
 use crate::prefix::without;
+use crate::remotes::Wrapping;
 
 /// Only the confirmation of tracked connections comes later.
 const PRIORITY: i32 = i32::MAX - 1;
@@ -59,6 +61,8 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool) -
             .is(Field::Iif, 0u32)
             .accept(),
     ];
+    let mut far_ends = Vec::new();
+    outer_packets(overlay, &mut entry, &mut far_ends);
     let classes = [
         ("sealed", &overlay.sealed, Rule::new()),
         ("around_peers", &overlay.around_peers, Rule::new().differs(Field::Iif, 0u32)),
@@ -81,7 +85,7 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool) -
     if destinations.is_empty() {
         return Table::default();
     }
-    let (mut rules, mut sets) = (Vec::new(), Vec::new());
+    let (mut rules, mut sets) = (Vec::new(), far_ends);
     Version::BOTH
         .into_iter()
         .for_each(|version| known_ways("", ways, version, has_ipsec, &mut rules, &mut sets));
@@ -96,6 +100,42 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool) -
         ],
         // A way must be there before the prefix that it is an exception to.
         sets: sets.into_iter().chain(destinations).collect(),
+    }
+}
+
+/// Lets the outer packets of the kernel's tunnels pass, and nothing else for their far ends.
+fn outer_packets(overlay: &Overlay, rules: &mut Vec<Rule>, sets: &mut Vec<Set>) {
+    let tunnels = overlay.tunnels.iter().map(String::as_str);
+    sets.extend((!overlay.outer.is_empty()).then(|| Set::interfaces("tunnels", tunnels)));
+    // The kernel shows a wrapped packet as coming from its tunnel. WireGuard's handshakes come from no interface, but no
+    // other socket can have their port.
+    let wrapped =
+        |protocol: u8| Rule::new().within(&[Field::IifName], "tunnels").is(Field::L4Proto, protocol);
+    let udp = libc::IPPROTO_UDP as u8;
+    for alike in Vec::from_iter(&overlay.outer).chunk_by(|a, b| a.wrapping == b.wrapping) {
+        let (kind, conditions) = match alike[0].wrapping {
+            Wrapping::ToPort(port) => {
+                (format!("outer_to{port}_"), vec![wrapped(udp).is(Field::Dport, port.to_be_bytes())])
+            }
+            Wrapping::FromPort(port) => {
+                let senders = [wrapped(udp), Rule::new().is(Field::Iif, 0u32).is(Field::L4Proto, udp)];
+                (
+                    format!("outer_from{port}_"),
+                    senders.map(|it| it.is(Field::Sport, port.to_be_bytes())).into(),
+                )
+            }
+            Wrapping::Protocol(number) => (format!("outer{number}_"), vec![wrapped(number)]),
+        };
+        for version in Version::BOTH {
+            let name = name(&kind, version);
+            let set = Set::prefixes(&name, version, alike.iter().map(|it| it.remote.into()));
+            if !set.is_empty() {
+                let to_far_end =
+                    |it: &Rule| it.clone().version(version).within(&[Field::Daddr(version)], &name);
+                rules.extend(conditions.iter().map(to_far_end).map(Rule::accept));
+                sets.push(set);
+            }
+        }
     }
 }
 

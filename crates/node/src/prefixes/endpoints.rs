@@ -10,7 +10,7 @@ use ipnet::IpNet;
 use neap_api::text::Plain;
 use neap_config::PeerKind;
 use neap_core::{NodeId, Time};
-use neap_packet::{Directory, Filter, is_default};
+use neap_packet::{AWAIT, Directory, Filter, is_default};
 use neap_tunnel::Locator;
 
 use crate::context::Context;
@@ -37,6 +37,10 @@ pub struct Endpoints {
     /// The nodes that announce a prefix around any address of a peer.
     contested: BTreeSet<NodeId>,
     reached: Reached,
+    /// See [`Self::expect_callers`].
+    open_to_callers: Vec<IpNet>,
+    /// Where the host lets the tunnels' datagrams pass the overlay's routes and guards.
+    bypassed: BTreeSet<IpNet>,
     /// Where the last run had its peers.
     of_last_run: BTreeSet<IpAddr>,
 }
@@ -61,6 +65,10 @@ impl Endpoints {
 
     pub fn set_contested(&mut self, node: NodeId, is_contested: bool) {
         _ = if is_contested { self.contested.insert(node) } else { self.contested.remove(&node) };
+    }
+
+    pub fn is_contested(&self, node: NodeId) -> bool {
+        self.contested.contains(&node)
     }
 
     /// Whether a tunnel needs an address in the prefix.
@@ -105,6 +113,35 @@ impl Endpoints {
 
     pub fn is_bypassed(&self, peer: &str, ip: IpAddr) -> bool {
         self.addresses.rivals.contains(&(peer.to_owned(), ip))
+    }
+
+    /// A peer without an endpoint may call from inside a guarded network, and be the very node that would serve it. So
+    /// while one is awaited, the tunnels' datagrams pass the policy's guards. For a new peer they pass those of lost nodes too.
+    pub fn expect_callers(&mut self, cx: &Context, now: Time, peers: &Peers, directory: &Directory) {
+        let callers =
+            peers.iter().filter(|(_, it)| matches!(it.kind, PeerKind::Encrypted { endpoint: None, .. }));
+        let mut awaited =
+            callers.filter(|(link, _)| !cx.is_up(*link)).filter_map(|(_, it)| it.dialer()).peekable();
+        let mut guarded = Vec::new();
+        // Just after a start, every peer is awaited and no network is served.
+        if awaited.peek().is_some() && now - cx.started >= AWAIT {
+            guarded.extend(directory.listed());
+            if awaited.any(|it| it.locator.path().is_none()) {
+                let lost = directory.guarded_nodes().filter(|node| !cx.routed.contains(node));
+                guarded.extend(lost.filter_map(|node| directory.guards(node)).flat_map(|it| it.prefixes()));
+            }
+            guarded.retain(|&it| !is_default(it) && !directory.is_served(it));
+        }
+        self.open_to_callers = IpNet::aggregate(&guarded);
+    }
+
+    fn ask_for_bypass(&mut self, cx: &mut Context, addresses: &Addresses) {
+        let rivals = addresses.rivals.iter().map(|it| it.1.into());
+        let bypassed = self.open_to_callers.iter().copied().chain(rivals).collect();
+        if bypassed != self.bypassed {
+            self.bypassed = bypassed;
+            cx.out.ask_host(HostRequest::Bypassed(self.bypassed.clone()));
+        }
     }
 
     /// Gives the nodes whose records must be read again. The host has lost its way to the `lost_networks`.
@@ -153,9 +190,7 @@ impl Endpoints {
             );
         }
         self.remember_reached(cx, peers);
-        if addresses.rivals != self.addresses.rivals {
-            cx.out.ask_host(HostRequest::Bypassed(addresses.rivals.iter().map(|it| it.1).collect()));
-        }
+        self.ask_for_bypass(cx, &addresses);
         if addresses == self.addresses {
             return BTreeSet::new();
         }

@@ -259,6 +259,9 @@ impl Prefixes {
         if self.forgotten.remove(&node) || self.is_revoked(node) {
             self.read_record(cx, now, node);
         }
+        if self.endpoints.is_contested(node) {
+            self.next_review = self.next_review.min(now);
+        }
         let table = cx.router.table();
         let second = table.detours(node).and_then(|it| it.copies()?.apart());
         if second.is_some() && table.next_hop(node).is_none() {
@@ -300,6 +303,10 @@ impl Prefixes {
             .map(|prefix| (prefix, self.endpoints.is_needed_outside(prefix, &self.filter, &self.directory)))
             .collect();
         self.endpoints.set_contested(node, !contested.is_empty());
+        // The tunnel that has just brought this record may end in such a prefix.
+        if contested.values().any(|&is_needed| !is_needed) && record.is_some() {
+            self.next_review = self.next_review.min(now);
+        }
         let check = |prefix| match contested.get(&prefix) {
             _ if self.taken.contains(&(node, prefix)) => Err(Refusal::NotAccepted),
             Some(false) => self.filter.check_origin(node, prefix),
@@ -405,6 +412,7 @@ impl Prefixes {
         self.next_review = now + REVIEW_EVERY;
         self.directory.touch_shared();
         self.remember(cx, now, restarts, is_stopping);
+        self.endpoints.expect_callers(cx, now, peers, &self.directory);
         self.review_endpoints(cx, now, peers, host);
         self.conflicts.review(cx, now, &self.directory);
         self.source_warnings.review(cx, now, self.directory.table());
