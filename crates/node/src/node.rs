@@ -362,6 +362,7 @@ impl Node {
                 }
                 Event::LinkUp { link, neighbour } => {
                     restarts.pauses.link_up(now, link, neighbour);
+                    peers.link_up(cx, now, link);
                     self.shutdown.link_up(link);
                     // Packets wait until each end has the other's table.
                     if !self.startup.is_settled() || restarts.pauses.contains(link) {

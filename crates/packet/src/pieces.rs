@@ -1,6 +1,9 @@
 //! Carries a datagram in pieces across a tunnel that drops large packets.
 //!
 //! A datagram's pieces are all of one size, the last being padded, so that they leave in one system call.
+//!
+//! A datagram in two pieces is lost twice as often as a whole one. So the copy of a protected packet is followed by a
+//! *parity* piece, the XOR of all the others, from which any one of them can be made again.
 
 use std::collections::VecDeque;
 
@@ -25,6 +28,10 @@ const LIFE: Span = Span::millis(500);
 
 pub fn is_piece(datagram: &[u8]) -> bool {
     matches!(datagram.first(), Some(&(CONTROL_PIECE | DATA_PIECE)))
+}
+
+pub fn is_parity(piece: &[u8]) -> bool {
+    matches!(piece.first_chunk::<HEADER>(), Some([DATA_PIECE, .., index, count @ (2..)]) if index == count)
 }
 
 /// The bytes that a piece carries, if it is its datagram's first.
@@ -52,7 +59,7 @@ impl Piece<'_> {
 }
 
 /// Cuts a datagram into pieces of at most `limit` bytes, which is at least [`LEAST_LIMIT`]. Number a tunnel's datagrams in turn.
-pub fn cut(datagram: &[u8], number: u32, limit: usize) -> impl Iterator<Item = Piece<'_>> {
+pub fn cut(datagram: &[u8], number: u32, limit: usize) -> impl Iterator<Item = Piece<'_>> + Clone {
     let count = datagram.len().div_ceil(limit - HEADER);
     let size = datagram.len().div_ceil(count);
     let kind = if is_control(datagram) { CONTROL_PIECE } else { DATA_PIECE };
@@ -62,6 +69,24 @@ pub fn cut(datagram: &[u8], number: u32, limit: usize) -> impl Iterator<Item = P
         bytes,
         padding: size - bytes.len(),
     })
+}
+
+/// Makes the parity piece of a datagram's pieces. Its index is their count.
+pub fn parity<'a>(pieces: impl Iterator<Item = Piece<'a>>) -> Vec<u8> {
+    let mut parity = Vec::new();
+    for piece in pieces {
+        if parity.is_empty() {
+            piece.encode(&mut parity);
+            parity[HEADER - 2] = parity[HEADER - 1];
+        } else {
+            xor(&mut parity[HEADER..], piece.bytes);
+        }
+    }
+    parity
+}
+
+fn xor(sum: &mut [u8], bytes: &[u8]) {
+    sum.iter_mut().zip(bytes).for_each(|(sum, byte)| *sum ^= byte);
 }
 
 /// What the pieces of one datagram have in common.
@@ -79,6 +104,24 @@ struct Incomplete {
     missing: u64,
     expires: Time,
     bytes: Vec<u8>,
+}
+
+impl Incomplete {
+    fn put(&mut self, index: usize, piece: &[u8]) {
+        self.missing &= !(1 << index);
+        let place = self.bytes.chunks_mut(piece.len()).nth(index).unwrap_or_default();
+        place.copy_from_slice(&piece[..place.len()]);
+    }
+
+    /// Makes the missing piece from the `parity` piece and the others, if only one is missing.
+    fn mend(&mut self, parity: &[u8]) {
+        if self.missing.is_power_of_two() {
+            let (missing, mut piece) = (self.missing.trailing_zeros() as usize, parity.to_vec());
+            let others = self.bytes.chunks(parity.len()).enumerate().filter(|it| it.0 != missing);
+            others.for_each(|(_, other)| xor(&mut piece, other));
+            self.put(missing, &piece);
+        }
+    }
 }
 
 /// One tunnel's incomplete datagrams. It takes no memory until a piece arrives.
@@ -103,8 +146,9 @@ impl Reassembly {
         let [kind, n0, n1, n2, n3, l0, l1, index, count] = *header;
         let (number, length) =
             (u32::from_be_bytes([n0, n1, n2, n3]), usize::from(u16::from_be_bytes([l0, l1])));
-        let start = usize::from(index) * bytes.len();
-        let sound = index < count && usize::from(count) <= MOST_PIECES && start < length && length <= LONGEST;
+        let is_parity = is_parity(piece) && !bytes.is_empty();
+        let is_part = index < count && usize::from(index) * bytes.len() < length;
+        let sound = (is_part || is_parity) && usize::from(count) <= MOST_PIECES && length <= LONGEST;
         if !sound || bytes.len() != length.div_ceil(count.into()) {
             return Err(Malformed::Length);
         }
@@ -115,11 +159,13 @@ impl Reassembly {
             return Ok(None);
         }
         let begun = self.incomplete.iter().rposition(|it| it.label == label && now <= it.expires);
-        let place = begun.unwrap_or_else(|| self.begin(now, label));
+        let Some(place) = begun.or_else(|| is_part.then(|| self.begin(now, label))) else { return Ok(None) };
         let datagram = &mut self.incomplete[place];
-        datagram.missing &= !(1 << index);
-        let end = length.min(start + bytes.len());
-        datagram.bytes[start..end].copy_from_slice(&bytes[..end - start]);
+        if is_parity {
+            datagram.mend(bytes);
+        } else {
+            datagram.put(index.into(), bytes);
+        }
         if datagram.missing != 0 {
             return Ok(None);
         }

@@ -1,7 +1,7 @@
 //! Tunnels that drop large datagrams: finding their limit, and crossing them in pieces.
 
 use neap_core::{Span, Time};
-use neap_packet::pieces::{LEAST_LIMIT, LONGEST, Reassembly, cut};
+use neap_packet::pieces::{LEAST_LIMIT, LONGEST, Reassembly, cut, parity};
 use neap_packet::sizing::{ProbeBudget, Sizing, answer, take_precautions};
 use proptest::prelude::*;
 
@@ -24,6 +24,29 @@ fn probe(
         answers.iter().for_each(|answer| sizing.answered(answer));
     }
     sent
+}
+
+#[test]
+fn parity_makes_up_for_any_one_piece_and_never_gives_a_datagram_twice() {
+    for length in [495, 1373, 1374, LONGEST] {
+        let datagram: Vec<_> = (0..length).map(|at| (0x80 + at * 7 % 251) as u8).collect();
+        let pieces = cut(&datagram, 1, LEAST_LIMIT.max(length / 2 + 10));
+        let encoded = Vec::from_iter(pieces.clone().map(|piece| {
+            let mut bytes = Vec::new();
+            piece.encode(&mut bytes);
+            bytes
+        }));
+        let parity = parity(pieces);
+        for late in 0..encoded.len() {
+            let mut reassembly = Reassembly::default();
+            for (_, piece) in encoded.iter().enumerate().filter(|it| it.0 != late) {
+                assert_eq!(reassembly.add(Time(0), piece), Ok(None));
+            }
+            assert_eq!(reassembly.add(Time(0), &parity).unwrap().unwrap(), datagram);
+            assert_eq!(reassembly.add(Time(0), &encoded[late]), Ok(None));
+            assert_eq!(reassembly.add(Time(0), &parity), Ok(None));
+        }
+    }
 }
 
 #[test]

@@ -95,7 +95,7 @@ impl Backlog {
         due
     }
 
-    pub fn refund(&self, bytes: usize) {
+    pub fn refund(&self, bytes: isize) {
         self.queue.lock().iter_mut().for_each(|queue| queue.refund(bytes));
     }
 

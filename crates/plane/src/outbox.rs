@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::{LinkId, Time};
 use neap_packet::bundle::{self, Bundle};
 use neap_packet::path::{MAX_MESSAGE, MAX_SEGMENTS, Run};
-use neap_packet::{DataPacket, IpPacket, ecn};
+use neap_packet::{DataPacket, IpPacket, ecn, pieces};
 use neap_tunnel::{self as secure, Lease};
 
 use crate::backend::{Backend, Transmit, count_within};
@@ -173,9 +173,17 @@ impl Outbox {
             if tunnel.is_too_large(size) {
                 self.whole.clear();
                 write(&mut self.whole);
-                for piece in tunnel.cut(&self.whole) {
+                let is_copy = DataPacket::parse(&mut self.whole).is_ok_and(|it| it.header.options.is_copy());
+                let pieces = tunnel.cut(&self.whole);
+                for piece in pieces.clone() {
                     // A mark on one piece would not reach the whole, so pieces ask for none.
                     buffer.append(tunnel, tos & ecn::DSCP, |out| piece.encode(out));
+                }
+                if is_copy && tunnel.takes_parity {
+                    let parity = pieces::parity(pieces);
+                    buffer.append(tunnel, tos & ecn::DSCP, |out| out.extend_from_slice(&parity));
+                    bump(&tunnel.meter.unqueued_copy_bytes, parity.len() + tunnel.overhead());
+                    taken += parity.len() + tunnel.overhead();
                 }
             } else {
                 buffer.append(tunnel, tos, write);
@@ -295,6 +303,7 @@ mod tests {
             last_far_end: None,
             session: Some(Arc::default()),
             limit: None,
+            takes_parity: false,
             copied: 0xff,
             dscp_allowance: Arc::default(),
             meter: Arc::default(),

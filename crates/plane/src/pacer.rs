@@ -126,9 +126,9 @@ impl Pacer {
                 };
                 let taken = outbox
                     .push(tunnel, datagram.len(), ecn::tos(datagram), |out| out.extend_from_slice(datagram));
-                saved += datagram.len() + tunnel.overhead() - taken;
+                saved += (datagram.len() + tunnel.overhead()).cast_signed() - taken.cast_signed();
             }
-            if saved > 0 {
+            if saved != 0 {
                 meter.backlog.refund(saved);
             }
         }

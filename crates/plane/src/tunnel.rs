@@ -47,6 +47,8 @@ pub struct Tunnel {
     pub session: Option<Arc<Session>>,
     /// The path would drop or fragment larger datagrams.
     pub limit: Option<usize>,
+    /// The neighbour takes [parity](pieces::parity) pieces.
+    pub takes_parity: bool,
     /// The bits of a packet's TOS that are copied to the outer header.
     pub copied: u8,
     pub dscp_allowance: Arc<Mutex<DscpAllowance>>,
@@ -80,7 +82,7 @@ impl Tunnel {
         self.limit.is_some_and(|limit| size > limit)
     }
 
-    pub(crate) fn cut<'a>(&self, datagram: &'a [u8]) -> impl Iterator<Item = Piece<'a>> {
+    pub(crate) fn cut<'a>(&self, datagram: &'a [u8]) -> impl Iterator<Item = Piece<'a>> + Clone {
         pieces::cut(datagram, self.fragmenter.number.fetch_add(1, Relaxed), self.limit.unwrap_or(usize::MAX))
     }
 }

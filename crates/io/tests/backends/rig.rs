@@ -95,6 +95,7 @@ pub fn tunnel(link: usize, far_end: Path, meter: Arc<LinkMeter>) -> Tunnel {
         dscp_allowance: Arc::default(),
         meter,
         fragmenter: Arc::default(),
+        takes_parity: false,
         no_gso: false.into(),
     }
 }

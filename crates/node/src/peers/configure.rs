@@ -114,6 +114,8 @@ impl Peers {
             next_sizing: Time(0),
             mtu_limit: None,
             next_mtu_check: now,
+            path_room: None,
+            takes_parity: false,
             copied: 0,
             dscp_allowance: Arc::default(),
             fragmenter: Arc::default(),

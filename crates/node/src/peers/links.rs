@@ -4,13 +4,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use neap_api::text::Plain;
 use neap_core::wire::Pause;
-use neap_core::{LinkId, Span, Time};
+use neap_core::{Capabilities, LinkId, Span, Time};
 use neap_packet::path::Path;
 use neap_packet::{ecn, kind, sizing};
 use neap_plane::{Echo, Envelope, MarkTests};
 use neap_tunnel::Verdict;
 
-use super::peer::Way;
+use super::peer::{SMALLEST_LIMIT, Way};
 use super::{Overlay, Peers};
 use crate::context::{Context, Outputs};
 use crate::transmit::Via;
@@ -19,8 +19,8 @@ use crate::transmit::Via;
 const TEND_EVERY: Span = Span::millis(150);
 /// How often a tunnel with large datagrams asks the kernel for its path's MTU.
 const MTU_CHECK_EVERY: Span = Span::millis(500);
-/// No datagram is cut smaller on the word of the kernel.
-const SMALLEST_LIMIT: usize = sizing::SAFE;
+/// The same for any other tunnel. It must know its limit before the first large datagram, whose fragments may be dropped.
+const IDLE_MTU_CHECK_EVERY: Span = Span::secs(20);
 
 impl Peers {
     /// Notes where a control packet came from. Says whether the packet is to be [taken](Self::take).
@@ -145,15 +145,27 @@ impl Peers {
         self.changed = true;
     }
 
+    /// Settles how a link that has just come up cuts large datagrams, before it carries any data.
+    pub fn link_up(&mut self, cx: &Context, now: Time, link: LinkId) {
+        let peer = &mut self.peers[link.index()];
+        let takes_parity =
+            cx.router.table().port(link).is_some_and(|it| it.capabilities.has(Capabilities::PARITY));
+        self.changed |= std::mem::replace(&mut peer.takes_parity, takes_parity) != takes_parity;
+        self.changed |= peer.ask_for_room(now, &cx.plane, Span::ZERO);
+    }
+
     /// Has the tunnel cut what the kernel would fragment, which it does only for datagrams that are sent one by one.
     fn check_mtu(&mut self, cx: &mut Context, now: Time, link: LinkId) {
-        let peer = self.get_mut(link);
+        let peer = &mut self.peers[link.index()];
         let largest = peer.sizing.wanted();
-        if largest <= SMALLEST_LIMIT || now < peer.next_mtu_check {
+        let is_due = largest > SMALLEST_LIMIT && now >= peer.next_mtu_check;
+        self.changed |=
+            peer.ask_for_room(now, &cx.plane, if is_due { Span::ZERO } else { IDLE_MTU_CHECK_EVERY });
+        if !is_due {
             return;
         }
         peer.next_mtu_check = now + MTU_CHECK_EVERY;
-        let Some(room) = peer.room(&cx.plane).map(|room| room.max(SMALLEST_LIMIT)) else { return };
+        let Some(room) = peer.room() else { return };
         let limit = Some(room).filter(|_| largest > room || peer.mtu_limit == Some(room));
         if std::mem::replace(&mut peer.mtu_limit, limit) == limit {
             return;

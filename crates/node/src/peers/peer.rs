@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use neap_api::control::PeerState;
 use neap_config::{PORT, PeerKind};
-use neap_core::{LinkId, Rate, Time};
+use neap_core::{LinkId, Rate, Span, Time};
 use neap_host::Interface;
 use neap_packet::RateLimit;
 use neap_packet::path::{PLAIN, Path};
@@ -20,6 +20,8 @@ use crate::transmit::Via;
 
 /// Every interface is in this group already, so there is nothing to join.
 const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
+/// No datagram is cut smaller on the word of the kernel.
+pub(super) const SMALLEST_LIMIT: usize = sizing::SAFE;
 
 pub enum Way {
     Interface {
@@ -51,11 +53,23 @@ pub struct Peer {
     /// The largest datagram that the kernel sends whole, while the tunnel has larger ones, and when to ask it again.
     pub mtu_limit: Option<usize>,
     pub next_mtu_check: Time,
+    /// What the kernel last said of an encrypted tunnel's path, whatever the size of its datagrams.
+    pub(super) path_room: Option<PathRoom>,
+    /// As [`Tunnel::takes_parity`].
+    pub(super) takes_parity: bool,
     /// The bits of the TOS that its data takes outward.
     pub copied: u8,
     pub dscp_allowance: Arc<Mutex<DscpAllowance>>,
     pub fragmenter: Arc<Fragmenter>,
     pub meter: Arc<LinkMeter>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct PathRoom {
+    pub path: Path,
+    pub asked: Time,
+    /// As [`Peer::room`].
+    pub bytes: Option<usize>,
 }
 
 pub fn working(interface: Option<Interface>) -> Option<u32> {
@@ -94,7 +108,8 @@ impl Peer {
             Way::Encrypted(dialer) => (dialer.locator.path(), None, Some(dialer.session.clone())),
             Way::Removed => return None,
         };
-        let (meter, fragmenter, limit) = (self.meter.clone(), self.fragmenter.clone(), self.size_limit());
+        let (meter, fragmenter) = (self.meter.clone(), self.fragmenter.clone());
+        let limit = self.size_limit().into_iter().chain(self.room()).min();
         Some(Tunnel {
             link: self.link,
             serial: self.serial,
@@ -102,6 +117,7 @@ impl Peer {
             last_far_end,
             session,
             limit,
+            takes_parity: self.takes_parity,
             copied: self.copied,
             dscp_allowance: self.dscp_allowance.clone(),
             meter,
@@ -110,7 +126,7 @@ impl Peer {
         })
     }
 
-    /// Larger datagrams go in pieces.
+    /// The size over which datagrams go in pieces, if the tunnel has had any such.
     pub fn size_limit(&self) -> Option<usize> {
         self.sizing.cut_at().into_iter().chain(self.mtu_limit).min()
     }
@@ -122,12 +138,26 @@ impl Peer {
     }
 
     /// The largest datagram that needs no fragments, for all that the kernel knows.
-    pub fn room(&self, plane: &Plane) -> Option<usize> {
-        match &self.way {
-            Way::Interface { found, .. } => Some(((*found)?.mtu as usize).saturating_sub(OUTER_HEADERS)),
-            Way::Encrypted(dialer) => Some(secure::room(plane.payload(&dialer.locator.path()?)?)),
-            Way::Removed => None,
+    pub fn room(&self) -> Option<usize> {
+        let room = match &self.way {
+            Way::Interface { found, .. } => ((*found)?.mtu as usize).saturating_sub(OUTER_HEADERS),
+            Way::Encrypted(_) => self.path_room?.bytes?,
+            Way::Removed => return None,
+        };
+        Some(room.max(SMALLEST_LIMIT))
+    }
+
+    /// Asks the kernel for an encrypted tunnel's [room](Self::room), unless it has told that of the same path `within` this
+    /// time. Says whether it has changed.
+    pub(super) fn ask_for_room(&mut self, now: Time, plane: &Plane, within: Span) -> bool {
+        let is_known =
+            |path: &Path| self.path_room.is_some_and(|it| it.path == *path && now - it.asked < within);
+        let before = self.room();
+        if let Some(path) = self.dialer().and_then(|it| it.locator.path()).filter(|it| !is_known(it)) {
+            self.path_room =
+                Some(PathRoom { path, asked: now, bytes: plane.payload(&path).map(secure::room) });
         }
+        self.room() != before
     }
 
     /// The way for control packets, if there is one.

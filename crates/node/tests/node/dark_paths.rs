@@ -326,8 +326,6 @@ fn a_full_packet_whose_stamp_outgrows_the_tunnel_is_delivered_and_measured() {
     network.start_all();
     network.run_for(Span::secs(10));
     let streams = [1315, 1317, 1322].map(|size| network.stream(1, 2, size));
-    // The kernel sends fragments until the node has noticed.
-    network.run_for(Span::millis(500));
     network.wire(1, 2).drop_if(|datagram| datagram.bytes.len() > 11 + 1350);
     network.run_for(Span::secs(9));
     assert_eq!(network.lost(&streams), 0);
@@ -335,7 +333,6 @@ fn a_full_packet_whose_stamp_outgrows_the_tunnel_is_delivered_and_measured() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the first packets that outgrow a tunnel")]
 fn a_full_packet_whose_stamp_outgrows_the_tunnel_needs_no_fragments() {
     let lost = |size| {
         let mut network = Network::new(2, &[(1, 2)]);
@@ -348,7 +345,7 @@ fn a_full_packet_whose_stamp_outgrows_the_tunnel_needs_no_fragments() {
         network.lost(&[stream])
     };
     assert_eq!(lost(1314), 0);
-    assert_eq!(lost(1322), 0, "known issue: the first packets that outgrow a tunnel leave as fragments");
+    assert_eq!(lost(1322), 0);
 }
 
 /// Has the stream wait twice as long after each packet, as TCP does while nothing is acknowledged. It takes 12.6 s.

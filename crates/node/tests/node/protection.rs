@@ -111,7 +111,6 @@ fn a_sole_path_that_loses_2_percent_leaves_a_tenth_of_that() {
 
 /// If only the copy went in pieces, 0.08% would be left.
 #[test]
-#[should_panic(expected = "known issue: a full packet and its copy both go in pieces")]
 fn a_sole_path_that_loses_2_percent_leaves_a_thousandth_of_full_packets() {
     let (mut network, stream) = start(build(4, &[(1, 2, 20), (2, 3, 1), (3, 4, 1)]), 4, 1322);
     let before = network.until_nothing_is_lost(&[stream]);

@@ -295,7 +295,7 @@ fn a_restart_loses_nothing_on_a_tunnel_with_a_small_mtu_that_drops_fragments() {
     network.start_all();
     let streams = [network.stream(1, 2, 1280)];
     assert_eq!(lost_by_restart_of(&mut network, 1, &streams), 0);
-    assert!(network.wire(1, 2).filtered > 0);
+    assert_eq!((network.peer(1, "to2").size_limit, network.lost(&streams)), (Some(1252), 0));
 }
 
 #[test]

@@ -181,8 +181,9 @@ impl FlowQueue {
         Some(self.due).filter(|&due| due != Time::NEVER)
     }
 
-    /// Gives credit back, for datagrams that took less of the tunnel than they would have one by one.
-    pub fn refund(&mut self, bytes: usize) {
+    /// Gives credit back, for datagrams that took less of the tunnel than they would have one by one. It is negative for
+    /// those that took more.
+    pub fn refund(&mut self, bytes: isize) {
         self.credit.bytes += bytes as f64;
     }
 

@@ -77,6 +77,11 @@ impl Filler<'_> {
         if !pieces::is_piece(datagram) {
             return self.take_whole(origin, datagram, switch);
         }
+        if pieces::is_parity(datagram) {
+            // The sender counts these bytes, and would take their absence for a policer's work.
+            let bytes = datagram.len() + origin.tunnel.overhead();
+            self.batch.arrived.push((origin.link, Arrived::Data { packets: 0, bytes }));
+        }
         match origin.tunnel.fragmenter.arriving.lock().add(origin.at, datagram) {
             Ok(Some(whole)) => self.take_whole(origin, whole, switch),
             Ok(None) => bump(&origin.tunnel.meter.received_besides, 1),
