@@ -20,6 +20,8 @@ const CARRIES: f64 = 0.7;
 pub(super) const TAKEN: f64 = 1.05;
 /// Less than this is rounding.
 const NOTHING_MBIT: f64 = 1e-6;
+/// No tunnel is tested for gaining less than this, which its hellos exceed. The reports on a protected flow are such a trickle.
+const TRICKLE_MBIT: f64 = 0.004;
 /// What a path pays for each Mbit/s that it cannot carry, in milliseconds: more than any delay.
 const SHORTAGE_MS: f64 = 1e6;
 
@@ -324,7 +326,7 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
     let mut shortages: Vec<_> = network.queues.iter().filter_map(shortage).collect();
     shortages.sort_by(|a, b| b.short_mbit.total_cmp(&a.short_mbit));
     let mut takers: Vec<_> =
-        network.queues.iter().filter(|it| it.load > TAKEN * it.load_before + NOTHING_MBIT).collect();
+        network.queues.iter().filter(|it| it.load > TAKEN * it.load_before + TRICKLE_MBIT).collect();
     takers.sort_by(|a, b| (b.load - b.load_before).total_cmp(&(a.load - a.load_before)));
     let takers = takers.into_iter().filter_map(|it| Some((it.taker?, it.load / FILL))).collect();
     Fit { shortages, stranded, takers }

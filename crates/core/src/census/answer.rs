@@ -21,12 +21,14 @@ pub struct LocalNames {
     pub peers: BTreeMap<LinkId, String>,
 }
 
-/// `former` has the neighbour that each link last led to.
+/// `former` has the neighbour that each link last led to. A load leaves out the rate of the link's `copies` of
+/// protected packets, since those give way to all other traffic.
 pub(super) fn tunnels(
     now: Time,
     names: &LocalNames,
     former: &BTreeMap<LinkId, NodeId>,
     links: &[Option<Link>],
+    copies: impl Fn(LinkId) -> crate::Rate,
 ) -> Vec<TunnelFacts> {
     let present = (0..).map(LinkId).zip(links).filter_map(|(id, link)| Some((id, link.as_ref()?)));
     let far_end =
@@ -42,7 +44,8 @@ pub(super) fn tunnels(
             let shared = usage
                 .uplink
                 .and_then(|id| *uplinks.entry(id).or_insert_with(|| uplink_usage(links, now, id)));
-            TunnelState::Up(TunnelReading { parallel, ..reading(now, link, usage, shared) })
+            let load = (usage.offered - copies(id)).max(0.0);
+            TunnelState::Up(TunnelReading { parallel, load, ..reading(now, link, usage, shared) })
         });
         TunnelFacts { link: id, to, state: state.unwrap_or_else(|| TunnelState::Down(peer())) }
     };

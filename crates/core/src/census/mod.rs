@@ -59,8 +59,13 @@ pub(crate) struct CensusAgent {
 }
 
 impl CensusAgent {
-    pub fn tunnels(&self, now: Time, links: &[Option<Link>]) -> Vec<TunnelFacts> {
-        answer::tunnels(now, &self.names, &self.former, links)
+    pub fn tunnels(
+        &self,
+        now: Time,
+        links: &[Option<Link>],
+        copies: impl Fn(LinkId) -> crate::Rate,
+    ) -> Vec<TunnelFacts> {
+        answer::tunnels(now, &self.names, &self.former, links, copies)
     }
 
     pub fn link_down(&mut self, link: LinkId, neighbour: NodeId) {

@@ -38,7 +38,9 @@ impl Router {
             never_transit: self.routes.never_transit,
             host_delay: self.host_delay.charge(),
             versions: self.census.versions,
-            tunnels: self.census.tunnels(now, &self.links),
+            tunnels: self
+                .census
+                .tunnels(now, &self.links, |link| self.scratch.repair.get(&link).map_or(0.0, |it| it.rate)),
             flows: if flows { flow_groups(&meter.flows()) } else { Vec::new() },
         }
     }

@@ -105,7 +105,7 @@ impl View<'_> {
     pub fn senders(&self, now: Time, only: Option<u16>, limit: usize) -> Senders {
         let all = self.cx.plane.traffic.all_senders(now).into_iter();
         let wanted = all.filter(|(link, it)| {
-            it.rate > 0.0 && only.map_or(it.ingress != self.cx.config.id, |only| only == link.0)
+            it.rate > 0.0 && !it.repair && only.map_or(it.ingress != self.cx.config.id, |only| only == link.0)
         });
         // Whole bits a second keep the answer short.
         let sender = |(link, it): (LinkId, neap_core::Sender)| Sender {
