@@ -34,11 +34,13 @@ pub struct Detours {
 pub struct Protection {
     /// The path on which a new protected flow starts, whatever `newborn` and the quotas say.
     pub first: Option<PathId>,
+    /// The originals' path, if it loses packets. A packet that gets no copy takes [`Detours::newborn`] instead.
+    pub lossy: Option<PathId>,
     /// The path on which the copies have room, with its waypoints. It is not among [`Detours::paths`].
     pub second: (PathId, Vec<LinkId>),
     /// The originals take that path too, so each copy follows its original after a delay.
     pub is_sole: bool,
-    /// The path only stands by. Copies have no room on it yet, and none is sent.
+    /// The path only stands by. Copies have no room on it yet, or it is drained, and none is sent.
     pub is_standby: bool,
 }
 
@@ -81,6 +83,11 @@ impl Detours {
             Ok(index) => self.moved[index].1,
             Err(_) => last.unwrap_or(self.newborn),
         };
+        self.path(id)
+    }
+
+    /// The detour of this id with its waypoints, or else the vector's path.
+    pub fn path(&self, id: PathId) -> (PathId, &[LinkId]) {
         self.paths
             .iter()
             .find(|(known, _)| *known == id)
@@ -236,6 +243,17 @@ impl Table {
 
     pub(crate) fn set_detours(&mut self, dest: NodeId, detours: Option<Detours>) {
         self.entry_mut(dest).detours = detours.map(Arc::new);
+    }
+
+    /// Whether a packet would leave its waypoints here, and [go on](Self::forward) by the vector. The copy of a protected
+    /// packet is dropped instead. It has been granted room on its own path only, and the vector's is often its original's.
+    pub fn strays(
+        &self,
+        dest: NodeId,
+        waypoint: Option<LinkId>,
+        trail: impl Iterator<Item = NodeId> + Clone,
+    ) -> bool {
+        matches!(self.forward(dest, waypoint, trail), Verdict::Send { on_detour: false, .. })
     }
 
     /// Decides what to do with a packet. `trail` lists the nodes that it visited before this one, and is

@@ -31,6 +31,13 @@ impl Header<'_> {
         Self { tag, dest, priority: Priority::Normal, path: PathLabel::UNKNOWN, options: Options::NONE }
     }
 
+    /// Whether the packet only tests a path. Its label and its options both say so, and either is enough, since a host
+    /// would take its contents for the sender's.
+    #[inline]
+    pub(crate) fn is_test(self) -> bool {
+        self.path == PathLabel::TEST || self.options.is_test()
+    }
+
     /// The size of a header with this many nodes and waypoints together, and no options.
     pub const fn size(entries: usize) -> usize {
         FIXED + 2 * entries
@@ -97,6 +104,10 @@ impl Waypoints<'_> {
     pub const NONE: Self = Self::Carried(&[]);
     /// The most that a header holds.
     pub const MOST: usize = 63;
+
+    pub fn first(self) -> Option<LinkId> {
+        Some(self.split_first()?.0)
+    }
 
     /// The next link, and the waypoints after it.
     pub fn split_first(self) -> Option<(LinkId, Self)> {

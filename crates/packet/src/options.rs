@@ -10,6 +10,8 @@ use crate::Malformed;
 
 const STAMP: u8 = 1;
 const REQUEST: u8 = 2;
+const TEST: u8 = 3;
+const UNCHECKED: u8 = 4;
 const FIRST_CRITICAL: u8 = 8;
 const ORIGINAL: u8 = 8;
 const COPY: u8 = 9;
@@ -86,6 +88,22 @@ impl<'a> Options<'a> {
         value.first_chunk().copied().map(u32::from_be_bytes)
     }
 
+    /// Whether the packet only tests a path, as its label also says.
+    #[inline]
+    pub(crate) fn is_test(self) -> bool {
+        self.0.first().is_some_and(|first| first >> 4 == TEST)
+    }
+
+    /// Whether the checksums seemed wrong at the ingress already, and so say nothing about damage on the way.
+    pub(crate) fn is_unchecked(self) -> bool {
+        self.iter().any(|(kind, _)| kind == UNCHECKED)
+    }
+
+    /// The options of a packet that tests a path in this one's likeness. They are as long, and say only that it is a test.
+    pub(crate) fn for_test(self) -> OptionsBuffer {
+        OptionsBuffer { bytes: [TEST << 4; _], length: self.0.len().max(1) as u8 }
+    }
+
     /// The options of the packet's copy, if it is an original.
     pub(crate) fn for_copy(self) -> Option<OptionsBuffer> {
         self.sequence()?;
@@ -136,6 +154,11 @@ impl OptionsBuffer {
     /// Only the sequence may come before this.
     pub fn add_request(&mut self, request: u32) {
         self.add_words(REQUEST, &[request]);
+    }
+
+    /// See [`Options::is_unchecked`].
+    pub(crate) fn add_unchecked(&mut self) {
+        self.add_words(UNCHECKED, &[]);
     }
 }
 

@@ -65,8 +65,7 @@ fn for_neighbour<'a>(view: View<'_>, link: LinkId, header: Header<'a>) -> Option
     if view.table.port(link)?.capabilities.has(Capabilities::EXTENDED_HEADER) {
         return Some(header);
     }
-    (!header.options.has_critical() && header.path != PathLabel::TEST)
-        .then(|| Header::basic(header.tag, header.dest))
+    (!header.options.has_critical() && !header.is_test()).then(|| Header::basic(header.tag, header.dest))
 }
 
 /// The little state that forwarding keeps. Each thread has its own.
@@ -184,7 +183,8 @@ impl Switch {
         model: &Outgoing<'_>,
         output: &mut impl Output,
     ) {
-        let header = Header { path: PathLabel::TEST, priority: model.priority, ..model.header };
+        let (path, options) = (PathLabel::TEST, model.header.options.for_test());
+        let header = Header { path, priority: model.priority, options: options.as_options(), ..model.header };
         if !self.recorder.count_test(now, header, model.inner) {
             return;
         }
@@ -310,6 +310,12 @@ impl Switch {
     ) -> Fate {
         let Ok(mut inner) = IpPacket::parse(inner) else { return Fate::Malformed };
         let (me, priority) = (view.table.me(), header.priority);
+        if header.options.is_copy()
+            && !waypoints.is_empty()
+            && view.table.strays(header.dest, waypoints.first(), trail.nodes())
+        {
+            return Fate::NoRoute;
+        }
         match self.next_hop(view, header.dest, trail, waypoints) {
             Ok(Some(_)) if inner.ttl() <= 1 || trail.is_full() => {
                 if !header.options.is_copy()
@@ -326,6 +332,7 @@ impl Switch {
                 let Some(tenancy) = self.recorder.check_tenants(&inner) else { return Fate::Forbidden };
                 let header = Header { tag, ..header };
                 let Some(header) = for_neighbour(view, link, header) else {
+                    inner.lower_ttl();
                     let packet =
                         Outgoing { header, priority, tenancy, inner: &inner, trail, sender: me, waypoints };
                     return self.relay_without_options(now, view, link, &packet, output);
@@ -345,9 +352,9 @@ impl Switch {
                 let Some((header, mut inner)) = self.unwrap(ingress, header, inner) else {
                     return Fate::Ignored;
                 };
-                let fate = match header.path {
-                    PathLabel::TEST => Fate::Ignored,
-                    _ => self.deliver(now, view, ingress, header.options, &mut inner, output),
+                let fate = match header.is_test() {
+                    true => Fate::Ignored,
+                    false => self.deliver(now, view, ingress, header.options, &mut inner, output),
                 };
                 self.recorder.count_arrival(now, ingress, header, &inner, fate);
                 fate

@@ -370,7 +370,12 @@ impl<'a> Fluid<'a> {
         let mut waypoints = chosen.map_or(&[][..], |chosen| chosen.1);
         while let Some(table) = tables.forwarding(at).filter(|_| running) {
             let trail = self.flows[index].hops[..length].iter().map(|hop| node_id(hop.node as NodeIx));
-            let verdict = table.forward(node_id(dest as NodeIx), waypoints.first().copied(), trail);
+            let (dest, waypoint) = (node_id(dest as NodeIx), waypoints.first().copied());
+            let verdict =
+                match self.flows[index].role.is_copy() && table.strays(dest, waypoint, trail.clone()) {
+                    true => Verdict::NoRoute,
+                    false => table.forward(dest, waypoint, trail),
+                };
             let on_detour = matches!(verdict, Verdict::Send { on_detour: true, .. });
             waypoints = if on_detour { &waypoints[1..] } else { &[] };
             let next = match verdict {

@@ -28,6 +28,11 @@ impl Router {
         self.routes.record(node)
     }
 
+    /// The edition of the node's record. It is new after each of the node's starts, even if the record is the same.
+    pub fn edition(&self, node: NodeId) -> Option<crate::Edition> {
+        self.routes.edition(node)
+    }
+
     /// Keeps `shared` in place of the node's record, if the two are equal. Many routers in one process then need one copy.
     pub fn share_record(&mut self, node: NodeId, shared: &Arc<Record>) {
         self.routes.share_record(node, shared);

@@ -60,6 +60,10 @@ impl Routes {
         self.dests[self.slot(node)?].record()
     }
 
+    pub fn edition(&self, node: NodeId) -> Option<Edition> {
+        Some(self.dests[self.slot(node)?].record.as_ref()?.0)
+    }
+
     pub fn has_current_record(&self, node: NodeId) -> bool {
         self.slot(node).is_some_and(|slot| self.dests[slot].has_current_record())
     }

@@ -15,6 +15,8 @@ use crate::context::Context;
 
 /// By then the nodes nearby have heard a goodbye too, and have retracted their routes.
 const NEWS_SPREADS: Span = Span::millis(100);
+/// How often the sessions of protected flows are checked for an egress that has restarted unannounced.
+const CHECK_SESSIONS_EVERY: Span = Span::millis(150);
 
 /// Whether the packets for a node wait when it has no route.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -60,6 +62,7 @@ pub struct Restarts {
     returns: Returns,
     /// As [`Awaited::ended`]. Each is kept until all its data would be dropped for its age.
     ended: BTreeMap<LinkId, (EpochTag, Time)>,
+    next_session_check: Time,
 }
 
 impl Restarts {
@@ -199,6 +202,10 @@ impl Restarts {
             *remote != Remote::default()
         });
         self.pauses.expire(now);
+        if now >= self.next_session_check {
+            self.next_session_check = now + CHECK_SESSIONS_EVERY;
+            cx.plane.traffic.sessions.follow_editions(|node| cx.router.edition(node));
+        }
         self.ended.retain(|_, (_, end)| now - *end <= STALE_AFTER);
         given_up
     }

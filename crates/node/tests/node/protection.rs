@@ -1,5 +1,7 @@
 //! Protected flows. Every stream checks by itself that none of its datagrams arrives twice.
 
+mod no_worse;
+
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -109,7 +111,7 @@ fn a_sole_path_that_loses_2_percent_leaves_a_tenth_of_that() {
     }
 }
 
-/// If only the copy went in pieces, 0.08% would be left.
+/// A full packet and its copy both go in pieces, and without the copy's parity 0.16% would be left.
 #[test]
 fn a_sole_path_that_loses_2_percent_leaves_a_thousandth_of_full_packets() {
     let (mut network, stream) = start(build(4, &[(1, 2, 20), (2, 3, 1), (3, 4, 1)]), 4, 1322);
@@ -117,7 +119,7 @@ fn a_sole_path_that_loses_2_percent_leaves_a_thousandth_of_full_packets() {
     network.lose_at_random(1, 2, 0.02);
     network.run_for(Span::secs(100));
     let lost = network.lost(&[stream]) - before;
-    assert!(lost < 60, "known issue: a full packet and its copy both go in pieces: {lost} of 50,000");
+    assert!(lost < 60, "{lost} of 50,000 were lost");
 }
 
 #[test]
@@ -240,13 +242,13 @@ fn a_path_that_comes_to_cross_an_old_relay_delivers_everything_once() {
         network.run_for(Span::secs(15));
         assert_eq!(network.lost(&[stream]), 0);
     }
-    // The originals fall back on the old node 5, while the copies go on arriving.
+    // The originals fall back on the old node 5, while their copies are under way. Later ones cross it without copies.
     let mut network = build(5, &[&DIAMOND[..], &[(2, 5, 2), (5, 4, 2)]].concat());
     make_old(&mut network, 5, &[2, 4]);
     let (mut network, stream) = start(network, 4, 100);
     cut(&mut network, 2, 4, true);
     network.until("the old node relays", |network| network.status(5).counters.data.relayed > 10);
-    until_protected(&mut network, stream);
+    network.run_for(Span::millis(100));
     cut(&mut network, 3, 4, true);
     network.run_for(Span::secs(15));
     assert_eq!(network.lost(&[stream]), 0);

@@ -19,6 +19,8 @@ const PORT: u16 = 9;
 const REPORT: u8 = 1;
 const REFUSAL: u8 = 2;
 const ORIGINAL: u8 = 3;
+/// A flag in a report's last byte, which version 0.4.0 does not send.
+const TAKES_UNCHECKED: u8 = 1;
 
 /// The egress's answer to a request. The first grants a session, and later ones renew it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,8 @@ pub(crate) struct Report {
     pub request: u32,
     pub session: u32,
     pub outcome: Outcome,
+    /// The egress knows the option of [unchecked](Options::is_unchecked) packets. Otherwise it would drop them as damaged.
+    pub takes_unchecked: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,8 +49,13 @@ impl<'a> Carried<'a> {
     pub fn wrap(self, tos: u8, rest: &[u8]) -> Option<Vec<u8>> {
         let words = |words: &[u32]| words.iter().flat_map(|it| it.to_be_bytes()).collect::<Vec<_>>();
         let (kind, value) = match self {
-            Self::Report(Report { request, session, outcome: it }) => {
-                (REPORT, words(&[session, request, it.packets, it.lost_originals, it.lost]))
+            Self::Report(Report { request, session, outcome: it, takes_unchecked }) => {
+                let flags = if takes_unchecked { TAKES_UNCHECKED } else { 0 };
+                (
+                    REPORT,
+                    [words(&[session, request, it.packets, it.lost_originals, it.lost]), vec![flags]]
+                        .concat(),
+                )
             }
             Self::Refusal { egress, session } => (REFUSAL, words(&[session, egress.0.into()])),
             Self::Original(options) => (ORIGINAL, options.bytes().into()),
@@ -64,6 +73,11 @@ impl<'a> Carried<'a> {
         packet.destination() == Ipv4Addr::UNSPECIFIED && packet.source() == Ipv4Addr::UNSPECIFIED
     }
 
+    /// How many relays a carrier has passed since it was made.
+    pub fn relays_passed(carrier: &IpPacket<'_>) -> u8 {
+        u8::MAX - carrier.ttl()
+    }
+
     /// Gives a carrier's message, and what follows that.
     pub fn read(carrier: IpPacket<'a>) -> Option<(Self, &'a mut [u8])> {
         let (&mut [kind, length], rest) = carrier.into_bytes().get_mut(HEADERS..)?.split_first_chunk_mut()?;
@@ -72,7 +86,8 @@ impl<'a> Carried<'a> {
         let message = match kind {
             REPORT => {
                 let outcome = Outcome { packets: word(2)?, lost_originals: word(3)?, lost: word(4)? };
-                Self::Report(Report { session: word(0)?, request: word(1)?, outcome })
+                let takes_unchecked = value.get(20).is_some_and(|flags| flags & TAKES_UNCHECKED != 0);
+                Self::Report(Report { session: word(0)?, request: word(1)?, outcome, takes_unchecked })
             }
             REFUSAL => Self::Refusal { session: word(0)?, egress: NodeId(word(1)?.try_into().ok()?) },
             ORIGINAL => Self::Original(Options::parse(value).ok().filter(|it| !it.has_unknown_critical())?),
@@ -89,10 +104,10 @@ mod tests {
     #[test]
     fn the_messages_are_as_the_manual_has_them_and_none_is_read_when_cut_short() {
         let outcome = Outcome { packets: 9, lost_originals: 8, lost: 7 };
-        let report = [1, 20, 0, 0, 0, 6, 0, 0, 0, 5, 0, 0, 0, 9, 0, 0, 0, 8, 0, 0, 0, 7];
+        let report = [1, 21, 0, 0, 0, 6, 0, 0, 0, 5, 0, 0, 0, 9, 0, 0, 0, 8, 0, 0, 0, 7, 1];
         let original = [3, 9, 0x88, 0, 0, 0, 6, 0, 0, 0, 9];
         for (message, payload) in [
-            (Carried::Report(Report { request: 5, session: 6, outcome }), &report[..]),
+            (Carried::Report(Report { request: 5, session: 6, outcome, takes_unchecked: true }), &report[..]),
             (Carried::Refusal { egress: NodeId(4), session: 6 }, &[2, 8, 0, 0, 0, 6, 0, 0, 0, 4]),
             (Carried::Original(Options::parse(&original[2..]).unwrap()), &original),
         ] {
@@ -104,5 +119,14 @@ mod tests {
             bytes.pop();
             assert_eq!(Carried::read(IpPacket::parse(&mut bytes).unwrap()), None);
         }
+    }
+
+    #[test]
+    fn a_report_without_flags_is_read_as_one_that_has_none_set() {
+        let report = Report { request: 5, session: 6, outcome: Outcome::default(), takes_unchecked: true };
+        let mut bytes = Carried::Report(report).wrap(0, &[]).unwrap();
+        bytes[HEADERS + 1] = 20;
+        let (read, _) = Carried::read(IpPacket::parse(&mut bytes).unwrap()).unwrap();
+        assert_eq!(read, Carried::Report(Report { takes_unchecked: false, ..report }));
     }
 }

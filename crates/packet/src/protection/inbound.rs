@@ -10,8 +10,8 @@ use super::shards::{SHARDS, Shards};
 use super::window::Window;
 use crate::Sequence;
 
-/// An ingress gives up a session much sooner than this, so only stray packets find theirs forgotten.
-const FORGET_AFTER: Span = Span::secs(30);
+/// An ingress gives up a session sooner than this, so only stray packets find theirs forgotten.
+pub(super) const FORGET_AFTER: Span = Span::secs(30);
 /// No session is granted beyond these, and its packets then travel without copies.
 const MOST_SESSIONS: usize = (1 << 16) / SHARDS;
 /// The sessions share this many gaps equally, but none has more than it takes to search and shift quickly.
@@ -66,7 +66,7 @@ impl Inbound {
         let session =
             sessions.entry(key).or_insert(Session { request, used: now, window: Window::default() });
         session.used = now;
-        Some(Report { request, session: key.1, outcome: session.window.settle(now) })
+        Some(Report { request, session: key.1, outcome: session.window.settle(now), takes_unchecked: true })
     }
 
     pub fn admit(

@@ -18,7 +18,7 @@ mod outbound;
 mod shards;
 mod window;
 
-use neap_core::{CopyCount, NodeId, Time};
+use neap_core::{CopyCount, Edition, NodeId, Time};
 
 pub(crate) use self::carrier::Carried;
 pub use self::delayed::COPY_DELAY;
@@ -56,6 +56,12 @@ impl Sessions {
     /// Sends plain packets to the node until it has granted new sessions.
     pub fn end_with(&self, dest: NodeId) {
         self.outbound.end_all(dest);
+    }
+
+    /// Call this a few times a second. An egress whose record has a new edition may have crashed and lost its sessions,
+    /// and a class that pauses would learn that only by losing packets. So such a session ends unless it is renewed at once.
+    pub fn follow_editions(&self, edition_of: impl Fn(NodeId) -> Option<Edition>) {
+        self.outbound.follow_editions(edition_of);
     }
 
     /// When the next delayed copy is to leave.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, RangeInclusive};
 
-use neap_core::{Count, NodeId, Span, Time};
+use neap_core::{Count, Edition, NodeId, Span, Time};
 
 use super::carrier::Report;
 use super::shards::Shards;
@@ -13,9 +13,11 @@ use crate::{ClassId, Sequence};
 /// How often a packet carries a request, while there is no session and while there is one.
 const ASK_EVERY: Span = Span::millis(50);
 const RENEW_EVERY: Span = Span::secs(1);
-/// A session ends when no report has come for this long. That outlasts the repair of the way back. It also bounds how
+/// A session ends when its requests have gone unanswered for this long. That outlasts the repair of the way back. It also bounds how
 /// long packets are sent in a session that the egress has lost, if no refusal gets through.
-const LEASE: Span = Span::secs(10);
+const LEASE: Span = Span::secs(9);
+/// Only data carries requests, so a class that pauses gets no reports. Its session ends before the egress forgets it.
+const LONGEST_PAUSE: Span = Span(super::inbound::FORGET_AFTER.0 - Span::secs(5).0);
 const FORGET_AFTER: Span = Span::secs(60);
 
 /// What protection has cost and saved, as the ingress knows it.
@@ -58,6 +60,8 @@ struct Session {
     id: u32,
     next_number: u32,
     ends: Time,
+    /// As in the [`Report`].
+    takes_unchecked: bool,
     /// As it was last reported.
     outcome: Outcome,
 }
@@ -71,6 +75,8 @@ struct Sender {
     next_request: Time,
     session: Option<Session>,
     used: Time,
+    /// That of the egress's record, when it was last looked at.
+    edition: Option<Edition>,
     counts: RepairCounts,
 }
 
@@ -79,13 +85,14 @@ impl Sender {
         (self.request, self.next_request, self.session) = (None, Time(0), None);
     }
 
-    fn take_report(&mut self, Report { session: id, outcome, .. }: Report) {
-        let new = Session { id, next_number: 0, ends: self.used, outcome: Outcome::default() };
+    fn take_report(&mut self, Report { session: id, outcome, takes_unchecked, .. }: Report) {
+        let new =
+            Session { id, next_number: 0, ends: self.used, takes_unchecked, outcome: Outcome::default() };
         let session = self.session.get_or_insert(new);
         if session.id != id {
             return self.end_session();
         }
-        session.ends = self.used + LEASE;
+        session.ends = self.used + LONGEST_PAUSE;
         if outcome.packets > session.outcome.packets {
             let before = std::mem::replace(&mut session.outcome, outcome);
             let lost = outcome.lost.saturating_sub(before.lost);
@@ -116,9 +123,14 @@ pub(crate) struct Outbound {
 }
 
 impl Outbound {
-    /// Gives the request that the next packet is to carry, if one is due. Also gives the packet a number, if it
-    /// `wants_copy` and there is a session.
-    pub fn next(&self, now: Time, key: Key, wants_copy: bool) -> (Option<u32>, Option<Sequence>) {
+    /// Gives the request that the next packet is to carry, if one is due. Also gives the packet a number, if there is a
+    /// session and it `wants_copy`, given whether the egress takes unchecked packets.
+    pub fn next(
+        &self,
+        now: Time,
+        key: Key,
+        wants_copy: impl FnOnce(bool) -> bool,
+    ) -> (Option<u32>, Option<Sequence>) {
         let mut shard = self.shards.of(key.0);
         let sender = shard.senders.entry(key).or_default();
         sender.used = now;
@@ -127,9 +139,10 @@ impl Outbound {
         }
         let request = (now >= sender.next_request).then(|| {
             sender.next_request = now + if sender.session.is_some() { RENEW_EVERY } else { ASK_EVERY };
+            sender.session.iter_mut().for_each(|it| it.ends = it.ends.min(now + LEASE));
             *sender.request.get_or_insert_with(|| self.shards.new_id())
         });
-        let sequence = sender.session.as_mut().filter(|_| wants_copy).map(|session| {
+        let sequence = sender.session.as_mut().filter(|it| wants_copy(it.takes_unchecked)).map(|session| {
             session.next_number += 1;
             Sequence { session: session.id, number: session.next_number - 1, is_copy: false }
         });
@@ -164,6 +177,21 @@ impl Outbound {
 
     pub(super) fn end_all(&self, egress: NodeId) {
         self.shards.of(egress).senders.range_mut(keys_to(egress)).for_each(|(_, it)| it.end_session());
+    }
+
+    pub(super) fn follow_editions(&self, edition_of: impl Fn(NodeId) -> Option<Edition>) {
+        for mut shard in self.shards.all() {
+            for (&(egress, _), sender) in &mut shard.senders {
+                let before = std::mem::replace(&mut sender.edition, edition_of(egress));
+                if let Some(session) = &mut sender.session
+                    && before.is_some()
+                    && before != sender.edition
+                {
+                    (session.ends, sender.next_request) =
+                        (session.ends.min(sender.used + RENEW_EVERY), Time(0));
+                }
+            }
+        }
     }
 
     pub(super) fn sweep(&self, now: Time) {

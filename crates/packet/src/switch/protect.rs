@@ -54,6 +54,7 @@ fn tell(view: View<'_>, dest: NodeId, message: Carried, output: &mut impl Output
 /// The ingress.
 impl Switch {
     /// Gives the options of a packet of a protected class. If its own path leads nowhere, it takes that of the copies.
+    /// If it gets no copy, it keeps off a lossy path as an unprotected packet would.
     #[inline(never)]
     pub(super) fn protect<'a>(
         &self,
@@ -69,14 +70,23 @@ impl Switch {
         {
             placed.links = links;
         }
-        // The egress drops a numbered packet that is damaged, so one that the host has sent like that gets no number.
-        let wants_copy =
-            protection.is_some() && link.is_some_and(|it| takes_options(view, it)) && !inner.is_damaged();
+        let has_paths = protection.is_some() && link.is_some_and(|it| takes_options(view, it));
+        // Checksums also seem wrong if they cover more than we read, such as the last stop of a routing header.
+        let is_unchecked = has_paths && inner.is_damaged();
+        let wants_copy = |takes_unchecked| has_paths && (takes_unchecked || !is_unchecked);
         let (request, sequence) =
             self.recorder.sessions().outbound.next(now, (dest, placed.class), wants_copy);
+        if let Some(detours) = view.table.detours(dest).filter(|_| sequence.is_none() && link.is_some())
+            && detours.protection.as_ref().is_some_and(|it| it.lossy == Some(placed.path))
+        {
+            placed.links = detours.path(detours.newborn).1;
+        }
         let mut options = OptionsBuffer::default();
         sequence.inspect(|&it| options.add_sequence(it));
         request.inspect(|&it| options.add_request(it));
+        if is_unchecked && sequence.is_some() {
+            options.add_unchecked();
+        }
         options
     }
 
@@ -135,14 +145,13 @@ impl Switch {
         inner: &IpPacket<'_>,
         output: &mut impl Output,
     ) -> Option<usize> {
-        let (next, rest) = links.split_first().filter(|(_, rest)| rest.len() <= Waypoints::MOST).unzip();
-        let (trail, sender) = (Trail::default(), view.table.me());
-        let Verdict::Send { link, tag, on_detour } =
-            view.table.forward(header.dest, next.copied(), trail.nodes())
+        let (&next, rest) = links.split_first().filter(|(_, rest)| rest.len() <= Waypoints::MOST)?;
+        let (trail, sender, waypoints) = (Trail::default(), view.table.me(), Waypoints::Chosen(rest));
+        let Verdict::Send { link, tag, on_detour: true } =
+            view.table.forward(header.dest, Some(next), trail.nodes())
         else {
             return None;
         };
-        let waypoints = rest.filter(|_| on_detour).map_or(Waypoints::NONE, Waypoints::Chosen);
         let header = for_neighbour(view, link, Header { tag, ..header })?;
         // Copies use only what all tenants leave of a tunnel.
         let tenancy = Tenancy::NONE;
@@ -159,8 +168,8 @@ impl Switch {
 impl Switch {
     /// Relays a packet with a critical option to a neighbour that takes no options.
     ///
-    /// An original must keep its number, since its copy may arrive by another path. So it goes on inside a carrier. If
-    /// the neighbour is its egress, that has been rolled back since it granted the session, and the ingress is told.
+    /// An original must keep its number, since its copy may arrive by another path. So it goes on inside a carrier,
+    /// unless the neighbour is its egress. Either way the session is refused, and the next packets come without numbers.
     #[cold]
     pub(super) fn relay_without_options(
         &mut self,
@@ -171,9 +180,12 @@ impl Switch {
         output: &mut impl Output,
     ) -> Fate {
         let Outgoing { header: Header { tag, dest, options, .. }, inner, .. } = *packet;
-        let Some(sequence) = options.sequence().filter(|it| !it.is_copy) else { return Fate::NoRoute };
+        // The tests of version 0.4.0 bear their model's number.
+        let original = options.sequence().filter(|it| !it.is_copy && !packet.header.is_test());
+        let Some(sequence) = original else { return Fate::NoRoute };
+        let refused = self.refuse_session(now, view, (packet.ingress(), dest), sequence, output);
         if view.table.port(link).is_some_and(|port| port.neighbour == dest) {
-            return self.refuse_session(now, view, (packet.ingress(), dest), sequence, output);
+            return refused;
         }
         let mut carrier = Carried::Original(options).wrap(inner.tos(), inner.bytes()).unwrap_or_default();
         let Ok(inner) = &IpPacket::parse(&mut carrier) else { return Fate::Malformed };
@@ -206,12 +218,14 @@ impl Switch {
         header: Header<'a>,
         carrier: IpPacket<'a>,
     ) -> Option<(Header<'a>, IpPacket<'a>)> {
-        let outbound = &self.recorder.sessions().outbound;
+        let (outbound, relays) = (&self.recorder.sessions().outbound, Carried::relays_passed(&carrier));
         match Carried::read(carrier)? {
             (Carried::Report(report), _) => outbound.take_report(from, report),
             (Carried::Refusal { egress, session }, _) => outbound.end(egress, session),
             (Carried::Original(options), rest) => {
-                return Some((Header { options, ..header }, IpPacket::parse(rest).ok()?));
+                let mut original = IpPacket::parse(rest).ok().filter(|it| it.ttl() > relays)?;
+                (0..relays).for_each(|_| original.lower_ttl());
+                return Some((Header { options, ..header }, original));
             }
         }
         None
@@ -231,7 +245,7 @@ impl Switch {
         let inbound = &self.recorder.sessions().inbound;
         if let Some(sequence) = options.sequence() {
             // A damaged packet must not use up the number that its twin needs.
-            if inner.is_damaged() {
+            if !options.is_unchecked() && inner.is_damaged() {
                 return Some(Fate::Malformed);
             }
             match inbound.admit(now, ingress, sequence) {

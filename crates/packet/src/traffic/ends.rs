@@ -114,7 +114,7 @@ impl Recorder {
         let id = StreamId { path: header.path, priority: header.priority };
         let is_intact = self.arrived.count(now, (ingress, id), packet);
         match header.options.stamp() {
-            _ if id.path == PathLabel::TEST => return,
+            _ if header.is_test() => return,
             Some(stamp) if is_intact && fate != Fate::Malformed => {
                 let is_delivered = fate == Fate::Delivered;
                 self.blocks.arrive(now, ingress, stamp, Arrival { stream: Some(id), is_delivered });

@@ -3,15 +3,16 @@
 use std::collections::BTreeSet;
 
 use super::Protector;
-use crate::ingress::Ingress;
 use crate::ingress::context::{Context, MEND_IS_NEWS};
 use crate::ingress::route::Route;
+use crate::ingress::{Entry, Ingress};
 use crate::map::Tunnel;
 use crate::node::Node;
 use crate::{CopyCount, NodeId, ProtectionView};
 
 impl Ingress {
-    /// Gives a protector to each route that has a protected flow. Call it with every round of hellos.
+    /// Gives a protector to each route that has a protected flow, and wakes those whose second path has failed. Call it
+    /// with every round of hellos.
     pub(in crate::ingress) fn find_protected(&mut self, node: &mut Node<'_>) {
         if !node.meter.protects() {
             return;
@@ -23,6 +24,9 @@ impl Ingress {
         for dest in dests {
             self.with(node, dest, |entry, node, _| entry.protector = Some(Protector::new(node.now).into()));
         }
+        let has_news = |entry: &Entry| entry.protector.as_ref().is_some_and(|it| it.has_news(&entry.route));
+        let failed: Vec<_> = self.entries.iter().filter(|it| has_news(it.1)).map(|(&dest, _)| dest).collect();
+        failed.into_iter().for_each(|dest| self.with(node, dest, |_, _, _| {}));
         self.review_pairs_after_mend(node);
     }
 

@@ -13,6 +13,7 @@ mod pair;
 pub(super) mod shared;
 mod together;
 
+pub(super) use self::pair::has_loss_price;
 use self::pair::{Chooser, Pair, Present, joint_elasticity};
 use self::shared::CHOICES_AHEAD;
 pub(super) use self::shared::Shared;
@@ -115,6 +116,9 @@ impl Protector {
         let starves = |(step, hop): (&Step, &Hop)| (hop.full || hop.is_crowded()).then_some(step.tunnel);
         let starved = route.second().and_then(|it| it.path.steps.iter().zip(&it.path.hops).find_map(starves));
         starved.into_iter().for_each(|tunnel| self.evict(node, cx, route, tunnel));
+        if route.second().is_some() {
+            route.note_loss_of_first(&cx.map.graph(node, RECENT_MAP));
+        }
         let first = route.follow_protected(node, &flows);
         self.note_paths(node, route, first);
         if now >= self.next_poll {
@@ -144,7 +148,14 @@ impl Protector {
             }
             due = self.next_choice;
         }
-        Some(self.attempt.as_ref().map_or(due, |it| it.until).min(silence).min(self.next_poll))
+        // The vector may be slower to hear of a drain than the second path was.
+        let vector = self.failure_seen.map_or(Time::NEVER, |_| now + SETTLES_IN);
+        Some(self.attempt.as_ref().map_or(due, |it| it.until).min(silence).min(self.next_poll).min(vector))
+    }
+
+    /// Whether the second path has failed since the route was last tended.
+    pub fn has_news(&self, route: &Route) -> bool {
+        route.second().is_some_and(|it| it.failed.is_some() && it.failed != self.failure_seen)
     }
 
     /// Has the pair chosen again if the flows have left their path, or that of the copies has failed.

@@ -90,6 +90,10 @@ impl Fate<'_> {
     }
 }
 
+pub(in crate::ingress) fn has_loss_price(graph: &Graph, path: &[Step]) -> bool {
+    path.iter().any(|step| graph.traits(step.tunnel).loss_price > Metric::ZERO)
+}
+
 /// The kind of room that all these flows need.
 pub(super) fn joint_elasticity(flows: &[Flow]) -> Elasticity {
     flows.iter().map(elasticity).max().unwrap_or(Elasticity::Steady)
@@ -130,7 +134,7 @@ impl<'a> Chooser<'a> {
     pub fn without_change<'p>(&'p self, standby: Option<&'p [Step]>) -> Option<&'p [Step]> {
         let first = self.present.first;
         let standby = standby.filter(|path| path.iter().all(|step| self.graph.cost(step).is_some()));
-        let is_lossy = first.iter().any(|step| self.graph.traits(step.tunnel).loss_price > Metric::ZERO);
+        let is_lossy = has_loss_price(self.graph, first);
         let mut paths = standby.into_iter().chain((standby.is_none() || is_lossy).then_some(first));
         paths.find(|path| path.iter().all(self.admits(Elasticity::Repair, &[])))
     }

@@ -14,11 +14,12 @@ use super::{CONFIRMED_WITHIN, DOUBTED_AFTER, LONG, MOST_DETOURS, Path, Route, ca
 use crate::admission::has_jumped;
 use crate::ingress::context::URGENT;
 use crate::ingress::probes::{Probes, is_same, steps};
+use crate::ingress::protection::has_loss_price;
 use crate::ingress::steps::{links, nodes};
-use crate::link::SHUNNED;
+use crate::link::{LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, is_longer, length};
 use crate::node::Node;
-use crate::routes::SETTLING;
+use crate::routes::{SETTLING, spans_last_resort};
 use crate::wire::{Hop, Purpose};
 use crate::{Cause, Event, Flow, Metric, NoSecondPath, PathId, Protection, ProtectionView, Span, Time};
 
@@ -32,16 +33,37 @@ pub(in crate::ingress) struct Second {
     pub path: Path,
     /// The originals take this path too. It stays the copies' if they leave it, so the hold cannot keep the two together.
     pub is_sole: bool,
-    /// When the path was found to have failed or become far worse. It stays in use until another is found, as its copies
-    /// may still arrive by the vector, or its destination may only be restarting.
+    /// When the path was found to have failed or become far worse. It stays in use until another is found, as some of its
+    /// copies may still arrive, or its destination may only be restarting.
     pub failed: Option<Time>,
     /// Until when that excuses a change.
     excused_until: Time,
+    /// How long the path is at least, by the latest reports. It counts only once the path has `failed`.
+    failed_length: Metric,
+    /// It has become a last resort that the vector avoids, as by a drain. Copies then keep off it like all other traffic.
+    is_last_resort: bool,
+    /// The first path, if the map last gave it a price for loss.
+    lossy_first: Option<PathId>,
 }
 
 impl Second {
+    fn review_last_resort(&mut self, vector: Metric) {
+        self.is_last_resort = self.failed.is_some()
+            && self.failed_length >= LAST_RESORT
+            && spans_last_resort(self.failed_length - vector);
+    }
+
     pub(super) fn new(id: PathId, path: Path) -> Box<Self> {
-        Box::new(Self { id, path, is_sole: false, failed: None, excused_until: Time(0) })
+        Box::new(Self {
+            id,
+            path,
+            is_sole: false,
+            failed: None,
+            excused_until: Time(0),
+            failed_length: Metric::ZERO,
+            is_last_resort: false,
+            lossy_first: None,
+        })
     }
 }
 
@@ -75,21 +97,30 @@ impl Route {
         }
         let takes_more = |hop: &Hop| !hop.full && hop.fits.is_none();
         let is_open = |id: &PathId| self.paths.get(id).is_some_and(|path| path.hops.iter().all(takes_more));
-        let &Second { id, ref path, is_sole, .. } = self.second()?;
+        let &Second { id, ref path, is_sole, is_last_resort, lossy_first, .. } = self.second()?;
         Some(Protection {
             first: self.first.filter(is_open),
+            lossy: lossy_first,
             second: (id, links(&path.steps)),
             is_sole,
-            is_standby: false,
+            is_standby: is_last_resort,
         })
     }
 
     pub fn protection_view(&self, first: &[Step], lack: NoSecondPath) -> ProtectionView {
-        let second = self.second().filter(|it| !it.is_sole).map(|it| view(it.id, &it.path.steps)).ok_or(lack);
+        let second = self
+            .second()
+            .filter(|it| !it.is_sole && !it.is_last_resort)
+            .map(|it| view(it.id, &it.path.steps))
+            .ok_or(lack);
         let mut shared_relays = nodes(first);
         shared_relays
             .retain(|it| *it != self.dest && second.as_ref().is_ok_and(|path| path.nodes.contains(it)));
-        ProtectionView { is_repaired: self.second.is_some(), second, shared_relays }
+        ProtectionView {
+            is_repaired: self.second().is_some_and(|it| !it.is_last_resort),
+            second,
+            shared_relays,
+        }
     }
 
     /// Whether the copies have a working path that shares no relay with the `first`.
@@ -113,6 +144,7 @@ impl Route {
         {
             second.is_sole = is_same(first, &second.path.steps) || second.is_sole && second.failed.is_some();
         }
+        self.second.iter_mut().for_each(|it| it.review_last_resort(node.routes.metric(self.dest)));
         let is_apart = self.second().is_some_and(|it| !it.is_sole);
         self.first = busiest.or(self.first).filter(|&id| id != PathId::VECTOR && is_apart);
         if node.routes.table.detours(self.dest).and_then(|it| it.protection.as_ref())
@@ -121,6 +153,14 @@ impl Route {
             self.publish(node);
         }
         busiest
+    }
+
+    /// Notes whether the first path has a price for loss. [`Self::follow_protected`] then tells the forwarding plane.
+    pub fn note_loss_of_first(&mut self, graph: &Graph) {
+        let is_lossy =
+            |id: &PathId| self.paths.get(id).is_some_and(|path| has_loss_price(graph, &path.steps));
+        let lossy = self.first.filter(is_lossy);
+        self.second.iter_mut().for_each(|second| second.lossy_first = lossy);
     }
 
     /// The first path, if it has a price for loss and is not urgently slow. Protected flows take no ordinary shortcut from
@@ -207,12 +247,14 @@ impl Route {
         }
         let (seen, known) = (steps(node.me(), hops), second.path.steps.clone());
         let is_whole = length(&seen).is_finite() && is_same(&known, &seen);
-        if is_whole {
-            (second.path.hops, second.path.confirmed) = (hops.to_vec(), sent);
-            second.failed.take_if(|failed| *failed < sent);
-        }
         // A destination that is drained has made all its tunnels last resorts.
         let relayed = hops.len() - usize::from(is_whole && may_stop(node.routes, self.dest));
+        if is_whole {
+            (second.path.hops, second.path.confirmed) = (hops.to_vec(), sent);
+            second.failed_length = length(&seen);
+            second.review_last_resort(node.routes.metric(self.dest));
+            second.failed.take_if(|failed| !second.is_last_resort && *failed < sent);
+        }
         known
             .iter()
             .zip(&hops[..relayed])
@@ -224,9 +266,13 @@ impl Route {
 
     /// Takes a report on a tunnel, which was made no earlier than `since`.
     pub(super) fn hear_of_second(&mut self, since: Time, tunnel: Tunnel, hop: &Hop) {
-        let step = self.second().and_then(|it| it.path.steps.iter().find(|step| step.tunnel == tunnel));
+        let Some(second) = &mut self.second else { return };
+        let step = second.path.steps.iter().find(|step| step.tunnel == tunnel);
         let is_change = hop.window > Span::ZERO || hop.cost >= SHUNNED;
         if step.is_some_and(|step| is_change && has_jumped(step.cost, hop.cost) || hop.fits.is_some()) {
+            if hop.cost.is_finite() {
+                second.failed_length = second.failed_length.max(hop.cost);
+            }
             self.fail_second(since, since + hop.window);
         }
     }

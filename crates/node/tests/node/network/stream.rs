@@ -1,12 +1,14 @@
 //! Numbered UDP datagrams at a steady rate, and what became of each.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 
 use etherparse::checksum::Sum16BitWords;
 use neap_core::{Span, Time};
 
 const UDP: u8 = 17;
+const ROUTING: u8 = 43;
+const ROUTING_HEADER: u16 = 24;
 const FIRST_TTL: u8 = 64;
 /// Each stream's destination port is this plus its index.
 const FIRST_PORT: u16 = 5000;
@@ -28,6 +30,8 @@ pub struct Stream {
     pub to: usize,
     pub source: IpAddr,
     pub address: IpAddr,
+    /// The address in its packets' routing header, if they are to have one.
+    pub last_stop: Option<Ipv6Addr>,
     /// The bytes after the UDP header.
     pub size: usize,
     pub every: Span,
@@ -64,6 +68,7 @@ impl Stream {
             to,
             source: format!("{network}{from}").parse().unwrap(),
             address,
+            last_stop: None,
             size: 4,
             every: Span::millis(2),
             tos: 0,
@@ -92,7 +97,7 @@ impl Stream {
             (IpAddr::V6(from), IpAddr::V6(to)) => {
                 let [high, low] = length.to_be_bytes();
                 let header = [0x60 | self.tos >> 4, self.tos << 4, 0, 0, high, low, UDP, self.ttl];
-                [&header[..], &from.octets(), &to.octets()].concat()
+                [&header[..], &from.octets(), &self.last_stop.unwrap_or(to).octets()].concat()
             }
             _ => unreachable!("both ends have one IP version"),
         };
@@ -107,6 +112,11 @@ impl Stream {
             let sum = checksum(&packet[..20]);
             packet[10..12].copy_from_slice(&sum);
         }
+        if let (Some(last), IpAddr::V6(next)) = (self.last_stop, self.address) {
+            packet[4..6].copy_from_slice(&(length + ROUTING_HEADER).to_be_bytes());
+            packet[6] = ROUTING;
+            packet.splice(24..40, [&next.octets()[..], &[UDP, 2, 2, 1, 0, 0, 0, 0], &last.octets()].concat());
+        }
         packet
     }
 
@@ -119,6 +129,12 @@ impl Stream {
                 (packet[6], packet[7], &packet[40..])
             }
         }
+        let packet = &match packet {
+            [0x60..0x70, _, _, _, _, _, ROUTING, ..] => {
+                [&packet[..6], &[UDP], &packet[7..24], &packet[48..]].concat()
+            }
+            _ => packet.to_vec(),
+        };
         let (protocol, ttl, payload) = split(packet);
         let udp = if protocol == UDP { payload } else { split(&payload[8..]).2 };
         let stream = &mut streams[usize::from(u16::from_be_bytes([udp[2], udp[3]]) - FIRST_PORT)];

@@ -1,0 +1,189 @@
+//! Protection never leaves a flow, or an operator, worse off than they would be without it.
+
+use neap_core::{Span, Time};
+use neap_io::memory::Datagram;
+use neap_packet::DataPacket;
+
+use super::{DIAMOND, Event, build, cut, make_old, sequence, start, until_protected};
+use crate::network::{Network, StreamId};
+use crate::restarts::narrow;
+
+fn is_of_first_stream(datagram: &Datagram) -> bool {
+    DataPacket::parse(&mut datagram.bytes.clone())
+        .is_ok_and(|it| it.inner.get(22..24) == Some(&5000_u16.to_be_bytes()))
+}
+
+/// A test that is delivered passes for the stream's first datagram, which has then arrived twice.
+#[test]
+fn the_test_of_a_path_is_not_delivered_whichever_of_its_marks_is_lost() {
+    const TEST_LABEL: u8 = 31;
+    fn is_test(datagram: &Datagram) -> bool {
+        is_of_first_stream(datagram) && datagram.bytes[1] & TEST_LABEL == TEST_LABEL
+    }
+    let losses: [Event; 3] = [
+        |network| make_old(network, 3, &[2, 4]),
+        |network| network.wire(3, 4).alter(|it| it.bytes[1] &= if is_test(it) { !TEST_LABEL } else { !0 }),
+        |network| {
+            network.wire(3, 4).alter(|it| {
+                if is_test(it) {
+                    crate::dark_paths::strip_label(it);
+                    it.bytes[1] = TEST_LABEL;
+                }
+            })
+        },
+    ];
+    for lose_mark in losses {
+        let mut network = build(5, &[(1, 2, 2), (2, 4, 5), (2, 3, 5), (3, 4, 8), (1, 5, 15), (5, 4, 15)]);
+        lose_mark(&mut network);
+        let (mut network, game) = start(network, 4, 300);
+        network[game].every = Span::millis(50);
+        network.stream(1, 4, 300);
+        let tests = std::rc::Rc::new(std::cell::Cell::new(0));
+        let counter = tests.clone();
+        let goes_by_3 = |it: &Datagram| is_test(it) && it.bytes[0] == 0x82;
+        network.wire(1, 2).alter(move |it| counter.update(|count| count + usize::from(goes_by_3(it))));
+        network.run_for(Span::secs(6));
+        network.wire(2, 4).drop_if(is_of_first_stream);
+        network.run_for(Span::secs(40));
+        assert!(tests.get() > 0, "{}", network[1].change_log);
+    }
+}
+
+/// Sends 40 datagrams at once in each of the streams, and then waits.
+fn burst(network: &mut Network, streams: &[StreamId], pause: Span) {
+    for &stream in streams {
+        (network[stream].next, network[stream].every) = (network.now, Span(100));
+    }
+    network.run_for(Span::millis(4));
+    streams.iter().for_each(|&stream| network[stream].next = Time::NEVER);
+    network.run_for(pause);
+}
+
+/// Gives a stream in a second protected class, which has sent one burst, beside a game that never pauses.
+fn call_beside_game() -> (Network, StreamId) {
+    let mut network = build(4, &[(1, 2, 5), (2, 4, 5), (1, 3, 8), (3, 4, 8)]);
+    let calls = "[[class]]\nname = 'calls'\nmatch = [{ ports = [5001] }]\nprotect = true\n[[class]]";
+    network[1].config = network[1].config.replace("[[class]]", calls);
+    let (mut network, _) = start(network, 4, 100);
+    let call = network.stream(1, 4, 200);
+    burst(&mut network, &[call], Span::secs(1));
+    (network, call)
+}
+
+#[test]
+fn a_flow_that_pauses_is_not_left_on_a_lossy_path_without_copies() {
+    for (pause, has_copies) in [(12, true), (40, false), (70, false)] {
+        let (mut network, call) = call_beside_game();
+        network.lose_at_random(2, 4, 0.1);
+        network.run_for(Span::secs(20));
+        burst(&mut network, &[call], Span::secs(pause));
+        let copies = |network: &Network| {
+            network.status(1).classes.iter().find(|it| it.name == "calls").unwrap().repair.unwrap().copies
+        };
+        let before = copies(&network);
+        (0..3).for_each(|_| burst(&mut network, &[call], Span::secs(pause)));
+        assert_eq!(network[call].arrived.len(), network[call].sent.len(), "with pauses of {pause} s");
+        assert_eq!(copies(&network) > before, has_copies);
+    }
+}
+
+#[test]
+fn a_crash_of_the_egress_during_a_pause_costs_nothing_afterwards() {
+    for pause in [3, 15] {
+        let (mut network, call) = call_beside_game();
+        network.crash(4);
+        network.start(4);
+        network.run_for(Span::secs(pause));
+        burst(&mut network, &[call], Span::secs(1));
+        assert_eq!(network[call].arrived.len(), network[call].sent.len());
+    }
+}
+
+#[test]
+fn copies_leave_what_is_drained_though_they_have_no_third_path() {
+    for (node, command) in
+        [(3, "drain --wait 3"), (3, "drain to4 --wait 3"), (1, "drain to3 --wait 3"), (2, "drain")]
+    {
+        let (mut network, stream) = start(build(4, &DIAMOND), 4, 100);
+        network.run_for(Span::secs(12));
+        network.neap(node, command);
+        let relay = node.max(2) + usize::from(node == 1);
+        let relayed = network.status(relay).counters.data.relayed;
+        network.run_for(Span::secs(70));
+        until_protected(&mut network, stream);
+        assert_eq!((network.status(relay).counters.data.relayed, network.lost(&[stream])), (relayed, 0));
+    }
+}
+
+/// Each of two paths has room for the stream, but neither for its copies too.
+fn two_narrow_paths(size: usize) -> (Network, StreamId) {
+    let mut network = build(4, &[(1, 2, 1), (2, 4, 1), (1, 3, 2), (3, 4, 2)]);
+    [2, 3].into_iter().for_each(|relay| narrow(&mut network, relay, 4, 5.0, 50));
+    let (mut network, stream) = start(network, 4, size);
+    network.run_for(Span::secs(15));
+    until_protected(&mut network, stream);
+    (network, stream)
+}
+
+#[test]
+fn copies_are_no_load_that_must_fit_in_a_drain() {
+    for relay in [2, 3] {
+        let (mut network, stream) = two_narrow_paths(680);
+        let before = network.lost(&[stream]);
+        let said = network.neap(relay, "drain --check");
+        assert!(said.contains("would fit"), "{said}");
+        network.neap(relay, "drain");
+        network.run_for(Span::secs(20));
+        assert_eq!(network.lost(&[stream]), before);
+    }
+}
+
+#[test]
+fn copies_whose_path_fails_do_not_crowd_onto_that_of_their_originals() {
+    let faults: [Event; 3] = [|it| it.stop(3), |it| it.crash(3), |it| cut(it, 1, 3, true)];
+    for fault in faults {
+        let (mut network, stream) = two_narrow_paths(790);
+        let before = network.lost(&[stream]);
+        network.wire(2, 4).alter(|it| assert!(sequence(it).is_none_or(|it| !it.is_copy), "a copy strayed"));
+        fault(&mut network);
+        network.run_for(Span::secs(20));
+        assert_eq!(network.lost(&[stream]), before);
+    }
+}
+
+fn chain_with_old_relay() -> (Network, StreamId) {
+    let (mut network, stream) = start(build(4, &[(1, 2, 1), (2, 3, 1), (3, 4, 1)]), 4, 100);
+    make_old(&mut network, 3, &[2, 4]);
+    network.restart(3);
+    network.converge();
+    network.run_for(Span::millis(500));
+    (network, stream)
+}
+
+#[test]
+fn every_relay_lowers_the_ttl_of_an_original_that_crosses_an_old_one() {
+    let (network, stream) = chain_with_old_relay();
+    assert!(network[stream].arrived_since(0).all(|it| it.relays == 2));
+}
+
+/// An egress of version 0.3.0 drops carriers, and cannot say so.
+#[test]
+fn originals_cross_an_old_relay_in_carriers_for_only_a_round_trip() {
+    let (mut network, stream) = chain_with_old_relay();
+    let before = network.lost(&[stream]);
+    let is_carrier = |it: DataPacket<'_>| it.inner.get(12..20) == Some(&[0; 8]);
+    network.wire(3, 4).drop_if(move |it| DataPacket::parse(&mut it.bytes.clone()).is_ok_and(is_carrier));
+    network.run_for(Span::secs(12));
+    assert_eq!(network.lost(&[stream]), before);
+}
+
+/// The checksum covers the routing header's last stop, and not the destination that the overlay goes by.
+#[test]
+fn a_packet_with_a_routing_header_gets_its_copy() {
+    let (mut network, plain) = start(build(2, &[(1, 2, 5)]), 2, 100);
+    network[plain].next = Time::NEVER;
+    let stream = network.stream_to(1, 2, "fd00:9::2");
+    network[stream].last_stop = "fd00:99::2".parse().ok();
+    until_protected(&mut network, stream);
+    assert_eq!(network.lost(&[stream]), 0);
+}
