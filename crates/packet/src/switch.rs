@@ -273,9 +273,7 @@ impl Switch {
                 {
                     return fate;
                 }
-                if server.is_anycast {
-                    self.recorder.note_anycast(now, inner);
-                }
+                self.recorder.note_anycast(now, server.is_anycast, inner);
                 mss::clamp(inner, view.tcp_mtu);
                 output.deliver(inner);
                 Fate::Delivered

@@ -133,8 +133,17 @@ impl View<'_> {
     fn connections(&self, now: Time) -> Connections {
         let choices = self.prefixes.directory().table().anycast_choices();
         let own = choices.filter(|&(_, node)| node == self.cx.config.id).map(|(address, _)| address);
+        let own = BTreeSet::from_iter(own);
+        // The clients' filters decide what is anycast, and this node's own may refuse the other claims.
+        let announced = self.prefixes.directory().prefixes(self.cx.config.id);
+        let others = self.cx.router.records().filter(|&(node, _)| node != self.cx.config.id);
+        let claims = others.flat_map(|(_, record)| &record.prefixes);
+        let shared =
+            claims.filter(|it| it.prefix_len() == it.max_prefix_len() && announced.binary_search(it).is_ok());
+        let shared = BTreeSet::from_iter(shared.map(|it| it.addr()));
+        self.cx.plane.traffic.connections.watch(now, shared.difference(&own).copied().collect());
         let quiet = now - self.cx.plane.traffic.connections.last_served().max(self.cx.started);
-        Connections { addresses: own.collect(), open: 0, quiet_s: quiet.as_secs() }
+        Connections { addresses: own.union(&shared).copied().collect(), open: 0, quiet_s: quiet.as_secs() }
     }
 
     fn flow_counters(&self) -> FlowCounters {

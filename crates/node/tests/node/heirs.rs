@@ -212,3 +212,18 @@ fn a_drain_that_has_waited_for_connections_fails_only_if_its_traffic_has_come_ba
         }
     }
 }
+
+#[test]
+fn a_drain_waits_for_connections_to_an_address_whose_other_claims_its_own_filter_refuses() {
+    let (mut network, address) = (Network::new(3, &[(1, 2)]), "44.53.0.1");
+    network.plug_delayed(&[(1, 3, 20)]);
+    network.configure(1, "accept = ['10.0.0.0/8', 'fc00::/7', '44.53.0.0/24']");
+    [2, 3].into_iter().for_each(|node| network.add_address(node, address));
+    network.start_all();
+    network.run_for(SETTLING);
+    let connection = network.stream_to(1, 2, address);
+    network.lost(&[connection]);
+    network.refused(2, "drain --connections 10", "packets still come");
+    network[connection].next = Time::NEVER;
+    assert!(network.neap(2, "drain --connections 10").contains("have ended"));
+}

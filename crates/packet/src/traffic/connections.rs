@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64, AtomicUsize};
 
 use foldhash::fast::RandomState;
 use neap_core::{NodeId, Span, Time};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use super::mirror::{Mirror, Place, Record};
@@ -17,6 +18,8 @@ use crate::anycast::Anycast;
 use crate::ip::{FIN, RST, SYN};
 use crate::{IpPacket, PrefixTable};
 
+/// A drain asks about connections far more often than this.
+const WATCHED_FOR: Span = Span::secs(30);
 /// How long a silent connection is remembered if it is open TCP, and otherwise (as by a NAT: RFC 4787, 4.3).
 const REMEMBER_OPEN: Span = Span::secs(24 * 3600);
 const REMEMBER_OTHER: Span = Span::secs(300);
@@ -150,13 +153,16 @@ pub struct Connections {
     len: AtomicUsize,
     limit: usize,
     last_served: AtomicU64,
+    /// Further addresses whose packets are noted, in order, and until when.
+    watched: RwLock<Vec<IpAddr>>,
+    watched_until: AtomicU64,
     mirror: Mirror,
 }
 
 impl Connections {
     pub(super) fn new(limit: usize) -> Self {
-        let (entries, mirror) = Default::default();
-        Self { entries, len: 0.into(), limit, last_served: 0.into(), mirror }
+        let (entries, watched, watched_until, mirror) = Default::default();
+        Self { entries, len: 0.into(), limit, last_served: 0.into(), watched, watched_until, mirror }
     }
 
     /// Has `write` keep a copy of the table, by putting bytes at an offset. Call it once, before the first connection.
@@ -252,6 +258,24 @@ impl Connections {
         if now - self.last_served() >= NOTE_EVERY {
             self.last_served.store(now.0, Relaxed);
         }
+    }
+
+    /// For a while, also notes the packets to these addresses, which are anycast only in other nodes' tables. Until they
+    /// are watched, any may have come.
+    pub fn watch(&self, now: Time, addresses: Vec<IpAddr>) {
+        let until = if addresses.is_empty() { Time(0) } else { now + WATCHED_FOR };
+        let has_lapsed = now >= Time(self.watched_until.swap(until.0, Relaxed));
+        let watched = &mut *self.watched.write();
+        if !addresses.is_empty() && (has_lapsed || *watched != addresses) {
+            self.last_served.store(now.0, Relaxed);
+        }
+        *watched = addresses;
+    }
+
+    #[inline]
+    pub(super) fn watches(&self, now: Time, packet: &IpPacket<'_>) -> bool {
+        now.0 < self.watched_until.load(Relaxed)
+            && self.watched.read().binary_search(&packet.destination()).is_ok()
     }
 
     /// The time of the last such packet, or up to a second less.

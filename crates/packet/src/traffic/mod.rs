@@ -325,9 +325,10 @@ impl Recorder {
         connections.node_of(now, (key(packet), packet), (anycast, best), was_running)
     }
 
-    /// Notes a packet that was delivered to one of this node's own anycast addresses.
-    pub(crate) fn note_anycast(&self, now: Time, packet: &IpPacket<'_>) {
-        if !icmp::is_icmp(packet) {
+    /// Notes a delivered packet, if it is for one of this node's own anycast addresses.
+    #[inline]
+    pub(crate) fn note_anycast(&self, now: Time, is_anycast: bool, packet: &IpPacket<'_>) {
+        if (is_anycast || self.traffic.connections.watches(now, packet)) && !icmp::is_icmp(packet) {
             self.traffic.connections.note_served(now);
         }
     }
