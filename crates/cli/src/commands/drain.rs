@@ -61,7 +61,8 @@ pub struct Report {
     pub ok: bool,
     /// Whether the node or the tunnels are drained afterwards, if the daemon says.
     pub drained: Option<bool>,
-    /// What the check before the drain found. It is unknown without a check, and if a shaper may hold the traffic back.
+    /// What the check before the drain found. It is unknown without a check, if some traffic could not be counted,
+    /// and if a shaper may hold the traffic back.
     pub fits: Option<bool>,
     pub moved_mbit: Option<f64>,
     pub obstacles: Vec<String>,
@@ -70,6 +71,19 @@ pub struct Report {
     pub unsaved: Option<String>,
     /// What the command would have printed, or its error.
     pub message: String,
+}
+
+/// A check could not tell whether the traffic fits.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "it is not known whether the traffic fits, as {0}\n\
+     A drain would watch the traffic, and undo itself if that is lost."
+)]
+pub struct Undecided(String);
+
+impl Undecided {
+    /// 1 is for traffic that does not fit, and 2 for a wrong command line.
+    pub const EXIT_STATUS: u8 = 3;
 }
 
 /// Gives what the command prints.
@@ -111,7 +125,8 @@ fn carry_out(
     report.obstacles.clone_from(&obstacles);
     report.doubts = doubts.clone().unwrap_or_default();
     report.moved_mbit = (!force).then_some(moved_mbit);
-    report.fits = Some(obstacles.is_empty()).filter(|&fits| !force && (!fits || report.doubts.is_empty()));
+    report.fits = Some(obstacles.is_empty())
+        .filter(|&fits| !force && (!fits || report.doubts.is_empty() && unknown_mbit == 0.0));
     if unknown_mbit > 0.0 {
         warn(format!(
             "{unknown_mbit:.1} Mbit/s of this node's own traffic is not counted, as its far ends did not say whether it would move"
@@ -122,7 +137,7 @@ fn carry_out(
         bail!("the traffic would not fit elsewhere:\n{}{outcome}", obstacles.join("\n"));
     }
     if check {
-        return Ok(passed(moved_mbit, doubts));
+        return Ok(passed(moved_mbit, unknown_mbit, doubts)?);
     }
 
     let (drained, tickets) = target.change(|peer, _| Request::Drain { peer })?;
@@ -161,20 +176,19 @@ fn carry_out(
 }
 
 /// The words for a check that has found no obstacle.
-fn passed(moved_mbit: f64, doubts: Option<Vec<String>>) -> String {
+fn passed(moved_mbit: f64, unknown_mbit: f64, doubts: Option<Vec<String>>) -> Result<String, Undecided> {
     let moved = format!("{moved_mbit:.1} Mbit/s would move");
     match doubts {
-        None => format!("the traffic would fit elsewhere: {moved}"),
-        Some(doubts) if doubts.is_empty() => format!(
+        Some(doubts) if !doubts.is_empty() => {
+            Err(Undecided(format!("a shaper may hold it back: {moved}\n{}", doubts.join("\n"))))
+        }
+        _ if unknown_mbit > 0.0 => Err(Undecided(format!("some is not counted: at least {moved}"))),
+        None => Ok(format!("the traffic would fit elsewhere: {moved}")),
+        Some(_) => Ok(format!(
             "the traffic would fit elsewhere: {moved}\n\
              Its new tunnels carried as much for {:.0} s. Whether a shaper would hold it back later is not known.",
             neap_core::REHEARSED_FOR.as_secs()
-        ),
-        Some(doubts) => format!(
-            "it is not known whether the traffic fits, as a shaper may hold it back: {moved}\n{}\n\
-             A drain would watch the traffic, and undo itself if that is lost.",
-            doubts.join("\n")
-        ),
+        )),
     }
 }
 

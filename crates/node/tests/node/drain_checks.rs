@@ -102,11 +102,19 @@ fn a_shaper_with_a_large_bucket_fails_the_check() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a bucket that outlasts")]
+fn a_shaper_whose_bucket_outlasts_the_rehearsal_fails_the_check() {
+    let mut network =
+        loaded_ring(|network| network.wire(3, 5).shaper = Shaper::new(4.0, 16 << 20, Span::millis(100)));
+    assert!(network.try_neap(2, "drain --check").is_err(), "known issue: a bucket that outlasts 3 s passes");
+}
+
+#[test]
 fn a_check_says_that_it_does_not_know_if_the_load_is_too_much_to_rehearse() {
     let mut network = loaded_ring(|_| {});
     network.load(1, 4, "10.9.0.4", 10, 5.0);
     network.until("they flow", |network| relayed(network, 2) > 15_000);
-    let answer = network.neap(2, "drain --check");
+    let answer = network.try_neap(2, "drain --check").unwrap_err();
     assert!(
         answer.starts_with("it is not known") && answer.contains("node3 > node5 passes a brief"),
         "{answer}"
