@@ -238,7 +238,13 @@ impl Block {
         if class & MAY_EXPIRE == 0 {
             // A packet that has only lost its label is missing from its stream, but not from the total.
             let missing = |it: &StreamCount| it.intact.saturating_sub(arrived.of(it.id)).min(unarrived);
-            outcome.streams = self.stamped.0.iter().map(|it| (it.id, it.intact, missing(it))).collect();
+            // The report does not say which streams had the packets that the egress refused, so they share them.
+            let refused = |it: &StreamCount| {
+                let all = u64::from(lost.saturating_sub(unarrived)) * u64::from(it.intact - missing(it));
+                all.div_ceil((stamped - unarrived).max(1).into()) as u32
+            };
+            outcome.streams =
+                self.stamped.0.iter().map(|it| (it.id, it.intact, missing(it) + refused(it))).collect();
             outcome.packets += stamped;
             outcome.lost += lost;
             outcome.lost_before_repair += lost.max(unarrived);

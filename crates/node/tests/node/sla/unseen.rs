@@ -199,3 +199,14 @@ fn packets_that_tenants_refuse_are_a_trouble_of_that_host() {
         assert!(!network[node].troubles.is_empty(), "node {node} read no trouble");
     }
 }
+
+#[test]
+fn why_counts_the_packets_that_the_far_end_refuses_as_lost() {
+    let (mut network, _) = settled_line();
+    network.configure(3, OTHER_TENANT[1]);
+    network.reload(3);
+    network.run_for(Span::secs(20));
+    let why = network.why(1, "10.5.0.1").unwrap();
+    let delivery = &why.paths[0].deliveries[0];
+    assert!(delivery.sent > 0 && delivery.lost == delivery.sent, "{delivery:?}");
+}
