@@ -19,6 +19,7 @@ pub struct Query {
     /// A peer's name, or its neighbour's.
     pub tunnel: Option<String>,
     /// The name of a class.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub class: Option<String>,
     /// The name of a tenant.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -1,6 +1,7 @@
 //! The metrics, in Prometheus's text format. Their number grows with this node's peers, classes and tenants, and only
 //! up to a bound with the sites that it sends to.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use super::repair::Repair;
@@ -201,8 +202,12 @@ pub fn render(status: &Status, peers: &[Peer], sla: &[Series]) -> String {
     page.single("detoured_flows", "Those of them that are on a detour.", status.detoured_flows as f64);
 
     let labels = |it: &Class| format!("{},priority=\"{}\"", label("class", &it.name), it.priority);
-    let by_class =
-        |count: fn(&Class) -> u64| status.classes.iter().map(move |it| (labels(it), count(it) as f64));
+    // A protected class and an unprotected one may have the same name and priority.
+    let by_class = |count: fn(&Class) -> u64| {
+        let mut sums = BTreeMap::<_, f64>::new();
+        status.classes.iter().for_each(|it| *sums.entry(labels(it)).or_default() += count(it) as f64);
+        sums
+    };
     page.family("class_packets_total", "Packets that entered the overlay here.", by_class(|it| it.packets));
     page.family("class_bytes_total", "Their bytes, as on the first tunnel.", by_class(|it| it.bytes));
     for (name, help, count) in PER_PROTECTED_CLASS {

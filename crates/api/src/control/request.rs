@@ -72,7 +72,11 @@ impl Request {
         let request: Self = serde_json::from_slice(line)?;
         // `deny_unknown_fields` would overlook the commands that have no fields.
         let known = serde_json::to_value(&request)?;
-        match given.keys().find(|key| known.get(key).is_none()) {
+        // A key that is null says nothing, and may be one that is left out when a request is written.
+        match given
+            .keys()
+            .find(|key| known.get(key).is_none() && !(given[*key].is_null() && request.only_reads()))
+        {
             Some(key) => {
                 Err(serde::de::Error::custom(format_args!("unknown key `{key}`; the form is {known}")))
             }
@@ -99,4 +103,17 @@ impl Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Refusal {
     pub error: String,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_filter_that_is_not_given_is_not_sent_but_may_be_null() {
+        let request = Request::Flows(flows::Query::default());
+        assert!(!serde_json::to_string(&request).unwrap().contains("class"));
+        assert_eq!(Request::parse(br#"{"command":"flows","class":null,"tenant":null}"#).unwrap(), request);
+        assert!(Request::parse(br#"{"command":"flows","klass":"games"}"#).is_err());
+    }
 }

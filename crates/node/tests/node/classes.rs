@@ -106,3 +106,23 @@ fn high_priority_loses_nothing_while_an_overloaded_tunnel_is_measured_again_and_
     network.run_for(Span::secs(40));
     assert_eq!(network.lost(&[call]), before);
 }
+
+#[test]
+fn a_protected_class_with_a_built_in_name_has_each_series_once() {
+    let mut network = Network::new(2, &[(1, 2)]);
+    network[1].config +=
+        "[[class]]\nname = 'voice'\nmatch = [{ protocol = 'udp' }]\npriority = 'high'\nprotect = true\n";
+    network.start_all();
+    let call = network.stream(1, 2, 100);
+    network.run_for(Span::secs(5));
+    let page =
+        neap_api::control::metrics::render(&network.status(1), &network.peers(1), &network[1].sla.series());
+    let mut seen = std::collections::BTreeSet::new();
+    for line in page.lines().filter(|it| !it.starts_with('#')) {
+        assert!(seen.insert(line.rsplit_once(' ').unwrap().0), "{line} comes twice");
+    }
+    let sent = network[call].sent.len();
+    assert!(
+        page.contains(&format!("neap_class_packets_total{{class=\"voice\",priority=\"high\"}} {sent}\n"))
+    );
+}
