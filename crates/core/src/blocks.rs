@@ -24,9 +24,11 @@ pub struct BlockQuery {
     pub sent: u32,
     /// What has not arrived by now is lost. Otherwise a report is wanted only if the block is complete.
     pub is_overdue: bool,
+    /// No two of its packets were alike, so any that arrived twice was repeated on the way, and counts once.
+    pub are_distinct: bool,
 }
 
-/// A set of the 256 ticks, of about 8 ms each, in which a block's packets were sent.
+/// A set of the 256 ticks, of about 8 ms each, in which a block's packets were sent. It also holds sets of lanes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Ticks(pub [u8; 32]);
 
@@ -38,6 +40,17 @@ impl Ticks {
 
     pub fn contains(&self, tick: u8) -> bool {
         self.0[usize::from(tick / 8)] >> (tick % 8) & 1 == 1
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = u8> {
+        (0..4).flat_map(move |index: u8| {
+            let mut word = u64::from_le_bytes(self.0.as_chunks().0[usize::from(index)]);
+            std::iter::from_fn(move || {
+                let bit = word.trailing_zeros() as u8;
+                word &= word.checked_sub(1)?;
+                Some(index * 64 + bit)
+            })
+        })
     }
 }
 
@@ -67,6 +80,25 @@ pub struct Survivors {
     pub ticks: Ticks,
     /// The packets that needed no repair, by their path and priority.
     pub streams: Vec<StreamCount>,
+    /// `None` if the egress or a relay runs version 0.4.0.
+    pub lanes: Option<Lanes>,
+}
+
+/// Where single flows lack packets. Both ends sort a block's flows into 256 *lanes* by their hashes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Lanes {
+    /// The lanes of which any packet was delivered.
+    pub delivered: Ticks,
+    /// The longest holes in those.
+    pub holes: Vec<LaneHole>,
+}
+
+/// Ticks in a row, which may wrap round, of which a lane had no packet delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaneHole {
+    pub lane: u8,
+    pub first: u8,
+    pub length: u8,
 }
 
 /// Why packets may have reached an egress without being counted in their block.

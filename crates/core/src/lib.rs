@@ -40,7 +40,9 @@ mod units;
 mod view;
 pub mod wire;
 
-pub use blocks::{BlockId, BlockQuery, BlockReport, BlockReports, InStep, Survivors, Ticks, Uncounted};
+pub use blocks::{
+    BlockId, BlockQuery, BlockReport, BlockReports, InStep, LaneHole, Lanes, Survivors, Ticks, Uncounted,
+};
 pub use census::{Answers, ErrandId, LocalNames, MAX_REPLY, MAX_REQUEST};
 pub use event::{Cause, Condition, DownReason, Event};
 pub use histogram::Histogram;

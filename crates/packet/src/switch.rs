@@ -249,7 +249,7 @@ impl Switch {
             return Fate::Ignored;
         };
         let fate = self.deliver(now, view, ingress, header.options, &mut inner, output);
-        self.recorder.count_second_try(now, ingress, header, fate);
+        self.recorder.count_second_try(now, ingress, header, &inner, fate);
         fate
     }
 

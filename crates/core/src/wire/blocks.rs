@@ -2,20 +2,26 @@
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{list, put_list};
-use crate::{BlockId, BlockQuery, BlockReport, Histogram, Span, StreamCount, StreamId, Survivors, Ticks};
+use crate::{
+    BlockId, BlockQuery, BlockReport, Histogram, LaneHole, Lanes, Span, StreamCount, StreamId, Survivors,
+    Ticks,
+};
 
 const DELAY_STEP: Span = Span(50);
 const STALL_STEP: Span = Span::millis(1);
 
-/// The block's number shares two bytes with a flag.
-fn put_id(id: BlockId, flag: bool, out: &mut Vec<u8>) {
-    out.extend((u16::from(flag) << 15 | id.number).to_be_bytes());
+/// The block's number shares two bytes with two flags.
+fn put_id(id: BlockId, [first, second]: [bool; 2], out: &mut Vec<u8>) {
+    out.extend((u16::from(first) << 15 | u16::from(second) << 14 | id.number).to_be_bytes());
     out.varint(id.class);
 }
 
-fn id(body: &mut Reader<'_>) -> Decoded<(BlockId, bool)> {
+fn id(body: &mut Reader<'_>) -> Decoded<(BlockId, [bool; 2])> {
     let bits = u16::from_be_bytes(body.array()?);
-    Ok((BlockId { class: body.varint()?, number: bits % BlockId::NUMBERS }, bits >> 15 == 1))
+    Ok((
+        BlockId { class: body.varint()?, number: bits % BlockId::NUMBERS },
+        [15, 14].map(|bit| bits >> bit & 1 == 1),
+    ))
 }
 
 /// Moves the sign to the lowest bit, so that a small number of either sign is a short varint.
@@ -37,17 +43,17 @@ pub(super) fn count(body: &mut Reader<'_>) -> Decoded<StreamCount> {
 }
 
 pub(super) fn put_query(query: &BlockQuery, out: &mut Vec<u8>) {
-    put_id(query.id, query.is_overdue, out);
+    put_id(query.id, [query.is_overdue, query.are_distinct], out);
     out.varint(query.sent);
 }
 
 pub(super) fn query(body: &mut Reader<'_>) -> Decoded<BlockQuery> {
-    let (id, is_overdue) = id(body)?;
-    Ok(BlockQuery { id, sent: body.varint()?, is_overdue })
+    let (id, [is_overdue, are_distinct]) = id(body)?;
+    Ok(BlockQuery { id, sent: body.varint()?, is_overdue, are_distinct })
 }
 
 pub(super) fn put_report(report: &BlockReport, out: &mut Vec<u8>) {
-    put_id(report.id, report.survivors.is_some(), out);
+    put_id(report.id, [report.survivors.is_some(), false], out);
     out.varint(report.delivered);
     put_histogram(&report.delays, out);
     out.varint(report.worst.0 / DELAY_STEP.0);
@@ -61,16 +67,37 @@ pub(super) fn put_report(report: &BlockReport, out: &mut Vec<u8>) {
     }
 }
 
-pub(super) fn report(body: &mut Reader<'_>) -> Decoded<BlockReport> {
-    let ((id, has_losses), delivered, delays) = (id(body)?, body.varint()?, histogram(body)?);
+fn report(body: &mut Reader<'_>) -> Decoded<BlockReport> {
+    let ((id, [has_losses, _]), delivered, delays) = (id(body)?, body.varint()?, histogram(body)?);
     let worst = DELAY_STEP * body.varint::<u32>()?.into();
     let stall = STALL_STEP * body.varint::<u32>()?.into();
     let silence = STALL_STEP * body.varint::<u32>()?.into();
     let (resumed, mut survivors) = ((body.u8()?, unzigzag(body.varint()?)), None);
     if has_losses {
-        survivors = Some(Survivors { ticks: Ticks(body.array()?), streams: list(body, count)? });
+        survivors = Some(Survivors { ticks: Ticks(body.array()?), streams: list(body, count)?, lanes: None });
     }
     Ok(BlockReport { id, delivered, delays, worst, stall, silence, resumed, survivors })
+}
+
+/// The lanes of all reports follow the last of them.
+pub(super) fn put_lanes(report: &BlockReport, out: &mut Vec<u8>) {
+    if let Some(lanes) = report.survivors.as_ref().and_then(|it| it.lanes.as_ref()) {
+        out.extend(lanes.delivered.0);
+        put_list(out, &lanes.holes, |it, out| out.extend([it.lane, it.first, it.length]));
+    }
+}
+
+pub(super) fn reports(body: &mut Reader<'_>) -> Decoded<Vec<BlockReport>> {
+    let mut reports = list(body, report)?;
+    if !body.is_empty() {
+        let hole = |body: &mut Reader<'_>| {
+            body.array().map(|[lane, first, length]| LaneHole { lane, first, length })
+        };
+        for survivors in reports.iter_mut().filter_map(|it| it.survivors.as_mut()) {
+            survivors.lanes = Some(Lanes { delivered: Ticks(body.array()?), holes: list(body, hole)? });
+        }
+    }
+    Ok(reports)
 }
 
 /// A run of empty buckets is a zero, and then how many more there are.

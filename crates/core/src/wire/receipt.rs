@@ -1,7 +1,7 @@
 //! The two notices by which an ingress learns what has arrived of its traffic.
 
 use super::Era;
-use super::blocks::{count, put_count, put_query, put_report, query, report, unzigzag, zigzag};
+use super::blocks::{count, put_count, put_lanes, put_query, put_report, query, reports, unzigzag, zigzag};
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{MAX_HOPS, list, put_list};
 use super::sizes::MAX_SEGMENT;
@@ -125,6 +125,7 @@ impl Receipt {
         self.encode(&mut bytes);
         let excess = blocks.iter().position(|report| {
             put_report(report, &mut bytes);
+            put_lanes(report, &mut bytes);
             bytes.len() > MOST_BYTES
         });
         if excess == Some(0) {
@@ -154,6 +155,7 @@ impl Receipt {
             skew.encode(out);
         }
         put_list(out, &self.reports.blocks, put_report);
+        self.reports.blocks.iter().for_each(|report| put_lanes(report, out));
     }
 
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
@@ -178,7 +180,7 @@ impl Receipt {
             unsure: first & 2 != 0,
             streams,
             silent,
-            reports: BlockReports { blocks: list(body, report)?, uncounted },
+            reports: BlockReports { blocks: reports(body)?, uncounted },
             is_truncated: flags & 1 != 0,
             clock,
         })

@@ -296,7 +296,6 @@ fn a_withdrawn_network_stays_lacking_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: other flows hide")]
 fn one_flows_outage_is_a_gap_beside_another_flow_of_its_class() {
     let (mut network, game) =
         line_with(|network| network[1].config = network[1].config.replace("'5000'", "'5000', '5001'"));
@@ -308,7 +307,7 @@ fn one_flows_outage_is_a_gap_beside_another_flow_of_its_class() {
     network[other].next = Time::NEVER;
     let (row, _) = finish(&mut network, game);
     assert_eq!(row.lost, 15);
-    assert!(row.longest_gap_ms.is_none_or(|it| it >= 290.0), "known issue: other flows hide a gap");
+    assert!(row.longest_gap_ms >= Some(290.0), "{row:?}");
 }
 
 #[test]

@@ -5,13 +5,16 @@ use std::collections::btree_map::Entry;
 
 use neap_core::wire::MAX_HOPS;
 use neap_core::{
-    BlockId, BlockQuery, BlockReport, BlockReports, NodeId, Span, StreamId, Survivors, Ticks, Time, Uncounted,
+    BlockId, BlockQuery, BlockReport, BlockReports, Histogram, NodeId, Span, StreamId, Survivors, Ticks,
+    Time, Uncounted,
 };
 use parking_lot::Mutex;
 
 use super::clock::{BlockClock, tick};
 use super::gaps::{Interval, Stalls};
+use super::lanes::ByLane;
 use super::table::{ByStream, Table};
+use super::tally::Run;
 use crate::Stamp;
 
 /// A block is kept for longer than its ingress asks about it, so one that is not found has never arrived.
@@ -43,11 +46,21 @@ pub(super) struct Arrivals {
 #[derive(Default)]
 struct Block {
     began: Time,
-    /// It is without its survivors, which are the next two fields.
+    /// It is without its counts and its survivors, which come from the next fields.
     report: BlockReport,
     ticks: Ticks,
-    originals: ByStream,
+    lanes: ByLane,
+    firsts: Counts,
+    /// The packets that were like an earlier one.
+    repeats: Option<Box<Counts>>,
     is_reported: bool,
+}
+
+#[derive(Clone, Default)]
+struct Counts {
+    delivered: u32,
+    delays: Histogram,
+    originals: ByStream,
 }
 
 /// One class from one ingress.
@@ -81,12 +94,22 @@ impl Block {
     }
 
     fn answer(&mut self, query: &BlockQuery) -> Option<BlockReport> {
-        let has_losses = self.originals.total().min(self.report.delivered) < query.sent;
+        let Counts { mut delivered, mut delays, mut originals } = self.firsts.clone();
+        if let Some(repeats) = self.repeats.as_ref().filter(|_| !query.are_distinct) {
+            delivered = delivered.saturating_add(repeats.delivered);
+            delays.merge(&repeats.delays);
+            repeats.originals.0.iter().for_each(|it| originals.add(it.id, it.intact));
+        }
+        let has_losses = originals.total().min(delivered) < query.sent;
         (!has_losses || query.is_overdue).then(|| {
             self.is_reported = true;
-            let streams = self.originals.0.iter().copied().take(MAX_HOPS);
-            let survivors = has_losses.then(|| Survivors { ticks: self.ticks, streams: streams.collect() });
-            BlockReport { survivors, ..self.report.clone() }
+            let streams = originals.0.iter().copied().take(MAX_HOPS);
+            let survivors = has_losses.then(|| Survivors {
+                ticks: self.ticks,
+                streams: streams.collect(),
+                lanes: Some(self.lanes.report()),
+            });
+            BlockReport { delivered, delays, survivors, ..self.report.clone() }
         })
     }
 }
@@ -106,7 +129,7 @@ impl ArrivedBlocks {
         self.uncounted.lock().insert(Some(run.ingress), (run.at, Uncounted::NoRoom));
     }
 
-    pub(super) fn add(&self, clock: &BlockClock, run: Arrivals, packets: u32) {
+    pub(super) fn add(&self, clock: &BlockClock, run: Arrivals, Run { packets, lanes, has_repeats }: Run) {
         let Arrivals { at, ingress, stamp: Stamp { block: id, sent: stamped }, arrival } = run;
         let mut shard = self.table.lock(ingress);
         let Inbound { blocks, stalls, .. } = match shard.entry((ingress, id.class)) {
@@ -118,18 +141,20 @@ impl ArrivedBlocks {
             None if self.table.reserve() => blocks.push_mut(Block::new(at, id)),
             None => return self.note_no_room(run),
         };
+        let counts = if has_repeats { block.repeats.get_or_insert_default() } else { &mut block.firsts };
         if let Some(stream) = arrival.stream {
-            block.originals.add(stream, packets);
+            counts.originals.add(stream, packets);
         }
         if !arrival.is_delivered {
             return;
         }
-        block.report.delivered = block.report.delivered.saturating_add(packets);
+        counts.delivered = counts.delivered.saturating_add(packets);
         block.ticks.insert(tick(stamped));
+        block.lanes.add(lanes, tick(stamped));
         let micros = clock.since(at, stamped);
         if micros >= -CLOCK_ERROR {
             let delay = Span(micros.max(0).cast_unsigned());
-            block.report.delays.add(delay, packets.into());
+            counts.delays.add(delay, packets.into());
             block.report.worst = block.report.worst.max(delay);
         }
         let first = Interval { silence: UNKNOWN_SILENCE, spacing: UNKNOWN_SILENCE, stall: Span::ZERO };

@@ -32,7 +32,7 @@ pub struct BlockClock {
 }
 
 /// The time that the blocks of one number cover.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Period {
     pub number: u16,
     pub from: Time,

@@ -68,7 +68,7 @@ impl<T> Table<T> {
 }
 
 /// A block's packets by their path and priority.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct ByStream(pub SmallVec<[StreamCount; 2]>);
 
 impl ByStream {

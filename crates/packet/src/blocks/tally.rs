@@ -1,16 +1,35 @@
 //! One thread's packets since its last batch. Like packets come in runs, and each run takes a lock only once.
 
-use neap_core::{BlockId, NodeId, Span, Time};
+use neap_core::{BlockId, FlowId, NodeId, Span, Ticks, Time};
 
 use super::arrived::{Arrival, Arrivals};
 use super::clock::{DATED_WITHIN, tick};
+use super::repeats::Repeats;
 use super::sent::{Departure, Departures};
 use super::shared::Blocks;
 use super::table::Key;
-use crate::Stamp;
+use crate::{IpPacket, Stamp};
 
 /// A stamp's time wraps, so a packet that has waited for longer is stamped as if it had not.
 const LONGEST_WAIT: Span = Span::secs(25);
+
+/// The packets of one run.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Run {
+    pub packets: u32,
+    pub lanes: Ticks,
+    /// At the ingress, whether any is like an earlier packet. At the egress, all are or none.
+    pub has_repeats: bool,
+}
+
+impl Run {
+    #[inline]
+    fn add(&mut self, flow: FlowId, is_repeat: bool) {
+        self.packets += 1;
+        self.lanes.insert(flow.0 as u8);
+        self.has_repeats |= is_repeat;
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Tally {
@@ -21,8 +40,9 @@ pub(crate) struct Tally {
     last_departure: (Time, Time),
     /// The time in its stamps.
     stamped: u32,
-    departures: Vec<(Departures, u32)>,
-    arrivals: Vec<(Arrivals, u32)>,
+    departures: Vec<(Departures, Run)>,
+    arrivals: Vec<(Arrivals, Run)>,
+    repeats: Repeats,
     stripped: Vec<(NodeId, Time)>,
 }
 
@@ -33,7 +53,14 @@ impl Tally {
     }
 
     #[inline]
-    pub fn depart(&mut self, blocks: &Blocks, now: Time, key: Key, departure: Departure) -> Stamp {
+    pub fn depart(
+        &mut self,
+        blocks: &Blocks,
+        now: Time,
+        key: Key,
+        departure: Departure,
+        (flow, packet): (FlowId, &IpPacket<'_>),
+    ) -> Stamp {
         let read = Time(now.0.saturating_sub(self.waited.min(LONGEST_WAIT).0));
         let is_same_time = std::mem::replace(&mut self.last_departure, (read, now)) == (read, now);
         let (run, packets) = match self.departures.last_mut() {
@@ -42,21 +69,32 @@ impl Tally {
                 let (period, waited) = (blocks.clock.period(now), self.waited);
                 self.stamped = blocks.clock.stamp(read);
                 let tick = tick(if waited > DATED_WITHIN { blocks.clock.stamp(now) } else { self.stamped });
-                self.departures.push_mut((Departures { key, period, tick, waited, departure }, 0))
+                self.departures
+                    .push_mut((Departures { key, period, tick, waited, departure }, Run::default()))
             }
         };
-        *packets += 1;
-        Stamp { block: BlockId { class: key.1, number: run.period.number }, sent: self.stamped }
+        let stamp = Stamp { block: BlockId { class: key.1, number: run.period.number }, sent: self.stamped };
+        packets.add(flow, self.repeats.is_repeat(flow, stamp, packet));
+        stamp
     }
 
     /// Takes a packet that reached the host `at` that time.
     #[inline]
-    pub fn arrive(&mut self, at: Time, ingress: NodeId, stamp: Stamp, arrival: Arrival) {
+    pub fn arrive(
+        &mut self,
+        at: Time,
+        ingress: NodeId,
+        stamp: Stamp,
+        arrival: Arrival,
+        (flow, packet): (FlowId, &IpPacket<'_>),
+    ) {
         let run = Arrivals { at: at.max(self.now), ingress, stamp, arrival };
-        match self.arrivals.last_mut() {
-            Some((last, packets)) if *last == run => *packets += 1,
-            _ => self.arrivals.push((run, 1)),
-        }
+        let is_repeat = arrival.stream.is_some() && self.repeats.is_repeat(flow, stamp, packet);
+        let (_, packets) = match self.arrivals.last_mut() {
+            Some(last) if (last.0, last.1.has_repeats) == (run, is_repeat) => last,
+            _ => self.arrivals.push_mut((run, Run::default())),
+        };
+        packets.add(flow, is_repeat);
     }
 
     /// Takes a packet that has lost its stamp on the way.

@@ -58,7 +58,16 @@ impl Recorder {
             return (id.path, None);
         }
         let key = blocks::key(placed.dest, placed.class, may_expire);
-        (id.path, Some(self.blocks.depart(&self.traffic.blocks, now, key, Departure::Stamped(id))))
+        (
+            id.path,
+            Some(self.blocks.depart(
+                &self.traffic.blocks,
+                now,
+                key,
+                Departure::Stamped(id),
+                (placed.flow, packet),
+            )),
+        )
     }
 
     /// Counts a packet of the host's that is dropped here.
@@ -67,13 +76,9 @@ impl Recorder {
         let (blocks, address) = (&self.traffic.blocks, packet.destination());
         if let Some(dest) = prefixes.lookup(address).or_else(|| blocks.lost_node(address)) {
             let tenancy = self.checker.whose(&self.traffic.tenants, packet);
-            let class = self.place(now, dest, &Dissection::of(packet), tenancy, None).class;
-            self.blocks.depart(
-                &self.traffic.blocks,
-                now,
-                blocks::key(dest, class, false),
-                Departure::Dropped,
-            );
+            let Placement { class, flow, .. } = self.place(now, dest, &Dissection::of(packet), tenancy, None);
+            let key = blocks::key(dest, class, false);
+            self.blocks.depart(&self.traffic.blocks, now, key, Departure::Dropped, (flow, packet));
         }
     }
 
@@ -92,9 +97,23 @@ impl Recorder {
     }
 
     /// Counts a copy, or a packet that has arrived before and waited here. Neither is a new packet of its stream.
-    pub(crate) fn count_second_try(&mut self, now: Time, ingress: NodeId, header: Header<'_>, fate: Fate) {
+    pub(crate) fn count_second_try(
+        &mut self,
+        now: Time,
+        ingress: NodeId,
+        header: Header<'_>,
+        packet: &IpPacket<'_>,
+        fate: Fate,
+    ) {
         if let (Some(stamp), Fate::Delivered) = (header.options.stamp(), fate) {
-            self.blocks.arrive(now, ingress, stamp, Arrival { stream: None, is_delivered: true });
+            let flow = flow_of(&self.traffic.fragments, &Dissection::of(packet));
+            self.blocks.arrive(
+                now,
+                ingress,
+                stamp,
+                Arrival { stream: None, is_delivered: true },
+                (flow, packet),
+            );
         }
     }
 
@@ -109,22 +128,30 @@ impl Recorder {
         fate: Fate,
     ) {
         if header.options.is_copy() {
-            return self.count_second_try(now, ingress, header, fate);
+            return self.count_second_try(now, ingress, header, packet, fate);
         }
         let id = StreamId { path: header.path, priority: header.priority };
         let is_intact = self.arrived.count(now, (ingress, id), packet);
+        if header.is_test() {
+            return;
+        }
+        let flow = flow_of(&self.traffic.fragments, &Dissection::of(packet));
         match header.options.stamp() {
-            _ if header.is_test() => return,
             Some(stamp) if is_intact && fate != Fate::Malformed => {
                 let is_delivered = fate == Fate::Delivered;
-                self.blocks.arrive(now, ingress, stamp, Arrival { stream: Some(id), is_delivered });
+                self.blocks.arrive(
+                    now,
+                    ingress,
+                    stamp,
+                    Arrival { stream: Some(id), is_delivered },
+                    (flow, packet),
+                );
             }
             None if id.path == PathLabel::UNKNOWN && packet.ttl() >= LEAST_TTL => {
                 self.blocks.arrive_stripped(now, ingress)
             }
             _ => {}
         }
-        let flow = flow_of(&self.traffic.fragments, &Dissection::of(packet));
         self.traffic.ends.arrived_flows.note(now, flow.digest());
     }
 }

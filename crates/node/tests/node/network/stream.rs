@@ -46,6 +46,8 @@ pub struct Stream {
     /// How many the host refused, as it had no route into the overlay.
     pub errors: usize,
     pub overtaken: usize,
+    /// A wire on its way repeats datagrams.
+    pub may_arrive_twice: bool,
     pub arrived: BTreeMap<usize, Arrival>,
 }
 
@@ -78,6 +80,7 @@ impl Stream {
             sent: Vec::new(),
             errors: 0,
             overtaken: 0,
+            may_arrive_twice: false,
             arrived: BTreeMap::new(),
         }
     }
@@ -148,7 +151,10 @@ impl Stream {
         let number = u32::from_be_bytes(udp[8..12].try_into().unwrap()) as usize;
         stream.overtaken += usize::from(stream.arrived.range(number..).next().is_some());
         let arrival = Arrival { node, delay: now - stream.sent[number], relays: stream.ttl - ttl };
-        assert!(stream.arrived.insert(number, arrival).is_none(), "{stream}: {number} arrived twice");
+        assert!(
+            stream.arrived.insert(number, arrival).is_none() || stream.may_arrive_twice,
+            "{stream}: {number} arrived twice"
+        );
     }
 
     /// The datagrams from this number on that have reached the right node.

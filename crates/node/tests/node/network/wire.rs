@@ -62,6 +62,7 @@ pub struct Wire {
     pub shaper: Shaper,
     drops: Box<dyn FnMut(&Datagram) -> bool>,
     alters: Box<dyn FnMut(&mut Datagram)>,
+    repeats: Box<dyn FnMut(&Datagram) -> bool>,
     /// When the shaper last dropped a datagram.
     pub last_overflow: Time,
     /// How many have been dropped by [`Self::drop_if`].
@@ -79,6 +80,7 @@ impl Wire {
             shaper: Shaper::new(10_000.0, 2000, Span::millis(100)),
             drops: Box::new(|_| false),
             alters: Box::new(|_| {}),
+            repeats: Box::new(|_| false),
             last_overflow: Time(0),
             filtered: 0,
             under_way: VecDeque::new(),
@@ -87,6 +89,10 @@ impl Wire {
 
     pub fn drop_if(&mut self, condition: impl FnMut(&Datagram) -> bool + 'static) {
         self.drops = Box::new(condition);
+    }
+
+    pub fn repeat_if(&mut self, condition: impl FnMut(&Datagram) -> bool + 'static) {
+        self.repeats = Box::new(condition);
     }
 
     pub fn alter(&mut self, change: impl FnMut(&mut Datagram) + 'static) {
@@ -113,7 +119,9 @@ impl Wire {
         }
         (self.alters)(&mut datagram);
         let path = self.reverse(datagram.path);
-        self.under_way.push_back((leaves + self.delay + noise, Datagram { path, ..datagram }));
+        let times = 1 + usize::from((self.repeats)(&datagram));
+        self.under_way
+            .extend(std::iter::repeat_n((leaves + self.delay + noise, Datagram { path, ..datagram }), times));
     }
 
     /// The path as the far end sees it. A host's sockets for encrypted peers have ports in a row.

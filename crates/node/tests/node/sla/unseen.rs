@@ -210,3 +210,69 @@ fn why_counts_the_packets_that_the_far_end_refuses_as_lost() {
     let delivery = &why.paths[0].deliveries[0];
     assert!(delivery.sent > 0 && delivery.lost == delivery.sent, "{delivery:?}");
 }
+
+/// The last tunnel loses a tenth of the game, and repeats this share of the rest.
+fn repeating_line(share: f64) -> (Network, StreamId) {
+    let (mut network, game) = line();
+    let [mut losses, mut repeats] = [1, 2].map(ChaCha8Rng::seed_from_u64);
+    network[game].may_arrive_twice = true;
+    network.wire(2, 3).drop_if(move |it| is_data(it) && losses.random_bool(0.1));
+    network.wire(2, 3).repeat_if(move |it| is_data(it) && repeats.random_bool(share));
+    network.run_for(Span::secs(30));
+    (network, game)
+}
+
+#[test]
+fn repeated_packets_hide_no_loss() {
+    for share in [0.05, 0.25, 1.0] {
+        let (mut network, game) = repeating_line(share);
+        let (row, _) = finish(&mut network, game);
+        assert_exact(&network, game, &row);
+        assert_eq!(row.timed_packets, row.packets - row.lost);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: repeats hide a tunnel's loss")]
+fn a_tunnel_that_repeats_packets_has_its_loss_measured() {
+    let loss = |share| repeating_line(share).0.peer(2, "to3").loss;
+    assert!(loss(0.0) > 0.03);
+    assert!(loss(0.5) > 0.03, "known issue: repeats hide a tunnel's loss");
+}
+
+#[test]
+fn packets_that_their_sender_repeats_are_not_taken_for_lost() {
+    let (mut network, game) = line();
+    network[game].may_arrive_twice = true;
+    let now = network.now;
+    let packet = network[game].send(now);
+    (0..5).for_each(|_| network[1].io.send_from_host(&packet));
+    network.run_for(Span::secs(1));
+    let (row, lacking) = finish(&mut network, game);
+    assert_eq!((row.packets as usize, row.lost, lacking), (network[game].sent.len() + 4, 0, vec![]));
+}
+
+#[test]
+fn each_flow_of_a_class_has_its_own_gaps_and_neither_its_pauses_nor_a_shared_cut_lengthen_them() {
+    for (dark_ms, cut_ms) in [(0, 500), (300, 0), (5000, 500)] {
+        let (mut network, game) =
+            line_with(|network| network[1].config = network[1].config.replace("'5000'", "'5000-5009'"));
+        let others = [2, 700].map(|every_ms| {
+            let other = network.stream(1, 3, 500);
+            network[other].every = Span::millis(every_ms);
+            other
+        });
+        network.run_for(Span::secs(3));
+        cut_for(&mut network, Span::millis(cut_ms));
+        network[others[1]].next = network.now + Span::secs(8);
+        network.run_for(Span::secs(5));
+        network.wire(1, 2).drop_if(|it| is_data(it) && it.bytes.len() < 500);
+        network.run_for(Span::millis(dark_ms));
+        network.wire(1, 2).drop_if(|_| false);
+        network.run_for(Span::secs(8));
+        others.into_iter().for_each(|it| network[it].next = Time::NEVER);
+        let (row, _) = finish(&mut network, game);
+        let seen = longest_gap_ms(&network, game);
+        assert!(row.longest_gap_ms.is_some_and(|it| (it - seen).abs() <= 45.0), "{seen} ms: {row:?}");
+    }
+}
