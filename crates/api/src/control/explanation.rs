@@ -87,6 +87,9 @@ pub struct Delivery {
     /// Packets, and those of them that the path lost.
     pub sent: u64,
     pub lost: u64,
+    /// Further packets that arrived, and that the far end refused.
+    #[serde(default)]
+    pub refused: u64,
     /// These are as in [`Row`](super::sla::Row). They are known only if the class took no other path.
     pub p50_ms: Option<f64>,
     pub worst_ms: Option<f64>,

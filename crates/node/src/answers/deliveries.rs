@@ -21,6 +21,7 @@ impl View<'_> {
                 span_s: (it.period.end - it.period.start).as_secs(),
                 sent: figures.packets,
                 lost: figures.lost,
+                refused: it.refused,
                 p50_ms: median.map(|it| millis(it.0.min(figures.worst_us))),
                 worst_ms: median.map(|_| millis(figures.worst_us)),
                 longest_gap_ms: median.map(|_| figures.longest_gap_ms as f64),

@@ -36,6 +36,8 @@ pub struct Latest {
     pub period: Range<Time>,
     /// They have delays and gaps only from blocks that took no other path.
     pub figures: Figures,
+    /// The packets that arrived, and that the far end refused.
+    pub refused: u64,
 }
 
 pub struct Sla {
@@ -197,12 +199,18 @@ impl Sla {
 
     fn note_latest(&mut self, now: Time, (dest, class): (NodeId, &str), outcome: &Outcome) {
         let times = if outcome.streams.len() == 1 { figures(outcome) } else { Figures::default() };
-        for &(stream, sent, lost) in &outcome.streams {
-            let new = || Latest { settled: now, period: outcome.period.clone(), figures: Figures::default() };
+        for &(stream, [sent, lost, refused]) in &outcome.streams {
+            let new = || Latest {
+                settled: now,
+                period: outcome.period.clone(),
+                figures: Figures::default(),
+                refused: 0,
+            };
             let latest = self.latest.entry((dest, stream, class.into())).or_insert_with(new);
             if latest.settled < now {
                 *latest = new();
             }
+            latest.refused += u64::from(refused);
             latest.period.end = outcome.period.end;
             latest.figures.merge(&Figures { packets: sent.into(), lost: lost.into(), ..times.clone() });
         }

@@ -40,8 +40,8 @@ pub struct Outcome {
     pub packets: u32,
     pub lost: u32,
     pub lost_before_repair: u32,
-    /// For each stream, the packets that were sent on it and those that it lost.
-    pub streams: Vec<(StreamId, u32, u32)>,
+    /// For each stream, the packets that were sent on it, those that it lost, and those that the egress refused.
+    pub streams: Vec<(StreamId, [u32; 3])>,
     /// Further packets, whose fate is not.
     pub unknown: Option<(u32, Unknown)>,
     /// It lacks some delivered packets if the clocks were not in step.
@@ -218,7 +218,7 @@ impl Block {
                 all.div_ceil((stamped - unarrived).max(1).into()) as u32
             };
             outcome.streams =
-                self.stamped.0.iter().map(|it| (it.id, it.intact, missing(it) + refused(it))).collect();
+                self.stamped.0.iter().map(|it| (it.id, [it.intact, missing(it), refused(it)])).collect();
             outcome.packets += stamped;
             outcome.lost += lost;
             outcome.lost_before_repair += lost.max(unarrived);

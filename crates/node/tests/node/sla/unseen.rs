@@ -208,7 +208,9 @@ fn why_counts_the_packets_that_the_far_end_refuses_as_lost() {
     network.run_for(Span::secs(20));
     let why = network.why(1, "10.5.0.1").unwrap();
     let delivery = &why.paths[0].deliveries[0];
-    assert!(delivery.sent > 0 && delivery.lost == delivery.sent, "{delivery:?}");
+    assert!(delivery.sent > 0 && delivery.refused == delivery.sent, "{delivery:?}");
+    let words = format!(": {0} of {0} packets lost", delivery.sent);
+    assert!(neap_cli::tables::paths(&why).contains(&words));
 }
 
 /// The last tunnel loses a tenth of the game, and repeats this share of the rest.
