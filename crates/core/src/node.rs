@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use crate::link::{Allowances, Link};
-use crate::routes::Routes;
-use crate::wire::{Body, Era, MAX_HOPS, Message, Notice, Probe, Purpose};
+use crate::routes::{Lane, Routes};
+use crate::wire::{Body, Era, MAX_HOPS, MAX_SEGMENT, Message, Notice, Probe, Purpose};
 use crate::{Ended, Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
 
 /// How long a reading of the flows or of a link's senders is reused. Each reading scans a table of the
@@ -25,6 +25,12 @@ pub(crate) const POLICER_WINDOW: Span = Span::secs(2);
 /// On its first so many hops, out and back, a refresh probe waits to travel with a hello. If it waited on
 /// more hops, it could come home after its detour had been dropped as unconfirmed.
 const LEISURELY_HOPS: usize = 9;
+
+/// A lane is *crowded* while the whole stream would need this long to carry what waits in it. It may have only a twelfth
+/// of the stream, and what it has taken must still be answered in time.
+const CROWDED: Span = Span::millis(150);
+/// However slow the stream is, a lane with no more bytes than this is not crowded.
+const SMALL_BACKLOG: usize = 4 * MAX_SEGMENT;
 
 /// The repair packets that a link has lately sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -168,6 +174,18 @@ impl Node<'_> {
     pub fn notify(&mut self, to: NodeId, body: Body) {
         let notice = Notice { from: self.me(), to, hops_left: MAX_HOPS as u8, body };
         self.scratch.inbox.push_back((None, Message::Notice(notice.into())));
+    }
+
+    /// Whether a question in this lane must go no further, because the lane is crowded on its way `onward` or on its
+    /// answer's way `back`. Answers are never refused, so all that a stream carries is of use.
+    pub fn is_crowded(&self, lane: Lane, onward: LinkId, back: Option<LinkId>) -> bool {
+        back.into_iter().chain([onward]).any(|link| {
+            let Some(Some(Link { epoch: Some(epoch), .. })) = self.links.get(link.index()) else {
+                return false;
+            };
+            let bytes = self.routes.backlog(link, lane);
+            bytes > SMALL_BACKLOG && epoch.sender.time_for(self.now, epoch.delay.rtt(), bytes) > CROWDED
+        })
     }
 
     pub fn send_probe(&mut self, link: LinkId, probe: Probe) {

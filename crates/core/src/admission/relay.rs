@@ -10,6 +10,7 @@ use super::queues::{queues, repair_rate};
 use super::room::{FILL, REPAIR_FILL};
 use super::{Admission, Watchers};
 use crate::node::Node;
+use crate::routes::Lane;
 use crate::wire::{Age, Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
 use crate::{Capabilities, LinkId, Metric, NodeId, Rate, Span, Time};
 
@@ -48,6 +49,16 @@ impl Admission {
             probe.hops.push(Hop { window: node.window(link), ..Hop::dead(node.me(), link) });
             return node.send_home(probe);
         };
+        let only_confirms = !by_vector && matches!(probe.purpose, Purpose::Survey | Purpose::Refresh);
+        if (only_confirms || matches!(probe.purpose, Purpose::Refresh | Purpose::Trace))
+            && node.is_crowded(Lane::of_probe(probe.purpose), link, probe.back.last().copied())
+        {
+            node.routes.counters.overflows += 1;
+            if only_confirms {
+                node.notify(probe.ingress, Body::TurnedBack { ticket: probe.ticket, back: probe.back });
+            }
+            return;
+        }
         let wanted = match probe.purpose {
             Purpose::Query(rate) | Purpose::Reserve(Claim { rate, .. }) => rate,
             _ => 0.0,

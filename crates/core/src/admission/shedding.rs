@@ -16,9 +16,15 @@ use crate::{ByPriority, HIGH_SHARE, NodeId, Priority, Rate, Sender, Span, Time};
 /// The heaviest senders are asked until together they carry this many times the excess, so that the auction
 /// has a choice of cheap moves.
 const CHOICE: f64 = 12.0;
-/// The most senders that one round asks. Their notices and probes share a few links' streams with those of other
-/// queues. Many more would still be on their way when the next round asks again.
-const MOST_ASKED: usize = 64;
+/// One round asks at most this many senders, and two more for each that has left since the queue became full. So many
+/// are asked only where asking helps.
+const FIRST_ASKED: usize = 64;
+/// The most senders that may owe an answer. Their notices and probes share a few links' streams, which carry those of
+/// about this many in a second. With more, negotiations run out of time, and fewer routes move.
+const MOST_UNANSWERED: usize = 256;
+/// A sender that has been released is asked last for this long. It needs that time to claim room and move, and its
+/// rate to fade from the meter.
+const LEAVES_WITHIN: Span = Span::millis(2500);
 /// Bounds the memory that offers take which nobody asked for.
 const MOST_OFFERS: usize = 8192;
 /// Where there are more senders than a round asks, those that were passed over sit out this many more of the
@@ -62,6 +68,8 @@ struct Round {
     offers: BTreeMap<Route, Offer>,
     /// Some auction of this round has released load.
     relieved: bool,
+    /// The queue has more senders than a first round asks.
+    has_crowd: bool,
 }
 
 impl Round {
@@ -94,7 +102,11 @@ pub(super) struct Shedding {
     backoff: Span,
     /// The number of senders that the last round asked.
     asked: u64,
+    /// When each sender was asked that has yet to answer. An answer is expected for the length of a [`ROUND`].
+    unanswered: BTreeMap<Route, Time>,
     full_since: Option<Time>,
+    /// The number of releases since then. It is halved by each round that has none.
+    released: usize,
 }
 
 impl Shedding {
@@ -105,6 +117,7 @@ impl Shedding {
     }
 
     pub fn observe(&mut self, now: Time, hop: &Hop) {
+        self.released *= usize::from(hop.full);
         self.full_since = hop.full.then(|| self.full_since.unwrap_or(now));
     }
 
@@ -126,7 +139,8 @@ impl Shedding {
     /// queue, and each sender comes with a report on the link that it uses.
     pub fn solicit(&mut self, node: &mut Node<'_>, hop: &Hop, excess: Rate, mut senders: Vec<(Sender, Hop)>) {
         let now = node.now;
-        let longer = if senders.len() > MOST_ASKED { self.backoff * SAT_OUT } else { Span::ZERO };
+        let has_crowd = senders.len() > FIRST_ASKED;
+        let longer = if has_crowd { self.backoff * SAT_OUT } else { Span::ZERO };
         self.passed_over.retain(|_, until| now < *until + longer);
         let is_last = |sender: &Sender| self.passed_over.contains_key(&(sender.ingress, sender.dest));
         senders.sort_by(|(a, _), (b, _)| {
@@ -140,11 +154,14 @@ impl Shedding {
         let loads = ByPriority::from_fn(|priority| {
             senders.iter().filter(|it| it.0.priority == priority).map(|it| it.0.rate).sum()
         });
+        self.unanswered.retain(|_, asked| now - *asked < ROUND);
+        let most = (FIRST_ASKED + 2 * self.released).min(MOST_UNANSWERED - self.unanswered.len());
         let mut awaited = BTreeMap::<_, ByPriority<Rate>>::new();
-        for (Sender { ingress, dest, priority, rate, .. }, hop) in senders.into_iter().take(MOST_ASKED) {
+        for (Sender { ingress, dest, priority, rate, .. }, hop) in senders.into_iter().take(most) {
             if wanted > 0.0 || may_be_bulk(rate) {
                 let ask = || {
                     wanted -= rate;
+                    self.unanswered.insert((ingress, dest), now);
                     node.notify(ingress, Body::Solicit { dest, hop });
                     ByPriority::default()
                 };
@@ -161,6 +178,7 @@ impl Shedding {
             answered: 0.0,
             offers: BTreeMap::new(),
             relieved: false,
+            has_crowd,
         });
     }
 
@@ -171,6 +189,7 @@ impl Shedding {
     /// Takes an offer, whether or not it was asked for. The offer is given back if no round is running, or
     /// the round has too many.
     pub fn hear(&mut self, ingress: NodeId, offer: Offer) -> Result<(), Offer> {
+        self.unanswered.remove(&(ingress, offer.dest));
         let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < MOST_OFFERS) else {
             return Err(offer);
         };
@@ -230,7 +249,10 @@ impl Shedding {
         {
             if rate > 0.0 && account.can_agree() {
                 account.release(now, (ingress, dest.0), released);
-                round.relieved = true;
+                (round.relieved, self.released) = (true, self.released + 1);
+                if round.has_crowd {
+                    self.passed_over.insert(route, now + LEAVES_WITHIN);
+                }
                 // The clearing harm is that of another priority's flows, and so no limit to these.
                 let is_outranked = offer.lots.iter().any(|lot| lot.priority < outcome.last);
                 let clearing_harm = if is_outranked { 0.0 } else { clearing_harm };
@@ -247,12 +269,12 @@ impl Shedding {
         }
         if let Some(Round { awaited, relieved, .. }) = self.round.take_if(|_| last) {
             self.left_out_some = !awaited.is_empty();
-            let silent = awaited.into_keys().filter(|_| !relieved || self.asked > MOST_ASKED as u64 / 2);
+            let silent = awaited.into_keys().filter(|_| !relieved || self.asked > FIRST_ASKED as u64 / 2);
             self.passed_over.extend(silent.map(|route| (route, now + ROUND + PASS_OVER)));
             let longer = if hop.is_overflowing() { self.backoff * 5 / 4 } else { self.backoff * 2 };
             self.backoff =
                 if relieved { FIRST_BACKOFF } else { longer.clamp(FIRST_BACKOFF, LONGEST_BULK_BACKOFF) };
-            self.closed = now;
+            (self.closed, self.released) = (now, if relieved { self.released } else { self.released / 2 });
         }
     }
 }

@@ -401,6 +401,14 @@ impl Ingress {
         }
     }
 
+    pub fn hear_turned_back(&mut self, node: &Node<'_>, ticket: u16) {
+        if let Some(sent) = self.cx.probes.give_up(ticket)
+            && let Some((entry, path)) = self.entries.get_mut(&sent.dest).zip(sent.path)
+        {
+            entry.route.confirm_by_map(&self.cx.map.graph(node, FRESH_MAP), path, sent.at);
+        }
+    }
+
     pub fn hear_receipt(&mut self, node: &mut Node<'_>, dest: NodeId, receipt: &Receipt) {
         let watch = self.monitor.watches.get_mut(&dest);
         let Some(tested) = watch.and_then(|watch| watch.hear_receipt(node, receipt)) else { return };

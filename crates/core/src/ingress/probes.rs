@@ -133,6 +133,11 @@ impl Probes {
         Some(sent)
     }
 
+    /// Stops waiting for a probe that will not come home. Returns `None` if no such probe is awaited.
+    pub fn give_up(&mut self, ticket: u16) -> Option<Sent> {
+        self.out.remove(&ticket)
+    }
+
     pub fn expire(&mut self, now: Time) {
         self.out.retain(|_, sent| now - sent.at < AWAITED_FOR);
         self.reports.expire(now);

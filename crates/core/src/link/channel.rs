@@ -144,13 +144,24 @@ impl SegmentSender {
         }
     }
 
-    /// Returns two times for census messages: from when they may ride in a segment that leaves anyway, and
-    /// from when they may have a segment of their own. They leave a quarter of [`MOST_UNACKED`], and part of
-    /// each burst, to more urgent messages.
+    /// How long the stream takes to carry so many bytes, as far as its budget and its window allow.
+    pub fn time_for(&self, now: Time, rtt: Span, bytes: usize) -> Span {
+        let by_window = (rtt + ACK_DELAY) * bytes as u64 / (MOST_UNACKED * MAX_SEGMENT) as u64;
+        self.budget.time_for(now, bytes).max(by_window)
+    }
+
+    /// Returns two times for [checks](crate::routes::Lane::is_for_checks): from when the stream has room to spare for
+    /// them, and from when census messages may have a segment of their own. The census leaves a quarter of
+    /// [`MOST_UNACKED`] and [`SPARE`] of each burst to more urgent messages, and the other checks half of that.
     pub fn spare_at(&self) -> [Time; 2] {
-        let rides =
-            if self.unacked.len() < MOST_UNACKED * 3 / 4 { self.budget.opens() + SPARE } else { Time::NEVER };
-        [rides, rides.max(self.small_opens + SPARE)]
+        let leaving = |segments: usize, burst: Span| {
+            if self.unacked.len() + segments < MOST_UNACKED {
+                self.budget.opens() + burst
+            } else {
+                Time::NEVER
+            }
+        };
+        [leaving(MOST_UNACKED / 8, SPARE / 2), leaving(MOST_UNACKED / 4, SPARE).max(self.small_opens + SPARE)]
     }
 
     pub fn retry_due(&self) -> Time {

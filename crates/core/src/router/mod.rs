@@ -380,7 +380,7 @@ impl Router {
                 Ok(index) => LinkId(index as u16),
                 Err(next_round) => break next_round,
             };
-            let quiet = quiet_until[id.index()].min(routes.messages_due(id));
+            let quiet = quiet_until[id.index()].min(routes.messages_due(id)).min(routes.checks_due(id));
             if quiet > now && !census.has_messages(id) {
                 rotation.pass(quiet);
                 debug_assert!(
@@ -388,18 +388,18 @@ impl Router {
                 );
             } else if let Some(link) = &mut links[id.index()] {
                 let awaited = routes.are_messages_awaited(id);
-                let epoch = link.epoch.as_ref().filter(|_| census.has_messages(id));
-                let [census_rides, census_due] =
-                    epoch.map_or([Time::NEVER; 2], |epoch| epoch.sender.spare_at());
-                let due = link.due(routes.messages_due(id).min(census_due), awaited, allowances);
+                let [spare, spare_packet] =
+                    link.epoch.as_ref().map_or([Time::NEVER; 2], |epoch| epoch.sender.spare_at());
+                let census_due = if census.has_messages(id) { spare_packet } else { Time::NEVER };
+                let checks_due = routes.checks_due(id).max(spare).min(census_due);
+                let due = link.due(routes.messages_due(id).min(checks_due), awaited, allowances);
                 quiet_until[id.index()] = due;
                 if due <= now {
                     let messages = || {
-                        let mut can_wait = routes.can_messages_wait(id);
-                        let mut bytes = routes.take_messages(now, id);
-                        if census_rides <= now && (census_due <= now || !bytes.is_empty()) {
+                        let can_wait = routes.can_messages_wait(id) && !census.has_messages(id);
+                        let mut bytes = routes.take_messages(now, id, spare <= now, |it| census.fill(id, it));
+                        if census_due <= now {
                             census.fill(id, &mut bytes);
-                            can_wait = false;
                         }
                         Messages { bytes, can_wait }
                     };

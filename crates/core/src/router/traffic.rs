@@ -5,6 +5,7 @@ use crate::ingress::{Ingress, answer_copy_poll, answer_poll};
 use crate::map::Tunnel;
 use crate::node::Node;
 use crate::reroute::Rerouter;
+use crate::routes::Lane;
 use crate::wire::{Body, Elasticity, MAX_HOPS, Message, Notice, Poll, Probe, Purpose, Receipt};
 use crate::{LinkId, Time};
 
@@ -78,7 +79,7 @@ impl Traffic {
         if to != node.me() {
             let may_send = hops_left > 0 && (node.routes.table.transit || arrived_by.is_none());
             let link = match &mut notice.body {
-                Body::Report { back, .. } => back.pop(),
+                Body::Report { back, .. } | Body::TurnedBack { back, .. } => back.pop(),
                 _ => node.routes.table.next_hop(to),
             };
             if let Some(link) = link.filter(|_| may_send) {
@@ -94,8 +95,12 @@ impl Traffic {
                         | Body::CopyPoll
                         | Body::CopyCount(_)
                 );
+                let is_question = matches!(notice.body, Body::Poll(_) | Body::CopyPoll);
                 let message = Message::Notice(Notice { hops_left, ..notice }.into());
-                if is_routine && hops_left >= MAX_HOPS as u8 - LEISURELY_HOPS {
+                if is_question && node.is_crowded(Lane::of(&message), link, node.routes.table.next_hop(from))
+                {
+                    node.routes.counters.overflows += 1;
+                } else if is_routine && hops_left >= MAX_HOPS as u8 - LEISURELY_HOPS {
                     node.routes.post_with_hello(link, message);
                 } else {
                     node.routes.post(node.now, link, message);
@@ -105,6 +110,7 @@ impl Traffic {
         }
         match notice.body {
             Body::Report { hop, .. } => self.ingress.hear_report(node, from, hop),
+            Body::TurnedBack { ticket, .. } => self.ingress.hear_turned_back(node, ticket),
             Body::Solicit { dest, hop } => self.ingress.hear_solicit(node, from, dest, hop),
             Body::Release(release) => self.ingress.hear_release(node, from, release),
             Body::Poll(poll) => answer_poll(node, from, &poll),

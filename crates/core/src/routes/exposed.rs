@@ -134,7 +134,8 @@ impl RoutingLayer {
             }
             Input::Send(link) => {
                 routes.peers[link.index()].outbox.promote_asides();
-                Message::decode_all(&routes.take_messages(now, link), &mut messages).expect("we wrote them");
+                Message::decode_all(&routes.take_messages(now, link, true, |_| {}), &mut messages)
+                    .expect("we wrote them");
                 // The destination ignores updates about itself.
                 let heeded = routes.table.port(link).is_some_and(|port| port.neighbour != dest);
                 messages.retain_mut(|message| match message {
@@ -193,7 +194,7 @@ impl RoutingLayer {
         let last = LinkId(routes.peers.len() as u16 - 1);
         if routes.table.port(last).is_some_and(|port| port.neighbour == SIBLING) {
             routes.peers[last.index()].outbox.promote_asides();
-            routes.take_messages(self.now, last);
+            routes.take_messages(self.now, last, true, |_| {});
         }
         routes.events.clear();
         routes.restless.clear();

@@ -18,6 +18,15 @@ pub(crate) struct MessageQueue {
 }
 
 impl MessageQueue {
+    pub fn empty() -> &'static Self {
+        static EMPTY: MessageQueue = MessageQueue { bytes: VecDeque::new(), lengths: VecDeque::new() };
+        &EMPTY
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn len(&self) -> usize {
         self.lengths.len()
     }

@@ -15,6 +15,7 @@ mod evade;
 #[cfg(feature = "sabotage")]
 pub mod exposed;
 mod groups;
+mod lanes;
 mod margins;
 mod memento;
 mod message_queue;
@@ -33,6 +34,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 pub(crate) use self::message_queue::MessageQueue;
 pub(crate) use doubt::DOUBTED_FOR;
 pub(crate) use groups::is_short;
+pub(crate) use lanes::Lane;
 pub(crate) use outbox::Urgency;
 
 use self::dest::{Dest, Doubt, Heard, Pending, VACANT, bit};

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::groups::Subscriptions;
-use super::message_queue::MessageQueue;
+use super::lanes::{Lane, Lanes};
 use super::slots::{Slot, SlotSet};
 use crate::wire::Request;
 use crate::{Metric, NodeId, Span, Time};
@@ -31,12 +31,16 @@ pub(crate) enum Urgency {
 
 #[derive(Clone, Debug)]
 pub(super) struct Outbox {
-    /// When the outbox should next be emptied.
+    /// When the outbox should next be emptied, for the sake of anything but checks.
     pub due: Time,
+    /// The same for [checks](super::Lane::is_for_checks).
+    pub(super) checks_due: Time,
     /// Something that is due is more urgent than [`Urgency::News`].
     pub(super) urgent: bool,
     /// One of the repairs is the retraction of a destination that is in doubt.
     pub has_last_word: bool,
+    /// A lane holds a message that another node is waiting for.
+    pub(super) is_awaited: bool,
     /// This host is short of processor time, so an [`Urgency::Answer`] waits for a hello.
     pub(super) is_late: bool,
     /// One is waiting.
@@ -70,12 +74,7 @@ pub(super) struct Outbox {
     pub promised_records: SlotSet,
     /// Records that the neighbour has asked for, and that are ready to be sent.
     pub owed_records: SlotSet,
-    /// The rest of a record that did not fit one segment.
-    pub(super) record_parts: MessageQueue,
-    /// Messages that another node is waiting for, such as probes and notices.
-    pub(super) loose: MessageQueue,
-    /// Messages that can wait for a hello, such as those of the map.
-    pub(super) leisurely: MessageQueue,
+    pub(super) lanes: Lanes,
     pub owes_end_of_table: bool,
 }
 
@@ -83,8 +82,10 @@ impl Outbox {
     pub fn new() -> Self {
         Self {
             due: Time::NEVER,
+            checks_due: Time::NEVER,
             urgent: false,
             has_last_word: false,
+            is_awaited: false,
             is_late: false,
             has_put_off: false,
             hellos_left: Time::NEVER,
@@ -102,9 +103,7 @@ impl Outbox {
             wanted_records: SlotSet::default(),
             promised_records: SlotSet::default(),
             owed_records: SlotSet::default(),
-            record_parts: MessageQueue::default(),
-            loose: MessageQueue::default(),
-            leisurely: MessageQueue::default(),
+            lanes: Lanes::default(),
             owes_end_of_table: false,
         }
     }
@@ -134,6 +133,22 @@ impl Outbox {
         };
         self.urgent |= urgency != Urgency::News;
         self.due = self.due.min(now + wait);
+    }
+
+    /// Has a lane's messages leave by that time, in a segment that is acknowledged promptly.
+    pub(super) fn send_by(&mut self, lane: Lane, time: Time) {
+        let due = if lane.is_for_checks() { &mut self.checks_due } else { &mut self.due };
+        (*due, self.urgent) = (time.min(*due), true);
+    }
+
+    /// Whether anything but checks is ready to be sent.
+    pub(super) fn has_work(&self) -> bool {
+        let sets = [&self.repairs, &self.news, &self.wanted_records, &self.owed_records];
+        self.owes_end_of_table
+            || sets.iter().any(|set| !set.is_empty())
+            || !self.requests.is_empty()
+            || !self.subscriptions.is_empty()
+            || self.lanes.waiting().any(|lane| !lane.is_for_checks())
     }
 
     /// Queues an update for the destination.

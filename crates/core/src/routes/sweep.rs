@@ -144,7 +144,7 @@ mod tests {
                 routes.hear(now, link, now, update);
                 for _ in 0..steps {
                     routes.choose(now);
-                    routes.take_messages(now, link);
+                    routes.take_messages(now, link, true, |_| {});
                     now += Span::millis(200);
                     routes.sweep(now, now);
                 }

@@ -20,6 +20,8 @@ pub enum Body {
     /// To an ingress: a tunnel on one of its detours has failed, or its cost has jumped. The vector may be
     /// under repair, so this notice goes `back` the way that the detour's probe came.
     Report { hop: Hop, back: Vec<LinkId> },
+    /// To an ingress: its probe went no further, because a control stream is crowded. This goes `back` like a report.
+    TurnedBack { ticket: u16, back: Vec<LinkId> },
     /// To an ingress: what would it take to move its traffic for `dest` off this tunnel?
     Solicit { dest: NodeId, hop: Hop },
     /// To the owner: the flows that the ingress could move off the tunnel.
@@ -152,6 +154,11 @@ impl Notice {
                 out.node(*dest);
                 out.varint(link.0);
             }
+            Body::TurnedBack { ticket, back } => {
+                out.push(15);
+                out.varint(*ticket);
+                put_list(out, back, |link, out| out.varint(link.0));
+            }
             Body::CopyPoll => out.push(13),
             Body::CopyCount(it) => {
                 out.push(14);
@@ -218,6 +225,7 @@ impl Notice {
                 copies: reader.varint()?,
                 delivered: reader.varint()?,
             }),
+            15 => Body::TurnedBack { ticket: reader.varint()?, back: list(reader, link)? },
             _ => return Ok(None),
         };
         Ok(Some(Self { from, to, hops_left, body }))

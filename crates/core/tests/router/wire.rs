@@ -340,6 +340,7 @@ fn messages() -> Vec<(Message, &'static str)> {
             "13 0d 0009 0102 40 03 0102 03 8000 8100",
         ),
         (notice(Body::Evict { link, dest }), "13 09 0009 0102 40 0c 0102 03"),
+        (notice(Body::TurnedBack { ticket: 7, back: vec![link] }), "13 09 0009 0102 40 0f 07 01 03"),
         (notice(Body::CopyPoll), "13 06 0009 0102 40 0d"),
         (
             notice(Body::CopyCount(CopyCount { numbered: 9, originals: 7, copies: 6, delivered: 8 })),

@@ -5,6 +5,7 @@ mod checkpoint;
 mod crowds;
 mod false_failures;
 mod faults;
+mod full_streams;
 mod health;
 mod hosts;
 mod known_issues;

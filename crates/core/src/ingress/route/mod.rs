@@ -8,6 +8,7 @@ mod hold;
 mod quota;
 mod repair;
 mod restart;
+mod vouch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;

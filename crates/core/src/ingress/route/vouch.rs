@@ -1,0 +1,23 @@
+//! Keeps a detour whose probe was turned back because a control stream is crowded.
+//!
+//! Such a probe says nothing against its path. If the detour were dropped for it, its flows would overload the tunnel
+//! that they had left, and crowd the stream further. The map tells of every failure too, at a cost that does not grow
+//! with the number of routes, so it stands in for the probe.
+
+use super::Route;
+use crate::admission::has_jumped;
+use crate::map::Graph;
+use crate::{PathId, Time};
+
+impl Route {
+    /// Counts the path as confirmed when the probe was `sent`, if the map has all its tunnels at about their known costs.
+    pub fn confirm_by_map(&mut self, graph: &Graph, id: PathId, sent: Time) {
+        let second = self.second.as_mut().filter(|it| it.id == id).map(|it| &mut it.path);
+        for path in self.paths.get_mut(&id).filter(|_| id != PathId::VECTOR).into_iter().chain(second) {
+            if path.steps.iter().all(|step| graph.cost(step).is_some_and(|cost| !has_jumped(step.cost, cost)))
+            {
+                path.confirmed = path.confirmed.max(sent);
+            }
+        }
+    }
+}
