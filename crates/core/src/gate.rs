@@ -6,7 +6,8 @@
 //!
 //! A wait runs out so that one bad tunnel cannot keep a node from relaying. But when either host is short of processor
 //! time, a missing table says nothing about the tunnel, so the gate waits longer. Safe restart ranks above Repair. This host
-//! knows how much time it has lost, so its own stalls lengthen the wait only in proportion.
+//! knows how much time it has lost, so its own stalls lengthen the wait only in proportion. A neighbour
+//! sends its table before its routine work, so one that has time for hello after hello has had time for that too.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +26,9 @@ const TIME_TO_ANSWER: Span = Span::millis(10);
 const WAIT_FOR_TABLE: Span = Span::secs(6);
 /// The same while either host is late, and the neighbour goes on giving signs of life.
 const WAIT_FOR_LATE_TABLE: Span = Span::secs(60);
+/// After so many hellos without any new segment, it is the tunnel that holds up a late neighbour's table. They take
+/// longer than a lost segment waits for its repeat.
+const IDLE_HELLOS: u8 = 8;
 /// A stall counts twice, because whatever holds up this host may hold up the neighbour for as long.
 const STALL_WEIGHT: u64 = 2;
 
@@ -44,6 +48,8 @@ pub(crate) struct Gate {
     first_answer: Option<Time>,
     /// The links that have given a sign of life since then, even outside an epoch, and when each last did.
     alive: BTreeMap<LinkId, Time>,
+    /// For each link, the hellos that have come inside an epoch since its stream last made progress.
+    idle_hellos: BTreeMap<LinkId, u8>,
     /// How long this host has been stalled since then, in all.
     stalled: Span,
     /// For some links, another to the same neighbour. A table that comes by that one counts for both.
@@ -59,6 +65,18 @@ impl Gate {
         self.dead.remove(&link);
         self.first_answer = self.first_answer.or(in_epoch.then_some(now));
         self.alive.extend(self.first_answer.and(Some((link, now))));
+    }
+
+    /// Notes a hello from a neighbour that is inside the link's epoch.
+    pub fn hear_hello(&mut self, link: LinkId) {
+        let count = self.idle_hellos.entry(link).or_default();
+        *count = count.saturating_add(1);
+    }
+
+    /// Notes that the link's next segment has come. A tunnel that has once held its stream up stays to blame, since
+    /// each new epoch may begin with a short segment that passes.
+    pub fn hear_segment(&mut self, link: LinkId) {
+        self.idle_hellos.get_mut(&link).into_iter().filter(|it| **it < IDLE_HELLOS).for_each(|it| *it = 0);
     }
 
     /// Notes that this host has just been stalled for so long.
@@ -83,7 +101,9 @@ impl Gate {
                 patience.min(round_trip + Span(round_trip.0 / 4) + TIME_TO_ANSWER + lateness)
             }),
             Some(&heard) if now - heard >= patience => WAIT_FOR_TABLE,
-            Some(_) if it.is_neighbour_late => WAIT_FOR_LATE_TABLE,
+            Some(_) if it.is_neighbour_late && self.idle_hellos.get(&it.link) < Some(&IDLE_HELLOS) => {
+                WAIT_FOR_LATE_TABLE
+            }
             Some(_) => (WAIT_FOR_TABLE + self.stalled * STALL_WEIGHT).min(WAIT_FOR_LATE_TABLE),
         };
         links.clone().any(|it| it.is_synced) && links.all(|it| it.is_synced || waited >= wait(it))

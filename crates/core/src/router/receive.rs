@@ -25,7 +25,8 @@ impl Router {
         if let Some((greeting, hello)) = packet.greeting.zip(packet.hello) {
             self.greeted(now, id, &greeting, &hello, arrival.at);
         }
-        if self.is_gate_waiting() {
+        let is_gate_waiting = self.is_gate_waiting();
+        if is_gate_waiting {
             self.gate.hear(now, id, self.routes.table.port(id).is_some());
         }
         self.disturb(id);
@@ -39,6 +40,9 @@ impl Router {
         let was_drained = epoch.neighbour_drained;
         if let Some(hello) = &packet.hello {
             link.hear_hello(hello, arrival);
+            if is_gate_waiting {
+                self.gate.hear_hello(id);
+            }
         }
         let Some(epoch) = &mut link.epoch else { return };
         epoch.control_received += 1;
@@ -110,6 +114,7 @@ impl Router {
         while let Some((written, bytes)) =
             self.link_mut(id).and_then(|link| link.epoch.as_mut()?.receiver.pop())
         {
+            self.gate.hear_segment(id);
             if Message::decode_all(&bytes, &mut messages).is_err() {
                 // What was skipped may have been a retraction, so nothing learned in this epoch can be trusted.
                 self.routes.counters.malformed += 1;

@@ -132,6 +132,11 @@ impl Routes {
             return out;
         }
         self.fill_repairs(now, link, &mut out);
+        // A neighbour that has restarted relays nothing until it has the whole table.
+        if self.peers[link.index()].outbox.owes_end_of_table {
+            self.peers[link.index()].outbox.lanes.fill(Lane::Alarm, &mut out);
+            self.fill_table(now, link, &mut out);
+        }
         for lane in self.peers[link.index()].outbox.lanes.order(has_spare) {
             match lane {
                 Lane::Table => self.fill_table(now, link, &mut out),

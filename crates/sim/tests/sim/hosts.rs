@@ -237,6 +237,33 @@ fn brief_stalls_do_not_let_a_one_way_tunnel_keep_a_restarted_node_from_relaying(
     assert!((5.0..8.0).contains(&dark_s) && report.early_transit == 0, "{dark_s} s: {report}");
 }
 
+/// The neighbours' hellos pass their tunnels, and their tables are too long to.
+#[test]
+fn late_neighbours_behind_bad_tunnels_do_not_keep_a_restarted_node_from_relaying() {
+    let (late, far) = (|nth| format!("late{nth}"), |nth| format!("far{nth}"));
+    let mut tunnels = vec![tunnel("a", "relay", 5), tunnel("relay", "b", 5)];
+    tunnels.extend((0..4).flat_map(|nth| [tunnel("relay", &late(nth), 5), tunnel(&late(nth), "far0", 5)]));
+    tunnels.extend((1..40).map(|nth| tunnel("far0", &far(nth), 5)));
+    let names = ["a", "relay", "b"].map(String::from).into_iter().chain((0..40).map(far));
+    let mut nodes: Vec<_> = names.map(|name| json!({"name": name})).collect();
+    nodes.extend((0..4).map(|nth| json!({"name": late(nth), "host": late(nth)})));
+    let hosts =
+        [0, 1, 2, 3].map(|nth| json!({"name": late(nth), "cores": 1, "stall_ms": 200, "stall_every_s": 1}));
+    let narrow = |nth| json!({"at_s": 19, "do": "set", "a": "relay", "b": late(nth), "max_bytes": 200});
+    let restart = [(20.0, "kill"), (20.5, "start")]
+        .map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "node": "relay"}));
+    let events: Vec<_> = (0..4).map(narrow).chain(restart).collect();
+    for seed in 0..10 {
+        let file = json!({
+            "name": "test", "seed": seed, "duration_s": 60, "hosts": hosts, "nodes": nodes, "tunnels": tunnels,
+            "flows": [flow("a", "b", 1.0)], "events": events,
+        });
+        let report = simulate(&Scenario::from_json(&file.to_string()).unwrap(), Options::default(), |_| {});
+        let dark_s = report.last_minute.loss * 60.0;
+        assert!((5.0..10.0).contains(&dark_s) && report.early_transit == 0, "{dark_s} s: {report}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue: a stall passes for a failure")]
 fn no_route_flaps_between_two_relays_that_stall() {
