@@ -77,9 +77,12 @@ impl Peers {
     ) {
         let links: BTreeMap<_, _> = self.iter().map(|(link, _)| (self.identity(link), link)).collect();
         for (&used, spares) in spares.iter().filter_map(|(used, spares)| Some((links.get(used)?, spares))) {
+            // Only a key shows that two tunnels still lead to one node. An interface can be rewired behind our back.
+            let keys = self.get(used).kind.keys();
             spares
                 .iter()
                 .filter_map(|it| links.get(it))
+                .filter(|&&spare| self.get(spare).kind.keys().iter().any(|key| keys.contains(key)))
                 .for_each(|&spare| router.resume_spare_link(spare, used));
             self.queue_dial(used);
         }

@@ -8,6 +8,7 @@ mod dark_paths;
 mod detours;
 mod drain_checks;
 mod drains;
+mod gates;
 mod gateways;
 mod heirs;
 mod hubs;
