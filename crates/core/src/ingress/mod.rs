@@ -28,6 +28,7 @@ mod protection;
 mod refusals;
 mod route;
 mod steps;
+mod stranded;
 mod switch;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,7 @@ pub(crate) use self::protection::answer_copy_poll;
 pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
 use self::steps::links;
+use self::stranded::Stranded;
 use self::switch::Switch;
 use crate::link::{FAILED, LONGEST_SHUN, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Step, Tunnel, is_longer};
@@ -104,6 +106,7 @@ pub(crate) struct Ingress {
     next_comparison: Time,
     traces: BTreeMap<(NodeId, PathId), Trace>,
     monitor: Monitor,
+    stranded: Stranded,
 }
 
 /// Looks for a tunnel that has just come back, on the shortest path that is shorter than `under` and that `admits`
@@ -420,7 +423,7 @@ impl Ingress {
 
     fn leave_dark_paths(&mut self, node: &mut Node<'_>, dest: NodeId) {
         for dark in self.monitor.watches[&dest].dark_paths() {
-            let (path, mut has_left) = (dark.id, false);
+            let (path, fails_all, mut has_left) = (dark.id, dark.flows.is_none(), false);
             self.with(node, dest, |entry, node, cx| {
                 has_left = entry.route.leave_dark_path(node, cx, dark);
                 // Its plans may lead onto the dark path.
@@ -428,12 +431,20 @@ impl Ingress {
             });
             if has_left {
                 self.monitor.watches.entry(dest).and_modify(|watch| watch.acquit(path));
+                self.stranded.forget(dest);
+            } else if fails_all {
+                self.stranded.note(node.now, dest);
             }
         }
     }
 
     pub fn ignores_polls(&self, dest: NodeId) -> bool {
         self.monitor.watches.get(&dest).is_some_and(|watch| watch.is_ignored())
+    }
+
+    /// Whether the path to `dest` has lately been found dark for all flows, with no other to take.
+    pub fn is_stranded(&self, now: Time, dest: NodeId) -> bool {
+        self.stranded.contains(now, dest)
     }
 
     pub fn dark_paths(&self, dest: NodeId) -> Vec<Vec<NodeId>> {

@@ -274,7 +274,8 @@ impl Map {
     /// The nodes from which next to no data can reach this one.
     pub fn mute_nodes(&mut self, me: NodeId) -> Arc<BTreeSet<NodeId>> {
         let lists = self.origins.iter().filter_map(|(&node, origin)| Some((node, origin.list.as_deref()?)));
-        Arc::clone(self.mute.get_or_insert_with(|| mute::mute_nodes(me, lists).into()))
+        let gateways = self.annexes.get(&me).map_or(&[][..], |annex| &annex.inward);
+        Arc::clone(self.mute.get_or_insert_with(|| mute::mute_nodes(me, gateways, lists).into()))
     }
 
     fn set_list(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>, annex: Annex) {

@@ -14,15 +14,17 @@ fn is_dark(tunnel: &Adjacency) -> bool {
     tunnel.cost > DARK
 }
 
-/// A node from which the lists show no way at all is not among them, as its list may only be late.
+/// A node from which the lists show no way at all is not among them, as its list may only be late. Gateways do not
+/// list their tunnels to a member of their group, so `gateways` has those that lead to this node, each naming its owner.
 pub(super) fn mute_nodes<'a>(
     me: NodeId,
+    gateways: &[Adjacency],
     lists: impl Iterator<Item = (NodeId, &'a [Adjacency])> + Clone,
 ) -> BTreeSet<NodeId> {
-    if !lists.clone().any(|(_, list)| list.iter().any(is_dark)) {
+    if !lists.clone().flat_map(|(_, list)| list).any(is_dark) && !gateways.iter().any(is_dark) {
         return BTreeSet::new();
     }
-    let mut inward = BTreeMap::<_, Vec<_>>::new();
+    let mut inward = BTreeMap::from([(me, Vec::from_iter(gateways.iter().map(|it| (it.to, is_dark(it)))))]);
     let mut leaves = BTreeSet::new();
     for (node, list) in lists {
         // That is how a node that is never transit lists its tunnels.
@@ -58,7 +60,8 @@ mod tests {
                 (3, vec![tunnel(1, Metric(10)), tunnel(4, Metric(10))]),
                 (4, vec![tunnel(2, spokes_cost), tunnel(3, spokes_cost)]),
             ];
-            let found = mute_nodes(NodeId(1), lists.iter().map(|(node, list)| (NodeId(*node), &list[..])));
+            let found =
+                mute_nodes(NodeId(1), &[], lists.iter().map(|(node, list)| (NodeId(*node), &list[..])));
             assert_eq!(Vec::from_iter(found), mute);
         }
     }

@@ -22,7 +22,7 @@ impl Router {
     /// Returns a function that gives half the round trip to any node, penalties included. Use it to compare
     /// different destinations: their metrics do not compare, because each includes the difference between two
     /// virtual clocks. Where the map shows no path there and back, the function gives the route's metric.
-    /// A node whose every way back is dark has the penalty of a dark path, unless its route has that already.
+    /// A node whose every way there or back is dark has the penalty of a dark path, unless its route has that already.
     pub fn nearness(&mut self, now: Time) -> impl Fn(NodeId) -> Metric {
         let skewed = self.links.iter().flatten().any(|link| link.skew().is_some());
         let (traffic, node) = self.traffic(now, &NoTraffic);
@@ -41,7 +41,12 @@ impl Router {
                 .filter(|&(out, back)| (out + back).is_finite())
                 .map(|(out, back)| (i64::from(back.plain().0) - i64::from(out.plain().0)) / 2);
             let metric = self.metric(dest).skewed(skew.unwrap_or(0) as i32);
-            if mute.contains(&place) && metric < DARK { metric + DARK + FAILED } else { metric }
+            let is_mute = match self.routes.followed_group(dest).filter(|_| map.list(dest).is_none()) {
+                Some(group) => map.gateways(group).chain([place]).all(|it| mute.contains(&it)),
+                None => mute.contains(&dest),
+            };
+            let is_dark = is_mute || self.traffic.ingress.is_stranded(now, dest);
+            if is_dark && metric < DARK { metric + DARK + FAILED } else { metric }
         }
     }
 

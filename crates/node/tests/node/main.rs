@@ -19,5 +19,6 @@ mod overloads;
 mod policies;
 mod protection;
 mod restarts;
+mod sick_gateways;
 mod sla;
 mod tenants;

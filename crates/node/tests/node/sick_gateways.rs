@@ -1,0 +1,76 @@
+//! Which node gets a shared prefix's traffic, when the way to one of them or back drops data.
+
+use neap_core::Span;
+use neap_io::memory::Datagram;
+use neap_packet::DataPacket;
+
+use crate::network::Network;
+
+const HOST: &str = "10.70.0.7";
+const REPAIR: Span = Span::secs(10);
+
+/// The tunnels have these delays in milliseconds, and both `gateways` announce the host's network.
+fn network(tunnels: &[(usize, usize, u64)], gateways: [usize; 2], leaves: &[usize]) -> Network {
+    let ends: Vec<_> = tunnels.iter().map(|&(a, b, _)| (a, b)).collect();
+    let mut network = Network::new(gateways[1], &ends);
+    for &(a, b, delay_ms) in tunnels {
+        network.wire(a, b).delay = Span::millis(delay_ms);
+        network.wire(b, a).delay = Span::millis(delay_ms);
+    }
+    gateways.into_iter().for_each(|node| network.configure(node, "announce = ['10.70.0.0/24']"));
+    leaves.iter().for_each(|&node| network.configure(node, "transit = false"));
+    network.start_all();
+    network.run_for(Span::secs(10));
+    assert_eq!(network.server_of(1, HOST), gateways[0]);
+    network
+}
+
+fn ingress(datagram: &Datagram) -> Option<u16> {
+    DataPacket::parse(&mut datagram.bytes.clone()).ok()?.trail.nodes().next().map(|node| node.0)
+}
+
+fn drop_all_data(network: &mut Network, from: usize, to: usize) {
+    network.wire(from, to).drop_if(|datagram| datagram.bytes[0] & 0x80 != 0);
+    network.stream(from, to, 200);
+}
+
+#[test]
+fn a_leaf_leaves_a_gateway_whose_way_back_drops_all_data() {
+    let mut network = network(&[(1, 2, 1), (2, 3, 10), (2, 4, 30)], [3, 4], &[1]);
+    drop_all_data(&mut network, 3, 2);
+    network.run_for(REPAIR);
+    assert_eq!([2, 1].map(|client| network.server_of(client, HOST)), [4, 4]);
+}
+
+#[test]
+fn a_leaf_keeps_its_clients_beside_a_sick_relay_that_their_traffic_does_not_pass() {
+    let tunnels = [(1, 2, 14), (1, 3, 10), (2, 3, 1), (2, 4, 1), (3, 4, 1), (1, 5, 60)];
+    let mut network = network(&tunnels, [4, 5], &[4]);
+    network.streams_between(1, 4);
+    [1, 3, 4].into_iter().for_each(|to| drop_all_data(&mut network, 2, to));
+    for _ in 0..100 {
+        network.run_for(REPAIR / 100);
+        assert_eq!(network.server_of(1, HOST), 4);
+    }
+}
+
+#[test]
+fn a_sender_leaves_a_gateway_whose_only_path_drops_its_packets_and_returns_ever_more_seldom() {
+    let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+    let [others, stream] = [network.stream(2, 3, 200), network.stream_to(1, 4, HOST)];
+    (network[others].every, network[stream].every) = (Span::millis(1), Span::millis(200));
+    network.run_for(Span::secs(5));
+    network.wire(2, 3).drop_if(|datagram| ingress(datagram) == Some(1));
+    let mut servers = Vec::new();
+    for _ in 0..360 {
+        network.run_for(Span::secs(1));
+        servers.push(network.server_of(1, HOST));
+    }
+    let dark_s: Vec<_> = servers.chunk_by(usize::eq).filter(|it| it[0] == 3).map(<[_]>::len).collect();
+    assert!(dark_s.len() == 2 && dark_s.iter().all(|&it| it < 10), "{dark_s:?}");
+    assert!(network[stream].arrived.len() > 5 * 330);
+
+    network.wire(2, 3).drop_if(|_| false);
+    network.run_for(Span::secs(60));
+    assert_eq!(network.server_of(1, HOST), 3);
+}
