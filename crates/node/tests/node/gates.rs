@@ -26,5 +26,5 @@ fn an_interface_that_is_rewired_during_a_restart_gets_no_credit_for_its_former_n
     network.reload(3);
     network.start(1);
     network.until("it relays", |network| network.status(1).transit);
-    assert_eq!(network.status(1).reachable, 3, "it relays without the table of node 3");
+    assert_eq!(network.peer(1, "spare").routes, 2, "it relays without the table of node 3");
 }
