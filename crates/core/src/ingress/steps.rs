@@ -1,6 +1,7 @@
 //! Questions about a path that is given as its steps.
 
 use crate::map::{Step, Tunnel};
+use crate::node::Node;
 use crate::{LinkId, NodeId};
 
 pub(super) fn crosses(path: &[Step], tunnel: Tunnel) -> bool {
@@ -13,4 +14,13 @@ pub(super) fn nodes(steps: &[Step]) -> Vec<NodeId> {
 
 pub(super) fn links(path: &[Step]) -> Vec<LinkId> {
     path.iter().map(|step| step.tunnel.link).collect()
+}
+
+/// Whether the `way` meets all the tenants that the `dark` path does. A relay that refuses packets for its tenants makes a
+/// path look dark, and those packets must not be led round it.
+pub(super) fn keeps_tenants_apart(node: &Node<'_>, dark: &[Step], way: &[Step]) -> bool {
+    let tenants = |id| node.routes.record(id)?.roles?.tenants;
+    let is_met =
+        |digest| way.iter().flat_map(|it| [it.tunnel.owner, it.to]).any(|id| tenants(id) == Some(digest));
+    dark.iter().filter_map(|step| tenants(step.to)).all(is_met)
 }

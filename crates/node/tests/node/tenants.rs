@@ -178,3 +178,15 @@ fn a_tenants_flood_leaves_another_its_share_of_the_uplink() {
         "known issue: an uplink is divided without regard to tenants: {other_tunnel}"
     );
 }
+
+#[test]
+fn refused_packets_find_no_way_round_the_only_node_that_has_the_tenants() {
+    let mut network = network(4, &[], &[]);
+    network.plug_delayed(&[(1, 2, 1), (2, 4, 1), (1, 3, 10), (3, 4, 10)]);
+    network[2].config += TENANTS;
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let across = stream(&mut network, (1, 1), (2, 4));
+    network.run_for(Span::secs(30));
+    assert_eq!(network[across].arrived.len(), 0);
+}

@@ -11,7 +11,7 @@ use crate::ingress::context::Context;
 use crate::ingress::faults::{Fault, Faults, Test};
 use crate::ingress::monitor::DarkPath;
 use crate::ingress::probes::is_same;
-use crate::ingress::steps::{crosses, nodes};
+use crate::ingress::steps::{crosses, keeps_tenants_apart, nodes};
 use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step};
 use crate::node::Node;
@@ -113,7 +113,9 @@ impl Route {
             let hole = graph.holes.get(&step.tunnel);
             hole.is_none_or(|&fits| flows.iter().all(|flow| flow.largest <= fits && !flow.elastic))
         };
-        let may_deliver = |way: &Vec<Step>| !faults.iter().any(|fault| !fault.mended && fault.lies_on(way));
+        let may_deliver = |way: &Vec<Step>| {
+            faults.iter().all(|it| it.mended || !it.lies_on(way) && keeps_tenants_apart(node, &it.steps, way))
+        };
         let ordinary = graph.shortest(self.dest, Metric::INFINITE, |step| {
             (!graph.holes.contains_key(&step.tunnel))
                 .then(|| cost(step) + Metric(SUSPECT.0 * suspicions(step)))
