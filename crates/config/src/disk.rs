@@ -56,6 +56,15 @@ pub fn replace_among_others(files: &[(PathBuf, &str)]) -> anyhow::Result<()> {
     File::open(directory(file)?).and_then(|it| it.sync_all()).with_context(|| failed(file))
 }
 
+/// The files in a directory whose names are wanted. One that cannot be read has none.
+pub fn newest_first(dir: &Path, is_wanted: impl Fn(&str) -> bool) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    let wanted = entries.filter(|it| it.file_name().to_str().is_some_and(&is_wanted));
+    let mut files: Vec<_> = wanted.map(|it| it.path()).filter(|it| it.is_file()).collect();
+    files.sort_by_cached_key(|it| std::cmp::Reverse(it.metadata().and_then(|it| it.modified()).ok()));
+    files
+}
+
 fn directory(file: &Path) -> io::Result<PathBuf> {
     Ok(path::absolute(file)?.with_file_name(""))
 }

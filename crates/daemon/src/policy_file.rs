@@ -22,12 +22,22 @@ pub fn settings(file: Config) -> Settings {
         Policy::load(&path).inspect_err(|error| tracing::error!("starting without {error}")).ok()
     };
     let stored = read(file.policy_path());
-    let provided = read(file.state_dir.as_ref().map(|dir| dir.join(fleet::POLICY_FILE)));
-    let settings = Settings::new(file, stored);
-    let with_provided = provided.map(|policy| settings.with_policy(policy)).transpose();
-    let with_provided =
-        with_provided.inspect_err(|why| tracing::info!("not using {}: {why}", fleet::POLICY_FILE));
-    with_provided.ok().flatten().unwrap_or(settings)
+    let dir = file.state_dir.clone();
+    // A large policy takes a while to check, and packets may be waiting.
+    let text = stored.as_ref().map(Policy::text);
+    let provided = dir.as_ref().map(|dir| dir.join(fleet::POLICY_FILE));
+    let provided = read(provided.filter(|it| it.is_file() && fs::read_to_string(it).ok() != text));
+    // A node with a new id must not forget the revocations that it had under the old one.
+    let is_policy = |name: &str| name.strip_prefix("policy-").is_some_and(|id| id.parse::<u16>().is_ok());
+    let former = dir
+        .filter(|_| stored.is_none())
+        .and_then(|dir| disk::newest_first(&dir, is_policy).into_iter().next());
+    let former = read(former.filter(|it| Some(it) != file.policy_path().as_ref()));
+    former.into_iter().chain(provided).fold(Settings::new(file, stored), |settings, policy| {
+        let name = format!("{policy:?}");
+        let outcome = settings.with_policy(policy);
+        outcome.inspect_err(|why| tracing::info!("not using {name} in state_dir: {why}")).unwrap_or(settings)
+    })
 }
 
 /// Renames a policy whose place the node's file has taken, so that later files are no longer compared with it.

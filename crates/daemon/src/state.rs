@@ -51,6 +51,12 @@ impl Store {
     /// Also gives what the last run left.
     pub fn of(config: &Config) -> (Self, State) {
         let store = Self::open(config.state_dir.as_deref(), config.id);
+        if let Some(former) = store.disk.as_ref().and_then(|disk| disk.lock().file.predecessor()) {
+            store.with(|state| *state = former.for_new_id(config));
+        }
+        if let Some(key) = &config.encryption.key {
+            store.with(|state| state.public_key = Some(key.public.to_string()));
+        }
         store.with(|state| state.follow_guards(&config.record().prefixes));
         if store.is_kept {
             store.with(|state| state.token = state.token.or_else(|| getrandom::u64().ok()));
@@ -265,7 +271,13 @@ mod tests {
             .unwrap(),
             outline: "name = 'fra'\nid = 1\n".into(),
         };
-        let state = State { node, host, nodes_follow_guards: true, token: Some(u64::MAX) };
+        let state = State {
+            node,
+            host,
+            nodes_follow_guards: true,
+            token: Some(u64::MAX),
+            public_key: Some("key".into()),
+        };
         let [first, second] = [1, 2].map(|id| Store::open(Some(&dir), NodeId(id)));
         [&first, &second].iter().for_each(|store| store.with(|latest| *latest = state.clone()));
         first.flush().unwrap();

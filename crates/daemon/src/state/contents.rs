@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ipnet::IpNet;
+use neap_config::Config;
 use neap_host::Memory;
 use neap_node::saved::Saved;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,9 @@ pub struct State {
     pub nodes_follow_guards: bool,
     /// See [`neap_core::Roles::token`]. There is none if the state is not kept.
     pub token: Option<u64>,
+    /// It shows that a node with a new name and id is the same one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub public_key: Option<String>,
 }
 
 /// The kernel thread's section.
@@ -37,6 +41,22 @@ pub struct HostSection {
 }
 
 impl State {
+    /// What holds for the node that finds this state under another id. Guards are true of the whole overlay, so even a clone
+    /// keeps them. The rest is kept only if the name or the key shows that this very node was renumbered.
+    pub(super) fn for_new_id(mut self, config: &Config) -> Self {
+        self.node.nodes.remove(&config.id.to_string());
+        let has_name = Config::parse("".as_ref(), &self.host.outline).is_ok_and(|it| it.name == config.name);
+        let key = config.encryption.key.as_ref().map(|it| it.public.to_string());
+        if has_name || key.is_some() && key == self.public_key {
+            return Self { token: None, ..self };
+        }
+        // A network around a peer must not cost the tunnel to it.
+        let mut node = Saved { nodes: self.node.nodes, unguarded: self.node.unguarded, ..Saved::default() };
+        node.reached = self.node.reached;
+        let host = HostSection { guards: self.host.guards, ..HostSection::default() };
+        Self { node, host, nodes_follow_guards: self.nodes_follow_guards, ..Self::default() }
+    }
+
     /// Migrates an older file. What this node announces has no guard, though other nodes may share it.
     pub(super) fn follow_guards(&mut self, announced: &[IpNet]) {
         if !std::mem::replace(&mut self.nodes_follow_guards, true) {

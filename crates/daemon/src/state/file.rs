@@ -107,6 +107,18 @@ impl StateFile {
         )
     }
 
+    /// If this node has no file yet, the state that the directory was last given under another id.
+    pub fn predecessor(&self) -> Option<State> {
+        if self.path.exists() || self.path.ends_with(FILE) {
+            return None;
+        }
+        let is_state = |name: &str| name == FILE || name.starts_with("state-") && name.ends_with(".json");
+        neap_config::disk::newest_first(&self.dir, is_state).iter().find_map(|path| {
+            let Found::Theirs(other) = load(path, self.id) else { return None };
+            if let Found::Ours(stored) = load(path, NodeId(other)) { Some(stored.state) } else { None }
+        })
+    }
+
     /// What the file holds, unless someone else has changed or removed it.
     pub fn written(&self) -> Option<&State> {
         (stamp(&self.path) == self.stamp).then_some(&self.written)

@@ -293,3 +293,37 @@ fn a_peer_that_calls_from_inside_a_listed_network_joins() {
         world.attempt(1, &format!("ping -c1 -W1 {branch}")).unwrap_err();
     }
 }
+
+#[test]
+fn a_node_with_a_new_id_keeps_its_guards_its_policy_and_its_drain() {
+    let _turn = together();
+    for has_policy in [false, true] {
+        let mut world = World::new(2, &[(1, 2)]);
+        world.plug(1, 2);
+        (1..=2).for_each(|node| world.add_uplink(node));
+        deploy(&world, has_policy, "config.announce_via_default = ['10.50.0.0/24']");
+        (1..=2).for_each(|node| world.start(node));
+        world.until("the network is routed", || world.way(1, "10.50.0.1") == "overlay");
+        world.neap(1, "drain --force --wait 0");
+        (1..=2).for_each(|node| world.crash(node));
+        let _ = fs::remove_file(world.path(1, "state/fleet.policy"));
+        // The second time it is a clone, which has no cause to be drained.
+        for (old, new, is_drained) in
+            [("id = 1", "id = 8", true), ("node1\"\nid = 8", "clone\"\nid = 9", false)]
+        {
+            fs::write(world.path(1, "toml"), world.read(1, "toml").replace(old, new)).unwrap();
+            world.forget_as_at_a_boot(1);
+            world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
+            assert_eq!(world.way(1, "10.50.0.1"), "refused");
+            world.start(1);
+            world.until("it runs", || world.status(1).is_some());
+            let status = world.status(1).unwrap();
+            assert_eq!(
+                (status.drained, status.policy.map(|it| it.version)),
+                (is_drained, has_policy.then_some(1))
+            );
+            assert_ne!(world.way(1, "10.50.0.1"), "default");
+            world.crash(1);
+        }
+    }
+}
