@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use neap_api::text::Plain;
 
-use crate::config::Config;
+use crate::config::{Config, Metrics};
 use crate::peer::PeerConfig;
 
 impl Config {
@@ -46,7 +46,8 @@ impl Config {
             ("device", *device != old.device),
             ("listen_port", encryption.port != old.encryption.port),
             ("transit", *transit != old.transit),
-            ("mtu", (*mtu, *tcp_mtu) != (old.mtu, old.tcp_mtu)),
+            ("mtu", *mtu != old.mtu),
+            ("TCP's segment size, which follows mtu only if that is written out,", *tcp_mtu != old.tcp_mtu),
             ("xdp", *xdp != old.xdp),
             ("busy_poll", *busy_poll != old.busy_poll),
             ("table", *table != old.table),
@@ -58,6 +59,16 @@ impl Config {
         if let Some((key, _)) = fixed.iter().find(|(_, changed)| *changed) {
             return Err(format!(
                 "{key} cannot change while the daemon runs; put it back, or restart the daemon"
+            ));
+        }
+        if let Metrics::At(at) = metrics
+            && [old, self].map(|config| config.addresses.iter().any(|it| it.addr() == at.ip()))
+                == [true, false]
+        {
+            return Err(format!(
+                "metrics are served on {}, which is no longer in addresses; put it back, or change metrics too and \
+                 restart the daemon",
+                at.ip()
             ));
         }
         // An outdated file must not lift the revocations.

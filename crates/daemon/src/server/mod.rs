@@ -6,7 +6,7 @@ mod socket;
 mod supervisor;
 
 use std::io::{self, BufWriter, Write};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
@@ -29,8 +29,21 @@ const MAX_REQUEST: usize = 8192;
 /// A command may also hold the largest policy, in Base64. Only root and the daemon's user can send one.
 const MAX_COMMAND: usize = MAX_REQUEST + neap_config::policy::MAX_PACKED.div_ceil(3) * 4;
 
+/// The host may get the address later. Routing must not wait for that, or fail for it.
 pub fn listen_for_scrapers(address: SocketAddr) -> io::Result<Socket> {
-    let socket = Socket::from(TcpListener::bind(address)?);
+    let socket = Socket::new(socket2::Domain::for_address(address), socket2::Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    match socket.bind(&address.into()) {
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+            tracing::warn!(
+                "metrics: this host does not have {}, so none are served until it does",
+                address.ip()
+            );
+            socket.set_freebind_v4(true)?;
+            socket.bind(&address.into())?;
+        }
+        outcome => outcome?,
+    }
     socket.listen(libc::SOMAXCONN)?;
     socket.set_nonblocking(true)?;
     Ok(socket)

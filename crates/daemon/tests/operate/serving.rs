@@ -105,3 +105,20 @@ fn clients_that_wait_for_a_map_do_not_shut_out_a_new_one() {
     let _waiting: Vec<_> = (0..200).map(ask).collect();
     world.neap(1, "status");
 }
+
+#[test]
+fn the_address_of_the_metrics_cannot_go_unnoticed_and_keeps_no_daemon_from_starting() {
+    let _together = together();
+    let mut world = World::pair("metrics = '10.9.0.1:9100'", "");
+    std::fs::write(world.path(1, "toml"), world.read(1, "toml").replace("'10.9.0.1'", "'10.9.0.7'")).unwrap();
+    assert!(world.try_neap(1, "reload").unwrap_err().contains("metrics"));
+    world.crash(1);
+    world.start(1);
+    world.until("it warns", || {
+        world.read(1, "log").contains("does not have 10.9.0.1") && world.status(1).is_some()
+    });
+    world.run(1, "ip address add 10.9.0.1 dev lo");
+    assert!(
+        world.run(1, &format!("bash -c 'exec 3<>/dev/tcp/10.9.0.1/9100; {SCRAPE}'")).contains("neap_info")
+    );
+}
