@@ -12,6 +12,7 @@ use crate::{FiveTuple, IpPacket};
 /// QUIC pads its handshake to this many bytes, and a full datagram has no fewer (RFC 9000, 14).
 const QUIC_DATAGRAM: usize = 1200;
 const UDP_HEADER: usize = 8;
+const ETHERNET_HEADER: usize = 14;
 
 const VXLAN_PORT: u16 = 4789;
 /// Linux's default for VXLAN, which Flannel and Cilium keep.
@@ -24,6 +25,8 @@ const VLAN: u16 = 0x8100;
 const OUTER_VLAN: u16 = 0x88a8;
 const IPV4: u16 = 0x0800;
 const IPV6: u16 = 0x86dd;
+/// Those that can carry traffic or steer it: the ones above, ARP, MPLS and NSH.
+const CARRIERS: [u16; 9] = [ETHERNET, VLAN, OUTER_VLAN, IPV4, IPV6, 0x0806, 0x8847, 0x8848, 0x894f];
 
 /// What people know a flow by, and what classes match.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,8 +68,12 @@ pub(crate) fn vni_of(packet: &IpPacket<'_>) -> Vni {
     let Some(port) = wrapper_port(&transport) else {
         return if transport.may_hide_udp_ports() { Vni::CutOff } else { Vni::None };
     };
-    match transport.bytes.get(UDP_HEADER..).and_then(<[u8]>::first_chunk) {
-        Some(header) => vni_in(port, header).map_or(Vni::None, Vni::Is),
+    match transport.bytes.get(UDP_HEADER..).and_then(<[u8]>::split_first_chunk) {
+        Some((header, frame)) => {
+            let is_cut_short = transport.fragment && frame.len() < ETHERNET_HEADER;
+            let vni = vni_in(port, header).filter(|_| may_be_unwrapped(port, header, frame) || is_cut_short);
+            vni.map_or(Vni::None, Vni::Is)
+        }
         None if transport.fragment => Vni::CutOff,
         None => Vni::None,
     }
@@ -84,6 +91,24 @@ fn wrapper_port(transport: &Transport<'_>) -> Option<u16> {
 fn vni_in(port: u16, &[first, _, _, _, v0, v1, v2, _]: &[u8; 8]) -> Option<u32> {
     let is_valid = if port == GENEVE_PORT { first < 0x40 } else { first & 0x08 != 0 };
     is_valid.then_some(u32::from_be_bytes([0, v0, v1, v2]))
+}
+
+/// Tells a wrapper from an answer to a client that happens to have its port.
+///
+/// Linux unwraps VXLAN only if no bit is set that its extensions lack. Other hosts ignore such bits (RFC 7348, 5), so the
+/// type of the frame counts as well.
+#[inline(always)]
+fn may_be_unwrapped(port: u16, &[first, second, high, low, .., last]: &[u8; 8], frame: &[u8]) -> bool {
+    let is_carrier = |high, low| CARRIERS.contains(&u16::from_be_bytes([high, low]));
+    if port == GENEVE_PORT {
+        return is_carrier(high, low);
+    }
+    // The extensions are for groups (0x80, and 0x48 in the second byte), other protocols (0x07), and checksums (0x20 there).
+    let is_linuxs = first & !0x8f == 0
+        && second & !0x68 == 0
+        && (first & 0x84 != 0 || [high, low] == [0, 0])
+        && (second & 0x20 != 0 || last == 0);
+    is_linuxs || matches!(frame.get(..ETHERNET_HEADER), Some(&[.., high, low]) if is_carrier(high, low))
 }
 
 /// A packet whose headers have been read.

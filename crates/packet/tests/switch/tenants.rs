@@ -258,3 +258,54 @@ proptest! {
         prop_assert!(!IpPacket::parse(&mut packet).is_ok_and(|it| rules.check(&it).is_ok()));
     }
 }
+
+#[test]
+fn a_dns_answer_to_a_wrappers_port_has_no_vni_and_whatever_a_host_would_unwrap_has() {
+    let rules = TenantRules::new(&[
+        tenant("a", &["10.0.0.0/16"], &[]),
+        Tenant { vnis: vec![256..=256], ..tenant("b", &[], &[]) },
+    ]);
+    let passes = |port, parts: &[&[u8]]| {
+        check(&rules, ip(["10.0.0.1", "10.0.0.2"], 0, UDP, &ported([53, port], &parts.concat()))).is_ok()
+    };
+    for port in [4789, 6081, 8472] {
+        for id in 0..=255 {
+            assert!(passes(
+                port,
+                &[&[id, 7, 0x81, 0x80, 0, 1, 0, 1, 0, 0, 0, 0], b"\x07example\x03org\0\0\x01\0\x01"]
+            ));
+        }
+    }
+    let [arp, unknown] = [[8, 6], [0x88, 0xb5]];
+    // Plain VXLAN, its extensions for groups, checksums and other protocols, reserved bits, and Geneve.
+    for (port, header, last, inside) in [
+        (4789, [0x08, 0, 0, 0], 0, unknown),
+        (4789, [0x88, 0x48, 1, 2], 0, unknown),
+        (8472, [0x08, 0x20, 0, 0], 9, unknown),
+        (4789, [0x0c, 0, 0, 1], 0, unknown),
+        (4789, [0xff; 4], 0xff, arp),
+        (6081, [0x00, 0xff, 0x65, 0x58], 0xff, unknown),
+        (6081, [0x01, 0, 0x86, 0xdd], 0, unknown),
+    ] {
+        assert!(!passes(port, &[&header, &[0, 1, 0, last], &[2; 12], &inside, &[0; 28]]), "{header:x?}");
+    }
+}
+
+/// Nothing tells such a router from the third tenant's other machines, which must not reach the client.
+#[test]
+#[should_panic(expected = "known issue: a router in a third tenant")]
+fn the_errors_of_a_router_in_a_third_tenant_pass() {
+    let from = |router| check(&two(), too_big([router, "10.0.0.1"], ["10.0.0.1", "10.0.0.2"]));
+    assert!(from("10.0.0.254").is_ok());
+    assert!(from("10.1.0.254").is_ok(), "known issue: a router in a third tenant");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an error about a packet that was never sent")]
+fn a_sender_in_no_tenant_cannot_make_up_an_error_about_a_tenants_packet() {
+    let mut switch = switch_with(&[tenant("a", &["10.0.0.0/24"], &[])]).1;
+    let mut fate = |mut packet: Vec<u8>| switch.ingress(Time(0), view(), &mut packet, &mut Seen::default());
+    assert_eq!(fate(udp(["192.0.2.1", "10.0.0.3"])), Fate::Forbidden);
+    let error = too_big(["192.0.2.1", "10.0.0.3"], ["10.0.0.3", "10.0.0.2"]);
+    assert_ne!(fate(error), Fate::Originated, "known issue: an error about a packet that was never sent");
+}
