@@ -18,6 +18,7 @@ const VXLAN_PORT: u16 = 4789;
 /// Linux's default for VXLAN, which Flannel and Cilium keep.
 const LINUX_VXLAN_PORT: u16 = 8472;
 const GENEVE_PORT: u16 = 6081;
+pub(crate) const WRAPPER_PORTS: [u16; 3] = [VXLAN_PORT, LINUX_VXLAN_PORT, GENEVE_PORT];
 
 /// EtherTypes.
 const ETHERNET: u16 = 0x6558;
@@ -82,8 +83,7 @@ pub(crate) fn vni_of(packet: &IpPacket<'_>) -> Vni {
 #[inline(always)]
 fn wrapper_port(transport: &Transport<'_>) -> Option<u16> {
     let Transport { protocol: UDP, bytes: &[_, _, high, low, ..], .. } = *transport else { return None };
-    Some(u16::from_be_bytes([high, low]))
-        .filter(|&it| matches!(it, VXLAN_PORT | LINUX_VXLAN_PORT | GENEVE_PORT))
+    Some(u16::from_be_bytes([high, low])).filter(|it| WRAPPER_PORTS.contains(it))
 }
 
 /// The VNI in the header of a datagram to this port, if its first byte is Geneve's or VXLAN's.

@@ -15,7 +15,7 @@ use toml::{Spanned, Value};
 
 use crate::source::{Error, NamedTable, Source, Text};
 
-/// Bounds the time that the check for hidden classes takes, which grows with the square of this.
+/// Bounds the time that the check for hidden classes takes, which at worst grows with the square of this.
 const MOST_ENTRIES: usize = 10_000;
 const EXAMPLE: &str = "match = [{ protocol = \"udp\", ports = [\"27000-27100\"] }]";
 
@@ -75,6 +75,15 @@ impl Source<'_> {
         raw: &[Spanned<RawClass>],
         tenants: Option<&[Tenant]>,
     ) -> Result<Vec<Class>, Error> {
+        self.unhidden(raw, self.signed_classes(raw, tenants)?)
+    }
+
+    /// The same without the search for hidden classes, which `neap fleet` has made before it signs a policy.
+    pub(crate) fn signed_classes(
+        &self,
+        raw: &[Spanned<RawClass>],
+        tenants: Option<&[Tenant]>,
+    ) -> Result<Vec<Class>, Error> {
         let mut names = BTreeSet::new();
         let tenants = tenants.map(|tenants| tenants.iter().map(|it| it.name.as_str()).collect());
         let classes = raw
@@ -87,6 +96,10 @@ impl Source<'_> {
                 self.error(None, format!("class.match: over {MOST_ENTRIES} entries in all; {remedy}"))
             );
         }
+        Ok(classes)
+    }
+
+    fn unhidden(&self, raw: &[Spanned<RawClass>], classes: Vec<Class>) -> Result<Vec<Class>, Error> {
         let Some((hidden, hiding)) = first_hidden(&classes) else { return Ok(classes) };
         let name = |&position: &usize| format!("`{}`", Plain(&classes[position].name));
         let named = hiding.iter().take(5).map(name).collect::<Vec<_>>().join(", ");

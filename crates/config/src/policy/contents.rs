@@ -218,7 +218,7 @@ impl Source<'_> {
             retired: raw.retired_signers,
             nodes,
             origins: Arc::new(Origins { revoked, ..self.origins(&raw.may_announce)? }),
-            classes: self.classes(&raw.class, Some(&tenants))?,
+            classes: self.signed_classes(&raw.class, Some(&tenants))?,
             tenants,
             revoked_ids,
             revoked_keys,

@@ -52,6 +52,17 @@ impl Index {
         )
     }
 
+    /// The position of the first rule that holds for a packet with these values.
+    pub fn first_holding(&self, values: [u128; FIELDS]) -> Option<usize> {
+        self.0.iter().enumerate().find_map(|(block, columns)| {
+            let holding: [_; FIELDS] = std::array::from_fn(|field| columns[field].at(values[field]));
+            (0..WORDS).find_map(|at| {
+                let bits = holding.iter().fold(u64::MAX, |all, it| all & it[at]);
+                (bits != 0).then(|| block * BLOCK + 64 * at + bits.trailing_zeros() as usize)
+            })
+        })
+    }
+
     /// The position of the first rule that holds for the flow's own headers, or for those of its wrapper.
     pub fn find(&self, FlowHeaders { tuple, wrapper }: &FlowHeaders, dscp: u8, tenant: u64) -> Option<usize> {
         self.0.iter().enumerate().find_map(|(block, columns)| {

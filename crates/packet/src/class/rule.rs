@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use ipnet::IpNet;
 use neap_core::Priority;
 
+use crate::dissect::WRAPPER_PORTS;
 use crate::ip::{UDP, has_ports};
 use crate::ranges::Ranges;
 use crate::tenant::name_key;
@@ -85,9 +86,10 @@ impl Match {
         [ports, from, to, or_all(&self.vnis, NO_VNI), or_all(&self.dscps, 63), protocols, tenants]
     }
 
-    /// The real packets that meet the conditions: a rule for each address family that has any.
+    /// The real packets that meet the conditions: a rule for each address family that has any, and one for its wrappers.
     pub(super) fn packets(&self) -> impl Iterator<Item = Rule> + use<> {
         let rule = self.rule();
+        let names_wrappers = self.ports.is_some() && rule[PROTOCOL].contains(WRAPPER);
         let protocols = [Ranges(vec![(0, ICMPV6 - 1), (ICMPV6 + 1, 255)]), Ranges(vec![(0, 0), (2, 255)])];
         let narrowed = Ranges::families().into_iter().zip(protocols).map(move |(family, protocols)| {
             let (mut rule, ports) = (rule.clone(), Ranges::span(1, u16::MAX.into()));
@@ -96,7 +98,17 @@ impl Match {
             }
             rule
         });
-        narrowed.filter(|rule| !rule.iter().any(Ranges::is_empty))
+        let with_wrappers = narrowed.flat_map(move |rule| {
+            let wrappers = names_wrappers.then(|| {
+                let mut it = rule.clone();
+                it[PORT] = it[PORT].within(&Ranges::of(&WRAPPER_PORTS.map(|port| port..=port)));
+                it[VNI] = it[VNI].within(&Ranges::span(0, LARGEST_VNI.into()));
+                it[PROTOCOL] = Ranges::span(WRAPPER, WRAPPER);
+                it
+            });
+            [rule].into_iter().chain(wrappers)
+        });
+        with_wrappers.filter(|rule| !rule.iter().any(Ranges::is_empty))
     }
 
     /// Every condition that is given must have a value.

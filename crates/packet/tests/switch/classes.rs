@@ -254,3 +254,18 @@ proptest! {
         prop_assert_eq!(ingress.class(ip(V4, 0, UDP, &datagram)), "all");
     }
 }
+
+#[test]
+fn a_class_for_a_wrappers_port_is_not_hidden_by_one_for_all_udp() {
+    let udp = |port: Option<u16>| Match {
+        protocols: Some(vec![UDP..=UDP]),
+        ports: port.map(|it| vec![it..=it]),
+        ..Match::default()
+    };
+    let is_hidden =
+        |earlier, port| first_hidden(&[class("a", earlier), class("b", udp(Some(port)))]).is_some();
+    assert!(!is_hidden(udp(None), 4789));
+    assert!(
+        is_hidden(udp(None), 4790) && is_hidden(udp(Some(4789)), 4789) && is_hidden(Match::default(), 4789)
+    );
+}
