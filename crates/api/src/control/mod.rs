@@ -61,6 +61,12 @@ pub struct Drained {
 pub struct Forgotten {
     /// Those that now follow the host's other routes.
     pub prefixes: Vec<IpNet>,
+    /// Those that stay refused, because the policy in force lists them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub listed: Vec<IpNet>,
+    /// Those that stay refused on the account of another node.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shared: Vec<IpNet>,
 }
 
 /// Prefixes that more than one node lays claim to.

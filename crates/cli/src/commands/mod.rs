@@ -167,14 +167,22 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
             print(&serde_json::to_string(&report)?).and(outcome)
         }
         Command::Undrain { subject, socket } => print(&drain::undrain(&socket.socket, &subject)?),
-        Command::Forget { node, query } => query.show(&Request::Forget { node }, |Forgotten { prefixes }| {
-            let lines =
-                prefixes.iter().map(|prefix| format!("\n{prefix} now follows the host's other routes"));
-            lines.fold("forgotten".into(), |all, line| all + &line)
-        }),
+        Command::Forget { node, query } => query.show(&Request::Forget { node }, forgotten),
         Command::Fleet(args) => fleet::fleet(&args),
         Command::Apply { args, query } => apply::command(&args, &query),
     }
+}
+
+fn forgotten(Forgotten { prefixes, listed, shared }: Forgotten) -> String {
+    let head = if listed.is_empty() && shared.is_empty() { "forgotten" } else { "forgotten in part" };
+    let fates = [
+        (prefixes, "now follows the host's other routes"),
+        (listed, "stays refused, as the policy lists it; take it out of the inventory, and run `neap apply`"),
+        (shared, "stays refused, as another node has announced it too; forget that one as well"),
+    ];
+    let lines =
+        fates.iter().flat_map(|(prefixes, fate)| prefixes.iter().map(move |it| format!("\n{it} {fate}")));
+    lines.fold(head.into(), |all, line| all + &line)
 }
 
 /// What the node knows itself is shown at once, while the path is being asked for.

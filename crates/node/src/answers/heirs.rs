@@ -54,7 +54,11 @@ impl View<'_> {
         let (given_up, mut fellows) =
             (self.prefixes.directory().prefixes(node), BTreeMap::<_, Vec<_>>::new());
         for (&other, known) in self.prefixes.known_nodes().iter().filter(|(other, _)| **other != node) {
-            for &prefix in known.prefixes.iter().filter(|it| given_up.binary_search(it).is_ok()) {
+            // A node that is revoked, or that may no longer announce a prefix, is no standby for it.
+            let is_shared = |it: &&IpNet| {
+                given_up.binary_search(it).is_ok() && self.prefixes.filter().check_origin(other, **it).is_ok()
+            };
+            for &prefix in known.prefixes.iter().filter(is_shared) {
                 let nodes = fellows.entry(prefix).or_default();
                 let most = if is_default(prefix) { MOST_OTHERS } else { 1 };
                 nodes.extend((nodes.len() < most).then_some(other.0));
@@ -64,7 +68,12 @@ impl View<'_> {
     }
 
     pub fn known_ids(&self) -> Vec<u16> {
-        self.prefixes.known_nodes().keys().map(|node| node.0).collect()
+        self.prefixes
+            .known_nodes()
+            .keys()
+            .filter(|&&it| !self.prefixes.is_revoked(it))
+            .map(|node| node.0)
+            .collect()
     }
 
     /// This node's flows to the nodes that are `wanted`: each one's node, its source and destination, and its Mbit/s.

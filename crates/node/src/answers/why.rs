@@ -112,7 +112,14 @@ impl View<'_> {
                 .collect()
         };
         let exact = named(|a, b| a == b);
-        match if exact.is_empty() { named(str::eq_ignore_ascii_case) } else { exact }[..] {
+        let mut nodes = if exact.is_empty() { named(str::eq_ignore_ascii_case) } else { exact };
+        // A rebuilt node takes over the name of the one that it replaces.
+        let is_past =
+            |node: &NodeId| self.prefixes.is_revoked(*node) || self.prefixes.forgotten().contains(node);
+        if !nodes.iter().all(is_past) {
+            nodes.retain(|node| !is_past(node));
+        }
+        match nodes[..] {
             [node] => return Ok((node, None)),
             [a, b, ..] => return Err(format!("nodes {a} and {b} are both `{}`; give an id", Plain(text))),
             [] => {}

@@ -68,11 +68,14 @@ impl Prefixes {
         what: &str,
         mut prefixes: Vec<IpNet>,
     ) -> Forgotten {
-        prefixes.retain(|&prefix| !self.directory.remembers(prefix));
+        let kept = prefixes.extract_if(.., |prefix| self.directory.remembers(*prefix));
+        let (listed, shared) = kept
+            .filter(|&it| !self.directory.is_served(it))
+            .partition(|it| self.directory.listed().contains(it) && !is_default(*it));
         let count = prefixes.len();
         tracing::info!("forgetting {}, with {count} prefixes, at the operator's request", Plain(what));
         host.change_routes(&mut cx.out, prefixes.iter().map(|&prefix| (prefix, Change::Gone)).collect());
-        Forgotten { prefixes }
+        Forgotten { prefixes, listed, shared }
     }
 
     /// Lifts the guards of the networks that a new policy takes from unreachable nodes, as those would by withdrawing them.

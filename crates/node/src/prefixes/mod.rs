@@ -188,7 +188,7 @@ impl Prefixes {
         })
     }
 
-    fn is_revoked(&self, node: NodeId) -> bool {
+    pub fn is_revoked(&self, node: NodeId) -> bool {
         self.filter.origins.as_ref().is_some_and(|it| it.revoked.contains(&node))
     }
 

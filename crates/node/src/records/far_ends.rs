@@ -228,6 +228,7 @@ impl FarEnds {
     /// Drops the nodes that are idle, or that the operator has had forgotten.
     pub fn tidy(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes) {
         let gone = Vec::from_iter(self.used.extract_if(.., |node, it| match it.lost_at() {
+            _ if prefixes.is_revoked(*node) => true,
             Some(_) if !it.is_replaced => !prefixes.known_nodes().contains_key(node),
             _ => now - it.last >= IDLE_AFTER,
         }));
