@@ -244,6 +244,7 @@ mod tests {
             unguarded: [(3, "10.3.0.0/24".parse().unwrap())].into(),
             anycast: serde_json::from_str(anycast).unwrap(),
             drained: true,
+            silent_peers: ["lon".into()].into(),
             far_ends: SavedFarEnds {
                 far_sites: [("7".into(), "lon".into())].into(),
                 far_uses: serde_json::from_str(r#"{"7": {"networks": {"10.5.0.0/24": "10.5.0.1"}}}"#)

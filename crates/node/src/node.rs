@@ -84,7 +84,7 @@ impl Node {
                 !inherited.is_empty(),
                 handover.as_ref(),
             ),
-            policies: Policies::new(&mut cx, now, handover.as_ref()),
+            policies: Policies::new(&mut cx, now, handover.as_ref(), std::mem::take(&mut saved.silent_peers)),
             host: HostView::default(),
             drains: Drains::new(saved.drained),
             prefixes: Prefixes::new(now, &cx.config, &host.record, saved),
@@ -107,6 +107,10 @@ impl Node {
         };
         node.host.update(facts);
         node.follow_config(now);
+        // The keeper has the connections for only a few seconds.
+        if handover.is_none() && connections.is_some() {
+            node.policies.resume_after_crash(&node.peers);
+        }
         node.drains.log_inherited(&mut node.cx, now, &node.peers);
         let windows = handover.as_mut().map(|it| std::mem::take(&mut it.windows));
         node.cx.plane.traffic.sessions.start(now, seed, windows.unwrap_or_default());

@@ -37,6 +37,7 @@ impl CatchUp {
         }
     }
 
+    /// Only the `expected` peers get the whole wait.
     pub fn after_outage(expected: BTreeSet<String>) -> Self {
         Self { expected: Some(expected), first_answer: None }
     }

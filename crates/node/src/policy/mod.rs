@@ -33,6 +33,7 @@ use crate::context::Context;
 use crate::interface::Output;
 use crate::peers::Peers;
 use crate::restart::Handover;
+use crate::saved::Update;
 use crate::transmit::Via;
 
 /// Several neighbours are asked at once only if they offer different policies, or are slow. So one that lies or stalls
@@ -46,6 +47,7 @@ const FAILURES_AWAITED: u32 = 2;
 const GREETING_LIFE: Span = Span::secs(1);
 /// A node that has heard no peer for this long catches up as after a crash. A sole peer's orderly restart is shorter.
 const CUT_OFF_AFTER: Span = Span::secs(4);
+const ROLL_CALL_EVERY: Span = Span::secs(1);
 
 pub struct Policies {
     /// The configuration that `own` was made from.
@@ -60,6 +62,9 @@ pub struct Policies {
     rejoined: Time,
     /// The names of the peers that were up when the daemon began to stop.
     up_at_stop: BTreeSet<String>,
+    /// What the state has as [`Saved::silent_peers`](crate::saved::Saved::silent_peers), and when that is next looked over.
+    long_silent: BTreeSet<String>,
+    next_roll_call: Time,
     fetches: BTreeMap<LinkId, Fetch>,
     /// The fetched policy that the caller is checking, and the link that it came by.
     checking: Option<(LinkId, PolicySummary)>,
@@ -93,7 +98,12 @@ fn send(cx: &mut Context, peers: &Peers, link: LinkId, frame: PolicyFrame<'_>) {
 
 /// The node's own policy.
 impl Policies {
-    pub fn new(cx: &mut Context, now: Time, handover: Option<&Handover>) -> Self {
+    pub fn new(
+        cx: &mut Context,
+        now: Time,
+        handover: Option<&Handover>,
+        long_silent: BTreeSet<String>,
+    ) -> Self {
         let own = summary(&cx.config);
         let policies = Self {
             config: cx.config.clone(),
@@ -104,6 +114,8 @@ impl Policies {
             last_heard: now,
             rejoined: Time(0),
             up_at_stop: BTreeSet::new(),
+            long_silent,
+            next_roll_call: now,
             fetches: BTreeMap::new(),
             checking: None,
             sending: Sending::default(),
@@ -137,6 +149,36 @@ impl Policies {
             weight: 1,
             may_reach: Vec::new(),
         }]);
+    }
+
+    /// The last run crashed only seconds ago. As after an outage, this one does without the peers that it did without.
+    pub fn resume_after_crash(&mut self, peers: &Peers) {
+        let names = peers.iter().map(|(_, peer)| peer.name.clone());
+        if self.config.policy.is_some() {
+            self.catch_up =
+                Some(CatchUp::after_outage(names.filter(|it| !self.long_silent.contains(it)).collect()));
+        }
+    }
+
+    /// Has the state say which peers are long silent, for [`Self::resume_after_crash`].
+    fn call_the_roll(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
+        self.next_roll_call = now + ROLL_CALL_EVERY;
+        let silent = peers.iter().filter(|&(link, peer)| {
+            let heard = self.neighbours.get(&link).map(|it| it.silent_since).filter(|&it| it > cx.started);
+            let was_silent = heard.is_none() && self.long_silent.contains(&peer.name);
+            !cx.is_up(link) && (was_silent || now - heard.unwrap_or(cx.started) >= CUT_OFF_AFTER)
+        });
+        let mut silent: BTreeSet<_> = silent.map(|(_, peer)| peer.name.clone()).collect();
+        // A node that hears nobody, or admits nobody yet, is not doing without any further peer.
+        if self.catch_up.is_some() || now - self.last_heard > ROLL_CALL_EVERY {
+            silent.retain(|it| self.long_silent.contains(it));
+        }
+        if silent != self.long_silent {
+            self.long_silent.clone_from(&silent);
+            cx.out.update(Update::SilentPeers(silent));
+            cx.out.save();
+            self.next_roll_call = now + CUT_OFF_AFTER;
+        }
     }
 
     /// The daemon begins to stop.
@@ -404,6 +446,9 @@ impl Policies {
 
     pub fn advance(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
         let Some(own) = self.own else { return };
+        if now >= self.next_roll_call {
+            self.call_the_roll(cx, now, peers);
+        }
         if now >= self.next_review {
             self.next_review = Time::NEVER;
             self.review_fetches(now, own);

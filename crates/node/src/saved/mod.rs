@@ -32,6 +32,9 @@ pub struct Saved {
     /// The prefixes of revoked nodes, with their ids, whose guards `neap forget` has lifted.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub unguarded: BTreeSet<(u16, IpNet)>,
+    /// The names of the peers that had long been silent, if the node follows a policy.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub silent_peers: BTreeSet<String>,
     /// The node in use for each network that several announce.
     pub chosen: BTreeMap<IpNet, u16>,
     /// Which node has which of the connections that enter here for each anycast address.
@@ -47,6 +50,7 @@ pub enum Update {
     Peers(SavedPeers),
     Node(NodeId, Option<KnownNode>),
     Unguarded(BTreeSet<(u16, IpNet)>),
+    SilentPeers(BTreeSet<String>),
     Chosen(BTreeMap<IpNet, u16>),
     Anycast(BTreeMap<IpAddr, SavedAnycast>),
     Reached(Reached),
@@ -67,6 +71,7 @@ impl Saved {
             Update::Node(node, Some(known)) => _ = self.nodes.insert(node.to_string(), known),
             Update::Node(node, None) => _ = self.nodes.remove(&node.to_string()),
             Update::Unguarded(unguarded) => self.unguarded = unguarded,
+            Update::SilentPeers(peers) => self.silent_peers = peers,
             Update::Chosen(chosen) => self.chosen = chosen,
             Update::Anycast(anycast) => self.anycast = anycast,
             Update::Reached(reached) => self.reached = reached,

@@ -3,6 +3,7 @@
 mod exits;
 mod harm;
 mod lasting;
+mod runbooks;
 
 use std::fs;
 use std::path::PathBuf;
@@ -947,5 +948,37 @@ fn a_moment_of_contact_amid_an_outage_excuses_no_peer_from_answering() {
         fleet.set_cut(4, 5, is_cut);
         fleet.network.run_for(Span::secs(seconds));
     }
+    assert_eq!(fleet.arrived(&streams), 0);
+}
+
+#[test]
+fn a_node_that_is_back_soon_after_a_crash_does_not_wait_for_a_peer_that_was_dead_before() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+    fleet.network.crash(3);
+    fleet.network.run_for(Span::secs(15));
+    for _ in 0..2 {
+        fleet.network.crash(2);
+        fleet.network.run_for(Span::millis(2500));
+        fleet.network.start(2);
+        fleet.network.run_for(Span::secs(1));
+        assert_eq!(fleet.network.peer(2, "to1").state, PeerState::Up);
+    }
+}
+
+#[test]
+fn a_revocation_during_a_brief_crash_holds() {
+    let mut fleet = Fleet::running(5, &WHEEL, true);
+    for is_cut in [true, false] {
+        fleet.set_cut(1, 4, is_cut);
+        fleet.network.run_for(Span::secs(15));
+    }
+    fleet.network.crash(4);
+    fleet.set(5, "revoked = true");
+    fleet.hand_over(1, &fleet.write()).unwrap();
+    fleet.network.run_for(Span::secs(2));
+    fleet.network.wire(1, 4).delay = Span::millis(500);
+    let streams = fleet.streams_of_the_stolen(&[4]);
+    fleet.network.start(4);
+    fleet.until_version(4, 2);
     assert_eq!(fleet.arrived(&streams), 0);
 }
