@@ -303,7 +303,7 @@ fn a_class_that_is_wrong_or_can_match_nothing_is_refused() {
         (with_class("").replace("name = 'games'", ""), 9, "class.name is missing"),
         (with_class("").replace("[[class]]", "[class]"), 9, "as in [[class]]"),
         (after(&["ports = 1", "ports = 2"]).replace("c1", "c0"), 12, "is there twice"),
-        (after(&["protocol = 'udp'", "protocol = 'udp', ports = '1-9999'"]), 11, "class `c0` takes all"),
+        (after(&["protocol = 'udp'", "protocol = 'udp', ports = '1-3999'"]), 11, "class `c0` takes all"),
         (after(&["vni = '1-5'", "vni = '6-9'", "vni = '3-7'"]), 14, "classes `c0`, `c1` take all"),
     ]);
     for (text, line, problem) in cases {

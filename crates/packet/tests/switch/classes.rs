@@ -240,6 +240,10 @@ proptest! {
                     let found = ingress.class(ip(addresses, dscp, protocol, &ported(ports, &[])));
                     prop_assert_eq!(found.parse().ok(), first);
                     first.into_iter().for_each(|at| has_won[at] = true);
+                    // A class can also win by the port of a wrapper alone.
+                    let inner = frame(&[], &ip(addresses, dscp, ESP, &[0; 8]));
+                    let wrapped = ingress.class(ip(addresses, dscp, UDP, &vxlan(4789, 5, &inner)));
+                    wrapped.parse().into_iter().for_each(|at: usize| has_won[at] = true);
                 }
             }
         }
