@@ -574,6 +574,7 @@ impl Node {
             Errand::Replies => Answer::Replies(self.view().replies(now)),
             Errand::Policy => Answer::PolicyStatus(self.policies.status(now, &self.peers)),
             Errand::Underlay => Answer::Underlay(self.view().underlay()),
+            Errand::Wrapped => self.view().wrapped(now).map_or_else(Answer::refused, Answer::Wrapped),
             Errand::Known => Answer::Known(self.view().known_ids()),
             Errand::Turn { drain, seconds } => {
                 Answer::Turn(self.errands.take_turn(now, drain, Span::secs(seconds.into())))

@@ -38,8 +38,19 @@ pub enum Errand {
     Policy,
     /// Answered with an [`Underlay`], but refused by 0.3.0.
     Underlay,
+    /// The VXLAN and Geneve flows that enter at the node with a tenant's address and a VNI in no tenant.
+    /// Answered with [`Wrapped`]s, but refused by 0.4.0.
+    Wrapped,
     /// Asks to be the only drain under way for so many more seconds. Answered with the name of the drain that is.
     Turn { drain: String, seconds: u8 },
+}
+
+/// It stands for all flows with its VNI between the same tenants.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Wrapped {
+    pub vni: u32,
+    /// The outer source and destination.
+    pub addresses: [IpAddr; 2],
 }
 
 /// Where a node's host is outside the overlay.

@@ -409,6 +409,7 @@ pub enum Answer {
     Replies(Vec<errand::Replies>),
     Known(Vec<u16>),
     Underlay(errand::Underlay),
+    Wrapped(Vec<errand::Wrapped>),
     Turn(String),
     Policy(Option<policy::Packed>),
     PolicyStatus(Option<policy::PolicyStatus>),

@@ -17,7 +17,7 @@ use crate::policy::confirm::Confirmations;
 pub use crate::policy::confirm::{Reason, Unconfirmed};
 use crate::policy::conflicts::cut_off_by_conflict;
 use crate::policy::hazards::Survey;
-use crate::policy::{changes, underlay};
+use crate::policy::{changes, tenants, underlay};
 
 /// A node that is running has a route within this time of a start or a failure, as Repair promises.
 const HEARD_WITHIN: Duration = Duration::from_secs(10);
@@ -92,7 +92,8 @@ fn carry_out(
         report.hazards = survey.hazards(&policy, &BTreeSet::new());
         report.hazards.extend(doubts);
         report.hazards.extend(underlay::hazards(daemon, &survey, &policy));
-        report.reinstated = policy.lifted_since(survey.held.as_ref());
+        report.hazards.extend(tenants::taken_vnis(daemon, &survey, &policy));
+        report.reinstated = survey.reinstated(&policy);
         say(&match report.changes.is_empty() {
             true => format!("{policy:?} changes only the version"),
             false => format!("{policy:?}:{}", indented(&report.changes)),

@@ -7,10 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::{IpAdd, IpNet};
+use neap_api::control::errand::{Errand, Wrapped};
+use neap_api::control::{self, Daemon};
 use neap_api::text::Plain;
+use neap_config::policy::Policy;
 use neap_packet::{PRIVATE, Tenant, TenantRules, is_default};
 
-use super::hazards::around;
+use super::hazards::{Survey, around};
+use super::underlay::{ASK_FOR, list};
 
 pub struct Comparison {
     old: TenantRules,
@@ -27,6 +31,40 @@ fn inside(addresses: &BTreeSet<IpAddr>, prefix: &IpNet) -> impl Iterator<Item = 
 
 fn owner(rules: &TenantRules, address: IpAddr) -> Option<&String> {
     rules.owner(address).map(|it| &rules.tenants()[it].name)
+}
+
+fn vni_edges(rules: [&TenantRules; 2]) -> BTreeSet<u32> {
+    let ranges = rules.into_iter().flat_map(TenantRules::tenants).flat_map(|it| &it.vnis);
+    ranges.flat_map(|it| [*it.start(), it.end() + 1]).collect()
+}
+
+/// Any tenant may be using a VNI that none owns. So if the policy gives such a one away, the nodes are asked for their flows.
+pub fn taken_vnis(daemon: &dyn Daemon, survey: &Survey, policy: &Policy) -> Vec<String> {
+    let Some(held) = &survey.held else { return Vec::new() };
+    let change = Comparison::new(&held.tenants, &policy.tenants, &BTreeSet::new());
+    let closes_to_others = |&vni: &u32| {
+        let taker = change.new.vni_owner(vni).filter(|_| change.old.vni_owner(vni).is_none());
+        taker.is_some_and(|taker| {
+            held.tenants.iter().any(|it| !it.prefixes.is_empty() && it.name != policy.tenants[taker].name)
+        })
+    };
+    if !vni_edges([&change.old, &change.new]).iter().any(closes_to_others) {
+        return Vec::new();
+    }
+    let (nodes, end) = (Vec::from_iter(survey.live()), daemon.now() + ASK_FOR);
+    let answers = control::for_each(daemon, &nodes, |node| {
+        (daemon.now() < end)
+            .then(|| control::ask_node::<Vec<Wrapped>>(daemon, Some(node.id), Errand::Wrapped).ok())?
+    });
+    let cut = answers.iter().flatten().flatten().filter(|it| change.cuts(it.addresses, Some(it.vni)));
+    let lines = BTreeMap::from_iter(cut.map(|it| (it.vni, it.addresses))).into_iter();
+    let lines = lines
+        .map(|(vni, [from, to])| format!("VNI {vni} is in use from {from} to {to}, and would be refused"));
+    let silent = nodes.iter().zip(&answers).filter(|it| it.1.is_none());
+    let silent: Vec<_> = silent.map(|it| Plain(&it.0.name).to_string()).collect();
+    let unknown =
+        (!silent.is_empty()).then(|| format!("these did not say which VNIs are in use: {}", list(&silent)));
+    lines.chain(unknown).collect()
 }
 
 impl Comparison {
@@ -49,7 +87,7 @@ impl Comparison {
     }
 
     /// Whether a flow passes now, and would not.
-    pub fn cuts(&self, ends: [IpAddr; 2], vni: Option<u32>) -> bool {
+    fn cuts(&self, ends: [IpAddr; 2], vni: Option<u32>) -> bool {
         self.old.between(ends, vni).is_ok() && self.new.between(ends, vni).is_err()
     }
 
@@ -67,9 +105,7 @@ impl Comparison {
                 );
             }
         }
-        let ranges =
-            [&self.old, &self.new].into_iter().flat_map(TenantRules::tenants).flat_map(|it| &it.vnis);
-        let vnis: BTreeSet<_> = ranges.flat_map(|it| [*it.start(), it.end() + 1]).collect();
+        let vnis = vni_edges([&self.old, &self.new]);
         let successors = BTreeMap::from_iter(self.new.tenants().iter().map(|it| (&it.name, it)));
         for tenant in self.old.tenants() {
             // Addresses that stay in one tenant differ only to other tenants, which have their own turn.

@@ -18,7 +18,7 @@ use neap_packet::is_default;
 use super::hazards::{Survey, around};
 
 /// No node is asked later than this.
-const ASK_FOR: Duration = Duration::from_secs(120);
+pub(super) const ASK_FOR: Duration = Duration::from_secs(120);
 const MOST_NAMED: usize = 8;
 
 struct Networks {
@@ -112,7 +112,7 @@ pub fn hazards(daemon: &dyn Daemon, survey: &Survey, policy: &Policy) -> Vec<Str
     lines.chain(unknown).collect()
 }
 
-fn list(items: &[String]) -> String {
+pub(super) fn list(items: &[String]) -> String {
     match items.split_at(items.len().min(MOST_NAMED)) {
         (named, []) => named.join(", "),
         (named, more) => format!("{} and {} more", named.join(", "), more.len()),

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use neap_api::control::policy::hex;
 use neap_api::text::Plain;
 use neap_config::policy::Policy;
 
@@ -13,6 +14,20 @@ impl Survey {
     /// Whether the daemon hears no other node, and so cannot tell whether any is dead.
     pub fn is_alone(&self) -> bool {
         self.status.peers_up == 0 || self.status.policy.as_ref().is_some_and(|it| it.catching_up)
+    }
+
+    /// The revocations that the policy lifts. One that this daemon lacks counts too, unless no node can have it.
+    pub fn reinstated(&self, new: &Policy) -> Vec<String> {
+        let is_everywhere = |held: &&Policy| {
+            let digest = Some(hex(held.digest));
+            let holders = self.live().filter(|it| it.policy.as_ref().is_some_and(|it| it.digest == digest));
+            let holders: BTreeSet<_> = holders.map(|it| it.id).collect();
+            held.nodes.keys().chain(new.nodes.keys()).all(|id| holders.contains(&id.0))
+        };
+        match self.held.as_ref().filter(is_everywhere) {
+            Some(held) => new.reinstated_since(held),
+            None => new.lifted_since(self.held.as_ref()),
+        }
     }
 
     /// The further hazards that there are if the nodes of the policy in force are all running.

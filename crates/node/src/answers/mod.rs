@@ -17,6 +17,7 @@ mod underlay;
 mod view;
 mod whereabouts;
 mod why;
+mod wrapped;
 
 pub use self::census::CensusClients;
 pub use self::errands::{Errands, tell};

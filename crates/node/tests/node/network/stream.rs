@@ -139,6 +139,10 @@ impl Stream {
             _ => packet.to_vec(),
         };
         let (protocol, ttl, payload) = split(packet);
+        // No stream has such a port.
+        if protocol == UDP && u16::from_be_bytes([payload[2], payload[3]]) < FIRST_PORT {
+            return;
+        }
         let udp = if protocol == UDP { payload } else { split(&payload[8..]).2 };
         let stream = &mut streams[usize::from(u16::from_be_bytes([udp[2], udp[3]]) - FIRST_PORT)];
         if protocol != UDP {

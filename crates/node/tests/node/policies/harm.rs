@@ -123,3 +123,37 @@ fn allowing_a_prefix_that_would_divert_traffic_must_be_meant() {
         );
     }
 }
+
+#[test]
+fn giving_a_tenant_a_vni_that_another_is_using_must_be_meant() {
+    let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], true);
+    fleet.inventory += "[[tenant]]\nname = 'acme'\nprefixes = ['10.9.0.2/31']\n";
+    fleet.network.start_all();
+    fleet.applied("");
+    // A UDP datagram from node 2 to node 3.
+    let udp = |port: u16, payload: &[u8]| {
+        let [whole, inner] = [28, 8].map(|headers| (headers + payload.len() as u16).to_be_bytes());
+        let header = [0x45, 0, whole[0], whole[1], 0, 0, 0, 0, 64, 17, 0, 0, 10, 9, 0, 2, 10, 9, 0, 3];
+        [&header[..], &[9, 9], &port.to_be_bytes(), &inner, &[0, 0], payload].concat()
+    };
+    let wrapped = udp(4789, &[&[8, 0, 0, 0, 0, 0, 100, 0][..], &[2; 12], &[8, 0], &udp(9, &[])].concat());
+    for (vni, hazards) in [(101, 0), (100, 1)] {
+        for _ in 0..20 {
+            fleet.network[2].io.send_from_host(wrapped.clone());
+            fleet.network.run_for(Span::millis(50));
+        }
+        let bolt = format!("[[tenant]]\nname = 'bolt'\nvni = {vni}\n");
+        fleet.inventory += &bolt;
+        assert_eq!(fleet.apply_on(1, "--check").hazards.len(), hazards);
+        fleet.unset(&bolt);
+    }
+}
+
+#[test]
+fn a_revocation_that_no_node_has_needs_no_lifting() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+    fleet.set(3, "revoked = true");
+    fleet.refused("");
+    fleet.unset("revoked = true");
+    fleet.applied("");
+}
