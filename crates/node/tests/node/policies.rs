@@ -4,6 +4,7 @@ mod exits;
 mod harm;
 mod lasting;
 mod runbooks;
+mod seeded;
 
 use std::fs;
 use std::path::PathBuf;
@@ -918,7 +919,16 @@ fn a_node_that_is_cut_off_for_refusing_a_policy_is_told_from_a_dead_one() {
 #[test]
 #[should_panic(expected = "known issue: an overlooked revocation parts the fleet")]
 fn a_node_that_refuses_a_policy_for_lacking_a_revocation_rejoins() {
-    let fleet = with_an_overlooked_revocation(true);
+    let mut fleet = with_an_overlooked_revocation(true);
+    // The revocation must hold for node 4, even if the stolen node comes by the others and under another id.
+    fleet.network.crash(5);
+    fleet.network[5].config =
+        fleet.network[5].config.replace("id = 5", "id = 9").replace("10.9.0.5", "10.9.0.9");
+    fleet.network.start(5);
+    let stream = fleet.network.stream(5, 4, 100);
+    fleet.network[stream].source = [10, 9, 0, 9].into();
+    fleet.network.run_for(Span::secs(20));
+    assert_eq!(fleet.arrived(&[stream]), 0);
     assert!(fleet.network.status(4).reachable > 0, "known issue: an overlooked revocation parts the fleet");
 }
 

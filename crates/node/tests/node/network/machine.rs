@@ -240,6 +240,12 @@ impl Machine {
         (self.is_running() || now < self.kept_until) && longest.is_some_and(|(_, &until)| now < until)
     }
 
+    /// As on a host that is installed anew.
+    pub fn lose_routes(&mut self) {
+        self.routes.clear();
+        self.kept_until = Time(0);
+    }
+
     /// Whether the prefix is kept off the default route.
     pub fn guards(&self, prefix: &str) -> bool {
         self.routes.contains_key(&prefix.parse().unwrap())

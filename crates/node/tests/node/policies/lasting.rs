@@ -148,3 +148,22 @@ fn a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a tunnel outlasts the refusal of a revocation")]
+fn a_node_that_does_not_trust_the_revocation_leads_no_stolen_one_back() {
+    let reached_through = |key| {
+        let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+        fleet.trust(2, Some(key));
+        fleet.network.reload(2);
+        fleet.set(3, "revoked = true");
+        assert!(fleet.apply_on(1, "--force").applied);
+        fleet.network.crash(3);
+        fleet.network[3].config = fleet.network[3].config.replace("id = 3", "id = 9");
+        fleet.network.start(3);
+        fleet.network.run_for(Span::secs(90));
+        fleet.network.status(3).reachable
+    };
+    assert_eq!(reached_through("a"), 0);
+    assert!(reached_through("typo") < 2, "known issue: a tunnel outlasts the refusal of a revocation");
+}
