@@ -88,6 +88,16 @@ impl Dialer {
         self.handshaker.handshakes
     }
 
+    /// The peer's end of the last handshake that moved on.
+    pub(super) fn far_end(&self) -> Option<Index> {
+        self.handshaker.far_end
+    }
+
+    /// When the link was last up, or else when it was made.
+    pub(super) fn last_up(&self) -> Time {
+        self.handshaker.last_up
+    }
+
     /// Follows a reload that keeps one of the peer's keys.
     pub fn set_keys(&mut self, now: Time, guard: &HandshakeGuard, keys: &[PublicKey]) {
         self.reloaded = self.is_busy.then(|| (guard.identity(), keys.into()));

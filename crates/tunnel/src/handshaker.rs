@@ -64,13 +64,13 @@ pub(super) struct Handshaker {
     may_repeat: bool,
     pub round_trip: Span,
     /// When the link was last in an epoch, and our tries since then.
-    last_up: Time,
+    pub last_up: Time,
     tries: usize,
     /// The first of them that could have used a spare port.
     afresh_since: Option<usize>,
     pub duplicate: Duplicate,
     /// The peer's end of the last handshake that moved on.
-    far_end: Option<Index>,
+    pub far_end: Option<Index>,
     /// The library's timers have asked for a handshake.
     owes_dial: bool,
     /// A random number by which the renewals of tunnels that came up together are spread out.

@@ -5,6 +5,7 @@
 //! It leaves the handshakes' key exchanges, [`Identity::identify`] and [`Step::run`], to other threads.
 
 mod aes;
+mod callee;
 mod counter_span;
 mod data_keys;
 mod dialer;
@@ -24,6 +25,7 @@ mod session;
 mod tests;
 
 pub use self::aes::SealingKey;
+pub use self::callee::callee;
 pub use self::counter_span::CounterSpan;
 pub use self::dialer::{Dialer, Step};
 pub use self::handshake::{Evidence, Handshake, HandshakeGuard, Identity, MacFilter, Vetted};

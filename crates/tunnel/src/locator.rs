@@ -122,6 +122,11 @@ impl Locator {
         self.found.filter(|_| self.is_ready()).map(|found| Path { device: self.device, ..found.outward })
     }
 
+    /// How the peer was last heard.
+    pub(super) fn inward(&self) -> Option<Path> {
+        self.found.map(|found| found.inward)
+    }
+
     /// The host's address at which the peer was last heard.
     pub fn source(&self) -> Option<Ipv6Addr> {
         self.found?.inward.local
@@ -131,6 +136,7 @@ impl Locator {
     pub fn as_sibling(&self, up: bool) -> Sibling {
         Sibling {
             remotes: self.configured.clone(),
+            is_elsewhere: up && self.inward().is_some_and(|it| !self.lists(it.remote)),
             source: self.source().filter(|_| up),
             seat: self.seat().filter(|_| up),
         }
@@ -191,8 +197,12 @@ impl Locator {
             Some(Bind::Address(_)) => path.local == self.bound_address(),
             Some(Bind::Device(_)) => self.device.is_some() && path.device == self.device,
         };
-        let anothers = self.parallel.as_ref().is_some_and(|it| it.any_lists(path.remote.ip()));
-        bound && (!anothers || self.lists(path.remote))
+        bound && !self.is_anothers(path.remote)
+    }
+
+    /// Whether only a parallel tunnel may take this address of the peer's.
+    fn is_anothers(&self, remote: SocketAddrV6) -> bool {
+        self.parallel.as_ref().is_some_and(|it| it.any_awaits(remote.ip())) && !self.lists(remote)
     }
 
     /// The way back for a datagram, from the address that it came to.
@@ -226,8 +236,12 @@ impl Locator {
     }
 
     fn held(&self, now: Time) -> Option<Found> {
-        self.found
-            .filter(|found| self.up || found.is_new && !self.is_quiet(now) && now - found.since < PROBATION)
+        self.found.filter(|_| self.up || self.is_on_probation(now))
+    }
+
+    /// Whether the path is new, and held so that its link can come up.
+    pub(super) fn is_on_probation(&self, now: Time) -> bool {
+        self.found.is_some_and(|found| found.is_new && !self.is_quiet(now) && now - found.since < PROBATION)
     }
 
     /// Whether a handshake message that came by this path is not from the end that holds the tunnel.
@@ -388,6 +402,10 @@ impl Locator {
     /// Runs the timers, and says whether the path or the peer's addresses changed.
     pub fn poll(&mut self, now: Time, lost: bool, round_trip: Span) -> bool {
         let mut moved = self.look_up(now, lost);
+        // The peer could not tell our hellos and calls from those of the tunnel that wants its address back.
+        if self.found.is_some_and(|found| self.is_anothers(found.inward.remote)) {
+            (self.found, moved) = (None, true);
+        }
         if let Some((at, path)) =
             self.second_choice.take_if(|it| now - it.0 >= SECOND_CHOICE_AFTER + round_trip)
             && self.heard() < at

@@ -26,6 +26,8 @@ const KEPT_PER_SIBLING: Span = Span::millis(100);
 pub struct Sibling {
     /// The peer's addresses that it is configured to call.
     pub(super) remotes: Vec<SocketAddrV6>,
+    /// It is up at none of them.
+    pub(super) is_elsewhere: bool,
     /// The host's address from which it is up.
     pub(super) source: Option<Ipv6Addr>,
     /// It has one if it is up and has no `bind`.
@@ -39,7 +41,9 @@ pub struct Siblings {
     /// The host's addresses, and those of them from which no member is up.
     own: Vec<Ipv6Addr>,
     free: Arc<[Ipv6Addr]>,
+    /// The peer's addresses that the members list, and those of them whose member is not up elsewhere.
     remotes: BTreeSet<Ipv6Addr>,
+    awaited: BTreeSet<Ipv6Addr>,
     /// How many members are up from each source.
     users: BTreeMap<Ipv6Addr, usize>,
     /// The free addresses that are due to each seat, by its two ends. The first scout works them out.
@@ -68,11 +72,13 @@ impl Siblings {
     pub fn new(now: Time, members: Vec<Sibling>, own: &[Ipv6Addr]) -> Self {
         let mut users = BTreeMap::new();
         members.iter().filter_map(|it| it.source).for_each(|source| *users.entry(source).or_default() += 1);
+        let awaiting = members.iter().filter(|it| !it.is_elsewhere);
         Self {
             made: now,
             own: own.into(),
             free: own.iter().copied().filter(|it| !users.contains_key(it)).collect(),
             remotes: members.iter().flat_map(|it| &it.remotes).map(|it| *it.ip()).collect(),
+            awaited: awaiting.flat_map(|it| &it.remotes).map(|it| *it.ip()).collect(),
             users,
             members,
             due: OnceLock::new(),
@@ -132,6 +138,11 @@ impl Parallel {
     /// Whether any of the tunnels, this one too, is configured to call the address.
     pub(super) fn any_lists(&self, remote: &Ipv6Addr) -> bool {
         self.siblings.remotes.contains(remote)
+    }
+
+    /// The same, but for those that are up elsewhere. Such a one may have another's far end, so its own is left to others.
+    pub(super) fn any_awaits(&self, remote: &Ipv6Addr) -> bool {
+        self.siblings.awaited.contains(remote)
     }
 }
 

@@ -6,6 +6,7 @@ mod holes;
 mod middlebox;
 mod pacing;
 mod paths;
+mod providers;
 mod rotation;
 mod slow_host;
 mod underlay;

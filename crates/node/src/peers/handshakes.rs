@@ -7,7 +7,7 @@ use neap_config::keys::PublicKey;
 use neap_core::{LinkId, Time};
 use neap_packet::path::{Path, unmapped};
 use neap_plane::bump;
-use neap_tunnel::{Dialer, Handshake, Refused, Step, Vetted};
+use neap_tunnel::{Dialer, Handshake, Refused, Step, Vetted, callee};
 
 use super::peer::sender;
 use super::{Overlay, Peers};
@@ -153,7 +153,7 @@ impl Peers {
         call.vetted = caller.as_ref().ok().copied();
         let owner = match call.vetted {
             Some(Vetted::From(key)) => {
-                self.caller(cx, now, key, &call.message.path).and_then(|link| self.party(link))
+                self.caller(cx, now, key, &call.message).and_then(|link| self.party(link))
             }
             _ => None,
         };
@@ -195,21 +195,13 @@ impl Peers {
         Ok(())
     }
 
-    /// The peer that an initiation claims to be from. Parallel tunnels share a key, and go by the addresses.
-    fn caller(&self, cx: &mut Context, now: Time, key: PublicKey, path: &Path) -> Option<LinkId> {
-        let keyed = self
-            .by_key
-            .get(&key)
-            .into_iter()
-            .flatten()
-            .filter_map(|&link| Some((link, self.get(link).dialer()?)));
-        let keyed: Vec<_> = keyed.filter(|(_, dialer)| dialer.locator.admits(path)).collect();
-        let there = keyed.iter().find(|(_, dialer)| dialer.locator.lists(path.remote));
-        // If all are up, any of them turns the call away, and finds out whether it is a clone's.
-        let is_clear = keyed.len() == 1 || keyed.iter().all(|&(link, _)| cx.is_up(link));
-        let link = there.or(keyed.first().filter(|_| is_clear)).map(|(link, _)| *link);
+    /// The peer that an initiation claims to be from.
+    fn caller(&self, cx: &mut Context, now: Time, key: PublicKey, call: &Handshake) -> Option<LinkId> {
+        let links = self.by_key.get(&key).into_iter().flatten();
+        let tunnels = links.filter_map(|&link| Some((link, self.get(link).dialer()?, cx.is_up(link))));
+        let link = callee(now, call, &tunnels.collect::<Vec<_>>());
         if link.is_none() {
-            let from = unmapped(path.remote);
+            let from = unmapped(call.path.remote);
             let is_revoked = cx.config.policy.as_ref().is_some_and(|it| it.revoked_keys.contains(&key));
             let problem = if is_revoked { "which is revoked" } else { "and no peer there has it" };
             cx.log.refusal(now, format_args!("{from} calls with the key {key}, {problem}"));

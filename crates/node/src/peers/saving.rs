@@ -46,7 +46,7 @@ impl Peers {
         before
     }
 
-    /// After a restart, calls the peers that have no address in the configuration. They would take a second to call us.
+    /// After a restart, calls the peers that are not where the configuration says. They would take a second to call us.
     /// A tunnel that was on a spare port gets a new one.
     pub fn resume_paths(&mut self, cx: &Context, now: Time) {
         for link in (0..).map(LinkId).take(self.peers.len()) {
@@ -54,7 +54,7 @@ impl Peers {
             let Some(known) = self.saved.paths.get(&peer.name) else { continue };
             let spare = known.spare.then(|| self.spare.open(now, &cx.plane)).flatten();
             let Some(Dialer { locator, .. }) = peer.dialer_mut() else { continue };
-            if locator.configured.is_empty() || spare.is_some() && locator.lists(known.remote) {
+            if spare.is_some() || !locator.lists(known.remote) {
                 let path = Path::to(known.remote, spare.unwrap_or(LISTENING));
                 locator.resume(now, &Path { local: known.local, ..path });
                 self.moved(link);

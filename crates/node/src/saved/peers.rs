@@ -87,6 +87,8 @@ impl SavedPeers {
                 None => unmatched.push(&peer.name),
             }
         }
+        // A peer that has been given other ends must not be called where it was.
+        self.paths.retain(|name, _| new_names.contains_key(name) || !self.peers.contains_key(name));
         unmatched.into_iter().for_each(|name| _ = new_names.entry(name.clone()).or_insert(name));
 
         rename(&mut self.capacity_mbit, &new_names);

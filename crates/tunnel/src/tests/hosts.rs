@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use super::{clock, steps};
 use crate::SCOUT;
 use crate::{
-    Dialer, Handshake, HandshakeGuard, Locator, Parallel, Siblings, Verdict, Vetted, frame, link_of,
+    Dialer, Handshake, HandshakeGuard, Locator, Parallel, Siblings, Verdict, Vetted, callee, frame, link_of,
 };
 
 const TICK: Span = Span::millis(150);
@@ -241,17 +241,13 @@ impl Hosts {
         if let Some(message) = Handshake::parse(path, message) {
             let Ok(Some(_)) = guard.vet(now, &message, None, |_| {}) else { return };
             let Ok(vetted) = guard.identity().identify(&message) else { return };
-            let admitting: Vec<_> = tunnels.iter().filter(|it| it.dialer.locator.admits(&path)).collect();
-            let is_only =
-                admitting.len() == 1 || admitting.iter().all(|it| it.up && !it.dialer.locator.lists(remote));
-            let is_for =
-                |(link, Tunnel { dialer: Dialer { locator, .. }, .. }): &(usize, &mut Tunnel)| match vetted {
-                    Vetted::For(index) => index.link().index() == *link,
-                    Vetted::From(_) => locator.admits(&path) && (is_only || locator.lists(remote)),
-                };
-            let Some((_, Tunnel { dialer, .. })) = tunnels.iter_mut().enumerate().find(is_for) else {
-                return;
+            let all: Vec<_> =
+                (0..).zip(&*tunnels).map(|(link, it)| (LinkId(link), &it.dialer, it.up)).collect();
+            let link = match vetted {
+                Vetted::For(index) => Some(index.link()),
+                Vetted::From(_) => callee(now, &message, &all),
             };
+            let Some(Tunnel { dialer, .. }) = link.and_then(|it| tunnels.get_mut(it.index())) else { return };
             let transmit = &mut |message: &[u8], path| sent.push((message.into(), path));
             if steps::take(dialer, now, transmit, Some((message, vetted))) {
                 dialer.locator.follow(now, &path, None);

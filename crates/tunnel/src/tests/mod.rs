@@ -3,6 +3,7 @@
 mod clock;
 mod holding;
 mod hosts;
+mod other_addresses;
 mod pair;
 mod providers;
 mod steps;

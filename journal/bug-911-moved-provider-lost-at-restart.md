@@ -1,0 +1,21 @@
+# Bug 911: a second provider's new address was lost at the far end's restart
+
+**Found by** the check of clients and connectors at 0c5338a0, by a Claude model that had not written the code.
+
+**How it showed.** A host with two providers got a new public address from the second, and the far end followed it. After the far end's next restart that tunnel stayed down. When the first provider then failed, the host was unreachable.
+
+**Cause.** A call from an address that no table lists was given to no tunnel, unless only one admitted it or all were up. And a restart ignored the saved path of a peer that has an `endpoint`. The same happened without a restart if the address changed while the tunnel was down. The tunnel's tests had their own copy of the choice.
+
+**Fix.** One function, `callee`, now chooses for the node and for the tests. A call from an unlisted address gets the tunnel that was last at that address or with that caller, or else one that has been down for 3 s. A restart resumes a path that differs from the `endpoint`, unless the configuration has given the peer other ends.
+
+Giving such a call any tunnel that is down would have been too simple, in three ways:
+
+- A third tunnel that only the peer lists would race the listed ones at the start. Hence the 3 s.
+- A clone would get a failed provider's tunnel. While another tunnel is up, the caller must have that one's tag. The clone is now named, too, which it was not.
+- With both down, the moved provider may get the other's tunnel. A tunnel that is up elsewhere therefore leaves its own address to its siblings.
+
+My first version of the last left both tunnels down once the misplaced one failed: the sibling went on sending to the borrowed address, and the peer could not tell the two apart. It now forgets that path.
+
+**Tests.** The first four in `tunnel/src/tests/other_addresses.rs`, of which three failed before. `a_second_tunnel_whose_endpoint_is_outdated_comes_up_and_outlasts_a_restart` runs real daemons.
+
+**Cost.** The tag has five bits, so one clone in 32 can get a tunnel that is down. Two tunnels that have changed places have each other's names until the misplaced one fails, and the other then needs a new handshake.
