@@ -315,9 +315,15 @@ impl Locator {
             return;
         }
         // A caller that leaves from where the routing table would have it goes on following that table.
-        let free = Path { local: None, ..inward };
-        let may_roam = self.endpoint.is_some() && self.bind.is_none() && self.parallel.is_none();
+        let free = Path { local: None, device: self.device, ..inward };
+        let may_roam = match self.bind {
+            None => self.parallel.is_none(),
+            // A device's temporary IPv6 addresses are replaced every day.
+            Some(Bind::Device(_)) => !inward.is_v4(),
+            Some(Bind::Address(_)) => false,
+        };
         let roams = may_roam
+            && self.endpoint.is_some()
             && inward
                 .local
                 .is_some_and(|it| neap_sys::udp::route(&free).is_ok_and(|route| route.source == it));

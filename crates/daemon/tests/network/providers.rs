@@ -45,3 +45,33 @@ fn a_second_tunnel_whose_endpoint_is_outdated_comes_up_and_outlasts_a_restart() 
         "the next daemon did not know the address"
     );
 }
+
+#[test]
+fn a_tunnel_that_is_bound_to_a_device_answers_there_from_the_ipv6_address_that_was_called() {
+    let mut world = World::routed();
+    // The kernel would rather use the newer address, and the device with the better route.
+    world.run(1, "ip address add fd00:12::aaaa/64 dev to2 nodad");
+    world.run(1, "ip link add better up type veth peer name beyond && ip link set beyond up");
+    world.run(1, "ip route add fd00:23::/64 dev better metric 1");
+    let wrong = "udp sport 6328 oifname != to2 counter; udp sport 6328 ip6 saddr != fd00:12::1 counter drop";
+    world.firewall(1, "postrouting", wrong);
+    world.befriend_from(1, 3, None, "to2");
+    world.befriend(3, 1, Some("fd00:12::1"));
+    [1, 3].into_iter().for_each(|node| world.start(node));
+    world.converge();
+    world.until_pinged(3, 1);
+    assert_eq!(world.counted(1), [0, 0]);
+}
+
+#[test]
+fn a_caller_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_replaced() {
+    let mut world = World::routed();
+    world.befriend_from(1, 3, Some("fd00:23::3"), "to2");
+    world.befriend(3, 1, None);
+    [1, 3].into_iter().for_each(|node| world.start(node));
+    world.until_up_at(3, &["fd00:12::1"]);
+    world.run(1, "ip address add fd00:12::aaaa/64 dev to2 nodad");
+    world.run(1, "ip address change fd00:12::1/64 dev to2 preferred_lft 0");
+    world.until_up_at(3, &["fd00:12::aaaa"]);
+    assert_eq!(world.downs(1), [""; 0]);
+}

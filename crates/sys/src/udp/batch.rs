@@ -154,6 +154,6 @@ impl Sender {
         runs: impl Iterator<Item = &'a Run>,
         buffer: &[u8],
     ) -> io::Result<usize> {
-        self.0.send(socket.outlet(tunnel), path, runs, buffer, |_| {})
+        socket.with_socket(Some(tunnel), path, |outlet| self.0.send(outlet, path, runs, buffer, |_| {}))
     }
 }

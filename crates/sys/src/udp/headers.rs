@@ -119,8 +119,7 @@ fn describe(header: &mut libc::msghdr, path: &Path, run: &Run) {
         let info = libc::in_pktinfo { ipi_ifindex: device as _, ipi_spec_dst, ipi_addr: ipi_spec_dst };
         append(header, IPPROTO_IP, libc::IP_PKTINFO, info);
     } else {
-        // Given a source too, IPv6 takes the device as a mere preference.
-        let source = path.local.filter(|_| device == 0).unwrap_or(Ipv6Addr::UNSPECIFIED);
+        let source = path.local.unwrap_or(Ipv6Addr::UNSPECIFIED);
         let ipi6_addr = libc::in6_addr { s6_addr: source.octets() };
         append(
             header,

@@ -9,6 +9,7 @@
 //! different neighbours side by side, and one that floods us fills only its own queue.
 
 mod batch;
+mod devices;
 mod headers;
 mod options;
 mod route;
@@ -25,6 +26,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{SockFilter, SockRef};
 
 pub use self::batch::{BATCH, Received, Receiver, Sender};
+use self::devices::DeviceSockets;
 use self::headers::send_one;
 pub use self::options::MARK;
 use self::options::{marked, option};
@@ -49,6 +51,7 @@ pub struct Socket {
     address: SocketAddr,
     /// Each is opened when it is first needed.
     outlets: Box<[OnceLock<Option<UdpSocket>>]>,
+    on_devices: DeviceSockets,
 }
 
 /// How the kernel can tell data from control packets, and one tunnel from another.
@@ -153,7 +156,7 @@ impl Socket {
         }
         steer(&queues[0], data)?;
         let outlets = std::iter::repeat_with(OnceLock::new).take(OUTLETS).collect();
-        Ok(Self { queues, data, address, outlets })
+        Ok(Self { queues, data, address, outlets, on_devices: DeviceSockets::default() })
     }
 
     pub fn queue(&self, queue: usize) -> BorrowedFd<'_> {
@@ -180,24 +183,40 @@ impl Socket {
             .unwrap_or(&self.queues[0])
     }
 
+    /// Gives `send` the socket for a tunnel's data on this path, or without a tunnel the one for control packets.
+    fn with_socket<T>(
+        &self,
+        tunnel: Option<usize>,
+        path: &Path,
+        send: impl FnOnce(&UdpSocket) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let Some(device) = devices::needed_by(path) else {
+            return send(tunnel.map_or(&self.queues[0], |it| self.outlet(it)));
+        };
+        let key = (device, tunnel.map(|it| it % OUTLETS));
+        send(&*self.on_devices.get(key, self.port(), |address| open_outlet(address.into(), self.data))?)
+    }
+
     /// Sends one control datagram, in fragments if it is too large for the interface.
     /// Should other tunnels' control packets have filled the buffer, it takes its tunnel's outlet.
     pub fn send_to(&self, tunnel: usize, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
-        send_one(&self.queues[0], datagram, tos, path).or_else(|error| match error.kind() {
-            io::ErrorKind::WouldBlock => send_one(self.outlet(tunnel), datagram, tos, path),
+        let send = |socket: &_| send_one(socket, datagram, tos, path);
+        self.with_socket(None, path, send).or_else(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => self.with_socket(Some(tunnel), path, send),
             _ => Err(error),
         })
     }
 
     /// Sends a short datagram as the tunnel's data would be, and gives the frame that the kernel made of it.
     pub fn sample(&self, tunnel: usize, datagram: &[u8], tos: u8, path: &Path) -> io::Result<Option<Sample>> {
-        let outlet = self.outlet(tunnel);
-        // A frame that came back late would keep a receive queue looking ready.
-        if std::ptr::eq(outlet, &self.queues[0]) {
-            Ok(None)
-        } else {
-            sample::send(outlet, datagram, tos, path)
-        }
+        self.with_socket(Some(tunnel), path, |outlet| {
+            // A frame that came back late would keep a receive queue looking ready.
+            if std::ptr::eq(outlet, &self.queues[0]) {
+                Ok(None)
+            } else {
+                sample::send(outlet, datagram, tos, path)
+            }
+        })
     }
 
     /// Has the kernel drop a queue's messages of data that have `over` so many bytes, or ends that.
