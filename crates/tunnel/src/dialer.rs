@@ -159,7 +159,7 @@ impl Dialer {
             self.tend_keys(now, transmit);
         }
         let lost = self.handshaker.is_lost(now, &self.locator);
-        self.locator.poll(now, lost, self.handshaker.round_trip)
+        self.locator.poll(now, lost, self.handshaker.round_trip, self.handshaker.has_lower_key())
     }
 
     fn tend_keys(&mut self, now: Time, transmit: Transmit<'_>) {

@@ -115,6 +115,11 @@ impl Handshaker {
         self.pairings[0].theirs
     }
 
+    /// Where one end must go first, it is the one for which this holds.
+    pub fn has_lower_key(&self) -> bool {
+        self.ours < self.key()
+    }
+
     /// Follows a reload that keeps one of the peer's keys. Whichever end's key has changed, the session that the
     /// old one agreed serves until the new one has agreed another, or for [`GRACE`] if the peer's was withdrawn.
     pub fn set_keys(&mut self, now: Time, identity: Identity, keys: &[PublicKey]) {
@@ -205,7 +210,7 @@ impl Handshaker {
         }
         let delay = life / 32 * self.renewal_jitter.into() / 256;
         self.renewed_at().is_some_and(|at| {
-            now - at >= life * if self.ours < self.key() { 4 } else { 5 } / 8 + delay
+            now - at >= life * if self.has_lower_key() { 4 } else { 5 } / 8 + delay
                 && (self.progressed <= Some(at) || self.has_rested(now, PATIENT_RETRY))
         })
     }

@@ -9,6 +9,7 @@
 //! 3. A call is the holder's only if it comes from the path's far end and to its near end. Any other is from a clone,
 //!    or from a tunnel that only the peer lists, and is turned away while the path is held.
 //! 4. A path that is not held goes to whoever is next heard.
+//! 5. Calls that cross can leave each end on the path of its own. The end with the lower key then takes the other's.
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
 use std::num::NonZero;
@@ -33,6 +34,12 @@ const SPARE_KEPT_FOR: Span = Span::secs(5);
 const SPARE_FIRST: [usize; 2] = [0, 3];
 /// A peer that has new keys is heard on its old path within this time and a round trip, if that path works.
 const SECOND_CHOICE_AFTER: Span = Span::secs(1);
+/// A peer takes the path of our handshake within this time and two round trips, unless it holds one of its own.
+const FOLLOWS_WITHIN: Span = Span::secs(1);
+/// The end with the higher key waits so many times as long, so that the two do not change places.
+const SECOND_TO_YIELD: u64 = 5;
+/// A tunnel that has gone back and forth between two paths this often waits in the same way.
+const MOST_RETURNS: u8 = 3;
 const LOOK_UP_EVERY: Span = Span::secs(5);
 /// For this long after a peer was last heard, the lookup of its name does not wait for those of peers that are long gone.
 const JUST_LOST: Span = Span::secs(300);
@@ -58,6 +65,9 @@ struct Found {
     is_new: bool,
     /// The index of the keys that opened the last of them, if one has come since the handshake.
     keys: Option<u32>,
+    /// The path before this one, and how often in a row the tunnel has soon gone back to the one before.
+    previous: Option<Path>,
+    returns: u8,
     /// The socket to use if the link does not come up on this one.
     fallback: Option<u8>,
 }
@@ -77,6 +87,8 @@ pub struct Locator {
     /// Whether the link is in an epoch.
     pub up: bool,
     found: Option<Found>,
+    /// For how long a path on which the peer has not been heard is kept while it is heard on another.
+    insists_for: Span,
     /// A path to take only if the present one stays silent, and when the peer was heard there.
     second_choice: Option<(Time, Path)>,
     /// The address from which it was last up while no parallel tunnel was.
@@ -107,6 +119,7 @@ impl Locator {
             spare: None,
             up: false,
             found: None,
+            insists_for: FOLLOWS_WITHIN,
             second_choice: None,
             home: None,
             may_have_scouted: false,
@@ -281,7 +294,8 @@ impl Locator {
             None => Verdict::Follow,
             // It was sent before the peer learned of the path that our handshake took, or of our return from a spare.
             Some(found)
-                if found.keys.is_none() || ![LISTENING, found.inward.socket].contains(&path.socket) =>
+                if found.keys.is_none() && (!up || at - found.since < self.insists_for)
+                    || ![LISTENING, found.inward.socket].contains(&path.socket) =>
             {
                 Verdict::Stay
             }
@@ -291,6 +305,10 @@ impl Locator {
                     && self.is_taken(path.local)
                     && !self.is_taken(found.inward.local) =>
             {
+                Verdict::Stay
+            }
+            // The two ends keep changing places, as each follows the other.
+            Some(found) if found.returns >= MOST_RETURNS && at - found.since < self.insists_for => {
                 Verdict::Stay
             }
             Some(_) => Verdict::Follow,
@@ -328,8 +346,19 @@ impl Locator {
                 .local
                 .is_some_and(|it| neap_sys::udp::route(&free).is_ok_and(|route| route.source == it));
         let outward = if roams { free } else { inward };
-        self.found =
-            Some(Found { inward, outward, since: now, heard: now, is_new: !self.up, keys, fallback });
+        let left = self.found.filter(|it| it.previous == Some(inward) && now - it.since < PROBATION);
+        let (previous, returns) = (self.inward(), left.map_or(0, |it| it.returns.saturating_add(1)));
+        self.found = Some(Found {
+            inward,
+            outward,
+            since: now,
+            heard: now,
+            is_new: !self.up,
+            keys,
+            previous,
+            returns,
+            fallback,
+        });
     }
 
     /// Takes a path that costs the host a network of the overlay, unless the peer is soon heard on its present one.
@@ -406,7 +435,9 @@ impl Locator {
     }
 
     /// Runs the timers, and says whether the path or the peer's addresses changed.
-    pub fn poll(&mut self, now: Time, lost: bool, round_trip: Span) -> bool {
+    pub fn poll(&mut self, now: Time, lost: bool, round_trip: Span, has_lower_key: bool) -> bool {
+        self.insists_for =
+            (FOLLOWS_WITHIN + round_trip * 2) * if has_lower_key { 1 } else { SECOND_TO_YIELD };
         let mut moved = self.look_up(now, lost);
         // The peer could not tell our hellos and calls from those of the tunnel that wants its address back.
         if self.found.is_some_and(|found| self.is_anothers(found.inward.remote)) {

@@ -82,3 +82,29 @@ fn a_third_tunnel_that_only_the_peer_lists_takes_no_place_of_the_other_two() {
         assert_eq!(hosts.far_ends(), [17, 33].map(ip).map(Some));
     });
 }
+
+#[test]
+fn ends_whose_calls_crossed_on_two_paths_go_on_changing_their_keys() {
+    for_many_seeds(40, |hosts| {
+        hosts.rests = hosts.rng.random();
+        let keys = if hosts.rng.random() { [1, 2] } else { [2, 1] };
+        hosts.add(keys[0], &[10, 11]);
+        hosts.add(keys[1], &[20]);
+        hosts.list(0, 1, Some(20), None);
+        hosts.list(1, 0, Some(11), None);
+        // The second time, they cross at the end of an outage.
+        for _ in 0..2 {
+            hosts.run(REPAIR);
+            for _ in 0..2000 {
+                hosts.run(Span::millis(100));
+                for tunnel in hosts.hosts.iter().flat_map(|it| &it.tunnels) {
+                    let age = hosts.now - tunnel.dialer.renewed_at().unwrap();
+                    assert!(tunnel.up && age < Span::secs(120), "up: {}, with keys of {age:?}", tunnel.up);
+                }
+            }
+            hosts.hosts[0].is_cut = true;
+            hosts.run_up_to(Span::secs(200));
+            hosts.hosts[0].is_cut = false;
+        }
+    });
+}
