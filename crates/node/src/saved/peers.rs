@@ -39,6 +39,13 @@ pub struct KnownPeer {
     pub unlogged_undrain: bool,
 }
 
+impl KnownPeer {
+    fn shares_key_with(&self, peer: &PeerConfig) -> bool {
+        let mut starts = peer.kind.keys().into_iter().map(|key| format!("key {key}"));
+        starts.any(|start| self.identities.iter().any(|it| it.starts_with(&start)))
+    }
+}
+
 /// What a run has found wrong with its tunnels. This goes into the handover, and not into the state file.
 #[derive(Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -75,7 +82,8 @@ fn rename<T>(map: &mut BTreeMap<String, T>, new_names: &BTreeMap<String, &String
 
 impl SavedPeers {
     /// Moves what is known of each peer to the name that it has now. A peer that matches none by its ends and keys takes
-    /// over what is left under its name. Returns the names of the drained peers that are gone.
+    /// over what is left under its name. A drain that is then still left goes to all such peers that have its key, as
+    /// any of them may be that tunnel with other ends. Returns the names of the drained peers that are gone.
     pub(crate) fn follow_peers(&mut self, peers: &[PeerConfig]) -> Vec<String> {
         let known = self.peers.iter().flat_map(|(name, it)| it.identities.iter().map(move |id| (id, name)));
         let known: BTreeMap<_, _> = known.collect();
@@ -84,12 +92,26 @@ impl SavedPeers {
             let mut old_names = identities(&peer.kind).into_iter().filter_map(|it| known.get(&it).copied());
             match old_names.find(|old| !new_names.contains_key(*old)) {
                 Some(old) => _ = new_names.insert(old.clone(), &peer.name),
-                None => unmatched.push(&peer.name),
+                None => unmatched.push(peer),
             }
         }
         // A peer that has been given other ends must not be called where it was.
         self.paths.retain(|name, _| new_names.contains_key(name) || !self.peers.contains_key(name));
-        unmatched.into_iter().for_each(|name| _ = new_names.entry(name.clone()).or_insert(name));
+        unmatched.iter().for_each(|peer| _ = new_names.entry(peer.name.clone()).or_insert(&peer.name));
+
+        let mut gone = Vec::new();
+        for old in std::mem::take(&mut self.drained_peers) {
+            let had_key_of = |name: &String, peer: &PeerConfig| {
+                self.peers.get(name).is_some_and(|it| it.shares_key_with(peer))
+            };
+            let is_heir = |peer: &&&PeerConfig| had_key_of(&old, peer) && !had_key_of(&peer.name, peer);
+            let heirs: Vec<_> = match new_names.get(&old) {
+                Some(&name) => vec![name.clone()],
+                None => unmatched.iter().filter(is_heir).map(|it| it.name.clone()).collect(),
+            };
+            gone.extend(heirs.is_empty().then_some(old));
+            self.drained_peers.extend(heirs);
+        }
 
         rename(&mut self.capacity_mbit, &new_names);
         rename(&mut self.paths, &new_names);
@@ -97,9 +119,55 @@ impl SavedPeers {
         for peer in peers {
             self.peers.entry(peer.name.clone()).or_default().identities = identities(&peer.kind);
         }
-        let (kept, gone): (Vec<_>, _) =
-            std::mem::take(&mut self.drained_peers).into_iter().partition(|it| new_names.contains_key(it));
-        self.drained_peers = kept.iter().map(|old| new_names[old].clone()).collect::<BTreeSet<_>>();
         gone
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use neap_config::Endpoint;
+    use neap_config::keys::PrivateKey;
+
+    use super::*;
+
+    /// Peers by their keys and endpoints. Like those without a `name`, they are called by the latter.
+    fn peers(all: &[(u8, &str)]) -> Vec<PeerConfig> {
+        let peer = |&(key, host): &(u8, &str)| {
+            let (key, endpoint) =
+                (PrivateKey::new([key; 32]).public, Endpoint { host: host.into(), port: 6328 });
+            let kind = PeerKind::Encrypted { key, next_key: None, endpoint: Some(endpoint), bind: None };
+            PeerConfig { name: host.into(), kind, bandwidth: None }
+        };
+        all.iter().map(peer).collect()
+    }
+
+    /// The peers that are drained after a change, if `old` was before.
+    fn drained_after(before: &[(u8, &str)], after: &[(u8, &str)]) -> Vec<String> {
+        let mut saved = SavedPeers::default();
+        saved.follow_peers(&peers(before));
+        saved.drained_peers.insert("old".into());
+        let gone = saved.follow_peers(&peers(after));
+        assert_eq!(gone.is_empty(), !saved.drained_peers.is_empty());
+        saved.drained_peers.into_iter().collect()
+    }
+
+    #[test]
+    fn a_peer_without_a_name_stays_drained_at_its_new_endpoint() {
+        assert_eq!(drained_after(&[(1, "old"), (2, "b")], &[(1, "new"), (2, "c")]), ["new"]);
+        assert_eq!(drained_after(&[(1, "old"), (1, "b")], &[(1, "new"), (1, "b")]), ["new"]);
+        assert_eq!(drained_after(&[(1, "old"), (1, "b")], &[(1, "new"), (1, "c")]), ["c", "new"]);
+        assert_eq!(drained_after(&[(1, "old"), (1, "b")], &[(2, "new"), (1, "b")]), [""; 0]);
+    }
+
+    #[test]
+    fn a_peer_that_is_given_another_endpoint_is_not_called_where_it_was() {
+        let (mut saved, before) = (SavedPeers::default(), peers(&[(1, "old")]));
+        saved.follow_peers(&before);
+        let remote = "[2001:db8::1]:6328".parse().unwrap();
+        saved.paths.insert("old".into(), KnownPath { remote, local: None, spare: false });
+        saved.follow_peers(&before);
+        assert_eq!(saved.paths.len(), 1);
+        saved.follow_peers(&[PeerConfig { name: "old".into(), ..peers(&[(1, "new")]).remove(0) }]);
+        assert_eq!(saved.paths.len(), 0);
     }
 }
