@@ -10,6 +10,9 @@ use smallvec::SmallVec;
 /// neighbours, and still moves the connections of a dead node well within the 10 s of repair.
 pub(crate) const GRACE: Span = Span::secs(5);
 
+/// How long a silent connection is remembered if it is open TCP.
+pub(crate) const REMEMBER_OPEN: Span = Span::secs(24 * 3600);
+
 /// How a node stands with the address at present.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Standing {
@@ -29,6 +32,8 @@ pub(crate) struct Anycast {
     pub first: NodeId,
     /// The node of the connections that were idle then. It is the same, unless this node had only just started.
     pub former: NodeId,
+    /// Until this time they may be from before this run, and so unknown to it.
+    pub inherits_until: Time,
     /// This node has restarted, and awaits the address's nodes until this time.
     pub restarted_until: Time,
     /// Until then any flow may be an old one, as the last run did not list them all.
@@ -45,6 +50,7 @@ impl Anycast {
             since: now,
             first: former,
             former,
+            inherits_until: Time(0),
             restarted_until: Time(0),
             lacks_flows: false,
             keepers,
@@ -53,7 +59,12 @@ impl Anycast {
 
     /// After a restart, the nodes that had connections are awaited as if they had just been lost.
     pub fn restored(now: Time, chosen: NodeId, former: NodeId, others: impl Iterator<Item = NodeId>) -> Self {
-        let mut anycast = Self { former, restarted_until: now + GRACE, ..Self::new(now, chosen) };
+        let mut anycast = Self {
+            former,
+            inherits_until: Time::NEVER,
+            restarted_until: now + GRACE,
+            ..Self::new(now, chosen)
+        };
         anycast.keepers.extend(others.chain([former]).map(|node| (node, now + GRACE)));
         anycast.sort_keepers();
         anycast
@@ -64,7 +75,7 @@ impl Anycast {
     pub fn choose(&mut self, node: NodeId, is_starting: bool) {
         self.chosen = node;
         if is_starting && self.restarted_until == Time(0) {
-            self.former = node;
+            (self.former, self.inherits_until) = (node, Time::NEVER);
         }
     }
 

@@ -31,7 +31,7 @@ use self::entry::{Entry, Role, SETTLING};
 pub use self::guards::{Guards, Holding, Owner};
 pub use self::remembered::{AWAIT, Recollection};
 use self::remembered::{NEIGHBOURS_ANSWER, Recall};
-use crate::anycast::{Anycast, Standing};
+use crate::anycast::{Anycast, REMEMBER_OPEN, Standing};
 use crate::prefix_table::{PrefixTable, Service, Slot};
 use crate::{Filter, Refusal, is_default, longest_default};
 
@@ -538,6 +538,9 @@ impl Directory {
         let former = former.map(|node| entry.former.filter(|_| is_starting).unwrap_or(node));
         let new = || former.filter(|_| self.is_shared(address.into())).map(|node| Anycast::new(now, node));
         let Some(mut anycast) = known.or_else(new) else { return false };
+        if entry.former.is_some() {
+            anycast.inherits_until = self.first_heard + REMEMBER_OPEN;
+        }
         if let Some(node) = entry.chosen {
             anycast.choose(node, is_starting && entry.former.is_none());
         }

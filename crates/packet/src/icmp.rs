@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use crate::ip::{IpPacket, IpView, Transport, V4_HEADER, V6_HEADER, checksum};
+use crate::ip::{IpPacket, IpView, Transport, Turned, V4_HEADER, V6_HEADER, checksum};
 use crate::is_routable;
 
 const ICMP: u8 = 1;
@@ -78,22 +78,10 @@ pub(crate) fn is_icmp(packet: &IpPacket<'_>) -> bool {
     matches!(packet.transport().protocol, ICMP | ICMP_V6)
 }
 
-/// Turns the packet that an error quotes round, as far as its ports. That gives a packet of the same connection which
-/// goes the error's way.
-pub(crate) fn turn_quote<'a>(error: &IpPacket<'_>, out: &'a mut Vec<u8>) -> Option<IpPacket<'a>> {
+/// A packet that goes the error's way, and is of the connection that it quotes.
+pub(crate) fn turn_quote<'a>(error: &IpPacket<'_>, out: &'a mut Turned) -> Option<IpPacket<'a>> {
     let quote = error.transport().bytes.get(ICMP_HEADER..).filter(|_| is_error(error))?;
-    let (addresses, header) = if error.is_v4() {
-        (12..V4_HEADER, usize::from(quote.first()? & 0xf) * 4)
-    } else {
-        (8..V6_HEADER, V6_HEADER)
-    };
-    out.clear();
-    out.extend_from_slice(quote.get(..header + 4).filter(|_| header >= addresses.end)?);
-    out[addresses.clone()].rotate_left(addresses.len() / 2);
-    out[header..].rotate_left(2);
-    let (at, length) = if error.is_v4() { (2, header + 4) } else { (4, 4) };
-    out[at..at + 2].copy_from_slice(&(length as u16).to_be_bytes());
-    IpPacket::parse(out).ok()
+    IpView::starting(quote)?.turn(out)
 }
 
 /// Writes the answer to `dropped` over `out`, from one of `own`. Returns false if none may be sent.

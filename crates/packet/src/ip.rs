@@ -24,11 +24,12 @@ const DESTINATION_OPTIONS: u8 = 60;
 const SCTP: u8 = 132;
 const UDP_LITE: u8 = 136;
 
-/// Where a TCP header has its flags, and three of them.
+/// Where a TCP header has its flags, and four of them.
 pub(crate) const TCP_FLAGS: usize = 13;
 pub(crate) const FIN: u8 = 0x01;
 pub(crate) const SYN: u8 = 0x02;
 pub(crate) const RST: u8 = 0x04;
+pub(crate) const ACK: u8 = 0x10;
 
 /// An IP packet whose header is whole, and whose length is what the header says.
 pub type IpPacket<'a> = Ip<&'a mut [u8]>;
@@ -38,6 +39,15 @@ pub(crate) type IpView<'a> = Ip<&'a [u8]>;
 /// Bytes that begin with a whole IP header.
 #[derive(Clone, Copy, Debug)]
 pub struct Ip<B>(B);
+
+/// Room for a packet that is [turned](Ip::turn).
+pub(crate) struct Turned([u8; V6_HEADER + 4]);
+
+impl Default for Turned {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
 
 /// What people know a flow by. Each pair is the source's and the destination's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -167,6 +177,23 @@ impl<'a> IpView<'a> {
             _ => return None,
         };
         (header <= bytes.len()).then_some(Self(bytes))
+    }
+
+    /// The least packet of the same connection that goes the other way. It ends with its ports, and is no fragment.
+    pub(crate) fn turn(self, Turned(out): &mut Turned) -> Option<IpPacket<'_>> {
+        let Transport { protocol, bytes, .. } = self.into_transport();
+        let &[a, b, c, d] = bytes.first_chunk()?;
+        let (start, end): (&[u8], _) = if self.is_v4() {
+            (&[0x45, 0, 0, V4_HEADER as u8 + 4, 0, 0, 0, 0, 0, protocol, 0, 0], V4_HEADER)
+        } else {
+            (&[0x60, 0, 0, 0, 0, 4, protocol, 0], V6_HEADER)
+        };
+        let addresses = start.len()..end;
+        out[..start.len()].copy_from_slice(start);
+        out[addresses.clone()].copy_from_slice(&self.0[addresses.clone()]);
+        out[addresses.clone()].rotate_left(addresses.len() / 2);
+        out[end..end + 4].copy_from_slice(&[c, d, a, b]);
+        Some(Ip(&mut out[..end + 4]))
     }
 
     #[inline(always)]

@@ -9,7 +9,7 @@ use std::ops::Range;
 use foldhash::quality::FixedState;
 
 use crate::Malformed;
-use crate::ip::{FIN, IpPacket, TCP, TCP_FLAGS, UDP, V4_HEADER, V6_HEADER, checksum};
+use crate::ip::{ACK, FIN, IpPacket, TCP, TCP_FLAGS, UDP, V4_HEADER, V6_HEADER, checksum};
 
 /// The size of a `virtio_net_hdr`: flags, kind, then header size, segment size, checksum start and offset.
 pub const FRAME_HEADER: usize = 10;
@@ -20,7 +20,6 @@ const TCP_V6: u8 = 4;
 const UDP_SEGMENTS: u8 = 5;
 
 const PSH: u8 = 0x08;
-const ACK: u8 = 0x10;
 const CWR: u8 = 0x80;
 /// The most packets that are joined into one frame.
 const MOST_SEGMENTS: usize = 64;

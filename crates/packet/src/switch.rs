@@ -274,8 +274,10 @@ impl Switch {
                     return fate;
                 }
                 self.recorder.note_anycast(now, server.is_anycast, inner);
-                mss::clamp(inner, view.tcp_mtu);
-                output.deliver(inner);
+                if !self.recorder.withholds(now, ingress, inner) {
+                    mss::clamp(inner, view.tcp_mtu);
+                    output.deliver(inner);
+                }
                 Fate::Delivered
             }
             Err(fate) => fate,

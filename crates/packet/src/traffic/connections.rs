@@ -1,28 +1,37 @@
 //! Remembers the node of each connection to an anycast address, so that a change of the best node moves only new ones.
 //!
 //! A connection is any flow but ICMP's. One that was running before the address had a second node is not in the table.
-//! It is known by not being new, and goes to the node that the address had then.
+//! It is known by not being new, and goes to the node that the address had then. Nor is one that has come over
+//! from another gateway, which is likeliest at the best node. Either is a guess, so if its node does not know a TCP
+//! connection, the reset is withheld and a second node is tried.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64, AtomicUsize};
 
 use foldhash::fast::RandomState;
 use neap_core::{NodeId, Span, Time};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
+use super::FORGET_AFTER;
 use super::mirror::{Mirror, Place, Record};
-use crate::anycast::Anycast;
-use crate::ip::{FIN, RST, SYN};
-use crate::{IpPacket, PrefixTable};
+use crate::anycast::{Anycast, REMEMBER_OPEN};
+use crate::ip::{ACK, FIN, RST, SYN, UDP};
+use crate::{FiveTuple, IpPacket, PrefixTable};
 
 /// A drain asks about connections far more often than this.
 const WATCHED_FOR: Span = Span::secs(30);
-/// How long a silent connection is remembered if it is open TCP, and otherwise (as by a NAT: RFC 4787, 4.3).
-const REMEMBER_OPEN: Span = Span::secs(24 * 3600);
+/// How long a silent connection is remembered unless it is open TCP (as by a NAT: RFC 4787, 4.3).
 const REMEMBER_OTHER: Span = Span::secs(300);
+/// Each DNS query takes a random port, and one that finds its port remembered passes for the old flow. Beyond this many
+/// flows to that port, one query in a hundred would, so they are then remembered only for this long.
+const DNS_PORT: u16 = 53;
+const MANY_QUERIES: usize = 256;
+const REMEMBER_QUERY: Span = Span::secs(2);
+/// A node that does not know a connection says so within this time, even if some packets are lost.
+const GUESS_SHOWS_WITHIN: Span = Span::secs(10);
 /// Threads would fight over a connection's entry if each packet wrote its time there.
 const NOTE_EVERY: Span = Span::secs(1);
 /// A sweep keeps this part of the table free for the connections that start before the next.
@@ -30,20 +39,53 @@ const RESERVE: usize = 8;
 /// So many addresses' connections outlast a restart.
 const SAVED_ADDRESSES: usize = 1 << 14;
 
-/// The phases of a TCP connection, in order. Other protocols stay in the first.
+/// The phases of the client's direction of a TCP connection, in order. Other protocols stay in the first.
 const OPENING: u8 = 0;
 const OPEN: u8 = 1;
 const CLOSING: u8 = 2;
+
+/// What this node knows of having sent a flow to another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sent {
+    Lately,
+    Perhaps,
+    NotInThisRun,
+}
+
+/// The nodes at which a running TCP connection that was not in the table is sought.
+#[derive(Clone, Copy)]
+struct Guess {
+    first: NodeId,
+    second: NodeId,
+    until: Time,
+}
 
 struct Connection {
     address: IpAddr,
     node: AtomicU16,
     phase: AtomicU8,
+    /// The server has closed its direction, or either end has reset both.
+    is_server_done: AtomicBool,
+    is_query: AtomicBool,
+    guess: Option<Box<Guess>>,
     seen: AtomicU64,
     place: Place,
 }
 
 impl Connection {
+    fn new(record: &Record, place: Place, seen: Time) -> Self {
+        Self {
+            address: record.address,
+            node: record.node.0.into(),
+            phase: record.phase.into(),
+            is_server_done: false.into(),
+            is_query: false.into(),
+            guess: None,
+            seen: seen.0.into(),
+            place,
+        }
+    }
+
     fn node(&self) -> NodeId {
         NodeId(self.node.load(Relaxed))
     }
@@ -53,11 +95,17 @@ impl Connection {
     }
 
     fn record(&self, key: u64) -> Record {
-        Record { address: self.address, key, node: self.node(), phase: self.phase.load(Relaxed) }
+        let phase = if self.is_open() { OPEN } else { self.phase.load(Relaxed) };
+        Record { address: self.address, key, node: self.node(), phase }
     }
 
     fn is_open(&self) -> bool {
-        self.phase.load(Relaxed) == OPEN
+        self.phase.load(Relaxed) == OPEN || self.is_half_closed()
+    }
+
+    /// The client has finished, and the server has not been seen to. Its answers may take another gateway.
+    fn is_half_closed(&self) -> bool {
+        self.phase.load(Relaxed) == CLOSING && !self.is_server_done.load(Relaxed)
     }
 
     fn expiry(&self) -> Time {
@@ -127,7 +175,11 @@ impl SavedAnycast {
             });
         }
         for (address, it) in saved {
-            it.others.extend(lists.take(address));
+            // The mirror has all that was saved too, unless that run ended before it had taken them up.
+            let mirrored = lists.take(address);
+            if !mirrored.is_empty() {
+                it.others = mirrored;
+            }
             it.is_complete = true;
         }
     }
@@ -145,6 +197,10 @@ impl SavedAnycast {
         anycast.lacks_flows = !self.is_complete;
         anycast
     }
+}
+
+fn is_query(packet: &IpPacket<'_>) -> bool {
+    matches!(packet.five_tuple(), FiveTuple { protocol: UDP, ports: [_, DNS_PORT], .. })
 }
 
 pub struct Connections {
@@ -170,16 +226,17 @@ impl Connections {
         assert!(self.mirror.write.set(Box::new(write)).is_ok(), "there is a mirror already");
     }
 
-    /// The node of a packet's connection. `was_running` says whether its flow has lately been sent to a node.
+    /// The node of a packet's connection. `sent_to` says whether its flow has been sent to a node.
     pub(super) fn node_of(
         &self,
         now: Time,
         (key, packet): (u64, &IpPacket<'_>),
         (anycast, best): (&Anycast, NodeId),
-        was_running: impl FnOnce(NodeId) -> bool,
+        sent_to: impl Fn(NodeId) -> Sent,
     ) -> NodeId {
         let flags = packet.tcp_flags();
         let is_syn = flags.is_some_and(|flags| flags & SYN != 0);
+        let is_reset = flags.is_some_and(|flags| flags & RST != 0);
         let phase = match flags {
             Some(flags) if flags & (FIN | RST) != 0 => CLOSING,
             Some(_) if !is_syn => OPEN,
@@ -189,10 +246,13 @@ impl Connections {
         let entries = self.entries.pin();
         if let Some(known) = entries.get(&key).filter(|it| !is_syn && it.seen() >= anycast.since) {
             let node = or_best(known.node());
-            let is_news = node != known.node() || phase > known.phase.load(Relaxed);
+            let is_news =
+                node != known.node() || phase > known.phase.load(Relaxed) || is_reset && known.is_open();
             if is_news || now - known.seen() >= NOTE_EVERY {
                 known.node.store(node.0, Relaxed);
                 known.phase.fetch_max(phase, Relaxed);
+                known.is_server_done.fetch_or(is_reset, Relaxed);
+                known.is_query.store(is_query(packet), Relaxed);
                 known.seen.fetch_max(now.0, Relaxed);
             }
             if is_news {
@@ -205,22 +265,53 @@ impl Connections {
         if self.len.load(Relaxed) >= self.limit && !entries.contains_key(&key) {
             return stray;
         }
+        // The table of flows remembers a query for longer than this one does.
+        let is_new = is_syn || is_query(packet) && now - anycast.since >= FORGET_AFTER;
+        let is_running = !is_new && sent_to(anycast.first) == Sent::Lately;
         let node = match flags {
             _ if is_syn => best,
-            _ if was_running(anycast.first) => or_best(anycast.first),
-            Some(_) => stray,
+            _ if is_running => or_best(anycast.first),
+            Some(_) if now < anycast.inherits_until || sent_to(anycast.former) != Sent::NotInThisRun => stray,
             None if now < anycast.restarted_until && anycast.lacks_flows => or_best(anycast.first),
-            None => best,
+            _ => best,
         };
-        self.insert(key, packet.destination(), node, phase, now.max(anycast.since));
+        let is_guess = flags.is_some() && !is_syn && !is_running;
+        let mut others = [best, stray].into_iter().chain(anycast.keepers(now));
+        let second = is_guess.then(|| others.find(|&it| it != node)).flatten();
+        let record = Record { address: packet.destination(), key, node, phase };
+        let connection = Connection {
+            is_server_done: is_reset.into(),
+            is_query: is_query(packet).into(),
+            guess: second.map(|second| Guess { first: node, second, until: now + GUESS_SHOWS_WITHIN }.into()),
+            ..Connection::new(&record, self.mirror.take_place(), now.max(anycast.since))
+        };
+        self.mirror.set(connection.place, &connection.record(key));
+        self.insert(key, connection);
         node
     }
 
-    fn insert(&self, key: u64, address: IpAddr, node: NodeId, phase: u8, seen: Time) {
-        let place = self.mirror.take_place();
-        let connection =
-            Connection { address, node: node.0.into(), phase: phase.into(), seen: seen.0.into(), place };
-        self.mirror.set(place, &connection.record(key));
+    /// Takes a server's segment with FIN or RST. Says whether it only shows that a guess was wrong.
+    pub(super) fn hear_end(&self, now: Time, key: u64, from: NodeId, flags: u8) -> bool {
+        let entries = self.entries.pin();
+        let Some(known) = entries.get(&key) else { return false };
+        // A host that aborts a connection sets ACK too, and one that has none does not (RFC 9293, 3.10.7.1).
+        let is_unknown_there = flags & (RST | ACK) == RST;
+        let refuted =
+            known.guess.as_deref().filter(|it| is_unknown_there && from == it.first && now < it.until);
+        if from == known.node() {
+            match refuted {
+                Some(guess) => known.node.store(guess.second.0, Relaxed),
+                None => {
+                    known.is_server_done.store(true, Relaxed);
+                    known.phase.fetch_max(if flags & RST != 0 { CLOSING } else { OPENING }, Relaxed);
+                }
+            }
+            self.mirror.set(known.place, &known.record(key));
+        }
+        refuted.is_some()
+    }
+
+    fn insert(&self, key: u64, connection: Connection) {
         match self.entries.pin().insert(key, connection) {
             Some(replaced) => self.mirror.free(replaced.place),
             None => _ = self.len.fetch_add(1, Relaxed),
@@ -232,24 +323,44 @@ impl Connections {
         self.entries.pin().get(&key).map(Connection::node)
     }
 
-    /// Forgets the silent. In a crowded table the more numerous kind also loses its oldest, so that neither a flood
-    /// of queries nor a heap of abandoned TCP connections drives the other kind out.
+    /// Forgets the silent. A crowded table first loses the half-closed that have been silent for minutes, as most of
+    /// those have ended. Then the more numerous kind loses its oldest, so that neither a flood of queries nor a heap of
+    /// abandoned TCP connections drives the other kind out.
     pub(super) fn sweep(&self, now: Time) {
         let entries = self.entries.pin();
-        let forget = |key: &u64, expiry: Time| {
-            if let Ok(Some((_, gone))) = entries.remove_if(key, |_, it| it.expiry() <= expiry) {
+        let forget = |(seen, key): (Time, u64)| {
+            if let Ok(Some((_, gone))) = entries.remove_if(&key, |_, it| it.seen() <= seen) {
                 self.mirror.free(gone.place);
                 self.len.fetch_sub(1, Relaxed);
             }
         };
-        entries.iter().filter(|(_, it)| it.expiry() <= now).for_each(|(key, _)| forget(key, now));
+        let mut queries = Vec::new();
+        for (&key, it) in entries.iter() {
+            let seen = it.seen();
+            if it.expiry() <= now {
+                forget((seen, key));
+            } else if it.is_query.load(Relaxed) {
+                queries.push((seen, key));
+            }
+        }
+        if queries.len() > MANY_QUERIES {
+            queries.into_iter().filter(|&(seen, _)| now - seen >= REMEMBER_QUERY).for_each(forget);
+        }
         let excess = self.len.load(Relaxed).saturating_sub(self.limit - self.limit / RESERVE);
         if excess > 0 {
-            let mut kinds = [Vec::new(), Vec::new()];
-            entries.iter().for_each(|(&key, it)| kinds[usize::from(it.is_open())].push((it.expiry(), key)));
-            let mut crowd = kinds.into_iter().max_by_key(Vec::len).unwrap_or_default();
+            let [mut ended, mut other, mut open] = [const { Vec::new() }; 3];
+            for (&key, it) in entries.iter() {
+                let kind = match it.phase.load(Relaxed) {
+                    OPEN => &mut open,
+                    _ if now - it.seen() >= REMEMBER_OTHER => &mut ended,
+                    _ => &mut other,
+                };
+                kind.push((it.seen(), key));
+            }
+            let mut crowd = std::cmp::max_by_key(other, open, Vec::len);
+            ended.sort_unstable();
             crowd.sort_unstable();
-            crowd.iter().take(excess).for_each(|(expiry, key)| forget(key, *expiry));
+            ended.into_iter().chain(crowd).take(excess).for_each(forget);
         }
     }
 
@@ -306,11 +417,17 @@ impl Connections {
 
     /// Takes up the connections of the last run. The directory must be [given them](crate::Directory::restore) too.
     pub fn restore(&self, now: Time, saved: &BTreeMap<IpAddr, SavedAnycast>) {
+        let mut records = Vec::new();
         for (&address, anycast) in saved {
             for SavedConnections { node, open, other } in &anycast.others {
                 let keys = open.iter().map(|key| (key, OPEN)).chain(other.iter().map(|key| (key, OPENING)));
-                keys.for_each(|(&key, phase)| self.insert(key, address, NodeId(*node), phase, now));
+                records.extend(keys.map(|(&key, phase)| Record { address, key, node: NodeId(*node), phase }));
             }
+        }
+        // Packets wait meanwhile, so the table grows once and the mirror is written once.
+        self.entries.pin().reserve(records.len());
+        for (record, place) in records.iter().zip(self.mirror.append(&records)) {
+            self.insert(record.key, Connection::new(record, place, now));
         }
     }
 }

@@ -63,6 +63,14 @@ impl Mirror {
         free.pop().unwrap_or_else(|| Place(std::mem::replace(count, *count + 1)))
     }
 
+    /// Gives each record a new place, and writes them all at once.
+    pub fn append(&self, records: &[Record]) -> impl Iterator<Item = Place> + use<> {
+        let count = &mut self.places.lock().expect("no holder panics").1;
+        let first = std::mem::replace(count, *count + records.len() as u32);
+        self.put(Place(first), Vec::from_iter(records.iter().map(Record::encode)).as_flattened());
+        (first..*count).map(Place)
+    }
+
     pub fn set(&self, place: Place, record: &Record) {
         self.put(place, &record.encode());
     }
@@ -72,7 +80,7 @@ impl Mirror {
         self.places.lock().expect("no holder panics").0.push(place);
     }
 
-    fn put(&self, Place(index): Place, bytes: &[u8; SIZE]) {
+    fn put(&self, Place(index): Place, bytes: &[u8]) {
         if let Some(write) = self.write.get() {
             write(u64::from(index) * SIZE as u64, bytes);
         }

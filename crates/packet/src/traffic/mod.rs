@@ -4,6 +4,7 @@
 //! Each thread writes through a [`Recorder`] of its own. Only a key's first packet allocates, and no packet waits for
 //! a reader. `journal/flow-table.md` has the measurements behind this.
 
+mod carried;
 mod connections;
 mod ends;
 mod mirror;
@@ -21,6 +22,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::{Detours, Ended, Flow, FlowId, LinkId, NodeId, PathId, Priority, Rate, Sender, Span, Time};
 use parking_lot::Mutex;
 
+use self::carried::Carried;
+use self::connections::Sent;
 pub use self::connections::{Connections, SavedAnycast};
 use self::quotas::Quotas;
 pub use self::table::FORGET_AFTER;
@@ -29,6 +32,7 @@ use crate::anycast::Anycast;
 use crate::blocks::{Blocks, Tally};
 use crate::class::Classifier;
 use crate::fragments::Fragments;
+use crate::ip::{FIN, RST, Turned};
 use crate::streams::{Counter, Ends};
 use crate::tenant::{Checker, Tenancy, Tenants};
 use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, Sessions, icmp};
@@ -64,6 +68,7 @@ pub struct Traffic {
     /// Where first fragments leave their flows, and their anycast connections.
     fragments: Fragments,
     connection_fragments: Fragments,
+    carried: Carried,
     quotas: Quotas,
     ends: Ends,
     busy: Mutex<BTreeSet<NodeId>>,
@@ -129,6 +134,7 @@ impl Traffic {
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
             connection_fragments: Fragments::new(),
+            carried: Carried::new(),
             quotas: Quotas::new(),
             ends: Ends::default(),
             busy: Mutex::default(),
@@ -147,9 +153,14 @@ impl Traffic {
         self.ends.arrived.sweep(now);
         self.blocks.arrived.sweep(now);
         self.flows.watch_flood(now, Self::SWEEP_EVERY);
-        self.flows.sweep(now, |_| {});
-        self.senders.sweep(now, |(_, _, dest, _)| _ = dests.insert(dest));
+        self.flows.sweep(now, |key, _| self.carried.add(key));
+        self.senders.sweep(now, |(_, _, dest, _), is_silent| dests.extend((!is_silent).then_some(dest)));
         *self.busy.lock() = dests;
+    }
+
+    /// An anycast connection goes by the outer headers, which are all that an ICMP error is sure to quote.
+    fn connection_key(&self, packet: &IpPacket<'_>) -> u64 {
+        packet.hash_with(flow_of(&self.connection_fragments, &Dissection::outermost(packet)).0.into())
     }
 
     /// Whether, at the last sweep, any traffic had been sent or relayed to `dest` within [`FORGET_AFTER`].
@@ -311,18 +322,29 @@ impl Recorder {
         best: NodeId,
         packet: &IpPacket<'_>,
     ) -> NodeId {
-        let Traffic { connections, flows, fragments, connection_fragments, .. } = &*self.traffic;
-        // A connection goes by the outer headers, which are all that an ICMP error is sure to quote.
-        let key = |packet: &IpPacket<'_>| {
-            packet.hash_with(flow_of(connection_fragments, &Dissection::outermost(packet)).0.into())
-        };
+        let Traffic { connections, flows, fragments, carried, .. } = &*self.traffic;
+        let key = |packet: &IpPacket<'_>| self.traffic.connection_key(packet);
         if icmp::is_icmp(packet) {
             // An error goes to the node whose packet it is about, or that node would never learn a path's MTU.
-            let node = icmp::turn_quote(packet, &mut Vec::new()).and_then(|it| connections.peek(key(&it)));
+            let node =
+                icmp::turn_quote(packet, &mut Turned::default()).and_then(|it| connections.peek(key(&it)));
             return node.filter(|&node| anycast.keeps(now, node)).unwrap_or(best);
         }
-        let was_running = |node| flows.contains((node, flow_of(fragments, &Dissection::of(packet))));
-        connections.node_of(now, (key(packet), packet), (anycast, best), was_running)
+        let sent_to = |node| match (node, flow_of(fragments, &Dissection::of(packet))) {
+            flow if flows.contains(flow) => Sent::Lately,
+            flow if carried.may_have(flow) => Sent::Perhaps,
+            _ => Sent::NotInThisRun,
+        };
+        connections.node_of(now, (key(packet), packet), (anycast, best), sent_to)
+    }
+
+    /// Notes a packet for the host that may end an anycast connection. Says whether it is a reset by a node that was
+    /// only a guess, which the host must not get.
+    #[inline]
+    pub(crate) fn withholds(&self, now: Time, from: NodeId, packet: &IpPacket<'_>) -> bool {
+        let Some(flags) = packet.tcp_flags().filter(|flags| flags & (FIN | RST) != 0) else { return false };
+        let key = packet.view().turn(&mut Turned::default()).map(|it| self.traffic.connection_key(&it));
+        key.is_some_and(|key| self.traffic.connections.hear_end(now, key, from, flags))
     }
 
     /// Notes a delivered packet, if it is for one of this node's own anycast addresses.

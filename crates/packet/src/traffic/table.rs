@@ -220,8 +220,8 @@ impl<K: Key, L: Copy> RateTable<K, L> {
         }
     }
 
-    /// Moves all windows on, forgets the silent and evicts the light. Gives `visit` each key that was not silent.
-    pub fn sweep(&self, now: Time, mut visit: impl FnMut(K)) {
+    /// Moves all windows on, forgets the silent and evicts the light. Gives `visit` each key, and whether it is silent.
+    pub fn sweep(&self, now: Time, mut visit: impl FnMut(K, bool)) {
         let (entries, crowded) = (self.entries.pin(), self.len() > self.limit);
         let remove = |key: &K, is_due: &dyn Fn(&Entry<L>) -> bool| {
             if let Ok(Some(_)) = entries.remove_if(key, |_, entry| is_due(entry)) {
@@ -238,11 +238,11 @@ impl<K: Key, L: Copy> RateTable<K, L> {
         };
         let (mut reader, mut evictable) = (self.reader.lock(), Vec::new());
         for (key, entry) in entries.iter() {
+            visit(*key, is_silent(entry));
             if is_silent(entry) {
                 remove(key, &is_silent);
                 continue;
             }
-            visit(*key);
             let rate = entry.meter.rate(now, &mut reader).unwrap_or(0.0);
             if crowded && may_go(key, entry) {
                 evictable.push((rate, *key));

@@ -1,12 +1,18 @@
 //! Which node the ingress sends a packet for an anycast address to. It is node 1 of the ring.
 
+mod guesses;
+mod lifetimes;
+
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 
-use neap_core::{Metric, NodeId, Record, Roles, Span, Time};
-use neap_packet::{DataPacket, Directory, RESTARTING, Recollection, SavedAnycast, Switch, Traffic, View};
+use neap_core::{LinkId, Metric, NodeId, Record, Roles, Span, Time};
+use neap_packet::{
+    DataPacket, Directory, Fate, RESTARTING, Recollection, SavedAnycast, Switch, Traffic, View,
+};
 
+use crate::datagram;
 use crate::mesh::{RING, Seen};
 use crate::sources::packet;
 
@@ -14,6 +20,7 @@ const ADDRESSES: [[&str; 2]; 2] = [["10.0.0.1", "10.53.0.1"], ["fd00::1", "fd53:
 const FIN: u8 = 0x11;
 const SYN: u8 = 0x02;
 const ACK: u8 = 0x10;
+const RST: u8 = 0x04;
 
 struct Ingress {
     now: Time,
@@ -31,7 +38,11 @@ struct Ingress {
 impl Ingress {
     /// These nodes have the addresses. A lower id is much nearer.
     fn new(nodes: &[u16]) -> Self {
-        let (directory, traffic) = (Directory::new(NodeId(1)), Arc::new(Traffic::with_limit(64)));
+        Self::with_limit(64, nodes)
+    }
+
+    fn with_limit(flows: usize, nodes: &[u16]) -> Self {
+        let (directory, traffic) = (Directory::new(NodeId(1)), Arc::new(Traffic::with_limit(flows)));
         let switch = Switch::new(traffic.clone());
         let mirror = Arc::<Mutex<Vec<u8>>>::default();
         let file = mirror.clone();
@@ -101,6 +112,25 @@ impl Ingress {
     fn tcp(&mut self, port: u16, flags: u8) -> u16 {
         let header = [&port.to_be_bytes()[..], &[0, 80], &[0; 8], &[0x50, flags], &[0; 6]].concat();
         self.both(|from, to| packet(from, to, 6, &header))
+    }
+
+    /// A node sends a segment to this port of the host. Says whether the host gets it.
+    fn answer(&mut self, node: u16, port: u16, flags: u8) -> bool {
+        let own = ADDRESSES.map(|[host, _]| host.parse::<IpAddr>().unwrap().into());
+        self.directory.set_prefixes(NodeId(1), Some(own.into()));
+        self.wait(0);
+        let header = [&[0, 80][..], &port.to_be_bytes(), &[0; 8], &[0x50, flags], &[0; 6]].concat();
+        let [v4, v6] = ADDRESSES.map(|[host, server]| {
+            let view = View { prefixes: self.directory.table(), ..RING.view(1) };
+            let (tag, inner) =
+                (view.table.port(LinkId(0)).unwrap().inbound.0, packet(server, host, 6, &header));
+            let (mut datagram, mut seen) = (datagram(tag, 1, &[node as u8], &inner), Seen::default());
+            let packet = Switch::admit(view, LinkId(0), &mut datagram).unwrap();
+            assert_eq!(self.switch.transit(self.now, view, packet, &mut seen), Fate::Delivered);
+            !seen.0.is_empty()
+        });
+        assert_eq!(v4, v6);
+        v4
     }
 
     fn udp(&mut self, port: u16) -> u16 {
@@ -206,6 +236,20 @@ fn an_error_goes_to_the_node_of_its_connection_and_a_ping_to_the_best() {
         }
     };
     assert_eq!([icmp([3, 2], 1), icmp([3, 2], 9), icmp([8, 128], 1)].map(|it| ingress.both(it)), [2, 3, 3]);
+}
+
+#[test]
+fn an_error_about_an_ipv6_packet_with_extension_headers_goes_to_the_node_of_its_connection() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    ingress.announce(2, true);
+    let (first_fragment, options) = ([17, 0, 0, 1, 9, 9, 9, 9], [44, 0, 1, 4, 0, 0, 0, 0]);
+    for (next, extensions) in [(44, first_fragment.into()), (60, [options, first_fragment].concat())] {
+        let quote =
+            packet("fd53::1", "fd00::1", next, &[&extensions[..], &[0, 53, 0, 1, 9, 0, 0, 0]].concat());
+        let too_big = packet("fd00::77", "fd53::1", 58, &[&[2, 0, 0, 0, 0, 0, 5, 0], &quote[..]].concat());
+        assert_eq!(ingress.send(too_big), 2);
+    }
 }
 
 #[test]

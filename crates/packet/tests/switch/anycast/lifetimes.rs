@@ -1,0 +1,95 @@
+//! For how long each kind of connection is remembered.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use neap_core::Time;
+use neap_packet::{SavedAnycast, Traffic};
+
+use super::{ACK, FIN, Ingress, RST};
+use crate::sources::packet;
+
+#[test]
+fn a_connection_is_remembered_as_open_until_both_ends_have_closed_it() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.wait(60);
+    ingress.announce(2, true);
+    (1..=6).for_each(|port| assert_eq!(ingress.open(port), [3, 3]));
+    ingress.announce(2, false);
+    [2, 3].into_iter().for_each(|port| assert!(ingress.answer(3, port, FIN)));
+    [1, 3, 4, 5].into_iter().for_each(|port| _ = ingress.tcp(port, FIN));
+    assert!(ingress.answer(3, 4, FIN) && ingress.answer(3, 5, RST));
+    ingress.tcp(6, RST);
+
+    let mut saved = ingress.traffic.connections.save(ingress.directory.table(), true);
+    let stopped = Ingress::restored(&saved);
+    SavedAnycast::complete(&mut saved, &ingress.mirror.lock().unwrap(), |_| None);
+    for mut ingress in [ingress, stopped, Ingress::restored(&saved)] {
+        [2, 3].into_iter().for_each(|node| ingress.announce(node, false));
+        ingress.wait(3600);
+        assert_eq!([1, 2, 3, 4, 5, 6].map(|port| ingress.tcp(port, ACK)), [3, 3, 2, 2, 2, 2]);
+    }
+}
+
+#[test]
+fn connections_whose_servers_close_by_another_gateway_drive_out_no_open_one() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.wait(60);
+    ingress.announce(2, true);
+    ingress.open(1);
+    ingress.announce(2, false);
+    for port in 100..2000 {
+        ingress.tcp(port, ACK);
+        ingress.tcp(port, FIN);
+        ingress.wait(if port < 1000 { 1 } else { 10 });
+        assert_eq!(ingress.udp(1), 3);
+    }
+    assert_eq!(ingress.tcp(1, ACK), 3);
+}
+
+#[test]
+fn a_busy_resolver_that_uses_its_ports_again_leaves_a_drained_node_while_sessions_stay() {
+    let mut ingress = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
+    ingress.wait(60);
+    let session = |from: &str, to: &str| packet(from, to, 17, &[0, 1, 1, 187, 0, 8, 0, 0]);
+    assert_eq!(ingress.both(session), 2);
+    assert!((1..2000).all(|port| ingress.udp(port) == 2));
+    ingress.announce(2, true);
+    for _ in 0..3 {
+        ingress.wait(1);
+        assert_eq!(ingress.udp(1), 2, "a steady stream stays, whatever its port");
+    }
+    assert!((2..2000).all(|port| ingress.udp(port) == 3));
+    assert_eq!(ingress.both(session), 2);
+}
+
+#[test]
+fn a_new_daemon_takes_up_each_connection_once_and_mirrors_all_in_one_write() {
+    let mut old = Ingress::new(&[2, 3]);
+    (0..50).for_each(|port| _ = old.udp(port));
+    let mut saved = old.traffic.connections.save(old.directory.table(), true);
+    SavedAnycast::complete(&mut saved, &old.mirror.lock().unwrap(), |_| None);
+    let (new, counts) = (Traffic::default(), Arc::<[AtomicUsize; 2]>::default());
+    let counted = counts.clone();
+    new.connections.mirror_to(move |_, bytes| {
+        counted[0].fetch_add(1, Relaxed);
+        counted[1].fetch_add(bytes.len(), Relaxed);
+    });
+    new.connections.restore(Time(0), &saved);
+    assert_eq!(counts.each_ref().map(|it| it.load(Relaxed)), [1, old.mirror.lock().unwrap().len()]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: queries that reuse a port pass for the old flow")]
+fn queries_to_another_port_than_dns_leave_a_drained_node() {
+    let mut ingress = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
+    for node in [2, 3] {
+        ingress.wait(60);
+        for [high, low] in (1..2000).map(u16::to_be_bytes) {
+            let found = ingress.both(|from, to| packet(from, to, 17, &[high, low, 0, 123, 0, 8, 0, 0]));
+            assert!(found == node, "known issue: queries that reuse a port pass for the old flow");
+        }
+        ingress.announce(2, true);
+    }
+}
