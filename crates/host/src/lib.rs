@@ -7,7 +7,7 @@
 //! | layer | modules |
 //! |---|---|
 //! | the order of writes | `reconciler` |
-//! | what the kernel is given | `routes`, `fence`, `backing`, `seal`, `hairpin`, `steering`, `rules`, `exit`, `bypass`, `outer`, `device`, `neighbours` |
+//! | what the kernel is given | `routes`, `fence`, `backing`, `seal`, `screen`, `hairpin`, `steering`, `rules`, `exit`, `bypass`, `outer`, `device`, `neighbours` |
 //! | what the host has of its own | `interfaces`, `remotes`, `mirror`, `on_link`, `subnets`, `ways`, `surroundings`, `overlaps` |
 //! | talking to the kernel | `netlink`, `route_message`, `nftables`, `settings`, `lookup`, `egress` |
 
@@ -36,6 +36,7 @@ mod remotes;
 mod route_message;
 mod routes;
 mod rules;
+mod screen;
 mod seal;
 mod settings;
 mod steering;

@@ -5,7 +5,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use ipnet::IpNet;
 use netlink_packet_core::{
-    Emitable, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REPLACE,
+    Emitable, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_EXCL, NLM_F_REPLACE,
     NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage, NetlinkPayload, NlasIterator,
 };
 use netlink_packet_route::address::{
@@ -67,6 +67,11 @@ impl Netlink {
         self.change_with(NLM_F_APPEND, [Message::NewRoute(route)]).map(drop)
     }
 
+    /// Makes something, unless another thing is in its way.
+    pub fn create(&mut self, request: Message) -> io::Result<()> {
+        self.change_with(NLM_F_EXCL, [request])?.pop().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
     /// `rivals` is the flag that says what becomes of things that are in the way of new ones.
     fn change_with(
         &mut self,
@@ -76,8 +81,14 @@ impl Netlink {
         let mut requests = requests.into_iter().zip(0..).peekable();
         let (mut bytes, mut last) = (Vec::new(), None);
         while let Some((request, position)) = requests.next() {
-            let creates =
-                matches!(request, Message::NewRoute(_) | Message::NewAddress(_) | Message::NewLink(_));
+            let creates = matches!(
+                request,
+                Message::NewRoute(_)
+                    | Message::NewAddress(_)
+                    | Message::NewLink(_)
+                    | Message::NewQdisc(_)
+                    | Message::NewFilter(_)
+            );
             // Failures are always answered, so one acknowledgement, of the last request, ends the batch.
             let ack = if requests.peek().is_none() { NLM_F_ACK } else { 0 };
             encode(request, ack | if creates { NLM_F_CREATE | rivals } else { 0 }, position, &mut bytes)?;

@@ -8,8 +8,11 @@ use socket2::{Domain, SockRef, Socket, Type};
 use crate::exit_seal::client;
 use crate::exit_table::{ANY, OUTSIDE};
 use crate::exits::SERVERS;
-use crate::naming::{NO_PROXY_ARP, name_uplink};
+use crate::naming::name_uplink;
 use crate::{World, together};
+
+/// The provider has the Internet's addresses itself, and otherwise uses them in ARP on every link.
+const NO_PROXY_ARP: &str = "sysctl -qw net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.arp_announce=2";
 
 fn bind(world: &World, node: usize, address: &str, port: u16) -> UdpSocket {
     let address = SocketAddr::new(address.parse().unwrap(), port);

@@ -73,14 +73,39 @@ fn nor_does_one_with_a_table_of_the_operators() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: both defences can be down at once")]
 fn nor_does_one_together_with_a_flush_of_the_firewall() {
+    let _together = together();
+    let world = client("");
+    let _ssh = world.serve(1, 22, "exec socat TCP6-LISTEN:22,fork SYSTEM:'echo welcome'");
+    let guest = crate::seal::guest(&world, 1);
+    world.neap(1, "reload");
+    world.pause(1);
+    world.run(1, &format!("{FLUSH_RULES}; nft flush ruleset"));
+    world.firewall(2, "prerouting", "iifname to1 udp dport 9 counter");
+    for (server, neighbour) in SERVERS.into_iter().zip(["30.0.1.2", "2b00:1::2"]) {
+        crate::seal::send_from(&guest, server);
+        world.run(1, &format!("! ping -c1 -W0.2 {server} && ping -c1 -w9 {neighbour}"));
+        for kind in [Type::DGRAM, Type::STREAM] {
+            assert_eq!([server, neighbour].map(|it| world.connects(kind, None, it)), ["refused", "default"]);
+        }
+        let peer = SocketAddr::new(server.parse().unwrap(), 6328);
+        assert_eq!(world.sends(Type::DGRAM, 0, peer, |it| it.set_mark(78).unwrap()), "default");
+    }
+    assert_eq!(world.counted(2), [0]);
+    for call in ["30.0.1.9:22,bind=20.0.0.2", "[2b00:1::9]:22,bind=[2a00::1]"] {
+        assert_eq!(world.run(2, &format!("socat -u TCP:{call},connect-timeout=20 -")), "welcome\n");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the screen takes such a call for an answer")]
+fn nor_does_that_let_out_a_call_from_a_servers_port() {
     let _together = together();
     let world = client("");
     world.pause(1);
     world.run(1, &format!("{FLUSH_RULES}; nft flush ruleset"));
-    let way = world.connects(Type::DGRAM, None, SERVERS[0]);
-    assert_ne!(way, "default", "known issue: both defences can be down at once");
+    let way = world.connects(Type::DGRAM, Some((ANY[0], 5000)), SERVERS[0]);
+    assert_ne!(way, "default", "known issue: the screen takes such a call for an answer");
 }
 
 /// Deletes IPv4's rules 25 times under traffic, and gives the packets that have left in the clear.

@@ -412,7 +412,6 @@ fn the_nodes_own_ipv6_address_is_refused_while_the_device_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: both defences can be down at once")]
 fn a_host_without_an_exit_leaks_nothing_when_its_routes_and_its_firewall_are_flushed() {
     let _together = together();
     let world = star(["", "", BRANCH]);
@@ -423,7 +422,7 @@ fn a_host_without_an_exit_leaks_nothing_when_its_routes_and_its_firewall_are_flu
     world.run(1, "ip route flush proto 78");
     assert_eq!(wire.carries(&world, 1, &[HOST]), [false]);
     world.run(1, "nft flush ruleset");
-    assert_eq!(wire.carries(&world, 1, &[HOST]), [false], "known issue: both defences can be down at once");
+    assert_eq!(wire.carries(&world, 1, &[HOST]), [false]);
 }
 
 #[test]

@@ -9,9 +9,6 @@ use crate::exit_table::ANY;
 use crate::exits::SERVERS;
 use crate::{World, together};
 
-/// The provider has the Internet's addresses itself, and otherwise answers for them on every link.
-pub const NO_PROXY_ARP: &str = "sysctl -qw net.ipv4.conf.all.arp_ignore=1 net.ipv4.conf.all.arp_announce=2";
-
 pub fn name_uplink(socket: &Socket) {
     socket.bind_device(Some(b"to2")).unwrap();
 }
@@ -65,7 +62,6 @@ fn naming_the_uplink_leads_no_call_past_the_exit() {
         world.crash(1);
         world.way_once_dead(1, "fd00:9::3");
         assert_eq!(leaks(&world, &["0", "5000"], but), 0, "with no daemon: {rules}");
-        world.run(2, NO_PROXY_ARP);
         world.run(1, "nft flush ruleset");
         assert_eq!(leaks(&world, &["0"], but), 0, "without nftables: {rules}");
     }

@@ -29,19 +29,19 @@ fn a_purge_leaves_nothing_or_says_that_it_lacks_iproute2() {
     world.run(1, "nft 'table ip t { chain c { type filter hook output priority 0; ct state new; }; }'");
     let left = |world: &World, traces: &[&'static str]| {
         let listing = "for v in -4 -6; do ip $v route show table all; ip $v rule; done; ip address
-            nft list tables; sysctl net.ipv4.conf";
+            nft list tables; tc qdisc; sysctl net.ipv4.conf";
         let host = world.run(1, listing);
         traces.iter().copied().filter(|it| host.contains(it)).collect::<Vec<_>>()
     };
     let settings = world.run(1, "sysctl net.ipv4.conf.to2.rp_filter");
     // Beside a rule for a mark, the daemon changes another setting.
     for (rule, setting) in [("lookup 5", "src_valid_mark = 78"), ("fwmark 1 lookup 5", "rp_filter = 7")] {
-        let traces = ["neap0", "neap-sink", "proto 78", "table inet neap_daemon", setting];
+        let traces = ["neap0", "neap-sink", "proto 78", "clsact", "table inet neap_daemon", setting];
         world.run(1, &format!("ip rule add {rule}"));
         world.until("the daemon has made everything", || left(&world, &traces) == traces);
         world.crash(1);
         assert!(postrm(&world, &["sed", "grep"], "purge").contains("iproute2 is gone"));
-        assert_eq!(postrm(&world, &["sed", "grep", "ip", "nft"], "purge"), "");
+        assert_eq!(postrm(&world, &["sed", "grep", "ip", "nft", "tc"], "purge"), "");
         assert_eq!(left(&world, &traces), [""; 0]);
         assert_eq!(world.run(1, "sysctl net.ipv4.conf.to2.rp_filter"), settings);
         world.start(1);

@@ -122,7 +122,7 @@ impl World {
     pub fn forget_as_at_a_boot(&self, node: usize) {
         self.run(
             node,
-            "ip link delete group 6327; nft delete table inet neap_daemon
+            "ip link delete group 6327; nft delete table inet neap_daemon; for it in uplink to2; do tc qdisc delete dev $it clsact; done
             for v in -4 -6; do ip $v route flush proto 78 table all; ip $v rule flush protocol 78; done",
         );
     }
@@ -161,7 +161,7 @@ fn a_flush_or_a_saved_firewall_leaves_the_host_sealed_as_it_is_now() {
     world.crash(1);
     world.way_once_dead(1, NODE_2[0]);
     assert!(is_as_now(&world), "with no daemon");
-    world.run(1, "nft flush ruleset");
+    world.run(1, "nft flush ruleset && tc qdisc delete dev uplink clsact");
     assert_eq!(wire.carries(&world, 1, &NODE_2), [true; 2], "the rule does not pass the guard routes");
     world.guard(1);
     assert!(is_as_now(&world), "after `neap guard`");

@@ -22,6 +22,8 @@ use super::table::{Counts, NAME, Names, Table};
 /// A transaction must fit the socket's buffer. This is enough for some 400,000 ranges.
 const SEND_BUFFER: usize = 32 << 20;
 
+const GET_FLOWTABLE: u16 = (libc::NFNL_SUBSYS_NFTABLES as u16) << 8 | 23;
+
 pub struct Firewall {
     requests: Socket,
     notices: Socket,
@@ -132,6 +134,14 @@ impl Firewall {
             self.has_nat = Some(found);
         }
         Ok(self.has_nat == Some(true))
+    }
+
+    /// The library has no request for flowtables, so this is the one for chains with another type.
+    pub fn has_flowtable(&mut self) -> bool {
+        let chains = Request::GetChain(ChainMessage { attributes: Vec::new() });
+        let (mut request, mut found) = (encode_for(NetfilterProtoFamily::Unspec, chains, NLM_F_DUMP), false);
+        netfilter_core::NetlinkBuffer::new(&mut request).set_message_type(GET_FLOWTABLE);
+        self.ask(request, |_| found = true).is_ok() && found
     }
 
     pub(super) fn counts(&mut self) -> io::Result<Counts> {

@@ -66,6 +66,11 @@ impl Writer {
             || ["ip", "ip6"].into_iter().any(has_legacy_nat)
     }
 
+    /// Whether some of the packets that the host forwards may skip its firewall.
+    pub fn host_offloads(&mut self) -> bool {
+        self.firewall.as_mut().is_some_and(Firewall::has_flowtable)
+    }
+
     /// The packets that these chains have counted.
     pub fn packets(&mut self, chains: &[&str]) -> Option<u64> {
         let counts = self.firewall.as_mut()?.counts().ok()?;

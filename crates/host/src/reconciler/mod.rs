@@ -317,6 +317,7 @@ impl Reconciler {
             self.stale.fence = true;
             self.steering.invalidate();
             self.seal.doubt_routes();
+            self.seal.screen.invalidate();
             self.device.doubt_network_routes(now);
             self.neighbours.route(&mut self.requests, &self.peers.far_ends, true)?;
         }
@@ -552,6 +553,10 @@ impl Reconciler {
                 &self.steering.wildcards,
                 "beside the exit, a UDP server that is bound to no address answers no caller from outside",
             ),
+            (
+                &self.seal.screen.table,
+                "overlay traffic may leak if both the firewall and the routes are flushed",
+            ),
         ];
         self.nftables.write(now, &parts);
         // A kernel that cannot track connections must still get the exit's seal.
@@ -559,6 +564,8 @@ impl Reconciler {
             return self.write_nftables(now, true);
         }
         self.faults.unsealed = [0, 3, 4].into_iter().find_map(|it| self.nftables.fault(it)).map(Into::into);
+        let is_stamped = self.nftables.fault(6).is_none() && !self.nftables.host_offloads();
+        self.seal.screen.mend(&mut self.requests, is_stamped);
         self.steering.adjust_filters(&mut self.requests, self.nftables.fault(1).is_none());
         Ok(())
     }

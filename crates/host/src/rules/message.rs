@@ -50,6 +50,8 @@ impl Marks {
     pub const ROUTE_PROBE: Self = Self::ours(MARK + 4);
     /// A call from a port that a server might have. It is routed again, and this time not as an answer: see [`super::named`].
     pub const CALL: Self = Self::ours(MARK + 5);
+    /// A packet that the seal has passed, and that had no mark at all: see [`crate::screen`].
+    pub const PASSED: Self = Self::ours(MARK + 6);
     /// [`Self::TUNNELS`] and [`Self::OUTSIDE`], which differ only in their last bit.
     pub const DIRECT: Self = Self { value: MARK, mask: Self::MASK - 1 };
 

@@ -36,6 +36,7 @@ pub use self::gate::REALM;
 pub use self::intent::Intent;
 pub use self::message::Marks;
 use self::message::{Found, GATED, PRIORITY, Rule, dump, write};
+pub use self::named::VXLAN_PORTS;
 pub use self::selectors::Selector;
 pub use self::sources::cover;
 use super::backoff::Backoff;

@@ -17,10 +17,10 @@ use super::message::{ANY_PORT, GATED, Marks, Rule};
 
 /// What is added to a rule's priority in the second copy.
 const SHIFT: u32 = 2_000_000;
-/// The protocols and the UDP ports of the kernel's tunnels that can be tied to an interface. The ports are VXLAN's.
+/// The protocols and the UDP ports of the kernel's tunnels that can be tied to an interface.
 const TUNNEL_PROTOCOLS: [i32; 4] =
     [libc::IPPROTO_IPIP, libc::IPPROTO_IPV6, libc::IPPROTO_GRE, libc::IPPROTO_ESP];
-const TUNNEL_PORTS: [u16; 2] = [4789, 8472];
+pub const VXLAN_PORTS: [u16; 2] = [4789, 8472];
 
 #[derive(Default)]
 pub struct Named {
@@ -47,7 +47,7 @@ impl Named {
 
     /// The rules that lead to the second copy. They stand first behind the gate.
     pub fn fork(&self, family: AddressFamily) -> Vec<Rule> {
-        let vxlan = TUNNEL_PORTS.map(|port| Rule {
+        let vxlan = VXLAN_PORTS.map(|port| Rule {
             protocol: Some(IpProtocol::Udp),
             destination_ports: Some((port, port)),
             more: vec![RuleAttribute::UidRange(RuleUidRange::new(0, 0))],

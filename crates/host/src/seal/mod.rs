@@ -32,9 +32,10 @@ use super::interfaces::Interfaces;
 use super::mirror::Route;
 use super::netlink::Netlink;
 use super::nftables::Table;
-use super::prefix::outwards;
+use super::prefix::{outwards, without};
 use super::routes::{Routes, Standing};
 use crate::memory::{Memory, OwnWays, Way};
+use crate::screen::{self, Screen};
 
 /// The chains that count what the seal drops.
 pub const STOPS: [&str; 3] = [table::STOP, exit::STOP, inbound::STOP];
@@ -53,6 +54,7 @@ pub struct Seal {
     pub exit_table: Table,
     /// So is this, which is for what comes out of the overlay.
     pub inbound_table: Table,
+    pub screen: Screen,
     translates: bool,
     is_current: bool,
     next_review: Time,
@@ -203,7 +205,17 @@ impl Seal {
         self.inbound_table = inbound.table();
         let routes = self.host_routes.routes().take_while(|_| !self.exit.destinations.is_empty());
         let routes = routes.filter_map(|it| Some((it.table, it.prefix, interfaces.name(it.interface?)?)));
-        self.exit_table = self.exit.table(&config.device, &Vec::from_iter(routes), &self.ways);
+        let routes = Vec::from_iter(routes);
+        self.exit_table = self.exit.table(&config.device, &routes, &self.ways);
+        let is_for_all = |to: &IpNet| self.exit.in_use.iter().any(|it| it.contains(to));
+        self.screen.plan(screen::Needs {
+            sealed: without(&overlay.sealed, &overlay.via_default),
+            exit: self.exit.destinations.iter().copied().filter(is_for_all).collect(),
+            own: config.addresses.iter().map(|it| it.addr().into()).chain(overlay.announced).collect(),
+            ways: &self.ways,
+            past_exit: routes.iter().filter(|it| !is_default(it.1)).map(|it| (it.1, it.2)).collect(),
+            interfaces,
+        });
         spent = spent + (sys::thread_time() - began);
         self.is_current = true;
         (self.next_review, self.next_busy_review) =

@@ -28,6 +28,7 @@ use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use self::filters::Filter;
 use self::marks::Marking;
+pub use self::services::server_ports;
 pub use self::sink::NAME as SINK;
 use self::sink::{Places, Sink};
 use super::exit::Exit;

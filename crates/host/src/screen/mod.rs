@@ -1,0 +1,141 @@
+//! The screen: a third defence, for the time in which another program has flushed both the firewall and the routes or rules.
+//!
+//! It is a `tc` filter on each uplink, which none of those flushes touch. It does not repeat [the seal](crate::seal).
+//! nftables stamps what the seal has passed with a mark, and the filter passes all marked packets. So the filter decides
+//! only while the nftables table is gone, by the coarser rule in [`program`].
+
+mod program;
+mod tc;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ipnet::IpNet;
+
+use self::program::{Lists, Program};
+use crate::interfaces::Interfaces;
+use crate::memory::OwnWays;
+use crate::netlink::Netlink;
+use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
+use crate::prefix::{outwards, without};
+use crate::rules::Marks;
+
+/// A filter tries its prefixes in turn, so it has at most this many destinations of each kind, and half as many sources.
+const MAX_PREFIXES: usize = 128;
+
+/// The filters, by the interface's index and the IP version.
+type Filters = BTreeMap<(u32, Version), Program>;
+
+/// What the screen is made from.
+pub struct Needs<'a> {
+    /// The destinations that are sealed for all traffic, and those for which all traffic must take an exit.
+    pub sealed: Vec<IpNet>,
+    pub exit: Vec<IpNet>,
+    /// The node's addresses, and the networks behind it.
+    pub own: Vec<IpNet>,
+    pub ways: &'a OwnWays,
+    /// The host's routes that lead past the exit, each with its interface.
+    pub past_exit: Vec<(IpNet, &'a str)>,
+    pub interfaces: &'a Interfaces,
+}
+
+#[derive(Default)]
+pub struct Screen {
+    /// The part of the nftables table that stamps packets.
+    pub table: Table,
+    wanted: Filters,
+    /// `None` if the kernel may have any.
+    present: Option<Filters>,
+    has_failed: bool,
+}
+
+/// At most so many prefixes of each IP version, which hold as much of these as they can and nothing else.
+fn widest(prefixes: impl IntoIterator<Item = IpNet>, count: usize) -> Vec<IpNet> {
+    let mut all = IpNet::aggregate(&Vec::from_iter(prefixes));
+    all.sort_by_key(IpNet::prefix_len);
+    Version::BOTH.into_iter().flat_map(|version| of_version(&all, version).into_iter().take(count)).collect()
+}
+
+fn of_version(prefixes: &[IpNet], version: Version) -> Vec<IpNet> {
+    prefixes.iter().copied().filter(|it| Version::of(it.addr()) == version).collect()
+}
+
+impl Screen {
+    pub fn plan(&mut self, needs: Needs) {
+        let Needs { ways, interfaces, .. } = needs;
+        (self.wanted, self.table) = Default::default();
+        if ways.uplinks.is_empty() {
+            return;
+        }
+        let (sealed, exit) = (widest(needs.sealed, MAX_PREFIXES), widest(needs.exit, MAX_PREFIXES));
+        let named = interfaces.indices().filter_map(|index| Some((index, interfaces.name(index)?)));
+        for (index, name) in named.filter(|it| ways.uplinks.contains(it.1) && !ways.exempt.contains(it.1)) {
+            let lans = BTreeSet::from_iter(interfaces.addresses(index).iter().map(IpNet::trunc));
+            // At a boot, the program that sets the interface up may want the qdisc's place for itself.
+            if lans.is_empty() && !interfaces.is_running(index) {
+                continue;
+            }
+            let own_ways = ways.routes.iter().filter(|it| it.interface == name).map(|it| it.network);
+            let open = BTreeSet::from_iter(own_ways.chain(lans.clone()));
+            let closed = sealed.iter().copied().filter(|&it| !outwards(it).any(|it| open.contains(&it)));
+            let closed = widest(without(&closed.collect(), &open), MAX_PREFIXES);
+            // The frames of a container on a macvlan meet this filter too, and no firewall of the host's.
+            let networks = interfaces.indices().flat_map(|it| interfaces.addresses(it)).map(|it| it.trunc());
+            let behind =
+                networks.chain(needs.own.clone()).filter(|&it| !outwards(it).any(|it| lans.contains(&it)));
+            let sources =
+                interfaces.local_addresses().map(IpNet::from).chain(without(&behind.collect(), &lans));
+            let sources = widest(sources, MAX_PREFIXES / 2);
+            let past_exit = needs.past_exit.iter().filter(|it| it.1 == name).map(|it| it.0);
+            let past_exit = IpNet::aggregate(&past_exit.chain(lans).collect());
+            for version in Version::BOTH {
+                let [sources, closed, past_exit, exit] =
+                    [&sources, &closed, &past_exit, &exit].map(|it| of_version(it, version));
+                self.wanted.extend(
+                    Lists { sources, closed, past_exit, exit }
+                        .program(version)
+                        .map(|it| ((index, version), it)),
+                );
+            }
+        }
+        if !self.wanted.is_empty() {
+            self.table = stamping(&[sealed, exit].concat(), &ways.uplinks);
+        }
+    }
+
+    /// Says that another program may have changed the filters, of which the daemon hears nothing.
+    pub fn invalidate(&mut self) {
+        self.present = None;
+    }
+
+    /// Call it once [`Self::table`] is written. The filters are removed unless all that the host routes `is_stamped`.
+    pub fn mend(&mut self, netlink: &mut Netlink, is_stamped: bool) {
+        let wanted = if is_stamped { &self.wanted } else { &Filters::new() };
+        if self.present.as_ref() == Some(wanted) {
+            return;
+        }
+        let outcome = tc::write(netlink, wanted);
+        if let (false, Err(error)) = (std::mem::replace(&mut self.has_failed, outcome.is_err()), outcome) {
+            tracing::warn!(
+                "overlay traffic may leak if both the firewall and the routes are flushed: cannot put a tc filter on an uplink: {error}"
+            );
+        }
+        self.present = Some(wanted.clone());
+    }
+}
+
+fn stamping(destinations: &[IpNet], uplinks: &BTreeSet<String>) -> Table {
+    let (mut sets, mut rules) =
+        (vec![Set::interfaces("screened", uplinks.iter().map(String::as_str))], Vec::new());
+    for version in Version::BOTH {
+        let name = version.pick("screened4", "screened6");
+        sets.push(Set::prefixes(name, version, destinations.iter().copied()));
+        let unmarked =
+            Rule::new().is(Field::Mark, 0_u32).within(&[Field::OifName], "screened").version(version);
+        rules.push(unmarked.within(&[Field::Daddr(version)], name).set_bits(
+            Field::Mark,
+            Marks::MASK,
+            Marks::PASSED.value,
+        ));
+    }
+    Table { chains: vec![Chain::base("stamp", Hook::Postrouting, i32::MAX - 1, rules)], sets }
+}
