@@ -1,18 +1,50 @@
 //! Puts the last run's guards back after a boot, before the network is up and the daemon runs.
 
+use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
 use neap_config::{Config, Whereabouts};
 use neap_host::{Occasion, Reconciler};
+use parking_lot::Mutex;
+use tracing::Level;
 
 use super::inheritance::inheritance;
 use crate::policy_file;
 use crate::state::Store;
 
 /// Refuses the overlay's traffic until a daemon runs.
+///
+/// A daemon logs an error and goes on if it cannot read its state, or the kernel refuses a guard. This does all that it
+/// can too, and then fails with those errors.
 pub fn guard(file: &Path) -> anyhow::Result<()> {
-    put_back(file, Occasion::Boot)
+    let errors = Errors::default();
+    let log = tracing_subscriber::fmt()
+        .with_max_level(Level::ERROR)
+        .without_time()
+        .with_level(false)
+        .with_target(false);
+    let log = log.with_writer(std::sync::Mutex::new(errors.clone())).finish();
+    let outcome = tracing::subscriber::with_default(log, || put_back(file, Occasion::Boot));
+    let logged = String::from_utf8_lossy(&errors.0.lock()).into_owned();
+    let failure = outcome.err().map(|it| format!("{it:#}"));
+    let all = Vec::from_iter(logged.lines().chain(failure.as_deref()));
+    anyhow::ensure!(all.is_empty(), "{}", all.join("\n"));
+    Ok(())
+}
+
+#[derive(Clone, Default)]
+struct Errors(Arc<Mutex<Vec<u8>>>);
+
+impl io::Write for Errors {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.lock().write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Fits the guards from the boot to the host as it is now, for a daemon that cannot start.

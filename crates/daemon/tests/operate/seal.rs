@@ -192,6 +192,20 @@ fn neap_guard_seals_a_host_whose_daemon_is_frozen_or_has_only_just_gone() {
 }
 
 #[test]
+fn neap_guard_fails_with_a_damaged_state_and_seals_what_the_configuration_names() {
+    let _together = together();
+    let mut world = gateways(2, "");
+    let wire = Wire::tap(&world, 1);
+    world.until("it is saved", || world.read(1, "state/state.json").contains(NODE_2[0]));
+    world.crash(1);
+    world.forget_as_at_a_boot(1);
+    std::fs::write(world.path(1, "state/state.json"), &world.read(1, "state/state.json")[..100]).unwrap();
+    let said = world.try_neap(1, &format!("guard --config {:?}", world.path(1, "toml"))).unwrap_err();
+    assert!(said.contains("state.json cannot be read"), "{said}");
+    assert_eq!(wire.carries(&world, 1, &["10.9.0.1", INTERNET[0]]), [false, true]);
+}
+
+#[test]
 fn the_seal_and_a_saved_copy_of_it_hold_whatever_the_date() {
     let _together = together();
     let mut world = gateways(2, "");
