@@ -10,7 +10,7 @@ mod rule;
 mod set;
 mod table;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod writer;
 
 pub use self::firewall::inherited_sets;

@@ -10,7 +10,7 @@ use super::table::NAME;
 use super::*;
 
 /// Runs the calling test again in a new namespace. Returns true only in that second run.
-fn is_isolated() -> bool {
+pub fn is_isolated() -> bool {
     if std::env::var_os("NEAP_TEST_ISOLATED").is_some() {
         return true;
     }
@@ -26,7 +26,7 @@ fn is_isolated() -> bool {
     false
 }
 
-fn sh(script: &str) -> String {
+pub fn sh(script: &str) -> String {
     let output =
         Command::new("sh").args(["-c", &format!("PATH=$PATH:/usr/sbin:/sbin; {script}")]).output().unwrap();
     assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));

@@ -70,6 +70,33 @@ pub struct Replacement {
     wanted: Vec<Rule>,
 }
 
+impl Replacement {
+    /// A gate that is right is left alone. A new one would hide that another program has deleted it meanwhile.
+    fn new(family: AddressFamily, mut ours: Vec<Rule>, mut wanted: Vec<Rule>, found: &[Found]) -> Self {
+        let gates =
+            |rules: &[Rule]| Vec::from_iter(rules.iter().filter(|it| is_gate(it)).map(|it| it.priority));
+        let place = gates(&wanted);
+        let at_gate = found.iter().filter(|it| place == [it.rule.priority]);
+        let mut behind = at_gate.skip_while(|it| !it.ours);
+        if gates(&ours) == place
+            && behind.next().is_some_and(|it| is_gate(&it.rule))
+            && behind.all(|it| it.ours)
+        {
+            [&mut ours, &mut wanted].into_iter().for_each(|rules| rules.retain(|it| !is_gate(it)));
+        }
+        Self { family, ours, wanted }
+    }
+
+    pub fn moves_gate_of(&self, route: IpNet) -> bool {
+        let has_gate = |rules: &[Rule]| rules.iter().any(is_gate);
+        self.family == crate::netlink::family(route) && has_gate(&self.ours) && has_gate(&self.wanted)
+    }
+}
+
+fn is_gate(rule: &Rule) -> bool {
+    rule.jump == Some(GATED)
+}
+
 #[derive(Default)]
 pub struct Rules {
     families: [Family; 2],
@@ -157,7 +184,7 @@ impl Rules {
                 self.next_mend = self.backoff.repair_at(now);
             }
             if !are_in_place(&wanted, found) {
-                changes.push(Replacement { family, ours, wanted });
+                changes.push(Replacement::new(family, ours, wanted, found));
             }
         }
         Ok(changes)
@@ -176,7 +203,6 @@ impl Rules {
             // no rule may stand behind one that only adds a condition to it.
             let failure =
                 netlink.change_all(wanted.iter().map(|rule| Message::NewRule(write(family, rule))))?;
-            let is_gate = |rule: &Rule| rule.jump == Some(GATED);
             for run in ours.chunk_by(|a, b| is_gate(a) == is_gate(b)).rev() {
                 let missing =
                     netlink.change_all(run.iter().rev().map(|rule| Message::DelRule(write(family, rule))))?;

@@ -244,3 +244,21 @@ fn a_cover_is_short_and_holds_every_prefix() {
     assert!(cover.len() <= 64 && many.iter().all(|it| cover.iter().any(|around| around.contains(it))));
     assert!(cover.iter().all(|it| it.prefix_len() >= 32), "{cover:?}");
 }
+
+#[test]
+fn a_rewrite_does_not_hide_that_the_gate_was_deleted_just_before_it() {
+    if !crate::nftables::tests::is_isolated() {
+        return;
+    }
+    let config = Config::parse("neap.toml".as_ref(), "name = 'a'\nid = 1\naddresses = ['10.9.0.1']").unwrap();
+    let (netlink, mut rules) = (&mut Netlink::open(0).unwrap(), Rules::default());
+    rules.intent = Host::new(0, MAIN_TABLE, Vec::new()).intent;
+    for (meanwhile, is_whole) in [("true", true), ("true", true), ("ip rule delete goto 2140000000", false)] {
+        rules.intent.exit.addresses.push([30, 0, 2, rules.intent.exit.addresses.len() as u8].into());
+        let changes = rules.plan(Time(0), netlink, &config, std::iter::empty()).unwrap();
+        crate::nftables::tests::sh(meanwhile);
+        rules.apply(netlink, changes).unwrap();
+        assert_eq!(lead_to_exit(netlink, Version::V4, false).unwrap(), is_whole);
+        assert_eq!(rules.plan(Time(0), netlink, &config, std::iter::empty()).unwrap().is_empty(), is_whole);
+    }
+}

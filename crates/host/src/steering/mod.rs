@@ -87,6 +87,8 @@ pub struct Steering {
     /// The default routes whose rules or sink have been found missing, and until when no proof counts for them.
     gaps: BTreeSet<IpNet>,
     gaps_end: Time,
+    /// The default routes whose gate is about to move. No proof counts until the old gate is known to have stood so long.
+    moving: BTreeSet<IpNet>,
     /// The destinations of the [`strays`].
     pub doubted: BTreeSet<IpAddr>,
     /// `None` if an earlier run may have adjusted any interface.
@@ -133,7 +135,7 @@ impl Steering {
             selectors: self.rules.selectors().cloned().collect(),
             inside: config.addresses.iter().map(IpNet::addr).chain(exit.announced.iter().copied()).collect(),
             answer: has_table.then(marks::answer),
-            doubted: self.doubted.iter().map(|&it| it.into()).chain(self.gaps.iter().copied()).collect(),
+            doubted: self.doubted.iter().map(|&it| it.into()).chain(&self.gaps | &self.moving).collect(),
         }
     }
 
@@ -278,6 +280,14 @@ impl Steering {
         if !changes.is_empty() && self.find_gaps(netlink, config)? {
             return Ok(false);
         }
+        let moving = BTreeSet::from_iter(
+            self.exit().routes().filter(|&route| changes.iter().any(|it| it.moves_gate_of(route))),
+        );
+        if !moving.is_subset(&self.moving) {
+            self.moving.extend(moving);
+            return Ok(false);
+        }
+        self.moving.clear();
         if !self.rules.apply(netlink, changes)? {
             self.gaps.extend(self.mended.iter().flatten());
             self.gaps_end = Time::NEVER;
