@@ -347,6 +347,22 @@ fn a_socket_on_a_second_port_reaches_its_lan_and_no_router_that_answers_for_the_
 }
 
 #[test]
+fn neap_why_says_that_the_network_of_an_own_address_is_refused_even_where_it_is_protected() {
+    let _together = together();
+    let world = gateways(2, "");
+    let config = world.read(1, "toml").replace("'10.9.0.1'", "'10.9.0.1/16'");
+    world.reload(1, &format!("protect = ['10.9.2.0/24', '10.8.2.0/24']\n{config}")).unwrap();
+    for (address, way, answer) in [
+        ("10.9.2.7", false, "is refused"),
+        ("10.9.3.7", false, "is refused"),
+        ("10.8.2.7", true, "own routes apply"),
+    ] {
+        let said = world.try_neap(1, &format!("why {address}")).unwrap_or_else(|it| it);
+        assert!(said.contains(answer) && (world.way(1, address) == "default") == way, "{said}");
+    }
+}
+
+#[test]
 fn a_table_that_no_rule_has_looked_in_seals_nothing_of_other_nodes() {
     let _together = together();
     let world = gateways(2, "table = 78");

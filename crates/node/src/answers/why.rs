@@ -188,7 +188,7 @@ impl View<'_> {
             },
         };
         let is_guarded = self.prefixes.directory().table().awaits(address)
-            || self.host.guards.iter().any(|guard| guard.contains(&address));
+            || self.host.guards.iter().chain(&self.cx.config.addresses).any(|guard| guard.contains(&address));
         match is_guarded && !self.prefixes.filter().is_attached(address) {
             true => format!("{cause}; its traffic is refused, so that it takes no default route"),
             false => format!("{cause}, so the host's own routes apply"),
