@@ -35,6 +35,8 @@ pub struct Memory {
     /// All that this node announces or lists as lost, and what has lately left that on the operator's word.
     pub own: BTreeSet<IpNet>,
     pub withdrawn: Vec<IpNet>,
+    /// A digest of the id of the machine on which this state was first kept.
+    pub machine: Option<u64>,
 }
 
 /// Interfaces are known by their names here, as their indices change at a boot.

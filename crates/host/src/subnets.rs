@@ -94,6 +94,12 @@ impl Scope {
     }
 }
 
+/// The id itself is confidential, so its halves are folded together.
+fn machine() -> Option<u64> {
+    let id = u128::from_str_radix(std::fs::read_to_string("/etc/machine-id").ok()?.trim(), 16).ok()?;
+    Some((id >> 64 ^ id) as u64)
+}
+
 fn is_main_default(route: &Route) -> bool {
     route.table == MAIN_TABLE && is_default(route.prefix)
 }
@@ -111,6 +117,8 @@ pub struct Subnets {
     token: Option<u64>,
     /// It takes the place of that if the state is not kept.
     run_token: Option<u64>,
+    /// See [`Memory::machine`].
+    machine: Option<u64>,
     /// The parts of suspended networks for which the kernel still uses a route that has no carrier.
     pub stranded: BTreeSet<IpNet>,
     /// The parts of the announced networks that the host has a way to.
@@ -132,7 +140,11 @@ pub struct Subnets {
 
 impl Subnets {
     pub fn recall(now: Time, memory: &Memory, token: Option<u64>) -> Self {
+        // A copy of the state on another machine gives another token, so that it withdraws nothing of the original's.
+        let machine = machine();
+        let token = token.map(|it| it ^ memory.machine.zip(machine).map_or(0, |(first, this)| first ^ this));
         Self {
+            machine: memory.machine.or(machine),
             ways: Ways::recall(memory),
             unmarked_exits: memory.unmarked_exits.clone(),
             listing: Listing::recall(now, memory),
@@ -146,6 +158,7 @@ impl Subnets {
     pub fn remember(&self, memory: &mut Memory) {
         self.ways.remember(memory);
         memory.unmarked_exits.clone_from(&self.unmarked_exits);
+        memory.machine = self.machine;
         self.listing.remember(memory);
         self.withdrawals.remember(memory);
     }

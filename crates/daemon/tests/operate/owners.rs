@@ -154,3 +154,36 @@ fn a_network_stays_in_use_when_the_name_of_a_peer_that_was_never_heard_leads_int
     world.until("the name is looked up", || world.read(1, "log").contains("in another node's network"));
     world.until("the network is in use", || world.is_served_by(1, "node2"));
 }
+
+/// Whether the gateway's LAN stays refused once a copy of its disk, without that network, has run on a machine with this id.
+fn is_guarded_beside_a_clone(machine: &str) -> bool {
+    let _together = together();
+    let mut world = gateways(2, LAN);
+    let id = world.path(2, "etc");
+    fs::create_dir(&id).unwrap();
+    fs::write(world.path(2, "prelude"), format!("mount --bind {id:?} /etc")).unwrap();
+    world.crash(2);
+    let _ = fs::remove_dir_all(world.path(2, "state"));
+    fs::write(id.join("machine-id"), "a1").unwrap();
+    world.start(2);
+    world.converge();
+    world.until("the gateway serves the LAN", || world.is_served_by(1, "node2"));
+    world.until("it is saved", || world.read(2, "state/state.json").contains("10.60.1.0"));
+    fs::write(id.join("machine-id"), machine).unwrap();
+    edit(&world, 2, LAN, "announce_via_default = ['10.70.0.0/24']");
+    world.crash_and_start(2);
+    world.until("the clone is heard", || world.routes_to(1, "10.70.0.0/24"));
+    world.neap(1, "reload");
+    world.way(1, LAN_HOSTS[0]) != "default"
+}
+
+#[test]
+fn a_copy_of_a_gateways_disk_on_another_machine_lifts_none_of_its_guards() {
+    assert!(is_guarded_beside_a_clone("b2"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a whole copy is the owner")]
+fn nor_does_one_that_has_the_machines_id_too() {
+    assert!(is_guarded_beside_a_clone("a1"), "known issue: a whole copy is the owner");
+}
