@@ -30,6 +30,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let inbox = Arc::new(Inbox::default());
     let to_close = Arc::new(OnceLock::new());
     crate::stop::on_signal(inbox.clone(), to_close.clone())?;
+    // A core dump would hold the keys.
+    nix::sys::prctl::set_dumpable(false)?;
     let own = Config::load(file)?;
     // A daemon that has lost a thread must not go on looking alive to its neighbours.
     let report = panic::take_hook();

@@ -104,3 +104,21 @@ fn a_daemon_whose_goodbyes_are_slow_to_leave_records_no_route_as_lost() {
     let (_, after) = changes.split_once(" closed\n").unwrap();
     assert!(!after.contains("route"), "{changes}");
 }
+
+#[test]
+fn a_daemon_that_aborts_leaves_no_core_dump() {
+    use std::os::unix::process::ExitStatusExt;
+    let _together = crate::together();
+    let world = World::new(1, &[]);
+    let config = world.path(1, "toml");
+    let script = format!(
+        "ulimit -c $(ulimit -Hc); cd {:?}; exec {} run --config {config:?}",
+        config.parent().unwrap(),
+        crate::NEAP
+    );
+    let mut daemon = world.spawn(1, &script);
+    world.until("it runs", || world.status(1).is_some());
+    world.run(1, &format!("kill -ABRT {}", daemon.0.id()));
+    let end = daemon.0.wait().unwrap();
+    assert_eq!((end.signal(), end.core_dumped()), (Some(libc::SIGABRT), false));
+}
