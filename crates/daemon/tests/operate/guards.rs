@@ -1030,7 +1030,6 @@ fn boot(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the boot's guards know nothing of the LAN")]
 fn the_guards_from_a_boot_leave_the_host_all_of_its_lan() {
     let _together = together();
     let mut world = star(["", "announce_via_default = ['10.8.0.128/25']", ""]);
@@ -1042,10 +1041,11 @@ fn the_guards_from_a_boot_leave_the_host_all_of_its_lan() {
     world.run(1, "ip address delete 10.8.0.1/24 dev uplink");
     world.forget_as_at_a_boot(1);
     world.guard(1);
+    assert_eq!(Wire::tap(&world, 1).carries(&world, 1, &["10.8.0.200"]), [false], "before the LAN has come");
     world.run(1, "ip address add 10.8.0.1/24 dev uplink");
     let [outside, inside] = ways(&world);
     assert_eq!(outside, "default");
-    assert_eq!(inside, "default", "known issue: the boot's guards know nothing of the LAN");
+    assert_eq!(inside, "default");
 }
 
 #[test]
