@@ -196,7 +196,8 @@ fn the_main_table_stays_first_while_the_rules_are_rewritten() {
         !world.read(1, "rules").is_empty()
     });
     let mut rules: Vec<_> = list().lines().map(|it| it.trim().to_owned()).collect();
-    let before = rules.len();
+    // The gate stays where it is.
+    let before = rules.iter().filter(|it| !it.contains("goto 2140000000")).count();
     world.run(1, "ip address add 10.54.0.1 dev lo");
     world.until("they are rewritten", || world.read(1, "rules").matches("Deleted 32765").count() >= before);
     for notice in world.read(1, "rules").lines().map(str::trim).filter(|it| it.contains("32765:")) {
