@@ -11,6 +11,9 @@ A detour with flows for which the vector is dark is a *refuge*. When it gets wor
 
 One search would have been simpler. But it would prefer a drained relay to a sound path that shares a tunnel with the dark one, and so keep a drain from finishing.
 
-**Cost.** A drained relay keeps carrying such flows until the dark path passes a test, and for at least a minute after it was found.
+The drain's check said that the traffic would fit, since the dark path's tunnels look sound. It now asks each source of that traffic which tunnels it suspects, and plans without them (`a_drain_is_refused_if_the_other_way_is_dark`).
+A source that runs 0.4.0 does not say.
+
+**Cost.** A check sends one more errand to each source. A drained relay keeps carrying such flows until the dark path passes a test, and for at least a minute after it was found.
 
 **Tests.** `a_drain_puts_no_flow_back_on_a_dark_path`, `a_dark_path_is_left_for_a_drained_one` and `a_very_lossy_path_beats_a_dark_one_whichever_fault_came_first` each lost every packet before.

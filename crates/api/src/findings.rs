@@ -186,7 +186,7 @@ impl Findings {
                 elastic: group.elastic,
             }));
         }
-        FleetMap { seen_from: self.name(self.me), nodes, tunnels, flows }
+        FleetMap { seen_from: self.name(self.me), nodes, tunnels, flows, ..FleetMap::default() }
     }
 }
 

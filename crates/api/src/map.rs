@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::control::errand::Suspect;
 use crate::text::Plain;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -17,6 +18,9 @@ pub struct FleetMap {
     /// Only if they were asked for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub flows: Vec<Flows>,
+    /// Each comes with the id of the node that suspects it. Only a drain's check asks for these.
+    #[serde(skip)]
+    pub suspects: BTreeSet<(u16, Suspect)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -34,7 +34,7 @@ fn fleet(nodes: &[(&str, &str)], tunnels: impl IntoIterator<Item = (u16, u16, Tu
         seen_from: name(1),
         nodes: nodes.iter().zip(1..).map(node).collect(),
         tunnels: tunnels.into_iter().map(tunnel).collect(),
-        flows: Vec::new(),
+        ..FleetMap::default()
     }
 }
 

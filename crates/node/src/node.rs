@@ -576,6 +576,7 @@ impl Node {
             Errand::Underlay => Answer::Underlay(self.view().underlay()),
             Errand::Wrapped => self.view().wrapped(now).map_or_else(Answer::refused, Answer::Wrapped),
             Errand::Known => Answer::Known(self.view().known_ids()),
+            Errand::Suspects => Answer::Suspects(self.view().suspects()),
             Errand::Turn { drain, seconds } => {
                 Answer::Turn(self.errands.take_turn(now, drain, Span::secs(seconds.into())))
             }

@@ -34,6 +34,8 @@ pub enum Errand {
     Replies,
     /// Answered with the ids of the nodes that the node remembers, reachable or not.
     Known,
+    /// Answered with [`Suspect`]s, but refused by 0.4.0.
+    Suspects,
     /// Answered with a [`PolicyStatus`](super::policy::PolicyStatus) or `null`, but refused by 0.3.0.
     Policy,
     /// Answered with an [`Underlay`], but refused by 0.3.0.
@@ -51,6 +53,15 @@ pub struct Wrapped {
     pub vni: u32,
     /// The outer source and destination.
     pub addresses: [IpAddr; 2],
+}
+
+/// A tunnel that the node keeps some of its flows to one destination off, because it lies on a path that was dark.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Suspect {
+    pub to: u16,
+    /// The node that sends into the tunnel, and its number for it.
+    pub sender: u16,
+    pub link: u16,
 }
 
 /// Where a node's host is outside the overlay.

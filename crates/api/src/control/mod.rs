@@ -408,6 +408,7 @@ pub enum Answer {
     Heirs(Vec<errand::Heir>),
     Replies(Vec<errand::Replies>),
     Known(Vec<u16>),
+    Suspects(Vec<errand::Suspect>),
     Underlay(errand::Underlay),
     Wrapped(Vec<errand::Wrapped>),
     Turn(String),

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
+use neap_api::control::errand::Suspect;
 use neap_api::map::{FleetMap, NodeState, Tunnel};
 
 use super::export::LEAST_BULK_MBIT;
@@ -255,6 +256,12 @@ pub fn would_return(
     })
 }
 
+/// Whether traffic between the two nodes keeps off the tunnel, because it lies on a path that was dark for them.
+fn is_suspect(map: &FleetMap, [from, to]: [u16; 2], tunnel: usize) -> bool {
+    let Tunnel { from_id: sender, link, .. } = map.tunnels[tunnel];
+    link.is_some_and(|link| map.suspects.contains(&(from, Suspect { to, sender, link })))
+}
+
 fn delay_ms(tunnel: &Tunnel) -> f64 {
     tunnel.out_ms.or(tunnel.delay_ms).unwrap_or(0.0)
 }
@@ -295,7 +302,7 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
     let open = Open::new(map, drain);
     let mut stranded = BTreeMap::new();
     for Lot { ends: ends @ [from, to], mut mbit, each_mbit } in lots {
-        let is_open = |tunnel: usize| open.has(&map.tunnels, tunnel, from);
+        let is_open = |tunnel: usize| open.has(&map.tunnels, tunnel, from) && !is_suspect(map, ends, tunnel);
         while mbit > NOTHING_MBIT {
             let least = each_mbit.min(mbit);
             let fits =

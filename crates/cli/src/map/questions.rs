@@ -1,9 +1,9 @@
 //! What a command asks of the whole fleet: censuses, and measurements of tunnels.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use neap_api::control::errand::{Errand, Measured};
+use neap_api::control::errand::{Errand, Measured, Suspect};
 use neap_api::control::{self, Daemon, Error, Request};
 use neap_api::map::{FleetMap, Tunnel};
 use neap_api::text::Plain;
@@ -29,6 +29,19 @@ pub(super) fn key(tunnel: &Tunnel) -> Key {
 
 pub fn census(daemon: &dyn Daemon, flows: bool) -> Result<FleetMap, Error> {
     control::ask(daemon, &Request::Map { local: false, flows }, CENSUS_TIMEOUT)
+}
+
+/// What each of these nodes suspects of being dark. One that does not say is taken to suspect nothing.
+pub(super) fn suspects(daemon: &dyn Daemon, nodes: impl Iterator<Item = u16>) -> BTreeSet<(u16, Suspect)> {
+    let ask = |&node: &u16| {
+        let suspects: Vec<Suspect> =
+            control::ask_node(daemon, Some(node), Errand::Suspects).unwrap_or_default();
+        suspects.into_iter().map(move |it| (node, it))
+    };
+    control::for_each(daemon, &Vec::from_iter(BTreeSet::from_iter(nodes)), ask)
+        .into_iter()
+        .flatten()
+        .collect()
 }
 
 /// Has each tunnel measured up to its rate. A node does one at a time.

@@ -9,7 +9,7 @@ use neap_api::map::{FleetMap, NodeState, Tunnel};
 
 use super::fit::{Demand, Drain, Fit, Shortage};
 use super::later::Later;
-use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, measure, name};
+use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, measure, name, suspects};
 use super::rehearsals::Rehearsals;
 use super::shared::{Handover, Shared, handover};
 use super::watch::Watch;
@@ -114,7 +114,7 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
     // The capacity that has just been found, where that is exact.
     let mut found = BTreeMap::<Key, f64>::new();
     let (mut last_load, mut handed_over, mut may_remeasure) = (0.0, None, MOST_REMEASURED);
-    let (mut later, mut rehearsals) = (None, Rehearsals::default());
+    let (mut later, mut suspected, mut rehearsals) = (None, None, Rehearsals::default());
     for round in 1.. {
         let mut map = census(daemon, true)?;
         for it in map.tunnels.iter_mut().filter(|it| it.uplink.is_none()) {
@@ -155,6 +155,8 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
             none if demands.is_empty() && shared.is_empty() => none.insert(Later::default()),
             none => none.insert(Later::ask(daemon, &map, (me, &status.prefixes), &drain, &demands)?),
         };
+        let sources = demands.iter().map(|it| it.becomes[0]);
+        map.suspects.clone_from(suspected.get_or_insert_with(|| suspects(daemon, sources)));
         let fit = later.fit(&map, &drain, &demands, is_settled);
         let short = fit.shortages.iter().map(|it| (&map.tunnels[it.tunnel], it.needed_mbit * MARGIN));
         let wanted: Vec<_> = short.filter(|it| !is_settled(it.0)).collect();

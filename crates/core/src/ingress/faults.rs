@@ -62,6 +62,10 @@ impl Faults {
         self.known.is_empty()
     }
 
+    pub fn suspects(&self) -> impl Iterator<Item = Tunnel> {
+        self.known.iter().flat_map(|fault| fault.suspects.iter().copied())
+    }
+
     /// Whether the flow must not be moved onto the tunnel.
     pub fn bars(&self, flow: FlowId, tunnel: Tunnel) -> bool {
         self.known.iter().any(|fault| fault.hits(flow) && fault.suspects.contains(&tunnel))

@@ -447,6 +447,10 @@ impl Ingress {
         self.stranded.contains(now, dest)
     }
 
+    pub fn suspects(&self) -> impl Iterator<Item = (NodeId, Tunnel)> {
+        self.entries.iter().flat_map(|(&dest, entry)| entry.route.faults.suspects().map(move |it| (dest, it)))
+    }
+
     pub fn dark_paths(&self, dest: NodeId) -> Vec<Vec<NodeId>> {
         self.entries.get(&dest).map_or(Vec::new(), |entry| entry.route.faults.views())
     }

@@ -5,7 +5,7 @@ use super::traffic::Traffic;
 use crate::map::{DARK, RECENT_MAP};
 use crate::node::Node;
 use crate::wire::Hop;
-use crate::{FAILED, Meter, Metric, NoTraffic, NodeId, PathId, ProtectionView, Span, Time};
+use crate::{FAILED, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, ProtectionView, Span, Time};
 
 /// A host whose timers run later than this may hold packets back for long enough to make their path seem dark.
 const RUNS_LATE: Span = Span::millis(300);
@@ -58,6 +58,11 @@ impl Router {
     /// How this node's protected flows to `dest` are repaired. It is `None` unless there have lately been some.
     pub fn protection(&self, dest: NodeId) -> Option<ProtectionView> {
         self.traffic.ingress.protection(dest)
+    }
+
+    /// The tunnels that flows are kept off because of a dark path: for each, the flows' destination, and its owner and link.
+    pub fn suspects(&self) -> impl Iterator<Item = (NodeId, NodeId, LinkId)> {
+        self.traffic.ingress.suspects().map(|(dest, tunnel)| (dest, tunnel.owner, tunnel.link))
     }
 
     /// The paths to `dest` that flows are kept off because they were dark, each as the nodes after this one.

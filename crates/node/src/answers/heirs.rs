@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_api::control::errand::{Heir, Replies};
+use neap_api::control::errand::{Heir, Replies, Suspect};
 use neap_api::units::MBIT;
 use neap_core::{Flow, NodeId, Span, Time};
 use neap_packet::is_default;
@@ -27,6 +27,9 @@ fn longest_match(prefixes: &[IpNet]) -> impl Fn(IpAddr) -> Option<IpNet> {
         around.map(|it| it.trunc()).find(|it| prefixes.binary_search(it).is_ok())
     }
 }
+
+/// So many fit the reply to an errand.
+const MOST_SUSPECTS: usize = 700;
 
 impl View<'_> {
     /// For each of the node's prefixes, the nearest others that would serve it, in order.
@@ -65,6 +68,11 @@ impl View<'_> {
             }
         }
         fellows
+    }
+
+    pub fn suspects(&self) -> Vec<Suspect> {
+        let suspects = self.cx.router.suspects().take(MOST_SUSPECTS);
+        suspects.map(|(to, sender, link)| Suspect { to: to.0, sender: sender.0, link: link.0 }).collect()
     }
 
     pub fn known_ids(&self) -> Vec<u16> {

@@ -61,6 +61,15 @@ fn a_drain_puts_no_flow_back_on_a_dark_path() {
 }
 
 #[test]
+fn a_drain_is_refused_if_the_other_way_is_dark() {
+    let (mut network, _) = two_ways_with_a_thin_stream();
+    darken(&mut network);
+    for command in ["drain --check", "drain", "drain to5"] {
+        network.refused(4, command, "from node1 to node3 has no other way");
+    }
+}
+
+#[test]
 fn a_dark_path_is_left_for_a_drained_one() {
     let (mut network, stream) = two_ways_with_a_thin_stream();
     [4, 5].into_iter().for_each(|relay| network.drain(relay, None));
