@@ -511,7 +511,21 @@ impl Routes {
         let (metric, until) = (self.metric_by(slot, link), peer.mended_until.max(mended_until));
         self.settling_until = self.settling_until.max(peer.settle_until).max(settle_until);
         let dest = &mut self.dests[slot];
+        // The neighbour has gained by a path that was not mended. Whatever it said of its earlier path no longer holds.
+        if improved && mended_until < settle_until && dest.metric.is_finite() {
+            if dest.next_hop == Some(link) {
+                dest.mended_until = until;
+            } else if until + SETTLING / 2 <= dest.invited_until {
+                dest.inviters &= !bit(link);
+            }
+        }
         if !dest.metric.is_finite() || dest.next_hop == Some(link) {
+            // A failure that the neighbour had gone round before this route came to it is on none of our paths.
+            let is_bygone = dest.left.is_some()
+                && settle_until < dest.changed + SETTLING
+                && mended_until < settle_until
+                && metric <= dest.metric;
+            let settle_until = if is_bygone { Time(0) } else { settle_until };
             dest.settle_until = dest.settle_until.max(peer.settle_until).max(settle_until);
             dest.mended_until = dest.mended_until.max(until);
             self.losses.next_hop |= dest.metric.is_finite() && !metric.is_finite();

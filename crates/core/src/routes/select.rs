@@ -173,10 +173,18 @@ impl Routes {
     }
 
     pub(super) fn install(&mut self, now: Time, slot: Slot, link: Option<LinkId>, cause: Cause) {
-        let Dest { id: dest, settle_until, invited_until, mended_until, .. } = self.dests[slot];
+        let Dest { id: dest, settle_until, invited_until, inviters, mended_until, .. } = self.dests[slot];
+        // Our updates invite others only while the path in use has been mended. Any other path may be a gain that has
+        // merely waited for our hold, and no change of topology lets their routes follow.
+        self.dests[slot].mended_until = match self.dests[slot].next_hop.and(link) {
+            Some(link) if inviters & bit(link) != 0 => {
+                invited_until.max(self.peers[link.index()].mended_until)
+            }
+            Some(link) => self.peers[link.index()].mended_until,
+            None => mended_until.max(invited_until),
+        };
         if cause != Cause::Better {
             self.dests[slot].settle_until = settle_until.max(invited_until);
-            self.dests[slot].mended_until = mended_until.max(invited_until);
             self.dests[slot].hold_until = Time(0);
         } else {
             self.last_switch = now;

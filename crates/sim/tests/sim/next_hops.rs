@@ -80,3 +80,31 @@ fn new_flows_leave_a_next_hop_that_they_overflow_and_the_old_ones_stay() {
         }
     }
 }
+
+/// A spell of delay takes `n` and its neighbours off the tunnel from `n` to `z`, and their holds keep them away. Then a mend on the
+/// way by `r` frees `n` alone. If its return invited the others, `u` would follow first directly and then by `w`.
+#[test]
+fn a_gain_that_had_only_waited_for_a_neighbours_hold_lifts_no_other_hold() {
+    let tunnels = [
+        ("n", "z", 20),
+        ("n", "r", 10),
+        ("r", "z", 18),
+        ("r", "x", 10),
+        ("x", "z", 10),
+        ("u", "z", 29),
+        ("v", "z", 29),
+        ("w", "z", 29),
+        ("u", "n", 4),
+        ("u", "w", 1),
+        ("w", "v", 1),
+        ("v", "n", 1),
+    ];
+    let tunnels = tunnels.map(|(a, b, delay_ms)| sized(a, b, delay_ms, 100));
+    let events = json!([
+        {"at_s": 1, "do": "cut", "a": "r", "b": "z"},
+        new_delay(15.0, "n", "z", 60),
+        new_delay(25.0, "n", "z", 20),
+        {"at_s": 45, "do": "mend", "a": "r", "b": "z"},
+    ]);
+    run(&scenario(100, json!(tunnels), json!([]), events));
+}
