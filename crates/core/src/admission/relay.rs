@@ -107,7 +107,7 @@ impl Admission {
             for (queue, ..) in queues(node, hop.link) {
                 self.accounts.entry(queue).and_modify(|account| account.amend_grant(key, granted));
             }
-            *hop = self.describe(node, hop.link);
+            *hop = as_told(node, probe.purpose, self.describe(node, hop.link));
         } else if let Some(hop) = probe.hops.get_mut(at).filter(|hop| hop.is_unreported()) {
             let report = brief(self.describe(node, hop.link));
             *hop = Hop { window: report.window.max(hop.window), ..report };
@@ -133,6 +133,14 @@ impl Admission {
         // A claim that is renewed takes the place of the earlier one.
         for (queue, ..) in queues(node, link) {
             self.accounts.entry(queue).and_modify(|it| it.amend_grant((probe.ingress, probe.ticket), 0.0));
+        }
+        if claim.pressing
+            && granted(&self.tightest(node, link).1, claim) < claim.rate
+            && let Some(Some(it)) = node.links.get_mut(link.index())
+            && it.capacity.forget_hearsay(node.now)
+        {
+            // No mere hearsay keeps out traffic that is being lost. The link's account learns of that at the next tick.
+            return self.wait(latest, link, probe);
         }
         self.measure(node, link, claim.rate, claim.elasticity);
         let (now, queues) = (node.now, queues(node, link));
@@ -183,7 +191,9 @@ impl Admission {
         if claim.rate == 0.0 {
             // A pressing claim bets on more than the known lower bound of the capacity. If even that is
             // refused, the bound is reported as measured, so that the ingress stops planning to use the tunnel.
-            probe.hops.push(Hop { measured: hop.measured || claim.pressing, ..hop });
+            probe
+                .hops
+                .push(Hop { measured: claim.pressing || as_told(node, probe.purpose, hop).measured, ..hop });
             return node.send_home(probe);
         }
         for (queue, ..) in queues {
@@ -249,6 +259,16 @@ fn follows_vector(node: &mut Node<'_>, ingress: NodeId, dest: NodeId) -> bool {
     })
 }
 
+/// To a probe that looks for room, a capacity that is only hearsay is given as a lower bound. Traffic that is being lost
+/// then still tries the link.
+fn as_told(node: &Node<'_>, purpose: Purpose, hop: Hop) -> Hop {
+    let link = node.links.get(hop.link.index()).and_then(Option::as_ref);
+    let may_be_more = matches!(purpose, Purpose::Query(_) | Purpose::Reserve(_))
+        && !hop.full
+        && link.is_some_and(|it| it.capacity.is_hearsay());
+    Hop { measured: hop.measured && !may_be_more, ..hop }
+}
+
 /// Shortens a report for a refresh probe. A tunnel under half full leaves out its load, and says only that it works.
 fn brief(hop: Hop) -> Hop {
     if hop.firm + hop.bulk < hop.capacity / 2.0 {
@@ -272,6 +292,7 @@ pub(crate) fn granted(hop: &Hop, claim: &Claim) -> Rate {
 /// Adds this node's report to the probe and sends it on. The destination has nothing to add, so the probe
 /// turns back at the node before it.
 fn send_on(node: &mut Node<'_>, mut probe: Probe, hop: Hop) {
+    let hop = as_told(node, probe.purpose, hop);
     if hop.to == probe.dest || !hop.cost.is_finite() || probe.hops.len() + 1 >= MAX_HOPS {
         probe.hops.push(hop);
         node.send_home(probe);

@@ -562,7 +562,7 @@ impl Link {
         let is_new = !std::mem::replace(&mut self.capacity.failed_under_load, returns);
         if returns && is_new && self.health.bar.passed.is_some() && self.capacity.limit().is_none() {
             // Only what got through then may come back, until a test shows that more fits.
-            self.capacity.set_hint(now, self.health.bar.passed);
+            self.capacity.assume_limit(now, self.health.bar.passed);
         }
         self.capacity.failed = self.health.has_failed();
         self.health.is_paced = self.capacity.paced_at().is_some();

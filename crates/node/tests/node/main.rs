@@ -11,6 +11,7 @@ mod drains;
 mod gates;
 mod gateways;
 mod heirs;
+mod hints;
 mod hubs;
 mod last_resorts;
 mod leaves;

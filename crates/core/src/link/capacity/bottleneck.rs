@@ -80,6 +80,8 @@ pub(super) struct Bottleneck {
     pub acted_at: Time,
     /// When traffic last ran into the limit. It is `None` for a hint that traffic has yet to run into.
     met_at: Option<Time>,
+    /// When the configuration or the state file gave the hint. Any other hint is from traffic that has just failed.
+    pub told_at: Option<Time>,
     /// When the limit last changed markedly.
     moved_at: Time,
     /// The share of the pace that is given up so that the tunnel's queue empties.
@@ -124,6 +126,12 @@ impl Bottleneck {
             rate: self.line.rate.min(hint),
             exact: self.line.exact && self.line.rate < ALIKE * hint,
         })
+    }
+
+    /// Whether the limit is *hearsay*: it is from the configuration or the state file, and no traffic or train has
+    /// borne it out. It may be a policer's, or the line may have grown.
+    pub fn is_hearsay(&self) -> bool {
+        self.told_at.is_some() && self.beside_hint().is_some_and(|shown| !shown.exact) && !self.is_on_trial()
     }
 
     /// Whether traffic is running into the limit just now.
@@ -231,6 +239,10 @@ impl Bottleneck {
             self.interrupt(now);
         }
         self.limit.take_if(|_| self.met_at.is_some_and(|met| now - met > KEPT_FOR));
+        let is_old = self.told_at.is_some_and(|told| now - told > KEPT_FOR);
+        if is_old && self.is_hearsay() && self.line.rate > ALIKE * self.rate() {
+            self.set_hint(now, None);
+        }
         // Through jitter no train can tell that other people have gone, and filler reaches only so far.
         self.left.take_if(|_| now - self.left_at.max(self.met_at.unwrap_or_default()) > KEPT_FOR);
         let held_back = self.pace(now, load).is_some_and(|pace| GAIN * load.offered() > pace);

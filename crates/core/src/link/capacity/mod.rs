@@ -204,6 +204,27 @@ impl Capacity {
 
     /// Replaces the learned limit with a capacity from the configuration or the state file, or with none.
     pub fn set_hint(&mut self, now: Time, capacity: Option<Rate>) {
+        self.assume_limit(now, capacity);
+        self.bottleneck.told_at = capacity.map(|_| now);
+    }
+
+    /// See [`Bottleneck::is_hearsay`].
+    pub fn is_hearsay(&self) -> bool {
+        self.bottleneck.is_hearsay()
+    }
+
+    /// Drops a limit that is hearsay, so that the link is measured at once, like a new one. Returns whether it did.
+    pub fn forget_hearsay(&mut self, now: Time) -> bool {
+        let is_hearsay = self.is_hearsay();
+        if is_hearsay {
+            self.set_hint(now, None);
+            self.schedule = Schedule::default();
+        }
+        is_hearsay
+    }
+
+    /// Replaces the learned limit with one that paces nothing until traffic has run into it.
+    pub fn assume_limit(&mut self, now: Time, capacity: Option<Rate>) {
         self.bottleneck.set_hint(now, capacity.filter(|rate| rate.is_normal() && *rate > 0.0));
     }
 

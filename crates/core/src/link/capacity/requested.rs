@@ -10,6 +10,9 @@ use crate::{Rate, Span, Time};
 impl Capacity {
     /// Begins a survey, which ends early if the rate that is `enough` has been shown to pass.
     pub fn begin_survey(&mut self, now: Time, enough: Rate) {
+        if enough > self.bottleneck.capacity() {
+            self.forget_hearsay(now);
+        }
         self.survey = Some(Survey::new(now, enough));
     }
 
