@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::steps::{crosses, links, nodes};
 use crate::map::{Graph, Step, Tunnel};
-use crate::{FlowId, Metric, NodeId, PathTest, Time};
+use crate::{FlowId, Metric, NodeId, PathId, PathTest, Time};
 
 #[derive(Clone, Debug)]
 pub(super) struct Fault {
@@ -16,6 +16,8 @@ pub(super) struct Fault {
     pub(super) found: Time,
     /// When one of those flows was last seen running.
     pub(super) needed: Time,
+    /// When the map last had all the suspects.
+    pub(super) mapped: Time,
     /// The path itself passed its last test.
     pub(super) mended: bool,
     pub(super) tests: usize,
@@ -28,6 +30,11 @@ impl Fault {
 
     pub(super) fn lies_on(&self, path: &[Step]) -> bool {
         self.suspects.iter().all(|&tunnel| crosses(path, tunnel))
+    }
+
+    /// The vector's path always counts, since any node on it may turn to the dark path without a word.
+    fn threatens(&self, id: PathId, path: &[Step]) -> bool {
+        id == PathId::VECTOR || self.lies_on(path)
     }
 
     /// The path to test next: the way round each suspect in turn while there are several, and the dark path itself.
@@ -71,13 +78,18 @@ impl Faults {
         self.known.iter().any(|fault| fault.hits(flow) && fault.suspects.contains(&tunnel))
     }
 
-    /// Whether the path is dark for any new flow.
-    pub(super) fn closes(&self, path: &[Step]) -> bool {
-        self.known.iter().any(|fault| fault.flows.is_none() && fault.lies_on(path))
+    /// Whether the path may be dark for any new flow.
+    pub(super) fn closes(&self, id: PathId, path: &[Step]) -> bool {
+        self.known.iter().any(|fault| fault.flows.is_none() && fault.threatens(id, path))
     }
 
-    pub(super) fn darkens(&self, flow: FlowId, path: &[Step]) -> bool {
-        self.known.iter().any(|fault| !fault.mended && fault.hits(flow) && fault.lies_on(path))
+    pub(super) fn darkens(&self, flow: FlowId, id: PathId, path: &[Step]) -> bool {
+        self.known.iter().any(|fault| !fault.mended && fault.hits(flow) && fault.threatens(id, path))
+    }
+
+    /// Whether some path is still dark for the flow, which must therefore keep to a detour.
+    pub(super) fn has_fled(&self, flow: FlowId) -> bool {
+        self.darkens(flow, PathId::VECTOR, &[])
     }
 
     pub(super) fn test(&self) -> Option<PathTest> {

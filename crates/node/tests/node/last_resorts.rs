@@ -9,10 +9,16 @@ use crate::network::{Network, StreamId};
 const REPAIR: Span = Span::secs(10);
 
 /// From node 1 to node 3 it is 4 ms by node 2, and 9 ms by nodes 4 and 5.
-fn two_ways(every_ms: u64) -> (Network, StreamId) {
-    let tunnels = [(1, 2, 2), (2, 3, 2), (1, 4, 3), (4, 5, 3), (5, 3, 3)];
-    let mut network = Network::new(5, &tunnels.map(|(a, b, _)| (a, b)));
-    for (a, b, delay_ms) in tunnels {
+const TWO_WAYS: &Tunnels = &[(1, 2, 2), (2, 3, 2), (1, 4, 3), (4, 5, 3), (5, 3, 3)];
+/// Here nodes 4 and 5 each have a way of their own.
+const THREE_WAYS: &Tunnels = &[(1, 2, 2), (2, 3, 2), (1, 4, 5), (4, 3, 5), (1, 5, 15), (5, 3, 15)];
+
+/// Each tunnel's ends, and its delay in milliseconds.
+type Tunnels = [(usize, usize, u64)];
+
+fn with_a_stream(tunnels: &Tunnels, every_ms: u64) -> (Network, StreamId) {
+    let mut network = Network::new(5, &Vec::from_iter(tunnels.iter().map(|&(a, b, _)| (a, b))));
+    for &(a, b, delay_ms) in tunnels {
         network.wire(a, b).delay = Span::millis(delay_ms);
         network.wire(b, a).delay = Span::millis(delay_ms);
     }
@@ -25,8 +31,8 @@ fn two_ways(every_ms: u64) -> (Network, StreamId) {
 }
 
 /// So much else enters the first tunnel that only the check of the whole path can find the stream's loss.
-fn two_ways_with_a_thin_stream() -> (Network, StreamId) {
-    let (mut network, stream) = two_ways(200);
+fn with_a_thin_stream(tunnels: &Tunnels) -> (Network, StreamId) {
+    let (mut network, stream) = with_a_stream(tunnels, 200);
     let other = network.stream(1, 2, 200);
     network[other].every = Span(1250);
     network.run_for(Span::secs(4));
@@ -48,7 +54,7 @@ fn share_lost(network: &mut Network, stream: StreamId, during: Span) -> f64 {
 
 #[test]
 fn a_drain_puts_no_flow_back_on_a_dark_path() {
-    let (mut network, stream) = two_ways_with_a_thin_stream();
+    let (mut network, stream) = with_a_thin_stream(TWO_WAYS);
     darken(&mut network);
     network.drain(4, None);
     let lost = share_lost(&mut network, stream, REPAIR * 3);
@@ -62,7 +68,7 @@ fn a_drain_puts_no_flow_back_on_a_dark_path() {
 
 #[test]
 fn a_drain_is_refused_if_the_other_way_is_dark() {
-    let (mut network, _) = two_ways_with_a_thin_stream();
+    let (mut network, _) = with_a_thin_stream(TWO_WAYS);
     darken(&mut network);
     for command in ["drain --check", "drain", "drain to5"] {
         network.refused(4, command, "from node1 to node3 has no other way");
@@ -71,7 +77,7 @@ fn a_drain_is_refused_if_the_other_way_is_dark() {
 
 #[test]
 fn a_dark_path_is_left_for_a_drained_one() {
-    let (mut network, stream) = two_ways_with_a_thin_stream();
+    let (mut network, stream) = with_a_thin_stream(TWO_WAYS);
     [4, 5].into_iter().for_each(|relay| network.drain(relay, None));
     darken(&mut network);
     let lost = share_lost(&mut network, stream, REPAIR * 3);
@@ -81,7 +87,7 @@ fn a_dark_path_is_left_for_a_drained_one() {
 #[test]
 fn a_very_lossy_path_beats_a_dark_one_whichever_fault_came_first() {
     for is_dark_first in [false, true] {
-        let (mut network, stream) = two_ways_with_a_thin_stream();
+        let (mut network, stream) = with_a_thin_stream(TWO_WAYS);
         if is_dark_first {
             darken(&mut network);
         }
@@ -97,10 +103,26 @@ fn a_very_lossy_path_beats_a_dark_one_whichever_fault_came_first() {
 #[test]
 fn a_barred_tunnel_draws_no_traffic_from_drained_relays() {
     for drained in [&[][..], &[4], &[4, 5]] {
-        let (mut network, stream) = two_ways(20);
+        let (mut network, stream) = with_a_stream(TWO_WAYS, 20);
         drained.iter().for_each(|&relay| network.drain(relay, None));
         darken(&mut network);
         let lost = share_lost(&mut network, stream, REPAIR * 5);
         assert!(lost < 0.05, "drained: {drained:?}, {lost}\n{}", network[1].change_log);
+    }
+}
+
+#[test]
+fn no_restart_of_another_node_puts_a_flow_back_on_a_dark_path() {
+    for node in [3, 2, 4] {
+        let (mut network, stream) = with_a_thin_stream(THREE_WAYS);
+        darken(&mut network);
+        let before = network.lost(&[stream]);
+        for _ in 0..3 {
+            network.stop(node);
+            network.run_for(Span::millis(500));
+            network.start(node);
+            network.run_for(Span::secs(13));
+        }
+        assert_eq!(network.lost(&[stream]), before, "node {node}\n{}", network[1].change_log);
     }
 }

@@ -99,7 +99,7 @@ impl Route {
                 overflow += (hop.fullness() - OVERFLOWING).max(0.0);
                 tolls += toll(&hop, typical);
             }
-            if self.faults.closes(&path.steps) {
+            if self.faults.closes(id, &path.steps) {
                 overflow = f64::INFINITY;
             }
             let delay = if path.steps.is_empty() { vector } else { length(&path.steps) };

@@ -28,6 +28,8 @@ const FULL: Metric = Metric(200_000);
 const SHRUNK: u32 = 256;
 /// A fault is forgotten once none of its flows has run for this long.
 const KEPT_IDLE: Span = Span::secs(60);
+/// Or once a suspect has been out of the map for this long. A restart of either end takes it out too, and mends nothing.
+const KEPT_UNMAPPED: Span = Span::secs(60);
 /// And after this long in any case, since no test passes a relay of version 0.3.0.
 const KEPT_AT_MOST: Span = Span::secs(3600);
 /// A test takes this many packets, and passes if it loses at most a fifth.
@@ -60,6 +62,7 @@ impl Route {
             flows,
             found: now,
             needed: now,
+            mapped: now,
             mended: false,
             tests: 0,
         });
@@ -75,10 +78,10 @@ impl Route {
     fn escape(&mut self, node: &mut Node<'_>, cx: &mut Context, from: PathId) -> bool {
         let (now, dest, left) = (node.now, self.dest, self.paths[&from].steps.clone());
         let mut flows = node.flows(dest);
-        flows.retain(|flow| flow.path == from && self.faults.darkens(flow.id, &left));
+        flows.retain(|flow| flow.path == from && self.faults.darkens(flow.id, from, &left));
         let Some(way) = self.way_out(node, cx, &flows) else { return false };
-        let known = self.paths.iter().find(|(_, path)| is_same(&path.steps, &way)).map(|(&id, _)| id);
-        let drops_detour = from != PathId::VECTOR && self.faults.closes(&left);
+        let known = self.detours().find(|(_, path)| is_same(&path.steps, &way)).map(|(id, _)| id);
+        let drops_detour = from != PathId::VECTOR && self.faults.closes(from, &left);
         if known.is_none() && self.paths.len() > MOST_DETOURS && !drops_detour {
             return false;
         }
@@ -131,12 +134,10 @@ impl Route {
         Some(way)
     }
 
-    /// Whether the detour is a *refuge*: it has flows for which the vector's path is dark, or may be as it is unknown.
+    /// Whether the detour is a *refuge*: it has flows that have left a dark path, and so may not fall back on the vector.
     pub(super) fn is_refuge(&self, node: &mut Node<'_>, id: PathId) -> bool {
-        let vector = &self.paths[&PathId::VECTOR].steps;
-        let has_fled =
-            |flow: &Flow| flow.path == id && (vector.is_empty() || self.faults.darkens(flow.id, vector));
-        !self.faults.is_empty() && node.flows(self.dest).iter().any(has_fled)
+        !self.faults.is_empty()
+            && node.flows(self.dest).iter().any(|flow| flow.path == id && self.faults.has_fled(flow.id))
     }
 
     /// Moves the flows that have come back onto a dark path, as they do when their detour fails. Returns when to
@@ -149,12 +150,12 @@ impl Route {
             return self.faults.next_escape;
         }
         let is_dark = |flow: &Flow| {
-            self.paths.get(&flow.path).is_some_and(|it| self.faults.darkens(flow.id, &it.steps))
+            self.paths.get(&flow.path).is_some_and(|it| self.faults.darkens(flow.id, flow.path, &it.steps))
         };
         let dark: BTreeSet<_> =
             node.flows(self.dest).into_iter().filter(is_dark).map(|flow| flow.path).collect();
-        dark.into_iter().for_each(|path| _ = self.escape(node, cx, path));
-        Time::NEVER
+        let stuck = dark.into_iter().filter(|&path| !self.escape(node, cx, path)).count();
+        if stuck > 0 { node.now + ESCAPE_GAP } else { Time::NEVER }
     }
 
     /// Forgets the faults that are over, and starts the next test.
@@ -168,11 +169,14 @@ impl Route {
         known.retain_mut(|fault| {
             fault.needed = victim(fault).map_or(fault.needed, |_| now);
             // A tunnel whose owner has found the fault is avoided by everyone, and is used again when it has mended.
-            let is_known = |step: &Step| graph.cost(step).is_none() || graph.holes.contains_key(&step.tunnel);
+            let mut suspects = fault.steps.iter().filter(|step| fault.suspects.contains(&step.tunnel));
+            if suspects.clone().all(|step| graph.cost(step).is_some()) {
+                fault.mapped = now;
+            }
+            let is_known = now - fault.mapped > KEPT_UNMAPPED
+                || suspects.any(|step| graph.holes.contains_key(&step.tunnel));
             let kept = if fault.mended { node.routes.law.hold } else { KEPT_AT_MOST };
-            now - fault.needed < KEPT_IDLE
-                && now - fault.found < kept
-                && !fault.steps.iter().any(|step| fault.suspects.contains(&step.tunnel) && is_known(step))
+            now - fault.needed < KEPT_IDLE && now - fault.found < kept && !is_known
         });
         test.take_if(|test| known.is_empty() || flows.iter().all(|flow| flow.id != test.flow));
         cx.testing.remove(&self.dest);

@@ -140,11 +140,9 @@ impl Route {
 
     /// Drops the pinned detours whose time is over. One that the vector has left meanwhile stays, like any other detour.
     pub(super) fn release_pins(&mut self, node: &mut Node<'_>) {
-        let (now, vector, first) = (node.now, self.paths[&PathId::VECTOR].steps.clone(), self.first);
+        let now = node.now;
         let is_over = |until: Time| now >= until;
-        self.retain(node, |id, path| {
-            Some(id) == first || !(path.pinned_until.is_some_and(is_over) && is_same(&path.steps, &vector))
-        });
+        self.drop_copies_of_vector(node, |path| path.pinned_until.is_some_and(is_over));
         self.paths.values_mut().for_each(|path| _ = path.pinned_until.take_if(|until| is_over(*until)));
     }
 

@@ -428,7 +428,7 @@ impl Route {
         self.moved.retain(|flow, _| running.contains(flow));
         let (mut left, mut joined) = (BTreeSet::new(), BTreeSet::new());
         for (it, hops) in moves {
-            let pins = self.must_pin(node, it);
+            let pins = self.must_pin(node, it) || self.faults.has_fled(it.flow.id);
             let mut known = self.paths.iter().skip(pins.into());
             let known = known.find(|(_, path)| is_same(&path.steps, &it.to)).map(|(&id, _)| id);
             let id = known.unwrap_or_else(|| {
@@ -467,11 +467,19 @@ impl Route {
             self.publish(node);
         }
         // The vector may now follow the same tunnels as a detour, which is then no longer needed.
-        let (vector, first) = (self.paths[&PathId::VECTOR].steps.clone(), self.first);
-        self.retain(node, |id, path| {
-            Some(id) == first || path.pinned_until > Some(now) || !is_same(&path.steps, &vector)
-        });
+        self.drop_copies_of_vector(node, |path| path.pinned_until <= Some(now));
         self.note_change(node);
+    }
+
+    /// Drops the detours that follow the vector's present path and that `may_go` picks, unless their flows need a fixed path.
+    fn drop_copies_of_vector(&mut self, node: &mut Node<'_>, may_go: impl Fn(&Path) -> bool) {
+        let vector = &self.paths[&PathId::VECTOR].steps;
+        let copies = self.detours().filter(|(_, path)| may_go(path) && is_same(&path.steps, vector));
+        let needless: Vec<_> = copies
+            .map(|(id, _)| id)
+            .filter(|&id| Some(id) != self.first && !self.is_refuge(node, id))
+            .collect();
+        self.retain(node, |id, _| !needless.contains(&id));
     }
 }
 
