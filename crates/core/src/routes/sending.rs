@@ -57,12 +57,13 @@ impl Routes {
     }
 
     /// Adds a message to its lane, or counts an overflow if there is no room. Returns the outbox and the lane, or `None`
-    /// if the link is down.
+    /// unless the message is now waiting.
     fn enqueue(&mut self, link: LinkId, message: &Message) -> Option<(&mut Outbox, Lane)> {
         let outbox = &mut self.peers.get_mut(link.index()).filter(|peer| peer.is_up())?.outbox;
         let lane = Lane::of(message);
-        self.counters.overflows += u64::from(!outbox.lanes.get_mut(lane).push(message));
-        Some((outbox, lane))
+        let is_queued = outbox.lanes.get_mut(lane).push(message);
+        self.counters.overflows += u64::from(!is_queued);
+        is_queued.then_some((outbox, lane))
     }
 
     /// Queues a message that another node is waiting for.
