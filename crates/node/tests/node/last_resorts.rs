@@ -111,18 +111,41 @@ fn a_barred_tunnel_draws_no_traffic_from_drained_relays() {
     }
 }
 
+fn lost_in_three_restarts(network: &mut Network, stream: StreamId, node: usize) -> usize {
+    let before = network.lost(&[stream]);
+    for _ in 0..3 {
+        network.stop(node);
+        network.run_for(Span::millis(500));
+        network.start(node);
+        network.run_for(Span::secs(13));
+    }
+    network.lost(&[stream]) - before
+}
+
 #[test]
 fn no_restart_of_another_node_puts_a_flow_back_on_a_dark_path() {
     for node in [3, 2, 4] {
         let (mut network, stream) = with_a_thin_stream(THREE_WAYS);
         darken(&mut network);
-        let before = network.lost(&[stream]);
-        for _ in 0..3 {
-            network.stop(node);
-            network.run_for(Span::millis(500));
-            network.start(node);
-            network.run_for(Span::secs(13));
-        }
-        assert_eq!(network.lost(&[stream]), before, "node {node}\n{}", network[1].change_log);
+        assert_eq!(
+            lost_in_three_restarts(&mut network, stream, node),
+            0,
+            "node {node}\n{}",
+            network[1].change_log
+        );
     }
+}
+
+/// The stream is a twentieth of the tunnel's packets. So the vector leaves before the path is found dark, and padding then
+/// clears the tunnel.
+#[test]
+#[should_panic(expected = "known issue: a restart brings a flow back")]
+fn nor_on_a_tunnel_that_was_priced_for_its_loss() {
+    let (mut network, stream) = with_a_stream(THREE_WAYS, 20);
+    let other = network.stream(1, 2, 200);
+    network[other].every = Span::millis(1);
+    assert_eq!(lost_in_three_restarts(&mut network, stream, 3), 0);
+    darken(&mut network);
+    let lost = lost_in_three_restarts(&mut network, stream, 3);
+    assert_eq!(lost, 0, "known issue: a restart brings a flow back to a tunnel that drops it");
 }

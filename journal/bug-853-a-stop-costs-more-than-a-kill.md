@@ -1,0 +1,13 @@
+# Bug 853: an orderly stop left detours on the relay
+
+Found by the independent check of the promises at the brief's size, made by a model that had not written the code, in the simulator.
+
+**How it showed.** On `tidewell-faults`, the stop of a busy relay gave an outage of 2.5 s, where a kill gives 0.3.
+
+**Cause.** The flows were not dark for that long: the judge counts from the signal. In the trace of seed 82, eight flows were still on detours through the relay when it closed its links after 2.5 s, and were then dark for up to 60 ms.
+
+A relay reports its drain once. The ingress leaves the detour only if the vector avoids the relay, and the report came while the vector still crossed it too. The next probe was up to 3 s later.
+
+**Fix.** The route keeps such a report for its settling window, and looks every 0.2 s whether the vector has left. Leaving at once would be wrong where no way round exists.
+
+**Test.** `an_orderly_stop_darkens_no_flow_whose_detour_shares_the_relay_with_the_vector` gave 2.51 s before.
