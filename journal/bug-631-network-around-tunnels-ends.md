@@ -1,0 +1,17 @@
+# An announced network ended the `interface` tunnels whose far ends it held
+
+**Found by** the tester of [the signed policy](signed-policy.md), a model.
+
+**How it showed.** One network around the underlay's private addresses ended all such tunnels, and no policy could spread to undo it.
+
+**Cause.** The overlay's route or guard took the outer packets. Only `neap apply` looked for that.
+
+**Fix.** When an overlay prefix hides the host's way to a far end, a table gets a copy of that way. Rules for the tunnel's protocol and port look there, and the seal passes what the tunnel itself has wrapped. This needs no policy. Over VXLAN, 300 of 300 pings crossed the announcement.
+
+**A wrong guess.** The seal first passed packets without an incoming interface, and dropped all 600. The kernel shows a wrapped packet as coming from its tunnel.
+
+**What is left.** Only VXLAN was tried, as the test kernel has no other kind. Tunnels in user space and IP in IP are not covered, nor is an IPv6 reverse-path filter in a firewall.
+
+**Test.** `a_tunnels_outer_packets_pass_an_announced_network`. It used to ask for the far end's route without a port, which only a leak would have satisfied. It now checks that the tunnel lives, also after a boot, and that other packets for that address do not leave.
+
+**Cost.** Up to three rules while a far end is covered. WireGuard's endpoints are now read every 5 s without a policy too.

@@ -1,0 +1,15 @@
+# A revoked node returned by a tunnel that the same edit had deleted
+
+**Found by** the independent check `policy` of 0.4.0, by a model that had not written the code.
+
+**How it showed.** The stolen host changed its id, and reached the fleet by a neighbour that had not been reloaded.
+
+**Cause.** The interfaces to close came from the present inventory. So did the keys, which had the same hole.
+
+**Fix.** With a policy, the ids file records every key and interface that has led to each node, and a revocation closes them all. What it lacks is read from the files in `--out`. Without either, the interface's usual name is closed on every node that has interfaces.
+
+**Not chosen.** A list of tunnels in the policy would outlast the loss of both files. But 0.4.0 refuses new keys there, and every new tunnel would need a new policy. So if both are lost in the same edit that deletes a key or an unusual name, only the roll-out closes that way in.
+
+**Test.** `a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels`, `a_revocation_closes_the_nodes_former_tunnels_and_no_others`.
+
+**Cost.** The ids file grows with the tunnels. `revoked_ids` now also revokes that node's keys, unless another node has them.
