@@ -107,7 +107,7 @@ fn may_be_unwrapped(port: u16, &[first, second, high, low, .., last]: &[u8; 8], 
     let is_linuxs = first & !0x8f == 0
         && second & !0x68 == 0
         && (first & 0x84 != 0 || [high, low] == [0, 0])
-        && (second & 0x20 != 0 || last == 0);
+        && (second & 0x20 != 0 && first & 0x07 == 0 || last == 0);
     is_linuxs || matches!(frame.get(..ETHERNET_HEADER), Some(&[.., high, low]) if is_carrier(high, low))
 }
 
