@@ -327,3 +327,28 @@ fn a_node_with_a_new_id_keeps_its_guards_its_policy_and_its_drain() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a wider prefix in a table of one's own hides a LAN")]
+fn a_network_around_the_uplink_leaves_it_to_the_host() {
+    let _turn = together();
+    let reaches_its_router = |table: &str| {
+        let mut world = World::new(2, &[(1, 2)]);
+        world.plug(1, 2);
+        world.configure(1, table);
+        world.configure(2, "announce_via_default = ['172.16.0.0/16']");
+        world.run(
+            1,
+            "ip link add up0 up type veth peer name up1; ip link set up1 up; ip rule add pref 100 lookup 50",
+        );
+        world.run(1, "ip address add 172.16.1.2/24 dev up0");
+        (1..=2).for_each(|node| world.start(node));
+        world.until("the network is routed", || world.way(1, "172.16.9.9") == "overlay");
+        world.run(1, "ip route get 172.16.1.1").contains("up0")
+    };
+    assert!(reaches_its_router(""));
+    assert!(
+        reaches_its_router("table = 50"),
+        "known issue: a wider prefix in a table of one's own hides a LAN"
+    );
+}
