@@ -438,10 +438,6 @@ impl Ingress {
         }
     }
 
-    pub fn ignores_polls(&self, dest: NodeId) -> bool {
-        self.monitor.watches.get(&dest).is_some_and(|watch| watch.is_ignored())
-    }
-
     /// Whether the path to `dest` has lately been found dark for all flows, with no other to take.
     pub fn is_stranded(&self, now: Time, dest: NodeId) -> bool {
         self.stranded.contains(now, dest)

@@ -50,11 +50,6 @@ impl Router {
         }
     }
 
-    /// Whether the last polls to `dest` have had no receipt.
-    pub fn ignores_polls(&self, dest: NodeId) -> bool {
-        self.traffic.ingress.ignores_polls(dest)
-    }
-
     /// How this node's protected flows to `dest` are repaired. It is `None` unless there have lately been some.
     pub fn protection(&self, dest: NodeId) -> Option<ProtectionView> {
         self.traffic.ingress.protection(dest)

@@ -21,7 +21,7 @@ const POLL_EVERY: Span = Span::millis(2800);
 /// The time between polls in the first [`URGENT_FOR`] of a suspicion.
 const URGENT_EVERY: Span = Span::millis(700);
 const URGENT_FOR: Span = Span::secs(8);
-/// How long a receipt is waited for. That doubles twice if none comes, as from a node of version 0.3.0.
+/// How long a receipt is waited for. That doubles twice if none comes, as when a crowded stream drops polls.
 const ANSWERED_WITHIN: Span = Span::millis(3500);
 /// Traces must have shown the same path for this long.
 const SAME_PATH_FOR: Span = Span::millis(1200);
@@ -112,11 +112,6 @@ impl Watch {
             next_flow: FlowId(0),
             has_backlog: false,
         }
-    }
-
-    /// Whether two polls in a row have had no receipt.
-    pub fn is_ignored(&self) -> bool {
-        self.unanswered > 2
     }
 
     /// The label of each path that is under a suspicion, and when that began.
