@@ -10,6 +10,7 @@ Found by the tester of the operator's tools, a Claude model, on real daemons. 0.
 
 Two mistakes came first. Telling every probe so took the quota for new flows off a hinted tunnel, which an existing test caught.
 And the first version failed half of the runs on real daemons, and a third of the seeds in virtual time. We blamed the schedule of trains, but starting that afresh did not help. Admission's account keeps the capacity until the next tick, and refused the very claim that had dropped the hint. That claim now waits for the tick.
+One seed in 40 still failed. The full tunnel's report dated from before it overflowed, so no claim was pressing. A route whose own load overflows a tunnel now knows that without a report.
 
 Not built: dropping a hint whenever a train beats it. A shaper's bucket lets trains pass too fast, so every restart would have let shortcuts overfill an unchanged line. A steeper ramp cannot refute more than about 30 Mbit/s within the allowance for test traffic.
 

@@ -74,6 +74,8 @@ pub(super) struct Planner<'a> {
     paths: &'a BTreeMap<PathId, Vec<Step>>,
     /// The flows that are yet to be placed. Within each priority, the heaviest come first.
     flows: Vec<Flow>,
+    /// What those that cannot slow down sent on each path when the plan began.
+    steady: BTreeMap<PathId, Rate>,
     /// The firm load and the number of bulk flows that the moves so far add to each tunnel.
     added: BTreeMap<Tunnel, (Rate, u16)>,
     pub moves: Vec<Move>,
@@ -109,7 +111,11 @@ impl<'a> Planner<'a> {
         paths: &'a BTreeMap<PathId, Vec<Step>>,
         flows: impl Iterator<Item = Flow>,
     ) -> Self {
-        let flows = flows.filter(|flow| paths.contains_key(&flow.path)).collect();
+        let flows: Vec<_> = flows.filter(|flow| paths.contains_key(&flow.path)).collect();
+        let mut steady = BTreeMap::new();
+        for flow in flows.iter().filter(|flow| elasticity(flow) == Elasticity::Steady) {
+            *steady.entry(flow.path).or_default() += flow.rate;
+        }
         Self {
             graph,
             reports,
@@ -117,6 +123,7 @@ impl<'a> Planner<'a> {
             dest,
             paths,
             flows,
+            steady,
             added: BTreeMap::new(),
             moves: Vec::new(),
             avoids_holes: false,
@@ -268,6 +275,12 @@ impl<'a> Planner<'a> {
         self.flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
     }
 
+    /// Whether the tunnel overflows, by its report or by this route's load alone. The report may be older than some flows.
+    fn overflows(&self, tunnel: Tunnel) -> bool {
+        let own = self.steady.iter().filter(|(id, _)| crosses(&self.paths[id], tunnel)).map(|it| it.1).sum();
+        self.reports.get(tunnel).is_some_and(|hop| Hop { firm: hop.firm.max(own), ..*hop }.is_overflowing())
+    }
+
     /// Finds the shortest path with room round all the `full` tunnels, or else round any one of them. Failing
     /// that, a flow on an overflowing tunnel makes a pressing search. Returns the path, and whether it is pressing.
     fn way_round(&self, flow: &Flow, full: &[Tunnel]) -> Option<(Arc<[Step]>, bool)> {
@@ -275,7 +288,7 @@ impl<'a> Planner<'a> {
             let admits = |tunnel| !avoided.contains(&tunnel) && self.has_room(flow, (pressing, 0.0), tunnel);
             Some((self.search(Metric::INFINITE, pressing, admits)?, pressing))
         };
-        let overflows = |one: &&[Tunnel]| self.reports.get(one[0]).is_some_and(Hop::is_overflowing);
+        let overflows = |one: &&[Tunnel]| self.overflows(one[0]);
         let apart = (flow.protected && !self.copies.is_empty()).then(|| {
             let unshared =
                 self.copies.iter().map(|it| it.tunnel).filter(|&it| !crosses(&self.paths[&flow.path], it));
