@@ -49,6 +49,7 @@ fn nor_does_the_stored_capacity_of_a_line_that_has_grown() {
     network.run_for(Span::secs(5));
     let old = network.load(1, 3, "10.9.0.3", 1, 2.5)[0];
     network.run_for(Span::secs(8));
+    network.until("the capacity is known", |network| network.peer(1, "to3").capacity_mbit.is_some());
     network[old].next = Time::NEVER;
     network.stop(1);
     narrow(&mut network, 1, 3, 50.0, 50);

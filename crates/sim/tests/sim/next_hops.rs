@@ -1,20 +1,25 @@
 //! Changes of a next hop for a gain in delay, and the holds that they start.
 
 use neap_judge::Report;
+use neap_scenario::Scenario;
+use neap_sim::{Options, simulate};
 use serde_json::{Value, json};
 
-use crate::relief::{new_delay, sized};
+use crate::relief::{new_delay, on_node, sized};
 use crate::{flow, run, scenario};
 
 fn local(a: &str, b: &str, rate_mbit: u32) -> Value {
     json!({"a": a, "b": b, "delay_ms": 0.2, "rate_mbit": rate_mbit})
 }
 
-/// Runs a network in which the nodes whose names begin with `l` are leaves.
-fn run_with_leaves(duration_s: u32, tunnels: Vec<Value>, flows: Vec<Value>, event: Value) -> Report {
-    let mut scenario = scenario(duration_s, tunnels.into(), flows.into(), json!([event]));
+/// Makes leaves of the nodes whose names begin with `l`.
+fn with_leaves(mut scenario: Scenario) -> Scenario {
     scenario.nodes.iter_mut().for_each(|node| node.transit = !node.name.starts_with('l'));
-    run(&scenario)
+    scenario
+}
+
+fn run_with_leaves(duration_s: u32, tunnels: Vec<Value>, flows: Vec<Value>, event: Value) -> Report {
+    run(&with_leaves(scenario(duration_s, tunnels.into(), flows.into(), json!([event]))))
 }
 
 /// Node `a` enters the site by `g1`, until the way by `g2` becomes a little faster at 20 s.
@@ -107,4 +112,60 @@ fn a_gain_that_had_only_waited_for_a_neighbours_hold_lifts_no_other_hold() {
         {"at_s": 45, "do": "mend", "a": "r", "b": "z"},
     ]);
     run(&scenario(100, json!(tunnels), json!([]), events));
+}
+
+fn wide(tunnels: &[(&str, &str, f64)]) -> Value {
+    tunnels
+        .iter()
+        .map(|(a, b, delay_ms)| json!({"a": a, "b": b, "delay_ms": delay_ms, "rate_mbit": 1000}))
+        .collect()
+}
+
+fn first_draw(scenario: &Scenario, fails: impl Fn(Report) -> bool) -> Option<u64> {
+    (0..60)
+        .find(|&seed| fails(simulate(scenario, Options { seed: Some(seed), ..Options::default() }, |_| {})))
+}
+
+/// Only leaves join the two gateways, so their group is open. It closes long after the last event.
+#[test]
+#[should_panic(expected = "known issue: routes flap as a group closes")]
+fn no_route_flaps_when_a_group_closes() {
+    let tunnels = wide(&[
+        ("g0", "l1", 0.1),
+        ("g2", "l1", 0.1),
+        ("g0", "l2", 0.1),
+        ("g2", "l2", 1.9),
+        ("g2", "l3", 1.9),
+    ]);
+    let cut = json!({"at_s": 307.48, "do": "cut", "a": "g2", "b": "l2"});
+    let events = json!([cut, on_node(402.58, "kill", "l3"), on_node(402.63, "start", "l3")]);
+    let relays = scenario(512, tunnels, json!([]), events);
+    run(&relays);
+    let failed = first_draw(&with_leaves(relays), |report| report.severe.unwrap().flaps > Some(0));
+    assert_eq!(failed, None, "known issue: routes flap as a group closes");
+}
+
+/// The group's metric at `b` leaves out `l2`, which is far from there, so `d` does not see that its path is slow.
+#[test]
+#[should_panic(expected = "known issue: a group's metric hides a slow path")]
+fn no_flow_stays_slow_behind_a_gateway_that_is_far_from_its_leaf() {
+    let tunnels = wide(&[
+        ("a0", "a1", 3.0),
+        ("a0", "l0", 0.1),
+        ("a1", "l0", 0.1),
+        ("a0", "l2", 1.9),
+        ("a1", "l2", 1.2),
+        ("b", "lb", 1.2),
+        ("c", "lc", 1.9),
+        ("e", "d", 0.3),
+        ("a0", "b", 3.125),
+        ("a1", "c", 0.375),
+        ("a1", "d", 0.3),
+        ("b", "e", 0.3),
+        ("b", "l0", 0.2),
+    ]);
+    let relays = scenario(80, tunnels, json!([flow("d", "l2", 0.3)]), json!([]));
+    run(&relays);
+    let failed = first_draw(&with_leaves(relays), |report| report.slow_flows > 0);
+    assert_eq!(failed, None, "known issue: a group's metric hides a slow path");
 }
