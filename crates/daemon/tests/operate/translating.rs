@@ -130,3 +130,36 @@ fn a_caller_from_the_internet_whom_dnat_leads_into_the_overlay_is_answered() {
         assert_eq!(carried(&world, &wire, 1, || _ = server.send_to(b"answer", caller).unwrap()), [from]);
     }
 }
+
+#[test]
+fn so_is_one_from_behind_the_default_gateway_whom_the_host_only_masquerades() {
+    let _together = together();
+    let world = gateways(2, "");
+    let wire = Wire::tap(&world, 2);
+    world.run(2, "nft 'table inet n { chain c { type nat hook postrouting priority 100; oifname neap0 masquerade; }; }'");
+    world.neap(2, "reload");
+    sh(
+        &wire.far_end,
+        "ip address add 20.0.0.1 dev world; ip address add 2a00::1 dev world nodad
+        ip route add default via 192.0.2.1; ip route add default via 2001:db8::1
+        ping -c1 -w9 -I 20.0.0.1 10.9.0.1; ping -c1 -w9 -I 2a00::1 fd00:9::1",
+    );
+}
+
+#[test]
+fn what_an_exits_client_translates_to_a_lost_network_does_not_take_the_exit() {
+    let _together = together();
+    let world = gateways(3, "");
+    let wire = Wire::tap(&world, 3);
+    for (node, key) in [(3, "announce"), (2, "accept")] {
+        world.reload(node, &format!("{key} = ['0.0.0.0/0', '::/0']\n{}", world.read(node, "toml"))).unwrap();
+    }
+    world.until("the exit is used", || wire.carries(&world, 2, &ABROAD) == [true; 2]);
+    let server = world.within(3, discard_port);
+    for target in [GUEST, ["10.9.0.3", "fd00:9::3"]] {
+        translate(&world, target);
+        let seen = carried(&world, &wire, 2, || send_from_1(&world, &GATEWAY));
+        assert!(!seen.iter().any(|it| GUEST.contains(&&**it)), "{seen:?}");
+    }
+    GATEWAY.iter().for_each(|_| world.until("another node is reached", || server.recv(&mut [0; 9]).is_ok()));
+}

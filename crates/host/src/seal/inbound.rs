@@ -1,7 +1,7 @@
 //! The seal for what comes out of the overlay, whatever the host's firewall has made of its destination.
 //!
 //! Such a packet may take any of the host's routes but a default route. It takes that only if it was sent to something
-//! that this node announces through that route, or if it answers a caller from there whom DNAT has led into the overlay.
+//! that this node announces through that route, or if it answers a caller from there whom the host has translated into the overlay.
 
 use std::collections::BTreeSet;
 
@@ -18,11 +18,14 @@ use crate::prefix::without;
 
 pub const STOP: &str = "inbound_stop";
 const WAYS: &str = "inbound_ways";
+const CALLERS: &str = "inbound_callers";
 const SCOPE: &str = "inbound_";
 /// Before masquerading, so that only the packets that the host has made or wrapped have its own source.
 const PRIORITY: i32 = libc::NF_IP_PRI_RAW - 10;
-/// The conntrack label of a connection that DNAT has led into the overlay from one of the host's own networks.
+/// The conntrack labels of a connection that has entered the overlay from one of the host's own networks, and from behind
+/// a default route.
 const FROM_LAN: u8 = 80;
+const FROM_AFAR: u8 = 81;
 
 pub struct Inbound<'a> {
     pub device: &'a str,
@@ -37,6 +40,8 @@ pub struct Inbound<'a> {
     pub has_all_routes: bool,
     /// Whether the rules may look at connections. Any use of that turns tracking on for the whole host.
     pub translates: bool,
+    /// This node is an exit's client.
+    pub has_exit: bool,
     pub has_ipsec: bool,
 }
 
@@ -46,7 +51,7 @@ fn set_name(set: &str, version: Version) -> String {
 
 impl Inbound<'_> {
     pub fn table(&self) -> Table {
-        let ways = self.all_ways();
+        let (ways, mut labels) = (self.all_ways(), Vec::new());
         let (mut entry, mut rules, mut sets, mut callers) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for version in Version::BOTH {
             known_ways(SCOPE, &ways, version, false, &mut rules, &mut sets);
@@ -56,14 +61,25 @@ impl Inbound<'_> {
         rules.push(Rule::new().is(Field::FibSaddrType, LOCAL).accept());
         rules.extend(self.has_ipsec.then(|| Rule::new().is(Field::ForIpsec, 1_u8).accept()));
         if self.translates {
-            let led_in = |direction| {
-                Rule::new().is(Field::CtDirection, direction).bits_not(Field::CtStatus, STATUS_DNAT, 0)
-            };
-            rules.push(led_in(REPLY).unlabelled(FROM_LAN).accept());
-            let calls = Rule::new().is(Field::OifName, self.device).and(led_in(ORIGINAL));
-            callers.extend(
-                from_lan(&ways, &mut sets).into_iter().map(|it| calls.clone().and(it).label(FROM_LAN)),
+            let answer = || Rule::new().is(Field::CtDirection, REPLY).unlabelled(FROM_LAN);
+            // A published port's connection that is older than these rules has no label.
+            rules.extend(
+                [answer().labelled(FROM_AFAR), answer().bits_not(Field::CtStatus, STATUS_DNAT, 0)]
+                    .map(Rule::accept),
             );
+            let call = Rule::new().is(Field::OifName, self.device).differs(Field::Iif, 0_u32);
+            callers.push(
+                call.differs(Field::IifName, self.device).is(Field::CtDirection, ORIGINAL).goto(CALLERS),
+            );
+            labels.extend(from_lan(&ways, &mut sets).into_iter().map(|it| it.label(FROM_LAN).accept()));
+            labels.push(Rule::new().label(FROM_AFAR));
+        }
+        // An exit's route is a default route too.
+        for version in Version::BOTH.into_iter().filter(|_| self.translates && self.has_exit) {
+            let overlay = set_name("overlay", version);
+            sets.push(Set::prefixes(&overlay, version, self.overlay.prefixes()));
+            let back = Rule::new().is(Field::OifName, self.device).version(version);
+            rules.push(back.outside(&[Field::Daddr(version)], &overlay).goto(STOP));
         }
         exemptions(SCOPE, &ways, &mut rules, &mut sets);
         for version in Version::BOTH.into_iter().filter(|_| !self.has_all_routes) {
@@ -80,6 +96,7 @@ impl Inbound<'_> {
         let chains = vec![
             Chain::base("seal_inbound", Hook::Postrouting, PRIORITY, callers.into_iter().chain([arrival])),
             Chain::new("inbound", entry),
+            Chain::new(CALLERS, labels),
             Chain::new(WAYS, rules),
             Chain::new(STOP, [Rule::new().count().drop()]),
         ];

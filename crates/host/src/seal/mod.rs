@@ -200,6 +200,7 @@ impl Seal {
             routes: &routes,
             has_all_routes,
             translates,
+            has_exit: !self.exit.destinations.is_empty(),
             has_ipsec,
         };
         self.inbound_table = inbound.table();
