@@ -131,3 +131,42 @@ fn no_datagram_from_outside_draws_a_flow_out_of_the_exit() {
         assert_eq!(world.counted(2), [0]);
     }
 }
+
+#[test]
+fn nor_does_one_draw_out_a_stream_that_nobody_answers() {
+    let _together = together();
+    let mut world = client("");
+    let ends =
+        [0, 1].map(|it| (bind(&world, 1, ANY[it], 5000 + it as u16), bind(&world, 2, SERVERS[it], 514)));
+    for is_first in [true, false] {
+        for (version, (own, far)) in ends.iter().enumerate() {
+            if !is_first {
+                far.send_to(b"stray", (OUTSIDE[version], own.local_addr().unwrap().port())).unwrap();
+                let _ = own.recv(&mut [0; 9]);
+            }
+            world.until("it arrives", || {
+                own.send_to(b"secret", (SERVERS[version], 514)).is_ok() && far.peek(&mut [0; 9]).is_ok()
+            });
+            while let Ok((_, from)) = far.recv_from(&mut [0; 9]) {
+                assert_ne!(from.ip().to_string(), OUTSIDE[version]);
+            }
+        }
+        world.crash_and_start(1);
+    }
+}
+
+#[test]
+fn a_caller_that_turns_to_another_address_is_answered_from_that() {
+    let _together = together();
+    let world = client("");
+    world.run(2, NO_PROXY_ARP);
+    lease(&world, 11);
+    for (version, second) in
+        ["30.0.1.11", "2b00:1::11"].into_iter().enumerate().filter(|_| can_rewrite(&world))
+    {
+        let (server, caller) = (bind(&world, 1, ANY[version], 123), bind(&world, 2, SERVERS[version], 123));
+        for address in [OUTSIDE[version], second] {
+            world.until(address, || is_answered(&caller, (address, 123), &server));
+        }
+    }
+}

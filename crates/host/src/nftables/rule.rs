@@ -366,12 +366,17 @@ impl Rule {
 
     /// The same for a set [with addresses](super::Set::with_addresses). A member keeps the address that it has.
     pub fn remember_with(self, fields: &[Field], address: Field, set: &str) -> Self {
+        self.change_map(libc::NFT_DYNSET_OP_UPDATE as u32, fields, address, set)
+    }
+
+    /// Takes the fields out of such a set. The kernel demands an address here too.
+    pub fn forget(self, fields: &[Field], address: Field, set: &str) -> Self {
+        self.change_map(2, fields, address, set)
+    }
+
+    fn change_map(self, operation: u32, fields: &[Field], address: Field, set: &str) -> Self {
         let word: u32 = fields.iter().map(|it| it.words()).sum();
-        let numbers = [
-            (3, libc::NFT_DYNSET_OP_UPDATE as u32),
-            (4, libc::NFT_REG_1 as u32),
-            (5, libc::NFT_REG32_00 as u32 + word),
-        ];
+        let numbers = [(3, operation), (4, libc::NFT_REG_1 as u32), (5, libc::NFT_REG32_00 as u32 + word)];
         self.key(fields).then(address.load(word)).then(other("dynset", &numbers, [text(1, set)]))
     }
 

@@ -139,6 +139,11 @@ impl Set {
         self.elements.is_empty()
     }
 
+    /// Whether its members tell of running flows, and so should outlast a restart.
+    pub(super) fn holds_flows(&self) -> bool {
+        self.key.contains(&Part::Port)
+    }
+
     /// Whether the two differ in their members at most.
     pub(super) fn is_like(&self, other: &Self) -> bool {
         (&self.name, &self.key, self.kind) == (&other.name, &other.key, other.kind)

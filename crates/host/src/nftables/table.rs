@@ -131,7 +131,10 @@ impl Table {
         let mut requests =
             vec![Request::NewTable(TableMessage { attributes }), Request::DeleteRule(all_rules)];
         let is_kept = |name: &str| {
-            self.sets.iter().any(|it| it.name == name && known.iter().any(|old| old.is_like(it)))
+            let is_inherited = |it: &Set| it.holds_flows() && present.sets.contains(&it.name);
+            self.sets
+                .iter()
+                .any(|it| it.name == name && (is_inherited(it) || known.iter().any(|old| old.is_like(it))))
         };
         for name in present.sets.iter().filter(|name| !is_kept(name)) {
             let attributes = vec![SetAttribute::Table(NAME.into()), SetAttribute::Name(name.clone())];

@@ -13,6 +13,8 @@ use crate::nftables::{Chain, Field, Hook, ORIGINAL, Rule, Set, Table, Version};
 /// Tracking remembers an idle stream of datagrams as long, and by default at most as many.
 const REMEMBERED_FOR: Duration = Duration::from_secs(120);
 const MAX_FLOWS: u32 = 262_144;
+/// A connection has this bit from its second packet on.
+const STATUS_CONFIRMED: u32 = 1 << 3;
 /// Behind the operator's firewall, so that a caller whom that drops leaves no trace.
 const LAST: i32 = i32::MAX - 1;
 
@@ -21,7 +23,6 @@ pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
         return Table::default();
     }
     let (mut sets, mut heard, mut sent, mut calls, mut answers) = (vec![], vec![], vec![], vec![], vec![]);
-    calls.extend(marking.on_server_ports().map(|it| Rule::new().is(Field::L4Proto, UDP).and(it).back()));
     for version in Version::BOTH {
         let [called, inside] = version.pick(["called4", "by_overlay4"], ["called6", "by_overlay6"]);
         sets.push(Set::flows(called, version, REMEMBERED_FOR, MAX_FLOWS).with_addresses(version));
@@ -34,6 +35,12 @@ pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
         let outsider = outsider.is(Field::CtDirection, ORIGINAL).labelled(OUTSIDE);
         // A flow that uses the overlay stays there, so that no forged packet can draw it out.
         heard.push(wildcard(datagram().is(Field::IifName, marking.device)).remember(&from, inside));
+        // The same caller may have called another address before.
+        heard.push(outsider.clone().bits(Field::CtStatus, STATUS_CONFIRMED, 0).forget(
+            &from,
+            destination,
+            called,
+        ));
         heard.push(wildcard(outsider).remember_with(&from, destination, called));
         calls.push(datagram().remember(&to, inside));
         let by_route = [
