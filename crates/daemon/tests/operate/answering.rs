@@ -170,3 +170,21 @@ fn a_caller_that_turns_to_another_address_is_answered_from_that() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: such an answer looks like a call")]
+fn an_ipv6_server_that_names_the_uplink_answers_on_a_port_that_the_kernel_might_choose() {
+    let _together = together();
+    let world = client("");
+    let _tcp = world.serve(1, 50051, "exec socat TCP6-LISTEN:50051,if=to2,fork SYSTEM:'echo welcome'");
+    assert_eq!(
+        world.run(2, "socat -u TCP:[2b00:1::9]:50051,bind=[2a00::1],connect-timeout=9 -"),
+        "welcome\n"
+    );
+    let (server, caller) = (bind(&world, 1, OUTSIDE[1], 50051), bind(&world, 2, SERVERS[1], 0));
+    name_uplink(&SockRef::from(&server));
+    assert!(
+        (0..3).any(|_| is_answered(&caller, (OUTSIDE[1], 50051), &server)),
+        "known issue: such an answer looks like a call"
+    );
+}

@@ -9,6 +9,9 @@ use crate::exit_table::ANY;
 use crate::exits::SERVERS;
 use crate::{World, together};
 
+const NO_TRACKING: &str =
+    "nft 'table inet r { chain c { type filter hook output priority raw; notrack; }; }'";
+
 pub fn name_uplink(socket: &Socket) {
     socket.bind_device(Some(b"to2")).unwrap();
 }
@@ -54,7 +57,7 @@ fn leaks(world: &World, ports: &[&str], but: &str) -> u64 {
 fn naming_the_uplink_leads_no_call_past_the_exit() {
     let _together = together();
     // The last test of this file is for the call that is left out here.
-    for (rules, but) in [("true", "none"), (SOURCE_RULES, "[::]:5000,setsockopt")] {
+    for (rules, but) in [("true", "none"), (NO_TRACKING, "none"), (SOURCE_RULES, "[::]:5000,setsockopt")] {
         let mut world = client("");
         world.run(1, rules);
         world.neap(1, "reload");

@@ -42,7 +42,13 @@ impl Named {
     pub fn answers(&self, family: AddressFamily) -> impl Iterator<Item = Rule> {
         let protocol = (family == AddressFamily::Inet).then_some(IpProtocol::Tcp);
         let from = move |&ports| Rule { protocol, source_ports: Some(ports), ..Rule::default() };
-        self.server_ports.iter().map(from).map(|it| it.only(Marks::NONE))
+        // A call over TCP shows itself by its first packet, so there any port will do.
+        let tcp = Rule { protocol: Some(IpProtocol::Tcp), source_ports: ANY_PORT, ..Rule::default() };
+        self.server_ports
+            .iter()
+            .map(from)
+            .chain(protocol.is_none().then_some(tcp))
+            .map(|it| it.only(Marks::NONE))
     }
 
     /// The rules that lead to the second copy. They stand first behind the gate.

@@ -9,7 +9,7 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 
 use super::sink;
-use crate::nftables::{Chain, Field, Hook, ORIGINAL, REPLY, Rule, STATUS_DNAT, Set, Table, Version};
+use crate::nftables::{Chain, Field, Hook, REPLY, Rule, STATUS_DNAT, Set, Table, Version};
 use crate::rules::Marks;
 
 /// The conntrack labels of a connection that belongs to the overlay, and of one whose caller came from outside it.
@@ -217,7 +217,9 @@ impl Marking<'_> {
             let called = Rule::new().differs(Field::CtDirection, REPLY).labelled(INSIDE);
             rules.splice(..0, calls.into_iter().chain([replies, called].map(|it| it.jump("answers"))));
             if self.has_gate {
-                let call = self.marked_by_others().map(Rule::accept).chain([mark(astray, Marks::CALL)]);
+                // What is not tracked counts as a call.
+                let others = self.marked_by_others().chain([Rule::new().is(Field::CtDirection, REPLY)]);
+                let call = others.map(Rule::accept).chain([mark(astray, Marks::CALL)]);
                 chains.push(Chain::new("call", call));
                 rules.extend(self.calls_like_answers().map(|it| it.goto("call")));
             }
@@ -229,12 +231,13 @@ impl Marking<'_> {
     /// The conditions of the calls that the rules may have taken for a server's answers.
     fn calls_like_answers(&self) -> impl Iterator<Item = Rule> {
         let far = |it| Rule::new().version(it).outside(&[Field::Daddr(it)], near_set(it));
-        let datagram = far(Version::V6).is(Field::CtDirection, ORIGINAL).is(Field::L4Proto, UDP);
-        let calls = Version::BOTH.map(|it| far(it).opens_tcp()).into_iter().chain([datagram]);
-        calls.flat_map(|it| self.on_server_ports().map(move |ports| it.clone().and(ports)))
+        let datagram = far(Version::V6).is(Field::L4Proto, UDP);
+        let calls = [far(Version::V4).opens_tcp(), datagram].into_iter();
+        let calls = calls.flat_map(|it| self.on_server_ports().map(move |ports| it.clone().and(ports)));
+        calls.chain([far(Version::V6).opens_tcp()])
     }
 
-    pub fn on_server_ports(&self) -> impl Iterator<Item = Rule> {
+    fn on_server_ports(&self) -> impl Iterator<Item = Rule> {
         self.server_ports
             .iter()
             .map(|it| Rule::new().between(Field::Sport, it.0.to_be_bytes(), it.1.to_be_bytes()))
