@@ -19,6 +19,8 @@ pub struct Memory {
     pub attached: BTreeSet<IpNet>,
     /// The destinations for which the host's rules have looked in a `table` of the operator's.
     pub in_use: BTreeSet<IpNet>,
+    /// The priority of the first such rule, for IPv4 and for IPv6.
+    pub rule_priorities: [Option<u32>; 2],
     /// The destinations of the sockets that may have connected while an exit's rules were gone.
     pub doubted: BTreeSet<IpAddr>,
     /// The prefixes inside this node's own networks that the machines there reach by way of this host.

@@ -105,15 +105,23 @@ fn they_answer_on_an_address_that_no_daemon_has_seen() {
 #[test]
 fn they_answer_from_a_boot() {
     let _together = together();
-    let mut world = client("");
-    world.until("it is saved", || world.read(1, "state/state.json").contains("::/0"));
-    world.crash(1);
-    world.forget_as_at_a_boot(1);
-    world.run(1, "ip address flush dev to2 scope global; sysctl -qw net.ipv4.conf.to2.src_valid_mark=0");
-    world.guard(1);
-    lease(&world, 9);
-    check_servers(&world, OUTSIDE, 100);
-    assert_eq!(SERVERS.map(|it| world.connects(Type::DGRAM, None, it)), ["refused"; 2]);
+    for table in ["", "table = 78"] {
+        let mut world = client(table);
+        world.neap(1, "reload");
+        world.signal(1, nix::sys::signal::Signal::SIGTERM);
+        world.reap(1);
+        world.forget_as_at_a_boot(1);
+        world.run(
+            1,
+            "ip address flush dev to2 scope global; for v in -4 -6; do ip $v rule flush table 78; done",
+        );
+        world.run(1, "sysctl -qw net.ipv4.conf.to2.src_valid_mark=0 net.ipv4.conf.all.rp_filter=0");
+        world.guard(1);
+        lease(&world, 9);
+        world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=1; for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
+        check_servers(&world, OUTSIDE, 100);
+        assert_eq!(SERVERS.map(|it| world.connects(Type::DGRAM, None, it)), ["refused"; 2]);
+    }
 }
 
 #[test]

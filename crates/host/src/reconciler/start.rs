@@ -117,6 +117,7 @@ impl Reconciler {
         it.backing.inherit(now, it.config.addresses.iter().map(|it| it.addr().into()));
         let covered = inheritance.memory.covered.clone();
         it.expected = Memory { covered: BTreeMap::new(), ..inheritance.memory };
+        it.steering.rules.awaited = it.expected.rule_priorities;
         it.read(now)?;
         it.decide(now)?;
         it.write_nftables(now, true)?;

@@ -38,6 +38,10 @@ impl<'a> Early<'a> {
         Some(Self { config, priority: found[first].priority.checked_sub(1)?, behind: &found[first..] })
     }
 
+    pub fn operators_priority(&self) -> u32 {
+        self.priority + 1
+    }
+
     pub fn place(&self, rule: Rule) -> Rule {
         Rule { priority: rule.priority.or(Some(self.priority)), ..rule }
     }

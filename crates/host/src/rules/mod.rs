@@ -46,6 +46,8 @@ use super::nftables::Version;
 use super::route_message::FAMILIES;
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
+/// A rule from here on was probably added without a priority. The kernel would put it before any of ours again.
+const LOWEST_AUTOMATIC: u32 = 32_700;
 const MAX_STAND_INS: usize = 256;
 
 #[derive(Default)]
@@ -103,6 +105,9 @@ pub struct Rules {
     pub intent: Intent,
     /// The tables that packets from a peer's interface try before `table`.
     pub passage_tables: BTreeSet<u32>,
+    /// The priority of the operator's first rule for `table` in each IP version, and at a boot the one that it will have.
+    pub priorities: [Option<u32>; 2],
+    pub awaited: [Option<u32>; 2],
     stale: bool,
     next_mend: Time,
     backoff: Backoff,
@@ -169,10 +174,12 @@ impl Rules {
         guards: impl Iterator<Item = IpNet>,
     ) -> io::Result<Vec<Replacement>> {
         self.stale = false;
-        let found = [dump(netlink, FAMILIES[0])?, dump(netlink, FAMILIES[1])?];
+        let mut found = [dump(netlink, FAMILIES[0])?, dump(netlink, FAMILIES[1])?];
         for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
             state.follow(family, config.table, found);
         }
+        self.priorities = found.each_ref().map(|it| Some(Early::find(config, it)?.operators_priority()));
+        self.add_awaited(config, &mut found);
         self.intent.cover = if self.needs_cover() { cover(guards) } else { Vec::new() };
         let early = found.iter().filter_map(|found| Early::find(config, found));
         self.passage_tables = early.flat_map(|it| it.tables()).collect();
@@ -188,6 +195,19 @@ impl Rules {
             }
         }
         Ok(changes)
+    }
+
+    /// A network manager adds the operator's rule after `neap guard`, and the answers to SSH must already pass it by then.
+    fn add_awaited(&self, config: &Config, found: &mut [Vec<Found>; 2]) {
+        for (version, found) in found.iter_mut().enumerate() {
+            if let Some(priority) = self.awaited[version].filter(|&it| it < LOWEST_AUTOMATIC)
+                && self.priorities[version].is_none()
+                && self.intent.exit.serves(FAMILIES[version])
+            {
+                let rule = Found { rule: Rule::lookup(config.table).at(priority), priority, ours: false };
+                found.insert(found.partition_point(|it| it.priority <= priority), rule);
+            }
+        }
     }
 
     /// Returns false if another program has deleted the gate since [`Self::plan`].

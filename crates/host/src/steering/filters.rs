@@ -49,13 +49,18 @@ impl Filter {
         }
     }
 
+    pub fn counting_marks(self) -> Self {
+        let own = self.original();
+        if own.src_valid_mark == 0 { Self { src_valid_mark: OURS, ..own } } else { own }
+    }
+
     /// The settings that let marked callers in.
     pub fn for_callers(self, all: Self, has_foreign_marks: bool) -> Self {
         let own = self.original();
         match own.rp_filter.max(all.rp_filter) {
             STRICT if own.src_valid_mark != 0 || all.src_valid_mark != 0 => own,
             STRICT if has_foreign_marks => own.loosened(all),
-            STRICT => Self { src_valid_mark: OURS, ..own },
+            STRICT => own.counting_marks(),
             _ => own,
         }
     }

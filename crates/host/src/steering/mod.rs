@@ -369,6 +369,8 @@ impl Steering {
                 false => own,
                 // A service's rule would fail the callers that came by the exit. The daemon has checked their sources.
                 true if self.is_daemon && index == device => present.loosened(*all),
+                // A network manager may yet make the filter strict.
+                true if is_awaited && ipv4_marks.is_empty() => present.counting_marks(),
                 true => present.for_callers(*all, !ipv4_marks.is_empty()),
             };
             (present != own || wanted != own).then(|| Adjustment {
