@@ -29,8 +29,6 @@ pub struct Memory {
     pub ways: BTreeMap<IpNet, Way>,
     /// Those of them that have been the host's own addresses.
     pub held: BTreeSet<IpNet>,
-    /// The default routes in `announce` for which the host has had a way out that needs no firewall mark.
-    pub unmarked_exits: BTreeSet<IpNet>,
     /// What `announce_table` lists, or has lost without the operator's word.
     pub listed: BTreeSet<IpNet>,
     /// Those of them that it has lost, and the digest of the lost ones that were too many to list.

@@ -3,6 +3,7 @@
 //! One in `announce` is suspended while the host has lost its [way](super::ways) there. `announce_table` lists more.
 //! The kernel's tables are read every few seconds, and its notices only make that sooner.
 
+mod client_marks;
 mod full_table;
 mod listing;
 mod ways_out;
@@ -19,12 +20,14 @@ use neap_packet::{Filter, is_default};
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
+use self::client_marks::ClientMarks;
 use self::listing::{Listing, Source};
 use self::ways_out::Asker;
 use self::withdrawals::Withdrawals;
 use super::interfaces::Interfaces;
 use super::mirror::{GONE_AFTER_DUMPS, LOCAL_TABLE, Mirror, Route};
 use super::netlink::{Netlink, family};
+use super::nftables::Version;
 use super::prefix::outwards;
 use super::routes::Routes;
 use super::rules::{self, Lookups};
@@ -109,8 +112,7 @@ pub struct Subnets {
     scope: Scope,
     mirror: Mirror,
     ways: Ways,
-    /// See [`Memory::unmarked_exits`].
-    unmarked_exits: BTreeSet<IpNet>,
+    pub client_marks: ClientMarks,
     listing: Listing,
     withdrawals: Withdrawals,
     /// See [`neap_core::Roles::token`].
@@ -146,7 +148,6 @@ impl Subnets {
         Self {
             machine: memory.machine.or(machine),
             ways: Ways::recall(memory),
-            unmarked_exits: memory.unmarked_exits.clone(),
             listing: Listing::recall(now, memory),
             withdrawals: Withdrawals::recall(memory),
             token,
@@ -157,7 +158,6 @@ impl Subnets {
 
     pub fn remember(&self, memory: &mut Memory) {
         self.ways.remember(memory);
-        memory.unmarked_exits.clone_from(&self.unmarked_exits);
         memory.machine = self.machine;
         self.listing.remember(memory);
         self.withdrawals.remember(memory);
@@ -262,18 +262,20 @@ impl Subnets {
         self.next_check = self.next_check.min(self.mirror.next_expiry());
         (self.changed, self.next_review) = (false, now + REVIEW_EVERY);
 
+        let networks = Vec::from_iter(self.networks());
+        self.client_marks.follow(&config.device, &lookups.marks, &networks);
+
         // Another daemon may copy our routes into a table, and announcing those would draw traffic into a hole.
         let place = |route: &Route| (route.table, route.prefix, route.metric);
         let copies = self.mirror.routes().filter(|it| it.0.interface == Some(device));
         let copies: BTreeSet<_> = copies.map(|it| place(it.0)).collect();
         let routes = self.mirror.routes().filter(|it| !copies.contains(&place(it.0)));
         let works = |route: &Route| route.interface.is_none_or(|index| interfaces.is_running(index));
-        self.unmarked_exits.retain(|it| self.scope.exits.contains(it));
         let mut asker =
             Asker { netlink, device: (device, &config.device), lookups: &lookups, routes: overlay };
         let mut taken = [None, None];
         for &exit in &self.scope.exits {
-            if let Some(tables) = asker.tables(exit, &mut self.unmarked_exits) {
+            if let Some(tables) = asker.tables(exit, &self.client_marks.of(Version::of(exit.addr()))) {
                 taken[usize::from(exit.addr().is_ipv6())].get_or_insert_with(BTreeSet::new).extend(tables);
             }
         }

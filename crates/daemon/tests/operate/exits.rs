@@ -237,14 +237,14 @@ fn an_exit_is_announced_only_while_its_clients_packets_have_a_way_out() {
     let both = |script: &str| {
         world.run(3, &format!("set -e; for gw in 30.0.3.2 2b00:3::2; do case $gw in *:*) ip='ip -6';; *) ip=ip;; esac; {script}; done"));
     };
-    world.run(3, "ip route add 30.0.1.9 via 30.0.3.2");
+    world.run(3, "for it in main 101; do ip route add 30.0.1.9 via 30.0.3.2 table $it; done");
     both(
         "$ip rule add fwmark 1 lookup 100; $ip route add local default dev lo table 100
         $ip route add default via $gw table 101; $ip rule add oif to2 lookup 101; $ip rule add from $gw/24 lookup 101
         $ip rule add fwmark 2 lookup 101; $ip rule add uidrange 1000-1000 lookup 101",
     );
-    world.browses_by_the_exit();
     world.neap(3, "reload");
+    world.browses_by_the_exit();
     for (loss, repair) in [
         ("$ip route delete default", "$ip rule add iif neap0 lookup 101"),
         (
@@ -257,4 +257,14 @@ fn an_exit_is_announced_only_while_its_clients_packets_have_a_way_out() {
         both(repair);
         world.browses_by_the_exit();
     }
+
+    // Now the firewall marks the clients' packets for table 101, and the main table is no longer their way.
+    world.firewall(3, "prerouting", "iifname neap0 meta mark set 2");
+    both("$ip rule delete iif neap0 lookup 101");
+    world.neap(3, "reload");
+    world.browses_by_the_exit();
+    both("$ip route delete default table 101; $ip route add unreachable default table 101");
+    world.until_refused(1, &SERVERS);
+    both("$ip route delete default; $ip route replace default via $gw table 101");
+    world.browses_by_the_exit();
 }

@@ -281,7 +281,11 @@ impl Reconciler {
             self.on_link.read(now, &mut self.requests, &mut self.interfaces)?;
             self.stale.host = true;
         }
-        if std::mem::take(&mut self.stale.subnets) || now >= self.subnets.due(&self.interfaces) {
+        if self.stale.subnets || now >= self.subnets.due(&self.interfaces) {
+            self.subnets.client_marks.read(|chain| self.nftables.packets(&[chain]));
+            if std::mem::take(&mut self.stale.subnets) {
+                self.subnets.client_marks.forget();
+            }
             // What is about to be withdrawn was needed until now.
             self.fence.add(now, self.subnets.networks());
             self.subnets.refresh(
@@ -563,6 +567,10 @@ impl Reconciler {
             (
                 &self.seal.screen.table,
                 "overlay traffic may leak if both the firewall and the routes are flushed",
+            ),
+            (
+                &self.subnets.client_marks.table,
+                "this exit stays announced while any rule for a mark has a way out",
             ),
         ];
         self.nftables.write(now, &parts);

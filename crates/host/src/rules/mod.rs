@@ -297,7 +297,7 @@ pub struct Lookups {
     pub tables: BTreeSet<u32>,
     /// The sources and the marks that they ask for.
     pub sources: BTreeSet<IpNet>,
-    pub marks: BTreeSet<u32>,
+    pub marks: BTreeSet<Marks>,
 }
 
 /// `is_own` tells the host's addresses. A rule for one of those is for none of the overlay's packets.
@@ -316,7 +316,7 @@ pub fn lookups(
                 let is_for_all = rule.is_inverted || rule.to.is_none_or(is_default);
                 all.tables.extend(Some(rule.table).filter(|_| is_lookup && is_for_all));
                 all.sources.extend(rule.from);
-                all.marks.extend(Some(rule.marks.value).filter(|&it| it != 0));
+                all.marks.extend(Some(rule.marks).filter(|it| it.value != 0));
             }
         }
     }

@@ -31,26 +31,20 @@ pub struct Asker<'a> {
 
 impl Asker<'_> {
     /// `None` if the kernel cannot say, as there is no client yet or the host forwards nothing.
-    ///
-    /// It cannot say either whether the firewall marks those packets. So a rule for a mark counts only for an exit that is
-    /// not among the `unmarked` ones, which have had a way out without any.
-    pub fn tables(&mut self, exit: IpNet, unmarked: &mut BTreeSet<IpNet>) -> Option<BTreeSet<u32>> {
+    /// `marks` are those that the firewall may give the packets.
+    pub fn tables(&mut self, exit: IpNet, marks: &[u32]) -> Option<BTreeSet<u32>> {
         let clients = self.clients(exit);
         if clients.is_empty() || !settings::forwards(self.device.1, exit.addr().is_ipv4()) {
             return None;
         }
         let mut tables = BTreeSet::new();
-        for mark in [0].into_iter().chain(self.lookups.marks.iter().copied()) {
+        for &mark in marks {
             let destinations =
                 full_table::sample(exit.addr().is_ipv4()).into_iter().filter(|it| exit.contains(it));
             let mut destinations = destinations.take(DESTINATIONS).peekable();
             destinations.peek()?;
             for (to, &from) in destinations.flat_map(|to| clients.iter().map(move |from| (to, from))) {
                 tables.extend(self.table(Some(from), to, mark)?);
-            }
-            unmarked.extend(Some(exit).filter(|_| mark == 0 && !tables.is_empty()));
-            if unmarked.contains(&exit) {
-                break;
             }
         }
         Some(tables)
