@@ -259,6 +259,7 @@ fn an_exit_is_announced_only_while_its_clients_packets_have_a_way_out() {
     }
 
     // Now the firewall marks the clients' packets for table 101, and the main table is no longer their way.
+    world.run(3, "sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.to2.rp_filter=0");
     world.firewall(3, "prerouting", "iifname neap0 meta mark set 2");
     both("$ip rule delete iif neap0 lookup 101");
     world.neap(3, "reload");

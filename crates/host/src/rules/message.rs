@@ -168,7 +168,8 @@ pub struct Found {
 
 impl Found {
     pub fn is(&self, wanted: &Rule) -> bool {
-        let more = if self.priority < COPIES { Vec::new() } else { self.rule.more.clone() };
+        let mut more = self.rule.more.clone();
+        more.retain(|it| self.priority >= COPIES || matches!(it, RuleAttribute::OifName(_)));
         self.ours && Rule { more, ..self.rule.clone() } == *wanted
     }
 }

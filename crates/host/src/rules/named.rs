@@ -36,6 +36,11 @@ pub fn dhcp() -> Rule {
     Rule { protocol: Some(IpProtocol::Udp), ..ports }.local()
 }
 
+/// The rule for only the sockets that name this interface.
+pub fn on(interface: &str, rule: Rule) -> Rule {
+    Rule { more: vec![RuleAttribute::OifName(interface.into())], ..rule }
+}
+
 impl Named {
     /// The conditions of what may be a server's answers. IPv4 needs them only for SSH without nftables, as it routes a
     /// socket that names an interface even if the lookup fails, and nftables then marks the answer.
@@ -66,10 +71,11 @@ impl Named {
         for name in &self.interfaces {
             // An IPv6 reverse-path filter names an interface too, but no port.
             let destination_ports = ANY_PORT.filter(|_| family == AddressFamily::Inet6);
-            let on =
-                |rule| Rule { more: vec![RuleAttribute::OifName(name.clone())], destination_ports, ..rule };
             // The kernel ignores a jump whose target has been deleted.
-            rules.extend([Rule::jump(GATED + SHIFT), Rule::refuse()].map(on));
+            rules.extend(
+                [Rule::jump(GATED + SHIFT), Rule::refuse()]
+                    .map(|it| on(name, Rule { destination_ports, ..it })),
+            );
         }
         rules.into_iter().map(|it| it.at(GATED)).chain([Rule::nop().at(GATED + 1)]).collect()
     }

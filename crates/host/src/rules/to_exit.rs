@@ -80,6 +80,9 @@ impl<'a> ToExit<'a> {
         let tunnels = marked(Marks::TUNNELS).chain(self.tunnels(self.intent.exit.addresses(self.family)));
         let mut rules: Vec<_> = self.refusal().chain(early.jumps(tunnels)).collect();
         if self.intent.exit.routes().any(|it| netlink::family(it) == self.family) {
+            // For an IPv4 socket that names an interface, the exit's guard would end the lookup in the copy below.
+            let named = self.intent.named.interfaces.iter().filter(|_| self.family == AddressFamily::Inet);
+            rules.extend(early.jumps(named.map(|it| named::on(it, Rule::default()).only(Marks::OUTSIDE))));
             let services = self.services().map(|it| it.only(Marks::NONE));
             rules.extend(early.without_exit(
                 self.family,

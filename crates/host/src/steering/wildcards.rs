@@ -15,8 +15,8 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(120);
 const MAX_FLOWS: u32 = 262_144;
 /// A connection has this bit from its second packet on.
 const STATUS_CONFIRMED: u32 = 1 << 3;
-/// Behind the operator's firewall, so that a caller whom that drops leaves no trace.
-const LAST: i32 = i32::MAX - 1;
+/// Behind the operator's firewall, so that a caller whom that drops leaves no trace, and before IPv6 confirms a connection.
+const LAST: i32 = i32::MAX - 2;
 
 pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
     if !marking.is_tracking {
