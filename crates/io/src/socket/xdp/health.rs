@@ -48,6 +48,8 @@ struct Loss {
     sent: u64,
     lost: u64,
     streak: u32,
+    /// The ring has lost data that the socket did not, and no check has found it sound since. One check then condemns it.
+    is_guilty: bool,
     /// When the socket is to be judged, and the share that the ring lost.
     trial: Option<(Time, f64)>,
     tolerated: f64,
@@ -109,15 +111,16 @@ impl Sending {
         let bound = if now < loss.tolerated_until { loss.tolerated } else { LOSSY };
         (loss.weighed, loss.sent, loss.lost) = (now, sent, lost);
         loss.streak = if takes_ring && share > bound { loss.streak + 1 } else { 0 };
-        if loss.streak >= LOSSY_CHECKS {
-            loss.trial = Some((now + LOSS_SHOWS_WITHIN, share));
+        loss.is_guilty &= !takes_ring || loss.streak > 0;
+        if loss.streak >= if loss.is_guilty { 1 } else { LOSSY_CHECKS } {
+            (loss.trial, loss.is_guilty) = (Some((now + LOSS_SHOWS_WITHIN, share)), true);
             self.fail(now);
         } else if let Some((_, on_ring)) = loss.trial.take_if(|&mut (end, _)| now >= end)
             && !takes_ring
             && share >= on_ring / 2.0
         {
             (loss.tolerated, loss.tolerated_until) = (2.0 * on_ring, now + TOLERATED_FOR);
-            (self.has_failed, self.backoff.until) = (false, now);
+            (self.has_failed, self.backoff.until, loss.is_guilty) = (false, now, false);
         }
     }
 
@@ -267,11 +270,10 @@ mod tests {
             };
             (1..=200).filter(takes_ring).count()
         };
-        assert_eq!([seconds_on_ring(1, 1), seconds_on_ring(30, 30), seconds_on_ring(30, 0)], [200, 197, 15]);
+        assert_eq!([seconds_on_ring(1, 1), seconds_on_ring(30, 30), seconds_on_ring(30, 0)], [200, 197, 7]);
     }
 
     #[test]
-    #[should_panic(expected = "known issue: each retry is as patient as the first")]
     fn a_ring_that_loses_data_again_is_left_at_the_first_check() {
         let (mut sending, mut lost) = (Sending::default(), 0);
         let seconds = Vec::from_iter((1..=60).map(|second| {
@@ -283,7 +285,7 @@ mod tests {
         }));
         let mut spells = seconds.split(|takes_ring| !takes_ring).map(<[_]>::len).filter(|&it| it > 0);
         assert_eq!(spells.next(), Some(3));
-        assert!(spells.all(|seconds| seconds == 1), "known issue: each retry is as patient as the first");
+        assert!(spells.all(|seconds| seconds == 1), "a retry is as patient as the first try");
     }
 
     #[test]
