@@ -120,3 +120,21 @@ fn the_fast_path_follows_the_hosts_routes_and_is_left_where_the_host_or_the_wire
     world.until_on_socket_for("does not arrive");
     assert!(broken.elapsed() < Duration::from_secs(10));
 }
+
+/// What the socket gets would be overtaken by what the ring gets.
+#[test]
+fn jumbo_frames_arrive_by_the_ring_like_all_others() {
+    if !neap_sandbox::is_real_root() {
+        return;
+    }
+    let world = World::with_xdp("192.168.12.2", |world| {
+        for (near, far) in [(1, 2), (2, 1)] {
+            world.run(near, &format!("ip link set to{far} mtu 3500"));
+            world.configure(near, "mtu = 3400");
+        }
+    });
+    world.until_on_fast_path();
+    world.firewall(1, "input", "udp length > 3000 ip ecn ect0 counter");
+    world.run(1, "ping -qA -c5 -w20 -s3300 -Q2 10.9.0.2");
+    assert_eq!(world.counted(1), [0]);
+}

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use nix::errno::Errno;
 
 use super::instructions::{self, Filter, Key, Value};
-use super::socket::{Gauge, join};
+use super::socket::{FrameSize, Gauge, join};
 
 const MAP_CREATE: i32 = 0;
 const MAP_LOOKUP: i32 = 1;
@@ -53,14 +53,14 @@ impl Program {
     /// It takes nothing until it has a ring and a [`Rule`].
     ///
     /// Only the driver's own mode will do. In the generic one, a virtual device shows a run of datagrams as one.
-    pub fn attach(device: u32) -> io::Result<Self> {
+    pub fn attach(device: u32, size: FrameSize) -> io::Result<Self> {
         let (hash_map, socket_map, xdp_program, xdp_hook, driver_mode) = (1, 17, 6, 37, 4);
         let (key, value) = (size_of::<Key>() as u32, size_of::<Value>() as u32);
         // SAFETY: each command gives a descriptor. The only addresses are those of the instructions and of a C string.
         unsafe {
             let tunnels = create(MAP_CREATE, &mut [join(hash_map, key), join(value, MOST_TUNNELS)])?;
             let rings = create(MAP_CREATE, &mut [join(socket_map, 4), join(4, MOST_QUEUES)])?;
-            let code = instructions::program(tunnels.as_raw_fd(), rings.as_raw_fd());
+            let code = instructions::program(tunnels.as_raw_fd(), rings.as_raw_fd(), size);
             let (text, licence) = (code.as_ptr() as u64, c"MIT".as_ptr() as u64);
             let program = create(PROG_LOAD, &mut [join(xdp_program, code.len() as u32), text, licence])?;
             let link =

@@ -6,7 +6,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use super::socket::LONGEST_RECEIVED;
+use super::socket::FrameSize;
 
 /// Both addresses, both ports, and the frame's Ethernet destination and type.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,7 +100,7 @@ fn assemble(lines: &[Line]) -> Vec<Instruction> {
 }
 
 /// The program for the maps with these descriptors. The codes are those of RFC 9669.
-pub(super) fn program(tunnels: i32, rings: i32) -> Vec<Instruction> {
+pub(super) fn program(tunnels: i32, rings: i32, size: FrameSize) -> Vec<Instruction> {
     use Label::{LookUp, NotV4, Pass};
     use Line::{Do, Here, Jump};
     let (u32, u16, u8, u64) = (0x00, 0x08, 0x10, 0x18);
@@ -132,7 +132,7 @@ pub(super) fn program(tunnels: i32, rings: i32) -> Vec<Instruction> {
         &[register(set, context, 1), load(u32, frame, context, 0), load(u32, end, context, 4)],
         // The frame has room for IPv6's headers and one more byte, and fits a ring.
         &[register(set, a, frame), constant(add, a, 63), pass_if_register(a, over, end)],
-        &[register(set, a, frame), constant(add, a, LONGEST_RECEIVED as i32 + 1), pass_if_register(a, at_most, end)],
+        &[register(set, a, frame), constant(add, a, size.longest_received() as i32 + 1), pass_if_register(a, at_most, end)],
         &[load(u16, b, frame, 12), Jump(instruction(unequal, b, 0, 0, on_wire(IPV4)), NotV4)],
 
         // It has no options, is no fragment, and is UDP.

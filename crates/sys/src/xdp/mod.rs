@@ -10,5 +10,5 @@ mod socket;
 pub use self::bpf::{Program, Rule};
 pub use self::instructions::{Filter, Key, notes_in};
 pub use self::socket::{
-    Gauge, LONGEST_RECEIVED, LONGEST_SENT, Queues, RECEIVE_FRAMES, RxRing, TxRing, open, queues,
+    FrameSize, Gauge, LONGEST_SENT, Queues, RECEIVE_FRAMES, RxRing, TxRing, open, queues,
 };

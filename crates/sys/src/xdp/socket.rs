@@ -17,16 +17,34 @@ use socket2::{Socket, Type};
 use super::ring::{Mapping, Ring};
 use crate::udp::MARK;
 
-const FRAME: usize = 2048;
-pub const LONGEST_SENT: usize = FRAME;
-/// The kernel keeps headroom in front of what it receives.
-pub const LONGEST_RECEIVED: usize = FRAME - 256;
+pub const LONGEST_SENT: usize = FrameSize::Usual as usize;
 /// Frames wait here while the card is full, so this takes the place of a qdisc's thousand.
 const SEND_FRAMES: u32 = 2048;
 /// About 10 ms of what one core can forward, which outlasts a few of the scheduler's slices.
 pub const RECEIVE_FRAMES: u32 = 8192;
 /// More than all frames are charged, so that only the ring limits them.
 const SEND_BUFFER: usize = 8 << 20;
+
+/// The memory that each of a ring's frames has.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum FrameSize {
+    #[default]
+    Usual = 2048,
+    /// With pages of this size, no device lets a program like ours have longer frames.
+    Jumbo = 4096,
+}
+
+impl FrameSize {
+    pub fn for_mtu(mtu: usize) -> Self {
+        let with_vlan = mtu + libc::ETH_HLEN as usize + 4;
+        if with_vlan > Self::Usual.longest_received() { Self::Jumbo } else { Self::Usual }
+    }
+
+    /// The kernel keeps headroom in front of what it receives.
+    pub(super) fn longest_received(self) -> usize {
+        self as usize - 256
+    }
+}
 
 /// How many queues a device has in use.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -89,11 +107,17 @@ fn bind(socket: &Socket, device: u32, queue: u32, shares_with: Option<&Socket>) 
 }
 
 /// Opens a ring that sends by this queue, and if it `receives`, one for the frames of a [`Program`](super::Program).
-pub fn open(device: u32, queue: u32, receives: bool) -> io::Result<(TxRing, Option<RxRing>)> {
+pub fn open(
+    device: u32,
+    queue: u32,
+    receives: bool,
+    size: FrameSize,
+) -> io::Result<(TxRing, Option<RxRing>)> {
     let new = || Socket::new(libc::AF_XDP.into(), Type::RAW.nonblocking(), None);
     let (socket, to_fill) = (new()?, if receives { RECEIVE_FRAMES } else { 0 });
-    let frames = Arc::new(Mapping::new((SEND_FRAMES + to_fill) as usize * FRAME, None)?);
-    set(&socket, libc::XDP_UMEM_REG, [frames.base as u64, frames.length as u64, join(FRAME as u32, 0), 0])?;
+    let address_of = |frame: u32| u64::from(frame) * size as u64;
+    let frames = Arc::new(Mapping::new((SEND_FRAMES + to_fill) as usize * size as usize, None)?);
+    set(&socket, libc::XDP_UMEM_REG, [frames.base as u64, frames.length as u64, join(size as u32, 0), 0])?;
     set(&socket, libc::XDP_UMEM_FILL_RING, to_fill.max(1))?;
     set(&socket, libc::XDP_UMEM_COMPLETION_RING, SEND_FRAMES)?;
     set(&socket, libc::XDP_TX_RING, SEND_FRAMES)?;
@@ -123,6 +147,7 @@ pub fn open(device: u32, queue: u32, receives: bool) -> io::Result<(TxRing, Opti
             gauge: Gauge { ring, socket: own }.into(),
             fill,
             frames: frames.clone(),
+            size,
             next: 0,
             end: 0,
         })
@@ -135,10 +160,6 @@ pub fn open(device: u32, queue: u32, receives: bool) -> io::Result<(TxRing, Opti
 pub(super) fn join(first: u32, second: u32) -> u64 {
     let [first, second] = [first, second].map(u64::from);
     if cfg!(target_endian = "little") { first | second << 32 } else { first << 32 | second }
-}
-
-fn address_of(frame: u32) -> u64 {
-    u64::from(frame) * FRAME as u64
 }
 
 /// What any thread may do with a ring, while another writes or reads it.
@@ -217,6 +238,7 @@ pub struct RxRing {
     gauge: Arc<Gauge>,
     fill: Ring<u64>,
     frames: Arc<Mapping>,
+    size: FrameSize,
     next: u32,
     /// How far the kernel had produced when we last looked.
     end: u32,
@@ -253,7 +275,7 @@ impl RxRing {
             // SAFETY: the entry is not yet consumed. The fill ring has room for all frames, and nobody else fills it.
             unsafe {
                 let address = self.gauge.ring.entry(first.wrapping_add(step)).read().addr;
-                self.fill.entry(filled.wrapping_add(step)).write(address - address % FRAME as u64);
+                self.fill.entry(filled.wrapping_add(step)).write(address - address % self.size as u64);
             }
         }
         self.gauge.ring.consume_to(self.next);

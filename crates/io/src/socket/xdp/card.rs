@@ -7,8 +7,9 @@ use std::io;
 use std::sync::Arc;
 
 use neap_core::{LinkId, Span, Time};
+use neap_host::Egress;
 use neap_sys::udp::QUEUES;
-use neap_sys::xdp::{self, Program, Queues};
+use neap_sys::xdp::{self, FrameSize, Program, Queues};
 
 use super::super::sockets::Sockets;
 use super::fast_path::INLETS;
@@ -27,6 +28,8 @@ const COUNT_QUEUES_EVERY: Span = Span::secs(60);
 #[derive(Default)]
 pub struct Card {
     pub program: Option<Program>,
+    /// That of its rings and its program. A longer frame goes to the socket, and shorter ones of its flow overtake it.
+    frame_size: FrameSize,
     /// Those that the device had when its rings were opened.
     queues: Option<Queues>,
     queues_counted: Time,
@@ -63,12 +66,23 @@ pub struct Cards {
 
 impl Cards {
     /// Opens what a device lacks, unless that has just been tried.
-    pub fn prepare(&mut self, now: Time, device: u32, receives: bool, sockets: &Sockets) -> &Card {
+    pub fn prepare(
+        &mut self,
+        now: Time,
+        Egress { device, mtu, .. }: Egress,
+        receives: bool,
+        sockets: &Sockets,
+    ) -> &Card {
         let card = self.by_device.entry(device).or_default();
+        let frame_size = FrameSize::for_mtu(mtu as usize);
+        if receives && frame_size > card.frame_size {
+            (card.frame_size, card.program) = (frame_size, None);
+            self.has_changed |= close(card);
+        }
         // A program would be of no use where there can be no rings.
         if receives && card.program.is_none() && card.no_rings.is_none() && card.attaching.is_over(now) {
             card.attaching.fail(now, REATTACH_AFTER);
-            let program = Program::attach(device);
+            let program = Program::attach(device, card.frame_size);
             card.no_program = program.as_ref().err().map(explain_program);
             card.program = program.ok();
             self.has_changed |= card.program.is_some() && close(card);
@@ -131,7 +145,7 @@ fn open(
     // There are no more threads than this to send at once.
     let sending = QUEUES.min(queues.sending as usize);
     for queue in 0..sending.max(numbers.len()) {
-        let (tx, rx) = xdp::open(device, queue as u32, queue < numbers.len())?;
+        let (tx, rx) = xdp::open(device, queue as u32, queue < numbers.len(), card.frame_size)?;
         card.outlets.extend((queue < sending).then(|| Outlet::new(tx).into()));
         if let Some((ring, program)) = rx.zip(card.program.as_ref()) {
             let inlet = Inlet::new(device, ring);

@@ -164,7 +164,7 @@ impl Watch {
         port: u16,
     ) -> Result<(), &'static str> {
         let egress = cx.egresses.find(path, port)?;
-        let card = cx.cards.prepare(cx.now, egress.device, cx.fast_path.receives, cx.sockets);
+        let card = cx.cards.prepare(cx.now, egress, cx.fast_path.receives, cx.sockets);
         let Some(outlet) = card.outlet(tunnel.link).cloned() else {
             self.leave();
             return Ok(());
