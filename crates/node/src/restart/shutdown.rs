@@ -24,6 +24,9 @@ const DISK_PATIENCE: Span = Span::secs(4);
 const ANSWER_SLACK: Span = Span::millis(250);
 const ASK_EVERY: Span = Span::millis(50);
 const HEAD_START: Span = Span::millis(5);
+/// A daemon that is behind in reading goes on for this long after it has asked for the pause. The neighbours keep theirs
+/// for [`STALE_AFTER`], and the goodbye must reach them first.
+const READS_FOR: Span = Span(STALE_AFTER.0 * 9 / 10);
 
 #[derive(Default)]
 enum Stage {
@@ -38,6 +41,7 @@ enum Stage {
     /// The neighbours are asked to pause. Whatever one sent before its answer has arrived by then. `answered` has the
     /// links that have answered in their present epoch, each with its call to the next daemon.
     Pausing {
+        asked: Time,
         until: Time,
         next_ask: Time,
         answered: BTreeMap<LinkId, Option<Call>>,
@@ -46,7 +50,7 @@ enum Stage {
     /// the neighbours `paused` is read, since their answers can overtake it on a busy host.
     Flushing {
         paused: Time,
-        until: Time,
+        read_by: Time,
     },
     /// The last packets get ahead of the goodbye.
     HeadStart {
@@ -150,9 +154,10 @@ impl Shutdown {
                 Stage::Saving { until } if !cx.out.is_saving || now >= *until => {
                     cx.out.push(Output::AvoidSlowWrites);
                     let until = now + time_to_pause(cx, now, peers);
-                    Stage::Pausing { until, next_ask: now, answered: BTreeMap::new() }
+                    Stage::Pausing { asked: now, until, next_ask: now, answered: BTreeMap::new() }
                 }
-                Stage::Pausing { until, next_ask, answered } => {
+                Stage::Pausing { asked, until, next_ask, answered } => {
+                    let read_by = (*asked + READS_FOR).max(now + QUEUE_EMPTIES);
                     let mut unanswered = live_links(cx, now, peers);
                     unanswered.retain(|link| !answered.contains_key(link));
                     if now < *until && !unanswered.is_empty() {
@@ -169,10 +174,11 @@ impl Shutdown {
                     self.handover.calls = calls.into_iter().filter_map(|(_, call)| call).collect();
                     self.leave_host(cx, now, peers);
                     to_remember = Some(ToRemember::Choices);
-                    Stage::Flushing { paused: now, until: now + QUEUE_EMPTIES }
+                    Stage::Flushing { paused: now, read_by }
                 }
-                Stage::Flushing { paused, until }
-                    if now >= *until || are_queues_empty() && cx.plane.has_read(*paused) =>
+                Stage::Flushing { paused, read_by }
+                    if (now >= *paused + QUEUE_EMPTIES || are_queues_empty())
+                        && (now >= *read_by || cx.plane.has_read(*paused)) =>
                 {
                     Stage::HeadStart { until: now + HEAD_START }
                 }

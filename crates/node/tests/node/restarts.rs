@@ -458,9 +458,8 @@ fn a_node_that_is_behind_in_reading_reads_its_last_packets_before_it_exits() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a daemon exits with data unread")]
 fn so_does_one_that_is_far_behind() {
-    assert_eq!(lost_by_restart_of_a_late_reader(300), 0, "known issue: a daemon exits with data unread");
+    assert_eq!([300, 700].map(lost_by_restart_of_a_late_reader), [0; 2]);
 }
 
 #[test]
