@@ -3,6 +3,9 @@
 //! Hellos have no DSCP. If a DSCP that the path serves first were to fill the line, they would starve, along with
 //! all unmarked traffic. So marked datagrams together may take only half of the tunnel. A DSCP that overruns this
 //! allowance travels unmarked for as long as it stays heavy. The whole DSCP does so, which keeps its flows in order.
+//!
+//! The allowance goes by the most that the tunnel has carried since it came up. Its capacity falls when other people fill
+//! the line, and that is when the marks are needed. If the line itself has shrunk, the tunnel's pace protects the hellos.
 
 use neap_core::{Rate, Span, Time, Usage};
 
@@ -41,7 +44,9 @@ impl DscpAllowance {
         if usage.is_none() && self.allowance > 0.0 {
             self.unmarked_until = now + AFTER_FAILURE;
         }
-        let allowance = |it: Usage| (SHARE * it.capacity).max(if it.measured { 0.0 } else { UNMEASURED });
+        let allowance = |it: Usage| {
+            (SHARE * it.capacity).max(if it.measured { 0.0 } else { UNMEASURED }).max(self.allowance)
+        };
         self.allowance = usage.filter(|_| now >= self.unmarked_until).map_or(0.0, allowance);
     }
 
@@ -106,6 +111,15 @@ mod tests {
         assert!(light == 1_000_000 && heavy < 60_000, "{light} and {heavy}");
         play(marks, 61..81, MEGABYTE, [20, 400]);
         assert_eq!(play(marks, 81..91, MEGABYTE, [20, 400]), [200_000, 4_000_000]);
+    }
+
+    #[test]
+    fn a_call_keeps_its_mark_while_others_fill_the_line_but_not_once_the_tunnel_has_failed() {
+        let marks = &mut DscpAllowance::default();
+        play(marks, 1..2, MEGABYTE, [0]);
+        assert_eq!(play(marks, 2..42, Some(0.0), [90]), [3_600_000]);
+        play(marks, 42..43, None, [90]);
+        assert_eq!(play(marks, 43..200, Some(100e3), [90]), [0]);
     }
 
     #[test]
