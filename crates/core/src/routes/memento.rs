@@ -19,6 +19,9 @@ impl Routes {
         let bound = Label::new(self.dests[0].label.seqno(), 1);
         Message::Request(Request { dest: self.me(), bound, repair: false, relays: 0 }).encode(&mut out);
         self.dests[1..].iter().flat_map(|dest| dest.record_parts()).for_each(|part| part.encode(&mut out));
+        // A group that is open is saved as a wish for its record, which version 0.4.0 passes over here.
+        let open = self.groups.served.iter().filter(|(_, gateway)| gateway.open_until.is_some());
+        open.for_each(|(&group, _)| Message::WantRecord(group).encode(&mut out));
         out
     }
 
@@ -26,8 +29,10 @@ impl Routes {
     pub fn recall(&mut self, memento: &[u8]) {
         let (mut messages, mut records) = (Vec::new(), BTreeMap::<_, RecordPart>::new());
         let _ = Message::decode_all(memento, &mut messages);
+        self.groups.were_open.clear();
         for message in messages {
             match message {
+                Message::WantRecord(group) => _ = self.groups.were_open.insert(group),
                 Message::Request(Request { dest, bound, .. }) if dest == self.me() => {
                     self.dests[0].label = self.dests[0].label.min(Label::new(bound.seqno(), 0));
                 }

@@ -157,3 +157,26 @@ fn a_leaf_is_as_soon_rid_of_a_lossy_tunnel_between_its_gateways_as_a_relay_would
         "known issue: a group hides the loss between its gateways: {leaf:?}, {relay:?}"
     );
 }
+
+/// Gateways 4 and 6 meet only by way of relay 5, so their group is open. Leaf 8 has only gateway 4.
+#[test]
+fn a_group_that_was_open_is_still_open_after_its_gateways_restart() {
+    let mut network = Network::new(9, &[(1, 2), (4, 5), (5, 6), (6, 7), (4, 8), (6, 9), (4, 9)]);
+    network.plug_delayed(&[(1, 3, 56), (3, 4, 43), (4, 1, 17), (5, 2, 15), (1, 6, 13)]);
+    [7, 8, 9].into_iter().for_each(|leaf| network.configure(leaf, "transit = false"));
+    network.keep_state(4);
+    let mut network = start(network);
+    let streams = [1, 5, 9].map(|from| network.stream(from, 8, 4));
+    for away_ms in [500, 500, 1000, 500, 1500, 700, 2000] {
+        network.run_for(Span::secs(9));
+        network.stop(4);
+        network.run_for(Span::millis(away_ms));
+        network.start(4);
+        network.run_for(Span::millis(900));
+        let sent = streams.map(|it| network[it].sent.len());
+        network.run_for(Span::millis(500));
+        for (stream, sent) in streams.into_iter().zip(sent) {
+            assert!(network[stream].arrived.contains_key(&sent), "{} after {away_ms} ms", network[stream]);
+        }
+    }
+}

@@ -77,6 +77,9 @@ impl Routes {
             let group = self.group_slot(id).unwrap_or_else(|| self.add_group(id));
             let gateway = self.groups.served.entry(id).or_default();
             gateway.leaves.insert(slot);
+            if self.groups.were_open.remove(&id) {
+                gateway.open_until = Some(now + OPEN_FOR);
+            }
             scope = (gateway.open_until.is_none() && self.is_only_in(slot, id)).then_some(Scope::Member(id));
             if self.originates(id) {
                 self.set_member(now, id, leaf, scope.map(|_| edition));

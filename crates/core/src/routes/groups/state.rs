@@ -48,6 +48,8 @@ pub(in crate::routes) struct Groups {
     pub all: BTreeMap<NodeId, Group>,
     /// The groups that this node is a gateway of.
     pub served: BTreeMap<NodeId, Gateway>,
+    /// Those that were open when the last run stopped, until this run serves them.
+    pub were_open: BTreeSet<NodeId>,
     /// The groups that have lately been without a next hop, and since when.
     pub unrouted: BTreeMap<NodeId, Time>,
     /// The leaves that have lately left a group, and until when they may not count as members of another.
