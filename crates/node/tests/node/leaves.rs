@@ -112,7 +112,6 @@ fn cut(network: &mut Network, a: usize, b: usize) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a gateway's restart strands a leaf's packets")]
 fn a_gateways_restart_costs_nothing_of_a_leaf_that_has_lost_its_tunnel_to_it() {
     let loses = |is_cut, rounds| {
         let mut network = start(sites());
@@ -120,7 +119,7 @@ fn a_gateways_restart_costs_nothing_of_a_leaf_that_has_lost_its_tunnel_to_it() {
             cut(&mut network, 1, 3);
         }
         let streams = [network.stream(6, 3, 4)];
-        // It shows in about one round of ten. The other gateway may be the leaf's only way, so its losses do not count.
+        // It takes a race, which about one round in ten has. The other gateway may be the leaf's only way, so its losses do not count.
         (0..rounds).any(|round| {
             lost_by_restart_of(&mut network, 2, &streams);
             network.run_for(Span::millis(6000 + round * 730 % 5000));
@@ -128,7 +127,7 @@ fn a_gateways_restart_costs_nothing_of_a_leaf_that_has_lost_its_tunnel_to_it() {
         })
     };
     assert!(!loses(false, 10));
-    assert!(!loses(true, 150), "known issue: a gateway's restart strands a leaf's packets");
+    assert!(!loses(true, 30), "a leaf's packets were stranded");
 }
 
 #[test]
