@@ -1,6 +1,7 @@
 //! Protected flows. Every stream checks by itself that none of its datagrams arrives twice.
 
 mod no_worse;
+mod twins;
 
 use std::cell::RefCell;
 use std::rc::Rc;

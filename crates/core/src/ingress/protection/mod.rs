@@ -119,7 +119,11 @@ impl Protector {
         if route.second().is_some() {
             route.note_loss_of_first(&cx.map.graph(node, RECENT_MAP));
         }
+        let had_copies = route.second().is_some();
         let first = route.follow_protected(node, &flows);
+        if had_copies && route.second().is_none() {
+            self.next_choice = now;
+        }
         self.note_paths(node, route, first);
         if now >= self.next_poll {
             self.next_poll = now + SLOWEST_REFRESH;
@@ -166,7 +170,11 @@ impl Protector {
                 (self.next_choice, self.stays_until) =
                     (self.next_choice.min(now + SETTLES_IN), now + node.routes.law.hold);
             }
-            (self.first, self.attempt, self.evidence) = (steps.to_vec(), None, Evidence::default());
+            (self.attempt, self.evidence) = (None, Evidence::default());
+        }
+        // A claim is refused if it finds a tunnel far worse than it is here, so the costs must be the latest.
+        if !steps.is_empty() {
+            steps.clone_into(&mut self.first);
         }
         // Where the vector leads is yet to be found out.
         if std::mem::replace(&mut self.first_id, first) != first && first == Some(PathId::VECTOR) {

@@ -131,7 +131,13 @@ impl Route {
 
     pub fn protected_flows(&self, node: &mut Node<'_>) -> Vec<Flow> {
         let mut flows = node.flows(self.dest);
-        flows.retain(|flow| flow.protected && self.paths.contains_key(&flow.path));
+        flows.retain(|flow| flow.protected);
+        // The meter shows a move only after the flow's next packet.
+        for flow in &mut flows {
+            let moved = self.moved.get(&flow.id).map(|it| it.0).filter(|id| self.paths.contains_key(id));
+            flow.path = moved.unwrap_or(flow.path);
+        }
+        flows.retain(|flow| self.paths.contains_key(&flow.path));
         flows
     }
 
@@ -142,7 +148,10 @@ impl Route {
         if let Some(second) = &mut self.second
             && let Some(first) = busiest.map(|id| &self.paths[&id].steps).filter(|it| !it.is_empty())
         {
-            second.is_sole = is_same(first, &second.path.steps) || second.is_sole && second.failed.is_some();
+            let was_sole = second.is_sole;
+            second.is_sole = is_same(first, &second.path.steps) || was_sole && second.failed.is_some();
+            // The originals have been given the room that the copies had, so those must ask again.
+            self.second.take_if(|it| it.is_sole && !was_sole);
         }
         self.second.iter_mut().for_each(|it| it.review_last_resort(node.routes.metric(self.dest)));
         let is_apart = self.second().is_some_and(|it| !it.is_sole);

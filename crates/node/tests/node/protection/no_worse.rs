@@ -187,3 +187,22 @@ fn a_packet_with_a_routing_header_gets_its_copy() {
     until_protected(&mut network, stream);
     assert_eq!(network.lost(&[stream]), 0);
 }
+
+#[test]
+fn copies_that_are_crowded_off_their_path_follow_originals_on_a_lossy_one() {
+    let mut network = build(4, &[(1, 2, 5), (2, 4, 5), (1, 3, 10), (3, 4, 10)]);
+    network.lose_at_random(2, 4, 0.08);
+    network.lose_at_random(4, 2, 0.08);
+    narrow(&mut network, 3, 4, 8.0, 50);
+    narrow(&mut network, 2, 4, 100.0, 50);
+    network.start_all();
+    network.run_for(Span::secs(3));
+    let game = network.stream(1, 4, 100);
+    network.run_for(Span::secs(12));
+    network.load(3, 4, "10.9.0.4", 1, 7.6);
+    network.run_for(Span::secs(8));
+    let (before, sent) = (network.lost(&[game]), network[game].sent.len());
+    network.run_for(Span::secs(20));
+    let (lost, sent) = (network.lost(&[game]) - before, network[game].sent.len() - sent);
+    assert!(lost * 100 < sent * 3, "{lost} of {sent} were lost\n{}", network[1].change_log);
+}
