@@ -5,7 +5,8 @@
 //! allowance travels unmarked for as long as it stays heavy. The whole DSCP does so, which keeps its flows in order.
 //!
 //! The allowance goes by the most that the tunnel has carried since it came up. Its capacity falls when other people fill
-//! the line, and that is when the marks are needed. If the line itself has shrunk, the tunnel's pace protects the hellos.
+//! the line, and that is when the marks are needed. Marked datagrams also pass the queue that the hellos wait in, so
+//! the tunnel's pace does not fall under the rate that they had before.
 
 use neap_core::{Rate, Span, Time, Usage};
 
@@ -21,6 +22,9 @@ const TERM: Span = Span::secs(10);
 /// A tunnel that failed may have shrunk, and been filled by a DSCP. It has no allowance for this long, so that
 /// unmarked traffic can show its capacity.
 const AFTER_FAILURE: Span = Span::secs(60);
+/// The rate of marked datagrams is taken over this long, and the pace leaves them this many times as much.
+const RATE_OVER: Span = Span::secs(1);
+const HEADROOM: f64 = 1.1;
 
 struct Heavy {
     dscp: u8,
@@ -36,6 +40,10 @@ pub struct DscpAllowance {
     credit: f64,
     credited: Time,
     heavy: Vec<Heavy>,
+    /// The bytes that have kept their mark since `counted_since`.
+    marked: usize,
+    counted_since: Time,
+    least_pace: Rate,
 }
 
 impl DscpAllowance {
@@ -48,6 +56,17 @@ impl DscpAllowance {
             (SHARE * it.capacity).max(if it.measured { 0.0 } else { UNMEASURED }).max(self.allowance)
         };
         self.allowance = usage.filter(|_| now >= self.unmarked_until).map_or(0.0, allowance);
+    }
+
+    /// Gives the rate under which the tunnel is not to be held, whatever its `pace`. That rate rises only while the pace
+    /// is above it, so no marked flow can grow by it.
+    pub fn least_pace(&mut self, now: Time, pace: Option<Rate>) -> Rate {
+        if now - self.counted_since >= RATE_OVER {
+            let rate = std::mem::take(&mut self.marked) as Rate / (now - self.counted_since).as_secs();
+            let most = pace.unwrap_or(Rate::INFINITY).max(self.least_pace);
+            (self.least_pace, self.counted_since) = ((HEADROOM * rate).min(most), now);
+        }
+        self.least_pace.min(self.allowance)
     }
 
     /// Counts bytes of a DSCP that are about to be sent, and says whether they keep their mark.
@@ -70,6 +89,7 @@ impl DscpAllowance {
         let fits = bytes as f64 <= self.credit;
         if fits {
             self.credit -= bytes as f64;
+            self.marked += bytes;
         } else {
             self.heavy.push(Heavy { dscp, since: now, bytes });
         }
@@ -120,6 +140,19 @@ mod tests {
         assert_eq!(play(marks, 2..42, Some(0.0), [90]), [3_600_000]);
         play(marks, 42..43, None, [90]);
         assert_eq!(play(marks, 43..200, Some(100e3), [90]), [0]);
+    }
+
+    #[test]
+    fn a_falling_pace_leaves_marked_datagrams_the_rate_that_they_had_and_no_more() {
+        let marks = &mut DscpAllowance::default();
+        let mut least = |second, bytes, pace| {
+            play(marks, second..second + 1, MEGABYTE, [bytes]);
+            (marks.least_pace(Time(0) + Span::secs(second + 1), pace) / 1e3).round()
+        };
+        assert_eq!(
+            [least(0, 0, None), least(1, 100, None), least(2, 100, Some(1e3)), least(3, 200, Some(1e3))],
+            [0.0, 110.0, 110.0, 110.0]
+        );
     }
 
     #[test]

@@ -96,6 +96,8 @@ impl Waits {
 
 #[derive(Default)]
 pub struct LinkMeter {
+    /// In bytes a second. See [`DscpAllowance::least_pace`](crate::DscpAllowance::least_pace).
+    pub least_pace: AtomicU64,
     /// These two count what crosses the tunnel, so a bundle is one packet.
     pub sent: Counter,
     pub received: Counter,

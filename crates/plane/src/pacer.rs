@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use neap_core::{LinkId, Time, UNHINDERED};
+use neap_core::{LinkId, Rate, Time, UNHINDERED};
 use neap_packet::{Offer, ecn};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -18,6 +18,7 @@ use crate::outbox::Outbox;
 use crate::reorder::{Contents, Flows, ReorderBuffer};
 use crate::snapshot::Snapshot;
 use crate::totals::{Totals, bump};
+use crate::tunnel::Tunnel;
 
 /// The latest snapshot, and until when it is good.
 type Loaded = (Time, Arc<Snapshot>);
@@ -41,6 +42,11 @@ struct Release {
     by: Option<Loaded>,
 }
 
+fn pace(snapshot: &Snapshot, tunnel: &Tunnel) -> Rate {
+    let least = tunnel.meter.least_pace.load(SeqCst) as Rate;
+    snapshot.table.pace(tunnel.link).map_or(UNHINDERED, |pace| pace.max(least))
+}
+
 impl Pacer {
     pub fn new() -> Self {
         Self {
@@ -61,7 +67,7 @@ impl Pacer {
         offers: impl Iterator<Item = (Offer, Option<&'a mut Vec<u8>>)>,
     ) {
         let tunnel = snapshot.tunnels.get(link).expect("they were routed by this snapshot");
-        let (backlog, rate) = (&tunnel.meter.backlog, snapshot.table.pace(link).unwrap_or(UNHINDERED));
+        let (backlog, rate) = (&tunnel.meter.backlog, pace(snapshot, tunnel));
         if backlog.take(now, rate, tunnel.overhead(), totals, offers) {
             self.waiting.lock().push((link, tunnel.meter.clone()));
         }
@@ -105,7 +111,7 @@ impl Pacer {
             |link, meter: &_| snapshot.tunnels.get(link).filter(|tunnel| Arc::ptr_eq(&tunnel.meter, meter));
         let (now, Release { links, datagrams, outbox, .. }) = (backend.now(), &mut release);
         waiting.retain(|&(link, ref meter)| {
-            let rate = tunnel(link, meter).and(snapshot.table.pace(link)).unwrap_or(UNHINDERED);
+            let rate = tunnel(link, meter).map_or(UNHINDERED, |tunnel| pace(&snapshot, tunnel));
             let before = datagrams.len();
             let send = |datagram: &mut _| std::mem::swap(datagram, datagrams.add());
             let due = meter.backlog.release(now, rate, totals, send);
