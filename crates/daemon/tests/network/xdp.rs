@@ -138,3 +138,15 @@ fn jumbo_frames_arrive_by_the_ring_like_all_others() {
     world.run(1, "ping -qA -c5 -w20 -s3300 -Q2 10.9.0.2");
     assert_eq!(world.counted(1), [0]);
 }
+
+#[test]
+fn a_rewrite_at_the_devices_egress_hook_keeps_a_tunnel_on_its_socket() {
+    if !neap_sandbox::is_real_root() {
+        return;
+    }
+    let world = World::with_xdp("192.168.12.2", |_| {});
+    world.until_on_fast_path();
+    let chain = "chain e { type filter hook egress device to2 priority 0; udp dport 6328 ip dscp set af21; }";
+    world.run(1, &format!("nft 'table netdev q {{ {chain}; }}'"));
+    world.until_on_socket_for("rewrites");
+}

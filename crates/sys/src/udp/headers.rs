@@ -135,11 +135,16 @@ pub(super) fn send_one(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path
     Headers::<1>::new().send(socket, path, [&run].into_iter(), datagram, |_| {}).map(drop)
 }
 
-/// The same, with a request for a timestamp as the datagram enters its device's queue.
+/// The same, with a request for timestamps as the datagram enters its device's queue, and as a driver takes it.
 pub(super) fn send_stamped(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) -> io::Result<()> {
     let run = Run { tos, stride: datagram.len(), bytes: 0..datagram.len() };
     let ask = |header: &mut _| {
-        append(header, libc::SOL_SOCKET, libc::SO_TIMESTAMPING, libc::SOF_TIMESTAMPING_TX_SCHED)
+        append(
+            header,
+            libc::SOL_SOCKET,
+            libc::SO_TIMESTAMPING,
+            libc::SOF_TIMESTAMPING_TX_SCHED | libc::SOF_TIMESTAMPING_TX_SOFTWARE,
+        )
     };
     Headers::<1>::new().send(socket, path, [&run].into_iter(), datagram, ask).map(drop)
 }

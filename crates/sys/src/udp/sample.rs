@@ -1,6 +1,7 @@
 //! Has the kernel show the frame that it makes of a datagram, after all its routing, firewall rules, NAT and IPsec.
 //!
-//! A datagram that asks for a timestamp as it enters its device's queue comes back with it, headers and all.
+//! A datagram that asks for a timestamp as it enters its device's queue comes back with it, headers and all. The egress
+//! hooks of nftables and `tc` come after that, and what they change shows in the frame that the driver gives back.
 
 use std::io::{self, IoSliceMut};
 use std::net::UdpSocket;
@@ -17,7 +18,8 @@ pub struct Sample {
     pub headers: Vec<u8>,
 }
 
-/// Sends a short datagram. There is no sample unless it reached a device at once, and with its payload as it was.
+/// Sends a short datagram. There is no sample unless it reached a device at once, with its payload as it was, and was
+/// not rewritten there.
 pub(super) fn send(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) -> io::Result<Option<Sample>> {
     let with_device = TimestampingFlag::from_bits_retain(libc::SOF_TIMESTAMPING_OPT_CMSG);
     setsockopt(socket, sockopt::Timestamping, &with_device)?;
@@ -27,8 +29,17 @@ pub(super) fn send(socket: &UdpSocket, datagram: &[u8], tos: u8, path: &Path) ->
     while next_frame(socket, &mut frame).is_some() {}
     send_stamped(socket, datagram, tos, path)?;
     // Where devices are stacked, the first frame is that of the topmost.
-    Ok(next_frame(socket, &mut frame).and_then(|(length, device)| {
+    let sample = next_frame(socket, &mut frame).and_then(|(length, device)| {
         Some(Sample { device: device?, headers: frame[..length].strip_suffix(datagram)?.into() })
+    });
+    Ok(sample.filter(|Sample { headers, .. }| {
+        // A lower device may add a tag to Ethernet's header, and fill in UDP's checksum, which is the last two bytes.
+        let kept = headers.get(libc::ETH_HLEN as usize..headers.len().saturating_sub(2)).unwrap_or_default();
+        let is_unchanged = || {
+            let (length, _) = next_frame(socket, &mut frame)?;
+            Some(frame[..length.saturating_sub(datagram.len() + 2)].ends_with(kept))
+        };
+        std::iter::from_fn(is_unchanged).all(|it| it)
     }))
 }
 
