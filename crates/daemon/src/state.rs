@@ -6,6 +6,7 @@
 mod contents;
 mod file;
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -25,7 +26,8 @@ const SLOW_WRITE: Duration = Duration::from_millis(50);
 pub struct Store {
     latest: Mutex<State>,
     disk: Option<Mutex<Disk>>,
-    /// Whether the daemon started with a directory for its state.
+    /// Whether the state is meant to outlast the daemon, whatever has become of its disk. A path that can never be a
+    /// directory, such as one under `/dev/null`, stands for none.
     pub is_kept: bool,
     saving: Mutex<Saving>,
     wake: Condvar,
@@ -58,7 +60,7 @@ impl Store {
             store.with(|state| state.public_key = Some(key.public.to_string()));
         }
         store.with(|state| state.follow_guards(&config.record().prefixes));
-        if store.is_kept {
+        if config.state_dir.as_deref().is_some_and(Path::is_dir) {
             store.with(|state| state.token = state.token.or_else(|| getrandom::u64().ok()));
         }
         let state = store.with(|state| state.clone());
@@ -73,7 +75,8 @@ impl Store {
 
     fn open(dir: Option<&Path>, id: NodeId) -> Self {
         let (file, latest) = dir.map(|dir| StateFile::open(dir, id)).unzip();
-        let is_kept = dir.is_some_and(Path::is_dir);
+        let is_kept =
+            dir.is_some_and(|dir| !dir.metadata().is_err_and(|it| it.kind() == ErrorKind::NotADirectory));
         let disk = file.map(|file| Mutex::new(Disk { file, failing: false }));
         Self {
             latest: latest.unwrap_or_default().into(),

@@ -91,7 +91,7 @@ impl Daemon {
                 // The control thread takes its commands in order, so once it answers it has the new configuration, and
                 // has told the kernel thread which routes follow from that.
                 Ok(changes) => match self.ask(Request::Reload) {
-                    Answer::Reloaded(_) if self.kernel.settle() => Answer::Reloaded(Reloaded { changes }),
+                    Answer::Reloaded(_) if self.kernel.settle() => self.finish_reload(changes),
                     Answer::Reloaded(_) => Answer::refused("the daemon is exiting"),
                     refusal => refusal,
                 },
@@ -126,6 +126,14 @@ impl Daemon {
                 answer => answer,
             },
         }
+    }
+
+    /// Waits until the state file has the new configuration's guards and peers. The reload is in force either way.
+    fn finish_reload(&self, mut changes: Vec<String>) -> Answer {
+        if let Some(error) = self.store.write().err().filter(|_| self.store.is_kept && !changes.is_empty()) {
+            changes.push(format!("all this is in force, but the state could not be written: {error:#}"));
+        }
+        Answer::Reloaded(Reloaded { changes })
     }
 
     /// Waits until the kernel and the state file have lost the guards.

@@ -259,12 +259,17 @@ fn a_restart_loses_nothing_on_a_disk_that_it_cannot_wait_for() {
     restart_on_a_slow_disk("12s");
 }
 
+/// Has each `fsync` of node 1 take this long.
+pub fn slow_down_disk(world: &World, delay: &str) {
+    let strace = "strace -D -f -qq --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:delay_enter";
+    fs::write(world.path(1, "prelude"), format!("set -- {strace}={delay} \"$@\"")).unwrap();
+}
+
 fn restart_on_a_slow_disk(delay: &str) {
     let _alone = alone();
     let mut world = World::prepared(2, &[(1, 2)], |world| {
         world.keep_state(1);
-        let strace = "strace -D -f -qq --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:delay_enter";
-        fs::write(world.path(1, "prelude"), format!("set -- {strace}={delay} \"$@\"")).unwrap();
+        slow_down_disk(world, delay);
     });
     // A node that sends nothing stops soon, and so before its disk has done.
     let stream = Stream::start(&world, 2, 1, "10.9.0.1");

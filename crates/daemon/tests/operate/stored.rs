@@ -226,3 +226,31 @@ fn state_that_an_earlier_release_kept_relative_to_the_working_directory_is_not_l
     assert_eq!(drained_peers(&world, 2), ["west"]);
     world.neap(2, "reload");
 }
+
+/// The guards of the next boot come from the state, so a reload that is confirmed must have reached it.
+#[test]
+fn a_reload_returns_only_once_a_slow_disk_has_it() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.keep_state(1);
+        crate::restarts::slow_down_disk(world, "300ms");
+    });
+    world.configure(1, "protect = ['10.77.0.0/16']");
+    let outline = || {
+        let state = fs::read(world.path(1, "state").join("state.json")).ok()?;
+        Some(serde_json::from_slice::<serde_json::Value>(&state).unwrap()["outline"].to_string())
+    };
+    world.until("there is a state", || outline().is_some());
+    world.neap(1, "reload");
+    assert!(outline().unwrap().contains("10.77.0.0/16"), "{:?}", outline());
+}
+
+#[test]
+fn a_drain_fails_if_the_state_directory_could_not_be_made_at_the_start() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        let config = world.read(1, "toml").replace("/dev/null/unwritable", "/proc/neap");
+        fs::write(world.path(1, "toml"), config).unwrap();
+    });
+    assert!(world.try_neap(1, "drain").unwrap_err().contains("will not outlast a restart"));
+}
