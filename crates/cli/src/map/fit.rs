@@ -54,7 +54,10 @@ impl Open {
         let relays: BTreeSet<_> =
             relays.map(|it| it.id).filter(|&id| !matches!(*drain, Drain::Node(it) if it == id)).collect();
         let is_sound = |(index, it): (usize, &Tunnel)| {
-            !it.drained && !it.lossy && !matches!(drain, Drain::Tunnels(drained) if drained.contains(&index))
+            !it.drained
+                && !it.lossy
+                && !it.shunned
+                && !matches!(drain, Drain::Tunnels(drained) if drained.contains(&index))
         };
         Self {
             sound: map.tunnels.iter().enumerate().map(is_sound).collect(),

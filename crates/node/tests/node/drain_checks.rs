@@ -173,3 +173,15 @@ fn a_drain_that_the_first_umpire_does_not_answer_hears_of_the_turn_from_the_next
     network.finish(drain);
     assert_eq!(holders(&mut network), ["another"; 3]);
 }
+
+#[test]
+fn a_drain_does_not_count_on_a_tunnel_that_keeps_failing() {
+    let mut network = loaded_ring(|_| {});
+    while network.peer(3, "to5").shunned_for_s < 15.0 {
+        for (is_cut, seconds) in [(true, 4), (false, 3)] {
+            [(3, 5), (5, 3)].into_iter().for_each(|(a, b)| network.wire(a, b).drop_if(move |_| is_cut));
+            network.run_for(Span::secs(seconds));
+        }
+    }
+    network.refused(2, "drain", "has no other way that is sound");
+}
