@@ -437,7 +437,9 @@ impl Reconciler {
                 returns: &self.surroundings.returns,
                 own: self.routes.own_pieces(),
                 backing: self.backing.guards(&self.routes),
-                holes: &self.steering.exit().holes,
+                holes: &Vec::from_iter(
+                    self.routes.hidden_lans().chain(self.steering.exit().holes.iter().copied()),
+                ),
             };
             self.fence.want(now, &self.config, needs);
             self.fence.install(&mut self.requests, self.device.index, &self.routes)?;
