@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// From this much added delay on, a reading counts as a trouble. Less is common on a busy host.
 const TROUBLING_MS: f64 = 20.0;
-const TROUBLING_LOSS: f64 = 0.001;
+pub const TROUBLING_LOSS: f64 = 0.001;
 /// From about this share of its capacity, a tunnel's owner asks traffic to leave.
 pub const FULL: f64 = 0.92;
 

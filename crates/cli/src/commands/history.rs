@@ -7,7 +7,7 @@ use neap_api::control::{Explanation, Request};
 use serde::Serialize;
 
 use crate::history::journey::{self, Journey};
-use crate::history::time;
+use crate::history::{figures, time};
 use crate::io::{Query, print};
 use crate::tables;
 
@@ -75,7 +75,15 @@ pub fn history(args: Args) -> anyhow::Result<()> {
         journey::follow(&socket.socket, &query, &destination, today.as_ref())
     });
     let sla = query.tunnel.is_none().then(|| super::sla::for_history(&socket, &query)).flatten();
-    let told = Told { sla, own, journey: journey.transpose()? };
+    let mut journey = journey.transpose()?;
+    if let Some(journey) = journey.as_mut().filter(|it| it.along.iter().all(|it| !it.trouble)) {
+        let inside = figures::whole_minutes(&query).and_then(|it| super::sla::for_history(&socket, &it));
+        journey
+            .gaps
+            .extend(inside.iter().flat_map(figures::losses).chain(sla.iter().flat_map(figures::refusals)));
+        journey.gaps.dedup();
+    }
+    let told = Told { sla, own, journey };
     let had_traffic = |sla: &&Sla| !sla.rows.is_empty() || sla.lacking.iter().any(|it| it.site.is_some());
     let figures = told
         .sla

@@ -18,6 +18,8 @@ const MOST_UNSAVED_BYTES: usize = 8 << 20;
 const MOST_UNSAVED: usize = 36 * 24 * 60;
 /// On a working path, every report comes within this time.
 const REPORTED_WITHIN: Span = Span::secs(12);
+/// Its packets count as unknown once the next poll has brought no report either.
+const UNKNOWN_AFTER: Span = Span::secs(16);
 
 /// Figures, after the time when their packets were sent, their far site and their class.
 type Dated = (Timestamp, String, String, Figures);
@@ -95,15 +97,20 @@ impl Recent {
     /// Counts as unknown the packets that await their reports, and marks their minutes as lacking: all of them if the
     /// daemon `ends` now, and otherwise those that have waited for too long. It is meant for a copy.
     pub fn give_up(&mut self, ends: bool) {
-        let (reason, patience) =
-            if ends { (Reason::Restart, Span::ZERO) } else { (Reason::NoReport, REPORTED_WITHIN) };
-        let due = self.time.as_microsecond().saturating_sub_unsigned(patience.0);
+        let (reason, patience) = if ends {
+            (Reason::Restart, [Span::ZERO; 2])
+        } else {
+            (Reason::NoReport, [REPORTED_WITHIN, UNKNOWN_AFTER])
+        };
+        let [due, long_due] = patience.map(|it| self.time.as_microsecond().saturating_sub_unsigned(it.0));
         for (site, &since) in self.awaited.iter().filter(|(_, since)| since.as_microsecond() <= due) {
             for (&minute, record) in self.open.range_mut(minute_of(since)..) {
                 Arc::make_mut(record).totals.lack(site, reason, minute);
             }
         }
-        for (time, site, class, figures) in self.unreported.iter().filter(|it| it.0.as_microsecond() <= due) {
+        for (time, site, class, figures) in
+            self.unreported.iter().filter(|it| it.0.as_microsecond() <= long_due)
+        {
             if let Some(record) = self.open.get_mut(&minute_of(*time)) {
                 Arc::make_mut(record).totals.add(site, class, figures);
             }

@@ -21,6 +21,7 @@ use crate::saved::{FarPlace, FarUse, SavedFarEnds, Update};
 /// A former site is remembered for as long as its figures are kept.
 const FORMER_KEPT_FOR: SignedDuration = SignedDuration::from_hours(36 * 24);
 const MOST_FORMER: usize = 8192;
+const MOST_REFUSALS: usize = 8;
 /// A shorter loss of a route is a repair or a restart, and does not make its node count as lost.
 const BRIDGED_FOR: Span = Span::secs(3);
 /// The host hands over a lost node's packets for at least this long, so all of those are counted.
@@ -39,6 +40,8 @@ struct Used {
     /// Other nodes have served all its networks in use since its route went.
     is_replaced: bool,
     networks: Networks,
+    /// As in [`FarEnd`].
+    refused: Vec<Range<Time>>,
 }
 
 fn lasting_since(time: Option<&Range<Time>>) -> Option<Time> {
@@ -48,6 +51,22 @@ fn lasting_since(time: Option<&Range<Time>>) -> Option<Time> {
 impl Used {
     fn lost_at(&self) -> Option<Time> {
         lasting_since(self.unrouted.as_ref())
+    }
+
+    /// Notes the refusal that lasts, or has only just ended.
+    fn follow_refusal(&mut self, now: Time) {
+        let is_long = |it: &Range<Time>| it.end.min(now) - it.start > HANDED_OVER_FOR && !self.is_replaced;
+        let returns_within = if self.networks.are_served() { Span::ZERO } else { PREFIXES_RETURN_WITHIN };
+        let unrouted =
+            self.unrouted.clone().filter(is_long).map(|it| it.start..it.end.min(now) + returns_within);
+        for Range { start, end } in unrouted.into_iter().chain(self.networks.stranded.clone()) {
+            match self.refused.iter_mut().find(|it| it.start == start) {
+                Some(known) => known.end = known.end.max(end.min(now)),
+                None => self.refused.push(start..end.min(now)),
+            }
+        }
+        self.refused.sort_by_key(|it| it.end);
+        self.refused.drain(..self.refused.len().saturating_sub(MOST_REFUSALS));
     }
 
     fn place(&self, cx: &Context, now: Time, node: NodeId) -> FarPlace {
@@ -108,7 +127,8 @@ impl FarEnds {
     }
 
     pub fn get(&self, node: NodeId) -> FarEnd {
-        FarEnd { unrouted: self.used.get(&node).and_then(|it| it.unrouted.clone()) }
+        let far_end = |it: &Used| FarEnd { unrouted: it.unrouted.clone(), refused: it.refused.clone() };
+        self.used.get(&node).map(far_end).unwrap_or_default()
     }
 
     /// A node without a site is a site of its own.
@@ -202,18 +222,16 @@ impl FarEnds {
             if used.lost_at().is_some() {
                 used.is_replaced = used.networks.are_served();
             }
+            used.follow_refusal(now);
         }
     }
 
-    /// For each node whose packets the host may have refused in this time: its site, its classes, and how long it had
+    /// For each node whose packets the host may have refused since this time: its site, its classes, and how long it had
     /// been out of reach by then.
-    pub fn refusals(&self, time: Range<Time>) -> impl Iterator<Item = (&str, &BTreeSet<String>, Span)> {
-        let length = move |outage: &Option<Range<Time>>| {
-            outage.as_ref().filter(|it| it.end > time.start).map(|it| it.end.min(time.end) - it.start)
-        };
+    pub fn refusals(&self, since: Time) -> impl Iterator<Item = (&str, &BTreeSet<String>, Span)> {
         self.used.values().filter_map(move |it| {
-            let unrouted = length(&it.unrouted).filter(|&length| length > HANDED_OVER_FOR && !it.is_replaced);
-            Some((&*it.site, &it.classes, unrouted.max(length(&it.networks.stranded))?))
+            let lengths = it.refused.iter().filter(|it| it.end > since).map(|it| it.end - it.start);
+            Some((&*it.site, &it.classes, lengths.max()?))
         })
     }
 

@@ -26,7 +26,7 @@ const LATEST_KEPT_FOR: Span = Span::secs(60);
 /// Of an outage that shows only afterwards, so many of the last minutes are marked.
 const REVEALED_MINUTES: u64 = 6;
 /// An outage that seems to have begun this soon after the start may have begun in the last run.
-const RESUMED_WITHIN: Span = Span::secs(5);
+const RESUMED_WITHIN: Span = Span::secs(10);
 /// A shorter gap is only the unevenness of a flow.
 const LEAST_OUTAGE: Span = Span::millis(10);
 
@@ -117,7 +117,9 @@ impl Sla {
             latest: BTreeMap::new(),
             updated: (now, cx.wall),
             open_gap: Span::ZERO,
-            inherited_gap: Span(handover.map_or(0, |it| it.open_gap_us)),
+            inherited_gap: handover
+                .filter(|it| it.open_gap_us > 0)
+                .map_or(Span::ZERO, |it| Span(it.open_gap_us) + (now - Time(it.written_us))),
         }
     }
 
@@ -142,7 +144,13 @@ impl Sla {
         let [mut outcomes, mut awaited] =
             cx.plane.traffic.blocks.sent.settle(now, |dest| self.far_ends.get(dest));
         for (_, it) in outcomes.iter_mut().chain(&mut awaited) {
-            it.possible_gap = self.with_last_run(cx, it.period.end, it.possible_gap.max(it.longest_gap));
+            let (gap, uptime) = (it.possible_gap.max(it.longest_gap), it.period.start - cx.started);
+            it.possible_gap = self.with_last_run(cx, it.period.end, gap);
+            // This run cannot tell whether the sender had paused in a silence that began in the last one.
+            let silence = it.silence.unwrap_or(self.inherited_gap + (it.period.end - cx.started));
+            if self.inherited_gap > Span::ZERO && uptime < silence.min(gap + RESUMED_WITHIN) {
+                it.possible_gap = it.possible_gap.max(silence);
+            }
         }
         for (dest, outcome) in outcomes {
             let (sent, site, class, figures) = self.label(cx, now, dest, &outcome);
@@ -166,7 +174,7 @@ impl Sla {
         update.lacking.extend(
             self.far_ends.unreachable(now).map(|site| (time, Some(site.into()), Reason::Unreachable)),
         );
-        for (site, classes, outage) in self.far_ends.refusals(then..now) {
+        for (site, classes, outage) in self.far_ends.refusals(then) {
             update.lacking.push((time, Some(site.into()), Reason::Refused));
             let outage = self.with_last_run(cx, now, outage);
             self.open_gap = self.open_gap.max(outage);

@@ -330,3 +330,17 @@ fn random_faults_deliver_nothing_twice_and_leave_no_flow_dark() {
         network.until_nothing_is_lost(&streams);
     }
 }
+
+#[test]
+fn the_log_never_says_that_protected_flows_moved_to_the_path_that_was_cut() {
+    for (near, far) in [(1, 2), (2, 4)] {
+        let (mut network, _) = start(build(4, &DIAMOND), 4, 100);
+        network.run_for(Span::secs(10));
+        network[1].change_log.clear();
+        cut(&mut network, near, far, true);
+        network.run_for(Span::secs(10));
+        let log = &network[1].change_log;
+        let moves = Vec::from_iter(log.lines().filter(|it| it.contains("detour 4 repair")));
+        assert!(!moves.is_empty() && moves.iter().all(|it| !it.ends_with(" 2,4")), "{log}");
+    }
+}

@@ -1,5 +1,6 @@
 //! The figures of `neap sla`, beside what a game's two ends saw for themselves.
 
+mod seeded;
 mod unseen;
 
 use std::cell::Cell;

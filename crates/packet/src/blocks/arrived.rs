@@ -22,7 +22,7 @@ const KEPT_FOR: Span = Span::secs(90);
 /// If its ingress never asks, the two have been cut apart. The time of the last delivery is then kept for this long.
 const LONGEST_CUT: Span = Span::secs(24 * 3600);
 /// Stands for the silence before a class's first packet. It is the longest that a report can hold.
-const UNKNOWN_SILENCE: Span = Span::millis(u32::MAX as u64);
+pub(super) const UNKNOWN_SILENCE: Span = Span::millis(u32::MAX as u64);
 /// Virtual clocks that are in step can make a delay seem negative by up to this many microseconds.
 const CLOCK_ERROR: i64 = 1000;
 

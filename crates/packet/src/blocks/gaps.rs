@@ -47,6 +47,16 @@ impl Gaps {
         }
     }
 
+    /// Takes the silence before the next packet for an outage, if the host may have `refused` packets in it.
+    pub fn bridge(&mut self, next: Time, refused: &[Range<Time>]) {
+        if let Some(last) =
+            self.last_sent.filter(|&last| refused.iter().any(|it| it.start < next && last < it.end))
+        {
+            (self.last_sent, self.outage) =
+                (Some(next), Some(self.outage.unwrap_or_default() + (next - last)));
+        }
+    }
+
     /// Says that the present outage, if there is one, began so much earlier.
     pub fn lengthen(&mut self, by: Span) {
         self.outage = self.outage.map(|it| it + by);

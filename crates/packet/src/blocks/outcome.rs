@@ -6,19 +6,26 @@ use neap_core::{
     BlockReport, Histogram, InStep, Span, StreamCount, StreamId, Survivors, Ticks, Time, Uncounted,
 };
 
+use super::arrived::UNKNOWN_SILENCE;
 use super::clock::{BLOCK, DATED_WITHIN, Period, TICK};
 use super::gaps::{Gaps, SLOWEST, STEADY};
 use super::lanes::{ByLane, LaneGaps};
 use super::table::{ByStream, MAY_EXPIRE, class_of};
 
+/// A packet that has not arrived this long after the end of its block is lost.
+pub(super) const LOST_AFTER: Span = Span::secs(4);
 /// A smaller slip of the clocks is not corrected, since that rounds each delay a second time.
 const LEAST_SLIP_US: u32 = 300;
+/// A wait in the device is dated by the hellos that arrived meanwhile, so it may be longer by the time between two.
+const WAIT_ERROR: Span = Span::millis(200);
 
 /// What the node knows of a destination.
 #[derive(Clone, Default)]
 pub struct FarEnd {
     /// The last time in which it had no route. That ends at [`Time::NEVER`] while it lasts.
     pub unrouted: Option<Range<Time>>,
+    /// The last times in which the host may have refused packets for it.
+    pub refused: Vec<Range<Time>>,
 }
 
 /// Why it is not known what became of some packets.
@@ -52,6 +59,8 @@ pub struct Outcome {
     pub longest_gap: Span,
     /// How long a gap may have been, if packets of unknown fate were lost.
     pub possible_gap: Span,
+    /// The longest that the egress went without a packet, if only as the sender paused. It may not know.
+    pub silence: Option<Span>,
 }
 
 /// A class's outages, if all its packets of unknown fate were delivered, and if all were lost.
@@ -104,6 +113,20 @@ impl Reported {
         (resumed == tick && silence > Span::ZERO && silence <= longest).then_some(silence)
     }
 
+    /// The longest that the egress went without a packet, unless it had had none before.
+    fn silence(&self) -> Option<Span> {
+        Some(self.report.silence).filter(|&it| it < UNKNOWN_SILENCE)
+    }
+
+    /// How long a gap may have been that ended in this tick, if it may have been an `outage` at the sender.
+    fn most_gap(&self, tick: u8, outage: Span) -> Span {
+        match self.silence() {
+            _ if self.report.resumed.0 != tick => outage,
+            Some(silence) => outage.max(silence),
+            None => outage + self.clocks.map_or(LOST_AFTER, |_| self.report.worst),
+        }
+    }
+
     /// Estimates the gap that an outage made, from its length at the sender.
     fn gap_of(&self, tick: u8, outage: Span) -> Span {
         let gap = self.with_lateness(tick, outage);
@@ -128,6 +151,7 @@ impl Block {
         for (tick, time) in self.period.ticks().filter(sent) {
             let (is_lost, unrouted) = (!delivered.contains(tick), far.unrouted.as_ref());
             let least = outages.certain.take(time, is_lost, unrouted);
+            outages.possible.bridge(time, &far.refused);
             let most = outages.possible.take(time, is_lost || reported.is_none(), unrouted);
             let mut unexplained = most.filter(|_| most != least).unwrap_or_default();
             if let Some(least) = least {
@@ -136,7 +160,9 @@ impl Block {
                 certain = certain.max(silence.unwrap_or_else(estimate));
                 unexplained = unexplained - silence.unwrap_or_default();
             }
-            possible = possible.max(unexplained);
+            if unexplained > Span::ZERO {
+                possible = possible.max(reported.map_or(unexplained, |it| it.most_gap(tick, unexplained)));
+            }
         }
         let possible = possible.max(self.unmeasured_gap(reported, certain, outages));
         (certain.max(self.gap_of_a_flow(reported, &mut outages.lanes)), possible)
@@ -159,13 +185,15 @@ impl Block {
     fn unmeasured_gap(&self, reported: Option<&Reported>, measured: Span, outages: &mut Outages) -> Span {
         // Without clocks, a packet that seems late may be so, or its clock may have jumped.
         let stall = reported.map(|it| it.report.stall).filter(|&it| it > STEADY).unwrap_or_default();
-        let is_whole = self.dropped == 0 && reported.is_some_and(|it| it.report.survivors.is_none());
-        if is_whole || self.longest_wait <= DATED_WITHIN {
+        let is_whole = self.dropped == 0
+            && reported.is_some_and(|it| it.report.survivors.is_none() && it.clocks.is_some());
+        if self.longest_wait <= DATED_WITHIN {
             return stall;
         }
         // The ticks do not reach back to when some of the packets were sent.
-        outages.possible.lengthen(self.longest_wait);
-        let longest = self.longest_wait + BLOCK + measured;
+        let wait = self.longest_wait + WAIT_ERROR;
+        outages.possible.lengthen(wait);
+        let longest = if is_whole { wait + STEADY } else { wait + BLOCK + measured };
         stall.max(reported.map_or(longest, |it| it.report.silence.min(longest)))
     }
 
@@ -199,7 +227,8 @@ impl Block {
             None => Err(Unknown::NoReport),
         };
         let (longest_gap, possible_gap) = self.gaps(reported.as_deref().ok(), outages, far);
-        let mut outcome = Outcome { longest_gap, possible_gap, ..self.take_dropped(class) };
+        let silence = reported.as_ref().ok().and_then(|it| it.silence());
+        let mut outcome = Outcome { longest_gap, possible_gap, silence, ..self.take_dropped(class) };
         let Reported { report, clocks, .. } = match reported {
             Ok(reported) => *reported,
             Err(why) => return Outcome { unknown: (stamped > 0).then_some((stamped, why)), ..outcome },

@@ -8,14 +8,12 @@ use parking_lot::Mutex;
 
 use super::clock::Period;
 use super::gaps::{SLOWEST, STEADY};
-use super::outcome::{Block, FarEnd, Outages, Outcome, Reported, Unknown};
+use super::outcome::{Block, FarEnd, LOST_AFTER, Outages, Outcome, Reported, Unknown};
 use super::table::{Key, MAY_EXPIRE, Table};
 use super::tally::Run;
 
 /// By this long after its end, every forwarding thread has counted its part of a block.
 const COUNTED_WITHIN: Span = Span::millis(50);
-/// A packet that has not arrived this long after the end of its block is lost.
-const LOST_AFTER: Span = Span::secs(4);
 /// A block without a report is given up after this long.
 const AWAITED_FOR: Span = Span::secs(60);
 
@@ -161,7 +159,12 @@ impl SentBlocks {
                     let (least, most) = (outages.certain.unended(), outages.possible.unended());
                     let unended = least.filter(|&it| it > SLOWEST || blocks.is_empty());
                     outcome.longest_gap = outcome.longest_gap.max(unended.unwrap_or_default());
-                    let possible = most.filter(|_| most != least);
+                    // Packets that waited for the far end's restart were late, on top of that.
+                    let is_restart =
+                        matches!(outcome.unknown, Some((_, Unknown::Uncounted(Uncounted::Restart))));
+                    let possible = most
+                        .filter(|_| most != least)
+                        .map(|it| if is_restart { it + LOST_AFTER } else { it });
                     outcome.possible_gap = outcome.possible_gap.max(possible.unwrap_or_default());
                     // A gap that lateness cannot explain may be one of packets that were meant to expire.
                     if class & MAY_EXPIRE != 0 && outcome.longest_gap > outcome.worst + STEADY {
@@ -185,8 +188,10 @@ impl SentBlocks {
                     let gap = outages.possible.unended().unwrap_or_default() + (now - oldest.period.from);
                     awaited.extend(blocks.iter().map(|it| (dest, it.if_given_up(class, gap))));
                 }
+                let refused = far.refused.last().map(|it| it.end);
                 let resumable = far.unrouted.filter(|_| outages.certain.unended().is_some()).map(|it| it.end);
-                !blocks.is_empty() || resumable.max(*settled).is_some_and(|last| now - last < AWAITED_FOR)
+                !blocks.is_empty()
+                    || resumable.max(refused).max(*settled).is_some_and(|last| now - last < AWAITED_FOR)
             });
             self.table.release(entries - shard.len() + outcomes.len() - settled_before);
         }

@@ -401,8 +401,10 @@ impl Machine {
                     }));
                 }
                 Output::Readings(host, tunnels) => {
+                    let has_lost =
+                        |it: &Event| matches!(it, Event::TunnelReading { reading, .. } if reading.lost > 0);
                     let events = tunnels.into_iter().chain([host]).map(|it| it.event);
-                    self.troubles.extend(events.filter(Event::is_trouble));
+                    self.troubles.extend(events.filter(|it| it.is_trouble() || has_lost(it)));
                 }
                 Output::CheckPolicy(packed) => {
                     let outcome = self.adopt_policy(now, &packed);
