@@ -383,7 +383,11 @@ impl Route {
             .collect();
         let moved = !left.is_empty();
         if moved {
-            let joined = vec![nodes(&self.paths[&PathId::VECTOR].steps)];
+            // The vector's last surveyed path may be the very one that has failed. An empty path stands for the vector.
+            let vector = &self.paths[&PathId::VECTOR].steps;
+            let is_current = vector.first().map(|it| it.tunnel.link) == node.routes.table.next_hop(self.dest);
+            let joined =
+                vec![Some(nodes(vector)).filter(|it| is_current && !left.contains(it)).unwrap_or_default()];
             node.routes.report_change(Event::Detour { dest: self.dest, cause: Cause::Repair, left, joined });
         }
         self.retain(node, |id, path| !failed(id, path));
