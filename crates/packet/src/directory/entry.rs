@@ -230,6 +230,11 @@ impl Entry {
         }
         let mut offers: SmallVec<[_; 4]> =
             self.eligible().map(|node| (metric(node), node)).filter(|(m, _)| m.is_finite()).collect();
+        // Beside one that can serve, a node without a route is lost: leaving it starts no hold, and its return is news.
+        if offers.iter().any(|&(metric, node)| metric != RESTARTING && !is_drained(node)) {
+            let kept = self.chosen.filter(|_| now < self.resumed_until);
+            offers.retain(|&mut (metric, node)| metric != RESTARTING || Some(node) == kept);
+        }
         let undrained = offers.iter().filter(|offer| !is_drained(offer.1)).count();
         let reachable = if undrained > 0 { undrained } else { offers.len() };
         let sound = offers.iter().map(|offer| offer.1).filter(|&node| !is_drained(node));

@@ -212,6 +212,18 @@ fn a_node_that_stops_in_order_keeps_its_connections_no_longer_than_one_that_is_l
 }
 
 #[test]
+fn new_connections_return_at_once_to_a_node_that_was_awaited_without_being_drained() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.wait(100);
+    for (port, restarting, node) in [(1, &[2][..], 3), (2, &[], 2)] {
+        ingress.restarting = restarting.into();
+        ingress.wait(2);
+        assert_eq!(ingress.open(port), [node; 2]);
+        assert_eq!(ingress.send(packet("10.0.0.1", "10.60.0.9", 6, &[0; 20])), node);
+    }
+}
+
+#[test]
 fn connections_leave_a_node_that_withdraws_the_address_at_once_and_for_good() {
     let mut ingress = Ingress::new(&[2, 3]);
     ingress.open(1);
