@@ -33,7 +33,7 @@ struct Known {
 }
 
 /// A name without its number, as `fra` for `fra-01`.
-fn stem(name: &str) -> &str {
+pub(crate) fn stem(name: &str) -> &str {
     let stem = name.trim_end_matches(|c: char| c.is_ascii_digit()).trim_end_matches(['-', '_', '.', ' ']);
     if stem.is_empty() { name } else { stem }
 }

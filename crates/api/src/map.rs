@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::control::errand::Suspect;
+use crate::findings::stem;
 use crate::text::Plain;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -182,7 +183,7 @@ impl fmt::Display for Tunnel {
 }
 
 impl FleetMap {
-    /// Keeps the nodes that have this name, id or site, and the tunnels with an end at one of them.
+    /// Keeps the nodes that have this name, id or site, and the tunnels that may have an end at one of them.
     pub fn keep_place(&mut self, place: &str) -> Result<(), String> {
         let is_there = |node: &Node| {
             [&node.name, &node.site, &node.id.to_string()].iter().any(|it| it.eq_ignore_ascii_case(place))
@@ -194,8 +195,23 @@ impl FleetMap {
                 Plain(place)
             ));
         }
+        // A tunnel that has never been up has only its peer's name, which may be that of a node with a suffix, or be like
+        // those of a site's nodes. If the name says nothing, it may lead anywhere.
+        let by_name: BTreeMap<_, _> =
+            self.nodes.iter().map(|it| (it.name.as_str(), ids.contains(&it.id))).collect();
+        let mut by_stem = BTreeMap::<_, bool>::new();
+        for node in &self.nodes {
+            *by_stem.entry(stem(&node.name)).or_default() |= node.site.eq_ignore_ascii_case(place);
+        }
+        let may_be_there = |peer: &str| {
+            let mut names = std::iter::successors(Some(peer), |name| Some(name.rsplit_once('-')?.0));
+            let known = names.clone().find_map(|name| by_name.get(name));
+            known.or_else(|| names.find_map(|name| by_stem.get(stem(name)))).is_none_or(|&is_there| is_there)
+        };
+        self.tunnels.retain(|it| {
+            ids.contains(&it.from_id) || it.to_id.map_or_else(|| may_be_there(&it.to), |id| ids.contains(&id))
+        });
         self.nodes.retain(|node| ids.contains(&node.id));
-        self.tunnels.retain(|it| ids.contains(&it.from_id) || it.to_id.is_some_and(|id| ids.contains(&id)));
         Ok(())
     }
 

@@ -51,6 +51,20 @@ fn carrying(load: f64, capacity: f64, measured: bool) -> Tunnel {
 const FOUR: [(&str, &str); 4] = [("a", "x"), ("b", "y"), ("c", "z"), ("d", "z")];
 
 #[test]
+fn a_place_keeps_the_tunnels_that_never_came_up_unless_their_names_put_them_elsewhere() {
+    let mut fleet = fleet(&[("fra-01", "fra"), ("ams-01", "nl"), ("lon-01", "lon")], []);
+    let never_up = |to: &str| Tunnel { from_id: 1, to: to.into(), down: true, ..Tunnel::default() };
+    fleet.tunnels = ["ams-02", "ams-01-two", "lon-02", "lon-01-two", "192.0.2.7"].map(never_up).into();
+    for (place, kept) in
+        [("nl", &["ams-02", "ams-01-two", "192.0.2.7"][..]), ("ams-01", &["ams-01-two", "192.0.2.7"])]
+    {
+        let mut fleet = fleet.clone();
+        fleet.keep_place(place).unwrap();
+        assert_eq!(Vec::from_iter(fleet.tunnels.iter().map(|it| it.to.as_str())), kept);
+    }
+}
+
+#[test]
 fn hostile_names_stay_text_and_make_a_valid_scenario() {
     let (markup, escapes) = ("</title></style><script>\"'&", "\x1b[2J\n\u{202e}".repeat(7));
     let nodes = [(markup, markup), (markup, markup), (&escapes, &escapes), ("", "")];
