@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::Time;
 use neap_packet::{SavedAnycast, Traffic};
 
-use super::{ACK, FIN, Ingress, RST};
+use super::{ACK, FIN, Ingress, RST, SYN};
 use crate::sources::packet;
 
 #[test]
@@ -92,4 +92,25 @@ fn queries_to_another_port_than_dns_leave_a_drained_node() {
         }
         ingress.announce(2, true);
     }
+}
+
+#[test]
+#[ignore = "measures real time"]
+#[should_panic(expected = "known issue: connections are taken up before the first packet")]
+fn a_start_takes_hardly_longer_with_many_connections() {
+    let [few, many] = [500, 60_000].map(|ports| {
+        let mut old = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
+        (0..ports).for_each(|port| _ = old.tcp(port, SYN));
+        let saved = old.traffic.connections.save(old.directory.table(), true);
+        let start = |_| {
+            let (new, began) = (Traffic::default(), std::time::Instant::now());
+            new.connections.restore(Time(0), &saved);
+            began.elapsed()
+        };
+        (0..5).map(start).min().unwrap()
+    });
+    assert!(
+        many < few * 10,
+        "known issue: connections are taken up before the first packet: {many:?}, {few:?}"
+    );
 }
