@@ -16,6 +16,6 @@ Giving such a call any tunnel that is down would have been too simple, in three 
 
 My first version of the last left both tunnels down once the misplaced one failed: the sibling went on sending to the borrowed address, and the peer could not tell the two apart. It now forgets that path.
 
-**Tests.** The first four in `tunnel/src/tests/other_addresses.rs`, of which three failed before. `a_second_tunnel_whose_endpoint_is_outdated_comes_up_and_outlasts_a_restart` runs real daemons.
+**Tests.** `tunnel/src/tests/other_addresses.rs`, whose first three failed before. The fourth, of a clone with the same tag, is expected to fail. `a_second_tunnel_whose_endpoint_is_outdated_comes_up_and_outlasts_a_restart` runs real daemons.
 
 **Cost.** The tag has five bits, so one clone in 32 can get a tunnel that is down. Two tunnels that have changed places have each other's names until the misplaced one fails, and the other then needs a new handshake.

@@ -72,6 +72,24 @@ fn a_clone_does_not_get_the_tunnel_of_a_provider_that_has_failed() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a clone with the peer's tag gets a tunnel that is down")]
+fn a_clone_with_the_peers_tag_does_not_get_a_tunnel_that_is_down() {
+    let hosts = &mut Hosts::new(0);
+    hosts.call_from([17, 33]);
+    hosts.failed = vec![ip(33)];
+    hosts.run(REPAIR);
+    hosts.add(2, &[50]);
+    hosts.hosts[2].guard.tag = hosts.hosts[1].guard.tag;
+    hosts.list(2, 0, Some(10), None);
+    hosts.run(REPAIR);
+    assert_eq!(hosts.far_ends()[0], Some(ip(17)));
+    assert!(
+        hosts.far_ends()[1].is_none(),
+        "known issue: a clone with the peer's tag gets a tunnel that is down"
+    );
+}
+
+#[test]
 fn a_third_tunnel_that_only_the_peer_lists_takes_no_place_of_the_other_two() {
     for_many_seeds(30, |hosts| {
         hosts.add(1, &[10]);
