@@ -9,5 +9,6 @@ Found by the independent check of the promises at the brief's size, made by a mo
 A relay reports its drain once. The ingress leaves the detour only if the vector avoids the relay, and the report came while the vector still crossed it too. The next probe was up to 3 s later.
 
 **Fix.** The route keeps such a report for its settling window, and looks every 0.2 s whether the vector has left. Leaving at once would be wrong where no way round exists.
+Reading showed one more way to waste the report: it can come between a grant and the move. Such a move is now given up (`no_flow_moves_onto_a_tunnel_that_has_failed_since_its_grant`).
 
-**Test.** `an_orderly_stop_darkens_no_flow_whose_detour_shares_the_relay_with_the_vector` gave 2.51 s before. The stop of seed 82 now darkens none of the 1,915 flows that crossed the relay.
+**Test.** `an_orderly_stop_darkens_no_flow_whose_detour_shares_the_relay_with_the_vector` gave 2.51 s before. With only the stop kept, seeds 81 to 83 now darken none of the 814, 1,915 and 787 flows that crossed the relay.

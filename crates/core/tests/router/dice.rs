@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::wire::{
-    Ack, Adjacency, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
+    Ack, Adjacency, Age, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
     Elasticity, Era, FarClock, FlowGroup, GroupState, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members,
     Message, NodeFacts, Notice, Offer, Packet, Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt,
     RecordPart, Release, Request, Scope, Traits, TunnelFacts, TunnelReading, TunnelState, Update,
@@ -116,8 +116,8 @@ impl Dice {
             least: self.rate(),
             gain: self.rate(),
             hasty: self.flag(),
-            oldest: None,
-            left: None,
+            oldest: Age::new(Age::STEP * self.up_to(255)),
+            left: Age::new(Age::STEP * self.up_to(255)),
             fresh: self.up_to(u64::MAX),
         }
     }

@@ -178,7 +178,9 @@ impl Claims {
     }
 
     /// Stops waiting for the claims that cross a tunnel which has gone down or become far worse. Returns whether there were any.
+    /// The moves that have a grant there are given up too, since the tunnel's owner reports only once.
     pub fn hear_failure(&mut self, tunnel: Tunnel) -> bool {
+        self.secured.retain(|(it, _)| !crosses(&it.to, tunnel));
         let before = self.awaited.len();
         self.void.extend(self.awaited.extract_if(.., |_, moves| crosses(&moves[0].to, tunnel)));
         self.awaited.len() < before
@@ -367,6 +369,13 @@ mod tests {
         let (mut claims, tunnel) = (after(&[(1, 20, 10.0)]), |link| Tunnel { owner: ME, link: LinkId(link) });
         assert_eq!([3, 2].map(|link| claims.hear_failure(tunnel(link))), [false, true]);
         assert!(!claims.is_waiting() && claims.void.keys().eq(&[2]));
+    }
+
+    #[test]
+    fn no_flow_moves_onto_a_tunnel_that_has_failed_since_its_grant() {
+        let mut claims = after(&[(1, 20, 10.0), (2, 30, 10.0)]);
+        claims.hear_failure(Tunnel { owner: ME, link: LinkId(1) });
+        assert!(claims.secured.iter().map(|(it, _)| it.flow.id).eq([FlowId(2)]));
     }
 
     #[test]
