@@ -157,3 +157,16 @@ fn a_revocation_that_no_node_has_needs_no_lifting() {
     fleet.unset("revoked = true");
     fleet.applied("");
 }
+
+#[test]
+#[should_panic(expected = "known issue: nodes beyond a partition pass for dead")]
+fn a_network_that_is_live_beyond_a_partition_is_not_cut_off() {
+    let mut fleet = Fleet::running(4, &[(1, 2), (2, 3), (3, 4)], true);
+    fleet.set(4, LAN);
+    fleet.applied("");
+    fleet.unset(LAN);
+    fleet.refused("");
+    fleet.set_cut(2, 3, true);
+    fleet.network.run_for(Span::secs(15));
+    assert!(!fleet.apply_on(1, "").applied, "known issue: nodes beyond a partition pass for dead");
+}
