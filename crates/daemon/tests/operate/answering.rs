@@ -37,7 +37,7 @@ fn can_rewrite(world: &World) -> bool {
 }
 
 /// The servers take the ports from `first` on.
-fn check_servers(world: &World, addresses: [&str; 2], first: u16) {
+pub fn check_servers(world: &World, addresses: [&str; 2], first: u16) {
     world.run(2, NO_PROXY_ARP);
     let mut ports = first..;
     for (version, address) in addresses.into_iter().enumerate() {

@@ -26,6 +26,7 @@ mod owners;
 mod policy;
 mod purging;
 mod random_leaks;
+mod random_sockets;
 mod remembering;
 mod removing;
 mod restarts;

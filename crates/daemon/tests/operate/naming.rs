@@ -107,3 +107,18 @@ fn an_ipv6_call_from_a_servers_port_that_only_prefers_the_uplink_meets_no_rule_f
     world.neap(1, "reload");
     assert_eq!(leaks(&world, &["5000"], "if=to2"), 0, "known issue: routing again forgets IPV6_UNICAST_IF");
 }
+
+#[test]
+#[should_panic(expected = "known issue: only uplinks have a screen")]
+fn a_socket_that_names_a_second_port_reaches_no_router_with_proxy_arp_while_the_firewall_is_flushed() {
+    let _together = together();
+    let world = client("");
+    world.plug_named((1, "second"), (2, "second"));
+    [1, 2].into_iter().for_each(|it| _ = world.run(it, &format!("ip address add 30.0.2.{it}/24 dev second")));
+    world.neap(1, "reload");
+    world.pause(1);
+    let is_answered = || world.attempt(1, "ping -c1 -W2 -I second 20.0.0.1").is_ok();
+    assert!(!is_answered());
+    world.run(1, "nft flush ruleset; sysctl -qw net.ipv4.conf.all.rp_filter=2");
+    assert!(!is_answered(), "known issue: only uplinks have a screen");
+}

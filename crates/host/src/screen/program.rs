@@ -145,10 +145,12 @@ fn pass_all_but_calls(version: Version) -> Program {
     ));
     rules.push(pass(icmp, &[transport(BPF_B, 0), test(BPF_JEQ, version.pick(8, 128), false)]));
     rules.extend(VXLAN_PORTS.map(|port| pass(udp, &[transport(BPF_H, 2), test(BPF_JEQ, port.into(), true)])));
+    // Only root can call from these ports, and so has probably bound an outside address too.
+    rules.push(pass(tcp, &[transport(BPF_H, 0), test(BPF_JGE, 1024, false)]));
     for (first, last) in server_ports() {
         let from =
             [transport(BPF_H, 0), test(BPF_JGE, first.into(), true), test(BPF_JGT, last.into(), false)];
-        rules.extend([tcp, udp].map(|it| pass(it, &from)));
+        rules.push(pass(udp, &from));
     }
     rules.push(pass(udp, &[transport(BPF_H, 0), test(BPF_JEQ, WIREGUARD_PORT, true)]));
     rules.concat()
