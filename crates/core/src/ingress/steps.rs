@@ -19,8 +19,19 @@ pub(super) fn links(path: &[Step]) -> Vec<LinkId> {
 /// Whether the `way` meets all the tenants that the `dark` path does. A relay that refuses packets for its tenants makes a
 /// path look dark, and those packets must not be led round it.
 pub(super) fn keeps_tenants_apart(node: &Node<'_>, dark: &[Step], way: &[Step]) -> bool {
-    let tenants = |id| node.routes.record(id)?.roles?.tenants;
+    let tenants = |id| tenants_of(node, id);
     let is_met =
         |digest| way.iter().flat_map(|it| [it.tunnel.owner, it.to]).any(|id| tenants(id) == Some(digest));
     dark.iter().filter_map(|step| tenants(step.to)).all(is_met)
+}
+
+/// Whether a relay on the path has tenants that this node lacks, and so may refuse what it sends.
+pub(super) fn has_stricter_relay(node: &Node<'_>, path: &[Step]) -> bool {
+    let mut senders = path.iter().map(|step| tenants_of(node, step.tunnel.owner));
+    let own = senders.next().flatten();
+    senders.flatten().any(|it| Some(it) != own)
+}
+
+fn tenants_of(node: &Node<'_>, id: NodeId) -> Option<u64> {
+    node.routes.record(id)?.roles?.tenants
 }
