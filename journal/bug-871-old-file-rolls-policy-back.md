@@ -8,7 +8,7 @@
 
 **Fix.** It gives way freely only to a policy that retires one of its signers. An old policy cannot know of a later key. Any other must pass the usual checks.
 
-**What is left.** If two policies retire each other's keys, the node's file decides. So the thief of an old key can still win a node whose file trusts only that key. The opposite rule would let a thief retire the spare keys and lock the operator out.
+**A wrong choice.** At first the node's file decided between two policies that retire each other's keys, so that no thief could retire the spare keys. A Claude model that checked the fix brought a revoked node back that way. Now a retired key has no power at all. If a thief retires the spare keys, the operator needs a new one.
 
 **Test.** `an_old_file_gives_a_retired_key_no_power`.
 

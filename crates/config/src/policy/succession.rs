@@ -15,17 +15,9 @@ impl Policy {
         let Some(held) = held.filter(|&held| held != self && !self.overrules(held, trusted)) else {
             return Ok(());
         };
-        let mut current: Vec<_> = trusted.iter().copied().filter(|key| !held.retired.contains(key)).collect();
-        current.push(held.signer());
         if version < held.version {
             Err(format!("its version {version} is older than version {}, which is in force", held.version))
-        } else if !self
-            .signers
-            .iter()
-            .rev()
-            .take_while(|it| !held.retired.contains(it))
-            .any(|it| current.contains(it))
-        {
+        } else if !self.has_unretired(&[trusted, &[held.signer()]].concat(), held) {
             Err(format!("it is signed by {signer}, and that key has been replaced by {}", held.signer()))
         } else if version == held.version {
             Err(format!(
@@ -38,10 +30,17 @@ impl Policy {
         }
     }
 
+    /// Whether one of the keys vouches for it, without the help of any that `held` has retired.
+    fn has_unretired(&self, keys: &[Signer], held: &Self) -> bool {
+        self.signers.iter().rev().take_while(|it| !held.retired.contains(it)).any(|it| keys.contains(it))
+    }
+
     /// Whether both this policy and the node's file have turned away from the keys behind `held`. That is the way back
     /// from a stolen signing key, whatever its thief has signed. An old file or policy cannot know of a later key.
     fn overrules(&self, held: &Self, trusted: &[Signer]) -> bool {
-        !held.is_vouched_for_by(trusted) && held.is_vouched_for_by(&self.retired)
+        !held.is_vouched_for_by(trusted)
+            && held.is_vouched_for_by(&self.retired)
+            && self.has_unretired(trusted, held)
     }
 
     /// A node knows of retired keys only from the policy that it holds, and its file may still list them.

@@ -114,7 +114,9 @@ fn an_old_file_gives_a_retired_key_no_power() {
     fleet.applied("--force");
     fleet.trust(1, Some("a"));
     fleet.network.restart(1);
-    for policy in [first, thief.write()] {
+    let later = thief.write();
+    thief.signing += &format!("\nlost_key = '{}'", fleet.signer("b"));
+    for policy in [first, later, thief.write()] {
         assert!(fleet.hand_over(1, &policy).is_err(), "{policy:?} is taken");
     }
     fleet.network.run_for(Span::secs(10));
