@@ -206,3 +206,12 @@ fn a_revocation_closes_the_nodes_former_tunnels_and_no_others() {
     let closed = Vec::from_iter(policy.nodes.values().map(|it| it.revoked_interfaces.join(" ")));
     assert_eq!(closed, ["line4", "", "wg-n4"]);
 }
+
+#[test]
+fn no_policy_has_classes_that_the_last_release_cannot_read() {
+    let classes = "[[class]]\nname = 'udp'\nmatch = { protocol = 'udp' }\n\
+                   [[class]]\nname = 'vxlan'\nmatch = { protocol = 'udp', ports = 4789 }\n";
+    let inventory = chain(1) + classes;
+    assert!(Desk::new().write(&inventory).err().unwrap().contains("0.4.0"));
+    Desk::new().write(&inventory.replace("[policy]\nkey = 'a'\n", "")).unwrap();
+}

@@ -183,7 +183,10 @@ impl Source<'_> {
         }
         let Classes { class, tenant } = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
         let tenants = self.tenants(&tenant)?;
-        self.classes(&class, Some(&tenants))?;
+        let classes = self.classes(&class, Some(&tenants))?;
+        if inventory.policy.is_some() {
+            self.check_fit_for_policy(&class, &classes)?;
+        }
         let signing =
             inventory.policy.as_ref().map(|it| self.signing(it, &mut ids.signers, last)).transpose()?;
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
