@@ -13,3 +13,5 @@
 **Test.** `a_node_that_has_not_heard_the_fleet_cuts_nothing_off`, `a_node_that_is_alone_takes_a_harmless_policy`.
 
 **Cost.** Retiring or revoking a dead node takes 10 s longer without `--force`.
+
+**The check of this fix,** by a Claude model that had not written it, found that networks under `may_announce` were left out. All that a silent node may announce now counts. The test is `a_node_that_has_just_started_cuts_off_nothing_that_another_may_announce`.

@@ -10,7 +10,7 @@ use neap_api::map::{FleetMap, Node, NodeState};
 use neap_api::text::Plain;
 use neap_config::policy::Policy;
 use neap_core::NodeId;
-use neap_packet::{Tenant, TenantRules, is_default};
+use neap_packet::{PRIVATE, Tenant, TenantRules, is_default};
 
 use super::tenants::Comparison;
 
@@ -138,7 +138,22 @@ impl Survey {
             let stays = !gives(held, id, prefix) && new.origins.allow(NodeId(id), prefix);
             Some(Announced { id, name, prefix, is_kept: stays || given.contains(&prefix) })
         });
-        theirs.collect()
+        // Any part of what a node may announce can be in its own file or its kernel table.
+        let listed: BTreeSet<_> = held.prefixes().map(|it| it.1).collect();
+        let allowed = ids.iter().flat_map(|(&name, &id)| {
+            let ranges = held.origins.nodes.get(&NodeId(id)).into_iter().flatten().copied();
+            let ranges = ranges.filter(|&it| !listed.contains(&it) || is_default(it));
+            let parts = ranges.flat_map(|range| {
+                PRIVATE.into_iter().filter(move |it| range.contains(it) && range != *it).chain([range])
+            });
+            parts.map(move |prefix| Announced {
+                id,
+                name,
+                prefix,
+                is_kept: new.origins.allow(NodeId(id), prefix),
+            })
+        });
+        theirs.chain(allowed).collect()
     }
 
     /// The networks that a node would begin to serve, and that would draw traffic from another node's live prefix.

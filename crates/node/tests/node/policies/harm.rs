@@ -170,3 +170,16 @@ fn a_network_that_is_live_beyond_a_partition_is_not_cut_off() {
     fleet.network.run_for(Span::secs(15));
     assert!(!fleet.apply_on(1, "").applied, "known issue: nodes beyond a partition pass for dead");
 }
+
+#[test]
+fn a_node_that_has_just_started_cuts_off_nothing_that_another_may_announce() {
+    let mut fleet = Fleet::new(3, &[(1, 2), (1, 3)], true);
+    fleet.network.configure(2, "announce = ['10.1.7.0/24']");
+    fleet.set(2, "may_announce = ['10.1.0.0/16']");
+    fleet.network.start_all();
+    fleet.applied("");
+    [3, 1].into_iter().for_each(|node| fleet.network.crash(node));
+    fleet.network.start(1);
+    fleet.unset("'10.1.0.0/16'");
+    assert!(fleet.refused("").contains("10.1.7.0/24"));
+}
