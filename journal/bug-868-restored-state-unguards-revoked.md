@@ -10,4 +10,6 @@
 
 **Test.** `a_restored_state_beside_a_newer_policy_guards_the_revoked_networks`, `a_revoked_network_is_guarded_once_the_host_accepts_it`.
 
-**Cost.** A state of 0.4.0 does not say what was forgotten, so those guards return once.
+**Cost.** If only one prefix of a revoked node was forgotten under 0.4.0, its guard returns once.
+
+**The check of this fix,** by a Claude model that had not written it, found that the upgrade guarded forgotten nodes again. A revoked node that a state of 0.4.0 lacks, though the stored policy has it, now counts as forgotten. A host that this bug has already hit can look the same, and then stays as it was. The test is `a_revoked_node_that_was_forgotten_under_the_last_release_stays_so`.

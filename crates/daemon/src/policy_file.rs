@@ -29,10 +29,8 @@ pub fn settings(file: Config) -> Settings {
     let provided = read(provided.filter(|it| it.is_file() && fs::read_to_string(it).ok() != text));
     // A node with a new id must not forget the revocations that it had under the old one.
     let is_policy = |name: &str| name.strip_prefix("policy-").is_some_and(|id| id.parse::<u16>().is_ok());
-    let former = dir
-        .filter(|_| stored.is_none())
-        .and_then(|dir| disk::newest_first(&dir, is_policy).into_iter().next());
-    let former = read(former.filter(|it| Some(it) != file.policy_path().as_ref()));
+    let former = dir.iter().flat_map(|dir| disk::newest_first(dir, is_policy)).map(Some);
+    let former: Vec<_> = former.filter(|it| *it != file.policy_path()).filter_map(read).collect();
     former.into_iter().chain(provided).fold(Settings::new(file, stored), |settings, policy| {
         let name = format!("{policy:?}");
         let outcome = settings.with_policy(policy);

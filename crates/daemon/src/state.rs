@@ -53,12 +53,15 @@ impl Store {
     /// Also gives what the last run left.
     pub fn of(config: &Config) -> (Self, State) {
         let store = Self::open(config.state_dir.as_deref(), config.id);
-        if let Some(former) = store.disk.as_ref().and_then(|disk| disk.lock().file.predecessor()) {
+        if let Some(former) =
+            store.disk.as_ref().and_then(|disk| disk.lock().file.succeed(|it| it.is_of(config)))
+        {
             store.with(|state| *state = former.for_new_id(config));
         }
         if let Some(key) = &config.encryption.key {
             store.with(|state| state.public_key = Some(key.public.to_string()));
         }
+        store.with(|state| state.list_unguarded(config));
         store.with(|state| state.follow_guards(&config.record().prefixes));
         if config.state_dir.as_deref().is_some_and(Path::is_dir) {
             store.with(|state| state.token = state.token.or_else(|| getrandom::u64().ok()));
@@ -279,6 +282,7 @@ mod tests {
             node,
             host,
             nodes_follow_guards: true,
+            lists_unguarded: true,
             token: Some(u64::MAX),
             public_key: Some("key".into()),
         };

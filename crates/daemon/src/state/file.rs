@@ -107,16 +107,23 @@ impl StateFile {
         )
     }
 
-    /// If this node has no file yet, the state that the directory was last given under another id.
-    pub fn predecessor(&self) -> Option<State> {
-        if self.path.exists() || self.path.ends_with(FILE) {
+    /// If this node has no file yet, the state that the directory was last given under another id. If that `is_own`, the node
+    /// goes on in its file, so that no outdated one is left for a return to the old id.
+    pub fn succeed(&mut self, is_own: impl Fn(&State) -> bool) -> Option<State> {
+        if self.path.symlink_metadata().is_ok() {
             return None;
         }
         let is_state = |name: &str| name == FILE || name.starts_with("state-") && name.ends_with(".json");
-        neap_config::disk::newest_first(&self.dir, is_state).iter().find_map(|path| {
-            let Found::Theirs(other) = load(path, self.id) else { return None };
-            if let Found::Ours(stored) = load(path, NodeId(other)) { Some(stored.state) } else { None }
-        })
+        let (path, state) =
+            neap_config::disk::newest_first(&self.dir, is_state).into_iter().find_map(|path| {
+                let Found::Theirs(other) = load(&path, self.id) else { return None };
+                let Found::Ours(stored) = load(&path, NodeId(other)) else { return None };
+                Some((path, stored.state))
+            })?;
+        if is_own(&state) {
+            (self.stamp, self.path) = (stamp(&path), path);
+        }
+        Some(state)
     }
 
     /// What the file holds, unless someone else has changed or removed it.

@@ -348,3 +348,55 @@ fn a_network_around_the_uplink_leaves_it_to_the_host() {
     assert!(reaches_its_router(""));
     assert!(reaches_its_router("table = 50"), "the wider prefix hides the LAN");
 }
+
+#[test]
+fn a_node_that_returns_to_a_former_id_keeps_what_it_has_learned_since() {
+    let _turn = together();
+    for has_policy in [false, true] {
+        let mut world = World::new(2, &[(1, 2)]);
+        world.plug(1, 2);
+        (1..=2).for_each(|node| world.add_uplink(node));
+        for (id, rest, address) in
+            [(1, "", "10.9.0.2"), (8, "config.announce_via_default = ['10.50.0.0/24']", "10.50.0.1")]
+        {
+            deploy(&world, has_policy, rest);
+            fs::write(world.path(1, "toml"), world.read(1, "toml").replace("id = 1", &format!("id = {id}")))
+                .unwrap();
+            (1..=2).for_each(|node| world.start(node));
+            world.until("it is routed", || {
+                world.status(1).is_some_and(|it| it.reachable == 1) && world.way(1, address) == "overlay"
+            });
+            world.neap(1, "drain --force --wait 0");
+            world.neap(1, "undrain");
+            (1..=2).for_each(|node| world.crash(node));
+        }
+        let _ = fs::remove_file(world.path(1, "state/fleet.policy"));
+        fs::write(world.path(1, "toml"), world.read(1, "toml").replace("id = 8", "id = 1")).unwrap();
+        world.forget_as_at_a_boot(1);
+        world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
+        assert_eq!(world.way(1, "10.50.0.1"), "refused");
+    }
+}
+
+#[test]
+fn a_revoked_node_that_was_forgotten_under_the_last_release_stays_so() {
+    let _turn = together();
+    // Only a policy that the last run had stored tells what that run would have guarded.
+    for (is_stored, way) in [(true, "default"), (false, "refused")] {
+        let world = World::new(2, &[(1, 2)]);
+        world.add_uplink(1);
+        deploy(
+            &world,
+            true,
+            "[[node]]\nname = 'x'\nrevoked = true\nconfig = { state_dir = '/x', announce = ['10.50.0.0/24'] }",
+        );
+        let state =
+            json!({"version": 1, "id": 1, "nodes_follow_guards": true, "nodes": {"2": {"name": "node2"}}});
+        fs::write(world.path(1, "state/state.json"), state.to_string()).unwrap();
+        if is_stored {
+            fs::copy(world.path(1, "state/fleet.policy"), world.path(1, "state/policy-1")).unwrap();
+        }
+        world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
+        assert_eq!(world.way(1, "10.50.0.1"), way);
+    }
+}
