@@ -13,3 +13,5 @@
 **Test.** `an_old_file_gives_a_retired_key_no_power`.
 
 **Cost.** A node with such a file keeps its policy and takes no other, until it gets its new file.
+
+A wholly new key must now name the old one as `lost_key`. The same check found that the refusal did not say so. It does now, as `a_fresh_key_is_told_to_name_the_one_that_it_replaces` shows.

@@ -15,7 +15,14 @@ impl Policy {
         let Some(held) = held.filter(|&held| held != self && !self.overrules(held, trusted)) else {
             return Ok(());
         };
-        if version < held.version {
+        if version <= held.version && !held.is_vouched_for_by(trusted) && self.has_unretired(trusted, held) {
+            Err(format!(
+                "it does not replace the key that signed version {}, which is in force; if that key is gone, add \
+                 lost_key = \"{}\" under [policy], and run `neap fleet` again",
+                held.version,
+                held.signer()
+            ))
+        } else if version < held.version {
             Err(format!("its version {version} is older than version {}, which is in force", held.version))
         } else if !self.has_unretired(&[trusted, &[held.signer()]].concat(), held) {
             Err(format!("it is signed by {signer}, and that key has been replaced by {}", held.signer()))

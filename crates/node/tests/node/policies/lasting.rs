@@ -169,3 +169,18 @@ fn a_node_that_does_not_trust_the_revocation_leads_no_stolen_one_back() {
     assert_eq!(reached_through("a"), 0);
     assert!(reached_through("typo") < 2, "known issue: a tunnel outlasts the refusal of a revocation");
 }
+
+#[test]
+fn a_fresh_key_is_told_to_name_the_one_that_it_replaces() {
+    let mut fleet = Fleet::running(2, &[(1, 2)], false);
+    ["fleet.toml.ids", "out/fleet.policy"].iter().for_each(|it| fs::remove_file(fleet.path(it)).unwrap());
+    for node in [1, 2] {
+        fleet.trust(node, Some("b"));
+        fleet.network.reload(node);
+    }
+    fleet.signing = "key = 'b'\n".into();
+    let remedy = format!("lost_key = \"{}\"", fleet.signer("a"));
+    assert!(fleet.refused("--force").contains(&remedy));
+    fleet.signing += &remedy;
+    fleet.applied("");
+}
