@@ -204,3 +204,28 @@ fn refused_packets_do_not_move_to_a_gateway_that_lacks_the_tenants() {
     network.run_for(Span::secs(30));
     assert_eq!(network[across].arrived.len(), 0);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a dark relay with other tenants")]
+fn a_flow_in_no_tenant_leaves_a_dark_path_whose_relay_has_tenants() {
+    let arrives_with = |tenants: &str| {
+        let mut network = network(5, &[(1, 2), (2, 4), (2, 5), (1, 3), (3, 4)], &[]);
+        [(1, 3), (3, 1)].into_iter().for_each(|(from, to)| network.wire(from, to).delay = Span::millis(30));
+        network[2].config += tenants;
+        network.start_all();
+        network.run_for(Span::secs(8));
+        // The stream is too thin for the tunnel itself to seem lossy.
+        let [stream, other] = [4, 5].map(|to| network.stream(1, to, 200));
+        (network[stream].every, network[other].every) = (Span::millis(250), Span::millis(2));
+        network.run_for(Span::secs(6));
+        network.wire(1, 2).drop_if(|it| {
+            neap_packet::DataPacket::parse(&mut it.bytes.clone()).is_ok_and(|it| it.header.dest.0 == 4)
+        });
+        network.run_for(Span::secs(15));
+        let sent = network[stream].sent.len();
+        network.run_for(Span::secs(3));
+        network[stream].arrived_since(sent).count() > 8
+    };
+    assert!(arrives_with(""));
+    assert!(arrives_with(TENANTS), "known issue: a dark relay with other tenants");
+}
