@@ -112,6 +112,9 @@ pub fn run(
     if let Some(mut unsent) = unsent {
         unsent.frames.extend(device.empty());
         worker.forwarder.take_over(plane, unsent);
+        // Waiting packets leave in the order of their dates, so the next read must be dated after these.
+        let now = sys::now();
+        shared.device_clock.times.lock().read(now, now, true);
     }
     loop {
         let turn = if pool.polls(0) {
