@@ -47,7 +47,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let sockets = Sockets::bind(config.xdp).map(Arc::new).with_context(|| {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
     })?;
-    let change_log = config.change_log.as_deref().map_or(Ok(None), change_log)?;
+    let change_log = config.change_log.as_deref().map_or(Ok(None), |path| change_log(path, &config))?;
     let notes = Arc::new(keeper::Notes::new().context("cannot make a file in memory; allow memfd_create")?);
     let (kept, inheritance) = keeper::take_over().unzip();
     kernel::rename_former_device(&config.device)?;
@@ -127,11 +127,15 @@ fn control_socket(config: &Config) -> anyhow::Result<Option<(Claim, server::List
     }
 }
 
-/// A wrong path is the operator's to mend, but a sick disk must not keep a router from starting.
-fn change_log(path: &Path) -> anyhow::Result<Option<ChangeLog>> {
-    use io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
-    match ChangeLog::open(path) {
-        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded | ReadOnlyFilesystem) => {
+/// A wrong path is the operator's to mend, but a sick disk must not keep a router from starting. Nothing in
+/// `state_dir` does, and that is made if it is missing.
+fn change_log(path: &Path, config: &Config) -> anyhow::Result<Option<ChangeLog>> {
+    use io::ErrorKind::{InvalidFilename, IsADirectory, NotADirectory, NotFound, PermissionDenied};
+    let is_wrong =
+        |kind| matches!(kind, NotFound | PermissionDenied | IsADirectory | NotADirectory | InvalidFilename);
+    let state_dir = config.state_dir.as_deref().filter(|&dir| path.parent() == Some(dir));
+    match state_dir.map_or(Ok(()), std::fs::create_dir_all).and_then(|()| ChangeLog::open(path)) {
+        Err(error) if state_dir.is_some() || !is_wrong(error.kind()) => {
             tracing::warn!("running without change_log {}: {error}", path.display());
             Ok(None)
         }

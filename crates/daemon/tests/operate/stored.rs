@@ -254,3 +254,19 @@ fn a_drain_fails_if_the_state_directory_could_not_be_made_at_the_start() {
     });
     assert!(world.try_neap(1, "drain").unwrap_err().contains("will not outlast a restart"));
 }
+
+#[test]
+fn a_change_log_keeps_no_daemon_from_starting_on_an_empty_disk_or_a_failed_one() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.keep_state(1);
+        let [old, new] = [world.path(1, "changes"), world.path(1, "state").join("changes")];
+        let config = world.read(1, "toml").replace(old.to_str().unwrap(), new.to_str().unwrap());
+        fs::write(world.path(1, "toml"), config).unwrap();
+        let strace = "strace -D -f -qq -o /dev/null -e trace=openat -e inject=openat:error=EIO -P";
+        let log = world.path(2, "changes");
+        fs::write(world.path(2, "prelude"), format!("set -- {strace} {log:?} \"$@\"")).unwrap();
+    });
+    assert!(world.path(1, "state").join("changes").exists());
+    world.until("the log says so", || world.read(2, "log").contains("running without change_log"));
+}
