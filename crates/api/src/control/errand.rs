@@ -28,6 +28,8 @@ pub enum Errand {
     Links { peer: String },
     /// Whose traffic this link carries, or with none given, whose the node relays. Answered with [`Senders`].
     Senders { link: Option<u16>, limit: usize },
+    /// How the node's own traffic has fared in so many of the last milliseconds. Answered with [`Losses`], but refused by 0.4.0.
+    Losses { since_ms: u32 },
     /// Who would get the traffic for the prefixes that this node gives up when it is drained. Answered with [`Heir`]s.
     Heirs { node: u16 },
     /// What the node sends from each of its prefixes. Answered with [`Replies`].
@@ -153,6 +155,22 @@ pub struct Senders {
     pub listed: Vec<Sender>,
     /// Of all, listed or not.
     pub mbit: f64,
+}
+
+/// The shares of one class's packets to another node that were not delivered, before a change and after it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Losses {
+    pub to: u16,
+    pub before: f64,
+    /// In each of the last [`Self::REPORTS`] blocks after it, the latest first.
+    pub latest: Vec<f64>,
+    /// The class is still sending, so more blocks will be reported.
+    pub is_awaited: bool,
+}
+
+impl Losses {
+    /// Loss that shows in so many blocks in a row is no longer that of the change itself.
+    pub const REPORTS: usize = 2;
 }
 
 /// All that one ingress sends into a link, for one destination.

@@ -404,6 +404,7 @@ pub enum Answer {
     Measured(errand::Measured),
     Rehearsed(errand::Rehearsed),
     Links(Vec<neap_core::LinkId>),
+    Losses(Vec<errand::Losses>),
     Senders(errand::Senders),
     Heirs(Vec<errand::Heir>),
     Replies(Vec<errand::Replies>),

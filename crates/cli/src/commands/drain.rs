@@ -414,7 +414,11 @@ impl<'a> Passage<'a> {
     /// Takes back what this command changed, if the traffic that went elsewhere is being lost.
     fn check_harm(&self, watch: &Watch, tickets: &[Option<u64>]) -> anyhow::Result<()> {
         let is_back = || self.target.packets().is_ok_and(|it| it != self.packets);
-        let harm = watch.lasting_harm(self.target.daemon, is_back);
+        let daemon = self.target.daemon;
+        let moved = Some(self.began + watch.moves_until).filter(|&at| at <= self.now()).unwrap_or(self.began);
+        let harm = watch
+            .lasting_harm(daemon, is_back)
+            .and_then(|harm| if harm.is_empty() { watch.undelivered(daemon, moved) } else { Ok(harm) });
         let harm = harm.context("drained, but cannot tell how the traffic fares")?.join("\n");
         if harm.is_empty() {
             return Ok(());

@@ -2,15 +2,16 @@
 //! traffic itself.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ipnet::IpNet;
-use neap_api::control::errand::{Errand, Senders};
+use neap_api::control::errand::{Errand, Losses, Senders};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
 use neap_api::map::{FleetMap, Tunnel};
 
 use super::fit::{Demand, Drain, TAKEN, would_return};
-use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key};
+use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, name};
+use super::shared::MOST_ASKED;
 use crate::columns::mbit;
 
 /// A tunnel that has taken traffic is harmed if it then loses this much more.
@@ -26,6 +27,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LEFT: f64 = 0.1;
 /// A client leaves its exit for a nearer one after 12 s, and the drain takes a moment to reach it.
 const EXIT_IS_LEFT: Duration = Duration::from_secs(13);
+/// Two blocks that began after the drain have had their losses reported by then.
+const REPORTED_WITHIN: Duration = Duration::from_secs(14);
 
 pub struct Watch {
     before: FleetMap,
@@ -140,19 +143,58 @@ impl Watch {
         Ok(takers.values().filter(|it| it.losses.len() >= LOOKS / 2).take(MOST_LISTED).map(words).collect())
     }
 
+    /// Gives in words the moved traffic that its far end goes on missing since the drain `began`. A tunnel shows nothing
+    /// of what a node refuses, for its tenants or its source. A sender that does not say is taken to lose nothing.
+    pub fn undelivered(&self, daemon: &dyn Daemon, began: Instant) -> Result<Vec<String>, Error> {
+        let prefixes = Prefixes::ask(daemon)?;
+        let mut senders = Vec::from_iter(self.moving.iter().map(|&[from, _]| from));
+        senders.dedup();
+        senders.truncate(MOST_ASKED);
+        loop {
+            let ask = |&from: &u16| {
+                let errand = Errand::Losses { since_ms: (daemon.now() - began).as_millis() as u32 };
+                let mut all: Vec<Losses> = control::ask_node(daemon, Some(from), errand).unwrap_or_default();
+                all.retain(|it| {
+                    it.latest.first().is_none_or(|&lost| lost > it.before + HARM)
+                        && self.has_moved(&prefixes, [from, it.to])
+                });
+                all.into_iter().map(move |it| (from, it))
+            };
+            let doubtful = Vec::from_iter(control::for_each(daemon, &senders, ask).into_iter().flatten());
+            let words = |(from, it): &(u16, Losses)| {
+                let least = it.latest.iter().copied().fold(1.0, f64::min);
+                let [from, to] = [*from, it.to].map(|node| name(&self.before, node));
+                (it.latest.len() >= Losses::REPORTS && least > it.before + HARM).then(|| {
+                    format!(
+                        "{:.0}% of the packets from {from} to {to} are no longer delivered",
+                        least * 100.0
+                    )
+                })
+            };
+            let harm: Vec<_> = doubtful.iter().filter_map(words).take(MOST_LISTED).collect();
+            senders.retain(|sender| doubtful.iter().any(|(from, it)| from == sender && it.is_awaited));
+            if !harm.is_empty() || senders.is_empty() || daemon.now() - began >= REPORTED_WITHIN {
+                return Ok(harm);
+            }
+            daemon.sleep(LOOK_EVERY);
+        }
+    }
+
+    fn has_moved(&self, prefixes: &Prefixes, [from, to]: [u16; 2]) -> bool {
+        self.moving.iter().any(|&[was_from, was_to]| {
+            from == was_from && prefixes.may_stand_in(to, was_to)
+                || to == was_to && prefixes.may_stand_in(from, was_from)
+        })
+    }
+
     /// Whether the tunnel carries traffic that the drain has moved. If its sender does not say, it may.
     fn is_carried(&self, daemon: &dyn Daemon, prefixes: &Prefixes, tunnel: &Tunnel) -> bool {
         let (owner, link) = key(tunnel);
         let senders = control::ask_node(daemon, Some(owner), Errand::Senders { link, limit: FAR_SENDERS });
         let Ok(Senders { listed, .. }) = senders else { return true };
         let ends = listed.iter().map(|it| [it.from, it.to]);
-        let has_moved = |[from, to]: [u16; 2]| {
-            self.moving.iter().any(|&[was_from, was_to]| {
-                from == was_from && prefixes.may_stand_in(to, was_to)
-                    || to == was_to && prefixes.may_stand_in(from, was_from)
-            })
-        };
-        ends.clone().any(has_moved) || would_return(&self.before, &self.drain, tunnel, ends)
+        ends.clone().any(|it| self.has_moved(prefixes, it))
+            || would_return(&self.before, &self.drain, tunnel, ends)
     }
 }
 

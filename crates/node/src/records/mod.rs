@@ -3,6 +3,7 @@
 mod event_log;
 mod far_ends;
 mod gauges;
+mod losses;
 mod networks;
 mod observed;
 mod overloads;

@@ -10,6 +10,7 @@ use neap_history::sla::{Figures, Update};
 use neap_packet::blocks::{Outcome, Unknown};
 
 use super::far_ends::FarEnds;
+use super::losses::RecentLosses;
 use crate::context::Context;
 use crate::interface::Output;
 use crate::prefixes::Prefixes;
@@ -42,6 +43,7 @@ pub struct Latest {
 
 pub struct Sla {
     pub far_ends: FarEnds,
+    pub losses: RecentLosses,
     /// For `neap why`, by destination, stream and the class's name.
     pub latest: BTreeMap<(NodeId, StreamId, String), Latest>,
     /// Both clocks at the last update.
@@ -114,6 +116,7 @@ impl Sla {
         cx.out.push(Output::Sla(update));
         Self {
             far_ends: FarEnds::new(now, saved, follows_a_run),
+            losses: RecentLosses::default(),
             latest: BTreeMap::new(),
             updated: (now, cx.wall),
             open_gap: Span::ZERO,
@@ -152,6 +155,7 @@ impl Sla {
                 it.possible_gap = it.possible_gap.max(silence);
             }
         }
+        self.losses.update(now, &outcomes);
         for (dest, outcome) in outcomes {
             let (sent, site, class, figures) = self.label(cx, now, dest, &outcome);
             self.note_latest(now, (dest, &class), &outcome);

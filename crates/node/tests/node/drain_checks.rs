@@ -185,3 +185,35 @@ fn a_drain_does_not_count_on_a_tunnel_that_keeps_failing() {
     }
     network.refused(2, "drain", "has no other way that is sound");
 }
+
+#[test]
+fn a_drain_is_undone_if_another_relay_refuses_the_traffic() {
+    let mut network = ring(5);
+    network[3].config += "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";
+    network.add_address(1, "10.1.0.1");
+    network.start_all();
+    network.until_way_is(1, 2, 4);
+    let stream = network.stream(1, 4, 100);
+    network[stream].source = [10, 1, 0, 1].into();
+    network.run_for(Span::secs(10));
+    network.refused(2, "drain", "100% of the packets from node1 to node4 are no longer delivered");
+    assert!(!network.status(2).drained);
+    network.until_nothing_is_lost(&[stream]);
+}
+
+#[test]
+fn a_drain_is_undone_if_another_gateway_refuses_the_traffic() {
+    let mut network = Network::new(3, &[(1, 2)]);
+    network.plug_delayed(&[(1, 3, 5)]);
+    [2, 3].into_iter().for_each(|node| network.configure(node, "announce = ['10.7.0.0/24']"));
+    network.configure(3, "protect = ['10.1.0.0/24']");
+    network.add_address(1, "10.1.0.1");
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let stream = network.stream_to(1, 2, "10.7.0.1");
+    network[stream].source = [10, 1, 0, 1].into();
+    network.run_for(Span::secs(10));
+    assert_eq!(network.lost(&[stream]), 0);
+    network.refused(2, "drain", "100% of the packets from node1 to node3 are no longer delivered");
+    network.until_nothing_is_lost(&[stream]);
+}

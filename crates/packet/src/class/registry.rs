@@ -44,7 +44,7 @@ impl ClassId {
     }
 
     /// Names the class in a stamp. After very many changes of the classes, the newest all share the last number.
-    pub(crate) fn number(self) -> u16 {
+    pub fn number(self) -> u16 {
         u16::try_from(self.place()).unwrap_or(u16::MAX)
     }
 

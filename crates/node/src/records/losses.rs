@@ -1,0 +1,70 @@
+//! How this node's own traffic has lately fared from end to end, so that a drain can tell whether it has done harm.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use neap_api::control::errand::Losses;
+use neap_core::{NodeId, Span, Time};
+use neap_packet::blocks::Outcome;
+
+use crate::context::Context;
+
+const KEPT_FOR: Span = Span::secs(60);
+/// A few packets of a thin flow would be a large share.
+const LEAST_LOST: u64 = 2;
+/// So many fit a reply to another node.
+const MOST_LISTED: usize = 200;
+
+struct Block {
+    period: Range<Time>,
+    packets: u64,
+    lost: u64,
+}
+
+/// The blocks that have been reported, by destination and the number of their class, the oldest first.
+#[derive(Default)]
+pub struct RecentLosses(BTreeMap<(NodeId, u16), Vec<Block>>);
+
+fn share(packets: u64, lost: u64) -> f64 {
+    if lost >= LEAST_LOST.min(packets) { lost as f64 / packets.max(1) as f64 } else { 0.0 }
+}
+
+impl RecentLosses {
+    pub fn update(&mut self, now: Time, settled: &[(NodeId, Outcome)]) {
+        for (dest, it) in settled.iter().filter(|(_, it)| it.packets > 0) {
+            let block = Block { period: it.period.clone(), packets: it.packets.into(), lost: it.lost.into() };
+            self.0.entry((*dest, it.class)).or_default().push(block);
+        }
+        self.0.retain(|_, blocks| {
+            blocks.retain(|it| now - it.period.end < KEPT_FOR);
+            !blocks.is_empty()
+        });
+    }
+
+    /// Compares the traffic `since` a change with that before it. The worst comes first, and what has no loss in its
+    /// latest report is left out.
+    pub fn within(&self, cx: &Context, now: Time, since: Span) -> Vec<Losses> {
+        let at = Time(now.0.saturating_sub(since.0));
+        let flows = cx.plane.traffic.remembered_flows(now, |_, _| true);
+        let running = flows.iter().filter(|(flow, ..)| flow.rate > 0.0);
+        let sending = BTreeSet::from_iter(running.map(|(flow, _, class)| (flow.dest, class.number())));
+        let losses = |key: &(NodeId, u16)| {
+            let blocks = self.0.get(key).map_or(&[][..], Vec::as_slice).iter().rev();
+            let before = blocks.clone().filter(|it| it.period.end <= at);
+            let latest = blocks.filter(|it| it.period.start >= at).take(Losses::REPORTS);
+            Losses {
+                to: key.0.0,
+                before: share(before.clone().map(|it| it.packets).sum(), before.map(|it| it.lost).sum()),
+                latest: latest.map(|it| share(it.packets, it.lost)).collect(),
+                is_awaited: sending.contains(key),
+            }
+        };
+        let is_of_note = |it: &Losses| it.latest.first().map_or(it.is_awaited, |&lost| lost > 0.0);
+        let keys = BTreeSet::from_iter(self.0.keys().chain(&sending));
+        let mut all: Vec<_> = keys.into_iter().map(losses).filter(is_of_note).collect();
+        let rise = |it: &Losses| it.latest.first().map_or(0.0, |lost| lost - it.before);
+        all.sort_by(|a, b| rise(b).total_cmp(&rise(a)));
+        all.truncate(MOST_LISTED);
+        all
+    }
+}
