@@ -6,7 +6,7 @@ use neap_api::control::{Answer, Request};
 use neap_cli::map::turn::Turn;
 use neap_core::Span;
 
-use crate::network::{Network, Shaper};
+use crate::network::{Network, Shaper, StreamId};
 
 pub const SHORT: &str = "node3 > node5 is short by ";
 
@@ -186,8 +186,8 @@ fn a_drain_does_not_count_on_a_tunnel_that_keeps_failing() {
     network.refused(2, "drain", "has no other way that is sound");
 }
 
-#[test]
-fn a_drain_is_undone_if_another_relay_refuses_the_traffic() {
+/// A [`ring`] with a stream that the tenants of the way round do not allow.
+fn ring_with_a_stricter_relay() -> (Network, StreamId) {
     let mut network = ring(5);
     network[3].config += "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";
     network.add_address(1, "10.1.0.1");
@@ -196,6 +196,20 @@ fn a_drain_is_undone_if_another_relay_refuses_the_traffic() {
     let stream = network.stream(1, 4, 100);
     network[stream].source = [10, 1, 0, 1].into();
     network.run_for(Span::secs(10));
+    (network, stream)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a check asks only for room")]
+fn a_check_finds_that_another_relay_would_refuse_the_traffic() {
+    let (mut network, stream) = ring_with_a_stricter_relay();
+    assert_eq!(network.lost(&[stream]), 0);
+    assert!(network.try_neap(2, "drain --check").is_err(), "known issue: a check asks only for room");
+}
+
+#[test]
+fn a_drain_is_undone_if_another_relay_refuses_the_traffic() {
+    let (mut network, stream) = ring_with_a_stricter_relay();
     network.refused(2, "drain", "100% of the packets from node1 to node4 are no longer delivered");
     assert!(!network.status(2).drained);
     network.until_nothing_is_lost(&[stream]);

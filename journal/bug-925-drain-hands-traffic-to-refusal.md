@@ -1,0 +1,15 @@
+# Bug 925: a checked drain handed traffic to a node that refused it
+
+**Found by** the tester of the operator's tools, a Claude model that had not written the code.
+
+**How it showed.** The other gateway did not accept the sender's network, or the other relay had older tenants. `neap drain` exited with 0, and all the traffic was lost.
+
+**Cause.** The watch looked only at the tunnels' loss.
+
+**Fix.** It also asks each sender what its far ends have reported since the drain. A class that loses 2% more than before, in two blocks running, undoes the drain.
+
+**What is left.** The traffic is lost for some 10 s until the drain is undone, and `--check` still passes. A sender of 0.4.0 does not say, and is taken to lose nothing.
+
+**Tests.** `a_drain_is_undone_if_another_relay_refuses_the_traffic` and `a_drain_is_undone_if_another_gateway_refuses_the_traffic`, which both failed before. `a_check_finds_that_another_relay_would_refuse_the_traffic` is expected to fail.
+
+**Cost.** A drain waits for one block's report, which may add a second or two.
