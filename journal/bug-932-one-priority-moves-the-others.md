@@ -1,4 +1,4 @@
-# Bug 932: one dark flow moves those of other priorities (open)
+# Bug 932: one dark flow moves those of other priorities
 
 **Found by** the independent check of the core and the record, by a Claude model that had not written the code, on real daemons.
 
@@ -6,6 +6,10 @@
 
 **Cause, from reading.** `Watch::dark_paths` takes a path to fail all flows if the stream of any one priority is dark. The path's test then copies a sound flow, and passes.
 
-**Not reached.** A verdict should name the priorities that it covers.
+The fix of bug 850 made it worse, as a new tester of the core, a Claude model, found. The sound flows now followed even onto a path that lost 35%.
 
-**Test, expected to fail.** `a_dark_flow_that_is_alone_in_its_priority_leaves_by_itself`, in `crates/node/tests/node/dark_paths.rs`.
+**Fix.** While another priority's stream arrives, a dark stream condemns only its silent flows. If it has none, as with short calls, the path is still dark for all.
+
+**Cost.** If a path drops a whole priority, each new long flow of it is dark for some seconds before it leaves.
+
+**Tests.** `a_dark_flow_that_is_alone_in_its_priority_leaves_by_itself` and `a_flow_that_arrives_does_not_follow_a_dark_one_onto_a_very_lossy_path` failed before.

@@ -108,7 +108,6 @@ fn a_path_that_is_dark_for_one_destination_is_left_and_not_taken_again_until_it_
 }
 
 #[test]
-#[should_panic(expected = "known issue: one priority's dark path moves the others")]
 fn a_dark_flow_that_is_alone_in_its_priority_leaves_by_itself() {
     let (mut network, other) = diamond();
     let thin = stream_every(&mut network, 3, 500, 100);
@@ -117,7 +116,7 @@ fn a_dark_flow_that_is_alone_in_its_priority_leaves_by_itself() {
     network.wire(1, 2).drop_if(|it| is_data_for_3(it) && it.bytes.len() > 500);
     network.run_for(REPAIR * 2);
     assert_repaired(&network, thin);
-    assert_eq!(last_delay_ms(&network, other), 10, "known issue: one priority's dark path moves the others");
+    assert_eq!(last_delay_ms(&network, other), 10);
 }
 
 #[test]

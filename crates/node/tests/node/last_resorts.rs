@@ -39,10 +39,12 @@ fn with_a_thin_stream(tunnels: &Tunnels) -> (Network, StreamId) {
     (network, stream)
 }
 
+fn is_for_3(datagram: &Datagram) -> bool {
+    DataPacket::parse(&mut datagram.bytes.clone()).is_ok_and(|packet| packet.header.dest.0 == 3)
+}
+
 fn darken(network: &mut Network) {
-    network.wire(1, 2).drop_if(|datagram: &Datagram| {
-        DataPacket::parse(&mut datagram.bytes.clone()).is_ok_and(|packet| packet.header.dest.0 == 3)
-    });
+    network.wire(1, 2).drop_if(is_for_3);
     network.run_for(REPAIR);
 }
 
@@ -148,4 +150,20 @@ fn nor_on_a_tunnel_that_was_priced_for_its_loss() {
     darken(&mut network);
     let lost = lost_in_three_restarts(&mut network, stream, 3);
     assert_eq!(lost, 0, "known issue: a restart brings a flow back to a tunnel that drops it");
+}
+
+/// The dropped flow is alone in its priority, so its whole stream is dark.
+#[test]
+fn a_flow_that_arrives_does_not_follow_a_dark_one_onto_a_very_lossy_path() {
+    let (mut network, sound) = with_a_stream(TWO_WAYS, 200);
+    let (dark, other) = (network.stream(1, 3, 700), network.stream(1, 2, 200));
+    network[dark].every = Span::millis(80);
+    network[dark].tos = 46 << 2;
+    network[other].every = Span(500);
+    network.lose_at_random(4, 5, 0.33);
+    network.run_for(REPAIR * 3);
+    network.wire(1, 2).drop_if(|it| is_for_3(it) && it.bytes.len() > 700);
+    network.run_for(REPAIR);
+    let lost = [sound, dark].map(|stream| share_lost(&mut network, stream, REPAIR * 2));
+    assert!(lost[0] < 0.02 && lost[1] < 0.5, "{lost:?}\n{}", network[1].change_log);
 }

@@ -305,12 +305,18 @@ impl Watch {
             let accounts = || self.accounts.iter().filter(move |it| it.0.path == id.label()).map(|it| it.1);
             let least = if traced.strained { STRAINED_LOSS } else { 0.0 };
             let loss = |silence| accounts().map(|it| it.usual_loss_beside(silence)).fold(least, f64::max);
-            let silent = self.silences.iter().filter(|(key, it)| key.0 == id && it.is_dark(loss(it)));
-            let flows: BTreeSet<_> = silent.map(|(key, _)| key.1).collect();
+            let silent = || self.silences.iter().filter(move |(key, _)| key.0 == id);
+            let mut flows: BTreeSet<_> =
+                silent().filter(|(_, it)| it.is_dark(loss(it))).map(|(key, _)| key.1).collect();
             // Loss from before the traces may have had a cause that has since passed.
-            let fails_all = accounts()
+            let mut fails_all = accounts()
                 .filter(|it| it.has_sent_since(first + SAME_PATH_FOR))
                 .any(|it| it.is_dark(traced.strained) || !flows.is_empty() && it.is_losing_all());
+            // While another priority arrives, a dark stream condemns only the flows that are silent, if it has any.
+            if fails_all && accounts().any(|it| it.has_sent_since(first) && it.suspected_since().is_none()) {
+                flows.extend(silent().map(|(key, _)| key.1));
+                fails_all = flows.is_empty();
+            }
             (fails_all || !flows.is_empty()).then(|| DarkPath {
                 id,
                 steps: traced.steps.clone(),
