@@ -206,6 +206,22 @@ fn neap_guard_fails_with_a_damaged_state_and_seals_what_the_configuration_names(
 }
 
 #[test]
+fn no_packet_slips_through_while_the_firewall_is_being_flushed() {
+    let _together = together();
+    let world = gateways(2, "");
+    let wire = Wire::tap(&world, 1);
+    world.run(1, PAST_THE_GUARDS);
+    world.until_sealed(&wire, &NODE_2);
+    world.neap(1, "reload");
+    let socket = world.within(1, || UdpSocket::bind("[::]:0").unwrap());
+    let mut flushes = world.spawn(1, "for it in $(seq 40); do nft flush ruleset; sleep 0.03; done");
+    while flushes.0.try_wait().unwrap().is_none() {
+        NODE_2.into_iter().for_each(|to| _ = socket.send_to(b"secret", (to, 9)));
+    }
+    assert_eq!(wire.take(&world), BTreeSet::new());
+}
+
+#[test]
 fn the_seal_and_a_saved_copy_of_it_hold_whatever_the_date() {
     let _together = together();
     let mut world = gateways(2, "");

@@ -36,16 +36,22 @@ pub struct Chain {
     /// With the priority. A packet that no rule decides on is accepted.
     hook: Option<(Hook, i32)>,
     rules: Vec<Rule>,
+    is_first: bool,
 }
 
 impl Chain {
     /// A chain for other chains to jump to.
     pub fn new(name: &str, rules: impl IntoIterator<Item = Rule>) -> Self {
-        Self { name: name.into(), hook: None, rules: rules.into_iter().collect() }
+        Self { name: name.into(), hook: None, rules: rules.into_iter().collect(), is_first: false }
     }
 
     pub fn base(name: &str, hook: Hook, priority: i32, rules: impl IntoIterator<Item = Rule>) -> Self {
         Self { hook: Some((hook, priority)), ..Self::new(name, rules) }
+    }
+
+    /// A flush takes the chains off their hooks one by one, in the order of their making. This one is to go first.
+    pub fn first(self) -> Self {
+        Self { is_first: true, ..self }
     }
 
     fn creation(&self) -> Request {
@@ -105,6 +111,7 @@ impl Table {
         assert!(!ours.sets.iter().any(|it| theirs.sets.contains(it)), "two sets have one name");
         assert!(!ours.chains.iter().any(|it| theirs.chains.contains(it)), "two chains have one name");
         self.chains.extend(other.chains);
+        self.chains.sort_by_key(|it| !it.is_first);
         self.sets.extend(other.sets);
         self
     }

@@ -1,7 +1,7 @@
 //! The screen: a third defence, for the time in which another program has flushed both the firewall and the routes or rules.
 //!
 //! It is a `tc` filter on each uplink, which none of those flushes touch. It does not repeat [the seal](crate::seal).
-//! nftables stamps what the seal has passed with a mark, and the filter passes all marked packets. So the filter decides
+//! nftables stamps what meets the seal with a mark, and the filter passes all marked packets. So the filter decides
 //! only while the nftables table is gone, by the coarser rule in [`program`].
 
 mod program;
@@ -21,6 +21,9 @@ use crate::rules::Marks;
 
 /// A filter tries its prefixes in turn, so it has at most this many destinations of each kind, and half as many sources.
 const MAX_PREFIXES: usize = 128;
+
+/// Behind the operator's chains. It is before the seal, so that a packet which has missed a new table's seal gets no stamp.
+const PRIORITY: i32 = i32::MAX - 2;
 
 /// The filters, by the interface's index and the IP version.
 type Filters = BTreeMap<(u32, Version), Program>;
@@ -62,7 +65,8 @@ fn of_version(prefixes: &[IpNet], version: Version) -> Vec<IpNet> {
 impl Screen {
     pub fn plan(&mut self, needs: Needs) {
         let Needs { ways, interfaces, .. } = needs;
-        (self.wanted, self.table) = Default::default();
+        // The chain is there even without an uplink, since one that was made later would outlast the seal in a flush.
+        (self.wanted, self.table) = (Filters::new(), stamping(&[], &BTreeSet::new()));
         if ways.uplinks.is_empty() {
             return;
         }
@@ -137,5 +141,5 @@ fn stamping(destinations: &[IpNet], uplinks: &BTreeSet<String>) -> Table {
             Marks::PASSED.value,
         ));
     }
-    Table { chains: vec![Chain::base("stamp", Hook::Postrouting, i32::MAX - 1, rules)], sets }
+    Table { chains: vec![Chain::base("stamp", Hook::Postrouting, PRIORITY, rules).first()], sets }
 }
