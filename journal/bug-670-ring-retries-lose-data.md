@@ -1,6 +1,6 @@
 # Bug 670: each retry of a lossy ring lost data for 3 s
 
-**Found by** a model that reviewed the fast path; see [AF_XDP](af-xdp.md).
+**Found by** a model that had not written the code; see [AF_XDP](af-xdp.md).
 
 **How it showed.** A card that drops some frames lost them for three checks, each time that it was tried again.
 

@@ -1,6 +1,6 @@
 # Bug 836: the first full packets left as fragments
 
-**Found by** a model that tested the known issues before 0.4.0.
+**Found by** a model, in the work on [the stamps](bug-658-659-765-766-sla-too-low.md).
 
 **How it showed.** Where fragments are dropped, full packets were lost for half a second on each tunnel that they outgrew.
 

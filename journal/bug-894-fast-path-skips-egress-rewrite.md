@@ -8,6 +8,6 @@
 
 **Fix.** The sample also asks for the frame as the driver takes it. If its IP or UDP header differs, the tunnel keeps to its socket.
 
-**Tests.** `a_rewrite_at_the_devices_egress_hook_keeps_a_tunnel_on_its_socket`.
+**Tests.** `a_rewrite_at_the_devices_egress_hook_keeps_a_tunnel_on_its_socket`, which fails with the program of 0.4.0. The script passed three times, and once as its control.
 
 **Cost.** None. A driver that gives no timestamp, or a queue that holds the sample back, still hides the rewrite.

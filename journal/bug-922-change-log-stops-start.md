@@ -8,6 +8,6 @@
 
 **Fix.** Only errors that show a wrong path stop the start. A log in `state_dir` has that made first, and never stops it.
 
-**Tests.** `a_change_log_keeps_no_daemon_from_starting_on_an_empty_disk_or_a_failed_one`.
+**Tests.** `a_change_log_keeps_no_daemon_from_starting_on_an_empty_disk_or_a_failed_one`, which fails with the program of 0.4.0. The script passed three times, and once as its control.
 
 **Cost.** None.

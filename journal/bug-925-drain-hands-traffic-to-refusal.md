@@ -6,10 +6,12 @@
 
 **Cause.** The watch looked only at the tunnels' loss.
 
-**Fix.** It also asks each sender what its far ends have reported since the drain. A class that loses 2% more than before, in two blocks running, undoes the drain.
+**Fix.** It also asks each sender what its far ends have reported since the drain. A class that loses 2% more than before, in two blocks running, undoes the drain. The check also refuses to move traffic to a relay whose tenants neither the drained node nor the traffic's ends have.
 
-**What is left.** The traffic is lost for some 10 s until the drain is undone, and `--check` still passes. A sender of 0.4.0 does not say, and is taken to lose nothing.
+**What failed.** Undoing alone did not mend the relay's case. Refused traffic looks for no other path, so between two relays of equal delay it stayed where it was lost.
 
-**Tests.** `a_drain_is_undone_if_another_relay_refuses_the_traffic` and `a_drain_is_undone_if_another_gateway_refuses_the_traffic`, which both failed before. `a_check_finds_that_another_relay_would_refuse_the_traffic` is expected to fail.
+**What is left.** What a gateway refuses is lost for some 10 s until the drain is undone, and `--check` still passes. A sender of 0.4.0 does not say, and is taken to lose nothing.
 
-**Cost.** A drain waits for one block's report, which may add a second or two.
+**Tests.** `a_drain_is_refused_if_another_relays_tenants_may_refuse_the_traffic` and `a_drain_is_undone_if_another_gateway_refuses_the_traffic`, which both failed before. `a_check_finds_that_another_gateway_would_refuse_the_traffic` is expected to fail.
+
+**Cost.** A drain waits for one block's report, which may add a second or two. While tenants differ, a drain may need `--force` though nothing would be refused.

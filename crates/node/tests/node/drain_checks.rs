@@ -186,8 +186,8 @@ fn a_drain_does_not_count_on_a_tunnel_that_keeps_failing() {
     network.refused(2, "drain", "has no other way that is sound");
 }
 
-/// A [`ring`] with a stream that the tenants of the way round do not allow.
-fn ring_with_a_stricter_relay() -> (Network, StreamId) {
+#[test]
+fn a_drain_is_refused_if_another_relays_tenants_may_refuse_the_traffic() {
     let mut network = ring(5);
     network[3].config += "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";
     network.add_address(1, "10.1.0.1");
@@ -196,27 +196,14 @@ fn ring_with_a_stricter_relay() -> (Network, StreamId) {
     let stream = network.stream(1, 4, 100);
     network[stream].source = [10, 1, 0, 1].into();
     network.run_for(Span::secs(10));
-    (network, stream)
-}
-
-#[test]
-#[should_panic(expected = "known issue: a check asks only for room")]
-fn a_check_finds_that_another_relay_would_refuse_the_traffic() {
-    let (mut network, stream) = ring_with_a_stricter_relay();
+    for command in ["drain --check", "drain"] {
+        network.refused(2, command, "node3 would get traffic, and may refuse it");
+    }
     assert_eq!(network.lost(&[stream]), 0);
-    assert!(network.try_neap(2, "drain --check").is_err(), "known issue: a check asks only for room");
 }
 
-#[test]
-fn a_drain_is_undone_if_another_relay_refuses_the_traffic() {
-    let (mut network, stream) = ring_with_a_stricter_relay();
-    network.refused(2, "drain", "100% of the packets from node1 to node4 are no longer delivered");
-    assert!(!network.status(2).drained);
-    network.until_nothing_is_lost(&[stream]);
-}
-
-#[test]
-fn a_drain_is_undone_if_another_gateway_refuses_the_traffic() {
+/// Node 1 sends to a network of the gateways 2 and 3, from an address that only the former accepts.
+fn beside_a_stricter_gateway() -> (Network, StreamId) {
     let mut network = Network::new(3, &[(1, 2)]);
     network.plug_delayed(&[(1, 3, 5)]);
     [2, 3].into_iter().for_each(|node| network.configure(node, "announce = ['10.7.0.0/24']"));
@@ -228,6 +215,19 @@ fn a_drain_is_undone_if_another_gateway_refuses_the_traffic() {
     network[stream].source = [10, 1, 0, 1].into();
     network.run_for(Span::secs(10));
     assert_eq!(network.lost(&[stream]), 0);
+    (network, stream)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a check does not ask whose sources a gateway accepts")]
+fn a_check_finds_that_another_gateway_would_refuse_the_traffic() {
+    let is_refused = beside_a_stricter_gateway().0.try_neap(2, "drain --check").is_err();
+    assert!(is_refused, "known issue: a check does not ask whose sources a gateway accepts");
+}
+
+#[test]
+fn a_drain_is_undone_if_another_gateway_refuses_the_traffic() {
+    let (mut network, stream) = beside_a_stricter_gateway();
     network.refused(2, "drain", "100% of the packets from node1 to node3 are no longer delivered");
     network.until_nothing_is_lost(&[stream]);
 }
