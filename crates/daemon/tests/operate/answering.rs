@@ -196,3 +196,19 @@ fn an_ipv6_server_that_names_the_uplink_answers_on_a_port_that_the_kernel_might_
         "known issue: such an answer looks like a call"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: the flow passes for the exit's")]
+fn a_wildcard_server_that_sends_first_after_a_flush_goes_on_answering_its_caller() {
+    let _together = together();
+    let world = client("");
+    let (server, caller) = (bind(&world, 1, ANY[0], 123), bind(&world, 2, SERVERS[0], 123));
+    world.until("it answers", || !can_rewrite(&world) || is_answered(&caller, (OUTSIDE[0], 123), &server));
+    world.run(1, "nft flush ruleset");
+    world.neap(1, "reload");
+    server.send_to(b"more", (SERVERS[0], 123)).unwrap();
+    assert!(
+        (0..5).any(|_| is_answered(&caller, (OUTSIDE[0], 123), &server)),
+        "known issue: the flow passes for the exit's"
+    );
+}

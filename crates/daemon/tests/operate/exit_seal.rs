@@ -383,3 +383,21 @@ fn a_rule_for_users_or_for_the_host_exempts_all_that_the_kernel_takes_it_for() {
         }
     }
 }
+
+#[test]
+fn the_screen_passes_a_lan_and_a_container_on_macvlans_of_the_uplink_and_is_put_back() {
+    let _together = together();
+    let (world, container) = (client(""), neap_sandbox::Namespace::new().unwrap());
+    world.run(2, "ip address add 10.5.0.2/24 dev to1");
+    world.run(
+        1,
+        "ip link add shim link to2 up type macvlan mode bridge && ip address add 10.5.0.1/24 dev shim",
+    );
+    world.run(1, &format!("ip link add eth0 link to2 netns {} type macvlan mode bridge", container.path()));
+    world.neap(1, "reload");
+    world.run(1, "tc qdisc delete dev to2 clsact");
+    world.until("it is back", || world.run(1, "tc filter show dev to2 egress").contains("6328"));
+    world.run(1, "ping -c1 -w9 10.5.0.2");
+    let script = "ip link set eth0 up; ip address add 10.5.0.7/24 dev eth0; ip route add default via 10.5.0.2; ping -c1 -w9 20.0.0.2";
+    crate::seal::sh(&container, script);
+}

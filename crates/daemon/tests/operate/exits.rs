@@ -266,6 +266,9 @@ fn an_exit_is_announced_only_while_its_clients_packets_have_a_way_out() {
     world.browses_by_the_exit();
     both("$ip route delete default table 101; $ip route add unreachable default table 101");
     world.until_refused(1, &SERVERS);
+    world.firewall(3, "prerouting", "accept");
+    world.browses_by_the_exit();
+    world.firewall(3, "prerouting", "iifname neap0 meta mark set 2");
     both("$ip route delete default; $ip route replace default via $gw table 101");
     world.browses_by_the_exit();
 }

@@ -34,6 +34,8 @@ pub struct Firewall {
     written: Option<Table>,
     /// Whether any table has a chain that translates addresses, if that is known.
     has_nat: Option<bool>,
+    /// A rule of another table has changed.
+    pub has_foreign_change: bool,
 }
 
 /// What the notices say that other programs have done to the table.
@@ -56,8 +58,15 @@ impl Firewall {
         setsockopt(&requests, sockopt::SndBufForce, &SEND_BUFFER)
             .or_else(|_| setsockopt(&requests, sockopt::SndBuf, &SEND_BUFFER))?;
         notices.bind(&SocketAddr::new(0, 1 << (libc::NFNLGRP_NFTABLES - 1)))?;
-        let mut firewall =
-            Self { requests, notices, buffer: vec![0; 1 << 16], port, written: None, has_nat: None };
+        let mut firewall = Self {
+            requests,
+            notices,
+            buffer: vec![0; 1 << 16],
+            port,
+            written: None,
+            has_nat: None,
+            has_foreign_change: false,
+        };
         firewall.read_generation()?;
         Ok(firewall)
     }
@@ -106,6 +115,10 @@ impl Firewall {
         loop {
             match self.notices.recv(&mut self.buffer, libc::MSG_DONTWAIT) {
                 Ok(size) => {
+                    self.has_foreign_change |= frames(&self.buffer[..size]).any(|it| {
+                        (it.is(libc::NFT_MSG_NEWRULE) || it.is(libc::NFT_MSG_DELRULE))
+                            && !it.is_about_our_table()
+                    });
                     // The notice of a deleted chain does not give its type.
                     if frames(&self.buffer[..size])
                         .any(|it| it.is_nat_chain() || it.is(libc::NFT_MSG_DELCHAIN))

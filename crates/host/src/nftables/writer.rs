@@ -71,6 +71,11 @@ impl Writer {
         self.firewall.as_mut().is_some_and(Firewall::has_flowtable)
     }
 
+    /// Whether a rule of another table has changed since the last call.
+    pub fn take_foreign_change(&mut self) -> bool {
+        self.firewall.as_mut().is_some_and(|it| std::mem::take(&mut it.has_foreign_change))
+    }
+
     /// The packets that these chains have counted.
     pub fn packets(&mut self, chains: &[&str]) -> Option<u64> {
         let counts = self.firewall.as_mut()?.counts().ok()?;

@@ -283,7 +283,8 @@ impl Reconciler {
         }
         if self.stale.subnets || now >= self.subnets.due(&self.interfaces) {
             self.subnets.client_marks.read(|chain| self.nftables.packets(&[chain]));
-            if std::mem::take(&mut self.stale.subnets) {
+            // An exit that has withdrawn gets no packet that could show a change of the firewall's marks.
+            if std::mem::take(&mut self.stale.subnets) | self.nftables.take_foreign_change() {
                 self.subnets.client_marks.forget();
             }
             // What is about to be withdrawn was needed until now.
@@ -323,7 +324,6 @@ impl Reconciler {
             self.stale.fence = true;
             self.steering.invalidate();
             self.seal.doubt_routes();
-            self.seal.screen.invalidate();
             self.device.doubt_network_routes(now);
             self.neighbours.route(&mut self.requests, &self.peers.far_ends, true)?;
         }
@@ -385,6 +385,7 @@ impl Reconciler {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_EVERY;
             self.routes.sweep(now);
+            self.seal.screen.invalidate();
             self.facts.tunnel_ends = Some(self.outer.read(&self.config, &self.interfaces));
             (self.stale.fence, self.stale.memory) = (true, true);
         }

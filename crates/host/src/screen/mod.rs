@@ -71,14 +71,25 @@ impl Screen {
             return;
         }
         let (sealed, exit) = (widest(needs.sealed, MAX_PREFIXES), widest(needs.exit, MAX_PREFIXES));
-        let named = interfaces.indices().filter_map(|index| Some((index, interfaces.name(index)?)));
-        for (index, name) in named.filter(|it| ways.uplinks.contains(it.1) && !ways.exempt.contains(it.1)) {
-            let lans = BTreeSet::from_iter(interfaces.addresses(index).iter().map(IpNet::trunc));
+        let named = Vec::from_iter(interfaces.indices())
+            .into_iter()
+            .filter_map(|index| Some((index, interfaces.name(index)?)));
+        let stacked = Vec::from_iter(named.clone().filter(|it| interfaces.is_stacked(it.0)));
+        let uplinks = named.filter(|it| ways.uplinks.contains(it.1) && !ways.exempt.contains(it.1));
+        let mut stamped = BTreeSet::new();
+        for (index, name) in uplinks.filter(|it| !interfaces.passes_mark_on(it.0)) {
+            // These are the interfaces whose packets may meet this uplink's filter.
+            let ports = BTreeMap::from_iter(stacked.iter().chain([&(index, name)]).map(|it| (it.1, it.0)));
+            let lans = BTreeSet::from_iter(
+                ports.values().flat_map(|&it| interfaces.addresses(it)).map(|it| it.trunc()),
+            );
+            stamped.extend(ports.keys().map(|&it| it.to_owned()));
             // At a boot, the program that sets the interface up may want the qdisc's place for itself.
             if lans.is_empty() && !interfaces.is_running(index) {
                 continue;
             }
-            let own_ways = ways.routes.iter().filter(|it| it.interface == name).map(|it| it.network);
+            let own_ways =
+                ways.routes.iter().filter(|it| ports.contains_key(&*it.interface)).map(|it| it.network);
             let open = BTreeSet::from_iter(own_ways.chain(lans.clone()));
             let closed = sealed.iter().copied().filter(|&it| !outwards(it).any(|it| open.contains(&it)));
             let closed = widest(without(&closed.collect(), &open), MAX_PREFIXES);
@@ -89,7 +100,7 @@ impl Screen {
             let sources =
                 interfaces.local_addresses().map(IpNet::from).chain(without(&behind.collect(), &lans));
             let sources = widest(sources, MAX_PREFIXES / 2);
-            let past_exit = needs.past_exit.iter().filter(|it| it.1 == name).map(|it| it.0);
+            let past_exit = needs.past_exit.iter().filter(|it| ports.contains_key(it.1)).map(|it| it.0);
             let past_exit = IpNet::aggregate(&past_exit.chain(lans).collect());
             for version in Version::BOTH {
                 let [sources, closed, past_exit, exit] =
@@ -102,13 +113,13 @@ impl Screen {
             }
         }
         if !self.wanted.is_empty() {
-            self.table = stamping(&[sealed, exit].concat(), &ways.uplinks);
+            self.table = stamping(&[sealed, exit].concat(), &stamped);
         }
     }
 
     /// Says that another program may have changed the filters, of which the daemon hears nothing.
     pub fn invalidate(&mut self) {
-        self.present = None;
+        self.present.take_if(|it| !it.is_empty());
     }
 
     /// Call it once [`Self::table`] is written. The filters are removed unless all that the host routes `is_stamped`.

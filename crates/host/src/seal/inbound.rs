@@ -40,8 +40,8 @@ pub struct Inbound<'a> {
     pub has_all_routes: bool,
     /// Whether the rules may look at connections. Any use of that turns tracking on for the whole host.
     pub translates: bool,
-    /// This node is an exit's client.
-    pub has_exit: bool,
+    /// The destinations for which all of this host's traffic takes an exit.
+    pub by_exit: &'a [IpNet],
     pub has_ipsec: bool,
 }
 
@@ -75,7 +75,8 @@ impl Inbound<'_> {
             labels.push(Rule::new().label(FROM_AFAR));
         }
         // An exit's route is a default route too.
-        for version in Version::BOTH.into_iter().filter(|_| self.translates && self.has_exit) {
+        let has_exit = |version| self.by_exit.iter().any(|it| Version::of(it.addr()) == version);
+        for version in Version::BOTH.into_iter().filter(|&it| self.translates && has_exit(it)) {
             let overlay = set_name("overlay", version);
             sets.push(Set::prefixes(&overlay, version, self.overlay.prefixes()));
             let back = Rule::new().is(Field::OifName, self.device).version(version);

@@ -191,6 +191,8 @@ impl Seal {
         routes.retain(|it| has_all_routes || translates && self.ways.uplinks.contains(it.interface));
         routes.truncate(host_routes::MAX_ALL);
         let addresses = interfaces.local_addresses().chain(config.addresses.iter().map(IpNet::addr));
+        let is_for_all = |to: &IpNet| self.exit.in_use.iter().any(|it| it.contains(to));
+        let exit = Vec::from_iter(self.exit.destinations.iter().copied().filter(is_for_all));
         let inbound = Inbound {
             device: &config.device,
             overlay: &overlay,
@@ -200,7 +202,7 @@ impl Seal {
             routes: &routes,
             has_all_routes,
             translates,
-            has_exit: !self.exit.destinations.is_empty(),
+            by_exit: &exit,
             has_ipsec,
         };
         self.inbound_table = inbound.table();
@@ -208,10 +210,9 @@ impl Seal {
         let routes = routes.filter_map(|it| Some((it.table, it.prefix, interfaces.name(it.interface?)?)));
         let routes = Vec::from_iter(routes);
         self.exit_table = self.exit.table(&config.device, &routes, &self.ways);
-        let is_for_all = |to: &IpNet| self.exit.in_use.iter().any(|it| it.contains(to));
         self.screen.plan(screen::Needs {
             sealed: without(&overlay.sealed, &overlay.via_default),
-            exit: self.exit.destinations.iter().copied().filter(is_for_all).collect(),
+            exit,
             own: config.addresses.iter().map(|it| it.addr().into()).chain(overlay.announced).collect(),
             ways: &self.ways,
             past_exit: routes.iter().filter(|it| !is_default(it.1)).map(|it| (it.1, it.2)).collect(),
