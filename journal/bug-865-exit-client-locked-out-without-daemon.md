@@ -1,0 +1,13 @@
+# An exit's client answered no SSH after a boot or on a new address
+
+**Found by** the independent check `host` at 0c5338a0, by a model that had not written the code, and by the check `outside`.
+
+**How it showed.** Port 22 was silent until a daemon ran.
+
+**Cause.** Answers needed a rule for their address, or tracking, which counted as off at a boot.
+
+**Fix.** As [864](bug-864-ipv6-udp-server-silent.md). At a boot all interfaces, and those to come, also count marks in their reverse-path filter. A tester found that a rule for the operator's table came too late, so its priority is remembered.
+
+**Test.** `they_answer_from_a_boot` and `they_answer_on_an_address_that_no_daemon_has_seen`.
+
+**Cost.** None. It does not help if that rule has no fixed priority below 32,700.

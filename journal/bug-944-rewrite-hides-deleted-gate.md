@@ -1,0 +1,13 @@
+# A rewrite of the rules hid a deleted gate
+
+**Found by** reading, by the model that wrote [the exit's seal](sealing-exits.md).
+
+**How it showed.** It was never seen on the wire.
+
+**Cause.** Each rewrite added a new gate, and so made the proof valid for a socket that had connected a moment before.
+
+**Fix.** A gate that is right stays. While one moves, the seal doubts every proof.
+
+**Test.** `a_rewrite_does_not_hide_that_the_gate_was_deleted_just_before_it`, which was not run on the old code.
+
+**Cost.** Calls from an outside address are refused for the moment in which a new rule moves the gate.

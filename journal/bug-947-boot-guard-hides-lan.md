@@ -1,0 +1,11 @@
+# The guards from a boot hid a part of the LAN
+
+**Found by** the model that wrote those guards, as a known issue.
+
+**How it showed.** A prefix of another node inside the LAN was refused until the daemon started.
+
+**Cause.** At a boot the host has no address that could tell of the LAN.
+
+**Fix.** The LANs are saved. A prefix inside one is sealed at a boot, and gets a guard route only if the seal cannot be written.
+
+**Test.** `the_guards_from_a_boot_leave_the_host_all_of_its_lan`.
