@@ -106,7 +106,7 @@ pub(crate) struct Ingress {
     next_comparison: Time,
     traces: BTreeMap<(NodeId, PathId), Trace>,
     monitor: Monitor,
-    stranded: Stranded,
+    pub stranded: Stranded,
 }
 
 /// Looks for a tunnel that has just come back, on the shortest path that is shorter than `under` and that `admits`
@@ -437,11 +437,6 @@ impl Ingress {
                 self.stranded.note(node.now, dest);
             }
         }
-    }
-
-    /// Whether the path to `dest` has lately been found dark for all flows, with no other to take.
-    pub fn is_stranded(&self, now: Time, dest: NodeId) -> bool {
-        self.stranded.contains(now, dest)
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = (NodeId, Tunnel)> {

@@ -1,35 +1,54 @@
 //! Remembers the destinations whose path was found dark, with no other to take. Another node may serve the same prefixes.
 //!
-//! Once the traffic has gone to that node, nothing is left to test the dark path with. So the verdict runs out, and
-//! lasts twice as long each time that the traffic comes back in vain.
+//! Once the traffic has gone to that node, nothing is left to test the dark path with. So the verdict is *sure* only for a
+//! while. After that the destination is still avoided, but is tried if the other node fails or is drained. In the end the
+//! verdict runs out. Both terms grow each time that the traffic comes back in vain.
 
 use std::collections::BTreeMap;
 
 use crate::{NodeId, Span, Time};
 
+const FIRST_SURE: Span = Span::secs(10);
+/// After a vain try the verdict is sure for at least a hold, so that the traffic does not swing.
+const SURE_AGAIN: Span = Span::secs(60);
 const FIRST_KEPT: Span = Span::secs(120);
 const LONGEST_KEPT: Span = Span::secs(1920);
 
+#[derive(Clone)]
+struct Verdict {
+    /// When the path was last found dark.
+    found: Time,
+    sure_for: Span,
+    kept_for: Span,
+}
+
 #[derive(Clone, Default)]
-pub(super) struct Stranded {
-    /// When each destination was last found so, and for how long that counts.
-    verdicts: BTreeMap<NodeId, (Time, Span)>,
+pub(crate) struct Stranded {
+    verdicts: BTreeMap<NodeId, Verdict>,
 }
 
 impl Stranded {
-    pub fn note(&mut self, now: Time, dest: NodeId) {
-        self.verdicts.retain(|_, (found, kept)| now - *found < *kept * 2);
-        let (found, kept) = self.verdicts.entry(dest).or_insert((now, FIRST_KEPT));
-        if now - std::mem::replace(found, now) >= *kept {
-            *kept = (*kept * 2).min(LONGEST_KEPT);
+    pub(super) fn note(&mut self, now: Time, dest: NodeId) {
+        self.verdicts.retain(|_, it| now - it.found < it.kept_for * 2);
+        let first = Verdict { found: now, sure_for: FIRST_SURE, kept_for: FIRST_KEPT };
+        let it = self.verdicts.entry(dest).or_insert(first);
+        let age = now - std::mem::replace(&mut it.found, now);
+        if age >= it.kept_for {
+            it.kept_for = (it.kept_for * 2).min(LONGEST_KEPT);
+        } else if age >= it.sure_for {
+            it.sure_for = (it.sure_for * 2).clamp(SURE_AGAIN, it.kept_for);
         }
     }
 
-    pub fn forget(&mut self, dest: NodeId) {
+    pub(super) fn forget(&mut self, dest: NodeId) {
         self.verdicts.remove(&dest);
     }
 
-    pub fn contains(&self, now: Time, dest: NodeId) -> bool {
-        self.verdicts.get(&dest).is_some_and(|&(found, kept)| now - found < kept)
+    pub fn is_surely_dark(&self, now: Time, dest: NodeId) -> bool {
+        self.verdicts.get(&dest).is_some_and(|it| now - it.found < it.sure_for)
+    }
+
+    pub fn may_be_dark(&self, now: Time, dest: NodeId) -> bool {
+        self.verdicts.get(&dest).is_some_and(|it| now - it.found < it.kept_for)
     }
 }

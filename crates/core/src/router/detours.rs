@@ -2,6 +2,7 @@
 
 use super::Router;
 use super::traffic::Traffic;
+use crate::link::NEARLY_FAILED;
 use crate::map::{DARK, RECENT_MAP};
 use crate::node::Node;
 use crate::wire::Hop;
@@ -45,8 +46,13 @@ impl Router {
                 Some(group) => map.gateways(group).chain([place]).all(|it| mute.contains(&it)),
                 None => mute.contains(&dest),
             };
-            let is_dark = is_mute || self.traffic.ingress.is_stranded(now, dest);
-            if is_dark && metric < DARK { metric + DARK + FAILED } else { metric }
+            let stranded = &self.traffic.ingress.stranded;
+            match () {
+                () if metric >= DARK => metric,
+                () if is_mute || stranded.is_surely_dark(now, dest) => metric + DARK + FAILED,
+                () if stranded.may_be_dark(now, dest) => metric + NEARLY_FAILED,
+                () => metric,
+            }
         }
     }
 

@@ -74,3 +74,31 @@ fn a_sender_leaves_a_gateway_whose_only_path_drops_its_packets_and_returns_ever_
     network.run_for(Span::secs(60));
     assert_eq!(network.server_of(1, HOST), 3);
 }
+
+#[test]
+fn a_gateway_that_was_dark_is_tried_again_when_the_other_fails_or_is_drained() {
+    for (is_drained, is_mended) in [(false, true), (true, true), (true, false)] {
+        let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+        let [others, stream] = [network.stream(2, 3, 200), network.stream_to(1, 4, HOST)];
+        (network[others].every, network[stream].every) = (Span::millis(1), Span::millis(200));
+        network.run_for(Span::secs(5));
+        network.wire(2, 3).drop_if(|datagram| ingress(datagram) == Some(1));
+        network.run_for(REPAIR);
+        assert_eq!(network.server_of(1, HOST), 4);
+        if is_mended {
+            network.wire(2, 3).drop_if(|_| false);
+        }
+        network.run_for(REPAIR);
+        if is_drained {
+            network.drain(4, None)
+        } else {
+            drop_all_data(&mut network, 1, 4)
+        }
+        network.run_for(REPAIR);
+        for second in 0..40 {
+            let expected = if is_mended { 3 } else { 4 };
+            assert_eq!(network.server_of(1, HOST), expected, "drained: {is_drained}, after {second} s");
+            network.run_for(Span::secs(1));
+        }
+    }
+}
