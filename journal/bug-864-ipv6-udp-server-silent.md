@@ -11,3 +11,5 @@
 **Test.** `all_servers_answer_with_and_without_a_daemon`.
 
 **Cost.** Every client tracks connections, and so is bound by `nf_conntrack_max`.
+
+Tracking exposed an older fault, which a tester found. Beside a table of the operator's, every TCP call from an outside address was led back to the exit, even an exempt user's. Now only a call from a server's port is.

@@ -401,3 +401,13 @@ fn the_screen_passes_a_lan_and_a_container_on_macvlans_of_the_uplink_and_is_put_
     let script = "ip link set eth0 up; ip address add 10.5.0.7/24 dev eth0; ip route add default via 10.5.0.2; ping -c1 -w9 20.0.0.2";
     crate::seal::sh(&container, script);
 }
+
+#[test]
+fn a_user_whom_a_rule_exempts_from_an_exit_in_the_operators_table_calls_over_tcp() {
+    let _together = together();
+    let world = client("table = 78");
+    world
+        .run(1, "for v in -4 -6; do ip $v rule add priority 50 uidrange 0-0 fwmark 0/0xff lookup main; done");
+    world.neap(1, "reload");
+    assert_eq!(SERVERS.map(|it| world.connects(Type::STREAM, None, it)), ["default"; 2]);
+}

@@ -205,17 +205,14 @@ impl Marking<'_> {
             chains.push(Chain::new("direct", [mark(Rule::new(), Marks::OUTSIDE)]));
             chains.push(Chain::new("answers", answers));
             // A call from a listening port has met that port's rule. Its packets are led back to the exit as such answers are.
-            let calls = Version::BOTH.map(|it| {
-                astray
-                    .clone()
-                    .opens_tcp()
-                    .version(it)
-                    .within(&[Field::Saddr(it)], serving_set(it))
-                    .label(INSIDE)
-            });
+            let call =
+                |it| astray.clone().opens_tcp().version(it).within(&[Field::Saddr(it)], serving_set(it));
+            let calls = self
+                .on_server_ports()
+                .flat_map(|ports| Version::BOTH.map(|it| call(it).and(ports.clone()).label(INSIDE)));
             let replies = Rule::new().is(Field::CtDirection, REPLY);
             let called = Rule::new().differs(Field::CtDirection, REPLY).labelled(INSIDE);
-            rules.splice(..0, calls.into_iter().chain([replies, called].map(|it| it.jump("answers"))));
+            rules.splice(..0, calls.chain([replies, called].map(|it| it.jump("answers"))));
             if self.has_gate {
                 // What is not tracked counts as a call.
                 let others = self.marked_by_others().chain([Rule::new().is(Field::CtDirection, REPLY)]);
