@@ -6,7 +6,7 @@
 
 **Cause.** A default route in the table of nearly any rule counted as a way out.
 
-**Fix.** The kernel is asked for its route for a client's packet from the TUN device. It cannot know what mark the firewall would give. The first guess was "none, if the exit ever had a way out without one", and a tester broke that both ways. Counters now show which rules' marks the clients' packets have. A second tester found that a withdrawn exit never learned of a new mark, so any change of another table's rules makes it forget.
+**Fix.** The kernel is asked for its route for a client's packet from the TUN device. It cannot know what mark the firewall would give. The first guess was "none, if the exit ever had a way out without one", and a tester broke that both ways. Counters now show which rules' marks the clients' packets have. A second tester found that a withdrawn exit never learned of a new mark, so any change of another table's rules makes it forget. One marked packet also kept an exit announced, so only the commonest mark counts.
 
 **Test.** `an_exit_is_announced_only_while_its_clients_packets_have_a_way_out`.
 

@@ -243,8 +243,10 @@ fn an_exit_is_announced_only_while_its_clients_packets_have_a_way_out() {
         $ip route add default via $gw table 101; $ip rule add oif to2 lookup 101; $ip rule add from $gw/24 lookup 101
         $ip rule add fwmark 2 lookup 101; $ip rule add uidrange 1000-1000 lookup 101",
     );
+    world.firewall(3, "prerouting", "udp dport 25 meta mark set 2");
     world.neap(3, "reload");
-    world.browses_by_the_exit();
+    (0..3).for_each(|_| world.browses_by_the_exit());
+    world.run(1, "for to in 20.0.0.1 [2a00::1]; do echo | socat -u - UDP:$to:25; done");
     for (loss, repair) in [
         ("$ip route delete default", "$ip rule add iif neap0 lookup 101"),
         (

@@ -15,8 +15,8 @@ pub struct ClientMarks {
     pub table: Table,
     /// What the rules ask for, and last the value that stands for all other packets.
     marks: Vec<Marks>,
-    /// For each chain, its last count and whether that has ever grown.
-    counts: BTreeMap<String, (u64, bool)>,
+    /// For each chain, its last count and by how much that has grown.
+    counts: BTreeMap<String, (u64, u64)>,
 }
 
 fn chain(version: Version, marks: Marks) -> String {
@@ -56,7 +56,7 @@ impl ClientMarks {
     }
 
     pub fn forget(&mut self) {
-        self.counts.values_mut().for_each(|it| it.1 = false);
+        self.counts.values_mut().for_each(|it| it.1 = 0);
     }
 
     /// `packets` gives what a chain has counted.
@@ -64,15 +64,15 @@ impl ClientMarks {
         let marks = self.marks.iter().filter(|_| !self.table.chains.is_empty());
         for name in marks.flat_map(|&marks| Version::BOTH.map(|it| chain(it, marks))) {
             let Some(count) = packets(&name) else { return };
-            let (last, has_grown) = self.counts.entry(name).or_default();
-            *has_grown |= count > std::mem::replace(last, count);
+            let (last, growth) = self.counts.entry(name).or_default();
+            *growth += count.saturating_sub(std::mem::replace(last, count));
         }
     }
 
-    /// The marks that the clients' packets have had, or before the first packet all that they may have.
+    /// The mark that most of the clients' packets have had, or before the first packet all that they may have.
     pub fn of(&self, version: Version) -> Vec<u32> {
-        let is_seen = |it: &Marks| self.counts.get(&chain(version, *it)).is_some_and(|it| it.1);
-        let is_known = self.marks.iter().any(is_seen);
-        self.marks.iter().filter(|it| !is_known || is_seen(it)).map(|it| it.value).collect()
+        let packets = |it: &&Marks| self.counts.get(&chain(version, **it)).map_or(0, |it| it.1);
+        let most = self.marks.iter().map(|it| packets(&it)).max();
+        self.marks.iter().filter(|it| Some(packets(it)) == most).map(|it| it.value).collect()
     }
 }
