@@ -212,3 +212,19 @@ fn a_wildcard_server_that_sends_first_after_a_flush_goes_on_answering_its_caller
         "known issue: the flow passes for the exit's"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: an untracked answer looks like a call")]
+fn an_untracked_server_that_names_the_uplink_answers() {
+    let _together = together();
+    let world = client("");
+    let (server, caller) = (bind(&world, 1, OUTSIDE[0], 53), bind(&world, 2, SERVERS[0], 0));
+    name_uplink(&SockRef::from(&server));
+    world.until("it answers", || is_answered(&caller, (OUTSIDE[0], 53), &server));
+    world.run(
+        1,
+        "nft 'table inet r { chain c { type filter hook output priority raw; udp sport 53 notrack; }; }'",
+    );
+    let sent = server.send_to(b"answer", caller.local_addr().unwrap());
+    assert!(sent.is_ok(), "known issue: an untracked answer looks like a call");
+}

@@ -1049,6 +1049,24 @@ fn the_guards_from_a_boot_leave_the_host_all_of_its_lan() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: only the seal guards it")]
+fn a_prefix_inside_a_lan_that_is_yet_to_come_stays_refused_after_a_boot_and_a_flush() {
+    let _together = together();
+    let mut world = star(["", "announce_via_default = ['10.8.0.128/25']", ""]);
+    let wire = Wire::tap(&world, 1);
+    world.until_saved(1, "10.8.0.128/25");
+    world.run(1, "ip address add 10.8.0.1/24 dev uplink");
+    world.until_saved(1, "10.8.0.0/24");
+    world.crash(1);
+    world.run(1, "ip address delete 10.8.0.1/24 dev uplink");
+    world.forget_as_at_a_boot(1);
+    world.guard(1);
+    assert_eq!(wire.carries(&world, 1, &["10.8.0.200"]), [false]);
+    world.run(1, "nft flush ruleset");
+    assert_eq!(wire.carries(&world, 1, &["10.8.0.200"]), [false], "known issue: only the seal guards it");
+}
+
+#[test]
 fn the_guards_from_a_boot_leave_a_gateway_its_network_inside_another_nodes() {
     let _together = together();
     let mut world = star(["announce = ['10.8.0.0/24']", "announce_via_default = ['10.8.0.0/16']", ""]);
