@@ -173,7 +173,7 @@ impl Router {
         self.send_due = Time(0);
     }
 
-    /// Adds a link. `capacity` is a hint from the configuration or the state file, which stands until the
+    /// Adds a link. `capacity` is a hint from the state file, which stands until the
     /// link has been measured.
     pub fn add_link(&mut self, now: Time, capacity: Option<Rate>) -> LinkId {
         let has_gap = self.links_in_use < self.links.len();
@@ -189,10 +189,10 @@ impl Router {
         LinkId(u16::try_from(index).expect("a node has fewer than 65,536 links"))
     }
 
-    /// Replaces what is known of a link's capacity with a new hint, or with nothing.
+    /// Replaces what is known of a link's capacity with a hint from the configuration, or with nothing.
     pub fn set_capacity(&mut self, now: Time, id: LinkId, capacity: Option<Rate>) {
         if let Some(link) = self.link_mut(id) {
-            link.capacity.set_hint(now, capacity);
+            link.capacity.assume_limit(now, capacity);
         }
     }
 

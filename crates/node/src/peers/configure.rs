@@ -82,7 +82,10 @@ impl Peers {
     /// An interface's link has no carrier until the interface is seen.
     fn add(&mut self, now: Time, router: &mut Router, config: &PeerConfig) {
         let learned = self.saved.capacity_mbit.get(&config.name).map(|mbit| mbit * MBIT);
-        let link = router.add_link(now, config.bandwidth.or(learned));
+        let link = router.add_link(now, learned);
+        if config.bandwidth.is_some() {
+            router.set_capacity(now, link, config.bandwidth);
+        }
         let drained = self.saved.drained_peers.contains(&config.name);
         router.set_link_drained(now, link, drained);
         let way = match &config.kind {

@@ -167,3 +167,18 @@ fn a_flow_that_arrives_does_not_follow_a_dark_one_onto_a_very_lossy_path() {
     let lost = [sound, dark].map(|stream| share_lost(&mut network, stream, REPAIR * 2));
     assert!(lost[0] < 0.02 && lost[1] < 0.5, "{lost:?}\n{}", network[1].change_log);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a mended path stays closed")]
+fn flows_soon_return_from_a_very_lossy_path_to_one_that_is_no_longer_dark() {
+    let (mut network, stream) = with_a_thin_stream(TWO_WAYS);
+    network.lose_at_random(4, 5, 0.33);
+    assert!(share_lost(&mut network, stream, REPAIR * 3) < 0.02);
+    darken(&mut network);
+    network.wire(1, 2).drop_if(|_| false);
+    network.run_for(REPAIR * 3);
+    assert!(
+        share_lost(&mut network, stream, REPAIR) < 0.05,
+        "known issue: a mended path stays closed for a minute"
+    );
+}

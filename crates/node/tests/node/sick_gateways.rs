@@ -102,3 +102,15 @@ fn a_gateway_that_was_dark_is_tried_again_when_the_other_fails_or_is_drained() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a gateway's dark way back goes unnoticed")]
+fn a_sender_leaves_a_gateway_whose_only_path_back_drops_just_its_answers() {
+    let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+    let [others, answers] = [network.stream(2, 1, 200), network.stream(3, 1, 200)];
+    (network[others].every, network[answers].every) = (Span::millis(1), Span::millis(200));
+    network.run_for(Span::secs(5));
+    network.wire(2, 1).drop_if(|datagram| ingress(datagram) == Some(3));
+    network.run_for(REPAIR * 2);
+    assert_eq!(network.server_of(1, HOST), 4, "known issue: a gateway's dark way back goes unnoticed");
+}

@@ -80,7 +80,7 @@ pub(super) struct Bottleneck {
     pub acted_at: Time,
     /// When traffic last ran into the limit. It is `None` for a hint that traffic has yet to run into.
     met_at: Option<Time>,
-    /// When the configuration or the state file gave the hint. Any other hint is from traffic that has just failed.
+    /// When the state file gave the hint. Any other hint is from the configuration, or from traffic that has just failed.
     pub told_at: Option<Time>,
     /// When the limit last changed markedly.
     moved_at: Time,
@@ -128,7 +128,7 @@ impl Bottleneck {
         })
     }
 
-    /// Whether the limit is *hearsay*: it is from the configuration or the state file, and no traffic or train has
+    /// Whether the limit is *hearsay*: it is from the state file, and no traffic or train has
     /// borne it out. It may be a policer's, or the line may have grown.
     pub fn is_hearsay(&self) -> bool {
         self.told_at.is_some() && self.beside_hint().is_some_and(|shown| !shown.exact) && !self.is_on_trial()

@@ -202,7 +202,7 @@ impl Capacity {
         capacity
     }
 
-    /// Replaces the learned limit with a capacity from the configuration or the state file, or with none.
+    /// Replaces the learned limit with a capacity from the state file, or with none.
     pub fn set_hint(&mut self, now: Time, capacity: Option<Rate>) {
         self.assume_limit(now, capacity);
         self.bottleneck.told_at = capacity.map(|_| now);

@@ -10,9 +10,6 @@ use crate::{Rate, Span, Time};
 impl Capacity {
     /// Begins a survey, which ends early if the rate that is `enough` has been shown to pass.
     pub fn begin_survey(&mut self, now: Time, enough: Rate) {
-        if enough > self.bottleneck.capacity() {
-            self.forget_hearsay(now);
-        }
         self.survey = Some(Survey::new(now, enough));
     }
 
@@ -21,7 +18,9 @@ impl Capacity {
         if let Some(survey) = self.survey.as_mut().filter(|it| !it.is_over(now)) {
             let rate = survey.enough.min(STEP * survey.bottleneck.line.rate).max(LEAST_ASKED);
             survey.schedule.ask(now, rate);
-            self.measure(now, if self.keeps_limit() { rate.min(self.bottleneck.room()) } else { rate });
+            // A ramp against a hint takes longer than a survey, and no train leaves meanwhile.
+            let is_capped = self.keeps_limit() || self.bottleneck.beside_hint().is_some();
+            self.measure(now, if is_capped { rate.min(self.bottleneck.room()) } else { rate });
         }
     }
 

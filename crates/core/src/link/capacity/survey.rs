@@ -1,7 +1,7 @@
 //! Measures a link because an operator has asked what it carries now.
 //!
 //! What the link believes may be a hint, or may date from before the line changed. So a *survey* starts from
-//! nothing, and sizes its trains as for a link that was never measured. Routing keeps what traffic has taught it.
+//! nothing, and sizes its trains as for a link that was never measured. Routing keeps its own beliefs meanwhile.
 
 use super::bottleneck::Bottleneck;
 use super::schedule::Schedule;
