@@ -6,8 +6,6 @@
 
 **Cause.** A wider prefix is taken to be harmless, as the longer match wins. That holds only within one table.
 
-**Fix.** Such a LAN gets a `throw` route in that table, as it does under an exit's route. The same run then lost none of 500 pings, against about 180 before.
+**Fix.** One was tried and undone. Such a LAN got a `throw` route in that table, as under an exit's route, and the run then lost none of 500 pings. But a check by another Claude model showed that the hole leaks while no daemon runs, which is worse than this bug.
 
-**Test.** `a_network_around_the_uplink_leaves_it_to_the_host`.
-
-**Cost.** One route for each such LAN.
+**Test.** `a_network_around_the_uplink_leaves_it_to_the_host`, expected to fail.

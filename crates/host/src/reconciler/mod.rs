@@ -438,9 +438,7 @@ impl Reconciler {
                 returns: &self.surroundings.returns,
                 own: self.routes.own_pieces(),
                 backing: self.backing.guards(&self.routes),
-                holes: &Vec::from_iter(
-                    self.routes.hidden_lans().chain(self.steering.exit().holes.iter().copied()),
-                ),
+                holes: &self.steering.exit().holes,
             };
             self.fence.want(now, &self.config, needs);
             self.fence.install(&mut self.requests, self.device.index, &self.routes)?;

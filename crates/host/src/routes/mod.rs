@@ -305,18 +305,6 @@ impl Routes {
         self.served.iter().copied().filter(|&network| is_covered(network)).collect()
     }
 
-    /// The host's LANs that a wider prefix would hide in a table of the operator's, each with that table.
-    pub fn hidden_lans(&self) -> impl Iterator<Item = (u32, IpNet)> {
-        let is_hidden = |&&lan: &&IpNet| {
-            self.table != MAIN_TABLE
-                && lan.prefix_len() < lan.max_prefix_len()
-                && !self.has(lan)
-                && outwards(lan).all(|it| !self.served.contains(&it))
-                && outwards(lan).any(|it| !is_default(it) && self.has(it))
-        };
-        self.attached().iter().filter(is_hidden).map(|&lan| (self.table, lan))
-    }
-
     /// The unreachable prefixes inside those networks that the host's own routes get, or are about to.
     pub fn left_to_networks(&self) -> BTreeSet<IpNet> {
         let inside = self.served.iter().flat_map(|&network| self.members(network));
