@@ -8,7 +8,7 @@
 
 The fix of bug 850 made it worse, as a new tester of the core, a Claude model, found. The sound flows now followed even onto a path that lost 35%.
 
-**Fix.** While another priority's stream arrives, a dark stream condemns only its silent flows. If it has none, as with short calls, the path is still dark for all.
+**Fix.** While another priority's stream arrives, a dark stream condemns only its silent flows, or else those that have run all through the check. The tester pointed out that a flow which loses three in four is never silent. If it has neither, as with short calls, the path is still dark for all.
 
 **Cost.** If a path drops a whole priority, each new long flow of it is dark for some seconds before it leaves.
 

@@ -422,7 +422,7 @@ impl Ingress {
     }
 
     fn leave_dark_paths(&mut self, node: &mut Node<'_>, dest: NodeId) {
-        for dark in self.monitor.watches[&dest].dark_paths() {
+        for dark in self.monitor.watches[&dest].dark_paths(|| node.flows(dest)) {
             let fails_all = dark.flows.is_none() && !steps::has_stricter_relay(node, &dark.steps);
             let (path, mut has_left) = (dark.id, false);
             self.with(node, dest, |entry, node, cx| {

@@ -155,6 +155,11 @@ fn nor_on_a_tunnel_that_was_priced_for_its_loss() {
 /// The dropped flow is alone in its priority, so its whole stream is dark.
 #[test]
 fn a_flow_that_arrives_does_not_follow_a_dark_one_onto_a_very_lossy_path() {
+    [0, 1].into_iter().for_each(assert_only_the_dark_flow_moves);
+}
+
+fn assert_only_the_dark_flow_moves(passing_of_five: u32) {
+    let mut turns = (0..5).cycle();
     let (mut network, sound) = with_a_stream(TWO_WAYS, 200);
     let (dark, other) = (network.stream(1, 3, 700), network.stream(1, 2, 200));
     network[dark].every = Span::millis(80);
@@ -162,7 +167,9 @@ fn a_flow_that_arrives_does_not_follow_a_dark_one_onto_a_very_lossy_path() {
     network[other].every = Span(500);
     network.lose_at_random(4, 5, 0.33);
     network.run_for(REPAIR * 3);
-    network.wire(1, 2).drop_if(|it| is_for_3(it) && it.bytes.len() > 700);
+    network
+        .wire(1, 2)
+        .drop_if(move |it| is_for_3(it) && it.bytes.len() > 700 && turns.next() >= Some(passing_of_five));
     network.run_for(REPAIR);
     let lost = [sound, dark].map(|stream| share_lost(&mut network, stream, REPAIR * 2));
     assert!(lost[0] < 0.02 && lost[1] < 0.5, "{lost:?}\n{}", network[1].change_log);

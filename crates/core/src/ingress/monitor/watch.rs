@@ -12,8 +12,8 @@ use crate::map::Step;
 use crate::node::Node;
 use crate::wire::{Body, Hop, PathSkew, Poll, Probe, Purpose, Receipt};
 use crate::{
-    FlowId, FlowSent, InStep, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId, StreamMeter,
-    Time,
+    Flow, FlowId, FlowSent, InStep, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId,
+    StreamMeter, Time,
 };
 
 /// The time between routine polls. With a poll's journey and the time that a verdict takes, Repair has 2 s to spare.
@@ -297,7 +297,8 @@ impl Watch {
     }
 
     /// The paths that the last receipt, and the traces that were sent with its poll, show to be dark.
-    pub fn dark_paths(&self) -> Vec<DarkPath> {
+    /// `running` gives the flows to the destination.
+    pub fn dark_paths(&self, mut running: impl FnMut() -> Vec<Flow>) -> Vec<DarkPath> {
         let verdict = |(&id, traced): (&PathId, &Traced)| {
             let (first, _) = traced
                 .unexplained
@@ -312,9 +313,19 @@ impl Watch {
             let mut fails_all = accounts()
                 .filter(|it| it.has_sent_since(first + SAME_PATH_FOR))
                 .any(|it| it.is_dark(traced.strained) || !flows.is_empty() && it.is_losing_all());
-            // While another priority arrives, a dark stream condemns only the flows that are silent, if it has any.
+            // While another priority arrives, a dark stream condemns only its own long flows, if it has any.
             if fails_all && accounts().any(|it| it.has_sent_since(first) && it.suspected_since().is_none()) {
                 flows.extend(silent().map(|(key, _)| key.1));
+                let is_hit = |flow: &Flow| {
+                    let mut streams = self
+                        .accounts
+                        .iter()
+                        .filter(|it| (it.0.path, it.0.priority) == (id.label(), flow.priority));
+                    flow.path == id && flow.began < first && streams.any(|it| it.1.is_dark(traced.strained))
+                };
+                if flows.is_empty() {
+                    flows.extend(running().into_iter().filter(is_hit).map(|flow| flow.id));
+                }
                 fails_all = flows.is_empty();
             }
             (fails_all || !flows.is_empty()).then(|| DarkPath {
