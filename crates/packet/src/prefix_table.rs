@@ -98,6 +98,11 @@ impl PrefixTable {
         self.slots.longest(address).map(|(length, _)| IpNet::new_assert(address, length).trunc())
     }
 
+    /// Whether the longest prefix around the address has lost its nodes, so that only a wider one may serve it.
+    pub fn has_lost(&self, address: IpAddr) -> bool {
+        self.slots.longest(address).is_some_and(|(_, slot)| slot.service == Service::Lost)
+    }
+
     /// Whether the address is in a prefix that a repair may bring back.
     pub fn awaits(&self, address: IpAddr) -> bool {
         self.services(address).any(|it| it == Service::Lost)

@@ -123,3 +123,22 @@ fn the_wait_for_a_paused_daemon_is_part_of_the_delay_or_of_the_gap() {
     let Sla { rows, .. } = sla(&world);
     assert!(rows.iter().any(|it| it.worst_ms >= Some(270.0) && it.most_gap_ms >= Some(900.0)), "{rows:?}");
 }
+
+/// Each datagram's fragments come to exactly one full read of the device.
+#[test]
+fn a_pause_after_a_full_read_of_the_device_is_no_delay() {
+    let _alone = alone();
+    let world = World::prepared(2, &[(1, 2)], |world| world.keep_state(1));
+    world.until("the clocks are in step", || world.status(2).unwrap().uptime_s > 4.0);
+    let [client, _server] =
+        [1, 2].map(|node| world.within(node, || UdpSocket::bind("0.0.0.0:27000").unwrap()));
+    world.signal(1, Signal::SIGSTOP);
+    thread::sleep(Duration::from_millis(20));
+    client.send_to(&[0; 49_000], "10.9.0.2:27000").unwrap();
+    world.signal(1, Signal::SIGCONT);
+    thread::sleep(Duration::from_secs(3));
+    client.send_to(&[0], "10.9.0.2:27000").unwrap();
+    let rows = || world.try_neap(1, "sla node2 --json").map_or(Vec::new(), |_| sla(&world).rows);
+    world.until("all is reported", || rows().iter().any(|it| it.packets >= 38));
+    assert!(rows().iter().all(|it| it.worst_ms < Some(1000.0)), "{:?}", rows());
+}

@@ -8,6 +8,7 @@ use neap_packet::offload::{self, FRAME_HEADER};
 use neap_plane::MOST_WAITING_BYTES;
 use neap_plane::reorder::Flows;
 use neap_sys::tun;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 const LONGEST_FRAME: usize = FRAME_HEADER + (1 << 16);
 /// A batch ends at this many bytes or frames.
@@ -97,7 +98,8 @@ impl Reader {
             let (destination, flow) = offload::hashes(&mut self.bytes[start..end]).unwrap_or_default();
             self.frames.push(Frame { size: end - start, group: destination as usize % Flows::GROUPS, flow });
         }
-        Ok(false)
+        // The batch may have ended with the last frame, and the pause after it would then pass for a wait.
+        Ok(poll(&mut [PollFd::new(device.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(0))
     }
 
     pub fn bytes(&self) -> usize {

@@ -212,7 +212,13 @@ impl FarEnds {
             let table = &cx.plane.snapshot.load().prefixes;
             for (flow, headers, _) in cx.plane.traffic.remembered_flows(now, |_, _| true) {
                 let address = headers.outer_addresses()[1];
-                if let Some((used, prefix)) = self.used.get_mut(&flow.dest).zip(table.prefix_of(address)) {
+                // A node that gets a lost network's traffic by a wider prefix has not withdrawn that network.
+                let is_own = |&prefix: &_| {
+                    !table.has_lost(address) || prefixes.directory().may_serve(flow.dest, prefix)
+                };
+                if let Some((used, prefix)) =
+                    self.used.get_mut(&flow.dest).zip(table.prefix_of(address).filter(is_own))
+                {
                     self.is_saved &= !used.networks.note(now, prefix, address);
                 }
             }

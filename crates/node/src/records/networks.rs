@@ -16,8 +16,10 @@ const MISSED_FOR: Span = Span::secs(3600);
 pub(super) const MOST_SAVED: usize = 64;
 
 struct Network {
-    /// One of the addresses that the traffic went to.
+    /// One of the addresses that the traffic went to, and one that is not served if any is known.
     address: IpAddr,
+    /// The lowest and the highest of them. A prefix that is narrowed has lost one of these, if it has lost any.
+    ends: [IpAddr; 2],
     last: Time,
     is_served: bool,
 }
@@ -30,23 +32,30 @@ pub(super) struct Networks {
     pub stranded: Option<Range<Time>>,
 }
 
-/// An exit does not stand in for a network that has gone.
-fn is_served(table: &PrefixTable, prefix: IpNet, address: IpAddr) -> bool {
-    table.lookup(address).is_some()
-        && (is_default(prefix) || !table.prefix_of(address).is_some_and(is_default))
+/// Neither an exit nor another node's wider prefix stands in for a network of the `node` that has gone.
+fn is_served(table: &PrefixTable, node: NodeId, prefix: IpNet, address: IpAddr) -> bool {
+    let wider = table.prefix_of(address).filter(|it| it.prefix_len() < prefix.prefix_len());
+    !table.has_lost(address)
+        && table
+            .lookup(address)
+            .is_some_and(|server| wider.is_none_or(|it| server == node && !is_default(it)))
 }
 
 impl Networks {
     /// Says whether the prefix is new.
     pub fn note(&mut self, now: Time, prefix: IpNet, address: IpAddr) -> bool {
-        self.used.insert(prefix, Network { address, last: now, is_served: false }).is_none()
+        let [low, high] = self.used.get(&prefix).map_or([address; 2], |it| it.ends);
+        let ends = [low.min(address), high.max(address)];
+        self.used.insert(prefix, Network { address, ends, last: now, is_served: false }).is_none()
     }
 
     /// Looks at who serves each of the `node`'s networks now. Says whether what is saved of them has changed.
     pub fn follow(&mut self, now: Time, node: NodeId, directory: &Directory) -> bool {
         let (before, mut is_stranded) = (self.used.len(), false);
         self.used.retain(|&prefix, it| {
-            it.is_served = is_served(directory.table(), prefix, it.address);
+            let mut addresses = [it.address].into_iter().chain(it.ends);
+            let unserved = addresses.find(|&address| !is_served(directory.table(), node, prefix, address));
+            (it.is_served, it.address) = (unserved.is_none(), unserved.unwrap_or(it.address));
             let is_withdrawn =
                 !it.is_served && directory.has_record(node) && !directory.may_serve(node, prefix);
             let is_kept = match it.is_served {

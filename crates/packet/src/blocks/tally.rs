@@ -24,10 +24,19 @@ pub(super) struct Run {
 
 impl Run {
     #[inline]
-    fn add(&mut self, flow: FlowId, is_repeat: bool) {
+    fn add(&mut self, flow: Option<FlowId>, is_repeat: bool) {
         self.packets += 1;
-        self.lanes.insert(flow.0 as u8);
+        flow.inspect(|it| self.lanes.insert(it.0 as u8));
         self.has_repeats |= is_repeat;
+    }
+}
+
+/// The flow that last sent in each lane.
+struct LastFlows([FlowId; 256]);
+
+impl Default for LastFlows {
+    fn default() -> Self {
+        Self([FlowId(0); _])
     }
 }
 
@@ -43,6 +52,7 @@ pub(crate) struct Tally {
     departures: Vec<(Departures, Run)>,
     arrivals: Vec<(Arrivals, Run)>,
     repeats: Repeats,
+    last_flows: LastFlows,
     stripped: Vec<(NodeId, Time)>,
 }
 
@@ -74,7 +84,9 @@ impl Tally {
             }
         };
         let stamp = Stamp { block: BlockId { class: key.1, number: run.period.number }, sent: self.stamped };
-        packets.add(flow, self.repeats.is_repeat(flow, stamp, packet));
+        // A packet that follows another flow's stays out of the lane, or many short flows would pass for one sparse one.
+        let is_same_flow = std::mem::replace(&mut self.last_flows.0[usize::from(flow.0 as u8)], flow) == flow;
+        packets.add(is_same_flow.then_some(flow), self.repeats.is_repeat(flow, stamp, packet));
         stamp
     }
 
@@ -94,7 +106,7 @@ impl Tally {
             Some(last) if (last.0, last.1.has_repeats) == (run, is_repeat) => last,
             _ => self.arrivals.push_mut((run, Run::default())),
         };
-        packets.add(flow, is_repeat);
+        packets.add(Some(flow), is_repeat);
     }
 
     /// Takes a packet that has lost its stamp on the way.

@@ -278,3 +278,39 @@ fn each_flow_of_a_class_has_its_own_gaps_and_neither_its_pauses_nor_a_shared_cut
         assert!(row.longest_gap_ms.is_some_and(|it| (it - seen).abs() <= 45.0), "{seen} ms: {row:?}");
     }
 }
+
+#[test]
+fn a_network_that_is_narrowed_is_lacking_if_either_half_was_in_use() {
+    for half in ["10.5.0.0/25", "10.5.0.128/25"] {
+        let (mut network, _) = line_to_a_network();
+        network.stream_to(1, 3, "10.5.0.200");
+        network.run_for(Span::secs(20));
+        network[3].config = network[3].config.replace("10.5.0.0/24", half);
+        network.reload(3);
+        network.run_for(Span::secs(20));
+        assert_eq!(network.status(1).lost_destinations, 1, "with only {half} left");
+    }
+}
+
+#[test]
+fn another_nodes_wider_prefix_is_no_stand_in_for_a_dead_gateway() {
+    let mut network = Network::new(3, &[(1, 2), (1, 3)]);
+    network.configure(2, "announce = ['10.5.0.0/16']");
+    network.configure(3, "announce = ['10.5.0.0/24']");
+    network.start_all();
+    network.stream_to(1, 3, "10.5.0.1");
+    network.run_for(Span::secs(20));
+    network.crash(3);
+    network.run_for(Span::secs(20));
+    assert_eq!(network.status(1).lost_destinations, 1);
+}
+
+#[test]
+fn flows_of_one_packet_that_are_lost_at_random_make_no_long_gap() {
+    let (mut network, game) = line();
+    (network[game].call_length, network[game].every) = (1, Span::millis(3));
+    network.lose_at_random(1, 2, 0.05);
+    network.run_for(Span::secs(40));
+    let (row, _) = finish(&mut network, game);
+    assert!(row.longest_gap_ms.is_some_and(|ms| ms < 100.0), "{row:?}");
+}
