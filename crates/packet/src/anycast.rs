@@ -32,6 +32,8 @@ pub(crate) struct Anycast {
     pub first: NodeId,
     /// The node of the connections that were idle then. It is the same, unless this node had only just started.
     pub former: NodeId,
+    /// That node is drained, so it would be chosen no longer, but keeps what it has.
+    pub is_former_drained: bool,
     /// Until this time they may be from before this run, and so unknown to it.
     pub inherits_until: Time,
     /// This node has restarted, and awaits the address's nodes until this time.
@@ -50,6 +52,7 @@ impl Anycast {
             since: now,
             first: former,
             former,
+            is_former_drained: false,
             inherits_until: Time(0),
             restarted_until: Time(0),
             lacks_flows: false,

@@ -544,6 +544,7 @@ impl Directory {
         if let Some(node) = entry.chosen {
             anycast.choose(node, is_starting && entry.former.is_none());
         }
+        anycast.is_former_drained = self.drained.contains(&anycast.former);
         // A hole is soon mended, and several drains add up to as much. Neither is worth a connection.
         let least = entry.eligible().map(&metric).min().unwrap_or(Metric::INFINITE);
         anycast.review(now, entry.eligible(), |node| match entry.may_serve(node) {

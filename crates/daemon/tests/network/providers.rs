@@ -75,3 +75,20 @@ fn a_caller_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_replaced
     world.until_up_at(3, &["fd00:12::aaaa"]);
     assert_eq!(world.downs(1), [""; 0]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a bound node goes on answering from a deleted address")]
+fn a_called_node_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_replaced() {
+    let mut world = World::routed();
+    world.befriend_from(1, 3, None, "to2");
+    world.befriend(3, 1, Some("fd00:12::1"));
+    [1, 3].into_iter().for_each(|node| world.start(node));
+    world.until_pinged(3, 1);
+    world.run(1, "ip address add fd00:12::aaaa/64 dev to2 nodad");
+    world.run(1, "ip address change fd00:12::1/64 dev to2 preferred_lft 0");
+    world.run(3, "ping -q -c30 -i0.1 10.9.0.1");
+    world.run(1, "ip address del fd00:12::1/64 dev to2");
+    let is_whole =
+        world.attempt(3, "ping -q -c30 -i0.1 -W1 10.9.0.1").is_ok_and(|it| it.contains(" 30 received"));
+    assert!(is_whole, "known issue: a bound node goes on answering from a deleted address");
+}

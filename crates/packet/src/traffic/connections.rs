@@ -271,6 +271,7 @@ impl Connections {
         let node = match flags {
             _ if is_syn => best,
             _ if is_running => or_best(anycast.first),
+            Some(_) if anycast.is_former_drained => stray,
             Some(_) if now < anycast.inherits_until || sent_to(anycast.former) != Sent::NotInThisRun => stray,
             None if now < anycast.restarted_until && anycast.lacks_flows => or_best(anycast.first),
             _ => best,

@@ -42,3 +42,26 @@ fn a_connection_from_another_gateway_finds_the_farthest_of_three_nodes() {
     }
     assert_eq!(ingress.tcp(1, ACK), 4);
 }
+
+#[test]
+fn a_connection_from_another_gateway_tries_the_first_node_while_that_is_drained() {
+    let mut ingress = Ingress::new(&[2]);
+    ingress.wait(30);
+    ingress.announce(3, false);
+    ingress.wait(30);
+    ingress.announce(2, true);
+    assert_eq!([ingress.tcp(1, super::SYN), ingress.tcp(2, ACK)], [3, 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a connection from before the start is sent to a newer node")]
+fn an_idle_connection_from_before_a_start_without_state_stays_with_what_was_the_only_node() {
+    let mut ingress = Ingress::new(&[3]);
+    ingress.wait(14);
+    ingress.announce(2, false);
+    assert_eq!(
+        ingress.tcp(1, ACK),
+        3,
+        "known issue: a connection from before the start is sent to a newer node"
+    );
+}

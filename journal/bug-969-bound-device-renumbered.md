@@ -1,0 +1,11 @@
+# Bug 969: renumbering a bound device drops its tunnel for 1.5 s (open)
+
+**Found by** the tester of the fixes to packets and connections, a Claude model that had not written them.
+
+**How it showed.** A called node with `bind = "eth0"` got a new IPv6 address, and its old one was deprecated and then deleted. 0.4.0 lost nothing.
+
+**Cause,** from reading. Since [bug 912](bug-912-bound-device-answers-from-elsewhere.md) the source is pinned, and only a peer with an `endpoint` looks for another.
+
+**No fix was tried.** That of 912 stays, as a tunnel that never comes up is worse.
+
+**Test.** `a_called_node_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_replaced` is expected to fail.
