@@ -10,4 +10,4 @@
 
 **Tests.** `a_reload_returns_only_once_a_slow_disk_has_it`, which failed before.
 
-**Cost.** `neap reload` waits up to a minute for a disk that hangs. What no command confirms, such as another node's new prefix, is still written up to 5 s later.
+**Cost.** `neap reload` waits up to 3 s for the disk, and then says that it has not answered. The first version waited without a bound, and a tester, a Claude model, found that it then failed after a minute with the change in force. `a_reload_says_so_if_the_disk_does_not_answer` covers that. What no command confirms, such as another node's new prefix, is still written up to 5 s later.

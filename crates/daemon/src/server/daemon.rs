@@ -14,6 +14,8 @@ use crate::state::Store;
 
 /// How often a thread that waits for other nodes looks whether its client is still there.
 const LOOK_EVERY: Duration = Duration::from_millis(25);
+/// How long a reload waits for the disk. It is in force by then, and a disk that hangs must not make it seem to fail.
+const RELOAD_WAITS: Duration = Duration::from_secs(3);
 
 /// What clients' threads need of the daemon.
 #[derive(Clone)]
@@ -130,7 +132,14 @@ impl Daemon {
 
     /// Waits until the state file has the new configuration's guards and peers. The reload is in force either way.
     fn finish_reload(&self, mut changes: Vec<String>) -> Answer {
-        if let Some(error) = self.store.write().err().filter(|_| self.store.is_kept && !changes.is_empty()) {
+        self.store.save();
+        self.store.wait_until_idle(RELOAD_WAITS);
+        let written = if self.store.is_idle() {
+            self.store.write()
+        } else {
+            Err(anyhow::anyhow!("the disk does not answer"))
+        };
+        if let Some(error) = written.err().filter(|_| self.store.is_kept && !changes.is_empty()) {
             changes.push(format!("all this is in force, but the state could not be written: {error:#}"));
         }
         Answer::Reloaded(Reloaded { changes })

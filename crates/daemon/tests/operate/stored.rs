@@ -270,3 +270,14 @@ fn a_change_log_keeps_no_daemon_from_starting_on_an_empty_disk_or_a_failed_one()
     assert!(world.path(1, "state").join("changes").exists());
     world.until("the log says so", || world.read(2, "log").contains("running without change_log"));
 }
+
+#[test]
+fn a_reload_says_so_if_the_disk_does_not_answer() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.keep_state(1);
+        crate::restarts::slow_down_disk(world, "100s");
+    });
+    world.configure(1, "protect = ['10.77.0.0/16']");
+    assert!(world.neap(1, "reload").contains("the disk does not answer"));
+}
