@@ -9,3 +9,5 @@
 **Fix.** The LANs are saved. A prefix inside one is sealed at a boot, and gets a guard route only if the seal cannot be written.
 
 **Test.** `the_guards_from_a_boot_leave_the_host_all_of_its_lan`.
+
+**Undone.** This fix [opened a leak](bug-949-flush-after-boot-leaks-prefix-in-lan.md). So the bug is open again, and its test is expected to fail.

@@ -6,6 +6,6 @@
 
 **Cause.** Since [947](bug-947-boot-guard-hides-lan.md) only the seal guards that prefix.
 
-**Fix.** None was built. A guard route for the whole LAN, behind the host's own, should do.
+**Fix.** The fix of 947 was undone, since it traded a refusal for a leak. A guard route for the whole LAN, behind the host's own, should mend both.
 
-**Test.** `a_prefix_inside_a_lan_that_is_yet_to_come_stays_refused_after_a_boot_and_a_flush` is expected to fail.
+**Test.** `a_prefix_inside_a_lan_that_is_yet_to_come_stays_refused_after_a_boot_and_a_flush`.

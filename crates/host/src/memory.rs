@@ -15,8 +15,6 @@ pub struct Memory {
     pub own_ways: OwnWays,
     /// The node's networks inside other nodes' prefixes, each with the length of the host's route to it, for that time too.
     pub covered: BTreeMap<IpNet, u8>,
-    /// The networks on the host's interfaces, for that time too.
-    pub attached: BTreeSet<IpNet>,
     /// The destinations for which the host's rules have looked in a `table` of the operator's.
     pub in_use: BTreeSet<IpNet>,
     /// The priority of the first such rule, for IPv4 and for IPv6.

@@ -98,8 +98,6 @@ pub struct Reconciler {
 
     /// What the last run knew of the host. It stands in for the host's routes at a boot, and is empty otherwise.
     expected: Memory,
-    /// At a boot, the other nodes' prefixes inside the host's LANs. They are sealed, but a guard would hide the LAN.
-    in_lans: Vec<IpNet>,
     host: Host,
     memory: Memory,
     faults: Faults,
@@ -350,11 +348,6 @@ impl Reconciler {
             if host.filter.attached != self.host.filter.attached {
                 self.surroundings.invalidate();
             }
-            let lans =
-                host.filter.attached.iter().copied().filter(|it| it.prefix_len() < it.max_prefix_len());
-            if std::mem::replace(&mut self.memory.attached, lans.collect()) != self.memory.attached {
-                self.facts.memory = Some(self.memory.clone());
-            }
             if self.device.exists() && host.filter.in_tenants.iter().any(IpAddr::is_ipv6) {
                 settings::raise_hop_limit(&self.config.device);
             }
@@ -529,7 +522,7 @@ impl Reconciler {
         if at_once || now >= self.seal.due() {
             let Self { config, routes, backing, subnets, .. } = self;
             let in_use = &self.steering.rules.in_use(config) | &self.expected.in_use;
-            let shared = backing.shared.iter().chain(backing.prefixes()).chain(&self.in_lans).copied();
+            let shared = backing.shared.iter().chain(backing.prefixes()).copied();
             let announced = subnets.networks().chain(self.faults.suspended.iter().copied());
             let outer = &self.steering.rules.intent.outer;
             let overlay = || Overlay {

@@ -19,7 +19,6 @@ use crate::intent::{Facts, Faults, Host, Inheritance, Occasion};
 use crate::interfaces::{self, Interfaces};
 use crate::memory::Memory;
 use crate::netlink::Netlink;
-use crate::prefix::outwards;
 use crate::routes::Routes;
 use crate::settings;
 use crate::steering::Steering;
@@ -94,11 +93,7 @@ impl Reconciler {
     ///
     /// That is done even if one seems to run, since it may be stopping, or only its keeper may be left. A daemon that does
     /// run hears of the change, and puts its own table back.
-    pub fn guard(
-        config: Arc<Config>,
-        mut inheritance: Inheritance,
-        occasion: Occasion,
-    ) -> io::Result<Faults> {
+    pub fn guard(config: Arc<Config>, inheritance: Inheritance, occasion: Occasion) -> io::Result<Faults> {
         let (now, mut requests, mut interfaces) = (sys::now(), Netlink::open(0)?, Interfaces::default());
         interfaces.reload(&mut requests)?;
         let device = interfaces.by_name().remove(&config.device);
@@ -108,10 +103,6 @@ impl Reconciler {
         if occasion == Occasion::FailedStart && (has_run || !has_guards) {
             return Ok(Faults::default());
         }
-        let lans = &inheritance.memory.attached;
-        let is_in_lan = |prefix: &mut IpNet| outwards(*prefix).skip(1).any(|it| lans.contains(&it));
-        it.in_lans = inheritance.claimed.extract_if(.., is_in_lan).collect();
-        it.in_lans.extend(inheritance.guards.extract_if(.., is_in_lan));
         it.routes.recall(now, &inheritance, &it.config.record().prefixes);
         // The host does not have its own addresses yet either.
         it.backing.inherit(now, it.config.addresses.iter().map(|it| it.addr().into()));
@@ -124,13 +115,6 @@ impl Reconciler {
         // Only the seal keeps these networks off the default route, so only then can the guards around them leave them out.
         if it.faults.unsealed.is_none() {
             it.expected.covered = covered;
-        } else {
-            let rest = Inheritance {
-                claimed: it.in_lans.clone(),
-                memory: it.memory.clone(),
-                ..Inheritance::default()
-            };
-            it.routes.recall(now, &rest, &it.config.record().prefixes);
         }
         Ok(if has_run { it.faults } else { it.turn(now, true)?.faults })
     }
@@ -187,7 +171,6 @@ impl Reconciler {
             nftables: Default::default(),
             keeps_old_table: false,
             expected: Default::default(),
-            in_lans: Vec::new(),
             host: Host {
                 config: config.clone(),
                 record: config.record(),
