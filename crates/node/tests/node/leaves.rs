@@ -127,7 +127,7 @@ fn a_gateways_restart_costs_nothing_of_a_leaf_that_has_lost_its_tunnel_to_it() {
         })
     };
     assert!(!loses(false, 10));
-    assert!(!loses(true, 30), "a leaf's packets were stranded");
+    assert!(!loses(true, 150), "a leaf's packets were stranded");
 }
 
 #[test]
