@@ -31,3 +31,5 @@ A look-alike of `world-2500` took 24 s with lanes alone, and 7 s with all. `worl
 **Cost.** A stream that is crowded drops polls, so dark paths are found later there. Before, the polls came seconds late instead.
 
 **Test.** `the_polls_of_other_routes_do_not_keep_back_the_list_that_a_detour_needs`, in `crates/sim/tests/sim/full_streams.rs`. It lost 30% to the end before the fix.
+
+**Checks.** Among the 98 real daemons the loss ended after 3, 3 and 6 s. On seeds 12100000 to 12120000 of the search, 0.4.0 and f69c4cda had 5 and 5 failures of Repair, 74 and 72 of flapping, 112 and 111 of Locality, and 457 and 467 with stuck flows. That build has the fixes of 848 to 853 too.

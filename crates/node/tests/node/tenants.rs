@@ -229,3 +229,21 @@ fn a_flow_in_no_tenant_leaves_a_dark_path_whose_relay_has_tenants() {
     assert!(arrives_with(""));
     assert!(arrives_with(TENANTS), "known issue: a dark relay with other tenants");
 }
+
+#[test]
+#[should_panic(expected = "known issue: copies pass the relay that refuses their originals")]
+fn nor_do_the_copies_of_refused_packets_find_a_way_round() {
+    let arrivals = |protect: bool| {
+        let mut network = network(4, &[], &[]);
+        network.plug_delayed(&[(1, 2, 1), (2, 4, 1), (1, 3, 10), (3, 4, 10)]);
+        network[1].config += &format!("[[class]]\nname = 'all'\nmatch = [{{}}]\nprotect = {protect}\n");
+        network[2].config += TENANTS;
+        network.start_all();
+        network.run_for(Span::secs(10));
+        let across = stream(&mut network, (1, 1), (2, 4));
+        network.run_for(Span::secs(15));
+        network[across].arrived.len()
+    };
+    assert_eq!(arrivals(false), 0);
+    assert_eq!(arrivals(true), 0, "known issue: copies pass the relay that refuses their originals");
+}

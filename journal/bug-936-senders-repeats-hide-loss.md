@@ -1,0 +1,9 @@
+# Bug 936: a sender's own repeats hide loss from `neap sla` (open)
+
+**Found by** the check of the fixes to the answers, by a Claude model that had not written them, on real daemons. 0.4.0 has it too.
+
+**How it showed.** The tunnel of [901](bug-901-repeats-hide-loss.md) lost 10% and repeated 25%. Another flow of the class sent some datagrams twice, and the loss read as 0.000%.
+
+**Cause, from reading.** One pair of like packets clears `are_distinct` for the whole block, and the far end then counts every repeat.
+
+**Not reached.** The query could carry the number of the sender's own repeats. There is no test yet.
