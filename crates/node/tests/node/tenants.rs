@@ -239,6 +239,7 @@ fn nor_do_the_copies_of_refused_packets_find_a_way_round() {
         network[1].config += &format!("[[class]]\nname = 'all'\nmatch = [{{}}]\nprotect = {protect}\n");
         network[2].config += TENANTS;
         network.start_all();
+        network.stream(1, 4, 200);
         network.run_for(Span::secs(10));
         let across = stream(&mut network, (1, 1), (2, 4));
         network.run_for(Span::secs(15));
