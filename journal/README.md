@@ -17,8 +17,8 @@ These were open in 0.4.0, or found since:
 
 | state | bugs |
 |---|---|
-| fixed | [701](bug-701-one-table-for-parallel-tunnels.md), [805](bug-805-exit-with-data-unread.md), [819](bug-819-protected-packets-in-pieces.md), [836](bug-836-size-limit-learned-late.md), [846](bug-846-polls-starve-the-map.md), [847](bug-847-detours-lapse-on-a-full-stream.md), [848](bug-848-group-move-overloads-a-leaf.md), [849](bug-849-new-flows-stuck-after-a-switch.md), [850](bug-850-drain-beside-a-dark-path.md), [851](bug-851-barred-tunnel-beside-a-drain.md), [852](bug-852-group-move-spends-a-members-hold.md), [853](bug-853-a-stop-costs-more-than-a-kill.md), [857](bug-857-translated-traffic-takes-default-route.md), [859](bug-859-guard-after-stop-writes-no-seal.md), [860](bug-860-seal-lapses.md), [861](bug-861-exit-with-tproxy-never-withdraws.md), [862](bug-862-seal-drops-what-a-rule-exempts.md), [864](bug-864-ipv6-udp-server-silent.md), [865](bug-865-exit-client-locked-out-without-daemon.md), [866](bug-866-why-denies-guard-of-own-network.md), [867](bug-867-moved-exit-unseals-clients.md), [868](bug-868-restored-state-unguards-revoked.md), [869](bug-869-revoked-network-forgotten.md), [870](bug-870-lost-key-not-retired.md), [871](bug-871-old-file-rolls-policy-back.md), [873](bug-873-going-back-withdraws-networks.md), [876](bug-876-tenants-cut-unforced.md), [877](bug-877-rebuilt-node-stays-lost.md), [878](bug-878-forget-hides-what-stays.md), [879](bug-879-many-classes-slow-restart.md), [881](bug-881-test-packet-replaces-data.md), [882](bug-882-pausing-flow-uncopied.md), [883](bug-883-copies-stay-on-drained-relay.md), [884](bug-884-drain-counts-copies.md), [885](bug-885-copies-crowd-out-originals.md), [886](bug-886-full-line-strips-dscp.md), [887](bug-887-xdp-reorders-mixed-sizes.md), [888](bug-888-gateway-restart-darkens-leaf.md), [889](bug-889-originals-stay-on-a-stopping-relay.md), [890](bug-890-reloaded-file-cannot-start.md), [891](bug-891-routing-header-gets-no-copy.md), [892](bug-892-rolled-back-egress.md), [893](bug-893-ttl-before-old-relay.md), [894](bug-894-fast-path-skips-egress-rewrite.md), [895](bug-895-sla-own-crash-and-stall.md), [897](bug-897-sla-former-site.md), [898](bug-898-history-all-clear-tenants.md), [899](bug-899-sla-unreadable-file.md), [900](bug-900-sla-far-end-without-reports.md), [902](bug-902-history-names-dead-path.md), [903](bug-903-duplicate-series.md), [904](bug-904-leaf-keeps-mute-gateway.md), [905](bug-905-drain-misses-anycast-connections.md), [907](bug-907-sick-gateway-diverts-clients.md), [908](bug-908-policy-wait-resets-anycast.md), [911](bug-911-moved-provider-lost-at-restart.md), [912](bug-912-bound-device-answers-from-elsewhere.md), [913](bug-913-crossed-calls-never-rekey.md), [915](bug-915-too-big-misses-anycast-node.md), [916](bug-916-half-closed-anycast-reset.md), [920](bug-920-new-id-boots-unguarded.md), [921](bug-921-guard-silent-on-damaged-state.md), [922](bug-922-change-log-stops-start.md), [923](bug-923-unstored-drain-exits-0.md), [924](bug-924-new-endpoint-ends-drain.md), [926](bug-926-restored-exit-unseals-clients.md), [928](bug-928-drain-counts-on-shunned-tunnel.md), [930](bug-930-why-omits-refused-packets.md), [931](bug-931-site-map-misses-new-node.md), [932](bug-932-one-priority-moves-the-others.md), [933](bug-933-bulk-leaves-flow-uncopied.md), [934](bug-934-protected-anycast-stays-far.md), [944](bug-944-rewrite-hides-deleted-gate.md), [949](bug-949-flush-after-boot-leaks-prefix-in-lan.md), [951](bug-951-reinstate-for-unapplied-revocation.md), [960](bug-960-crash-in-a-pause.md), [961](bug-961-originals-move-onto-copies.md), [962](bug-962-reload-before-disk.md), [963](bug-963-first-read-overtakes.md), [964](bug-964-pause-taken-for-delay.md), [967](bug-967-wider-prefix-hides-dead-site.md), [968](bug-968-drained-anycast-reset.md), [970](bug-970-sla-omits-wait-in-device.md), [971](bug-971-sla-restart-forgets-networks.md), [973](bug-973-sla-omits-low-ttl.md), [985](bug-985-a-dropped-check-keeps-a-link-due.md), [986](bug-986-a-mended-gateway-stays-shunned.md) |
-| partly fixed | [631](bug-631-network-around-tunnels-ends.md), [640](bug-640-flush-of-both-defences.md), [670](bug-670-ring-retries-lose-data.md), [673](bug-673-a-late-neighbour-holds-the-gate.md), [854](bug-854-untuned-networks-break-verdicts.md), [856](bug-856-named-interface-passes-exit.md), [858](bug-858-bound-socket-reaches-proxy-arp.md), [863](bug-863-wildcard-udp-server-answers-by-exit.md), [872](bug-872-revoked-interface-stays-open.md), [874](bug-874-apply-after-start-skips-force.md), [875](bug-875-guard-locks-caller-out.md), [880](bug-880-dns-taken-for-vxlan.md), [896](bug-896-sla-refused-network.md), [901](bug-901-repeats-hide-loss.md), [906](bug-906-dark-path-keeps-its-gateway.md), [909](bug-909-drained-anycast-keeps-queries.md), [910](bug-910-restart-returns-a-flow-to-a-dark-path.md), [914](bug-914-second-gateway-resets-anycast.md), [917](bug-917-path-check-leads-round-tenants.md), [918](bug-918-many-anycast-connections-slow-restart.md), [919](bug-919-wrapper-class-refused.md), [925](bug-925-drain-hands-traffic-to-refusal.md), [927](bug-927-stored-capacity-keeps-a-line-idle.md), [929](bug-929-low-bandwidth-refuses-a-drain.md), [945](bug-945-clone-passes-for-owner.md), [946](bug-946-core-dump-holds-keys.md), [965](bug-965-narrowed-network-seems-served.md), [966](bug-966-short-flows-make-gaps.md), [972](bug-972-sla-one-flows-gap.md), [974](bug-974-sla-dashes.md), [975](bug-975-drain-check-unknown-exits-0.md) |
+| fixed | [701](bug-701-one-table-for-parallel-tunnels.md), [805](bug-805-exit-with-data-unread.md), [819](bug-819-protected-packets-in-pieces.md), [836](bug-836-size-limit-learned-late.md), [847](bug-847-detours-lapse-on-a-full-stream.md), [848](bug-848-group-move-overloads-a-leaf.md), [849](bug-849-new-flows-stuck-after-a-switch.md), [850](bug-850-drain-beside-a-dark-path.md), [851](bug-851-barred-tunnel-beside-a-drain.md), [852](bug-852-group-move-spends-a-members-hold.md), [853](bug-853-a-stop-costs-more-than-a-kill.md), [857](bug-857-translated-traffic-takes-default-route.md), [859](bug-859-guard-after-stop-writes-no-seal.md), [860](bug-860-seal-lapses.md), [861](bug-861-exit-with-tproxy-never-withdraws.md), [862](bug-862-seal-drops-what-a-rule-exempts.md), [864](bug-864-ipv6-udp-server-silent.md), [865](bug-865-exit-client-locked-out-without-daemon.md), [866](bug-866-why-denies-guard-of-own-network.md), [867](bug-867-moved-exit-unseals-clients.md), [868](bug-868-restored-state-unguards-revoked.md), [869](bug-869-revoked-network-forgotten.md), [870](bug-870-lost-key-not-retired.md), [871](bug-871-old-file-rolls-policy-back.md), [873](bug-873-going-back-withdraws-networks.md), [876](bug-876-tenants-cut-unforced.md), [877](bug-877-rebuilt-node-stays-lost.md), [878](bug-878-forget-hides-what-stays.md), [879](bug-879-many-classes-slow-restart.md), [881](bug-881-test-packet-replaces-data.md), [882](bug-882-pausing-flow-uncopied.md), [883](bug-883-copies-stay-on-drained-relay.md), [884](bug-884-drain-counts-copies.md), [885](bug-885-copies-crowd-out-originals.md), [886](bug-886-full-line-strips-dscp.md), [887](bug-887-xdp-reorders-mixed-sizes.md), [888](bug-888-gateway-restart-darkens-leaf.md), [889](bug-889-originals-stay-on-a-stopping-relay.md), [890](bug-890-reloaded-file-cannot-start.md), [891](bug-891-routing-header-gets-no-copy.md), [892](bug-892-rolled-back-egress.md), [893](bug-893-ttl-before-old-relay.md), [894](bug-894-fast-path-skips-egress-rewrite.md), [895](bug-895-sla-own-crash-and-stall.md), [897](bug-897-sla-former-site.md), [898](bug-898-history-all-clear-tenants.md), [899](bug-899-sla-unreadable-file.md), [900](bug-900-sla-far-end-without-reports.md), [902](bug-902-history-names-dead-path.md), [903](bug-903-duplicate-series.md), [904](bug-904-leaf-keeps-mute-gateway.md), [905](bug-905-drain-misses-anycast-connections.md), [907](bug-907-sick-gateway-diverts-clients.md), [908](bug-908-policy-wait-resets-anycast.md), [911](bug-911-moved-provider-lost-at-restart.md), [912](bug-912-bound-device-answers-from-elsewhere.md), [913](bug-913-crossed-calls-never-rekey.md), [915](bug-915-too-big-misses-anycast-node.md), [916](bug-916-half-closed-anycast-reset.md), [920](bug-920-new-id-boots-unguarded.md), [921](bug-921-guard-silent-on-damaged-state.md), [922](bug-922-change-log-stops-start.md), [923](bug-923-unstored-drain-exits-0.md), [924](bug-924-new-endpoint-ends-drain.md), [926](bug-926-restored-exit-unseals-clients.md), [928](bug-928-drain-counts-on-shunned-tunnel.md), [930](bug-930-why-omits-refused-packets.md), [931](bug-931-site-map-misses-new-node.md), [932](bug-932-one-priority-moves-the-others.md), [933](bug-933-bulk-leaves-flow-uncopied.md), [934](bug-934-protected-anycast-stays-far.md), [944](bug-944-rewrite-hides-deleted-gate.md), [949](bug-949-flush-after-boot-leaks-prefix-in-lan.md), [951](bug-951-reinstate-for-unapplied-revocation.md), [960](bug-960-crash-in-a-pause.md), [961](bug-961-originals-move-onto-copies.md), [962](bug-962-reload-before-disk.md), [963](bug-963-first-read-overtakes.md), [964](bug-964-pause-taken-for-delay.md), [967](bug-967-wider-prefix-hides-dead-site.md), [968](bug-968-drained-anycast-reset.md), [970](bug-970-sla-omits-wait-in-device.md), [971](bug-971-sla-restart-forgets-networks.md), [973](bug-973-sla-omits-low-ttl.md), [985](bug-985-a-dropped-check-keeps-a-link-due.md), [986](bug-986-a-mended-gateway-stays-shunned.md) |
+| partly fixed | [631](bug-631-network-around-tunnels-ends.md), [640](bug-640-flush-of-both-defences.md), [670](bug-670-ring-retries-lose-data.md), [673](bug-673-a-late-neighbour-holds-the-gate.md), [846](bug-846-polls-starve-the-map.md), [854](bug-854-untuned-networks-break-verdicts.md), [856](bug-856-named-interface-passes-exit.md), [858](bug-858-bound-socket-reaches-proxy-arp.md), [863](bug-863-wildcard-udp-server-answers-by-exit.md), [872](bug-872-revoked-interface-stays-open.md), [874](bug-874-apply-after-start-skips-force.md), [875](bug-875-guard-locks-caller-out.md), [880](bug-880-dns-taken-for-vxlan.md), [896](bug-896-sla-refused-network.md), [901](bug-901-repeats-hide-loss.md), [906](bug-906-dark-path-keeps-its-gateway.md), [909](bug-909-drained-anycast-keeps-queries.md), [910](bug-910-restart-returns-a-flow-to-a-dark-path.md), [914](bug-914-second-gateway-resets-anycast.md), [917](bug-917-path-check-leads-round-tenants.md), [918](bug-918-many-anycast-connections-slow-restart.md), [919](bug-919-wrapper-class-refused.md), [925](bug-925-drain-hands-traffic-to-refusal.md), [927](bug-927-stored-capacity-keeps-a-line-idle.md), [929](bug-929-low-bandwidth-refuses-a-drain.md), [945](bug-945-clone-passes-for-owner.md), [946](bug-946-core-dump-holds-keys.md), [965](bug-965-narrowed-network-seems-served.md), [966](bug-966-short-flows-make-gaps.md), [972](bug-972-sla-one-flows-gap.md), [974](bug-974-sla-dashes.md), [975](bug-975-drain-check-unknown-exits-0.md) |
 | tried and undone | [947](bug-947-boot-guard-hides-lan.md), [952](bug-952-own-table-hides-lan.md) |
 | open, with no fix built | [387](bug-387-unseen-gateway-passes-for-router.md), [629](bug-629-missed-revocation.md), [855](bug-855-a-thousand-daemons-lose-a-site.md), [935](bug-935-copies-pass-enforcing-relay.md), [936](bug-936-senders-repeats-hide-loss.md), [940](bug-940-preferred-uplink-meets-source-rule.md), [941](bug-941-named-udp-server-on-high-port.md), [942](bug-942-new-address-reaches-proxy-arp.md), [943](bug-943-flush-cuts-off-udp-caller.md), [948](bug-948-untracked-named-server-silent.md), [950](bug-950-tunnel-outlasts-refused-revocation.md), [953](bug-953-second-hub-never-answers.md), [954](bug-954-dark-relay-with-tenants.md), [969](bug-969-bound-device-renumbered.md), [987](bug-987-a-mended-path-stays-closed.md), [988](bug-988-a-gateways-dark-way-back.md) |
 
