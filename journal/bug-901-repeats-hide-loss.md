@@ -6,10 +6,12 @@
 
 **Cause.** Each arrival counted.
 
-**Fix.** Partly fixed. Both ends keep fingerprints of their last packets. If the ingress sent no two alike in a block, its query says so, and the egress counts repeats once. Without that flag a sender's own repeats would read as loss. Calling a block unknown when too many arrive would miss fewer repeats than losses.
+**Fix.** The far end of an interface drops a datagram that is like a recent one, so no count after it sees the repeat: not the tunnel's loss and price, the watch on paths, or `neap sla`. The near end looks for like datagrams too, and numbers them, so that what a program sends twice arrives twice.
 
-**Left.** The tunnel's own loss, in `neap peers` and its price, still counts each arrival. That needs the same agreement in the hellos.
+A first fix had the ingress and the egress keep fingerprints. It left the tunnel's own loss wrong, and [failed beside a sender that repeats](bug-936-senders-repeats-hide-loss.md). A number on every datagram would need no fingerprints, but full-size packets have no room for it over WireGuard. My first fingerprint lacked the length, and took the number 0 for a packet's own last zeros.
 
-**Test.** `repeated_packets_hide_no_loss` in `node/tests/node/sla/unseen.rs` failed before. `a_tunnel_that_repeats_packets_has_its_loss_measured` is expected to fail.
+**Left.** It needs this release at both ends of the tunnel. A repeat that comes many hundreds of datagrams late is missed, and so are those of acknowledgements and filler.
 
-**Cost.** A short hash for each packet at both ends, not measured. It needs this release on the whole path.
+**Tests.** `node/tests/node/sla/repeats.rs`. `repeated_packets_hide_no_loss` and `a_tunnel_that_repeats_packets_has_its_loss_measured` failed before.
+
+**Cost.** A short hash and an atomic write for each packet at both ends of an interface, and 8 KiB for each. Two bytes on the packets after one that was sent twice. A new capability.

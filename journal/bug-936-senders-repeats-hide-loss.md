@@ -1,4 +1,4 @@
-# Bug 936: a sender's own repeats hide loss from `neap sla` (open)
+# Bug 936: a sender's own repeats hide loss from `neap sla`
 
 **Found by** the check of the fixes to the answers, by a Claude model that had not written them, on real daemons. 0.4.0 has it too.
 
@@ -6,4 +6,8 @@
 
 **Cause, from reading.** One pair of like packets clears `are_distinct` for the whole block, and the far end then counts every repeat.
 
-**Not reached.** The query could carry the number of the sender's own repeats. There is no test yet.
+**Fix.** That of 901 replaces the flag. Sending the count of the sender's own repeats would have been less work, but cannot tell which of them arrived.
+
+**Test.** `repeats_hide_no_loss_beside_a_sender_that_repeats_its_own`, which failed before.
+
+**Cost.** See 901.

@@ -6,8 +6,8 @@
 
 **Cause.** Only the last address that had traffic stood for the prefix.
 
-**Fix.** The lowest and the highest are kept too.
+**Fix.** All the addresses are kept, as up to 64 ranges, and each part of those must be served. A first fix kept only the lowest and the highest, and missed a hole between them.
 
-**Test.** `a_network_that_is_narrowed_is_lacking_if_either_half_was_in_use`, which failed before.
+**Tests.** `a_network_that_is_narrowed_is_lacking_if_either_half_was_in_use` and `a_part_that_is_cut_out_of_the_middle_of_a_network_…`, which both failed before.
 
-**Cost.** None. A hole that is cut between the addresses that are kept is still missed, and the state file keeps only one.
+**Cost.** Up to 4 KiB for a network in use. With more scattered addresses than that, an unused part that is withdrawn can count as lacking. The state file keeps one address, a refused one if there is any.

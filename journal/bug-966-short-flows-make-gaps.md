@@ -6,8 +6,8 @@
 
 **Cause.** The unrelated flows of a lane were taken for one sparse flow.
 
-**Fix.** At the ingress a packet counts in its lane only if the lane's last was of the same flow.
+**Fix.** The ingress follows each flow by itself. A long outage counts only for a flow that has sent steadily, or lost three packets in a row, since two queries may use one port. A first fix only left out each flow's first packet, so flows of two packets still made a gap of 2.5 s.
 
-**Test.** `flows_of_one_packet_that_are_lost_at_random_make_no_long_gap`, which failed before.
+**Test.** `short_flows_that_lose_packets_at_random_make_no_long_gap`, which failed before.
 
-**Cost.** Short flows of several packets can still make too long a gap.
+**Cost.** 36 bytes for each flow of a block, for at most 2,048.

@@ -8,8 +8,10 @@
 
 **Fix.** They also keep them for 256 lanes of flows, and a lossy block's report names the longest holes. A lane's outage counts only if other flows arrived in its midst, so a cut is no longer than before. Blocks for each flow would multiply the reports. Histograms of each flow's spacing would miss an outage that never ends.
 
-**Left.** Flows that share a lane still hide each other.
+Flows that shared a lane still hid each other. The report now has each lane's count too. If a lane has lost far more than its share, that count bounds the outage of any of its flows, and the gap is a range. Giving that range for every loss would make nearly every gap of a large class unknown.
 
-**Test.** `one_flows_outage_is_a_gap_beside_another_flow_of_its_class` and `each_flow_of_a_class_has_its_own_gaps_…`, which failed before.
+**Left.** An outage that is no larger than its lane's share of other losses is not told, nor is any beside 0.4.0, which reports no lanes.
 
-**Cost.** 33 to 105 bytes in a lossy block's report, and 33 in memory for each lane of a block.
+**Tests.** `one_flows_outage_is_a_gap_beside_another_flow_of_its_class`, `each_flow_of_a_class_has_its_own_gaps_…` and `one_flows_outage_is_not_hidden_by_a_thousand_others_of_its_class`, which failed before.
+
+**Cost.** 34 to 361 bytes in a lossy block's report, and 34 in memory for each lane of a block.

@@ -24,8 +24,6 @@ pub struct BlockQuery {
     pub sent: u32,
     /// What has not arrived by now is lost. Otherwise a report is wanted only if the block is complete.
     pub is_overdue: bool,
-    /// No two of its packets were alike, so any that arrived twice was repeated on the way, and counts once.
-    pub are_distinct: bool,
 }
 
 /// A set of the 256 ticks, of about 8 ms each, in which a block's packets were sent. It also holds sets of lanes.
@@ -89,7 +87,9 @@ pub struct Survivors {
 pub struct Lanes {
     /// The lanes of which any packet was delivered.
     pub delivered: Ticks,
-    /// The longest holes in those.
+    /// For each of those in order, the lowest byte of its count of delivered packets.
+    pub counts: Vec<u8>,
+    /// The longest holes in them.
     pub holes: Vec<LaneHole>,
 }
 

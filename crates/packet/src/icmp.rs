@@ -63,6 +63,16 @@ pub(crate) fn is_error_from_anywhere(packet: &IpPacket<'_>) -> bool {
     is_error(packet) && packet.transport().bytes[0] != time_exceeded
 }
 
+/// The packet that has expired, if this one says so.
+#[inline]
+pub(crate) fn expired_packet<'a>(packet: &'a IpPacket<'_>) -> Option<IpView<'a>> {
+    let (protocol, kind) =
+        if packet.is_v4() { (ICMP, TIME_EXCEEDED.v4) } else { (ICMP_V6, TIME_EXCEEDED.v6) };
+    let transport =
+        Some(packet.transport()).filter(|it| it.protocol == protocol && it.bytes.starts_with(&kind))?;
+    IpView::starting(transport.bytes.get(ICMP_HEADER..)?)
+}
+
 /// Gives a message another source of the same IP version.
 pub(crate) fn set_source(message: &mut IpPacket<'_>, source: IpAddr) {
     // Only ICMPv6's checksum covers the addresses.

@@ -233,7 +233,7 @@ fn an_egress_owns_up_to_blocks_that_it_has_no_room_for_and_frees_the_room_in_tim
         let reports = host.traffic.blocks.arrived.report(
             host.now,
             DEST,
-            &[BlockQuery { id, sent: 1, is_overdue: true, are_distinct: false }],
+            &[BlockQuery { id, sent: 1, is_overdue: true }],
         );
         (reports.blocks[0].delivered, reports.uncounted.map(|it| it.1))
     };

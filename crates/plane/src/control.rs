@@ -8,6 +8,7 @@ use neap_packet::path::{Path, unmapped};
 use neap_tunnel::{self as secure, MOST_OVERHEAD};
 
 use crate::plane::Plane;
+use crate::repeats::Likeness;
 use crate::totals::bump;
 use crate::tunnel::{Fragmenter, Tunnel};
 
@@ -24,7 +25,8 @@ impl Fragmenter {
 impl Tunnel {
     /// Sends a control packet, at once.
     pub fn send(&self, plane: &Plane, datagram: &[u8]) {
-        if !self.is_too_large(datagram.len()) {
+        let is_twin = self.repeats().is_some_and(|it| it.send(&mut datagram.to_vec()) == Likeness::Twin);
+        if !self.is_too_large(datagram.len()) && !is_twin {
             return self.send_whole(plane, datagram);
         }
         for piece in self.cut(datagram) {

@@ -21,6 +21,7 @@ mod outbox;
 mod pacer;
 mod plane;
 pub mod reorder;
+mod repeats;
 mod snapshot;
 mod totals;
 mod tunnel;

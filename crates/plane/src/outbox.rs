@@ -13,6 +13,7 @@ use neap_packet::{DataPacket, IpPacket, ecn, pieces};
 use neap_tunnel::{self as secure, Lease};
 
 use crate::backend::{Backend, Transmit, count_within};
+use crate::repeats::{Likeness, NUMBER, Repeats};
 use crate::totals::{Totals, bump};
 use crate::tunnel::{Tunnel, Tunnels};
 
@@ -77,6 +78,40 @@ impl LinkBuffer {
         match tunnel.session {
             Some(_) => secure::frame(&mut self.bytes, write),
             None => write(&mut self.bytes),
+        }
+        self.extend_runs(tunnel, tos);
+    }
+
+    fn append_pieces<'a>(
+        &mut self,
+        tunnel: &Tunnel,
+        tos: u8,
+        pieces: impl Iterator<Item = pieces::Piece<'a>>,
+    ) {
+        // A mark on one piece would not reach the whole, so pieces ask for none.
+        pieces.for_each(|piece| self.append(tunnel, tos & ecn::DSCP, |out| piece.encode(out)));
+    }
+
+    /// Appends an interface's datagram, so that the neighbour does not take it for a repeat.
+    fn append_unique(
+        &mut self,
+        tunnel: &Tunnel,
+        repeats: &Repeats,
+        tos: u8,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let start = self.bytes.len();
+        write(&mut self.bytes);
+        match repeats.send(&mut self.bytes[start..]) {
+            Likeness::Unique => {}
+            likeness if !tunnel.is_too_large(self.bytes.len() - start + NUMBER) => {
+                self.bytes.extend(repeats.next_number(likeness));
+            }
+            Likeness::Doubtful => {}
+            Likeness::Twin => {
+                let whole = self.bytes.split_off(start);
+                return self.append_pieces(tunnel, tos, tunnel.cut(&whole));
+            }
         }
         self.extend_runs(tunnel, tos);
     }
@@ -175,16 +210,15 @@ impl Outbox {
                 write(&mut self.whole);
                 let is_copy = DataPacket::parse(&mut self.whole).is_ok_and(|it| it.header.options.is_copy());
                 let pieces = tunnel.cut(&self.whole);
-                for piece in pieces.clone() {
-                    // A mark on one piece would not reach the whole, so pieces ask for none.
-                    buffer.append(tunnel, tos & ecn::DSCP, |out| piece.encode(out));
-                }
+                buffer.append_pieces(tunnel, tos, pieces.clone());
                 if is_copy && tunnel.takes_parity {
                     let parity = pieces::parity(pieces);
                     buffer.append(tunnel, tos & ecn::DSCP, |out| out.extend_from_slice(&parity));
                     bump(&tunnel.meter.unqueued_copy_bytes, parity.len() + tunnel.overhead());
                     taken += parity.len() + tunnel.overhead();
                 }
+            } else if let Some(repeats) = tunnel.repeats() {
+                buffer.append_unique(tunnel, repeats, tos, write);
             } else {
                 buffer.append(tunnel, tos, write);
             }
@@ -304,6 +338,7 @@ mod tests {
             session: Some(Arc::default()),
             limit: None,
             takes_parity: false,
+            numbers_twins: false,
             copied: 0xff,
             dscp_allowance: Arc::default(),
             meter: Arc::default(),

@@ -16,17 +16,19 @@ use parking_lot::Mutex;
 
 use crate::dscp_allowance::DscpAllowance;
 use crate::meter::LinkMeter;
+use crate::repeats::Repeats;
 
 /// The IPv6 and UDP headers around every datagram.
 pub const OUTER_HEADERS: usize = 48;
 
-/// What a link keeps about large datagrams, through every snapshot.
+/// What a link keeps about large and repeated datagrams, through every snapshot.
 #[derive(Default)]
 pub struct Fragmenter {
     /// The largest datagram that was sent since the control thread last looked, before any cutting.
     pub largest: AtomicUsize,
     number: AtomicU32,
     pub(crate) arriving: Mutex<Reassembly>,
+    pub(crate) repeats: Repeats,
 }
 
 /// What each datagram is taken to grow by on the wire.
@@ -49,6 +51,8 @@ pub struct Tunnel {
     pub limit: Option<usize>,
     /// The neighbour takes [parity](pieces::parity) pieces.
     pub takes_parity: bool,
+    /// On an interface, the neighbour numbers the datagrams that are alike, and reads such numbers.
+    pub numbers_twins: bool,
     /// The bits of a packet's TOS that are copied to the outer header.
     pub copied: u8,
     pub dscp_allowance: Arc<Mutex<DscpAllowance>>,
@@ -61,6 +65,11 @@ pub struct Tunnel {
 impl Tunnel {
     pub fn overhead(&self) -> usize {
         overhead(self.session.is_some())
+    }
+
+    /// What the two ends need to find the tunnel's repeats. A session finds them by itself.
+    pub(crate) fn repeats(&self) -> Option<&Repeats> {
+        (self.numbers_twins && self.session.is_none()).then_some(&self.fragmenter.repeats)
     }
 
     /// The longest bundle that may be sent, or zero.

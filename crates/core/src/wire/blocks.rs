@@ -10,18 +10,15 @@ use crate::{
 const DELAY_STEP: Span = Span(50);
 const STALL_STEP: Span = Span::millis(1);
 
-/// The block's number shares two bytes with two flags.
-fn put_id(id: BlockId, [first, second]: [bool; 2], out: &mut Vec<u8>) {
-    out.extend((u16::from(first) << 15 | u16::from(second) << 14 | id.number).to_be_bytes());
+/// The block's number shares two bytes with a flag.
+fn put_id(id: BlockId, flag: bool, out: &mut Vec<u8>) {
+    out.extend((u16::from(flag) << 15 | id.number).to_be_bytes());
     out.varint(id.class);
 }
 
-fn id(body: &mut Reader<'_>) -> Decoded<(BlockId, [bool; 2])> {
+fn id(body: &mut Reader<'_>) -> Decoded<(BlockId, bool)> {
     let bits = u16::from_be_bytes(body.array()?);
-    Ok((
-        BlockId { class: body.varint()?, number: bits % BlockId::NUMBERS },
-        [15, 14].map(|bit| bits >> bit & 1 == 1),
-    ))
+    Ok((BlockId { class: body.varint()?, number: bits % BlockId::NUMBERS }, bits >> 15 == 1))
 }
 
 /// Moves the sign to the lowest bit, so that a small number of either sign is a short varint.
@@ -43,17 +40,17 @@ pub(super) fn count(body: &mut Reader<'_>) -> Decoded<StreamCount> {
 }
 
 pub(super) fn put_query(query: &BlockQuery, out: &mut Vec<u8>) {
-    put_id(query.id, [query.is_overdue, query.are_distinct], out);
+    put_id(query.id, query.is_overdue, out);
     out.varint(query.sent);
 }
 
 pub(super) fn query(body: &mut Reader<'_>) -> Decoded<BlockQuery> {
-    let (id, [is_overdue, are_distinct]) = id(body)?;
-    Ok(BlockQuery { id, sent: body.varint()?, is_overdue, are_distinct })
+    let (id, is_overdue) = id(body)?;
+    Ok(BlockQuery { id, sent: body.varint()?, is_overdue })
 }
 
 pub(super) fn put_report(report: &BlockReport, out: &mut Vec<u8>) {
-    put_id(report.id, [report.survivors.is_some(), false], out);
+    put_id(report.id, report.survivors.is_some(), out);
     out.varint(report.delivered);
     put_histogram(&report.delays, out);
     out.varint(report.worst.0 / DELAY_STEP.0);
@@ -68,7 +65,7 @@ pub(super) fn put_report(report: &BlockReport, out: &mut Vec<u8>) {
 }
 
 fn report(body: &mut Reader<'_>) -> Decoded<BlockReport> {
-    let ((id, [has_losses, _]), delivered, delays) = (id(body)?, body.varint()?, histogram(body)?);
+    let ((id, has_losses), delivered, delays) = (id(body)?, body.varint()?, histogram(body)?);
     let worst = DELAY_STEP * body.varint::<u32>()?.into();
     let stall = STALL_STEP * body.varint::<u32>()?.into();
     let silence = STALL_STEP * body.varint::<u32>()?.into();
@@ -83,6 +80,7 @@ fn report(body: &mut Reader<'_>) -> Decoded<BlockReport> {
 pub(super) fn put_lanes(report: &BlockReport, out: &mut Vec<u8>) {
     if let Some(lanes) = report.survivors.as_ref().and_then(|it| it.lanes.as_ref()) {
         out.extend(lanes.delivered.0);
+        out.extend(&lanes.counts);
         put_list(out, &lanes.holes, |it, out| out.extend([it.lane, it.first, it.length]));
     }
 }
@@ -94,7 +92,9 @@ pub(super) fn reports(body: &mut Reader<'_>) -> Decoded<Vec<BlockReport>> {
             body.array().map(|[lane, first, length]| LaneHole { lane, first, length })
         };
         for survivors in reports.iter_mut().filter_map(|it| it.survivors.as_mut()) {
-            survivors.lanes = Some(Lanes { delivered: Ticks(body.array()?), holes: list(body, hole)? });
+            let delivered = Ticks(body.array()?);
+            let counts = delivered.iter().map(|_| body.u8()).collect::<Decoded<_>>()?;
+            survivors.lanes = Some(Lanes { delivered, counts, holes: list(body, hole)? });
         }
     }
     Ok(reports)

@@ -11,12 +11,15 @@ impl Capabilities {
     pub const EXTENDED_HEADER: Self = Self(1);
     /// The node takes the parity piece of a datagram that comes in pieces.
     pub const PARITY: Self = Self(2);
+    /// On an interface, the node numbers a datagram that is like a recent one, and reads such numbers.
+    pub const NUMBERED_TWINS: Self = Self(0x40);
     /// The node knows groups of leaves, and so needs no route to each of their members.
     pub const GROUPS: Self = Self(0x10);
     /// The node is a leaf, and asks for a group to be proposed.
     pub const LEAF: Self = Self(0x20);
     /// All that this version can do.
-    pub const OURS: Self = Self(Self::GROUPS.0 | Self::EXTENDED_HEADER.0 | Self::PARITY.0);
+    pub const OURS: Self =
+        Self(Self::GROUPS.0 | Self::EXTENDED_HEADER.0 | Self::PARITY.0 | Self::NUMBERED_TWINS.0);
 
     pub const fn has(self, wanted: Self) -> bool {
         self.0 & wanted.0 == wanted.0

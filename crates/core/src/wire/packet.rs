@@ -140,6 +140,11 @@ impl<'a> Packet<'a> {
         self.train.is_some() || self.filler.is_some()
     }
 
+    /// Whether a datagram is a control packet with a hello and no greeting. This does not decode it.
+    pub fn begins_with_hello(datagram: &[u8]) -> bool {
+        matches!(datagram, [first, _, _, _, _, HELLO, ..] if first & VERSION_MASK == VERSION)
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         let deaf = self.hello.is_some_and(|hello| hello.deaf);
         let prompt =

@@ -194,7 +194,8 @@ impl Dice {
                 ticks: Ticks([it.up_to(255) as u8; 32]),
                 streams: it.list(3, Self::stream_count),
                 lanes: Some(neap_core::Lanes {
-                    delivered: Ticks([it.up_to(255) as u8; 32]),
+                    delivered: Ticks([1 << it.up_to(7); 32]),
+                    counts: vec![it.up_to(255) as u8; 32],
                     holes: it.list(3, |it| {
                         let [lane, first, length, _] = it.u32().to_le_bytes();
                         neap_core::LaneHole { lane, first, length }
@@ -237,7 +238,6 @@ impl Dice {
                 streams: self.list(Poll::MOST_STREAMS, |it| StreamId::from_bits(it.up_to(255) as u8)),
                 flows: self.list(Poll::MOST_FLOWS, Self::u16),
                 blocks: self.list(Poll::MOST_BLOCKS, |it| BlockQuery {
-                    are_distinct: it.flag(),
                     id: it.block(),
                     sent: it.u32(),
                     is_overdue: it.flag(),

@@ -354,7 +354,6 @@ fn messages() -> Vec<(Message, &'static str)> {
                 streams: vec![StreamId::from_bits(0x21)],
                 flows: vec![0x0a0b],
                 blocks: vec![BlockQuery {
-                    are_distinct: false,
                     id: BlockId { class: 5, number: 0x123 },
                     sent: 100,
                     is_overdue: true,

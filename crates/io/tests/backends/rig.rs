@@ -96,6 +96,7 @@ pub fn tunnel(link: usize, far_end: Path, meter: Arc<LinkMeter>) -> Tunnel {
         meter,
         fragmenter: Arc::default(),
         takes_parity: false,
+        numbers_twins: false,
         no_gso: false.into(),
     }
 }

@@ -119,6 +119,7 @@ impl Peers {
             next_mtu_check: now,
             path_room: None,
             takes_parity: false,
+            numbers_twins: false,
             copied: 0,
             dscp_allowance: Arc::default(),
             fragmenter: Arc::default(),

@@ -148,9 +148,10 @@ impl Peers {
     /// Settles how a link that has just come up cuts large datagrams, before it carries any data.
     pub fn link_up(&mut self, cx: &Context, now: Time, link: LinkId) {
         let peer = &mut self.peers[link.index()];
-        let takes_parity =
-            cx.router.table().port(link).is_some_and(|it| it.capabilities.has(Capabilities::PARITY));
-        self.changed |= std::mem::replace(&mut peer.takes_parity, takes_parity) != takes_parity;
+        let has = |wanted| cx.router.table().port(link).is_some_and(|it| it.capabilities.has(wanted));
+        let told = (has(Capabilities::PARITY), has(Capabilities::NUMBERED_TWINS));
+        self.changed |= (peer.takes_parity, peer.numbers_twins) != told;
+        (peer.takes_parity, peer.numbers_twins) = told;
         self.changed |= peer.ask_for_room(now, &cx.plane, Span::ZERO);
     }
 

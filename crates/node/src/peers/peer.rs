@@ -57,6 +57,8 @@ pub struct Peer {
     pub(super) path_room: Option<PathRoom>,
     /// As [`Tunnel::takes_parity`].
     pub(super) takes_parity: bool,
+    /// As [`Tunnel::numbers_twins`].
+    pub(super) numbers_twins: bool,
     /// The bits of the TOS that its data takes outward.
     pub copied: u8,
     pub dscp_allowance: Arc<Mutex<DscpAllowance>>,
@@ -118,6 +120,7 @@ impl Peer {
             session,
             limit,
             takes_parity: self.takes_parity,
+            numbers_twins: self.numbers_twins,
             copied: self.copied,
             dscp_allowance: self.dscp_allowance.clone(),
             meter,

@@ -1,5 +1,6 @@
 //! What the node writes down: the history, the logs, and the last changes of each route. No decision depends on any of it.
 
+mod addresses;
 mod event_log;
 mod far_ends;
 mod gauges;

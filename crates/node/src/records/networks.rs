@@ -8,6 +8,8 @@ use ipnet::IpNet;
 use neap_core::{NodeId, Span, Time};
 use neap_packet::{Directory, PrefixTable, is_default};
 
+use super::addresses::Addresses;
+
 /// A node or network that is served is no longer in use when it has had no traffic for this long.
 pub(super) const IDLE_AFTER: Span = Span::secs(24 * 3600);
 /// One that has left the overlay may have been retired on purpose, so it is missed for only this long.
@@ -18,8 +20,8 @@ pub(super) const MOST_SAVED: usize = 64;
 struct Network {
     /// One of the addresses that the traffic went to, and one that is not served if any is known.
     address: IpAddr,
-    /// The lowest and the highest of them. A prefix that is narrowed has lost one of these, if it has lost any.
-    ends: [IpAddr; 2],
+    /// All of them.
+    addresses: Addresses,
     last: Time,
     is_served: bool,
 }
@@ -32,29 +34,31 @@ pub(super) struct Networks {
     pub stranded: Option<Range<Time>>,
 }
 
-/// Neither an exit nor another node's wider prefix stands in for a network of the `node` that has gone.
-fn is_served(table: &PrefixTable, node: NodeId, prefix: IpNet, address: IpAddr) -> bool {
-    let wider = table.prefix_of(address).filter(|it| it.prefix_len() < prefix.prefix_len());
-    !table.has_lost(address)
-        && table
-            .lookup(address)
-            .is_some_and(|server| wider.is_none_or(|it| server == node && !is_default(it)))
+/// The prefix by which an address in this `prefix` of the `node` is served. Neither an exit nor another node's wider
+/// prefix stands in for a network that has gone.
+fn cover(table: &PrefixTable, node: NodeId, prefix: IpNet, address: IpAddr) -> Option<IpNet> {
+    let (found, server) = table.prefix_of(address).zip(table.lookup(address))?;
+    let stands_in = found.prefix_len() >= prefix.prefix_len() || server == node && !is_default(found);
+    (stands_in && !table.has_lost(address)).then_some(found)
 }
 
 impl Networks {
     /// Says whether the prefix is new.
     pub fn note(&mut self, now: Time, prefix: IpNet, address: IpAddr) -> bool {
-        let [low, high] = self.used.get(&prefix).map_or([address; 2], |it| it.ends);
-        let ends = [low.min(address), high.max(address)];
-        self.used.insert(prefix, Network { address, ends, last: now, is_served: false }).is_none()
+        let is_new = !self.used.contains_key(&prefix);
+        let new = || Network { address, addresses: Addresses::default(), last: now, is_served: false };
+        let network = self.used.entry(prefix).or_insert_with(new);
+        network.addresses.insert(address);
+        network.last = now;
+        is_new
     }
 
     /// Looks at who serves each of the `node`'s networks now. Says whether what is saved of them has changed.
     pub fn follow(&mut self, now: Time, node: NodeId, directory: &Directory) -> bool {
         let (before, mut is_stranded) = (self.used.len(), false);
         self.used.retain(|&prefix, it| {
-            let mut addresses = [it.address].into_iter().chain(it.ends);
-            let unserved = addresses.find(|&address| !is_served(directory.table(), node, prefix, address));
+            let unserved =
+                it.addresses.first_without(prefix, |it| cover(directory.table(), node, prefix, it));
             (it.is_served, it.address) = (unserved.is_none(), unserved.unwrap_or(it.address));
             let is_withdrawn =
                 !it.is_served && directory.has_record(node) && !directory.may_serve(node, prefix);

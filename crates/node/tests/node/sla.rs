@@ -1,5 +1,8 @@
 //! The figures of `neap sla`, beside what a game's two ends saw for themselves.
 
+mod flows;
+mod probes;
+mod repeats;
 mod seeded;
 mod unseen;
 
@@ -9,6 +12,7 @@ use std::rc::Rc;
 
 use neap_api::control::sla::{Query, Reason, Row, Sla};
 use neap_api::control::{Answer, Request};
+use neap_core::wire::{Capabilities, Packet};
 use neap_core::{Span, Time};
 use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
@@ -83,6 +87,17 @@ fn finish(network: &mut Network, game: StreamId) -> (Row, Vec<Reason>) {
 
 fn is_data(datagram: &Datagram) -> bool {
     DataPacket::parse(&mut datagram.bytes.clone()).is_ok()
+}
+
+/// Takes a capability out of a greeting.
+fn lack(capability: Capabilities, datagram: &mut Datagram) {
+    let bytes = datagram.bytes.clone();
+    if let Ok(mut packet) = Packet::decode(&bytes)
+        && let Some(greeting) = &mut packet.greeting
+    {
+        greeting.capabilities.0 &= !capability.0;
+        packet.encode(&mut datagram.bytes);
+    }
 }
 
 fn cut_for(network: &mut Network, span: Span) {

@@ -5,16 +5,15 @@ use std::collections::btree_map::Entry;
 
 use neap_core::wire::MAX_HOPS;
 use neap_core::{
-    BlockId, BlockQuery, BlockReport, BlockReports, Histogram, NodeId, Span, StreamId, Survivors, Ticks,
-    Time, Uncounted,
+    BlockId, BlockQuery, BlockReport, BlockReports, FlowId, NodeId, Span, StreamId, Survivors, Ticks, Time,
+    Uncounted,
 };
 use parking_lot::Mutex;
 
 use super::clock::{BlockClock, tick};
 use super::gaps::{Interval, Stalls};
-use super::lanes::ByLane;
+use super::lanes::ArrivedLanes;
 use super::table::{ByStream, Table};
-use super::tally::Run;
 use crate::Stamp;
 
 /// A block is kept for longer than its ingress asks about it, so one that is not found has never arrived.
@@ -46,21 +45,12 @@ pub(super) struct Arrivals {
 #[derive(Default)]
 struct Block {
     began: Time,
-    /// It is without its counts and its survivors, which come from the next fields.
+    /// It is without its survivors, which come from the next fields.
     report: BlockReport,
     ticks: Ticks,
-    lanes: ByLane,
-    firsts: Counts,
-    /// The packets that were like an earlier one.
-    repeats: Option<Box<Counts>>,
-    is_reported: bool,
-}
-
-#[derive(Clone, Default)]
-struct Counts {
-    delivered: u32,
-    delays: Histogram,
+    lanes: ArrivedLanes,
     originals: ByStream,
+    is_reported: bool,
 }
 
 /// One class from one ingress.
@@ -94,22 +84,16 @@ impl Block {
     }
 
     fn answer(&mut self, query: &BlockQuery) -> Option<BlockReport> {
-        let Counts { mut delivered, mut delays, mut originals } = self.firsts.clone();
-        if let Some(repeats) = self.repeats.as_ref().filter(|_| !query.are_distinct) {
-            delivered = delivered.saturating_add(repeats.delivered);
-            delays.merge(&repeats.delays);
-            repeats.originals.0.iter().for_each(|it| originals.add(it.id, it.intact));
-        }
-        let has_losses = originals.total().min(delivered) < query.sent;
+        let has_losses = self.originals.total().min(self.report.delivered) < query.sent;
         (!has_losses || query.is_overdue).then(|| {
             self.is_reported = true;
-            let streams = originals.0.iter().copied().take(MAX_HOPS);
+            let streams = self.originals.0.iter().copied().take(MAX_HOPS);
             let survivors = has_losses.then(|| Survivors {
                 ticks: self.ticks,
                 streams: streams.collect(),
                 lanes: Some(self.lanes.report()),
             });
-            BlockReport { delivered, delays, survivors, ..self.report.clone() }
+            BlockReport { survivors, ..self.report.clone() }
         })
     }
 }
@@ -129,7 +113,9 @@ impl ArrivedBlocks {
         self.uncounted.lock().insert(Some(run.ingress), (run.at, Uncounted::NoRoom));
     }
 
-    pub(super) fn add(&self, clock: &BlockClock, run: Arrivals, Run { packets, lanes, has_repeats }: Run) {
+    /// Takes a run, with the flow of each of its packets.
+    pub(super) fn add(&self, clock: &BlockClock, run: Arrivals, flows: &[FlowId]) {
+        let packets = flows.len() as u32;
         let Arrivals { at, ingress, stamp: Stamp { block: id, sent: stamped }, arrival } = run;
         let mut shard = self.table.lock(ingress);
         let Inbound { blocks, stalls, .. } = match shard.entry((ingress, id.class)) {
@@ -141,20 +127,19 @@ impl ArrivedBlocks {
             None if self.table.reserve() => blocks.push_mut(Block::new(at, id)),
             None => return self.note_no_room(run),
         };
-        let counts = if has_repeats { block.repeats.get_or_insert_default() } else { &mut block.firsts };
         if let Some(stream) = arrival.stream {
-            counts.originals.add(stream, packets);
+            block.originals.add(stream, packets);
         }
         if !arrival.is_delivered {
             return;
         }
-        counts.delivered = counts.delivered.saturating_add(packets);
+        block.report.delivered = block.report.delivered.saturating_add(packets);
         block.ticks.insert(tick(stamped));
-        block.lanes.add(lanes, tick(stamped));
+        block.lanes.add(flows, tick(stamped));
         let micros = clock.since(at, stamped);
         if micros >= -CLOCK_ERROR {
             let delay = Span(micros.max(0).cast_unsigned());
-            counts.delays.add(delay, packets.into());
+            block.report.delays.add(delay, packets.into());
             block.report.worst = block.report.worst.max(delay);
         }
         let first = Interval { silence: UNKNOWN_SILENCE, spacing: UNKNOWN_SILENCE, stall: Span::ZERO };

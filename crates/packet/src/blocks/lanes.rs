@@ -1,42 +1,54 @@
-//! Finds the outages of single flows, while others of their class still arrive.
+//! Sorts a block's flows into [lanes](Lanes), from which [`FlowGaps`](super::flow_gaps::FlowGaps) finds their outages.
 //!
-//! Both ends keep each [lane's](Lanes) ticks. Of a block that has lost packets, the egress reports the longest holes, and
-//! the ingress knows in which of those it sent something.
+//! The ingress keeps each flow's ticks. The egress keeps each lane's, and of a block that has lost packets it reports
+//! each lane's count and the longest holes.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
-use neap_core::{LaneHole, Lanes, Span, Ticks, Time};
+use neap_core::{FlowId, LaneHole, Lanes, Ticks};
 use smallvec::SmallVec;
-
-use super::clock::Period;
-use super::gaps::Gaps;
 
 const MOST_HOLES: usize = 24;
 /// One that the block begins or ends with, and one inside.
 const HOLES_OF_A_LANE: usize = 2;
-const REMEMBERED_FOR: Span = Span::secs(60);
+/// The ingress keeps the ticks of so many flows in each lane.
+const FLOWS_OF_A_LANE: usize = 8;
 
-/// The ticks in which each lane of a block has packets, in order of lane.
+/// The lanes in which a block has packets, in order.
 #[derive(Default)]
-pub(super) struct ByLane(SmallVec<[(u8, Ticks); 1]>);
+pub(super) struct ByLane<T>(pub SmallVec<[(u8, T); 1]>);
 
-impl ByLane {
+impl<T: Default> ByLane<T> {
+    /// Calls `take` with the lane, the flow and the length of each run of one flow's packets.
     #[inline]
-    pub fn add(&mut self, lanes: Ticks, tick: u8) {
-        for lane in lanes.iter() {
+    fn for_each_run(&mut self, flows: &[FlowId], mut take: impl FnMut(&mut T, FlowId, usize)) {
+        for run in flows.chunk_by(|a, b| a == b) {
+            let lane = run[0].0 as u8;
             let index = self.0.binary_search_by_key(&lane, |it| it.0).unwrap_or_else(|index| {
-                self.0.insert(index, (lane, Ticks::default()));
+                self.0.insert(index, (lane, T::default()));
                 index
             });
-            self.0[index].1.insert(tick);
+            take(&mut self.0[index].1, run[0], run.len());
         }
+    }
+}
+
+/// Each lane's ticks at the egress, and its wrapping count of packets.
+pub(super) type ArrivedLanes = ByLane<(Ticks, u8)>;
+
+impl ArrivedLanes {
+    #[inline]
+    pub fn add(&mut self, flows: &[FlowId], tick: u8) {
+        self.for_each_run(flows, |(ticks, count), _, packets| {
+            ticks.insert(tick);
+            *count = count.wrapping_add(packets as u8);
+        });
     }
 
     /// The holes that would hold the most of their lane's packets come first.
     pub fn report(&self) -> Lanes {
         let (mut delivered, mut holes) = (Ticks::default(), Vec::new());
-        for &(lane, ticks) in &self.0 {
+        for &(lane, (ticks, _)) in &self.0 {
             delivered.insert(lane);
             let ticks = Vec::from_iter(ticks.iter());
             let mut own =
@@ -50,71 +62,37 @@ impl ByLane {
             );
         }
         holes.sort_by_key(|it| Reverse(it.0));
-        Lanes { delivered, holes: holes.into_iter().take(MOST_HOLES).map(|it| it.1).collect() }
+        let counts = self.0.iter().map(|(_, (_, count))| *count).collect();
+        Lanes { delivered, counts, holes: holes.into_iter().take(MOST_HOLES).map(|it| it.1).collect() }
     }
 }
 
+/// One lane of a block at its ingress.
 #[derive(Default)]
-struct Lane {
-    gaps: Gaps,
-    last_sent: Time,
-    /// When the first packet of the present outage was sent.
-    first_lost: Option<Time>,
-    /// Other flows' packets have been delivered in the midst of that outage. Otherwise it is the class's.
-    is_passed_over: bool,
+pub(super) struct SentLane {
+    pub packets: u32,
+    /// The first flows that sent in it, each with its ticks.
+    pub flows: SmallVec<[(FlowId, Ticks); 1]>,
+    /// Further flows did too.
+    pub is_crowded: bool,
 }
 
-/// Follows the lanes of one class to one destination.
-#[derive(Default)]
-pub(super) struct LaneGaps {
-    lanes: BTreeMap<u8, Lane>,
-    /// When the last packet of any lane was sent that was delivered.
-    last_delivered: Time,
-}
+pub(super) type SentLanes = ByLane<SentLane>;
 
-impl LaneGaps {
-    /// Takes the next block with the ticks that were `delivered`, and the `report` of its lanes if it has lost anything.
-    /// Gives the longest outage that a lane has had by itself.
-    pub fn take(&mut self, period: Period, sent: &ByLane, delivered: &Ticks, report: Option<&Lanes>) -> Span {
-        let mut longest = Span::ZERO;
-        for (number, ticks) in &sent.0 {
-            let is_in_hole = |tick: u8| {
-                let covers = |it: &LaneHole| it.lane == *number && tick.wrapping_sub(it.first) < it.length;
-                report.is_some_and(|it| !it.delivered.contains(*number) || it.holes.iter().any(covers))
-            };
-            let (lane, mut last_delivered) = (self.lanes.entry(*number).or_default(), self.last_delivered);
-            for (tick, time) in period.ticks() {
-                if ticks.contains(tick) {
-                    longest = longest.max(lane.take(
-                        time,
-                        !delivered.contains(tick) || is_in_hole(tick),
-                        last_delivered,
-                    ));
-                }
-                if delivered.contains(tick) {
-                    last_delivered = time;
+impl SentLanes {
+    #[inline]
+    pub fn add(&mut self, flows: &[FlowId], tick: u8) {
+        self.for_each_run(flows, |lane, flow, packets| {
+            lane.packets = lane.packets.saturating_add(packets as u32);
+            match lane.flows.iter().position(|it| it.0 == flow) {
+                Some(index) => lane.flows[index].1.insert(tick),
+                None if lane.flows.len() == FLOWS_OF_A_LANE => lane.is_crowded = true,
+                None => {
+                    let mut ticks = Ticks::default();
+                    ticks.insert(tick);
+                    lane.flows.push((flow, ticks));
                 }
             }
-        }
-        let last = period.ticks().filter(|it| delivered.contains(it.0)).last();
-        self.last_delivered = last.map_or(self.last_delivered, |it| it.1);
-        self.lanes.retain(|_, it| period.until - it.last_sent < REMEMBERED_FOR);
-        longest
-    }
-}
-
-impl Lane {
-    /// Gives how long its own outage has lasted by this packet.
-    fn take(&mut self, sent: Time, is_lost: bool, last_delivered: Time) -> Span {
-        self.last_sent = sent;
-        let ended = self.gaps.take(sent, is_lost, None);
-        let own = ended.filter(|_| self.is_passed_over);
-        if ended.is_some() {
-            (self.first_lost, self.is_passed_over) = (None, false);
-        }
-        if is_lost {
-            self.is_passed_over |= last_delivered > *self.first_lost.get_or_insert(sent);
-        }
-        own.or(self.gaps.unended().filter(|_| self.is_passed_over)).unwrap_or_default()
+        });
     }
 }

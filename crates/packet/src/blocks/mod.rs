@@ -6,10 +6,11 @@
 
 mod arrived;
 mod clock;
+mod flow_gaps;
 mod gaps;
 mod lanes;
 mod outcome;
-mod repeats;
+mod probes;
 mod sent;
 mod shared;
 mod table;

@@ -8,8 +8,10 @@ use neap_core::{
 
 use super::arrived::UNKNOWN_SILENCE;
 use super::clock::{BLOCK, DATED_WITHIN, Period, TICK};
+use super::flow_gaps::FlowGaps;
 use super::gaps::{Gaps, SLOWEST, STEADY};
-use super::lanes::{ByLane, LaneGaps};
+use super::lanes::SentLanes;
+use super::probes::Probes;
 use super::table::{ByStream, MAY_EXPIRE, class_of};
 
 /// A packet that has not arrived this long after the end of its block is lost.
@@ -68,7 +70,7 @@ pub struct Outcome {
 pub(super) struct Outages {
     pub certain: Gaps,
     pub possible: Gaps,
-    lanes: LaneGaps,
+    flows: FlowGaps,
 }
 
 pub(super) struct Reported {
@@ -87,8 +89,8 @@ pub(super) struct Block {
     pub dropped: u32,
     pub dropped_ticks: Ticks,
     pub longest_wait: Span,
-    pub lanes: ByLane,
-    pub has_repeats: bool,
+    pub lanes: SentLanes,
+    pub probes: Probes,
     pub reported: Option<Box<Reported>>,
 }
 
@@ -165,18 +167,19 @@ impl Block {
             }
         }
         let possible = possible.max(self.unmeasured_gap(reported, certain, outages));
-        (certain.max(self.gap_of_a_flow(reported, &mut outages.lanes)), possible)
+        let (least, most) = self.gaps_of_flows(reported, &mut outages.flows);
+        (certain.max(least), possible.max(most))
     }
 
-    fn gap_of_a_flow(&self, reported: Option<&Reported>, gaps: &mut LaneGaps) -> Span {
+    fn gaps_of_flows(&self, reported: Option<&Reported>, gaps: &mut FlowGaps) -> (Span, Span) {
         match reported.map(|it| it.report.survivors.as_ref()) {
             Some(None) => gaps.take(self.period, &self.lanes, &self.stamped_ticks, None),
             Some(Some(Survivors { ticks, lanes: Some(lanes), .. })) if self.longest_wait <= DATED_WITHIN => {
                 gaps.take(self.period, &self.lanes, ticks, Some(lanes))
             }
             _ => {
-                *gaps = LaneGaps::default();
-                Span::ZERO
+                *gaps = FlowGaps::default();
+                Default::default()
             }
         }
     }
@@ -214,6 +217,17 @@ impl Block {
             lost,
             lost_before_repair: lost,
             ..Outcome::default()
+        }
+    }
+
+    /// Takes out so many packets that were not meant to arrive. Those with a low TTL are all in one stream.
+    pub fn leave_out(&mut self, expired: u32) {
+        let (Some(reported), [stream], 1..) = (&mut self.reported, &mut self.stamped.0[..], expired) else {
+            return;
+        };
+        stream.intact -= expired.min(stream.intact.saturating_sub(reported.report.delivered));
+        if stream.intact <= reported.report.delivered {
+            reported.report.survivors = None;
         }
     }
 

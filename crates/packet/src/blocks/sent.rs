@@ -3,14 +3,14 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use neap_core::{BlockId, BlockQuery, BlockReports, InStep, NodeId, Span, StreamId, Time, Uncounted};
+use neap_core::{BlockId, BlockQuery, BlockReports, FlowId, InStep, NodeId, Span, StreamId, Time, Uncounted};
 use parking_lot::Mutex;
 
 use super::clock::Period;
 use super::gaps::{SLOWEST, STEADY};
 use super::outcome::{Block, FarEnd, LOST_AFTER, Outages, Outcome, Reported, Unknown};
+use super::probes::{Expiries, Probe};
 use super::table::{Key, MAY_EXPIRE, Table};
-use super::tally::Run;
 
 /// By this long after its end, every forwarding thread has counted its part of a block.
 const COUNTED_WITHIN: Span = Span::millis(50);
@@ -43,6 +43,8 @@ struct Outbound {
     /// When the last block to be settled began.
     settled: Option<Time>,
     outages: Outages,
+    /// The low TTLs in that block.
+    ttls: u32,
 }
 
 #[derive(Default)]
@@ -50,6 +52,7 @@ pub struct SentBlocks {
     table: Table<Outbound>,
     /// By destination, the packets that found no room in the table or came after their block was settled.
     uncounted: Mutex<BTreeMap<NodeId, (Period, u32)>>,
+    pub(crate) expiries: Expiries,
 }
 
 impl SentBlocks {
@@ -60,7 +63,9 @@ impl SentBlocks {
         *sum = sum.saturating_add(packets);
     }
 
-    pub(super) fn add(&self, run: Departures, Run { packets, lanes, has_repeats }: Run) {
+    /// Takes a run, with the flow of each of its packets. If they have a low TTL, each is among the `probes` too.
+    pub(super) fn add(&self, run: Departures, flows: &[FlowId], probes: &[Probe]) {
+        let packets = flows.len() as u32;
         let Departures { key, period, tick, waited, departure } = run;
         let mut shard = self.table.lock(key.0);
         let Outbound { blocks, settled, .. } = match shard.entry(key) {
@@ -82,8 +87,8 @@ impl SentBlocks {
             Departure::Stamped(stream) => {
                 block.stamped.add(stream, packets);
                 block.stamped_ticks.insert(tick);
-                block.lanes.add(lanes, tick);
-                block.has_repeats |= has_repeats;
+                block.lanes.add(flows, tick);
+                block.probes.add(probes);
             }
             Departure::Dropped => {
                 block.dropped += packets;
@@ -107,12 +112,7 @@ impl SentBlocks {
         for (&(_, class), outbound) in self.table.lock(dest).range((dest, 0)..=(dest, u16::MAX)) {
             for block in outbound.blocks.iter().filter(|it| it.awaits_report()) {
                 let (id, age) = (BlockId { class, number: block.period.number }, now - block.period.until);
-                let query = BlockQuery {
-                    id,
-                    sent: block.stamped.total(),
-                    is_overdue: age >= LOST_AFTER,
-                    are_distinct: !block.has_repeats,
-                };
+                let query = BlockQuery { id, sent: block.stamped.total(), is_overdue: age >= LOST_AFTER };
                 queries.extend(
                     (COUNTED_WITHIN..AWAITED_FOR).contains(&age).then_some((block.period.from, query)),
                 );
@@ -147,13 +147,16 @@ impl SentBlocks {
         let mut dropped = Vec::new();
         for mut shard in self.table.shards() {
             let (entries, settled_before) = (shard.len(), outcomes.len());
-            shard.retain(|&(dest, class), Outbound { blocks, settled, outages }| {
+            shard.retain(|&(dest, class), Outbound { blocks, settled, outages, ttls }| {
                 let far = far_end(dest);
                 let is_done = |it: &mut Block| {
                     now - it.period.until >= if it.awaits_report() { AWAITED_FOR } else { COUNTED_WITHIN }
                 };
-                while let Some(block) = blocks.pop_front_if(is_done) {
+                while let Some(mut block) = blocks.pop_front_if(is_done) {
                     *settled = Some(block.period.from);
+                    let (own, next) = (block.probes.ttls(), blocks.front().map_or(0, |it| it.probes.ttls()));
+                    let nearby = std::mem::replace(ttls, own) | own | next;
+                    block.leave_out(block.probes.expired(dest, nearby, &self.expiries));
                     let mut outcome = block.settle(class, outages, &far);
                     // An outage is measured best by the packet that ends it, but there may never be one.
                     let (least, most) = (outages.certain.unended(), outages.possible.unended());
@@ -196,6 +199,7 @@ impl SentBlocks {
             self.table.release(entries - shard.len() + outcomes.len() - settled_before);
         }
         outcomes.append(&mut dropped);
+        self.expiries.sweep(now);
         for (dest, (period, packets)) in std::mem::take(&mut *self.uncounted.lock()) {
             let unknown = Some((packets, Unknown::Uncounted(Uncounted::NoRoom)));
             outcomes.push((

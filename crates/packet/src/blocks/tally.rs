@@ -1,44 +1,17 @@
 //! One thread's packets since its last batch. Like packets come in runs, and each run takes a lock only once.
 
-use neap_core::{BlockId, FlowId, NodeId, Span, Ticks, Time};
+use neap_core::{BlockId, FlowId, NodeId, Span, Time};
 
 use super::arrived::{Arrival, Arrivals};
 use super::clock::{DATED_WITHIN, tick};
-use super::repeats::Repeats;
+use super::probes::Probe;
 use super::sent::{Departure, Departures};
 use super::shared::Blocks;
-use super::table::Key;
+use super::table::{Key, MAY_EXPIRE};
 use crate::{IpPacket, Stamp};
 
 /// A stamp's time wraps, so a packet that has waited for longer is stamped as if it had not.
 const LONGEST_WAIT: Span = Span::secs(25);
-
-/// The packets of one run.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Run {
-    pub packets: u32,
-    pub lanes: Ticks,
-    /// At the ingress, whether any is like an earlier packet. At the egress, all are or none.
-    pub has_repeats: bool,
-}
-
-impl Run {
-    #[inline]
-    fn add(&mut self, flow: Option<FlowId>, is_repeat: bool) {
-        self.packets += 1;
-        flow.inspect(|it| self.lanes.insert(it.0 as u8));
-        self.has_repeats |= is_repeat;
-    }
-}
-
-/// The flow that last sent in each lane.
-struct LastFlows([FlowId; 256]);
-
-impl Default for LastFlows {
-    fn default() -> Self {
-        Self([FlowId(0); _])
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Tally {
@@ -49,10 +22,13 @@ pub(crate) struct Tally {
     last_departure: (Time, Time),
     /// The time in its stamps.
     stamped: u32,
-    departures: Vec<(Departures, Run)>,
-    arrivals: Vec<(Arrivals, Run)>,
-    repeats: Repeats,
-    last_flows: LastFlows,
+    /// The runs with their numbers of packets, and the flows of all those packets in order.
+    departures: Vec<(Departures, usize)>,
+    departed: Vec<FlowId>,
+    arrivals: Vec<(Arrivals, usize)>,
+    arrived: Vec<FlowId>,
+    /// The departed packets that have a low TTL.
+    probes: Vec<Probe>,
     stripped: Vec<(NodeId, Time)>,
 }
 
@@ -79,34 +55,27 @@ impl Tally {
                 let (period, waited) = (blocks.clock.period(now), self.waited);
                 self.stamped = blocks.clock.stamp(read);
                 let tick = tick(if waited > DATED_WITHIN { blocks.clock.stamp(now) } else { self.stamped });
-                self.departures
-                    .push_mut((Departures { key, period, tick, waited, departure }, Run::default()))
+                self.departures.push_mut((Departures { key, period, tick, waited, departure }, 0))
             }
         };
         let stamp = Stamp { block: BlockId { class: key.1, number: run.period.number }, sent: self.stamped };
-        // A packet that follows another flow's stays out of the lane, or many short flows would pass for one sparse one.
-        let is_same_flow = std::mem::replace(&mut self.last_flows.0[usize::from(flow.0 as u8)], flow) == flow;
-        packets.add(is_same_flow.then_some(flow), self.repeats.is_repeat(flow, stamp, packet));
+        *packets += 1;
+        self.departed.push(flow);
+        if key.1 & MAY_EXPIRE != 0 {
+            self.probes.push(Probe::new(flow, packet));
+        }
         stamp
     }
 
     /// Takes a packet that reached the host `at` that time.
     #[inline]
-    pub fn arrive(
-        &mut self,
-        at: Time,
-        ingress: NodeId,
-        stamp: Stamp,
-        arrival: Arrival,
-        (flow, packet): (FlowId, &IpPacket<'_>),
-    ) {
+    pub fn arrive(&mut self, at: Time, ingress: NodeId, stamp: Stamp, arrival: Arrival, flow: FlowId) {
         let run = Arrivals { at: at.max(self.now), ingress, stamp, arrival };
-        let is_repeat = arrival.stream.is_some() && self.repeats.is_repeat(flow, stamp, packet);
-        let (_, packets) = match self.arrivals.last_mut() {
-            Some(last) if (last.0, last.1.has_repeats) == (run, is_repeat) => last,
-            _ => self.arrivals.push_mut((run, Run::default())),
-        };
-        packets.add(Some(flow), is_repeat);
+        match self.arrivals.last_mut() {
+            Some((last, packets)) if *last == run => *packets += 1,
+            _ => self.arrivals.push((run, 1)),
+        }
+        self.arrived.push(flow);
     }
 
     /// Takes a packet that has lost its stamp on the way.
@@ -117,8 +86,20 @@ impl Tally {
     }
 
     pub fn flush(&mut self, blocks: &Blocks) {
-        self.departures.drain(..).for_each(|(run, packets)| blocks.sent.add(run, packets));
-        self.arrivals.drain(..).for_each(|(run, packets)| blocks.arrived.add(&blocks.clock, run, packets));
+        let (mut flows, mut probes) = (&self.departed[..], &self.probes[..]);
+        for (run, packets) in self.departures.drain(..) {
+            let low = if run.key.1 & MAY_EXPIRE != 0 { packets } else { 0 };
+            blocks.sent.add(run, &flows[..packets], &probes[..low]);
+            (flows, probes) = (&flows[packets..], &probes[low..]);
+        }
+        let mut flows = &self.arrived[..];
+        for (run, packets) in self.arrivals.drain(..) {
+            blocks.arrived.add(&blocks.clock, run, &flows[..packets]);
+            flows = &flows[packets..];
+        }
+        self.departed.clear();
+        self.arrived.clear();
+        self.probes.clear();
         self.stripped.drain(..).for_each(|(ingress, at)| blocks.arrived.note_stripped(at, ingress));
     }
 }

@@ -8,7 +8,7 @@ use neap_core::{FlowId, FlowSent, NodeId, PathLabel, Span, StreamCount, StreamId
 use super::table::Key;
 use super::{Placement, Recorder, Traffic, flow_of};
 use crate::blocks::{self, Arrival, Departure};
-use crate::{Dissection, Fate, Header, IpPacket, PrefixTable, Stamp};
+use crate::{Dissection, Fate, Header, IpPacket, PrefixTable, Stamp, icmp};
 
 /// A packet with a lower TTL may be meant to expire on the way, as those of `traceroute` are. Its loss says nothing.
 const LEAST_TTL: u8 = 32;
@@ -107,13 +107,7 @@ impl Recorder {
     ) {
         if let (Some(stamp), Fate::Delivered) = (header.options.stamp(), fate) {
             let flow = flow_of(&self.traffic.fragments, &Dissection::of(packet));
-            self.blocks.arrive(
-                now,
-                ingress,
-                stamp,
-                Arrival { stream: None, is_delivered: true },
-                (flow, packet),
-            );
+            self.blocks.arrive(now, ingress, stamp, Arrival { stream: None, is_delivered: true }, flow);
         }
     }
 
@@ -139,13 +133,7 @@ impl Recorder {
         match header.options.stamp() {
             Some(stamp) if is_intact && fate != Fate::Malformed => {
                 let is_delivered = fate == Fate::Delivered;
-                self.blocks.arrive(
-                    now,
-                    ingress,
-                    stamp,
-                    Arrival { stream: Some(id), is_delivered },
-                    (flow, packet),
-                );
+                self.blocks.arrive(now, ingress, stamp, Arrival { stream: Some(id), is_delivered }, flow);
             }
             None if id.path == PathLabel::UNKNOWN && packet.ttl() >= LEAST_TTL => {
                 self.blocks.arrive_stripped(now, ingress)
@@ -153,5 +141,8 @@ impl Recorder {
             _ => {}
         }
         self.traffic.ends.arrived_flows.note(now, flow.digest());
+        if let Some(expired) = icmp::expired_packet(packet) {
+            self.traffic.blocks.sent.expiries.hear(now, ingress, expired);
+        }
     }
 }

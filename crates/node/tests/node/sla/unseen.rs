@@ -213,47 +213,6 @@ fn why_counts_the_packets_that_the_far_end_refuses_as_lost() {
     assert!(neap_cli::tables::paths(&why).contains(&words));
 }
 
-/// The last tunnel loses a tenth of the game, and repeats this share of the rest.
-fn repeating_line(share: f64) -> (Network, StreamId) {
-    let (mut network, game) = line();
-    let [mut losses, mut repeats] = [1, 2].map(ChaCha8Rng::seed_from_u64);
-    network[game].may_arrive_twice = true;
-    network.wire(2, 3).drop_if(move |it| is_data(it) && losses.random_bool(0.1));
-    network.wire(2, 3).repeat_if(move |it| is_data(it) && repeats.random_bool(share));
-    network.run_for(Span::secs(30));
-    (network, game)
-}
-
-#[test]
-fn repeated_packets_hide_no_loss() {
-    for share in [0.05, 0.25, 1.0] {
-        let (mut network, game) = repeating_line(share);
-        let (row, _) = finish(&mut network, game);
-        assert_exact(&network, game, &row);
-        assert_eq!(row.timed_packets, row.packets - row.lost);
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: repeats hide a tunnel's loss")]
-fn a_tunnel_that_repeats_packets_has_its_loss_measured() {
-    let loss = |share| repeating_line(share).0.peer(2, "to3").loss;
-    assert!(loss(0.0) > 0.03);
-    assert!(loss(0.5) > 0.03, "known issue: repeats hide a tunnel's loss");
-}
-
-#[test]
-fn packets_that_their_sender_repeats_are_not_taken_for_lost() {
-    let (mut network, game) = line();
-    network[game].may_arrive_twice = true;
-    let now = network.now;
-    let packet = network[game].send(now);
-    (0..5).for_each(|_| network[1].io.send_from_host(&packet));
-    network.run_for(Span::secs(1));
-    let (row, lacking) = finish(&mut network, game);
-    assert_eq!((row.packets as usize, row.lost, lacking), (network[game].sent.len() + 4, 0, vec![]));
-}
-
 #[test]
 fn each_flow_of_a_class_has_its_own_gaps_and_neither_its_pauses_nor_a_shared_cut_lengthen_them() {
     for (dark_ms, cut_ms) in [(0, 500), (300, 0), (5000, 500)] {
@@ -306,11 +265,21 @@ fn another_nodes_wider_prefix_is_no_stand_in_for_a_dead_gateway() {
 }
 
 #[test]
-fn flows_of_one_packet_that_are_lost_at_random_make_no_long_gap() {
-    let (mut network, game) = line();
-    (network[game].call_length, network[game].every) = (1, Span::millis(3));
-    network.lose_at_random(1, 2, 0.05);
-    network.run_for(Span::secs(40));
-    let (row, _) = finish(&mut network, game);
-    assert!(row.longest_gap_ms.is_some_and(|ms| ms < 100.0), "{row:?}");
+fn a_part_that_is_cut_out_of_the_middle_of_a_network_is_lacking_only_if_it_was_in_use() {
+    let (second_cut, third_cut) = ("'10.5.0.0/26', '10.5.0.128/25'", "'10.5.0.0/25', '10.5.0.192/26'");
+    let (all, some) = (&[30, 100, 150, 220, 250][..], &[30, 150, 220, 250][..]);
+    for (hosts, rest, lost) in [(all, second_cut, 1), (all, third_cut, 1), (some, second_cut, 0)] {
+        let (mut network, _) = line_to_a_network();
+        hosts.iter().for_each(|host| _ = network.stream_to(1, 3, &format!("10.5.0.{host}")));
+        network.run_for(Span::secs(20));
+        network[3].config = network[3].config.replace("'10.5.0.0/24'", rest);
+        network.reload(3);
+        for restarts in [false, true] {
+            if restarts {
+                network.restart(1);
+            }
+            network.run_for(Span::secs(20));
+            assert_eq!(network.status(1).lost_destinations, lost, "{hosts:?}");
+        }
+    }
 }

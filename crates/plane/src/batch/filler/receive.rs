@@ -10,6 +10,7 @@ use super::Filler;
 use crate::backend::Received;
 use crate::batch::Arrived;
 use crate::line::Source;
+use crate::repeats::without_number;
 use crate::snapshot::Snapshot;
 use crate::totals::bump;
 use crate::tunnel::Tunnel;
@@ -75,6 +76,12 @@ impl Filler<'_> {
     /// Takes a datagram that is known to be the neighbour's.
     fn take(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {
         if !pieces::is_piece(datagram) {
+            if origin.tunnel.repeats().is_some_and(|it| it.is_repeat(datagram)) {
+                self.packets += 1;
+                return bump(&self.plane.totals.replay_drops, usize::from(!is_control(datagram)));
+            }
+            // A neighbour's first packets can come before this node knows what it can do.
+            let datagram = if origin.tunnel.session.is_none() { without_number(datagram) } else { datagram };
             return self.take_whole(origin, datagram, switch);
         }
         if pieces::is_parity(datagram) {

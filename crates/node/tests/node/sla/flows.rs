@@ -1,0 +1,60 @@
+//! The gaps of single flows, among very many of their class.
+
+use super::*;
+
+fn line_of_one_class() -> (Network, StreamId) {
+    line_with(|network| network[1].config = network[1].config.replace("'5000'", "'5000-9999'"))
+}
+
+fn add_flows(network: &mut Network, count: usize, every_ms: u64) -> Vec<StreamId> {
+    let flows = Vec::from_iter((0..count).map(|_| network.stream(1, 3, 500)));
+    for (&flow, index) in flows.iter().zip(0..) {
+        network[flow].every = Span::millis(every_ms);
+        network[flow].next = network.now + Span::millis(index * 10 % every_ms);
+    }
+    flows
+}
+
+#[test]
+fn one_flows_outage_is_not_hidden_by_a_thousand_others_of_its_class() {
+    for dark_ms in [700, 5000] {
+        let (mut network, game) = line_of_one_class();
+        let others = add_flows(&mut network, 1000, 100);
+        network.run_for(Span::millis(1500));
+        network.wire(1, 2).drop_if(|it| is_data(it) && it.bytes.len() < 500);
+        network.run_for(Span::millis(dark_ms));
+        network.wire(1, 2).drop_if(|_| false);
+        network.run_for(Span::secs(2));
+        others.into_iter().for_each(|it| network[it].next = Time::NEVER);
+        let (row, _) = finish(&mut network, game);
+        let seen = longest_gap_ms(&network, game);
+        assert!(row.measured_gap_ms <= seen + 30.0, "{seen} ms: {row:?}");
+        assert!(
+            row.most_gap_ms.is_some_and(|it| (seen - 30.0..seen + 4000.0).contains(&it)),
+            "{seen} ms: {row:?}"
+        );
+    }
+}
+
+#[test]
+fn random_loss_among_a_thousand_flows_leaves_the_gap_known() {
+    let (mut network, game) = line_of_one_class();
+    let others = add_flows(&mut network, 1000, 100);
+    network.lose_at_random(1, 2, 0.01);
+    network.run_for(Span::secs(8));
+    others.into_iter().for_each(|it| network[it].next = Time::NEVER);
+    let (row, _) = finish(&mut network, game);
+    assert!(row.longest_gap_ms.is_some_and(|ms| ms < 530.0), "{row:?}");
+}
+
+#[test]
+fn short_flows_that_lose_packets_at_random_make_no_long_gap() {
+    for packets in [1, 2, 3, 6] {
+        let (mut network, game) = line();
+        (network[game].call_length, network[game].every) = (packets, Span::millis(3));
+        network.lose_at_random(1, 2, 0.15);
+        network.run_for(Span::secs(60));
+        let (row, _) = finish(&mut network, game);
+        assert!(row.longest_gap_ms.is_some_and(|ms| ms < 100.0), "with {packets} packets: {row:?}");
+    }
+}
