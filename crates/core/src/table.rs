@@ -7,7 +7,7 @@
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use crate::{Capabilities, EpochTag, FlowId, LinkId, NodeId, PathId, Rate, Span};
+use crate::{Capabilities, EpochTag, FlowId, LinkId, NodeId, PathId, Priority, Rate, Span};
 
 /// The paths that an ingress has to one destination besides the vector's, and which of its flows take them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -18,6 +18,8 @@ pub struct Detours {
     pub moved: Vec<(FlowId, PathId)>,
     /// The path on which new flows start.
     pub newborn: PathId,
+    /// Where new flows start whose priority some path drops, whatever `newborn` and the quotas say.
+    pub refuges: Vec<(Priority, PathId)>,
     /// Where new flows start while `newborn` is full. This lists it and then the next best paths, each with its
     /// *quota*: the most bytes a second that the route should send on it. A new flow takes the first that is within
     /// its quota. The list is empty if `newborn` has none.
@@ -70,6 +72,10 @@ impl Detours {
     /// The protection, if copies are to be sent.
     pub fn copies(&self) -> Option<&Protection> {
         self.protection.as_ref().filter(|it| !it.is_standby)
+    }
+
+    pub fn refuge(&self, priority: Priority) -> Option<PathId> {
+        self.refuges.iter().find(|it| it.0 == priority).map(|it| it.1)
     }
 
     pub fn has_moved(&self, flow: FlowId) -> bool {

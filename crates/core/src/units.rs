@@ -26,7 +26,7 @@ impl LinkId {
 }
 
 /// Tells apart the flows from one ingress to one destination: a hash of their addresses, protocol and ports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FlowId(pub u32);
 
 /// One of an ingress's paths to a destination. A number is not used again until the numbers wrap.
@@ -74,6 +74,8 @@ pub enum Priority {
 }
 
 impl Priority {
+    pub const ALL: [Self; 3] = [Self::Low, Self::Normal, Self::High];
+
     /// Takes the lowest two bits. The value 3 is reserved, and read as normal.
     pub const fn from_bits(bits: u8) -> Self {
         match bits & 3 {

@@ -2,17 +2,46 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use super::steps::{crosses, links, nodes};
 use crate::map::{Graph, Step, Tunnel};
-use crate::{FlowId, Metric, NodeId, PathId, PathTest, Time};
+use crate::{Flow, FlowId, Metric, NodeId, PathId, PathTest, Priority, Time};
+
+/// The traffic that a path fails.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Victims {
+    /// It fails all flows of these, and so the new ones too.
+    pub priorities: BTreeSet<Priority>,
+    /// These flows were each seen to fall silent.
+    pub flows: BTreeSet<FlowId>,
+}
+
+impl Victims {
+    pub fn all() -> Self {
+        Self { priorities: Priority::ALL.into(), flows: BTreeSet::new() }
+    }
+
+    pub fn is_all(&self) -> bool {
+        self.priorities.len() == Priority::ALL.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.priorities.is_empty() && self.flows.is_empty()
+    }
+
+    pub fn extend(&mut self, more: Self) {
+        self.priorities.extend(more.priorities);
+        self.flows.extend(more.flows);
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Fault {
     pub(super) steps: Vec<Step>,
     /// Never empty.
     pub(super) suspects: BTreeSet<Tunnel>,
-    /// The flows that the path fails, or `None` for all.
-    pub(super) flows: Option<BTreeSet<FlowId>>,
+    pub(super) victims: Victims,
     pub(super) found: Time,
     /// When one of those flows was last seen running.
     pub(super) needed: Time,
@@ -24,8 +53,19 @@ pub(super) struct Fault {
 }
 
 impl Fault {
-    pub(super) fn hits(&self, flow: FlowId) -> bool {
-        self.flows.as_ref().is_none_or(|flows| flows.contains(&flow))
+    pub(super) fn new(now: Time, steps: Vec<Step>, victims: Victims) -> Self {
+        let suspects = steps.iter().map(|step| step.tunnel).collect();
+        Self { steps, suspects, victims, found: now, needed: now, mapped: now, mended: false, tests: 0 }
+    }
+
+    pub(super) fn hits(&self, flow: &Flow) -> bool {
+        self.victims.priorities.contains(&flow.priority) || self.victims.flows.contains(&flow.id)
+    }
+
+    /// The flow to test the path with. One that fell silent is best, since others of its priority may never have been hit.
+    pub(super) fn witness(&self, flows: &[Flow]) -> Option<Flow> {
+        let silent = flows.iter().find(|flow| self.victims.flows.contains(&flow.id));
+        silent.or_else(|| flows.iter().find(|flow| self.hits(flow))).copied()
     }
 
     pub(super) fn lies_on(&self, path: &[Step]) -> bool {
@@ -51,7 +91,7 @@ impl Fault {
 #[derive(Clone, Debug)]
 pub(super) struct Test {
     pub(super) steps: Vec<Step>,
-    pub(super) flow: FlowId,
+    pub(super) flow: Flow,
     /// The packets sent and lost. `None` until the first receipt, which may count those of the test before.
     pub(super) tally: Option<(u32, u32)>,
 }
@@ -74,26 +114,39 @@ impl Faults {
     }
 
     /// Whether the flow must not be moved onto the tunnel.
-    pub fn bars(&self, flow: FlowId, tunnel: Tunnel) -> bool {
+    pub fn bars(&self, flow: &Flow, tunnel: Tunnel) -> bool {
         self.known.iter().any(|fault| fault.hits(flow) && fault.suspects.contains(&tunnel))
     }
 
     /// Whether the path may be dark for any new flow.
     pub(super) fn closes(&self, id: PathId, path: &[Step]) -> bool {
-        self.known.iter().any(|fault| fault.flows.is_none() && fault.threatens(id, path))
+        self.known.iter().any(|fault| fault.victims.is_all() && fault.threatens(id, path))
     }
 
-    pub(super) fn darkens(&self, flow: FlowId, id: PathId, path: &[Step]) -> bool {
+    /// Whether the path may be dark for a new flow of this priority.
+    pub(super) fn closes_to(&self, priority: Priority, id: PathId, path: &[Step]) -> bool {
+        self.known
+            .iter()
+            .any(|fault| fault.victims.priorities.contains(&priority) && fault.threatens(id, path))
+    }
+
+    /// The priorities that some path fails while it passes another.
+    pub(super) fn singled_out(&self) -> BTreeSet<Priority> {
+        let partial = self.known.iter().filter(|fault| !fault.victims.is_all());
+        partial.flat_map(|fault| fault.victims.priorities.iter().copied()).collect()
+    }
+
+    pub(super) fn darkens(&self, flow: &Flow, id: PathId, path: &[Step]) -> bool {
         self.known.iter().any(|fault| !fault.mended && fault.hits(flow) && fault.threatens(id, path))
     }
 
     /// Whether some path is still dark for the flow, which must therefore keep to a detour.
-    pub(super) fn has_fled(&self, flow: FlowId) -> bool {
+    pub(super) fn has_fled(&self, flow: &Flow) -> bool {
         self.darkens(flow, PathId::VECTOR, &[])
     }
 
     pub(super) fn test(&self) -> Option<PathTest> {
-        self.test.as_ref().map(|test| PathTest { links: links(&test.steps), flow: test.flow })
+        self.test.as_ref().map(|test| PathTest { links: links(&test.steps), flow: test.flow.id })
     }
 
     /// Each dark path, as the nodes after this one.

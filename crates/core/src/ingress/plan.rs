@@ -170,7 +170,7 @@ impl<'a> Planner<'a> {
     fn passes(&self, flow: &Flow, tunnel: Tunnel) -> bool {
         let fits = self.reports.get(tunnel).map_or(self.graph.holes.get(&tunnel).copied(), |hop| hop.fits);
         let is_open = || !self.avoids_holes || crosses(&self.paths[&flow.path], tunnel);
-        let is_barred = self.faults.is_some_and(|faults| faults.bars(flow.id, tunnel))
+        let is_barred = self.faults.is_some_and(|faults| faults.bars(flow, tunnel))
             || self.refusals.would_return(flow, tunnel);
         fits.is_none_or(|fits| flow.largest <= fits && !flow.elastic && is_open())
             && (!is_barred || crosses(&self.paths[&flow.path], tunnel))

@@ -1,6 +1,6 @@
 //! A path that delivers beats one that does not, even if it is drained or lossy.
 
-use neap_core::Span;
+use neap_core::{Priority, Span};
 use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
 
@@ -188,4 +188,25 @@ fn flows_soon_return_from_a_very_lossy_path_to_one_that_is_no_longer_dark() {
         share_lost(&mut network, stream, REPAIR) < 0.05,
         "known issue: a mended path stays closed for a minute"
     );
+}
+
+#[test]
+fn new_flows_keep_off_a_path_that_drops_their_priority_and_the_others_keep_to_it() {
+    let (mut network, _) = with_a_thin_stream(TWO_WAYS);
+    let begin = |network: &mut Network, dscp: u8| {
+        let stream = network.stream(1, 3, 200);
+        (network[stream].every, network[stream].tos) = (Span::millis(200), dscp << 2);
+        stream
+    };
+    begin(&mut network, 46);
+    network.run_for(REPAIR);
+    network.wire(1, 2).drop_if(|it| {
+        DataPacket::parse(&mut it.bytes.clone())
+            .is_ok_and(|it| (it.header.dest.0, it.header.priority) == (3, Priority::Normal))
+    });
+    network.run_for(REPAIR);
+    let [normal, high] = [0, 46].map(|dscp| begin(&mut network, dscp));
+    network.run_for(REPAIR * 7);
+    assert_eq!(network.lost(&[normal, high]), 0, "{}", network[1].change_log);
+    assert!(network[high].arrived.values().all(|it| it.delay < Span::millis(6)));
 }

@@ -411,7 +411,9 @@ impl Recorder {
         let first = || detours.protection.as_ref().filter(|_| class.is_protected())?.first;
         let (path, links) = detours.path_of(
             id,
-            last.or_else(first).or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)),
+            last.or_else(first)
+                .or_else(|| detours.refuge(class.priority()))
+                .or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)),
         );
         let quota = detours.quotas.iter().find(|it| it.0 == path).and_then(|it| it.1);
         Placement {

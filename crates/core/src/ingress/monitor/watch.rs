@@ -6,14 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::evidence::{Account, Silence};
+use crate::ingress::faults::Victims;
 use crate::ingress::probes::{Probes, is_same, steps};
 use crate::link::{NEARLY_FAILED, SHUNNED};
 use crate::map::Step;
 use crate::node::Node;
 use crate::wire::{Body, Hop, PathSkew, Poll, Probe, Purpose, Receipt};
 use crate::{
-    Flow, FlowId, FlowSent, InStep, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId,
-    StreamMeter, Time,
+    FlowId, FlowSent, InStep, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId, StreamMeter,
+    Time,
 };
 
 /// The time between routine polls. With a poll's journey and the time that a verdict takes, Repair has 2 s to spare.
@@ -34,8 +35,7 @@ const STRAINED_LOSS: f64 = 0.5;
 pub(in crate::ingress) struct DarkPath {
     pub id: PathId,
     pub steps: Vec<Step>,
-    /// The flows that it fails, or `None` for all.
-    pub flows: Option<BTreeSet<FlowId>>,
+    pub victims: Victims,
 }
 
 /// A flow as it was when a poll left.
@@ -297,8 +297,7 @@ impl Watch {
     }
 
     /// The paths that the last receipt, and the traces that were sent with its poll, show to be dark.
-    /// `running` gives the flows to the destination.
-    pub fn dark_paths(&self, mut running: impl FnMut() -> Vec<Flow>) -> Vec<DarkPath> {
+    pub fn dark_paths(&self) -> Vec<DarkPath> {
         let verdict = |(&id, traced): (&PathId, &Traced)| {
             let (first, _) = traced
                 .unexplained
@@ -307,32 +306,23 @@ impl Watch {
             let least = if traced.strained { STRAINED_LOSS } else { 0.0 };
             let loss = |silence| accounts().map(|it| it.usual_loss_beside(silence)).fold(least, f64::max);
             let silent = || self.silences.iter().filter(move |(key, _)| key.0 == id);
-            let mut flows: BTreeSet<_> =
+            let flows: BTreeSet<_> =
                 silent().filter(|(_, it)| it.is_dark(loss(it))).map(|(key, _)| key.1).collect();
             // Loss from before the traces may have had a cause that has since passed.
-            let mut fails_all = accounts()
-                .filter(|it| it.has_sent_since(first + SAME_PATH_FOR))
-                .any(|it| it.is_dark(traced.strained) || !flows.is_empty() && it.is_losing_all());
-            // While another priority arrives, a dark stream condemns only its own long flows, if it has any.
-            if fails_all && accounts().any(|it| it.has_sent_since(first) && it.suspected_since().is_none()) {
-                flows.extend(silent().map(|(key, _)| key.1));
-                let is_hit = |flow: &Flow| {
-                    let mut streams = self
-                        .accounts
-                        .iter()
-                        .filter(|it| (it.0.path, it.0.priority) == (id.label(), flow.priority));
-                    flow.path == id && flow.began < first && streams.any(|it| it.1.is_dark(traced.strained))
-                };
-                if flows.is_empty() {
-                    flows.extend(running().into_iter().filter(is_hit).map(|flow| flow.id));
+            let is_dark = |it: &Account| {
+                it.has_sent_since(first + SAME_PATH_FOR)
+                    && (it.is_dark(traced.strained) || !flows.is_empty() && it.is_losing_all())
+            };
+            let dark = self.accounts.iter().filter(|it| it.0.path == id.label() && is_dark(it.1));
+            let mut victims = Victims { priorities: dark.map(|it| it.0.priority).collect(), flows };
+            if !victims.priorities.is_empty() {
+                // While another priority arrives, a dark stream condemns only its own.
+                match accounts().any(|it| it.has_sent_since(first) && it.suspected_since().is_none()) {
+                    true => victims.flows.extend(silent().map(|(key, _)| key.1)),
+                    false => victims = Victims::all(),
                 }
-                fails_all = flows.is_empty();
             }
-            (fails_all || !flows.is_empty()).then(|| DarkPath {
-                id,
-                steps: traced.steps.clone(),
-                flows: (!fails_all).then_some(flows),
-            })
+            (!victims.is_empty()).then(|| DarkPath { id, steps: traced.steps.clone(), victims })
         };
         self.traces.iter().filter_map(verdict).collect()
     }

@@ -120,7 +120,7 @@ impl<'a> Chooser<'a> {
             let works = report.is_none_or(|hop| {
                 hop.to == to && hop.cost - cost < Metric(SHUNNED.0 / 2) && hop.fits.is_none()
             }) && !self.graph.holes.contains_key(&tunnel)
-                && flow.is_none_or(|flow| !self.faults.bars(flow.id, tunnel));
+                && flow.is_none_or(|flow| !self.faults.bars(flow, tunnel));
             let fill = if is_repair { REPAIR_FILL } else { FILL };
             let has_room = report.is_none_or(|hop| !hop.measured || hop.room(kind, fill) >= rate)
                 && !self.shared.has_refused(self.node.now, tunnel, kind, rate)

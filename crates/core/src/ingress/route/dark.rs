@@ -13,9 +13,9 @@ use crate::ingress::monitor::DarkPath;
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::{crosses, keeps_tenants_apart, nodes};
 use crate::link::FAILED;
-use crate::map::{FRESH_MAP, RECENT_MAP, Step};
+use crate::map::{FRESH_MAP, RECENT_MAP, Step, length};
 use crate::node::Node;
-use crate::{Cause, Event, Flow, Metric, PathId, Span, Time};
+use crate::{Cause, Event, Flow, Metric, PathId, Priority, Span, Time};
 
 /// A route leaves at most this many dark paths within one hold. If all are dark, the fault is hardly theirs.
 const MOST_FAULTS: usize = 4;
@@ -40,14 +40,14 @@ const MOST_TESTS: usize = 6;
 impl Route {
     /// Takes the verdict on a path. Returns whether its flows have left it.
     pub fn leave_dark_path(&mut self, node: &mut Node<'_>, cx: &mut Context, dark: DarkPath) -> bool {
-        let (now, DarkPath { id, steps, mut flows }) = (node.now, dark);
+        let (now, DarkPath { id, steps, mut victims }) = (node.now, dark);
         let Some(path) = self.paths.get_mut(&id) else { return false };
         if id == PathId::VECTOR && !is_same(&path.steps, &steps) {
             (path.steps, path.hops) = (steps.clone(), Vec::new());
         }
         let before = self.faults.known.clone();
         for same in self.faults.known.extract_if(.., |fault| is_same(&fault.steps, &steps)) {
-            flows = flows.zip(same.flows).map(|(new, old)| &new | &old);
+            victims.extend(same.victims);
         }
         if self.faults.known.len() == MOST_FAULTS {
             if now - self.faults.known[0].found < node.routes.law.hold {
@@ -55,17 +55,7 @@ impl Route {
             }
             self.faults.known.remove(0);
         }
-        let suspects = steps.iter().map(|step| step.tunnel).collect();
-        self.faults.known.push(Fault {
-            steps,
-            suspects,
-            flows,
-            found: now,
-            needed: now,
-            mapped: now,
-            mended: false,
-            tests: 0,
-        });
+        self.faults.known.push(Fault::new(now, steps, victims));
         let has_left = self.escape(node, cx, id);
         if !has_left {
             self.faults.known = before;
@@ -78,7 +68,7 @@ impl Route {
     fn escape(&mut self, node: &mut Node<'_>, cx: &mut Context, from: PathId) -> bool {
         let (now, dest, left) = (node.now, self.dest, self.paths[&from].steps.clone());
         let mut flows = node.flows(dest);
-        flows.retain(|flow| flow.path == from && self.faults.darkens(flow.id, from, &left));
+        flows.retain(|flow| flow.path == from && self.faults.darkens(flow, from, &left));
         let Some(way) = self.way_out(node, cx, &flows) else { return false };
         let known = self.detours().find(|(_, path)| is_same(&path.steps, &way)).map(|(id, _)| id);
         let drops_detour = from != PathId::VECTOR && self.faults.closes(from, &left);
@@ -104,7 +94,9 @@ impl Route {
     /// The shortest of the paths with the fewest suspects, unless it is known to be dark for these flows too. A path that
     /// delivers beats one that does not, so if no ordinary one is left, it may be a last resort, or have a hole that they pass.
     pub(super) fn way_out(&self, node: &Node<'_>, cx: &mut Context, flows: &[Flow]) -> Option<Vec<Step>> {
-        let bears = |fault: &&Fault| fault.flows.is_none() || flows.iter().any(|flow| fault.hits(flow.id));
+        let bears = |fault: &&Fault| {
+            fault.victims.is_all() || flows.is_empty() || flows.iter().any(|flow| fault.hits(flow))
+        };
         let faults: Vec<_> = self.faults.known.iter().filter(bears).collect();
         let (graph, reports) = (cx.map.graph(node, FRESH_MAP), &cx.probes.reports);
         let suspicions =
@@ -137,7 +129,16 @@ impl Route {
     /// Whether the detour is a *refuge*: it has flows that have left a dark path, and so may not fall back on the vector.
     pub(super) fn is_refuge(&self, node: &mut Node<'_>, id: PathId) -> bool {
         !self.faults.is_empty()
-            && node.flows(self.dest).iter().any(|flow| flow.path == id && self.faults.has_fled(flow.id))
+            && node.flows(self.dest).iter().any(|flow| flow.path == id && self.faults.has_fled(flow))
+    }
+
+    /// For each priority that a path drops while it passes another, the shortest detour that its new flows may take.
+    pub(super) fn refuges(&self) -> Vec<(Priority, PathId)> {
+        let refuge = |priority| {
+            let open = self.detours().filter(|(id, path)| !self.faults.closes_to(priority, *id, &path.steps));
+            Some((priority, open.min_by_key(|(_, path)| length(&path.steps))?.0))
+        };
+        self.faults.singled_out().into_iter().filter_map(refuge).collect()
     }
 
     /// Moves the flows that have come back onto a dark path, as they do when their detour fails. Returns when to
@@ -150,7 +151,7 @@ impl Route {
             return self.faults.next_escape;
         }
         let is_dark = |flow: &Flow| {
-            self.paths.get(&flow.path).is_some_and(|it| self.faults.darkens(flow.id, flow.path, &it.steps))
+            self.paths.get(&flow.path).is_some_and(|it| self.faults.darkens(flow, flow.path, &it.steps))
         };
         let dark: BTreeSet<_> =
             node.flows(self.dest).into_iter().filter(is_dark).map(|flow| flow.path).collect();
@@ -164,10 +165,9 @@ impl Route {
             return;
         }
         let (now, flows, graph) = (node.now, node.flows(self.dest), cx.map.graph(node, RECENT_MAP));
-        let (before, Faults { known, test, .. }) = (self.faults.test(), &mut self.faults);
-        let victim = |fault: &Fault| flows.iter().map(|flow| flow.id).find(|&flow| fault.hits(flow));
+        let (before, Faults { known, test, .. }) = ((self.faults.test(), self.refuges()), &mut self.faults);
         known.retain_mut(|fault| {
-            fault.needed = victim(fault).map_or(fault.needed, |_| now);
+            fault.needed = fault.witness(&flows).map_or(fault.needed, |_| now);
             // A tunnel whose owner has found the fault is avoided by everyone, and is used again when it has mended.
             let mut suspects = fault.steps.iter().filter(|step| fault.suspects.contains(&step.tunnel));
             if suspects.clone().all(|step| graph.cost(step).is_some()) {
@@ -178,11 +178,13 @@ impl Route {
             let kept = if fault.mended { node.routes.law.hold } else { KEPT_AT_MOST };
             now - fault.needed < KEPT_IDLE && now - fault.found < kept && !is_known
         });
-        test.take_if(|test| known.is_empty() || flows.iter().all(|flow| flow.id != test.flow));
+        test.take_if(|test| known.is_empty() || flows.iter().all(|flow| flow.id != test.flow.id));
         cx.testing.remove(&self.dest);
         if test.is_none() && cx.testing.len() < MOST_TESTS && !node.runs_late {
-            let next =
-                known.iter_mut().filter_map(|it| Some((victim(it)?, it))).min_by_key(|(_, it)| it.tests);
+            let next = known
+                .iter_mut()
+                .filter_map(|it| Some((it.witness(&flows)?, it)))
+                .min_by_key(|(_, it)| it.tests);
             *test = next.map(|(flow, fault)| Test {
                 steps: fault.next_test(&graph, self.dest),
                 flow,
@@ -190,7 +192,7 @@ impl Route {
             });
         }
         cx.testing.extend(test.as_ref().map(|_| self.dest));
-        if self.faults.test() != before {
+        if (self.faults.test(), self.refuges()) != before {
             self.publish(node);
         }
     }
@@ -203,7 +205,7 @@ impl Route {
         test.tally = Some((sent, lost));
         let Some(test) = self.faults.test.take_if(|_| sent >= TEST_PACKETS) else { return };
         let passed = lost <= sent / 5;
-        for fault in self.faults.known.iter_mut().filter(|fault| fault.hits(test.flow)) {
+        for fault in self.faults.known.iter_mut().filter(|fault| fault.hits(&test.flow)) {
             if fault.lies_on(&test.steps) {
                 fault.mended = passed;
             } else if passed {

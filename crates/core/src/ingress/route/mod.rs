@@ -417,6 +417,7 @@ impl Route {
             paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
             moved: self.moved.iter().map(|(&flow, &(path, _))| (flow, path)).collect(),
             newborn: self.newborn,
+            refuges: self.refuges(),
             quotas: self.quotas.clone(),
             expected: self.expected,
             test,
@@ -432,7 +433,7 @@ impl Route {
         self.moved.retain(|flow, _| running.contains(flow));
         let (mut left, mut joined) = (BTreeSet::new(), BTreeSet::new());
         for (it, hops) in moves {
-            let pins = self.must_pin(node, it) || self.faults.has_fled(it.flow.id);
+            let pins = self.must_pin(node, it) || self.faults.has_fled(&it.flow);
             let mut known = self.paths.iter().skip(pins.into());
             let known = known.find(|(_, path)| is_same(&path.steps, &it.to)).map(|(&id, _)| id);
             let id = known.unwrap_or_else(|| {
