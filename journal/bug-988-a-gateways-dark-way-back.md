@@ -1,4 +1,4 @@
-# Bug 988: a sender keeps a gateway whose answers never arrive (open)
+# Bug 988: a sender keeps a gateway whose answers never arrive
 
 Found by a new tester of the core, a Claude model, on real daemons. 0.4.0 does the same.
 
@@ -6,6 +6,10 @@ Found by a new tester of the core, a Claude model, on real daemons. 0.4.0 does t
 
 **Cause, from reading.** Only the gateway gets the verdict on the way back, and it does not tell the sender. In the second case each path is tried in turn.
 
-**Not reached.**
+**Fix.** An ingress that has no way out tells its egress, and both then prefer other gateways. After an escape the polls stay frequent. If two of them show that nothing arrives by the way out, that counts as having none, while the search for a path goes on. The verdict is now lifted by a way out that delivers, and no longer by one that merely exists.
 
-**Test, expected to fail.** `a_sender_leaves_a_gateway_whose_only_path_back_drops_just_its_answers` has the first case.
+**Dropped on paper.** Waiting for a second whole verdict takes up to 10.4 s. Changing gateways at the first would end translated connections where another path would have done.
+
+**Cost.** A new notice, which a relay of 0.4.0 drops, and about two more polls after each escape.
+
+**Tests.** `a_sender_leaves_a_gateway_whose_only_path_back_drops_just_its_answers` and `a_sender_leaves_in_time_a_gateway_whose_many_paths_end_in_one_dark_tunnel` failed before.

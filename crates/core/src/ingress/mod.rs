@@ -418,7 +418,19 @@ impl Ingress {
         if self.cx.testing.contains(&dest) {
             self.with(node, dest, |entry, node, cx| entry.route.hear_test(node, cx, tested));
         }
+        // Many paths may share the tunnel at fault, and trying each in turn would take longer than a repair may.
+        match self.monitor.watches.get_mut(&dest).and_then(|watch| watch.has_escape_worked()) {
+            Some(true) => self.stranded.forget(dest),
+            Some(false) => self.strand(node, dest),
+            None => {}
+        }
         self.leave_dark_paths(node, dest);
+    }
+
+    /// Makes both ends prefer other gateways. The far end is told, since it may be the one that awaits answers.
+    fn strand(&mut self, node: &mut Node<'_>, dest: NodeId) {
+        self.stranded.note(node.now, dest);
+        node.notify(dest, Body::Stranded);
     }
 
     fn leave_dark_paths(&mut self, node: &mut Node<'_>, dest: NodeId) {
@@ -432,9 +444,8 @@ impl Ingress {
             });
             if has_left {
                 self.monitor.watches.entry(dest).and_modify(|watch| watch.acquit(path));
-                self.stranded.forget(dest);
             } else if fails_all {
-                self.stranded.note(node.now, dest);
+                self.strand(node, dest);
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Remembers the destinations whose path was found dark, with no other to take. Another node may serve the same prefixes.
+//! Remembers the destinations whose path there or back was found dark, with no other to take. Another node may serve the same prefixes.
 //!
 //! Once the traffic has gone to that node, nothing is left to test the dark path with. So the verdict is *sure* only for a
 //! while. After that the destination is still avoided, but is tried if the other node fails or is drained. In the end the
@@ -28,7 +28,7 @@ pub(crate) struct Stranded {
 }
 
 impl Stranded {
-    pub(super) fn note(&mut self, now: Time, dest: NodeId) {
+    pub fn note(&mut self, now: Time, dest: NodeId) {
         self.verdicts.retain(|_, it| now - it.found < it.kept_for * 2);
         let first = Verdict { found: now, sure_for: FIRST_SURE, kept_for: FIRST_KEPT };
         let it = self.verdicts.entry(dest).or_insert(first);

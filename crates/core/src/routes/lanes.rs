@@ -41,9 +41,9 @@ impl Lane {
             Message::Notice(notice) => match notice.body {
                 Body::Report { .. } | Body::TurnedBack { .. } | Body::Evict { .. } => Alarm,
                 Body::Solicit { .. } | Body::Offer(_) | Body::Release(_) | Body::Amend { .. } => Negotiation,
-                Body::Poll(Poll { urgent: true, .. }) | Body::Receipt(Receipt { urgent: true, .. }) => {
-                    Suspicion
-                }
+                Body::Poll(Poll { urgent: true, .. })
+                | Body::Receipt(Receipt { urgent: true, .. })
+                | Body::Stranded => Suspicion,
                 Body::Poll(_) | Body::Receipt(_) | Body::CopyPoll | Body::CopyCount(_) => Routine,
             },
             Message::Map(_) | Message::Subscribe { .. } => Map,

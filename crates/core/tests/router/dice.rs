@@ -227,7 +227,7 @@ impl Dice {
     }
 
     fn notice(&mut self) -> Notice {
-        let body = match self.below(10) {
+        let body = match self.below(11) {
             0 => Body::Report { hop: self.hop(), back: self.list(MAX_HOPS, |it| LinkId(it.up_to(3) as u16)) },
             1 => Body::Solicit { dest: self.node(), hop: self.hop() },
             2 => Body::Offer(self.offer()),
@@ -247,6 +247,7 @@ impl Dice {
             5 => Body::Receipt(self.receipt()),
             6 => Body::Evict { link: self.link(), dest: self.node() },
             7 => Body::CopyPoll,
+            10 => Body::Stranded,
             8 => Body::CopyCount(CopyCount {
                 numbered: self.u32(),
                 originals: self.u32(),

@@ -104,13 +104,27 @@ fn a_gateway_that_was_dark_is_tried_again_when_the_other_fails_or_is_drained() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a gateway's dark way back goes unnoticed")]
 fn a_sender_leaves_a_gateway_whose_only_path_back_drops_just_its_answers() {
     let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
     let [others, answers] = [network.stream(2, 1, 200), network.stream(3, 1, 200)];
     (network[others].every, network[answers].every) = (Span::millis(1), Span::millis(200));
     network.run_for(Span::secs(5));
     network.wire(2, 1).drop_if(|datagram| ingress(datagram) == Some(3));
-    network.run_for(REPAIR * 2);
-    assert_eq!(network.server_of(1, HOST), 4, "known issue: a gateway's dark way back goes unnoticed");
+    network.run_for(REPAIR);
+    assert_eq!([1, 2].map(|client| network.server_of(client, HOST)), [4, 3]);
+}
+
+#[test]
+fn a_sender_leaves_in_time_a_gateway_whose_many_paths_end_in_one_dark_tunnel() {
+    let ways = [2, 3, 4, 5].into_iter().flat_map(|relay| [(1, relay, relay as u64), (relay, 6, 2)]);
+    let tunnels = Vec::from_iter(ways.chain([(6, 7, 2), (1, 8, 40)]));
+    for phase in 0..4 {
+        let mut network = network(&tunnels, [7, 8], &[]);
+        let [others, stream] = [network.stream(6, 7, 200), network.stream_to(1, 8, HOST)];
+        (network[others].every, network[stream].every) = (Span::millis(1), Span::millis(150));
+        network.run_for(Span::secs(5) + Span::millis(700) * phase);
+        network.wire(6, 7).drop_if(|datagram| ingress(datagram) == Some(1));
+        network.run_for(REPAIR);
+        assert_eq!(network.server_of(1, HOST), 8, "{}", network[1].change_log);
+    }
 }

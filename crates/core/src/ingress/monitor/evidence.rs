@@ -14,6 +14,8 @@ const SUSPECTED_FOR: Span = Span::secs(8);
 const BAD: f64 = 0.4;
 /// A stream that loses this share is wholly dark, which no overload explains.
 const WHOLLY: f64 = 0.97;
+/// The loss of fewer packets than this says nothing of a path.
+const FEW_PACKETS: f64 = 4.0;
 /// Every path is taken to lose at least this share by chance.
 const LEAST_LOSS: f64 = 0.01;
 /// A run of losses in one flow must be less likely than this. Many flows are watched, all the time.
@@ -151,6 +153,16 @@ impl Account {
                 && it.lost - it.sent / 2.0 > 1.5 * it.sent.sqrt()
                 && (!only_wholly || self.is_losing_all())
         })
+    }
+
+    /// Whether nothing has arrived in two intervals, which is too little for a verdict.
+    pub fn seems_dark(&self) -> bool {
+        self.is_losing_all() && self.streak.is_some_and(|it| it.intervals >= 2 && it.sent >= FEW_PACKETS)
+    }
+
+    /// Whether most packets arrived in an interval that began after this time.
+    pub fn has_delivered_after(&self, time: Time) -> bool {
+        self.streak.is_none() && self.recent[0].from > time
     }
 
     pub fn is_losing_all(&self) -> bool {

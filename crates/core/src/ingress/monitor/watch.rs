@@ -77,6 +77,8 @@ pub(in crate::ingress) struct Watch {
     answered: Time,
     /// Packets that went missing before this time may have met a restart, a late node or another path.
     steady_since: Time,
+    /// When flows left a dark path, until it is known how they fare on their way out.
+    escaped: Option<Time>,
     accounts: BTreeMap<StreamId, Account>,
     silences: BTreeMap<(PathId, FlowId), Silence>,
     traces: BTreeMap<PathId, Traced>,
@@ -106,6 +108,7 @@ impl Watch {
             unanswered: 0,
             answered: node.now,
             steady_since: node.now,
+            escaped: None,
             accounts: BTreeMap::new(),
             silences: BTreeMap::new(),
             traces: BTreeMap::new(),
@@ -127,7 +130,8 @@ impl Watch {
             let mut traces = self.traces.iter().filter(|(id, _)| id.label() == label);
             traces.any(|(_, it)| !it.steps.is_empty() && it.unexplained.is_none())
         };
-        self.suspicions().any(|(label, since)| now - since < URGENT_FOR && !is_explained(label))
+        self.escaped.is_some_and(|at| now - at < URGENT_FOR)
+            || self.suspicions().any(|(label, since)| now - since < URGENT_FOR && !is_explained(label))
     }
 
     /// Polls the destination, if anything has been sent to it since the last receipt, a block awaits its report,
@@ -332,6 +336,15 @@ impl Watch {
         self.accounts.iter_mut().filter(|it| it.0.path == path.label()).for_each(|it| it.1.start_over());
         self.silences.retain(|key, _| key.0 != path);
         self.traces.remove(&path);
-        self.steady_since = self.answered;
+        (self.steady_since, self.escaped) = (self.answered, Some(self.answered));
+    }
+
+    /// Says once whether packets arrive since the last escape, as soon as the receipts show that.
+    pub fn has_escape_worked(&mut self) -> Option<bool> {
+        self.escaped.take_if(|at| self.answered - *at > URGENT_FOR);
+        let at = self.escaped?;
+        let streams = || self.accounts.iter().filter(|it| it.0.path != PathLabel::TEST).map(|it| it.1);
+        let has_worked = streams().any(|it| it.has_delivered_after(at));
+        self.escaped.take_if(|_| has_worked || streams().any(Account::seems_dark)).map(|_| has_worked)
     }
 }
