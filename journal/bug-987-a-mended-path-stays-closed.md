@@ -1,4 +1,4 @@
-# Bug 987: flows stay on a last resort after their dark path has mended (open)
+# Bug 987: flows stay on a last resort after their dark path has mended
 
 Found by a new tester of the core, a Claude model, on real daemons.
 
@@ -6,6 +6,8 @@ Found by a new tester of the core, a Claude model, on real daemons.
 
 **Cause, from reading.** A dark path stays closed for a minute, however soon it passes a test. Since the fix of bug 850 the way round can be a last resort. Before it, the flows lost everything for as long as the path was dark, which is worse.
 
-**Not tried.** Opening the path sooner needs a bound on swings, as a test can pass where the flows do not.
+**Fix.** A path that passes its test opens at once if its flows are on a last resort. A test can pass where the flows do not, so a route risks that once in ten minutes.
 
-**Test, expected to fail.** `flows_soon_return_from_a_very_lossy_path_to_one_that_is_no_longer_dark`.
+**Cost.** A path that passes only tests darkens such flows once more, for about 5 s.
+
+**Tests.** `flows_soon_return_from_a_very_lossy_path_to_one_that_is_no_longer_dark` failed before. `a_path_that_passes_only_tests_draws_flows_from_a_last_resort_early_just_once` bounds the swings.

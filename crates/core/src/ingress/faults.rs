@@ -102,6 +102,8 @@ pub(super) struct Faults {
     pub(super) known: Vec<Fault>,
     pub(super) test: Option<Test>,
     pub(super) next_escape: Time,
+    /// Before this time no mended path is opened early, since one lately was.
+    pub(super) next_early_return: Time,
 }
 
 impl Faults {

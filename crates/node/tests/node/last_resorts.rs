@@ -1,6 +1,6 @@
 //! A path that delivers beats one that does not, even if it is drained or lossy.
 
-use neap_core::{Priority, Span};
+use neap_core::{PathLabel, Priority, Span};
 use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
 
@@ -176,7 +176,6 @@ fn assert_only_the_dark_flow_moves(passing_of_five: u32) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a mended path stays closed")]
 fn flows_soon_return_from_a_very_lossy_path_to_one_that_is_no_longer_dark() {
     let (mut network, stream) = with_a_thin_stream(TWO_WAYS);
     network.lose_at_random(4, 5, 0.33);
@@ -184,10 +183,20 @@ fn flows_soon_return_from_a_very_lossy_path_to_one_that_is_no_longer_dark() {
     darken(&mut network);
     network.wire(1, 2).drop_if(|_| false);
     network.run_for(REPAIR * 3);
-    assert!(
-        share_lost(&mut network, stream, REPAIR) < 0.05,
-        "known issue: a mended path stays closed for a minute"
-    );
+    assert!(share_lost(&mut network, stream, REPAIR) < 0.05, "{}", network[1].change_log);
+}
+
+#[test]
+fn a_path_that_passes_only_tests_draws_flows_from_a_last_resort_early_just_once() {
+    let (mut network, _) = with_a_thin_stream(TWO_WAYS);
+    network.drain(4, None);
+    let is_test = |it: &Datagram| {
+        DataPacket::parse(&mut it.bytes.clone()).is_ok_and(|it| it.header.path == PathLabel::TEST)
+    };
+    network.wire(1, 2).drop_if(move |it| is_for_3(it) && !is_test(it));
+    network.run_for(REPAIR * 8);
+    let escapes = network[1].change_log.lines().filter(|it| it.contains("detour 3") && it.contains("repair"));
+    assert_eq!(escapes.count(), 2, "{}", network[1].change_log);
 }
 
 #[test]

@@ -15,6 +15,7 @@ use crate::ingress::steps::{crosses, keeps_tenants_apart, nodes};
 use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step, length};
 use crate::node::Node;
+use crate::routes::spans_last_resort;
 use crate::{Cause, Event, Flow, Metric, PathId, Priority, Span, Time};
 
 /// A route leaves at most this many dark paths within one hold. If all are dark, the fault is hardly theirs.
@@ -32,6 +33,8 @@ const KEPT_IDLE: Span = Span::secs(60);
 const KEPT_UNMAPPED: Span = Span::secs(60);
 /// And after this long in any case, since no test passes a relay of version 0.3.0.
 const KEPT_AT_MOST: Span = Span::secs(3600);
+/// The least time between two returns to a path that has been dark within the minute.
+const EARLY_RETURN_EVERY: Span = Span::secs(600);
 /// A test takes this many packets, and passes if it loses at most a fifth.
 const TEST_PACKETS: u32 = 10;
 /// The most routes that run a test at once. Together they use under half of the allowance for links in trouble.
@@ -212,7 +215,24 @@ impl Route {
                 fault.suspects.retain(|&tunnel| !crosses(&test.steps, tunnel));
             }
         }
+        self.open_mended_paths(node);
         cx.testing.remove(&self.dest);
         self.publish(node);
+    }
+
+    /// Flows on a last resort do not wait a minute for a path that has passed its test. A test may pass where they would
+    /// not, so that is risked only now and then.
+    fn open_mended_paths(&mut self, node: &mut Node<'_>) {
+        if node.now < self.faults.next_early_return {
+            return;
+        }
+        let (flows, paths) = (node.flows(self.dest), &self.paths);
+        let is_needed = |fault: &mut Fault| {
+            let mut taken = flows.iter().filter(|flow| fault.hits(flow)).filter_map(|it| paths.get(&it.path));
+            fault.mended && taken.any(|path| spans_last_resort(length(&path.steps) - length(&fault.steps)))
+        };
+        if self.faults.known.extract_if(.., is_needed).count() > 0 {
+            self.faults.next_early_return = node.now + EARLY_RETURN_EVERY;
+        }
     }
 }
