@@ -14,4 +14,4 @@ Found by the tester of the core, a Claude model, on real daemons.
 
 **Cost.** If a path is found dark and its tunnel then fails outright, the flows keep their detour for a minute longer.
 
-**Test.** `no_restart_of_another_node_puts_a_flow_back_on_a_dark_path` failed before. `nor_on_a_tunnel_that_was_priced_for_its_loss` is expected to fail. Mending that needs a verdict on a path that the flow has already left.
+**Test.** `no_restart_puts_a_flow_back_on_a_dark_path` failed before. `nor_on_a_tunnel_that_was_priced_for_its_loss` is expected to fail. Mending that needs a verdict on a path that the flow has already left.

@@ -125,8 +125,8 @@ fn lost_in_three_restarts(network: &mut Network, stream: StreamId, node: usize) 
 }
 
 #[test]
-fn no_restart_of_another_node_puts_a_flow_back_on_a_dark_path() {
-    for node in [3, 2, 4] {
+fn no_restart_puts_a_flow_back_on_a_dark_path() {
+    for node in [3, 2, 4, 1] {
         let (mut network, stream) = with_a_thin_stream(THREE_WAYS);
         darken(&mut network);
         assert_eq!(

@@ -52,7 +52,7 @@ impl Route {
         for same in self.faults.known.extract_if(.., |fault| is_same(&fault.steps, &steps)) {
             victims.extend(same.victims);
         }
-        if self.faults.known.len() == MOST_FAULTS {
+        if self.faults.known.len() >= MOST_FAULTS {
             if now - self.faults.known[0].found < node.routes.law.hold {
                 return false;
             }

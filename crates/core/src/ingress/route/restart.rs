@@ -4,12 +4,15 @@
 //! between the ends have not changed, and the room that the flows had on them is still theirs. A detour that is kept is
 //! probed like any other, and is dropped if it does not lead to the destination soon after that is back.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Path, Route, Second};
+use crate::ingress::faults::{Fault, Victims};
 use crate::ingress::probes::{Probes, steps};
 use crate::ingress::steps::nodes;
-use crate::map::{Tunnel, length};
+use crate::map::{Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::Routes;
 use crate::routes::spans_last_resort;
@@ -34,6 +37,51 @@ pub struct SavedPath {
     /// The path is that of the copies of protected flows, and has no flows of its own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_second: bool,
+    /// Set if the path is not in use, but has been found dark.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    dark: Option<SavedFault>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct SavedFault {
+    victims: Victims,
+    /// For each tunnel of the path, whether it is still suspected.
+    suspects: Vec<bool>,
+}
+
+impl SavedPath {
+    fn unused(steps: &[Step]) -> Option<Self> {
+        let (first, onward) = steps.split_first()?;
+        Some(Self {
+            link: first.tunnel.link,
+            neighbour: first.to,
+            onward: onward.iter().map(|step| (step.tunnel.link, step.to, step.cost.0)).collect(),
+            flows: Vec::new(),
+            is_detour: false,
+            is_second: false,
+            dark: None,
+        })
+    }
+
+    fn of_fault(fault: &Fault) -> Option<Self> {
+        let suspects = fault.steps.iter().map(|step| fault.suspects.contains(&step.tunnel)).collect();
+        let dark = Some(SavedFault { victims: fault.victims.clone(), suspects });
+        Some(Self { dark, ..Self::unused(&fault.steps)? })
+    }
+
+    fn steps(&self, node: &Node<'_>) -> Vec<Step> {
+        let first = (self.link, self.neighbour, node.routes.cost(self.link).0);
+        let hop = |(link, to, cost)| Hop { cost: Metric(cost), ..Hop::dead(to, link) };
+        steps(node.me(), &[first].into_iter().chain(self.onward.clone()).map(hop).collect::<Vec<_>>())
+    }
+
+    fn fault(&self, node: &Node<'_>) -> Option<Fault> {
+        let SavedFault { victims, suspects } = self.dark.clone()?;
+        let steps = self.steps(node);
+        let suspects: BTreeSet<_> =
+            steps.iter().zip(suspects).filter(|it| it.1).map(|it| it.0.tunnel).collect();
+        (!suspects.is_empty()).then(|| Fault { suspects, ..Fault::new(node.now, steps, victims) })
+    }
 }
 
 /// A node that is about to stop says in its record that it is drained.
@@ -95,22 +143,20 @@ impl Route {
         self.absence.next_probe
     }
 
-    /// The paths that have flows or copies.
+    /// The paths that have flows or copies, and the dark ones.
     pub fn save(&self, node: &mut Node<'_>) -> Vec<SavedPath> {
         let flows = node.flows(self.dest);
         let save = |(&id, path): (&PathId, &Path)| {
-            let (first, onward) = path.steps.split_first()?;
             Some(SavedPath {
-                link: first.tunnel.link,
-                neighbour: first.to,
-                onward: onward.iter().map(|step| (step.tunnel.link, step.to, step.cost.0)).collect(),
                 flows: flows.iter().filter(|flow| flow.path == id).map(|flow| flow.id.0).collect(),
                 is_detour: id != PathId::VECTOR,
                 is_second: !self.paths.contains_key(&id),
+                ..SavedPath::unused(&path.steps)?
             })
         };
         let paths = self.paths.iter().chain(self.second().map(|it| (&it.id, &it.path)));
-        paths.filter_map(save).filter(|path| path.is_second || !path.flows.is_empty()).collect()
+        let in_use = paths.filter_map(save).filter(|path| path.is_second || !path.flows.is_empty());
+        in_use.chain(self.faults.known.iter().filter_map(SavedPath::of_fault)).collect()
     }
 
     /// Puts flows back on the paths that they had in the last run. A path is taken only if its first neighbour has
@@ -118,15 +164,16 @@ impl Route {
     /// chosen another next hop this time, which may well be that of a detour, its flows keep their old path as a detour too.
     pub fn resume(&mut self, node: &mut Node<'_>, saved: &[SavedPath], next_id: &mut u16) {
         let (now, mut joined) = (node.now, Vec::new());
-        for SavedPath { link, neighbour, onward, flows, is_detour, is_second } in saved {
-            if node.routes.table.open_port(*link).is_none_or(|port| port.neighbour != *neighbour) {
+        self.faults.known.extend(saved.iter().filter_map(|path| path.fault(node)));
+        for path @ SavedPath { link, neighbour, flows, is_detour, is_second, dark, .. } in saved {
+            if dark.is_some()
+                || node.routes.table.open_port(*link).is_none_or(|port| port.neighbour != *neighbour)
+            {
                 continue;
             }
             let mut id = PathId::VECTOR;
             if *is_detour || node.routes.table.next_hop(self.dest) != Some(*link) {
-                let hops = [(*link, *neighbour, node.routes.cost(*link).0)].into_iter().chain(onward.clone());
-                let hop = |(link, to, cost)| Hop { cost: Metric(cost), ..Hop::dead(to, link) };
-                let steps = steps(node.me(), &hops.map(hop).collect::<Vec<_>>());
+                let steps = path.steps(node);
                 if spans_last_resort(length(&steps) - node.routes.metric(self.dest)) {
                     continue;
                 }
@@ -147,6 +194,9 @@ impl Route {
         if !joined.is_empty() {
             let (dest, left) = (self.dest, vec![Vec::new()]);
             node.routes.report_change(Event::Detour { dest, cause: Cause::Settle, left, joined });
+            if !self.faults.is_empty() {
+                self.rank_for_births(node);
+            }
             self.publish(node);
         }
     }
