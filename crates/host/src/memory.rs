@@ -6,6 +6,8 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::rules::Barrier;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Memory {
@@ -15,6 +17,11 @@ pub struct Memory {
     pub own_ways: OwnWays,
     /// The node's networks inside other nodes' prefixes, each with the length of the host's route to it, for that time too.
     pub covered: BTreeMap<IpNet, u8>,
+    /// The host's LANs, which the guards of a boot must not hide.
+    pub lans: BTreeSet<IpNet>,
+    /// A restart keeps the rules for these two until it has worked them out again.
+    pub barriers: Vec<Barrier>,
+    pub notes_refusals: bool,
     /// The destinations for which the host's rules have looked in a `table` of the operator's.
     pub in_use: BTreeSet<IpNet>,
     /// The priority of the first such rule, for IPv4 and for IPv6.

@@ -25,7 +25,7 @@ fn star(lines: [&str; 3]) -> World {
 }
 
 impl World {
-    fn stop(&mut self, node: usize) {
+    pub fn stop(&mut self, node: usize) {
         self.signal(node, Signal::SIGTERM);
         self.reap(node);
     }
@@ -1030,7 +1030,6 @@ fn boot(world: &mut World) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the boot's guards know nothing of the LAN")]
 fn the_guards_from_a_boot_leave_the_host_all_of_its_lan() {
     let _together = together();
     let mut world = star(["", "announce_via_default = ['10.8.0.128/25']", ""]);
@@ -1043,9 +1042,7 @@ fn the_guards_from_a_boot_leave_the_host_all_of_its_lan() {
     world.forget_as_at_a_boot(1);
     world.guard(1);
     world.run(1, "ip address add 10.8.0.1/24 dev uplink");
-    let [outside, inside] = ways(&world);
-    assert_eq!(outside, "default");
-    assert_eq!(inside, "default", "known issue: the boot's guards know nothing of the LAN");
+    assert_eq!(ways(&world), ["default"; 2]);
 }
 
 #[test]

@@ -44,6 +44,7 @@ mod taking_over;
 mod tenants;
 mod translating;
 mod turns;
+mod unseen;
 mod upheaval;
 mod vouching;
 #[path = "../world/mod.rs"]

@@ -329,7 +329,6 @@ fn a_node_with_a_new_id_keeps_its_guards_its_policy_and_its_drain() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a wider prefix in a table of one's own hides a LAN")]
 fn a_network_around_the_uplink_leaves_it_to_the_host() {
     let _turn = together();
     let reaches_its_router = |table: &str| {
@@ -347,10 +346,7 @@ fn a_network_around_the_uplink_leaves_it_to_the_host() {
         world.run(1, "ip route get 172.16.1.1").contains("up0")
     };
     assert!(reaches_its_router(""));
-    assert!(
-        reaches_its_router("table = 50"),
-        "known issue: a wider prefix in a table of one's own hides a LAN"
-    );
+    assert!(reaches_its_router("table = 50"));
 }
 
 #[test]

@@ -251,41 +251,6 @@ fn a_network_behind_a_router_on_the_uplink_never_takes_the_default_gateway_besid
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new default gateway looks like a new router")]
-fn nor_does_it_take_one_that_no_daemon_has_seen() {
-    let _together = together();
-    let world = gateways(2, "announce_via_default = ['10.70.0.0/16']");
-    let wire = Wire::tap(&world, 1);
-    world.until("it is routed", || world.way(1, "10.70.1.9") == "overlay");
-    world.run(1, "ip route add 10.70.1.0/24 via 192.0.2.8");
-    world.neap(1, "reload");
-    world.pause(1);
-    world.run(
-        1,
-        "ip route flush proto 78 && ip route delete 10.70.1.0/24 && ip route replace default via 192.0.2.7",
-    );
-    let carried = wire.carries(&world, 1, &["10.70.1.9", "20.0.0.1"]);
-    assert!(carried[1]);
-    assert!(!carried[0], "known issue: a new default gateway looks like a new router");
-}
-
-#[test]
-#[should_panic(expected = "known issue: a new address may be that of a new LAN")]
-fn a_bound_socket_reaches_no_router_with_proxy_arp_from_an_address_that_no_daemon_has_seen() {
-    let _together = together();
-    let world = gateways(2, "");
-    let wire = Wire::tap(&world, 1);
-    sh(&wire.far_end, "ip address add 10.9.0.2 dev world");
-    world.neap(1, "reload");
-    world.pause(1);
-    world.run(1, "ip -4 address flush dev uplink && ip address add 192.0.2.11/24 dev uplink");
-    let socket = world.within(1, || UdpSocket::bind("0.0.0.0:0").unwrap());
-    socket2::SockRef::from(&socket).bind_device(Some(b"uplink")).unwrap();
-    let carried = wire.carries_from(&world, &NODE_2[..1], |to| _ = socket.send_to(b"secret", (to, 9)));
-    assert_eq!(carried, [false], "known issue: a new address may be that of a new LAN");
-}
-
-#[test]
 fn a_stopped_daemons_host_may_change_a_networks_router_and_get_a_new_lease() {
     let _together = together();
     let mut world = gateways(2, "announce_via_default = ['10.70.0.0/16']");

@@ -82,6 +82,8 @@ pub enum Field {
     /// `u32`, one of `RTN_`.
     FibSaddrType,
     FibDaddrType,
+    /// The same, where only the addresses of the outgoing interface are local.
+    FibSaddrTypeOnOif,
     /// The same, for a lookup with the packet's mark. Only IPv6 follows the policy rules for it.
     MarkedFibDaddrType,
     /// `u32`.
@@ -182,7 +184,7 @@ impl Field {
         };
         let tracked = |key: i32| other("ct", &[(1, number), (2, key as u32)], []);
         let fib = |flags, result| other("fib", &[(1, number), (2, result), (3, flags)], []);
-        let (saddr, daddr, mark, iif) = (1, 2, 4, 8);
+        let (saddr, daddr, mark, iif, on_oif) = (1, 2, 4, 8, 16);
         let (oif, oif_name, address_type) = (1, 2, 3);
         match self {
             Self::Mark => meta(MetaKey::Mark),
@@ -218,6 +220,7 @@ impl Field {
                 other("ct", &[(1, number), (2, version.pick(20, 22))], [DefaultNla::new(3, vec![direction])])
             }
             Self::FibSaddrType => fib(saddr, address_type),
+            Self::FibSaddrTypeOnOif => fib(saddr | on_oif, address_type),
             Self::FibDaddrType => fib(daddr, address_type),
             Self::FibDaddrOif => fib(daddr, oif),
             Self::FibDaddrOifName => fib(daddr, oif_name),
@@ -317,6 +320,11 @@ impl Rule {
     /// `field & mask != value`.
     pub fn bits_not(self, field: Field, mask: u32, value: u32) -> Self {
         self.then(field.load(0)).masked(mask, 0).compare(Operator::NotEqual, value)
+    }
+
+    /// The packet's IPv4 route has this source realm.
+    pub fn in_realm(self, realm: u16) -> Self {
+        self.bits(Field::Realms, 0xff << 16, u32::from(realm) << 16)
     }
 
     /// The packet's connection has this label.

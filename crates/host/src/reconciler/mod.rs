@@ -335,7 +335,8 @@ impl Reconciler {
             let (device, setting) = self.device();
             device.follow(now, by_name.values().find(|it| it.index == index).copied(), setting);
         }
-        let attached = self.interfaces.networks(index, &self.faults.suspended);
+        let mut attached = self.interfaces.networks(index, &self.faults.suspended);
+        attached.extend(&self.expected.lans);
         let is_in_tenant =
             |&it: &IpAddr| self.config.tenants.iter().any(|tenant| tenant.has_part_of(it.into()));
         let in_tenants = self.interfaces.local_addresses().filter(is_in_tenant).collect();
@@ -347,6 +348,12 @@ impl Reconciler {
         if host != self.host {
             if host.filter.attached != self.host.filter.attached {
                 self.surroundings.invalidate();
+                self.stale.fence = true;
+            }
+            let lans =
+                host.filter.attached.iter().copied().filter(|it| it.prefix_len() < it.max_prefix_len());
+            if std::mem::replace(&mut self.memory.lans, lans.collect()) != self.memory.lans {
+                self.facts.memory = Some(self.memory.clone());
             }
             if self.device.exists() && host.filter.in_tenants.iter().any(IpAddr::is_ipv6) {
                 settings::raise_hop_limit(&self.config.device);
@@ -425,13 +432,15 @@ impl Reconciler {
         // 1. The fence and the exit's holes.
         let has_new_fence = std::mem::take(&mut self.stale.fence);
         if has_new_fence {
+            let in_use = self.in_use();
+            let lans = self.routes.hidden_lans(&in_use).map(|it| (self.config.table, it));
             let needs = Needs {
                 networks: self.subnets.networks().collect(),
                 diverted: self.diverted(),
                 returns: &self.surroundings.returns,
                 own: self.routes.own_pieces(),
                 backing: self.backing.guards(&self.routes),
-                holes: &self.steering.exit().holes,
+                holes: &Vec::from_iter(lans.chain(self.steering.exit().holes.iter().copied())),
             };
             self.fence.want(now, &self.config, needs);
             self.fence.install(&mut self.requests, self.device.index, &self.routes)?;
@@ -488,6 +497,11 @@ impl Reconciler {
         Ok(())
     }
 
+    /// The destinations for which the host looks in the configured table, or is about to.
+    fn in_use(&self) -> BTreeSet<IpNet> {
+        &self.steering.rules.in_use(&self.config) | &self.expected.in_use
+    }
+
     fn mend_steering(&mut self, now: Time) -> io::Result<bool> {
         let Self { config, interfaces, routes, .. } = self;
         let facts = steering::Facts { config, interfaces, routes, device: self.device.index };
@@ -520,13 +534,17 @@ impl Reconciler {
         self.seal.set_exit(self.steering.exit_traffic(&self.config, &self.expected.in_use, had_marks));
         self.seal.set_translates(self.nftables.host_translates());
         if at_once || now >= self.seal.due() {
+            let in_use = self.in_use();
             let Self { config, routes, backing, subnets, .. } = self;
-            let in_use = &self.steering.rules.in_use(config) | &self.expected.in_use;
             let shared = backing.shared.iter().chain(backing.prefixes()).copied();
             let announced = subnets.networks().chain(self.faults.suspended.iter().copied());
             let outer = &self.steering.rules.intent.outer;
             let overlay = || Overlay {
                 outer: outer.clone(),
+                unguarded_lans: routes
+                    .hidden_lans(&in_use)
+                    .chain(self.expected.lans.iter().copied())
+                    .collect(),
                 ..Overlay::of(config, routes, &in_use, shared, announced, &self.memory)
             };
             let host = (&self.interfaces, self.device.index);
@@ -534,6 +552,11 @@ impl Reconciler {
             self.seal.review(now, &mut self.requests, config, host, &self.expected.own_ways, overlay)?;
             self.stale.fence |=
                 uplinks != self.seal.ways.uplinks && self.steering.exit().routes().next().is_some();
+            let (seal, intent) = (&self.seal, &mut self.steering.rules.intent);
+            if (&seal.barriers, seal.has_room_for_lans) != (&intent.barriers, intent.notes_refusals) {
+                (intent.barriers, intent.notes_refusals) = (seal.barriers.clone(), seal.has_room_for_lans);
+                (self.stale.rules, self.stale.fence) = (true, true);
+            }
             self.hairpins = self.hairpins();
         }
         let parts = [
@@ -610,6 +633,8 @@ impl Reconciler {
             memory.own_ways = OwnWays { ports: BTreeSet::new(), ..self.seal.ways.clone() };
             memory.covered.clone_from(&self.surroundings.covered);
             memory.in_use = if is_main { BTreeSet::new() } else { self.steering.rules.in_use(&self.config) };
+            memory.notes_refusals = self.steering.rules.intent.notes_refusals;
+            memory.barriers.clone_from(&self.steering.rules.intent.barriers);
             (self.facts.memory, self.facts.guards) =
                 (Some(memory.clone()), Some(self.routes.guards().collect()));
         }

@@ -109,6 +109,8 @@ impl Reconciler {
         let covered = inheritance.memory.covered.clone();
         it.expected = Memory { covered: BTreeMap::new(), ..inheritance.memory };
         it.steering.rules.awaited = it.expected.rule_priorities;
+        let in_use = it.in_use();
+        it.expected.lans.retain(|&lan| it.routes.has_inside(lan) || it.routes.would_hide(lan, &in_use));
         it.read(now)?;
         it.decide(now)?;
         it.write_nftables(now, true)?;
@@ -135,6 +137,8 @@ impl Reconciler {
         it.backing.inherit(now, it.fence.present_backing().chain(inheritance.memory.backed.iter().copied()));
         let has_guards = it.routes.guards().next().is_some();
         it.steering = Steering::new(it.device.exists(), has_guards, inheritance.memory.doubted.clone());
+        it.steering.rules.intent.barriers.clone_from(&inheritance.memory.barriers);
+        it.steering.rules.intent.notes_refusals = inheritance.memory.notes_refusals;
         Ok(it)
     }
 

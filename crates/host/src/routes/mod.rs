@@ -305,6 +305,19 @@ impl Routes {
         self.served.iter().copied().filter(|&network| is_covered(network)).collect()
     }
 
+    /// The host's LANs that a wider prefix would hide in a table of the operator's, which the host looks in for the
+    /// destinations `in_use`.
+    pub fn hidden_lans(&self, in_use: &BTreeSet<IpNet>) -> impl Iterator<Item = IpNet> {
+        self.attached().iter().copied().filter(|&lan| self.would_hide(lan, in_use))
+    }
+
+    pub fn would_hide(&self, lan: IpNet, in_use: &BTreeSet<IpNet>) -> bool {
+        self.table != MAIN_TABLE
+            && lan.prefix_len() < lan.max_prefix_len()
+            && in_use.iter().any(|it| it.contains(&lan))
+            && outwards(lan).skip(1).any(|it| !is_default(it) && self.has(it) || self.own.contains(&it))
+    }
+
     /// The unreachable prefixes inside those networks that the host's own routes get, or are about to.
     pub fn left_to_networks(&self) -> BTreeSet<IpNet> {
         let inside = self.served.iter().flat_map(|&network| self.members(network));

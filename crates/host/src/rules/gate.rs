@@ -73,14 +73,15 @@ pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], named:
     let answers = answers.map(|it| Rule { table: MAIN_TABLE, ..it.local() });
     let mut last = Vec::from_iter(rules.iter().filter(|it| it.priority.is_none()).map(moved));
     let rest = last.pop().into_iter().chain(direct).chain(to_holes).chain(answers).zip(TO_EXIT..);
+    let refusals = Rule::noting_refusals(tables::EXIT).unless(Marks::DIRECT);
+    last.extend((family == AddressFamily::Inet).then_some(refusals));
     copy.extend(last.into_iter().zip(OURS..).chain(rest).map(|(rule, priority)| rule.at(priority)));
     let is_needed =
         |it: &&Rule| it.from.is_none() || it.priority <= Some(OURS) || it.priority > Some(TO_EXIT);
     copy.extend(named::copy(family, copy[head..].iter().filter(is_needed)));
 
-    for rule in
-        copy.iter_mut().filter(|it| family == AddressFamily::Inet && ![0, tables::EXIT].contains(&it.table))
-    {
+    let finds_way = |it: &Rule| ![0, tables::EXIT].contains(&it.table) && it.longer_than != Some(32);
+    for rule in copy.iter_mut().filter(|it| family == AddressFamily::Inet && finds_way(it)) {
         rule.realm = Some(RouteRealm::new(REALM, rule.realm.map_or(0, |it| it.destination)));
     }
     rules.insert(0, Rule::jump(GATED).at(gate));

@@ -5,6 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use ipnet::IpNet;
 
+use super::barriers::Barrier;
 use super::named::Named;
 use crate::exit::Exit;
 use crate::remotes::Outer;
@@ -13,6 +14,9 @@ use crate::remotes::Outer;
 pub struct Intent {
     pub exit: Exit,
     pub named: Named,
+    pub barriers: Vec<Barrier>,
+    /// The seal needs [`super::message::Rule::noting_refusals`]. Any rule slows all of a host's lookups, so others do without.
+    pub notes_refusals: bool,
     /// The sources that the kernel picks for what goes to the sink. An IP version that has no sink has none.
     pub sink_sources: Vec<IpAddr>,
     /// The listening TCP sockets whose answers must pass the exit by even without a mark.

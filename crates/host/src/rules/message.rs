@@ -26,6 +26,9 @@ pub const GATED: u32 = 2_140_000_000;
 /// The kernel takes no range that has 0 or 65535. A lookup without ports is outside this one.
 pub const ANY_PORT: Option<(u16, u16)> = Some((1, u16::MAX - 1));
 
+/// The source realm of an IPv4 packet that is sent although its lookup has failed: see [`Rule::noting_refusals`].
+pub const REFUSED_REALM: u16 = 79;
+
 /// The firewall marks that a rule is for: those whose masked bits have this value. The default is all of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Marks {
@@ -102,6 +105,13 @@ impl Rule {
     /// For one network, and the table's wider routes do not count.
     pub fn within(table: u32, to: IpNet) -> Self {
         Self { to: Some(to), longer_than: to.prefix_len().checked_sub(1), ..Self::lookup(table) }
+    }
+
+    /// When a guard fails the lookup of an IPv4 socket that names an interface, the kernel takes the destination to be on
+    /// that link, and some routers answer for any address. No route is long enough for this rule, so only a failure ends
+    /// here. The packet then has the rule's realm, by which the seal tells it from one for a new LAN.
+    pub fn noting_refusals(table: u32) -> Self {
+        Self { longer_than: Some(32), realm: Some(RouteRealm::new(REFUSED_REALM, 0)), ..Self::lookup(table) }
     }
 
     pub fn jump(priority: u32) -> Self {

@@ -10,6 +10,7 @@
 //!
 //! [`plan`] decides which rules there should be. This file reads the kernel's, and replaces them.
 
+mod barriers;
 mod early;
 mod gate;
 mod intent;
@@ -31,11 +32,12 @@ use neap_core::Time;
 use neap_packet::is_default;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
+pub use self::barriers::Barrier;
 use self::early::Early;
 pub use self::gate::REALM;
 pub use self::intent::Intent;
-pub use self::message::Marks;
 use self::message::{Found, GATED, PRIORITY, Rule, dump, write};
+pub use self::message::{Marks, REFUSED_REALM};
 pub use self::named::VXLAN_PORTS;
 pub use self::selectors::Selector;
 pub use self::sources::cover;

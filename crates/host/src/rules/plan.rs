@@ -8,7 +8,7 @@ use netlink_packet_route::{AddressFamily, IpProtocol};
 
 use super::early::Early;
 use super::intent::Intent;
-use super::message::{Found, Marks, Rule};
+use super::message::{Found, Marks, PRIORITY, Rule};
 use super::to_exit::ToExit;
 use super::{gate, sources};
 use crate::netlink;
@@ -42,7 +42,7 @@ impl Intent {
             rules.extend(sources::rules(&self.cover, config.table, !stand_ins.is_empty(), found));
         }
         rules.extend(bypass);
-        rules.extend(self.last(family, config, stand_ins, to_exit.as_ref()));
+        rules.extend(self.last(family, config, stand_ins, to_exit.as_ref(), found));
         if config.table == MAIN_TABLE && self.exit.routes().any(|it| of_family(&it)) {
             let all = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
             let unserved = without(&all.into(), &self.exit.routes().collect());
@@ -66,6 +66,7 @@ impl Intent {
         config: &Config,
         stand_ins: &BTreeSet<Option<IpNet>>,
         to_exit: Option<&ToExit>,
+        found: &[Found],
     ) -> Vec<Rule> {
         let specific = |table| Rule::specific(table, family);
         let from = |(name, table)| Rule { from_device: Some(name), ..Rule::lookup(table) };
@@ -74,7 +75,12 @@ impl Intent {
         rules.extend(self.to_routers.iter().cloned().map(from));
         rules.extend(self.fenced.get(&tables::DIVERSIONS).copied().map(Rule::lookup));
         let own_table = to_exit.filter(|_| config.table == MAIN_TABLE);
+        let has_guards = config.table == MAIN_TABLE && family == AddressFamily::Inet;
+        let is_needed = self.notes_refusals || own_table.is_some();
+        rules.extend((has_guards && is_needed).then(|| Rule::noting_refusals(MAIN_TABLE).local()));
         rules.extend(own_table.into_iter().flat_map(ToExit::to_sieves));
+        let (first_barriers, last_barriers) = self.barriers(family, config, found);
+        rules.extend(first_barriers);
         let backing = self.fenced.get(&tables::BACKING).copied().map(Rule::lookup);
         let is_for_all = own_table.is_some() || !stand_ins.is_empty() || backing.is_some();
         rules.extend(is_for_all.then(|| specific(MAIN_TABLE)));
@@ -92,8 +98,29 @@ impl Intent {
                 (_, None) => rules.push(Rule { to, ..specific(config.table) }),
             }
         }
+        rules.extend(last_barriers);
         rules.extend(own_table.into_iter().flat_map(ToExit::to_own_table));
         rules
+    }
+
+    /// The barriers that stand in for guards in the main table, and so come before its wider routes. Then the others, which
+    /// only keep packets from its default route.
+    fn barriers(&self, family: AddressFamily, config: &Config, found: &[Found]) -> (Vec<Rule>, Vec<Rule>) {
+        // A routed network may have its way in a table that the host tries after the main one.
+        let has_later_table = found.iter().any(|it| {
+            !it.ours
+                && it.priority > PRIORITY
+                && ![0, MAIN_TABLE, libc::RT_TABLE_DEFAULT.into()].contains(&it.rule.table)
+        });
+        let (mut first, mut last) = (Vec::new(), Vec::new());
+        for barrier in self.barriers.iter().filter(|it| netlink::family(it.to) == family) {
+            match barrier.lan {
+                Some(_) if config.table == MAIN_TABLE => first.extend(barrier.rules(&config.device)),
+                None if has_later_table => {}
+                _ => last.extend(barrier.rules(&config.device)),
+            }
+        }
+        (first, last)
     }
 }
 

@@ -75,8 +75,7 @@ impl ExitTraffic {
             );
             past.extend(self.exempted(version, routes, &inside).into_iter().map(Rule::accept));
         }
-        let has_realm = |it: Rule| it.bits(Field::Realms, 0xff << 16, u32::from(REALM) << 16);
-        past.extend(self.provable(Version::V4).map(has_realm).map(Rule::accept));
+        past.extend(self.provable(Version::V4).map(|it| it.in_realm(REALM).accept()));
         past.extend(self.answer.clone().map(Rule::accept));
         past.push(Rule::new().is(Field::FibDaddrType, LOCAL).accept());
         exemptions("exit_", ways, &mut past, &mut sets);

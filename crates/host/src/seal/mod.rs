@@ -4,6 +4,7 @@
 //! The guard routes say the same to the kernel's routing, and give senders an error. But a rule, a source address or a
 //! lost route can lead a packet past them, and nothing leads past the seal. Either one holds without the other.
 
+mod barriers;
 mod exit;
 mod host_routes;
 mod inbound;
@@ -35,6 +36,7 @@ use super::nftables::Table;
 use super::prefix::{outwards, without};
 use super::routes::{Routes, Standing};
 use crate::memory::{Memory, OwnWays, Way};
+use crate::rules::Barrier;
 use crate::screen::{self, Screen};
 
 /// The chains that count what the seal drops.
@@ -48,6 +50,9 @@ const BUSY_REST: (Span, u64) = (Span::millis(250), 50);
 pub struct Seal {
     host_routes: HostRoutes,
     pub ways: OwnWays,
+    pub barriers: Vec<Barrier>,
+    /// A new IPv4 LAN could lie inside a sealed prefix.
+    pub has_room_for_lans: bool,
     pub table: Table,
     exit: ExitTraffic,
     /// It needs more of the kernel than [`Self::table`], and so is written as a part of its own.
@@ -80,6 +85,7 @@ impl Overlay {
             is_in_main_table: config.table == MAIN_TABLE,
             via_default: config.announce_via_default.iter().copied().filter(is_network).collect(),
             attached: routes.attached().iter().copied().collect(),
+            peers: routes.endpoints().clone(),
             tunnels: config.peers.iter().filter_map(|peer| Some(peer.interface()?.to_owned())).collect(),
             ..Self::default()
         };
@@ -185,6 +191,9 @@ impl Seal {
             }
         }
         self.ways.extend(expected);
+        let routed = self.ways.routes.iter().filter(|it| it.gateway.is_some());
+        self.barriers = overlay.barriers(routed.map(|it| it.network));
+        self.has_room_for_lans = overlay.sealed.iter().any(|it| it.addr().is_ipv4() && it.prefix_len() < 32);
         let has_ipsec = std::path::Path::new("/proc/sys/net/ipv4/xfrm4_gc_thresh").exists();
         self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec);
         let has_all_routes = self.host_routes.has_all();

@@ -24,6 +24,10 @@ pub struct Overlay {
     pub via_default: BTreeSet<IpNet>,
     /// The networks on the host's interfaces.
     pub attached: BTreeSet<IpNet>,
+    /// The LANs in which no guard route holds, should the host lack them.
+    pub unguarded_lans: BTreeSet<IpNet>,
+    /// The addresses of encrypted peers.
+    pub peers: BTreeSet<IpAddr>,
     /// The announced networks that are in `announce_table`, or that the host has had another way to than by its default gateway.
     pub direct: BTreeSet<IpNet>,
     /// The daemon's routes are in the main table, where they hide the host's wider ones.

@@ -17,7 +17,10 @@
 //!     rt ipsec exists ip daddr @own4 accept
 //!     fib daddr type local rt ip nexthop . oifname != @gateways4 accept
 //!     ... loopback, the device's group, @exempt, neighbour discovery, and frames that are only bridged
+//!     ip saddr != @around_lans4 fib saddr . oif type local goto stop
+//!     meta rtclassid & 0xff0000 == 0x4f0000 goto stop
 //!     oifname @ports ip saddr @sources4 ip daddr . oifname != @lans4 goto stop
+//!     ip saddr . oifname @lans4 fib saddr type local ip daddr . oifname != @lans4 goto stop
 //!     meta oiftype ether oifname != @direct_uplinks update @neighbours4 { rt ip nexthop . oifname }
 //!         ip daddr . oifname @neighbours4 accept
 //!     goto stop
@@ -37,6 +40,7 @@ use crate::memory::OwnWays;
 use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
 use crate::prefix::without;
 use crate::remotes::Wrapping;
+use crate::rules::REFUSED_REALM;
 
 /// Only the confirmation of tracked connections comes later.
 const PRIORITY: i32 = i32::MAX - 1;
@@ -90,6 +94,12 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool) -
         .into_iter()
         .for_each(|version| known_ways("", ways, version, has_ipsec, &mut rules, &mut sets));
     exemptions("", ways, &mut rules, &mut sets);
+    // Only a LAN inside a prefix wins over that one's guard. The host's address there is then inside it too, unless a known
+    // LAN has moved to another interface.
+    let networks = overlay.prefixes().chain(ways.routes.iter().map(|it| it.network));
+    sets.push(Set::prefixes("around_lans4", Version::V4, networks.filter(|it| it.prefix_len() < 32)));
+    let is_apart = Rule::new().version(Version::V4).outside(&[Field::Saddr(Version::V4)], "around_lans4");
+    rules.push(is_apart.is(Field::FibSaddrTypeOnOif, LOCAL).goto(STOP));
     new_lans(("", STOP), ways, &mut rules, &mut sets);
     rules.push(Rule::new().goto(STOP));
     Table {
@@ -217,10 +227,14 @@ pub fn new_lans((scope, stop): (&str, &str), ways: &OwnWays, rules: &mut Vec<Rul
         Set::networks(&lans, v4, ways.lans.iter().map(|it| (it.0, &*it.1))),
     ]);
     // An IPv4 socket that is bound to an interface takes a refused address to be on that link, and some routers answer for
-    // any address. A new LAN comes with a new source or a new interface.
+    // any address. Where no rule has noted that, a new LAN is known by a source in a new network or by a new interface.
+    rules.push(Rule::new().version(v4).in_realm(REFUSED_REALM).goto(stop));
+    let is_in_known_lan = Rule::new().version(v4).within(&[Field::Saddr(v4), Field::OifName], &lans);
     let is_known =
         Rule::new().within(&[Field::OifName], &ports).version(v4).within(&[Field::Saddr(v4)], &addresses);
-    rules.push(is_known.outside(&[Field::Daddr(v4), Field::OifName], &lans).goto(stop));
+    for source in [is_known, is_in_known_lan.is(Field::FibSaddrType, LOCAL)] {
+        rules.push(source.outside(&[Field::Daddr(v4), Field::OifName], &lans).goto(stop));
+    }
     for version in Version::BOTH {
         let name = name(&neighbours, version);
         sets.push(Set::recent(&name, version, NEIGHBOURS.0, NEIGHBOURS.1));

@@ -1,0 +1,145 @@
+//! Addresses and gateways that come while no daemon can see them.
+
+use std::net::UdpSocket;
+
+use crate::exit_seal::client;
+use crate::leaks::gateways;
+use crate::seal::{Wire, guest, send_from, sh};
+use crate::{World, together};
+
+const NETWORKS: &str = "announce_via_default = ['10.70.0.0/16', 'fd70::/16']";
+const ROUTED: [&str; 2] = ["10.70.1.9", "fd70:1::9"];
+
+/// Whether a network's packets take a new default gateway beside its lost router, for the host and for its guest.
+fn takes_a_new_gateway(flush: &str) -> bool {
+    let _together = together();
+    let world = gateways(2, NETWORKS);
+    let (wire, guest) = (Wire::tap(&world, 1), guest(&world, 1));
+    sh(&wire.far_end, "ip address add 2001:db8::7/64 dev world nodad");
+    world.until("it is routed", || ROUTED.map(|it| world.way(1, it)) == ["overlay"; 2]);
+    world.run(1, "ip route add 10.70.1.0/24 via 192.0.2.8 && ip route add fd70:1::/64 via 2001:db8::8");
+    world.neap(1, "reload");
+    world.pause(1);
+    world.run(1, &format!("for v in -4 -6; do {flush}; done; ping -c1 -w9 2001:db8::7"));
+    world.run(
+        1,
+        "ip route replace 10.70.1.0/24 via 192.0.2.7 && ip route replace fd70:1::/64 via 2001:db8::7",
+    );
+    assert_eq!(wire.carries(&world, 1, &ROUTED), [true; 2], "a new router is refused");
+    world.run(
+        1,
+        "set -e; ip route delete 10.70.1.0/24; ip route delete fd70:1::/64
+        ip route replace default via 192.0.2.7; ip route replace default via 2001:db8::7",
+    );
+    assert_eq!(wire.carries(&world, 1, &["20.0.0.1", "2a00::1"]), [true; 2]);
+    let forwarded = wire.carries_from(&world, &ROUTED, |to| send_from(&guest, to));
+    [wire.carries(&world, 1, &ROUTED), forwarded].concat().contains(&true)
+}
+
+#[test]
+fn a_lost_network_takes_no_new_default_gateway_when_the_routes_are_flushed() {
+    assert!(!takes_a_new_gateway("ip $v route flush proto 78 table all"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new default gateway looks like a new router")]
+fn nor_when_the_rules_are_flushed_too() {
+    assert!(
+        !takes_a_new_gateway("ip $v route flush proto 78 table all; ip $v rule flush protocol 78"),
+        "known issue: a new default gateway looks like a new router"
+    );
+}
+
+fn bound_to(world: &World, interface: &str) -> UdpSocket {
+    let socket = world.within(1, || UdpSocket::bind("0.0.0.0:0").unwrap());
+    socket2::SockRef::from(&socket).bind_device(Some(interface.as_bytes())).unwrap();
+    socket
+}
+
+/// Whether a socket on the uplink reaches a router that answers for node 2, from each of these new addresses in turn.
+fn reaches_proxy_arp(table: &str, theirs: &str, addresses: &[&str]) -> bool {
+    let _together = together();
+    let mut world = gateways(2, theirs);
+    let wire = Wire::tap(&world, 1);
+    world.run(1, "ip rule add priority 100 lookup 78");
+    std::fs::write(world.path(1, "toml"), format!("{table}\n{}", world.read(1, "toml"))).unwrap();
+    world.crash_and_start(1);
+    sh(&wire.far_end, "ip address add 10.9.0.2 dev world; ip route add default dev world");
+    world.neap(1, "reload");
+    world.crash(1);
+    addresses.iter().any(|address| {
+        world.run(1, &format!("ip -4 address flush dev uplink && ip address add {address} dev uplink"));
+        world.run(1, "ip route replace 192.0.2.0/24 dev uplink");
+        let socket = bound_to(&world, "uplink");
+        let carried = wire
+            .carries_from(&world, &["10.9.0.2", "192.0.2.2"], |to| _ = socket.send_to(b"secret", (to, 9)));
+        assert!(carried[1], "the LAN is refused");
+        carried[0]
+    })
+}
+
+#[test]
+fn a_bound_socket_reaches_no_router_with_proxy_arp_from_a_new_address() {
+    let addresses = ["192.0.2.11/24", "198.51.100.1/24", "10.70.1.1/24"];
+    assert!(!reaches_proxy_arp("", "", &addresses));
+    assert!(!reaches_proxy_arp("", NETWORKS, &addresses));
+    assert!(!reaches_proxy_arp("table = 78", NETWORKS, &addresses[..2]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the operator's rule leaves no trace of a refusal")]
+fn nor_from_one_inside_a_prefix_with_a_table_of_the_operators() {
+    assert!(
+        !reaches_proxy_arp("table = 78", NETWORKS, &["10.70.1.1/24"]),
+        "known issue: the operator's rule leaves no trace of a refusal"
+    );
+}
+
+#[test]
+fn nor_by_a_new_port_of_an_exits_client() {
+    let _together = together();
+    let mut world = client("");
+    world.neap(1, "reload");
+    world.crash(1);
+    let router = guest(&world, 1);
+    sh(&router, "ip address add 10.9.0.3 dev eth0; ip address add 20.0.0.1 dev eth0");
+    let server = router.within(|| Ok(UdpSocket::bind("0.0.0.0:9")?)).unwrap();
+    server.set_nonblocking(true).unwrap();
+    let socket = bound_to(&world, "inner");
+    let arrives = |to| {
+        let _ = socket.send_to(b"secret", (to, 9));
+        world.run(1, "ping -c1 -w9 10.61.0.9");
+        server.recv(&mut [0; 9]).is_ok()
+    };
+    assert_eq!(["10.9.0.3", "20.0.0.1", "10.61.0.9"].map(arrives), [false, false, true]);
+}
+
+#[test]
+fn a_lan_inside_a_prefix_in_the_operators_table_is_reached_and_leaks_nothing_once_it_is_lost() {
+    let _together = together();
+    for announce in ["", "announce = ['10.61.0.0/24', 'fd61::/64']"] {
+        let mut world = gateways(2, "announce_via_default = ['10.61.0.0/16', 'fd61::/16']");
+        let (wire, _guest) = (Wire::tap(&world, 1), guest(&world, 1));
+        let config = format!("table = 78\n{announce}\n{}", world.read(1, "toml"));
+        std::fs::write(world.path(1, "toml"), config).unwrap();
+        world.run(1, "for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
+        world.crash_and_start(1);
+        world.until("it is routed", || {
+            ["10.61.7.7", "fd61:7::7"].map(|it| world.way(1, it)) == ["overlay"; 2]
+        });
+        world.neap(1, "reload");
+        let pings = "ping -c1 -w9 10.61.0.9 && ping -c1 -w9 fd61::9";
+        world.run(1, pings);
+        world.stop(1);
+        world.forget_as_at_a_boot(1);
+        world.run(1, "ip address flush dev inner scope global");
+        world.guard(1);
+        world.run(1, "ip address add 10.61.0.1/24 dev inner; ip address add fd61::1/64 dev inner nodad");
+        world.run(1, pings);
+        for loss in ["ip link set inner down", "nft flush ruleset; tc qdisc delete dev uplink clsact"] {
+            world.run(1, loss);
+            let carried = wire.carries(&world, 1, &["10.61.0.9", "fd61::9", "20.0.0.1"]);
+            assert_eq!(carried, [false, false, true], "{loss}");
+        }
+    }
+}
