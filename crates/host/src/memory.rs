@@ -6,8 +6,6 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
-use crate::rules::Barrier;
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Memory {
@@ -19,9 +17,10 @@ pub struct Memory {
     pub covered: BTreeMap<IpNet, u8>,
     /// The host's LANs, which the guards of a boot must not hide.
     pub lans: BTreeSet<IpNet>,
-    /// A restart keeps the rules for these two until it has worked them out again.
-    pub barriers: Vec<Barrier>,
-    pub notes_refusals: bool,
+    /// The networks that the host has had a route to while it translated addresses.
+    pub once_routed: Vec<IpNet>,
+    /// The marks with which an exit's clients have had a way out, each with whether that was for IPv4.
+    pub served_marks: BTreeSet<(u32, bool)>,
     /// The destinations for which the host's rules have looked in a `table` of the operator's.
     pub in_use: BTreeSet<IpNet>,
     /// The priority of the first such rule, for IPv4 and for IPv6.

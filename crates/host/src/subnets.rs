@@ -150,6 +150,7 @@ impl Subnets {
             ways: Ways::recall(memory),
             listing: Listing::recall(now, memory),
             withdrawals: Withdrawals::recall(memory),
+            client_marks: ClientMarks::recall(memory),
             token,
             run_token: getrandom::u64().ok(),
             ..Self::default()
@@ -159,6 +160,7 @@ impl Subnets {
     pub fn remember(&self, memory: &mut Memory) {
         self.ways.remember(memory);
         memory.machine = self.machine;
+        memory.served_marks.clone_from(&self.client_marks.served);
         self.listing.remember(memory);
         self.withdrawals.remember(memory);
     }
@@ -275,7 +277,9 @@ impl Subnets {
             Asker { netlink, device: (device, &config.device), lookups: &lookups, routes: overlay };
         let mut taken = [None, None];
         for &exit in &self.scope.exits {
-            if let Some(tables) = asker.tables(exit, &self.client_marks.of(Version::of(exit.addr()))) {
+            if let Some(tables) =
+                self.client_marks.tables(now, Version::of(exit.addr()), |mark| asker.tables(exit, mark))
+            {
                 taken[usize::from(exit.addr().is_ipv6())].get_or_insert_with(BTreeSet::new).extend(tables);
             }
         }

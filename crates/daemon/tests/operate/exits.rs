@@ -274,3 +274,48 @@ fn an_exit_is_announced_only_while_its_clients_packets_have_a_way_out() {
     both("$ip route delete default; $ip route replace default via $gw table 101");
     world.browses_by_the_exit();
 }
+
+#[test]
+fn packets_that_an_exit_refuses_by_their_mark_do_not_withdraw_it() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    world.run(3, "ip route add default via 30.0.3.2 table 101; ip rule add priority 9 fwmark 2 lookup 101");
+    world.run(3, "for it in 1 2; do ip rule add priority 10 fwmark $it prohibit; done");
+    world.firewall(3, "prerouting", "udp dport 25 meta mark set 1; udp dport 26 meta mark set 2");
+    world.neap(3, "reload");
+    (0..3).for_each(|_| world.browses_by_the_exit());
+    world.run(3, "ip route flush table 101");
+    let socket = world.within(1, || std::net::UdpSocket::bind("0.0.0.0:0").unwrap());
+    // The first mark has lost its way, and the second has never had one.
+    for (port, packets) in [(26, 1), (25, 200)] {
+        world.neap(3, "reload");
+        let before = world.counters(3).delivered;
+        (0..packets).for_each(|_| _ = socket.send_to(b"mail", (SERVERS[0], port)).unwrap());
+        world.until("they have come to the exit", || world.counters(3).delivered >= before + packets);
+        // This has the exit look at its ways again.
+        world.run(
+            3,
+            "ip route add default via 30.0.3.2 metric 9; sleep 1; ip route delete default metric 9; sleep 1",
+        );
+        world.run(1, "ping -c1 -w5 20.0.0.1");
+    }
+}
+
+#[test]
+fn an_exit_that_has_withdrawn_returns_when_a_map_gives_its_clients_another_mark() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    world.run(
+        3,
+        "set -e; sysctl -qw net.ipv4.conf.all.rp_filter=0; ip route add default via 30.0.3.2 table 101
+        ip rule add priority 9 fwmark 2 lookup 101; ip rule add priority 10 fwmark 2 prohibit
+        nft 'table ip m { map by { type ipv4_addr : mark; elements = { 10.9.0.1 : 2 }; }
+            chain c { type filter hook prerouting priority 0; meta mark set ip saddr map @by; }; }'",
+    );
+    world.neap(3, "reload");
+    world.browses_by_the_exit();
+    world.run(3, "ip route flush table 101");
+    world.until_refused(1, &SERVERS[..1]);
+    world.run(3, "nft 'delete element ip m by { 10.9.0.1 }; add element ip m by { 10.9.0.1 : 0 }'");
+    world.browses_by_the_exit();
+}

@@ -3,12 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
+use neap_core::{Span, Time};
 
 use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
 use crate::rules::Marks;
 
 /// Each takes a chain that counts its packets. With more, nothing is learned.
 const MAX_MARKS: usize = 16;
+/// So many packets with one mark show that the firewall now gives it to the clients.
+const ENOUGH: u64 = 20;
+/// Fewer decide only for this long after their mark has lost its way.
+const FEW_DECIDE_FOR: Span = Span::secs(30);
 
 #[derive(Default)]
 pub struct ClientMarks {
@@ -17,6 +22,10 @@ pub struct ClientMarks {
     marks: Vec<Marks>,
     /// For each chain, its last count and by how much that has grown.
     counts: BTreeMap<String, (u64, u64)>,
+    /// See [`crate::Memory::served_marks`].
+    pub served: BTreeSet<(u32, bool)>,
+    /// The marks that have had a way in this run, each with the time since when it has none.
+    lost: BTreeMap<(u32, bool), Option<Time>>,
 }
 
 fn chain(version: Version, marks: Marks) -> String {
@@ -24,6 +33,10 @@ fn chain(version: Version, marks: Marks) -> String {
 }
 
 impl ClientMarks {
+    pub fn recall(memory: &crate::Memory) -> Self {
+        Self { served: memory.served_marks.clone(), ..Self::default() }
+    }
+
     /// Packets for the node's own `networks` are not the exit's.
     pub fn follow(&mut self, device: &str, marks: &BTreeSet<Marks>, networks: &[IpNet]) {
         let marks = Vec::from_iter(marks.iter().copied().chain([Marks::default()]));
@@ -57,6 +70,7 @@ impl ClientMarks {
 
     pub fn forget(&mut self) {
         self.counts.values_mut().for_each(|it| it.1 = 0);
+        self.lost.retain(|_, since| since.is_none());
     }
 
     /// `packets` gives what a chain has counted.
@@ -69,10 +83,52 @@ impl ClientMarks {
         }
     }
 
-    /// The mark that most of the clients' packets have had, or before the first packet all that they may have.
-    pub fn of(&self, version: Version) -> Vec<u32> {
-        let packets = |it: &&Marks| self.counts.get(&chain(version, **it)).map_or(0, |it| it.1);
-        let most = self.marks.iter().map(|it| packets(&it)).max();
-        self.marks.iter().filter(|it| Some(packets(it)) == most).map(|it| it.value).collect()
+    /// The tables by which most of the clients' packets leave, or before the first packet all by which they may.
+    /// `ask` gives those for one mark.
+    ///
+    /// An exit that has withdrawn gets no packets that could correct it, so a few refused ones must not decide for good.
+    pub fn tables(
+        &mut self,
+        now: Time,
+        version: Version,
+        mut ask: impl FnMut(u32) -> Option<BTreeSet<u32>>,
+    ) -> Option<BTreeSet<u32>> {
+        let mut all = Vec::new();
+        for &marks in &self.marks {
+            let (tables, key) = (ask(marks.value)?, (marks.value, version == Version::V4));
+            if !tables.is_empty() {
+                self.served.insert(key);
+                self.lost.insert(key, None);
+            }
+            let lost = self.lost.get_mut(&key).filter(|_| tables.is_empty());
+            let is_just_lost = lost.is_some_and(|it| now - *it.get_or_insert(now) < FEW_DECIDE_FOR);
+            let (ever, lately) = self.counts.get(&chain(version, marks)).copied().unwrap_or_default();
+            all.push(Share {
+                tables,
+                ever,
+                lately,
+                is_just_lost,
+                is_served: marks.mask == 0 || self.served.contains(&key),
+            });
+        }
+        // A mark that has never had a way is refused on purpose, unless the clients get no other.
+        if all.iter().any(|it| it.is_served && it.ever > 0) || all.iter().all(|it| it.lately < ENOUGH) {
+            all.retain(|it| it.is_served);
+        }
+        let most_ever = all.iter().map(|it| it.ever).max()?;
+        let most_lately = all.iter().map(|it| it.lately).max()?;
+        let is_clear =
+            most_lately >= ENOUGH || all.iter().any(|it| it.lately == most_lately && it.is_just_lost);
+        all.retain(|it| it.lately == most_lately || !is_clear && it.ever == most_ever);
+        Some(all.into_iter().flat_map(|it| it.tables).collect())
     }
+}
+
+/// The clients' packets that have one mark.
+struct Share {
+    tables: BTreeSet<u32>,
+    ever: u64,
+    lately: u64,
+    is_just_lost: bool,
+    is_served: bool,
 }

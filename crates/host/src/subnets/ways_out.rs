@@ -31,21 +31,19 @@ pub struct Asker<'a> {
 
 impl Asker<'_> {
     /// `None` if the kernel cannot say, as there is no client yet or the host forwards nothing.
-    /// `marks` are those that the firewall may give the packets.
-    pub fn tables(&mut self, exit: IpNet, marks: &[u32]) -> Option<BTreeSet<u32>> {
+    /// `mark` is one that the firewall may give the packets.
+    pub fn tables(&mut self, exit: IpNet, mark: u32) -> Option<BTreeSet<u32>> {
         let clients = self.clients(exit);
         if clients.is_empty() || !settings::forwards(self.device.1, exit.addr().is_ipv4()) {
             return None;
         }
         let mut tables = BTreeSet::new();
-        for &mark in marks {
-            let destinations =
-                full_table::sample(exit.addr().is_ipv4()).into_iter().filter(|it| exit.contains(it));
-            let mut destinations = destinations.take(DESTINATIONS).peekable();
-            destinations.peek()?;
-            for (to, &from) in destinations.flat_map(|to| clients.iter().map(move |from| (to, from))) {
-                tables.extend(self.table(Some(from), to, mark)?);
-            }
+        let destinations =
+            full_table::sample(exit.addr().is_ipv4()).into_iter().filter(|it| exit.contains(it));
+        let mut destinations = destinations.take(DESTINATIONS).peekable();
+        destinations.peek()?;
+        for (to, &from) in destinations.flat_map(|to| clients.iter().map(move |from| (to, from))) {
+            tables.extend(self.table(Some(from), to, mark)?);
         }
         Some(tables)
     }
