@@ -8,7 +8,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 use crate::exit_seal::client;
 use crate::exit_table::{ANY, OUTSIDE};
 use crate::exits::SERVERS;
-use crate::naming::name_uplink;
+use crate::naming::{FLAP, name_uplink};
 use crate::{World, together};
 
 /// The provider has the Internet's addresses itself, and otherwise uses them in ARP on every link.
@@ -180,51 +180,67 @@ fn a_caller_that_turns_to_another_address_is_answered_from_that() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: such an answer looks like a call")]
-fn an_ipv6_server_that_names_the_uplink_answers_on_a_port_that_the_kernel_might_choose() {
+fn they_answer_on_a_port_that_the_kernel_might_choose() {
     let _together = together();
-    let world = client("");
-    let _tcp = world.serve(1, 50051, "exec socat TCP6-LISTEN:50051,if=to2,fork SYSTEM:'echo welcome'");
-    assert_eq!(
-        world.run(2, "socat -u TCP:[2b00:1::9]:50051,bind=[2a00::1],connect-timeout=9 -"),
-        "welcome\n"
-    );
-    let (server, caller) = (bind(&world, 1, OUTSIDE[1], 50051), bind(&world, 2, SERVERS[1], 0));
-    name_uplink(&SockRef::from(&server));
-    assert!(
-        (0..3).any(|_| is_answered(&caller, (OUTSIDE[1], 50051), &server)),
-        "known issue: such an answer looks like a call"
-    );
+    let mut world = client("");
+    check_servers(&world, OUTSIDE, 50051);
+    world.crash(1);
+    world.way_once_dead(1, "fd00:9::3");
+    check_servers(&world, OUTSIDE, 50061);
 }
 
 #[test]
-#[should_panic(expected = "known issue: the flow passes for the exit's")]
+#[should_panic(expected = "known issue: a decoy goes with its interface")]
+fn an_ipv6_server_on_such_a_port_answers_by_an_uplink_that_has_been_down() {
+    let _together = together();
+    let world = client("");
+    world.pause(1);
+    world.run(1, FLAP);
+    let answers = [53, 50051].map(|port| {
+        let (server, caller) = (bind(&world, 1, OUTSIDE[1], port), bind(&world, 2, SERVERS[1], 0));
+        name_uplink(&SockRef::from(&server));
+        (0..9).any(|_| is_answered(&caller, (OUTSIDE[1], port), &server))
+    });
+    assert!(answers[0]);
+    assert!(answers[1], "known issue: a decoy goes with its interface");
+}
+
+#[test]
 fn a_wildcard_server_that_sends_first_after_a_flush_goes_on_answering_its_caller() {
     let _together = together();
     let world = client("");
-    let (server, caller) = (bind(&world, 1, ANY[0], 123), bind(&world, 2, SERVERS[0], 123));
-    world.until("it answers", || !can_rewrite(&world) || is_answered(&caller, (OUTSIDE[0], 123), &server));
-    world.run(1, "nft flush ruleset");
-    world.neap(1, "reload");
-    server.send_to(b"more", (SERVERS[0], 123)).unwrap();
-    assert!(
-        (0..5).any(|_| is_answered(&caller, (OUTSIDE[0], 123), &server)),
-        "known issue: the flow passes for the exit's"
-    );
+    for (version, port) in [(0, 123), (1, 124)].into_iter().filter(|_| can_rewrite(&world)) {
+        let (server, caller) = (bind(&world, 1, ANY[version], port), bind(&world, 2, SERVERS[version], port));
+        let answers = || is_answered(&caller, (OUTSIDE[version], port), &server);
+        world.until("it answers", answers);
+        world.run(1, "nft flush ruleset");
+        world.neap(1, "reload");
+        server.send_to(b"more", (SERVERS[version], port)).unwrap();
+        assert!((0..5).any(|_| answers()));
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: an untracked answer looks like a call")]
-fn an_untracked_server_that_names_the_uplink_answers() {
+fn an_untracked_server_that_names_the_uplink_answers_and_calls_nobody() {
     let _together = together();
-    let world = client("");
-    let (server, caller) = (bind(&world, 1, OUTSIDE[0], 53), bind(&world, 2, SERVERS[0], 0));
-    name_uplink(&SockRef::from(&server));
-    world.until("it answers", || is_answered(&caller, (OUTSIDE[0], 53), &server));
-    world.run(
-        1,
-        "nft 'table inet r { chain c { type filter hook output priority raw; udp sport 53 notrack; }; }'",
-    );
-    let sent = server.send_to(b"answer", caller.local_addr().unwrap());
-    assert!(sent.is_ok(), "known issue: an untracked answer looks like a call");
+    for requests in ["accept", "udp dport { 53-56, 50053-50056 } notrack"] {
+        let world = client("");
+        world.run(2, NO_PROXY_ARP);
+        world.run(
+            1,
+            &format!(
+                "nft 'table inet r {{ chain in {{ type filter hook prerouting priority raw; {requests}; }}
+                chain out {{ type filter hook output priority raw; udp sport {{ 53-56, 50053-50056 }} notrack; }}; }}'"
+            ),
+        );
+        let kinds = [(0, OUTSIDE[0]), (1, OUTSIDE[1]), (0, ANY[0]), (1, ANY[1])];
+        for ((version, address), port) in [53, 50053].into_iter().flat_map(|it| kinds.into_iter().zip(it..)) {
+            let (server, caller) = (bind(&world, 1, address, port), bind(&world, 2, SERVERS[version], 0));
+            name_uplink(&SockRef::from(&server));
+            server.send_to(b"secret", caller.local_addr().unwrap()).unwrap_err();
+            let what = format!("{address} answers on port {port}");
+            world.until(&what, || is_answered(&caller, (OUTSIDE[version], port), &server));
+            server.send_to(b"secret", (SERVERS[version], 9)).unwrap_err();
+        }
+    }
 }

@@ -12,6 +12,11 @@ use crate::{World, together};
 const NO_TRACKING: &str =
     "nft 'table inet r { chain c { type filter hook output priority raw; notrack; }; }'";
 
+/// Takes the uplink down, and brings it back with its IPv6 address and routes.
+pub const FLAP: &str = "set -e; ip link set to2 down; ip link set to2 up
+    for it in 2b00:1::9/64 fe80::9/64; do ip address add $it dev to2 nodad; done
+    for it in main 9; do ip route add default via 2b00:1::2 table $it; done; ping -c1 -w9 2b00:1::2";
+
 pub fn name_uplink(socket: &Socket) {
     socket.bind_device(Some(b"to2")).unwrap();
 }
@@ -27,19 +32,22 @@ fn way(world: &World, kind: Type, port: Option<u16>, to: (&str, u16)) -> &'stati
     })
 }
 
-/// Calls the Internet in each way that names the uplink `but` one, and gives the number of packets that have come in the clear.
-fn leaks(world: &World, ports: &[&str], but: &str) -> u64 {
+/// Calls the Internet in each way that names the uplink, and gives the number of packets that have come in the clear.
+fn leaks(world: &World, ports: &[&str]) -> u64 {
     let index: u32 = world.run(1, "ip -o link show to2 | cut -d: -f1").trim().parse().unwrap();
     let mut script = String::new();
     for (server, any, option) in [("20.0.0.1", "0.0.0.0", "0:50"), ("[2a00::1]", "[::]", "41:76")] {
         let binds = ports.iter().map(|port| format!(",reuseaddr,bind={any}:{port}")).chain([String::new()]);
         for bind in binds {
             let unicast_if = format!("setsockopt-listen={option}:x{index:08x}");
-            for (kind, name) in
-                [("TCP", "if=to2"), ("UDP", "if=to2"), ("UDP-SENDTO", "if=to2"), ("UDP", &unicast_if)]
-            {
-                let call = format!("echo secret | timeout 1 socat -u - {kind}:{server}:9{bind},{name} &\n");
-                script.extend(Some(call).filter(|it| !it.contains(but)));
+            for (kind, name) in [
+                ("TCP", "if=to2"),
+                ("UDP", "if=to2"),
+                ("UDP-SENDTO", "if=to2"),
+                ("UDP", &unicast_if),
+                ("UDP-SENDTO", &unicast_if),
+            ] {
+                script += &format!("echo secret | timeout 1 socat -u - {kind}:{server}:9{bind},{name} &\n");
             }
         }
         script += &format!("ping -c1 -W0.3 -I to2 {} &\n", server.trim_matches(['[', ']']));
@@ -56,17 +64,16 @@ fn leaks(world: &World, ports: &[&str], but: &str) -> u64 {
 #[test]
 fn naming_the_uplink_leads_no_call_past_the_exit() {
     let _together = together();
-    // The last test of this file is for the call that is left out here.
-    for (rules, but) in [("true", "none"), (NO_TRACKING, "none"), (SOURCE_RULES, "[::]:5000,setsockopt")] {
+    for rules in ["true", NO_TRACKING, SOURCE_RULES] {
         let mut world = client("");
         world.run(1, rules);
         world.neap(1, "reload");
-        assert_eq!(leaks(&world, &["0", "5000"], but), 0, "{rules}");
+        assert_eq!(leaks(&world, &["0", "5000"]), 0, "{rules}");
         world.crash(1);
         world.way_once_dead(1, "fd00:9::3");
-        assert_eq!(leaks(&world, &["0", "5000"], but), 0, "with no daemon: {rules}");
+        assert_eq!(leaks(&world, &["0", "5000"]), 0, "with no daemon: {rules}");
         world.run(1, "nft flush ruleset");
-        assert_eq!(leaks(&world, &["0"], but), 0, "without nftables: {rules}");
+        assert_eq!(leaks(&world, &["0"]), 0, "without nftables: {rules}");
     }
 }
 
@@ -99,13 +106,15 @@ fn a_socket_that_names_the_uplink_passes_for_each_listed_reason() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: routing again forgets IPV6_UNICAST_IF")]
-fn an_ipv6_call_from_a_servers_port_that_only_prefers_the_uplink_meets_no_rule_for_a_source() {
+#[should_panic(expected = "known issue: a decoy goes with its interface")]
+fn an_ipv6_call_that_prefers_an_uplink_which_has_been_down_meets_no_rule_for_a_source() {
     let _together = together();
     let world = client("");
     world.run(1, SOURCE_RULES);
     world.neap(1, "reload");
-    assert_eq!(leaks(&world, &["5000"], "if=to2"), 0, "known issue: routing again forgets IPV6_UNICAST_IF");
+    world.pause(1);
+    world.run(1, FLAP);
+    assert_eq!(leaks(&world, &["5000"]), 0, "known issue: a decoy goes with its interface");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What comes out of the overlay and is translated by a gateway (2), judged at the far end of its uplink.
 
-use std::net::UdpSocket;
+use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use neap_sandbox::Namespace;
@@ -162,4 +162,98 @@ fn what_an_exits_client_translates_to_a_lost_network_does_not_take_the_exit() {
         assert!(!seen.iter().any(|it| GUEST.contains(&&**it)), "{seen:?}");
     }
     GATEWAY.iter().for_each(|_| world.until("another node is reached", || server.recv(&mut [0; 9]).is_ok()));
+}
+
+const NODE_1: [&str; 2] = ["10.9.0.1", "fd00:9::1"];
+
+fn from_abroad(wire: &Wire) -> [UdpSocket; 2] {
+    sh(&wire.far_end, "ip address add 20.0.0.1 dev world; ip address add 2a00::1 dev world nodad");
+    ABROAD.map(|from| wire.far_end.within(|| Ok(UdpSocket::bind((from, 9))?)).unwrap())
+}
+
+/// Gives the address that the server sees the call come from.
+fn call(world: &World, client: &UdpSocket, to: &str, server: &UdpSocket) -> SocketAddr {
+    client.send_to(b"call", (to, 9)).unwrap();
+    world.until("the call arrives", || server.peek_from(&mut [0; 9]).is_ok());
+    server.recv_from(&mut [0; 9]).unwrap().1
+}
+
+#[test]
+fn a_caller_from_the_internet_is_answered_again_after_the_default_route_has_been_away() {
+    let _together = together();
+    let world = gateways(2, "");
+    let wire = Wire::tap(&world, 2);
+    translate(&world, NODE_1);
+    let (clients, server) = (from_abroad(&wire), world.within(1, discard_port));
+    world.run(2, "ip route delete default && ip -6 route delete default");
+    world.run(2, "sysctl -qw net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.uplink.rp_filter=0");
+    world.neap(2, "reload");
+    let callers =
+        [(0, "192.0.2.1"), (1, "2001:db8::1")].map(|it| call(&world, &clients[it.0], it.1, &server));
+    world.run(2, "ip route add default via 192.0.2.2 && ip route add default via 2001:db8::2");
+    world.neap(2, "reload");
+    let answer = || callers.iter().for_each(|to| _ = server.send_to(b"answer", to).unwrap());
+    assert_eq!(carried(&world, &wire, 2, answer), ABROAD);
+}
+
+#[test]
+fn connections_from_before_the_seal_go_on_unless_their_network_is_lost() {
+    let _together = together();
+    let mut world = gateways(2, "");
+    let (wire, guest) = (Wire::tap(&world, 2), guest(&world, 2));
+    let (abroad, near, server) = (from_abroad(&wire), on(&guest), world.within(1, discard_port));
+    sh(&wire.far_end, "ip route add default via 192.0.2.1; ip route add default via 2001:db8::1");
+    // While another program owns the table, the daemon forwards and labels nothing.
+    world.crash(2);
+    let owner = world.spawn(
+        2,
+        "nft flush ruleset; exec bash -c \"exec nft -i < <(echo 'add table inet neap_daemon { flags owner; }'; sleep 120)\"",
+    );
+    world.until("the table is taken", || world.run(2, "nft list ruleset").contains("flags owner"));
+    world.run(2, "nft 'table inet n { chain c { type nat hook postrouting priority 100; oifname neap0 masquerade; }; }'");
+    world.run(2, "sysctl -qw net.netfilter.nf_conntrack_udp_timeout=300");
+    world.start(2);
+    let until_reached = |world: &World| {
+        world.until("the nodes reach each other", || {
+            NODE_1.iter().all(|it| world.attempt(2, &format!("ping -c1 -W1 {it}")).is_ok())
+        })
+    };
+    until_reached(&world);
+    let callers = [(&abroad[0], 0), (&abroad[1], 1), (&near, 0), (&near, 1)]
+        .map(|(client, version)| call(&world, client, NODE_1[version], &server));
+    drop(owner);
+    world.until("the table is free", || !world.run(2, "nft list ruleset").contains("flags owner"));
+    for change in ["true", "ip link delete inner"] {
+        world.run(2, change);
+        world.crash_and_start(2);
+        until_reached(&world);
+        world.neap(2, "reload");
+        let answer = || callers.iter().for_each(|to| _ = server.send_to(b"answer", to).unwrap());
+        assert_eq!(carried(&world, &wire, 4, answer), ABROAD, "{change}");
+    }
+}
+
+#[test]
+fn a_published_server_reaches_its_caller_by_a_connection_that_a_helper_expects() {
+    let _together = together();
+    let world = gateways(2, "");
+    let (wire, guest) = (Wire::tap(&world, 2), guest(&world, 2));
+    world.run(
+        2,
+        "nft 'table ip n { ct helper t { type \"tftp\" protocol udp; }
+        chain help { type filter hook prerouting priority 0; udp dport 69 ct helper set \"t\"; }
+        chain in { type nat hook prerouting priority -100; udp dport 69 dnat to 10.9.0.1; }
+        chain out { type nat hook postrouting priority 100; oifname neap0 masquerade; }; }'",
+    );
+    world.neap(2, "reload");
+    let [server, data] = [69, 0].map(|port| world.within(1, || UdpSocket::bind(("0.0.0.0", port)).unwrap()));
+    server.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    let callers = [&from_abroad(&wire)[0], &on(&guest)].map(|client| {
+        client.send_to(b"\0\x01file\0octet\0", "192.0.2.1:69").unwrap();
+        server.recv_from(&mut [0; 32]).unwrap().1
+    });
+    world.run(2, "ip link set inner down");
+    world.neap(2, "reload");
+    let send = || callers.iter().for_each(|to| _ = data.send_to(b"\0\x03\0\x01data", to).unwrap());
+    assert_eq!(carried(&world, &wire, 2, send), ABROAD[..1]);
 }

@@ -14,7 +14,9 @@ pub mod tests;
 mod writer;
 
 pub use self::firewall::inherited_sets;
-pub use self::rule::{Field, ORIGINAL, REPLY, Rule, STATUS_DNAT, STATUS_SNAT, Version};
+pub use self::rule::{
+    Field, ORIGINAL, REPLY, Rule, STATUS_DNAT, STATUS_EXPECTED, STATUS_SEEN_REPLY, STATUS_SNAT, Version,
+};
 pub use self::set::Set;
 pub use self::table::{Chain, Hook, Table};
 pub use self::writer::Writer;

@@ -32,6 +32,8 @@ impl Version {
 pub const ORIGINAL: u8 = 0;
 pub const REPLY: u8 = 1;
 /// Bits of [`Field::CtStatus`].
+pub const STATUS_EXPECTED: u32 = 1;
+pub const STATUS_SEEN_REPLY: u32 = 1 << 1;
 pub const STATUS_SNAT: u32 = 1 << 4;
 pub const STATUS_DNAT: u32 = 1 << 5;
 
@@ -72,8 +74,9 @@ pub enum Field {
     EtherType,
     /// Six bytes, likewise.
     EtherDaddr,
-    /// `u32`. These three turn connection tracking on.
+    /// `u32`. These four turn connection tracking on.
     CtMark,
+    CtState,
     CtStatus,
     /// `u8`: [`ORIGINAL`] or [`REPLY`].
     CtDirection,
@@ -214,6 +217,7 @@ impl Field {
             Self::EtherDaddr => payload(libc::NFT_PAYLOAD_LL_HEADER, (0, 6)),
             Self::EtherType => payload(libc::NFT_PAYLOAD_LL_HEADER, (12, 2)),
             Self::CtMark => tracked(libc::NFT_CT_MARK),
+            Self::CtState => tracked(libc::NFT_CT_STATE),
             Self::CtStatus => tracked(libc::NFT_CT_STATUS),
             Self::CtDirection => tracked(libc::NFT_CT_DIRECTION),
             Self::CtDaddr(version, direction) => {
@@ -327,6 +331,11 @@ impl Rule {
         self.bits(Field::Realms, 0xff << 16, u32::from(realm) << 16)
     }
 
+    /// A firewall has exempted the packet from connection tracking.
+    pub fn untracked(self) -> Self {
+        self.bits_not(Field::CtState, 1 << 6, 0)
+    }
+
     /// The packet's connection has this label.
     pub fn labelled(self, label: u8) -> Self {
         self.then(Field::CtLabels.load(0)).masked(1_u128 << label, 0).compare(Operator::NotEqual, 0_u128)
@@ -368,17 +377,26 @@ impl Rule {
 
     /// Puts the fields into a set made by [`Set::recent`](super::Set::recent). The rule ends here if that is full.
     pub fn remember(self, fields: &[Field], set: &str) -> Self {
-        let numbers = [(3, libc::NFT_DYNSET_OP_UPDATE as u32), (4, libc::NFT_REG_1 as u32)];
+        self.change_set(libc::NFT_DYNSET_OP_UPDATE as u32, fields, set)
+    }
+
+    /// Takes the fields out of such a set.
+    pub fn forget(self, fields: &[Field], set: &str) -> Self {
+        self.change_set(2, fields, set)
+    }
+
+    fn change_set(self, operation: u32, fields: &[Field], set: &str) -> Self {
+        let numbers = [(3, operation), (4, libc::NFT_REG_1 as u32)];
         self.key(fields).then(other("dynset", &numbers, [text(1, set)]))
     }
 
-    /// The same for a set [with addresses](super::Set::with_addresses). A member keeps the address that it has.
+    /// As [`Self::remember`], for a set [with addresses](super::Set::with_addresses). A member keeps the address that it has.
     pub fn remember_with(self, fields: &[Field], address: Field, set: &str) -> Self {
         self.change_map(libc::NFT_DYNSET_OP_UPDATE as u32, fields, address, set)
     }
 
     /// Takes the fields out of such a set. The kernel demands an address here too.
-    pub fn forget(self, fields: &[Field], address: Field, set: &str) -> Self {
+    pub fn forget_with(self, fields: &[Field], address: Field, set: &str) -> Self {
         self.change_map(2, fields, address, set)
     }
 

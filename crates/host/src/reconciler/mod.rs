@@ -599,7 +599,10 @@ impl Reconciler {
         let is_stamped = self.nftables.fault(6).is_none() && !self.nftables.host_offloads();
         self.seal.screen.mend(&mut self.requests, is_stamped);
         self.steering.adjust_filters(&mut self.requests, self.nftables.fault(1).is_none());
-        Ok(())
+        let Self { config, interfaces, routes, .. } = self;
+        let facts = steering::Facts { config, interfaces, routes, device: self.device.index };
+        let written = [1, 5].map(|it| self.nftables.fault(it).is_none());
+        self.steering.mend_decoys(&mut self.requests, facts, &self.seal.ways.uplinks, written)
     }
 
     fn hairpins(&self) -> Table {
@@ -633,8 +636,7 @@ impl Reconciler {
             memory.own_ways = OwnWays { ports: BTreeSet::new(), ..self.seal.ways.clone() };
             memory.covered.clone_from(&self.surroundings.covered);
             memory.in_use = if is_main { BTreeSet::new() } else { self.steering.rules.in_use(&self.config) };
-            memory.notes_refusals = self.steering.rules.intent.notes_refusals;
-            memory.barriers.clone_from(&self.steering.rules.intent.barriers);
+            memory.once_routed.clone_from(&self.seal.once_routed);
             (self.facts.memory, self.facts.guards) =
                 (Some(memory.clone()), Some(self.routes.guards().collect()));
         }

@@ -20,6 +20,7 @@ use crate::interfaces::{self, Interfaces};
 use crate::memory::Memory;
 use crate::netlink::Netlink;
 use crate::routes::Routes;
+use crate::seal::Seal;
 use crate::settings;
 use crate::steering::Steering;
 use crate::subnets::Subnets;
@@ -137,8 +138,7 @@ impl Reconciler {
         it.backing.inherit(now, it.fence.present_backing().chain(inheritance.memory.backed.iter().copied()));
         let has_guards = it.routes.guards().next().is_some();
         it.steering = Steering::new(it.device.exists(), has_guards, inheritance.memory.doubted.clone());
-        it.steering.rules.intent.barriers.clone_from(&inheritance.memory.barriers);
-        it.steering.rules.intent.notes_refusals = inheritance.memory.notes_refusals;
+        it.seal = Seal::recall(&it.config, &inheritance.memory);
         Ok(it)
     }
 

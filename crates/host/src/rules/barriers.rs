@@ -6,11 +6,10 @@
 use ipnet::IpNet;
 use neap_config::MAIN_TABLE;
 use neap_packet::longest_default;
-use serde::{Deserialize, Serialize};
 
-use super::message::Rule;
+use super::message::{Found, PRIORITY, Rule};
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Barrier {
     pub to: IpNet,
     /// The length of the LAN's prefix, if that is the way. Otherwise any route will do but a default route.
@@ -20,6 +19,21 @@ pub struct Barrier {
 }
 
 impl Barrier {
+    /// Those that an earlier run has left among the kernel's rules.
+    pub(super) fn read(found: &[Found]) -> impl Iterator<Item = Self> {
+        found.windows(2).filter(|pair| pair.iter().all(|it| it.ours && it.priority == PRIORITY)).filter_map(
+            |pair| {
+                let way = &pair[0].rule;
+                let (to, length) = way.to.zip(way.longer_than)?;
+                let lan =
+                    (length != longest_default(to.addr().is_ipv4())).then_some(length.saturating_add(1));
+                let barrier = Self { to, lan, is_inbound: way.from_device.is_some() };
+                let rules = barrier.rules(way.from_device.as_deref().unwrap_or_default());
+                pair.iter().zip(&rules).all(|(found, rule)| found.is(rule)).then_some(barrier)
+            },
+        )
+    }
+
     pub(super) fn rules(&self, device: &str) -> [Rule; 2] {
         let longer_than =
             self.lan.map_or(longest_default(self.to.addr().is_ipv4()), |it| it.saturating_sub(1));

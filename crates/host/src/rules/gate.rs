@@ -69,15 +69,17 @@ pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], named:
             .map(move |it| Rule { to: Some(to).filter(|it| it.prefix_len() > 0), ..it.clone() })
     });
     // IPv6 comes here only if the exit's routes do not match, and has no rule yet for an address that is new.
-    let answers = named.answers(family).filter(|_| family == AddressFamily::Inet6);
-    let answers = answers.map(|it| Rule { table: MAIN_TABLE, ..it.local() });
+    let answers = named.last_resorts().filter(|_| family == AddressFamily::Inet6);
     let mut last = Vec::from_iter(rules.iter().filter(|it| it.priority.is_none()).map(moved));
     let rest = last.pop().into_iter().chain(direct).chain(to_holes).chain(answers).zip(TO_EXIT..);
     let refusals = Rule::noting_refusals(tables::EXIT).unless(Marks::DIRECT);
     last.extend((family == AddressFamily::Inet).then_some(refusals));
     copy.extend(last.into_iter().zip(OURS..).chain(rest).map(|(rule, priority)| rule.at(priority)));
-    let is_needed =
-        |it: &&Rule| it.from.is_none() || it.priority <= Some(OURS) || it.priority > Some(TO_EXIT);
+    let is_needed = |it: &&Rule| {
+        it.from.is_none()
+            || it.priority <= Some(OURS)
+            || it.priority > Some(TO_EXIT) && it.marks != Marks::NONE
+    };
     copy.extend(named::copy(family, copy[head..].iter().filter(is_needed)));
 
     let finds_way = |it: &Rule| ![0, tables::EXIT].contains(&it.table) && it.longer_than != Some(32);

@@ -110,6 +110,7 @@ pub struct Rules {
     /// The priority of the operator's first rule for `table` in each IP version, and at a boot the one that it will have.
     pub priorities: [Option<u32>; 2],
     pub awaited: [Option<u32>; 2],
+    has_read: bool,
     stale: bool,
     next_mend: Time,
     backoff: Backoff,
@@ -179,6 +180,12 @@ impl Rules {
         let mut found = [dump(netlink, FAMILIES[0])?, dump(netlink, FAMILIES[1])?];
         for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
             state.follow(family, config.table, found);
+        }
+        // The last run's stay until the seal has been worked out.
+        if !std::mem::replace(&mut self.has_read, true) {
+            self.intent.barriers = found.iter().flat_map(|it| Barrier::read(it)).collect();
+            self.intent.notes_refusals =
+                found[0].iter().any(|it| it.is(&Rule::noting_refusals(MAIN_TABLE).local()));
         }
         self.priorities = found.each_ref().map(|it| Some(Early::find(config, it)?.operators_priority()));
         self.add_awaited(config, &mut found);

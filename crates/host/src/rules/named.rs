@@ -9,11 +9,15 @@
 
 use std::collections::BTreeSet;
 
+use ipnet::IpNet;
+use neap_config::MAIN_TABLE;
 use neap_packet::longest_default;
 use netlink_packet_route::rule::{RuleAttribute, RuleUidRange};
 use netlink_packet_route::{AddressFamily, IpProtocol};
 
 use super::message::{ANY_PORT, GATED, Marks, Rule};
+use crate::prefix::halves;
+use crate::tables;
 
 /// What is added to a rule's priority in the second copy.
 const SHIFT: u32 = 2_000_000;
@@ -54,6 +58,21 @@ impl Named {
             .map(from)
             .chain(protocol.is_none().then_some(tcp))
             .map(|it| it.only(Marks::NONE))
+    }
+
+    /// The rules that find a route for what may be an IPv6 answer. A datagram takes a decoy, unless it has both a source and a
+    /// server's port.
+    pub fn last_resorts(&self) -> impl Iterator<Item = Rule> {
+        let answers = || self.answers(AddressFamily::Inet6).map(|it| Rule { table: MAIN_TABLE, ..it });
+        let with_source = answers().filter(|it| it.protocol.is_none()).flat_map(|rule| {
+            halves(IpNet::V6(Default::default())).map(move |it| Rule { from: Some(it), ..rule.clone() })
+        });
+        let decoy = Rule {
+            protocol: Some(IpProtocol::Udp),
+            destination_ports: ANY_PORT,
+            ..Rule::lookup(tables::DECOYS).only(Marks::NONE)
+        };
+        with_source.chain([decoy]).chain(answers()).map(Rule::local)
     }
 
     /// The rules that lead to the second copy. They stand first behind the gate.

@@ -8,17 +8,19 @@ use std::collections::BTreeSet;
 use ipnet::IpNet;
 use neap_packet::is_default;
 
+use super::host_routes::MAX_ALL;
 use super::policy::{HostRoute, Overlay};
 use super::table::{LOCAL, exemptions, known_ways, name, new_lans};
 use crate::memory::{OwnRoute, OwnWays};
 use crate::nftables::{
-    Chain, Field, Hook, ORIGINAL, REPLY, Rule, STATUS_DNAT, STATUS_SNAT, Set, Table, Version,
+    Chain, Field, Hook, ORIGINAL, REPLY, Rule, STATUS_DNAT, STATUS_EXPECTED, STATUS_SNAT, Set, Table, Version,
 };
-use crate::prefix::without;
+use crate::prefix::{EVERYTHING, without};
 
 pub const STOP: &str = "inbound_stop";
 const WAYS: &str = "inbound_ways";
 const CALLERS: &str = "inbound_callers";
+const ONCE_ROUTED: &str = "once_routed";
 const SCOPE: &str = "inbound_";
 /// Before masquerading, so that only the packets that the host has made or wrapped have its own source.
 const PRIORITY: i32 = libc::NF_IP_PRI_RAW - 10;
@@ -38,11 +40,27 @@ pub struct Inbound<'a> {
     pub routes: &'a [HostRoute<'a>],
     /// Those are all of the host's routes. Otherwise any next hop passes that is no default gateway.
     pub has_all_routes: bool,
+    /// See [`add_routed`].
+    pub once_routed: &'a [IpNet],
+    /// That also has what earlier runs have seen.
+    pub knows_history: bool,
     /// Whether the rules may look at connections. Any use of that turns tracking on for the whole host.
     pub translates: bool,
     /// The destinations for which all of this host's traffic takes an exit.
     pub by_exit: &'a [IpNet],
     pub has_ipsec: bool,
+}
+
+/// Adds to the networks that the host has had a route to since it began to translate. Any other address has always been behind
+/// a default route. Where not all routes are known, or they grow too many, no address is known to have been.
+pub fn add_routed(once_routed: &mut Vec<IpNet>, routes: Option<impl Iterator<Item = IpNet>>) {
+    let all = routes.map(|it| IpNet::aggregate(&it.chain(once_routed.iter().copied()).collect()));
+    *once_routed = all.filter(|it| it.len() <= MAX_ALL).unwrap_or_else(|| EVERYTHING.into());
+}
+
+/// Whether an earlier run has kept such a list.
+pub fn had_routed_networks() -> bool {
+    crate::nftables::inherited_sets().contains(&set_name(ONCE_ROUTED, Version::V4))
 }
 
 fn set_name(set: &str, version: Version) -> String {
@@ -62,15 +80,27 @@ impl Inbound<'_> {
         rules.extend(self.has_ipsec.then(|| Rule::new().is(Field::ForIpsec, 1_u8).accept()));
         if self.translates {
             let answer = || Rule::new().is(Field::CtDirection, REPLY).unlabelled(FROM_LAN);
+            let expected = || Rule::new().bits_not(Field::CtStatus, STATUS_EXPECTED, 0);
             // A published port's connection that is older than these rules has no label.
             rules.extend(
                 [answer().labelled(FROM_AFAR), answer().bits_not(Field::CtStatus, STATUS_DNAT, 0)]
                     .map(Rule::accept),
             );
+            for version in Version::BOTH {
+                let routed = set_name(ONCE_ROUTED, version);
+                sets.push(Set::prefixes(&routed, version, self.once_routed.iter().copied()));
+                // Nor has an older masqueraded connection, or one that a helper has expected, as for FTP.
+                let older = self.knows_history.then(|| answer().bits_not(Field::CtStatus, STATUS_SNAT, 0));
+                let helped = expected().unlabelled(FROM_LAN).bits_not(Field::CtStatus, STATUS_DNAT, 0);
+                for rule in older.into_iter().chain([helped]) {
+                    let outwards = rule.differs(Field::OifName, self.device).version(version);
+                    rules.push(outwards.outside(&[Field::Daddr(version)], &routed).accept());
+                }
+            }
             let call = Rule::new().is(Field::OifName, self.device).differs(Field::Iif, 0_u32);
-            callers.push(
-                call.differs(Field::IifName, self.device).is(Field::CtDirection, ORIGINAL).goto(CALLERS),
-            );
+            for kind in [Rule::new().is(Field::CtDirection, ORIGINAL), expected()] {
+                callers.push(call.clone().differs(Field::IifName, self.device).and(kind).goto(CALLERS));
+            }
             labels.extend(from_lan(&ways, &mut sets).into_iter().map(|it| it.label(FROM_LAN).accept()));
             labels.push(Rule::new().label(FROM_AFAR));
         }
@@ -152,8 +182,11 @@ impl Inbound<'_> {
 fn from_lan(ways: &OwnWays, sets: &mut Vec<Set>) -> Vec<Rule> {
     let uplinks = format!("{SCOPE}uplinks");
     sets.push(Set::interfaces(&uplinks, ways.uplinks.iter().map(String::as_str)));
-    let mut conditions = vec![Rule::new().outside(&[Field::IifName], &uplinks)];
+    let mut conditions = Vec::new();
     for version in Version::BOTH {
+        // A caller from afar may come by any port, and an uplink may lack its default route for a moment.
+        let by_port = Rule::new().outside(&[Field::IifName], &uplinks).version(version);
+        conditions.push(by_port.within(&[Field::Saddr(version)], &set_name(ONCE_ROUTED, version)));
         let (near, routes) =
             (set_name("near", version), ways.routes.iter().filter(|it| ways.uplinks.contains(&it.interface)));
         sets.push(Set::prefixes(&near, version, routes.map(|it| it.network)));

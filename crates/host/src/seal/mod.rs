@@ -61,6 +61,9 @@ pub struct Seal {
     pub inbound_table: Table,
     pub screen: Screen,
     translates: bool,
+    /// See [`inbound::add_routed`].
+    pub once_routed: Vec<IpNet>,
+    knows_history: bool,
     is_current: bool,
     next_review: Time,
     next_busy_review: Time,
@@ -108,6 +111,11 @@ impl Overlay {
 }
 
 impl Seal {
+    pub fn recall(config: &Config, memory: &Memory) -> Self {
+        let knows_history = config.state_dir.is_some() || !inbound::had_routed_networks();
+        Self { once_routed: memory.once_routed.clone(), knows_history, ..Self::default() }
+    }
+
     pub fn host_routes(&self) -> impl Iterator<Item = &Route> {
         self.host_routes.routes()
     }
@@ -197,6 +205,11 @@ impl Seal {
         let has_ipsec = std::path::Path::new("/proc/sys/net/ipv4/xfrm4_gc_thresh").exists();
         self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec);
         let has_all_routes = self.host_routes.has_all();
+        if translates {
+            let networks = routes.iter().map(|it| it.prefix).filter(|&it| !is_default(it));
+            let networks = networks.chain(self.ways.lans.iter().map(|it| it.0));
+            inbound::add_routed(&mut self.once_routed, has_all_routes.then_some(networks));
+        }
         routes.retain(|it| has_all_routes || translates && self.ways.uplinks.contains(it.interface));
         routes.truncate(host_routes::MAX_ALL);
         let addresses = interfaces.local_addresses().chain(config.addresses.iter().map(IpNet::addr));
@@ -210,6 +223,8 @@ impl Seal {
             addresses: addresses.map(IpNet::from).collect(),
             routes: &routes,
             has_all_routes,
+            once_routed: &self.once_routed,
+            knows_history: self.knows_history,
             translates,
             by_exit: &exit,
             has_ipsec,

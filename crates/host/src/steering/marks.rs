@@ -8,7 +8,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 
-use super::sink;
+use super::{decoys, sink, untracked};
 use crate::nftables::{Chain, Field, Hook, REPLY, Rule, STATUS_DNAT, Set, Table, Version};
 use crate::rules::Marks;
 
@@ -22,6 +22,8 @@ pub const UDP: u8 = libc::IPPROTO_UDP as u8;
 const LOCAL: u32 = libc::RTN_LOCAL as u32;
 /// Before the reverse-path filters in iptables' `raw` table.
 pub const FIRST: i32 = libc::NF_IP_PRI_RAW - 10;
+/// Behind the operator's firewall, so that a caller whom that drops leaves no trace, and before IPv6 confirms a connection.
+pub const LAST: i32 = i32::MAX - 2;
 const BEFORE_DNAT: i32 = libc::NF_IP_PRI_NAT_DST - 10;
 /// This is after the chains in which an operator sets marks, too.
 const AFTER_DNAT: i32 = libc::NF_IP_PRI_NAT_DST + 10;
@@ -74,7 +76,7 @@ pub fn inside_set(version: Version) -> &'static str {
     version.pick("addresses4", "addresses6")
 }
 
-fn near_set(version: Version) -> &'static str {
+pub fn near_set(version: Version) -> &'static str {
     version.pick("near4", "near6")
 }
 
@@ -100,6 +102,7 @@ impl Marking<'_> {
             let near = || self.near.iter().copied();
             table.sets.extend(Version::BOTH.map(|it| Set::prefixes(near_set(it), it, near())));
             table.chains.extend(self.labels().into_iter().chain(self.arriving()));
+            table = table.merged(untracked::table(self.device));
         }
         if self.is_tracking || self.has_sink {
             table.chains.extend(self.sent());
@@ -188,6 +191,8 @@ impl Marking<'_> {
         let to_sink = Rule::new().is(Field::OifName, sink::NAME);
         // An ICMP error would fail `connect` only a second later. A reset is only for a new connection: the others may go on.
         let mut rules = vec![to_sink.clone().opens_tcp().reset(), to_sink.clone().reject()];
+        let to_decoy = decoys::is_taken();
+        rules.push(to_decoy.clone().reject());
         let mut chains = Vec::new();
         if self.is_tracking {
             let mut answers = forget_copied_marks();
@@ -197,6 +202,7 @@ impl Marking<'_> {
             answers.push(Rule::new().labelled(INSIDE).back());
             answers.extend(if_outside(&Rule::new().is(Field::OifName, self.device), "direct"));
             answers.extend(if_outside(&to_sink, "direct"));
+            answers.extend(if_outside(&to_decoy, "direct"));
             // After a failed lookup, IPv4 takes the caller to be on the link that the server's socket names.
             let is_lost = Rule::new()
                 .version(Version::V4)
@@ -213,6 +219,11 @@ impl Marking<'_> {
             let replies = Rule::new().is(Field::CtDirection, REPLY);
             let called = Rule::new().differs(Field::CtDirection, REPLY).labelled(INSIDE);
             rules.splice(..0, calls.chain([replies, called].map(|it| it.jump("answers"))));
+            let untracked = self.marked_by_others().map(Rule::back).chain([Rule::new().goto("direct")]);
+            chains.push(Chain::new("untracked_answers", untracked));
+            let [v4, v6] = untracked::answers();
+            let in_need = [v4.and(is_lost), v6];
+            rules.splice(..0, in_need.map(|it| it.and(astray.clone()).jump("untracked_answers")));
             if self.has_gate {
                 // What is not tracked counts as a call.
                 let others = self.marked_by_others().chain([Rule::new().is(Field::CtDirection, REPLY)]);

@@ -7,6 +7,7 @@
 //! - the [`marks`], for the answers that only connection tracking can tell from calls;
 //! - the [`sink`], which gives those answers a route while the exit is lost.
 
+mod decoys;
 mod filters;
 mod labels;
 mod marks;
@@ -14,6 +15,7 @@ mod services;
 mod sink;
 mod sockets;
 mod strays;
+mod untracked;
 mod wildcards;
 
 use std::collections::BTreeSet;
@@ -26,6 +28,7 @@ use neap_config::{Config, MAIN_TABLE};
 use neap_core::{Span, Time};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
+use self::decoys::Decoys;
 use self::filters::Filter;
 use self::marks::Marking;
 pub use self::services::server_ports;
@@ -79,6 +82,8 @@ struct Adjustment {
 pub struct Steering {
     pub rules: Rules,
     sink: Sink,
+    /// `None` if the kernel may have any.
+    decoys: Option<Decoys>,
     is_tracking: bool,
     /// Otherwise this is `neap guard`, which mends only once.
     is_daemon: bool,
@@ -257,6 +262,7 @@ impl Steering {
             return Ok(false);
         }
         let has_exit = self.exit().routes().next().is_some();
+        self.decoys.take_if(|it| !it.is_empty());
         self.next_look = has_exit.then_some(now + LOOK_EVERY);
         self.follow_host();
         let places = sink_routes(self.exit(), config.table);
@@ -306,6 +312,28 @@ impl Steering {
         }
         self.plan_marks(facts);
         Ok(true)
+    }
+
+    /// Only the marks lead an answer off a decoy, and only [`Self::wildcards`] mends its source. `written` says which of the
+    /// two the kernel has.
+    pub fn mend_decoys(
+        &mut self,
+        netlink: &mut Netlink,
+        Facts { config, interfaces, routes, .. }: Facts,
+        uplinks: &BTreeSet<String>,
+        written: [bool; 2],
+    ) -> io::Result<()> {
+        let all = IpNet::V6(Default::default());
+        let is_needed = written[0] && config.table == MAIN_TABLE && self.exit().covers(all.addr());
+        // A link without neighbours would carry the packet whatever its router.
+        let is_uplink =
+            |&it: &u32| interfaces.is_lan(it) && interfaces.name(it).is_some_and(|it| uplinks.contains(it));
+        let indices = interfaces.indices().take_while(|_| is_needed).filter(is_uplink);
+        let wanted = Decoys::from_iter(indices.map(|it| (it, routes.source(all).filter(|_| written[1]))));
+        if self.decoys.as_ref() != Some(&wanted) {
+            decoys::write(netlink, self.decoys.insert(wanted))?;
+        }
+        Ok(())
     }
 
     /// A filter is loosened only while nftables does its work.

@@ -6,23 +6,23 @@
 
 use std::time::Duration;
 
-use super::marks::{FIRST, Marking, OUTSIDE, UDP, inside_set};
-use super::sink;
-use crate::nftables::{Chain, Field, Hook, ORIGINAL, Rule, Set, Table, Version};
+use super::marks::{FIRST, LAST, Marking, OUTSIDE, UDP, inside_set};
+use super::{decoys, sink};
+use crate::nftables::{Chain, Field, Hook, ORIGINAL, Rule, STATUS_SEEN_REPLY, Set, Table, Version};
 
 /// Tracking remembers an idle stream of datagrams as long, and by default at most as many.
 const REMEMBERED_FOR: Duration = Duration::from_secs(120);
 const MAX_FLOWS: u32 = 262_144;
 /// A connection has this bit from its second packet on.
 const STATUS_CONFIRMED: u32 = 1 << 3;
-/// Behind the operator's firewall, so that a caller whom that drops leaves no trace, and before IPv6 confirms a connection.
-const LAST: i32 = i32::MAX - 2;
 
 pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
     if !marking.is_tracking {
         return Table::default();
     }
     let (mut sets, mut heard, mut sent, mut calls, mut answers) = (vec![], vec![], vec![], vec![], vec![]);
+    // Such a call is refused, and so begins no flow.
+    calls.push(decoys::is_taken().accept());
     for version in Version::BOTH {
         let [called, inside] = version.pick(["called4", "by_overlay4"], ["called6", "by_overlay6"]);
         sets.push(Set::flows(called, version, REMEMBERED_FOR, MAX_FLOWS).with_addresses(version));
@@ -32,16 +32,21 @@ pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
         let datagram = || Rule::new().version(version).is(Field::L4Proto, UDP);
         let wildcard = |rule: Rule| rule.is(Field::IsWildcard, 1_u8);
         let outsider = datagram().differs(Field::Dport, tunnel_port.to_be_bytes());
+        let untracked = outsider.clone().untracked().differs(Field::IifName, marking.device);
+        let untracked = untracked.differs(Field::IifName, "lo").outside(&[destination], inside_set(version));
         let outsider = outsider.is(Field::CtDirection, ORIGINAL).labelled(OUTSIDE);
         // A flow that uses the overlay stays there, so that no forged packet can draw it out.
         heard.push(wildcard(datagram().is(Field::IifName, marking.device)).remember(&from, inside));
         // The same caller may have called another address before.
-        heard.push(outsider.clone().bits(Field::CtStatus, STATUS_CONFIRMED, 0).forget(
+        heard.push(outsider.clone().bits(Field::CtStatus, STATUS_CONFIRMED, 0).forget_with(
             &from,
             destination,
             called,
         ));
-        heard.push(wildcard(outsider).remember_with(&from, destination, called));
+        // A flush empties the sets, and the server may then have sent first. Tracking still knows that it had answered.
+        let answered = outsider.clone().bits_not(Field::CtStatus, STATUS_SEEN_REPLY, 0);
+        heard.push(answered.outside(&from, called).forget(&from, inside));
+        heard.extend([outsider, untracked].map(|it| wildcard(it).remember_with(&from, destination, called)));
         calls.push(datagram().remember(&to, inside));
         let by_route = [
             datagram().within(&[source], inside_set(version)),
