@@ -96,13 +96,15 @@ impl ClientMarks {
         let mut all = Vec::new();
         for &marks in &self.marks {
             let (tables, key) = (ask(marks.value)?, (marks.value, version == Version::V4));
+            let (ever, lately) = self.counts.get(&chain(version, marks)).copied().unwrap_or_default();
             if !tables.is_empty() {
                 self.served.insert(key);
                 self.lost.insert(key, None);
+            } else if lately == 0 {
+                self.lost.remove(&key);
             }
             let lost = self.lost.get_mut(&key).filter(|_| tables.is_empty());
             let is_just_lost = lost.is_some_and(|it| now - *it.get_or_insert(now) < FEW_DECIDE_FOR);
-            let (ever, lately) = self.counts.get(&chain(version, marks)).copied().unwrap_or_default();
             all.push(Share {
                 tables,
                 ever,
