@@ -180,6 +180,22 @@ fn a_caller_that_turns_to_another_address_is_answered_from_that() {
 }
 
 #[test]
+fn so_is_a_neighbour_that_turns_to_the_overlays_address() {
+    let _together = together();
+    let world = client("");
+    world.run(2, "ip route add 10.9.0.1 via 30.0.1.9 && ip route add fd00:9::1 via 2b00:1::9");
+    for (version, own) in ["30.0.1.2", "2b00:1::2"].into_iter().enumerate() {
+        let (server, caller) = (bind(&world, 1, ANY[version], 123), bind(&world, 2, own, 123));
+        let inside = ["10.9.0.1", "fd00:9::1"][version];
+        for address in [OUTSIDE[version], inside, OUTSIDE[version]] {
+            // The route gives the answer the right source, as `IP_PKTINFO` would.
+            world.run(1, &format!("ip route replace {own} dev to2 src {address}"));
+            assert!((0..9).any(|_| is_answered(&caller, (address, 123), &server)), "{address}");
+        }
+    }
+}
+
+#[test]
 fn they_answer_on_a_port_that_the_kernel_might_choose() {
     let _together = together();
     let mut world = client("");

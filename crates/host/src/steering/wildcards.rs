@@ -43,6 +43,11 @@ pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
             destination,
             called,
         ));
+        heard.push(datagram().within(&[destination], inside_set(version)).forget_with(
+            &from,
+            destination,
+            called,
+        ));
         // A flush empties the sets, and the server may then have sent first. Tracking still knows that it had answered.
         let answered = outsider.clone().bits_not(Field::CtStatus, STATUS_SEEN_REPLY, 0);
         heard.push(answered.outside(&from, called).forget(&from, inside));
