@@ -17,6 +17,8 @@ pub struct Memory {
     pub covered: BTreeMap<IpNet, u8>,
     /// The host's LANs, which the guards of a boot must not hide.
     pub lans: BTreeSet<IpNet>,
+    /// The uplinks that had a screen.
+    pub screened: BTreeMap<String, Screened>,
     /// The networks that the host has had a route to while it translated addresses.
     pub once_routed: Vec<IpNet>,
     /// The marks with which an exit's clients have had a way out, each with whether that was for IPv4.
@@ -94,4 +96,13 @@ pub enum Way {
     /// By the gateway of the widest route around it, or only to single addresses in it.
     Upstream,
     Direct,
+}
+
+/// What an uplink's screen needs to know of the host's addresses and routes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Screened {
+    pub lans: BTreeSet<IpNet>,
+    pub sources: Vec<IpNet>,
+    pub past_exit: Vec<IpNet>,
 }

@@ -31,6 +31,7 @@ mod remembering;
 mod removing;
 mod restarts;
 mod room;
+mod screening;
 mod seal;
 mod seeing;
 mod serving;

@@ -549,7 +549,7 @@ impl Reconciler {
             };
             let host = (&self.interfaces, self.device.index);
             let uplinks = self.seal.ways.uplinks.clone();
-            self.seal.review(now, &mut self.requests, config, host, &self.expected.own_ways, overlay)?;
+            self.seal.review(now, &mut self.requests, config, host, &self.expected, overlay)?;
             self.stale.fence |=
                 uplinks != self.seal.ways.uplinks && self.steering.exit().routes().next().is_some();
             let (seal, intent) = (&self.seal, &mut self.steering.rules.intent);
@@ -636,6 +636,7 @@ impl Reconciler {
             memory.own_ways = OwnWays { ports: BTreeSet::new(), ..self.seal.ways.clone() };
             memory.covered.clone_from(&self.surroundings.covered);
             memory.in_use = if is_main { BTreeSet::new() } else { self.steering.rules.in_use(&self.config) };
+            memory.screened = self.seal.screen.for_next_boot();
             memory.once_routed.clone_from(&self.seal.once_routed);
             (self.facts.memory, self.facts.guards) =
                 (Some(memory.clone()), Some(self.routes.guards().collect()));

@@ -13,7 +13,7 @@ use ipnet::IpNet;
 
 use self::program::{Lists, Program};
 use crate::interfaces::Interfaces;
-use crate::memory::OwnWays;
+use crate::memory::{OwnWays, Screened};
 use crate::netlink::Netlink;
 use crate::nftables::{Chain, Field, Hook, Rule, Set, Table, Version};
 use crate::prefix::{outwards, without};
@@ -39,6 +39,8 @@ pub struct Needs<'a> {
     /// The host's routes that lead past the exit, each with its interface.
     pub past_exit: Vec<(IpNet, &'a str)>,
     pub interfaces: &'a Interfaces,
+    /// At a boot, the uplinks that the last run had screened.
+    pub expected: &'a BTreeMap<String, Screened>,
 }
 
 #[derive(Default)]
@@ -46,6 +48,7 @@ pub struct Screen {
     /// The part of the nftables table that stamps packets.
     pub table: Table,
     wanted: Filters,
+    uplinks: BTreeMap<String, Screened>,
     /// `None` if the kernel may have any.
     present: Option<Filters>,
     has_failed: bool,
@@ -58,6 +61,11 @@ fn widest(prefixes: impl IntoIterator<Item = IpNet>, count: usize) -> Vec<IpNet>
     Version::BOTH.into_iter().flat_map(|version| of_version(&all, version).into_iter().take(count)).collect()
 }
 
+/// The addresses of these prefixes that lie in none of the networks.
+fn apart_from(prefixes: impl Iterator<Item = IpNet>, networks: &BTreeSet<IpNet>) -> Vec<IpNet> {
+    without(&prefixes.filter(|&it| !outwards(it).any(|it| networks.contains(&it))).collect(), networks)
+}
+
 fn of_version(prefixes: &[IpNet], version: Version) -> Vec<IpNet> {
     prefixes.iter().copied().filter(|it| Version::of(it.addr()) == version).collect()
 }
@@ -67,6 +75,7 @@ impl Screen {
         let Needs { ways, interfaces, .. } = needs;
         // The chain is there even without an uplink, since one that was made later would outlast the seal in a flush.
         (self.wanted, self.table) = (Filters::new(), stamping(&[], &BTreeSet::new()));
+        self.uplinks.clear();
         if ways.uplinks.is_empty() {
             return;
         }
@@ -80,28 +89,38 @@ impl Screen {
         for (index, name) in uplinks.filter(|it| !interfaces.passes_mark_on(it.0)) {
             // These are the interfaces whose packets may meet this uplink's filter.
             let ports = BTreeMap::from_iter(stacked.iter().chain([&(index, name)]).map(|it| (it.1, it.0)));
+            let expected = needs.expected.get(name).cloned().unwrap_or_default();
             let lans = BTreeSet::from_iter(
-                ports.values().flat_map(|&it| interfaces.addresses(it)).map(|it| it.trunc()),
+                ports
+                    .values()
+                    .flat_map(|&it| interfaces.addresses(it))
+                    .map(|it| it.trunc())
+                    .chain(expected.lans),
             );
             stamped.extend(ports.keys().map(|&it| it.to_owned()));
-            // At a boot, the program that sets the interface up may want the qdisc's place for itself.
+            // At a boot, the program that sets the interface up may want the qdisc's place for itself, unless the last run had it.
             if lans.is_empty() && !interfaces.is_running(index) {
                 continue;
             }
             let own_ways =
                 ways.routes.iter().filter(|it| ports.contains_key(&*it.interface)).map(|it| it.network);
             let open = BTreeSet::from_iter(own_ways.chain(lans.clone()));
-            let closed = sealed.iter().copied().filter(|&it| !outwards(it).any(|it| open.contains(&it)));
-            let closed = widest(without(&closed.collect(), &open), MAX_PREFIXES);
+            let closed = widest(apart_from(sealed.iter().copied(), &open), MAX_PREFIXES);
             // The frames of a container on a macvlan meet this filter too, and no firewall of the host's.
             let networks = interfaces.indices().flat_map(|it| interfaces.addresses(it)).map(|it| it.trunc());
-            let behind =
-                networks.chain(needs.own.clone()).filter(|&it| !outwards(it).any(|it| lans.contains(&it)));
-            let sources =
-                interfaces.local_addresses().map(IpNet::from).chain(without(&behind.collect(), &lans));
-            let sources = widest(sources, MAX_PREFIXES / 2);
+            let behind = [apart_from(networks, &lans), apart_from(needs.own.iter().copied(), &open)].concat();
+            let sources = interfaces.local_addresses().map(IpNet::from).chain(behind);
+            let sources = widest(sources.chain(expected.sources), MAX_PREFIXES / 2);
             let past_exit = needs.past_exit.iter().filter(|it| ports.contains_key(it.1)).map(|it| it.0);
-            let past_exit = IpNet::aggregate(&past_exit.chain(lans).collect());
+            let past_exit =
+                IpNet::aggregate(&past_exit.chain(lans.clone()).chain(expected.past_exit).collect());
+            // The interfaces on top of an uplink come only after a boot's guard, which could not stamp their packets.
+            if stacked.is_empty() && past_exit.len() <= MAX_PREFIXES {
+                self.uplinks.insert(
+                    name.into(),
+                    Screened { lans, sources: sources.clone(), past_exit: past_exit.clone() },
+                );
+            }
             for version in Version::BOTH {
                 let [sources, closed, past_exit, exit] =
                     [&sources, &closed, &past_exit, &exit].map(|it| of_version(it, version));
@@ -115,6 +134,12 @@ impl Screen {
         if !self.wanted.is_empty() {
             self.table = stamping(&[sealed, exit].concat(), &stamped);
         }
+    }
+
+    /// The uplinks that the next boot can screen before they are up.
+    pub fn for_next_boot(&self) -> BTreeMap<String, Screened> {
+        let is_in_force = !self.has_failed && self.present.as_ref() == Some(&self.wanted);
+        if is_in_force { self.uplinks.clone() } else { BTreeMap::new() }
     }
 
     /// Says that another program may have changed the filters, of which the daemon hears nothing.

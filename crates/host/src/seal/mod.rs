@@ -156,14 +156,14 @@ impl Seal {
         review.min(self.host_routes.due()).max(self.next_review)
     }
 
-    /// Works out [`Self::table`] again. `device` is the TUN device's index. `expected` are ways that the host may not have yet.
+    /// Works out [`Self::table`] again. `device` is the TUN device's index. `expected` has ways that the host may not have yet.
     pub fn review(
         &mut self,
         now: Time,
         netlink: &mut Netlink,
         config: &Config,
         (interfaces, device): (&Interfaces, u32),
-        expected: &OwnWays,
+        expected: &Memory,
         overlay: impl FnOnce() -> Overlay,
     ) -> io::Result<()> {
         let (mut began, overlay) = (sys::thread_time(), overlay());
@@ -198,7 +198,7 @@ impl Seal {
                 self.ways.lans.extend(interfaces.is_lan(index).then(|| (address.trunc(), name.into())));
             }
         }
-        self.ways.extend(expected);
+        self.ways.extend(&expected.own_ways);
         let routed = self.ways.routes.iter().filter(|it| it.gateway.is_some());
         self.barriers = overlay.barriers(routed.map(|it| it.network));
         self.has_room_for_lans = overlay.sealed.iter().any(|it| it.addr().is_ipv4() && it.prefix_len() < 32);
@@ -241,6 +241,7 @@ impl Seal {
             ways: &self.ways,
             past_exit: routes.iter().filter(|it| !is_default(it.1)).map(|it| (it.1, it.2)).collect(),
             interfaces,
+            expected: &expected.screened,
         });
         spent = spent + (sys::thread_time() - began);
         self.is_current = true;
