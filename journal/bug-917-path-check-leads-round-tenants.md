@@ -10,6 +10,6 @@
 
 **Test.** `refused_packets_find_no_way_round_the_only_node_that_has_the_tenants`.
 
-**Cost.** While a relay has tenants that the best other path lacks, flows do not leave its path even if that is truly dark.
+**Cost.** While a relay has tenants that the best other path lacks, flows do not leave its path even if that is truly dark. That became [bug 954](bug-954-dark-relay-with-tenants.md), and this rule now holds only while a relay has not told its tenants.
 
 **The check of this fix,** by a Claude model that had not written it, found that the fix of bug 906 moved the refused flow's prefix to a second gateway, and some 760 packets crossed. A dark path now counts against its gateway only if no relay on it has tenants that the ingress lacks. The test is `refused_packets_do_not_move_to_a_gateway_that_lacks_the_tenants`.

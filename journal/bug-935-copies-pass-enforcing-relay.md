@@ -1,11 +1,15 @@
-# Bug 935: copies pass the only relay that has the tenants (open)
+# Bug 935: copies passed the only relay that has the tenants
 
 **Found by** the check of the fixes to packets and tunnels, by a Claude model that had not written them, on real daemons. 0.4.0 has it too.
 
 **How it showed.** In the network of [917](bug-917-path-check-leads-round-tenants.md), with a protected class, 801 forbidden packets arrived in 20 s.
 
-**Cause, from reading.** Only the escape from a dark path asks whether the new path has the old one's tenants. The copies' path does not, and nor do detours round an overload.
+**Cause.** Only the escape from a dark path asked whether the new path had the old one's tenants. The copies' path did not, and nor did detours round an overload.
 
-**Not reached.** The relay should tell the ingress what it refuses, which would end [954](bug-954-dark-relay-with-tenants.md) too.
+**Fix.** The ingress [learns the relay's tenants](bug-954-dark-relay-with-tenants.md), and keeps what they refuse on the vector. Until it knows the path and its tenants, it sends no copies.
 
-**Test, expected to fail.** `nor_do_the_copies_of_refused_packets_find_a_way_round`.
+**Tests.** `only_allowed_packets_get_copies_however_many_tenants_there_are_and_whoever_restarts`, which replaces the expected failure, `a_detour_round_an_overload_takes_only_allowed_flows` and `a_reload_of_the_relay_opens_and_closes_a_protected_flow`.
+
+**What is left.** Copies go on for about 0.1 s and a round trip after a relay is the first to get other tenants. Stopping them sooner would interrupt all protection at every new policy. A detour can still pass a relay of 0.4.0.
+
+**Cost.** Flows through a relay of 0.4.0 with tenants that neither end has get no copies.

@@ -57,7 +57,10 @@ pub use prefix_table::PrefixTable;
 pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions, Window};
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use switch::{Outgoing, Output, Switch};
-pub use tenant::{Denial, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, UNFORWARDED_HOP_LIMIT};
+pub use tenant::{
+    Denial, RelayTenants, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, TenantsAhead,
+    UNFORWARDED_HOP_LIMIT,
+};
 pub use traffic::{Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals};
 pub use view::View;
 

@@ -11,7 +11,7 @@ use neap_core::{Capabilities, EpochTag, LinkId, NodeId, PathLabel, Priority, Spa
 
 use crate::border::{Border, Server};
 use crate::fate::Fate;
-use crate::tenant::Tenancy;
+use crate::tenant::{Outlook, Tenancy};
 use crate::view::View;
 use crate::{
     DataPacket, Dissection, Header, IpPacket, Options, RateLimit, Recorder, Stamp, Traffic, Trail, Waypoints,
@@ -127,11 +127,16 @@ impl Switch {
             Ok(dest) => dest,
             Err(fate) => return fate,
         };
+        let outlook = self.recorder.outlook(dest, &inner);
+        if outlook == Outlook::Refused {
+            self.recorder.count_unsent(now, view.prefixes, &inner);
+            return Fate::Forbidden;
+        }
         let dissection = Dissection::of(&inner);
         let detours = view.table.detours(dest);
         let mut placed = self.recorder.place(now, dest, &dissection, tenancy, detours);
         let mut protection =
-            placed.class.is_protected().then(|| self.protect(now, view, &mut placed, &inner));
+            placed.class.is_protected().then(|| self.protect(now, view, &mut placed, &inner, outlook));
         let trail = Trail::default();
         match self.next_hop(view, dest, trail, Waypoints::Chosen(placed.links)) {
             Ok(Some((link, tag, waypoints))) => {

@@ -412,6 +412,7 @@ pub enum Answer {
     Suspects(Vec<errand::Suspect>),
     Underlay(errand::Underlay),
     Wrapped(Vec<errand::Wrapped>),
+    Tenants(errand::TextPart),
     Turn(String),
     Policy(Option<policy::Packed>),
     PolicyStatus(Option<policy::PolicyStatus>),

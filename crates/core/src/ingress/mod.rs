@@ -435,7 +435,9 @@ impl Ingress {
 
     fn leave_dark_paths(&mut self, node: &mut Node<'_>, dest: NodeId) {
         for dark in self.monitor.watches[&dest].dark_paths() {
-            let fails_all = dark.victims.is_all() && !steps::has_stricter_relay(node, &dark.steps);
+            let is_fault =
+                self.cx.refusals_foreseen.contains(&dest) || !steps::has_stricter_relay(node, &dark.steps);
+            let fails_all = dark.victims.is_all() && is_fault;
             let (path, mut has_left) = (dark.id, false);
             self.with(node, dest, |entry, node, cx| {
                 has_left = entry.route.leave_dark_path(node, cx, dark);

@@ -16,8 +16,8 @@ pub(super) fn links(path: &[Step]) -> Vec<LinkId> {
     path.iter().map(|step| step.tunnel.link).collect()
 }
 
-/// Whether the `way` meets all the tenants that the `dark` path does. A relay that refuses packets for its tenants makes a
-/// path look dark, and those packets must not be led round it.
+/// Whether the `way` meets all the tenants that the `dark` path does. Unless a relay has told what its tenants are, its
+/// refusals make a path look dark, and those packets must not be led round it.
 pub(super) fn keeps_tenants_apart(node: &Node<'_>, dark: &[Step], way: &[Step]) -> bool {
     let tenants = |id| tenants_of(node, id);
     let is_met =

@@ -46,7 +46,7 @@ impl View<'_> {
         tenants
     }
 
-    /// Why this node's tenants refuse packets between the addresses. Without a `source` the question is about the node's
+    /// Why the tenants refuse packets between the addresses. Without a `source` the question is about the node's
     /// own addresses, and there is no refusal if one of them may pass.
     pub fn tenants_refusal(&self, source: Option<IpAddr>, destination: IpAddr) -> Option<String> {
         let rules = self.cx.plane.traffic.tenants.rules();
@@ -55,7 +55,13 @@ impl View<'_> {
         let source =
             source.or_else(|| sources.min_by_key(|&it| rules.between([it, destination], None).is_err()))?;
         let Err(Denial::NotListed { tenant }) = rules.between([source, destination], None) else {
-            return None;
+            let dest = self.prefixes.directory().table().lookup(destination)?;
+            let is_refused = self.cx.plane.traffic.tenants.ahead.refuse(dest, [source, destination]);
+            return is_refused.then(|| {
+                format!(
+                    "those of a relay on the way keep {source} from {destination}; ask there for the reason"
+                )
+            });
         };
         let address = if rules.owner(source) == Some(tenant) { destination } else { source };
         let name = |tenant: usize| format!("tenant `{}`", Plain(&rules.tenants()[tenant].name));

@@ -1,5 +1,7 @@
 //! Tenants on whole nodes. Node `n` has 10.1.0.n for the tenant `acme`, and 10.2.0.n for `bolt`.
 
+mod relays;
+
 use neap_api::control::flows::{Query, Sender};
 use neap_api::control::{Answer, Request, metrics};
 use neap_cli::tables;
@@ -50,7 +52,9 @@ fn any_one_node_on_the_path_keeps_tenants_apart_and_names_those_that_do_not() {
         network.run_for(Span::secs(20));
         assert_eq!((network.lost(&[own]), network[across].arrived.len()), (0, 0));
         let (status, sent) = (network.status(enforcing), network[across].sent.len() as u64);
-        assert!(status.counters.data.tenant_drops.abs_diff(sent) < 3);
+        // The ingress drops what it has learned that a relay refuses.
+        let early = if enforcing == 2 { network.status(1).counters.data.tenant_drops } else { 0 };
+        assert!((status.counters.data.tenant_drops + early).abs_diff(sent) < 3);
         let line = format!(
             "neap_tenant_refused_packets_total{{tenant=\"acme\"}} {}\n",
             status.counters.data.tenant_drops
@@ -177,74 +181,4 @@ fn a_tenants_flood_leaves_another_its_share_of_the_uplink() {
         other_tunnel > 0.9,
         "known issue: an uplink is divided without regard to tenants: {other_tunnel}"
     );
-}
-
-#[test]
-fn refused_packets_find_no_way_round_the_only_node_that_has_the_tenants() {
-    let mut network = network(4, &[], &[]);
-    network.plug_delayed(&[(1, 2, 1), (2, 4, 1), (1, 3, 10), (3, 4, 10)]);
-    network[2].config += TENANTS;
-    network.start_all();
-    network.run_for(Span::secs(10));
-    let across = stream(&mut network, (1, 1), (2, 4));
-    network.run_for(Span::secs(30));
-    assert_eq!(network[across].arrived.len(), 0);
-}
-
-#[test]
-fn refused_packets_do_not_move_to_a_gateway_that_lacks_the_tenants() {
-    let mut network = network(4, &[], &[]);
-    network.plug_delayed(&[(1, 2, 1), (2, 4, 1), (1, 3, 30)]);
-    network[2].config += TENANTS;
-    [3, 4].into_iter().for_each(|node| network.configure(node, "announce = ['10.2.7.0/24']"));
-    network.start_all();
-    network.run_for(Span::secs(15));
-    let across = network.stream_to(1, 4, "10.2.7.1");
-    network[across].source = [10, 1, 0, 1].into();
-    network.run_for(Span::secs(30));
-    assert_eq!(network[across].arrived.len(), 0);
-}
-
-#[test]
-#[should_panic(expected = "known issue: a dark relay with other tenants")]
-fn a_flow_in_no_tenant_leaves_a_dark_path_whose_relay_has_tenants() {
-    let arrives_with = |tenants: &str| {
-        let mut network = network(5, &[(1, 2), (2, 4), (2, 5), (1, 3), (3, 4)], &[]);
-        [(1, 3), (3, 1)].into_iter().for_each(|(from, to)| network.wire(from, to).delay = Span::millis(30));
-        network[2].config += tenants;
-        network.start_all();
-        network.run_for(Span::secs(8));
-        // The stream is too thin for the tunnel itself to seem lossy.
-        let [stream, other] = [4, 5].map(|to| network.stream(1, to, 200));
-        (network[stream].every, network[other].every) = (Span::millis(250), Span::millis(2));
-        network.run_for(Span::secs(6));
-        network.wire(1, 2).drop_if(|it| {
-            neap_packet::DataPacket::parse(&mut it.bytes.clone()).is_ok_and(|it| it.header.dest.0 == 4)
-        });
-        network.run_for(Span::secs(15));
-        let sent = network[stream].sent.len();
-        network.run_for(Span::secs(3));
-        network[stream].arrived_since(sent).count() > 8
-    };
-    assert!(arrives_with(""));
-    assert!(arrives_with(TENANTS), "known issue: a dark relay with other tenants");
-}
-
-#[test]
-#[should_panic(expected = "known issue: copies pass the relay that refuses their originals")]
-fn nor_do_the_copies_of_refused_packets_find_a_way_round() {
-    let arrivals = |protect: bool| {
-        let mut network = network(4, &[], &[]);
-        network.plug_delayed(&[(1, 2, 1), (2, 4, 1), (1, 3, 10), (3, 4, 10)]);
-        network[1].config += &format!("[[class]]\nname = 'all'\nmatch = [{{}}]\nprotect = {protect}\n");
-        network[2].config += TENANTS;
-        network.start_all();
-        network.stream(1, 4, 200);
-        network.run_for(Span::secs(10));
-        let across = stream(&mut network, (1, 1), (2, 4));
-        network.run_for(Span::secs(15));
-        network[across].arrived.len()
-    };
-    assert_eq!(arrivals(false), 0);
-    assert_eq!(arrivals(true), 0, "known issue: copies pass the relay that refuses their originals");
 }

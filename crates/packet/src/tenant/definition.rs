@@ -4,10 +4,13 @@ use std::hash::BuildHasher;
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
 
-/// No two tenants have a name, an address or a VNI in common.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// No two tenants have a name, an address or a VNI in common. Nodes tell each other their tenants in the serialised form,
+/// which is all ASCII.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tenant {
+    #[serde(skip)]
     pub name: String,
     pub prefixes: Vec<IpNet>,
     /// Its networks inside VXLAN or Geneve.

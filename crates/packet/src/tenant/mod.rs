@@ -3,12 +3,15 @@
 //! The ingress, every relay and the egress each check a packet against their own tenants, by its addresses. Nothing on
 //! the wire says that a packet has been checked, so no node relies on another, which may be old or have other tenants.
 
+mod ahead;
 mod checker;
 mod definition;
 mod own_errors;
 mod registry;
 mod rules;
 
+pub(crate) use self::ahead::{Lookout, Outlook};
+pub use self::ahead::{RelayTenants, TenantsAhead};
 pub(crate) use self::checker::Checker;
 pub(crate) use self::definition::name_key;
 pub use self::definition::{Tenancy, Tenant};

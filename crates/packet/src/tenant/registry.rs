@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::Count;
 use parking_lot::Mutex;
 
+use super::ahead::TenantsAhead;
 use super::definition::Tenant;
 use super::rules::TenantRules;
 use crate::fragments::Fragments;
@@ -42,6 +43,7 @@ impl State {
 }
 
 pub struct Tenants {
+    pub ahead: TenantsAhead,
     /// It is new after each change of the tenants, and zero while there are none.
     edition: AtomicU64,
     state: Mutex<State>,
@@ -51,7 +53,12 @@ pub struct Tenants {
 
 impl Default for Tenants {
     fn default() -> Self {
-        Self { edition: 0.into(), state: Mutex::default(), fragments: Fragments::new() }
+        Self {
+            ahead: TenantsAhead::default(),
+            edition: 0.into(),
+            state: Mutex::default(),
+            fragments: Fragments::new(),
+        }
     }
 }
 

@@ -34,7 +34,7 @@ use crate::class::Classifier;
 use crate::fragments::Fragments;
 use crate::ip::{FIN, RST, Turned};
 use crate::streams::{Counter, Ends};
-use crate::tenant::{Checker, Tenancy, Tenants};
+use crate::tenant::{Checker, Lookout, Outlook, Tenancy, Tenants};
 use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, Sessions, icmp};
 
 type FlowKey = (NodeId, FlowId);
@@ -269,6 +269,7 @@ pub struct Recorder {
     traffic: Arc<Traffic>,
     classifier: Classifier,
     checker: Checker,
+    lookout: Lookout,
     flows: Writer<FlowKey, FlowHeaders>,
     senders: Writer<SenderKey>,
     sent: Counter,
@@ -299,6 +300,7 @@ impl Recorder {
         Self {
             classifier: Classifier::new(&traffic.classes),
             checker: Checker::new(&traffic.tenants),
+            lookout: Lookout::default(),
             sent: Counter::new(traffic.ends.sent.clone()),
             arrived: Counter::new(traffic.ends.arrived.clone()),
             blocks: Tally::default(),
@@ -369,6 +371,12 @@ impl Recorder {
         packet: &mut IpPacket<'_>,
     ) -> Option<Tenancy> {
         self.checker.check_entering(&self.traffic.tenants, own, packet)
+    }
+
+    /// What the tenants of the relays on the vector's path to `dest` make of a packet.
+    #[inline(always)]
+    pub(crate) fn outlook(&mut self, dest: NodeId, packet: &IpPacket<'_>) -> Outlook {
+        self.lookout.outlook(&self.traffic.tenants.ahead, dest, packet)
     }
 
     /// Counts a tenant's packet that has entered the overlay here.

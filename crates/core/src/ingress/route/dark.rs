@@ -112,7 +112,9 @@ impl Route {
             hole.is_none_or(|&fits| flows.iter().all(|flow| flow.largest <= fits && !flow.elastic))
         };
         let may_deliver = |way: &Vec<Step>| {
-            faults.iter().all(|it| it.mended || !it.lies_on(way) && keeps_tenants_apart(node, &it.steps, way))
+            let may_leave =
+                |dark| cx.refusals_foreseen.contains(&self.dest) || keeps_tenants_apart(node, dark, way);
+            faults.iter().all(|it| it.mended || !it.lies_on(way) && may_leave(&it.steps))
         };
         let ordinary = graph.shortest(self.dest, Metric::INFINITE, |step| {
             (!graph.holes.contains_key(&step.tunnel))

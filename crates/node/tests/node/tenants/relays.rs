@@ -1,0 +1,151 @@
+//! Tenants that only a relay has. Node 1 reaches node 4 by node 2, which has them, or more slowly by node 3.
+
+use neap_core::Span;
+
+use super::{TENANTS, network, stream, why_from_acme};
+use crate::network::{Network, StreamId};
+use crate::restarts::narrow;
+
+const PROTECTED: &str = "[[class]]\nname = 'all'\nmatch = [{}]\nprotect = true\n";
+
+/// Node 5 lies behind node 2.
+fn two_relays() -> Network {
+    let mut network = network(5, &[(1, 2), (2, 4), (2, 5), (1, 3), (3, 4)], &[2]);
+    [(1, 3), (3, 1)].into_iter().for_each(|(from, to)| network.wire(from, to).delay = Span::millis(20));
+    network
+}
+
+/// Starts a stream from node 1 to node 4 within a tenant, and one across tenants.
+fn own_and_across(network: &mut Network) -> [StreamId; 2] {
+    [1, 2].map(|tenant| stream(network, (1, 1), (tenant, 4)))
+}
+
+/// From now on the tunnel to node 2 drops what is for node 4.
+fn darken(network: &mut Network) {
+    network.wire(1, 2).drop_if(|it| {
+        neap_packet::DataPacket::parse(&mut it.bytes.clone()).is_ok_and(|it| it.header.dest.0 == 4)
+    });
+}
+
+/// How many of the packets that the stream sends in the next 3 s are lost.
+fn loss_from_now(network: &mut Network, stream: StreamId) -> usize {
+    let first = network[stream].sent.len();
+    network.run_for(Span::secs(3));
+    let end = network[stream].sent.len();
+    network.run_for(Span::millis(300));
+    let [since_first, since_end] = [first, end].map(|it| network[stream].arrived_since(it).count());
+    end - first - (since_first - since_end)
+}
+
+#[test]
+fn refused_packets_find_no_way_round_the_only_node_that_has_the_tenants() {
+    let mut network = two_relays();
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let across = stream(&mut network, (1, 1), (2, 4));
+    network.run_for(Span::secs(200));
+    assert_eq!(network[across].arrived.len(), 0);
+    assert!(why_from_acme(&mut network, 1, "10.2.0.4").contains("a relay on the way"));
+    assert!(!why_from_acme(&mut network, 1, "10.1.0.4").contains("refuse"));
+}
+
+#[test]
+fn refused_packets_do_not_move_to_a_gateway_that_lacks_the_tenants() {
+    let mut network = network(4, &[], &[]);
+    network.plug_delayed(&[(1, 2, 1), (2, 4, 1), (1, 3, 30)]);
+    network[2].config += TENANTS;
+    [3, 4].into_iter().for_each(|node| network.configure(node, "announce = ['10.2.7.0/24']"));
+    network.start_all();
+    network.run_for(Span::secs(15));
+    let across = network.stream_to(1, 4, "10.2.7.1");
+    network[across].source = [10, 1, 0, 1].into();
+    network.run_for(Span::secs(30));
+    assert_eq!(network[across].arrived.len(), 0);
+}
+
+#[test]
+fn refusals_move_no_allowed_flow_off_the_relay() {
+    let mut network = two_relays();
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let [own, across] = own_and_across(&mut network);
+    (network[own].every, network[across].every) = (Span::millis(100), Span::millis(2));
+    network.run_for(Span::secs(30));
+    assert_eq!((network.lost(&[own]), network.status(3).counters.data.relayed), (0, 0));
+}
+
+#[test]
+fn allowed_flows_leave_a_dark_path_whose_relay_has_tenants_and_refused_ones_do_not() {
+    let mut network = two_relays();
+    network.start_all();
+    network.run_for(Span::secs(8));
+    let ([own, across], [plain, other]) =
+        (own_and_across(&mut network), [4, 5].map(|to| network.stream(1, to, 200)));
+    // The streams are too thin for the tunnel itself to seem lossy.
+    [own, across, plain].into_iter().for_each(|it| network[it].every = Span::millis(250));
+    network[other].every = Span::millis(1);
+    network.run_for(Span::secs(6));
+    darken(&mut network);
+    network.run_for(Span::secs(10));
+    assert_eq!([own, plain].map(|it| loss_from_now(&mut network, it)), [0, 0]);
+    assert_eq!(network[across].arrived.len(), 0);
+}
+
+#[test]
+fn only_allowed_packets_get_copies_however_many_tenants_there_are_and_whoever_restarts() {
+    for further in [0, 1000] {
+        let mut network = two_relays();
+        network[1].config += PROTECTED;
+        for number in 0..further {
+            network[2].config +=
+                &format!("[[tenant]]\nname = 't{number}'\nprefixes = 'fd01:{number}::/32'\n");
+        }
+        network.start_all();
+        network.run_for(Span::secs(10));
+        let [own, across] = own_and_across(&mut network);
+        for node in [3, 4] {
+            network.run_for(Span::secs(10));
+            network.restart(node);
+        }
+        network.run_for(Span::secs(20));
+        assert_eq!(network[across].arrived.len(), 0);
+        let lost = network.lost(&[own]);
+        darken(&mut network);
+        network.run_for(Span::secs(1));
+        assert_eq!(network.lost(&[own]), lost);
+    }
+}
+
+#[test]
+fn a_detour_round_an_overload_takes_only_allowed_flows() {
+    let mut network = two_relays();
+    narrow(&mut network, 1, 2, 10.0, 100);
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let pairs = [(); 8].map(|()| own_and_across(&mut network));
+    for &id in pairs.as_flattened() {
+        (network[id].size, network[id].every) = (1000, Span::millis(5));
+    }
+    network.run_for(Span::secs(20));
+    assert_eq!(pairs.map(|[_, across]| network[across].arrived.len()), [0; 8]);
+    assert!(network.status(3).counters.data.relayed > 2000, "no allowed flow took the detour");
+}
+
+#[test]
+fn a_reload_of_the_relay_opens_and_closes_a_protected_flow() {
+    let mut network = two_relays();
+    network[1].config += PROTECTED;
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let [_, across] = own_and_across(&mut network);
+    let (closed, open) = ("prefixes", "may_reach = '10.0.0.0/8'\nprefixes");
+    for (from, to) in [(closed, open), (open, closed)] {
+        network.run_for(Span::secs(10));
+        network[2].config = network[2].config.replace(from, to);
+        network.reload(2);
+        network.run_for(Span::millis(500));
+        let first = network[across].sent.len();
+        network.run_for(Span::secs(1));
+        assert_eq!(network[across].arrived_since(first).count() > 0, to == open);
+    }
+}

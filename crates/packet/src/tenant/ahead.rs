@@ -1,0 +1,78 @@
+//! Lets an ingress foresee what the relays on its way will refuse, while some node's tenants differ from its own.
+//!
+//! It drops such a packet itself. A copy or a detour would lead it round the only node that checks it, and its
+//! loss would make a sound path seem dark.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use neap_core::NodeId;
+use parking_lot::Mutex;
+
+use super::rules::TenantRules;
+use crate::ip::IpPacket;
+
+/// For each destination whose path is known, the tenants that a relay on it has and neither end does. `None` stands for
+/// those that the relay has not told.
+pub type RelayTenants = BTreeMap<NodeId, Vec<Option<Arc<TenantRules>>>>;
+
+/// What the relays will do with a packet. The worst is the greatest.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Outlook {
+    Passes,
+    Unknown,
+    Refused,
+}
+
+#[derive(Default)]
+pub struct TenantsAhead {
+    /// It is new after each change, and zero while no node's tenants differ.
+    edition: AtomicU64,
+    /// The number of changes, and the latest.
+    latest: Mutex<(u64, Arc<RelayTenants>)>,
+}
+
+impl TenantsAhead {
+    /// `None` says that no node has other tenants than this one.
+    pub fn publish(&self, tenants: Option<RelayTenants>) {
+        let mut latest = self.latest.lock();
+        self.edition.store(tenants.as_ref().map_or(0, |_| latest.0 + 1), Relaxed);
+        *latest = (latest.0 + 1, tenants.unwrap_or_default().into());
+    }
+
+    /// Whether a relay on the way to `dest` is known to refuse packets between these addresses.
+    pub fn refuse(&self, dest: NodeId, ends: [IpAddr; 2]) -> bool {
+        let tenants = self.latest.lock().1.clone();
+        tenants.get(&dest).into_iter().flatten().flatten().any(|it| it.between(ends, None).is_err())
+    }
+}
+
+/// One thread's copy of the [`TenantsAhead`].
+#[derive(Default)]
+pub(crate) struct Lookout {
+    edition: u64,
+    tenants: Arc<RelayTenants>,
+}
+
+impl Lookout {
+    #[inline(always)]
+    pub fn outlook(&mut self, ahead: &TenantsAhead, dest: NodeId, packet: &IpPacket<'_>) -> Outlook {
+        if ahead.edition.load(Relaxed) == 0 { Outlook::Passes } else { self.work_out(ahead, dest, packet) }
+    }
+
+    #[cold]
+    fn work_out(&mut self, ahead: &TenantsAhead, dest: NodeId, packet: &IpPacket<'_>) -> Outlook {
+        if ahead.edition.load(Relaxed) != self.edition {
+            (self.edition, self.tenants) = ahead.latest.lock().clone();
+        }
+        let Some(relays) = self.tenants.get(&dest) else { return Outlook::Unknown };
+        let outlooks = relays.iter().map(|rules| match rules {
+            Some(rules) => rules.check(packet).map_or(Outlook::Refused, |_| Outlook::Passes),
+            None => Outlook::Unknown,
+        });
+        outlooks.max().unwrap_or(Outlook::Passes)
+    }
+}
