@@ -8,7 +8,9 @@
 
 **Fix.** With a policy, the ids file records every key and interface that has led to each node, and a revocation closes them all. What it lacks is read from the files in `--out`. Without either, the interface's usual name is closed on every node that has interfaces.
 
-**Not chosen.** A list of tunnels in the policy would outlast the loss of both files. But 0.4.0 refuses new keys there, and every new tunnel would need a new policy. So if both are lost in the same edit that deletes a key or an unusual name, only the roll-out closes that way in.
+**Not chosen.** A list of tunnels in the policy would outlast the loss of both files. But 0.4.0 refuses new keys there, and every new tunnel would need a new policy.
+
+**If both files are lost** in the edit that deletes a key, `neap fleet` writes no policy until that key is in `revoked_keys`. The test is `no_revocation_is_written_if_the_nodes_key_was_lost_with_the_files`. A node that had `interface` tunnels gets only the guess, so its key or an unusual name stays open until the roll-out.
 
 **Test.** `a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels`, `a_revocation_closes_the_nodes_former_tunnels_and_no_others`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The policy is judged a second time, as if every silent node ran. If that shows more harm, the command waits up to 10 s for them, which is the bound of Repair. If the daemon then hears nobody at all, it asks for `--force`.
 
-**What is left.** Nodes beyond a partition of over 10 s still pass for dead. Counting them as live would need `--force` for every node that is retired.
+**Partitions** of over 10 s at first still passed for deaths. Now two or more silent nodes also need `--force`, unless they all leave the fleet with this policy. One alone has no traffic to lose. So retiring a node needs `--force` while another is down. The test is `a_network_that_is_live_beyond_a_partition_is_not_cut_off`.
 
 **Test.** `a_node_that_has_not_heard_the_fleet_cuts_nothing_off`, `a_node_that_is_alone_takes_a_harmless_policy`.
 

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use neap_api::control::policy::{Packed, PolicyStatus, hex};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Request, Status};
 use neap_api::text::Plain;
-use neap_config::policy::{Policy, Signer};
+use neap_config::policy::Policy;
 use serde::Serialize;
 
 use crate::io::{DISK_TIMEOUT, Query, print};
@@ -17,7 +17,7 @@ use crate::policy::confirm::Confirmations;
 pub use crate::policy::confirm::{Reason, Unconfirmed};
 use crate::policy::conflicts::cut_off_by_conflict;
 use crate::policy::hazards::Survey;
-use crate::policy::{changes, tenants, underlay};
+use crate::policy::{changes, tenants, trust, underlay};
 
 /// A node that is running has a route within this time of a start or a failure, as Repair promises.
 const HEARD_WITHIN: Duration = Duration::from_secs(10);
@@ -93,6 +93,8 @@ fn carry_out(
         report.hazards.extend(doubts);
         report.hazards.extend(underlay::hazards(daemon, &survey, &policy));
         report.hazards.extend(tenants::taken_vnis(daemon, &survey, &policy));
+        // A forced revocation is urgent, and asking a large fleet takes a while.
+        report.hazards.extend((!args.force).then(|| trust::hazard(daemon, &survey, &policy)).flatten());
         report.reinstated = survey.reinstated(&policy);
         say(&match report.changes.is_empty() {
             true => format!("{policy:?} changes only the version"),
@@ -127,8 +129,8 @@ fn carry_out(
     Ok(())
 }
 
-/// Waits for the silent nodes that the policy would harm if they ran. They then count as dead, unless the daemon hears
-/// nobody at all. Also gives what remains in doubt.
+/// Waits for the silent nodes that the policy would harm if they ran. They then count as dead, unless the fleet may be
+/// parted. Also gives what remains in doubt.
 fn patient_survey(
     daemon: &dyn Daemon,
     policy: &Policy,
@@ -144,9 +146,9 @@ fn patient_survey(
             (end, was_alone) = (daemon.now() + patience, Some(false));
         }
         if doubts.is_empty() || daemon.now() >= end {
-            let doubts = doubts.iter().filter(|_| survey.is_alone());
-            let doubts =
-                doubts.map(|it| format!("{here} hears no other node; if they are running, {it}")).collect();
+            let silence = survey.possible_partition(policy);
+            let in_words = |it| Some(format!("{here} {}; if they are running, {it}", silence.as_ref()?));
+            let doubts = doubts.iter().filter_map(in_words).collect();
             return Ok((survey, doubts));
         }
         if was_alone.is_none() {
@@ -165,10 +167,9 @@ fn survey(daemon: &dyn Daemon, policy: &Policy) -> anyhow::Result<Survey> {
     let status: Status = control::ask(daemon, &Request::Status, DEFAULT_TIMEOUT)?;
     let here = Plain(&status.name);
     ensure!(status.config_version.is_some(), "the release of neap on {here} knows no policy; upgrade it");
-    let Some(PolicyStatus { keys, .. }) = &status.policy else {
+    let Some(trusted) = status.policy.as_ref().map(trust::trusted_keys) else {
         bail!("{here} has no `policy_keys`; reload it with the file that `neap fleet` wrote for it");
     };
-    let trusted: Vec<_> = keys.iter().filter_map(|key| Signer::parse(key).ok()).collect();
     let held: Option<Packed> = control::ask(daemon, &Request::Policy, DEFAULT_TIMEOUT)?;
     let held = held.map(|it| Policy::unpack(&it.0)).transpose();
     let held = held.map_err(|why| anyhow!("cannot read the policy in force: {why}"))?;

@@ -5,5 +5,6 @@ pub mod confirm;
 pub mod conflicts;
 pub mod hazards;
 pub mod tenants;
+pub mod trust;
 pub mod underlay;
 pub mod unheard;

@@ -9,11 +9,31 @@ use neap_api::text::Plain;
 use neap_config::policy::Policy;
 
 use super::hazards::Survey;
+use super::underlay::list;
 
 impl Survey {
     /// Whether the daemon hears no other node, and so cannot tell whether any is dead.
     pub fn is_alone(&self) -> bool {
         self.status.peers_up == 0 || self.status.policy.as_ref().is_some_and(|it| it.catching_up)
+    }
+
+    /// Whom the daemon does not hear, in words, if those may still have traffic with each other. A single silent node has
+    /// none, and the silence of nodes that all leave the fleet with this policy is no surprise.
+    pub fn possible_partition(&self, new: &Policy) -> Option<String> {
+        if self.is_alone() {
+            return Some("hears no other node".into());
+        }
+        let heard = self.heard();
+        let silent: Vec<_> =
+            self.held.as_ref()?.nodes.iter().filter(|(id, _)| !heard.contains(&id.0)).collect();
+        let names: Vec<_> = silent.iter().map(|(_, it)| Plain(&it.name).to_string()).collect();
+        (silent.len() > 1 && silent.iter().any(|(id, _)| new.nodes.contains_key(id)))
+            .then(|| format!("does not hear {}", list(&names)))
+    }
+
+    fn heard(&self) -> BTreeSet<u16> {
+        let routed = self.routes.iter().filter(|it| !it.next_hops.is_empty() && !it.name.is_empty());
+        routed.map(|it| it.id).chain([self.status.id]).collect()
     }
 
     /// The revocations that the policy lifts. One that this daemon lacks counts too, unless no node can have it.
@@ -32,8 +52,7 @@ impl Survey {
 
     /// The further hazards that there are if the nodes of the policy in force are all running.
     pub fn doubts(&self, new: &Policy) -> Vec<String> {
-        let routed = self.routes.iter().filter(|it| !it.next_hops.is_empty() && !it.name.is_empty());
-        let heard: BTreeSet<_> = routed.map(|it| it.id).chain([self.status.id]).collect();
+        let heard = self.heard();
         let (held, mut lines) = (self.held.as_ref(), Vec::new());
         let version = held.map_or(0, |it| it.version);
         if self.is_alone() && new.version > version + 1 && new.nodes.keys().any(|it| !heard.contains(&it.0)) {

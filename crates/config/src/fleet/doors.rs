@@ -4,9 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use neap_core::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::signing::RawPolicy;
+use crate::keys::PublicKey;
 use crate::peer::{PeerConfig, PeerKind};
+use crate::policy::Policy;
 
 /// Stands for the node behind an interface that only an old file tells of. Any new revocation may be that node's.
 pub const UNKNOWN: u16 = 0;
@@ -62,5 +66,33 @@ pub fn recover(
             };
             far.into_iter().for_each(|far| known.entry(far).or_default().add(neighbour, peer));
         }
+    }
+}
+
+/// Fails if one of the `revoked` may have a key that nothing tells of any more. Its thief would need only another id.
+pub fn check_keys_known(
+    revoked: impl Iterator<Item = u16>,
+    raw: &RawPolicy,
+    last: Option<&Policy>,
+    files: &BTreeMap<u16, Vec<PeerConfig>>,
+    known: &BTreeMap<u16, Doors>,
+) -> Result<(), String> {
+    let may_have_key = |id: &u16| match last {
+        Some(last) => {
+            last.nodes.get(&NodeId(*id)).is_some_and(|it| !it.has_interfaces)
+                && last.nodes.keys().any(|it| it.0 != *id && !files.contains_key(&it.0))
+        }
+        None => raw.follows_another(),
+    };
+    let is_encrypted = known.values().any(|it| !it.keys.is_empty());
+    let is_unknown = |id: &u16| known.get(id).is_none_or(|it| it.keys.is_empty() && it.interfaces.is_empty());
+    let named = raw.revoked_keys.iter().filter_map(|it| PublicKey::parse(it.get_ref()));
+    let named = named.filter(|key| last.is_none_or(|it| !it.revoked_keys.contains(key))).count();
+    match revoked.filter(is_unknown).filter(may_have_key).nth(named).filter(|_| is_encrypted) {
+        None => Ok(()),
+        Some(id) => Err(format!(
+            "nothing tells which key the revoked id {id} had, so it could return under another id; add that key to \
+             `revoked_keys` from a neighbour's file, or restore the ids file or those in --out"
+        )),
     }
 }

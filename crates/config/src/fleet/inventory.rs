@@ -193,7 +193,9 @@ impl Source<'_> {
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;
         if let Some(raw) = &inventory.policy {
-            inventory.record_doors(raw, &members, last, &files(), &mut ids.doors);
+            inventory
+                .record_doors(raw, &members, last, &files(), &mut ids.doors)
+                .map_err(|problem| self.error(None, problem))?;
         }
         let revoked_interfaces = self.disconnect_revoked(&inventory, &mut members)?;
         warnings.extend(oddities(&members));
@@ -504,6 +506,7 @@ impl Inventory {
     }
 
     /// Adds to the `known` doors those of the inventory, and those in the `files` of the run that wrote the `last` policy.
+    /// Fails if a node is newly revoked whose key was lost with those files.
     fn record_doors(
         &self,
         raw: &RawPolicy,
@@ -511,7 +514,7 @@ impl Inventory {
         last: Option<&Policy>,
         files: &BTreeMap<u16, Vec<PeerConfig>>,
         known: &mut BTreeMap<u16, doors::Doors>,
-    ) {
+    ) -> Result<(), String> {
         let former = Vec::from_iter(last.iter().flat_map(|it| &it.nodes).map(|(id, it)| (id.0, it)));
         let usual = |id, name| interface_to(self.usual_interface(), id, name);
         // With neither a record nor a file, a tunnel to a node that is revoked now can only be guessed from its usual name.
@@ -540,6 +543,13 @@ impl Inventory {
             former.iter().map(|(id, it)| (*id, &*it.name)).chain(members.iter().map(|it| (it.id, it.name)));
         let named = nodes.flat_map(|(id, name)| [(name.to_owned(), id), (usual(id, name), id)]);
         doors::recover(known, files, &named.collect());
+        doors::check_keys_known(
+            revoked.into_iter().filter_map(|id| id.try_into().ok()),
+            raw,
+            last,
+            files,
+            known,
+        )
     }
 
     /// A tunnel that is encrypted, or that could never be configured, has no interface.

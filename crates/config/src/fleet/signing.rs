@@ -21,6 +21,13 @@ pub struct RawPolicy {
     pub revoked_keys: Vec<Text>,
 }
 
+impl RawPolicy {
+    /// Whether its `version` says that the fleet has had a policy before.
+    pub fn follows_another(&self) -> bool {
+        self.version.as_ref().is_some_and(|it| *it.get_ref() > 1)
+    }
+}
+
 /// One of the keys that have signed for the fleet. The ids file and the policy both keep them, so that a former key's file can be destroyed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PastSigner {

@@ -96,6 +96,14 @@ fn send(cx: &mut Context, peers: &Peers, link: LinkId, frame: PolicyFrame<'_>) {
     }
 }
 
+/// The next epoch begins only if both ends admit each other anew.
+fn end_epoch(cx: &mut Context, now: Time, link: LinkId) {
+    if cx.is_up(link) {
+        cx.router.set_carrier(now, link, false);
+        cx.router.set_carrier(now, link, true);
+    }
+}
+
 /// The node's own policy.
 impl Policies {
     pub fn new(
@@ -232,8 +240,7 @@ impl Policies {
                 neighbour.tell_anew(now);
             } else if in_epoch.is_some() {
                 tracing::warn!("{}: its neighbour is revoked", Plain(&peers.get(link).name));
-                cx.router.set_carrier(now, link, false);
-                cx.router.set_carrier(now, link, true);
+                end_epoch(cx, now, link);
             }
         }
     }
@@ -251,10 +258,11 @@ impl Policies {
             if self.refused.as_ref().is_none_or(|last| last.why != why) {
                 tracing::warn!("refusing a policy from {}: {why}", Plain(&peers.get(link).name));
             }
-            // That neighbour will never take this node's older policy, so it would go on admitting the revoked node.
-            if why.starts_with(OVERLOOKS) && cx.router.table().port(link).is_some() {
-                cx.router.set_carrier(now, link, false);
-                cx.router.set_carrier(now, link, true);
+            // One of the two goes on admitting a node that the other has revoked, and would lead it back. The digest of
+            // the revocations leaves closed interfaces out.
+            if why.starts_with(OVERLOOKS) || self.own.is_some_and(|own| own.revocations != offer.revocations)
+            {
+                end_epoch(cx, now, link);
             }
             self.refused = Some(Refused { digest: hex(offer.digest), why });
         }
@@ -426,6 +434,7 @@ impl Policies {
                 }
             }
             PolicyFrame::Want { digest, first, pieces } if digest == own.digest && own.version > 0 => {
+                self.neighbours.entry(link).and_modify(|it| it.note_fetching(now));
                 self.sending.want(link, first, pieces);
             }
             PolicyFrame::Want { .. } => send(cx, peers, link, PolicyFrame::Have(own)),
@@ -453,6 +462,7 @@ impl Policies {
             self.next_review = Time::NEVER;
             self.review_fetches(now, own);
             self.admit(cx, now, peers, own);
+            self.expel(cx, now, peers, own);
             self.tell(cx, now, peers, own);
         }
         for (&link, fetch) in &mut self.fetches {
@@ -526,6 +536,19 @@ impl Policies {
                 neighbour.withheld.take().filter(|it| now - it.0.at < GREETING_LIFE)
             {
                 cx.router.receive(now, link, arrival, &greeting);
+            }
+        }
+    }
+
+    /// Ends the epochs of the neighbours that have had time to take this node's revocations, and have not.
+    fn expel(&mut self, cx: &mut Context, now: Time, peers: &Peers, own: PolicySummary) {
+        for (&link, neighbour) in &mut self.neighbours {
+            let until = neighbour.tolerated_until(now, own);
+            if now < until {
+                self.next_review = self.next_review.min(until);
+            } else if cx.is_up(link) {
+                tracing::warn!("{}: its neighbour lacks a revocation", Plain(&peers.get(link).name));
+                end_epoch(cx, now, link);
             }
         }
     }

@@ -16,6 +16,9 @@ const FIRST_REST: Span = Span::secs(1);
 const LONGEST_REST: Span = Span::secs(60);
 /// A running neighbour greets more often than this while its tunnel is down.
 const GREETS_WITHIN: Span = Span::secs(5);
+/// A neighbour that lacks a revocation keeps its epoch for this long after it last asked for a piece of the policy. A busy
+/// host checks the largest policy in that time.
+const TO_TAKE_A_REVOCATION: Span = Span::secs(10);
 
 #[derive(Default)]
 pub struct Neighbour {
@@ -39,6 +42,8 @@ pub struct Neighbour {
     /// How many fetches from it have failed in a row, and when the last did.
     failures: u32,
     failed_at: Time,
+    /// When its epoch ends, if it goes on lacking a revocation.
+    tolerated_until: Option<Time>,
 }
 
 impl Neighbour {
@@ -66,13 +71,27 @@ impl Neighbour {
     ///
     /// One that lacks a revocation may have admitted the revoked node, and would lead it back into the fleet.
     pub fn obstacle(&self, policy: Option<&Policy>, own: PolicySummary) -> Option<PeerState> {
-        // Even a later version may have overlooked a revocation, which shows only once it has been fetched.
-        let lacks_revocations = |it: PolicySummary| own.revocations != 0 && it.revocations != own.revocations;
         match self.is_revoked(policy) {
             true => Some(PeerState::Revoked),
-            false => (!self.has_answered || self.offer.is_some_and(lacks_revocations))
-                .then_some(PeerState::LacksPolicy),
+            false => (!self.has_answered || self.lacks_revocations(own)).then_some(PeerState::LacksPolicy),
         }
+    }
+
+    /// Even a later version may have overlooked a revocation, which shows only once it has been fetched.
+    fn lacks_revocations(&self, own: PolicySummary) -> bool {
+        self.offer.is_some_and(|it| own.revocations != 0 && it.revocations != own.revocations)
+    }
+
+    /// When a running epoch with it must end, as it lacks a revocation and is not fetching the policy. If it has a later
+    /// version, it is this node that has to catch up.
+    pub fn tolerated_until(&mut self, now: Time, own: PolicySummary) -> Time {
+        let is_behind = self.lacks_revocations(own) && self.offer.is_some_and(|it| it.version <= own.version);
+        self.tolerated_until = is_behind.then(|| self.tolerated_until.unwrap_or(now + TO_TAKE_A_REVOCATION));
+        self.tolerated_until.unwrap_or(Time::NEVER)
+    }
+
+    pub fn note_fetching(&mut self, now: Time) {
+        self.tolerated_until = self.tolerated_until.map(|_| now + TO_TAKE_A_REVOCATION);
     }
 
     /// Its id, if it has just said that it holds other revocations than this node, and is not revoked itself.

@@ -96,9 +96,13 @@ impl Fleet {
         self.inventory = self.inventory.replace(line, "");
     }
 
-    fn write(&self) -> Policy {
+    fn plan(&self) -> Result<fleet::Plan, String> {
         fs::write(self.path("fleet.toml"), format!("{}[policy]\n{}", self.inventory, self.signing)).unwrap();
-        let plan = fleet::plan(&self.path("fleet.toml"), &self.path("out"), &mut Vec::new()).unwrap();
+        fleet::plan(&self.path("fleet.toml"), &self.path("out"), &mut Vec::new()).map_err(|it| it.to_string())
+    }
+
+    fn write(&self) -> Policy {
+        let plan = self.plan().unwrap();
         plan.carry_out().unwrap();
         plan.policy.unwrap()
     }
@@ -161,6 +165,15 @@ impl Fleet {
     fn set_cut(&mut self, a: usize, b: usize, is_cut: bool) {
         self.network.wire(a, b).drop_if(move |_| is_cut);
         self.network.wire(b, a).drop_if(move |_| is_cut);
+    }
+
+    /// The node's thief gives it another id, and has it follow no policy.
+    fn disguise(&mut self, node: usize, id: usize) {
+        self.network.crash(node);
+        self.network[node].config =
+            self.network[node].config.replace(&format!("id = {node}"), &format!("id = {id}"));
+        self.trust(node, None);
+        self.network.start(node);
     }
 
     /// Starts streams from node 5 to these nodes, and back.
@@ -266,10 +279,7 @@ fn a_stolen_node_gains_nothing_by_another_id_nor_by_a_reload_of_its_peer() {
     fs::remove_file(fleet.path("out/fleet.policy")).unwrap();
     fleet.signing += "\nversion = 9";
     assert!(fleet.refused("--force").contains("the tunnel to5 of node2"));
-    fleet.network.crash(5);
-    fleet.network[5].config = fleet.network[5].config.replace("id = 5", "id = 9");
-    fleet.trust(5, None);
-    fleet.network.start(5);
+    fleet.disguise(5, 9);
     fleet.trust(2, Some("typo"));
     fleet.network.reload(2);
     fleet.network.restart(2);

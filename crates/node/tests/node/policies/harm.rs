@@ -159,7 +159,6 @@ fn a_revocation_that_no_node_has_needs_no_lifting() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nodes beyond a partition pass for dead")]
 fn a_network_that_is_live_beyond_a_partition_is_not_cut_off() {
     let mut fleet = Fleet::running(4, &[(1, 2), (2, 3), (3, 4)], true);
     fleet.set(4, LAN);
@@ -168,7 +167,9 @@ fn a_network_that_is_live_beyond_a_partition_is_not_cut_off() {
     fleet.refused("");
     fleet.set_cut(2, 3, true);
     fleet.network.run_for(Span::secs(15));
-    assert!(!fleet.apply_on(1, "").applied, "known issue: nodes beyond a partition pass for dead");
+    assert!(fleet.refused("").contains("does not hear node3, node4; if they are running, 10.1.0.0/24"));
+    fleet.inventory = Fleet::new(2, &[(1, 2)], true).inventory;
+    fleet.applied("");
 }
 
 #[test]

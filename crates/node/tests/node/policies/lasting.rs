@@ -1,9 +1,12 @@
 //! Revocations and retired keys outlast edits of the inventory, and old or missing files.
 
+use std::cell::Cell;
 use std::fs;
 
 use neap_api::control::Request;
+use neap_cli::apply::Reason;
 use neap_core::Span;
+use neap_core::wire::PolicyFrame;
 
 use super::Fleet;
 
@@ -140,10 +143,7 @@ fn a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels() {
                 }
                 fleet.applied("--force");
                 assert_eq!(fleet.write().version, 2);
-                fleet.network.crash(3);
-                fleet.network[3].config = fleet.network[3].config.replace("id = 3", "id = 9");
-                fleet.trust(3, None);
-                fleet.network.start(3);
+                fleet.disguise(3, 9);
                 fleet.network.run_for(Span::secs(15));
                 assert_eq!(fleet.network.status(3).peers_up, 0, "{is_encrypted} {lost:?} {stays_listed}");
             }
@@ -152,22 +152,63 @@ fn a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a tunnel outlasts the refusal of a revocation")]
-fn a_node_that_does_not_trust_the_revocation_leads_no_stolen_one_back() {
-    let reached_through = |key| {
+fn no_revocation_is_written_if_the_nodes_key_was_lost_with_the_files() {
+    for lost in ["out/node2.toml", "out"] {
         let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+        fs::remove_file(fleet.path("fleet.toml.ids")).unwrap();
+        fs::rename(fleet.path(lost), fleet.path("lost")).unwrap();
+        fleet.inventory = Fleet::new(2, &[(1, 2)], true).inventory;
+        fleet.signing += "\nversion = 2\nrevoked_ids = [3]";
+        let error = fleet.plan().err().expect("the revocation leaves the key valid");
+        assert!(error.contains("id 3") && error.contains("revoked_keys"), "{error}");
+        fleet.signing += &format!("\nrevoked_keys = ['{}']", fleet.network[3].key.public);
+        fleet.applied("--force");
+        fleet.disguise(3, 9);
+        fleet.network.run_for(Span::secs(15));
+        assert_eq!(fleet.network.status(3).peers_up, 0);
+    }
+}
+
+#[test]
+fn a_node_that_does_not_take_the_revocation_leads_no_stolen_one_back_and_rejoins_once_it_does() {
+    // A node that refuses the policy ends the tunnel itself. One that never gets it is given 10 s.
+    for (key, is_deaf, within) in [("typo", false, 2), ("a", true, 11)] {
+        let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], !is_deaf);
         fleet.trust(2, Some(key));
         fleet.network.reload(2);
+        fleet.network.wire(1, 2).drop_if(move |it| is_deaf && PolicyFrame::decode(&it.bytes).is_some());
         fleet.set(3, "revoked = true");
-        assert!(fleet.apply_on(1, "--force").applied);
-        fleet.network.crash(3);
-        fleet.network[3].config = fleet.network[3].config.replace("id = 3", "id = 9");
-        fleet.network.start(3);
-        fleet.network.run_for(Span::secs(90));
-        fleet.network.status(3).reachable
-    };
-    assert_eq!(reached_through("a"), 0);
-    assert!(reached_through("typo") < 2, "known issue: a tunnel outlasts the refusal of a revocation");
+        assert_eq!(fleet.refused("").contains("lack its revocations: node2"), !is_deaf);
+        fleet.hand_over(1, &fleet.write()).unwrap();
+        fleet.network.run_for(Span::secs(within));
+        fleet.disguise(3, 9);
+        for _ in 0..90 {
+            assert_eq!(fleet.network.status(1).reachable, 0);
+            fleet.network.run_for(Span::secs(1));
+        }
+        assert_eq!(fleet.lacking(""), [(2, Reason::Refused)]);
+        fleet.set_cut(1, 2, false);
+        fleet.trust(2, Some("a"));
+        fleet.network.reload(2);
+        fleet.network.run_for(Span::secs(if is_deaf { 70 } else { 5 }));
+        assert_eq!([1, 3].map(|node| fleet.network.status(node).reachable), [1, 0]);
+    }
+}
+
+#[test]
+fn a_revocation_that_takes_long_to_cross_a_tunnel_does_not_end_it() {
+    let mut fleet = Fleet::running(2, &[(1, 2)], false);
+    fleet.inflate(6000);
+    let pieces = Cell::new(0);
+    fleet.network.wire(1, 2).drop_if(move |it| {
+        matches!(PolicyFrame::decode(&it.bytes), Some(PolicyFrame::Piece { .. }))
+            && pieces.replace(pieces.get() + 1) % 8 != 0
+    });
+    fleet.hand_over(1, &fleet.write()).unwrap();
+    fleet.network.run_for(Span::secs(12));
+    assert_eq!(fleet.version(2), 1);
+    fleet.network.run_for(Span::secs(60));
+    assert_eq!((fleet.version(2), fleet.network.peer(1, "to2").downs), (2, 0));
 }
 
 #[test]
