@@ -319,3 +319,38 @@ fn an_exit_that_has_withdrawn_returns_when_a_map_gives_its_clients_another_mark(
     world.run(3, "nft 'delete element ip m by { 10.9.0.1 }; add element ip m by { 10.9.0.1 : 0 }'");
     world.browses_by_the_exit();
 }
+
+/// Whether a client calls the Internet over TCP by an exit that refuses all that this script does not let out.
+fn serves_before_a_refusal(script: &str) -> bool {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    let _servers =
+        [2, 3].map(|it| world.serve(it, 443, "exec socat TCP6-LISTEN:443,fork SYSTEM:'echo welcome'"));
+    world.run(3, &format!("set -e; sysctl -qw net.ipv4.conf.all.rp_filter=0; {script}"));
+    world.neap(3, "reload");
+    let call = "socat -u TCP:20.0.0.1:443,connect-timeout=9 -";
+    assert_eq!(world.run(1, call), "welcome\n");
+    world.run(3, "ip rule add priority 200 iif neap0 prohibit");
+    // The exit looks at its ways every 5 s.
+    world.attempt(1, &format!("sleep 7; {call}")).is_ok_and(|it| it == "welcome\n")
+}
+
+#[test]
+fn an_exit_that_lets_out_only_tcp_stays() {
+    assert!(serves_before_a_refusal("ip rule add priority 100 iif neap0 ipproto tcp lookup main"));
+}
+
+#[test]
+fn so_does_one_whose_way_out_is_the_second_rule_that_a_mark_meets() {
+    assert!(serves_before_a_refusal(
+        "nft 'table ip m { chain c { type filter hook prerouting priority 0; iifname neap0 meta mark set 0x1100; }; }'
+        ip rule add priority 100 fwmark 0x100/0xf00 lookup 50; ip rule add priority 101 fwmark 0x1000/0xf000 lookup main"
+    ));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lookup knows nothing of translation")]
+fn so_does_one_that_redirects_its_clients_to_a_proxy() {
+    let redirect = "nft 'table ip m { chain c { type nat hook prerouting priority -100; iifname neap0 tcp dport 443 redirect; }; }'";
+    assert!(serves_before_a_refusal(redirect), "known issue: a lookup knows nothing of translation");
+}

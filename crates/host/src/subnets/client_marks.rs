@@ -39,7 +39,12 @@ impl ClientMarks {
 
     /// Packets for the node's own `networks` are not the exit's.
     pub fn follow(&mut self, device: &str, marks: &BTreeSet<Marks>, networks: &[IpNet]) {
-        let marks = Vec::from_iter(marks.iter().copied().chain([Marks::default()]));
+        // One packet can meet two rules that look at different bits.
+        let pairs = marks.iter().flat_map(|a| marks.range(..a).map(move |b| (a, b)));
+        let both = pairs.filter(|(a, b)| a.mask & b.mask == 0);
+        let both = both.map(|(a, b)| Marks { value: a.value | b.value, mask: a.mask | b.mask });
+        let both = BTreeSet::from_iter(both.take(MAX_MARKS.saturating_sub(marks.len() + 1)));
+        let marks = Vec::from_iter(both.difference(marks).chain(marks).copied().chain([Marks::default()]));
         if std::mem::replace(&mut self.marks, marks) != self.marks {
             self.forget();
         }

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteFlags, RouteType};
+use netlink_packet_route::{IpProtocol, RouteNetlinkMessage as Message};
 
 use super::full_table;
 use crate::lookup::question;
@@ -20,6 +20,8 @@ use crate::settings;
 /// So many of the overlay's prefixes are compared with the rules, and so many addresses stand for the Internet.
 const MAX_PREFIXES: usize = 4096;
 const DESTINATIONS: usize = 3;
+/// Where rules look at ports, this one stands for most of the traffic.
+const HTTPS: u16 = 443;
 
 pub struct Asker<'a> {
     pub netlink: &'a mut Netlink,
@@ -43,7 +45,9 @@ impl Asker<'_> {
         let mut destinations = destinations.take(DESTINATIONS).peekable();
         destinations.peek()?;
         for (to, &from) in destinations.flat_map(|to| clients.iter().map(move |from| (to, from))) {
-            tables.extend(self.table(Some(from), to, mark)?);
+            for protocol in [None, Some(IpProtocol::Tcp)] {
+                tables.extend(self.table(Some(from), to, mark, protocol)?);
+            }
         }
         Some(tables)
     }
@@ -63,10 +67,19 @@ impl Asker<'_> {
     }
 
     /// The table that has the route for a packet out of the overlay, or without a source for one of the host's own.
-    fn table(&mut self, from: Option<IpAddr>, to: IpAddr, mark: u32) -> Option<Option<u32>> {
+    fn table(
+        &mut self,
+        from: Option<IpAddr>,
+        to: IpAddr,
+        mark: u32,
+        protocol: Option<IpProtocol>,
+    ) -> Option<Option<u32>> {
         let mut request = question(to);
         request.header.flags = RouteFlags::FibMatch;
         request.header.flags.set(RouteFlags::LookupTable, to.is_ipv4());
+        let ports =
+            |it| [RouteAttribute::IpProtocol(it), RouteAttribute::Sport(49152), RouteAttribute::Dport(HTTPS)];
+        request.attributes.extend(protocol.into_iter().flat_map(ports));
         if let Some(from) = from {
             request.header.source_prefix_length = request.header.destination_prefix_length;
             let more = [
@@ -80,7 +93,7 @@ impl Asker<'_> {
             Ok(Some(Message::NewRoute(route))) => match route.header.kind {
                 RouteType::Unicast => Some(place(&route).map(|it| it.0)),
                 // A transparent proxy takes the packet, and needs a way out of its own.
-                RouteType::Local if from.is_some() => self.table(None, to, 0),
+                RouteType::Local if from.is_some() => self.table(None, to, 0, protocol),
                 _ => Some(None),
             },
             // This may be the reverse-path filter, which refuses a client that is unreachable for the moment.
