@@ -411,3 +411,15 @@ fn a_user_whom_a_rule_exempts_from_an_exit_in_the_operators_table_calls_over_tcp
     world.neap(1, "reload");
     assert_eq!(SERVERS.map(|it| world.connects(Type::STREAM, None, it)), ["default"; 2]);
 }
+
+#[test]
+fn a_rule_for_a_type_of_service_exempts_every_class_that_the_kernel_takes_it_for() {
+    let _together = together();
+    let world = client("table = 78");
+    world.run(1, "ip rule add priority 50 tos 0x10 lookup 9");
+    world.neap(1, "reload");
+    let to = SocketAddr::new(SERVERS[0].parse().unwrap(), 9);
+    let ways =
+        [0x10, 0x90, 0x08].map(|tos| world.sends(Type::DGRAM, 0, to, |it| it.set_tos_v4(tos).unwrap()));
+    assert_eq!(ways, ["default", "default", "overlay"]);
+}

@@ -290,12 +290,13 @@ impl Rule {
         self.then(load).in_network_order(4).range(first.to_be_bytes(), last.to_be_bytes())
     }
 
-    pub fn dscp(self, version: Version, dscp: u8) -> Self {
+    /// The masked bits of the DSCP have this value.
+    pub fn dscp(self, version: Version, mask: u8, dscp: u8) -> Self {
         let bits = |it: u8| (u16::from(it) << 6).to_be_bytes();
         let load = self.then(Field::TrafficClass(version).load(0));
         match version {
-            Version::V4 => load.masked(0xfc_u8, 0).compare(Operator::Equal, dscp << 2),
-            Version::V6 => load.masked(bits(0x3f), bits(0)).compare(Operator::Equal, bits(dscp)),
+            Version::V4 => load.masked(mask << 2, 0).compare(Operator::Equal, dscp << 2),
+            Version::V6 => load.masked(bits(mask), bits(0)).compare(Operator::Equal, bits(dscp)),
         }
     }
 

@@ -77,7 +77,8 @@ fn parts(version: Version, rule: &Rule) -> Option<Vec<Part>> {
     }));
     let marks = rule.marks;
     parts.extend((marks.mask != 0).then(|| new().bits(Field::Mark, marks.mask, marks.value & marks.mask)));
-    parts.extend((rule.tos != 0).then(|| new().dscp(version, rule.tos >> 2)));
+    // For IPv4 the kernel ignores the three bits that once were the precedence.
+    parts.extend((rule.tos != 0).then(|| new().dscp(version, version.pick(0x07, 0x3f), rule.tos >> 2)));
     parts.extend(rule.protocol.map(|it| new().is(Field::L4Proto, i32::from(it) as u8)));
     for (field, ports) in [(Field::Sport, rule.source_ports), (Field::Dport, rule.destination_ports)] {
         parts.extend(ports.map(|it| new().between(field, it.0.to_be_bytes(), it.1.to_be_bytes())));
@@ -87,7 +88,7 @@ fn parts(version: Version, rule: &Rule) -> Option<Vec<Part>> {
         match attribute {
             RuleAttribute::UidRange(users) => by_user = Some(Part::users(users.start, users.end)),
             RuleAttribute::OifName(name) => parts.push(new().is(Field::OifName, name.as_str())),
-            RuleAttribute::Dscp(dscp) => parts.push(new().dscp(version, *dscp)),
+            RuleAttribute::Dscp(dscp) => parts.push(new().dscp(version, 0x3f, *dscp)),
             _ => return None,
         }
     }
