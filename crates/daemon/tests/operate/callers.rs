@@ -77,11 +77,18 @@ fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
             world.until(address, || answers(&world, address));
         }
     }
-    // The seal looks at connections for as long as the host translates any.
-    world.run(1, "nft delete table inet docker");
     world.reload(1, &world.read(1, "toml").replace("accept =", "# ")).unwrap();
-    assert!(!world.run(1, "nft list ruleset").contains("ct "), "the host goes on tracking for us");
     assert_eq!(world.run(1, "sysctl -n net.ipv4.conf.to2.src_valid_mark"), "0\n");
+    // The operator's DNAT keeps tracking on anyway, and only the seal for what that translates may use it.
+    for chain in world.run(1, "nft list ruleset").split("chain ").filter(|it| it.contains("ct ")) {
+        assert!(
+            ["seal_inbound ", "inbound_ways ", "inbound_callers "].iter().any(|it| chain.starts_with(it)),
+            "{chain}"
+        );
+    }
+    until_answered(&world, &WEB);
+    world.run(1, "nft delete table inet docker");
+    world.until("the host stops tracking for us", || !world.run(1, "nft list ruleset").contains("ct "));
 }
 
 #[test]
