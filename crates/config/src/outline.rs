@@ -37,11 +37,12 @@ impl Config {
     }
 }
 
-/// What a configuration says of where its state is.
+/// What a configuration says of where its state and its socket are.
 #[derive(Debug, Default, Deserialize, PartialEq)]
 pub struct Whereabouts {
     id: Option<u16>,
     pub state_dir: Option<PathBuf>,
+    pub control_socket: Option<PathBuf>,
 }
 
 impl Whereabouts {
@@ -56,6 +57,7 @@ impl Whereabouts {
         Self {
             id: lines.iter().find_map(|it| it.id),
             state_dir: state_dir.map(|dir| file.with_file_name("").join(dir)),
+            control_socket: lines.iter().find_map(|it| it.control_socket.clone()),
         }
     }
 

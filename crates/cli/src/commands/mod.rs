@@ -82,7 +82,13 @@ pub enum Command {
     /// Print the Prometheus metrics
     Metrics(Socket),
     /// Read the configuration again; a bad one leaves the running one in force
-    Reload(Query),
+    Reload {
+        /// Use this file's `control_socket` in place of the default socket
+        #[arg(long, value_name = "FILE")]
+        socket_of: Option<PathBuf>,
+        #[command(flatten)]
+        query: Query,
+    },
     /// Move transit traffic away from this node, or all traffic off one tunnel, if it fits elsewhere
     Drain {
         #[command(flatten)]
@@ -156,9 +162,17 @@ pub fn execute(command: Command) -> anyhow::Result<()> {
             let sla: Vec<_> = socket.ask(&Request::SlaSeries).unwrap_or_default();
             print(&metrics::render(&status, &peers, &sla))
         }
-        Command::Reload(query) => query.show(&Request::Reload, |Reloaded { changes }| {
-            if changes.is_empty() { "nothing changed".into() } else { changes.join("\n") }
-        }),
+        Command::Reload { socket_of, mut query } => {
+            if query.socket.socket.as_os_str() == neap_api::control::DEFAULT_SOCKET
+                && let Some(socket) =
+                    socket_of.and_then(|it| neap_config::Whereabouts::of(&it).control_socket)
+            {
+                query.socket.socket = socket;
+            }
+            query.show(&Request::Reload, |Reloaded { changes }| {
+                if changes.is_empty() { "nothing changed".into() } else { changes.join("\n") }
+            })
+        }
         Command::Drain { args, query: Query { json: false, socket } } => {
             print(&drain::drain(&socket.socket, &args)?)
         }

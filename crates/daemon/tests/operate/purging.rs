@@ -109,3 +109,22 @@ fn going_back_leaves_only_rules_that_the_last_release_can_delete_and_they_still_
         assert_eq!(world.counted(2), [0, 0, 0]);
     }
 }
+
+#[test]
+fn the_units_reload_finds_a_control_socket_that_has_been_moved() {
+    let _together = together();
+    let world = crate::leaks::gateways(2, "");
+    let unit = include_str!("../../../../packaging/neap.service");
+    let command = unit.lines().find_map(|it| it.strip_prefix("ExecReload=/usr/bin/neap")).unwrap();
+    let command = crate::NEAP.to_owned()
+        + &command.replace("/etc/neap/neap.toml", world.path(1, "toml").to_str().unwrap());
+    // It must never reach a daemon that the machine itself runs.
+    let command = format!("unshare --mount sh -c 'mount -t tmpfs none /run && {command}'");
+    assert_eq!(world.run(1, &command), "nothing changed\n");
+    fs::write(world.path(1, "toml"), format!("typo = 1\n{}", world.read(1, "toml"))).unwrap();
+    assert!(world.attempt(1, &command).unwrap_err().contains("typo"));
+    assert_eq!(
+        world.run(1, &format!("NEAP_SOCKET={:?} {command}", world.path(2, "sock"))),
+        "nothing changed\n"
+    );
+}
