@@ -14,7 +14,7 @@
 | The relay sends a blank packet on, for the egress to count | It does nothing for copies and detours. |
 | Heed the tenants of every node, without traces | One outdated node anywhere would cost newly allowed flows their repair. |
 
-**A wrong guess.** The refused packets were first still sent along the vector, so that the relay would decide and count. Allowed flows then went on losing packets on a full tunnel, and that load, which admission did not see, got the blame. A control without tenants later lost as much on some seeds. Dropping at the ingress stayed, as it is simpler.
+**Wrong guesses.** The refused packets were first still sent along the vector, so that the relay would decide and count. A failing test of an overload was misread as loss, and blamed on that load, so the ingress came to drop them. The failure was really a leak: the detour came before the tenants, which had to cross the full tunnel. A new destination's packets now keep to the vector until those are known, for at most 6 s.
 
 **Tests.** `allowed_flows_leave_a_dark_path_whose_relay_has_tenants_and_refused_ones_do_not`, which replaces the expected failure, and `refusals_move_no_allowed_flow_off_the_relay`.
 

@@ -133,7 +133,7 @@ impl Switch {
             return Fate::Forbidden;
         }
         let dissection = Dissection::of(&inner);
-        let detours = view.table.detours(dest);
+        let detours = view.table.detours(dest).filter(|_| outlook != Outlook::Awaited);
         let mut placed = self.recorder.place(now, dest, &dissection, tenancy, detours);
         let mut protection =
             placed.class.is_protected().then(|| self.protect(now, view, &mut placed, &inner, outlook));

@@ -19,6 +19,8 @@ const REVIEW_EVERY: Span = Span::millis(100);
 const TRACE_EVERY: Span = Span::secs(1);
 /// With this, a node sends at most 160 traces a second.
 const TRACES_PER_REVIEW: usize = 16;
+/// Packets for a new destination keep to the vector until its relays' tenants are known, but for no longer than this.
+const AWAITED_FOR: Span = Span::secs(6);
 /// Tenants that are on no path any more are kept for this long, as traffic comes and goes.
 const KEPT_UNUSED: Span = Span::secs(600);
 
@@ -26,6 +28,7 @@ const KEPT_UNUSED: Span = Span::secs(600);
 #[derive(Default)]
 struct Way {
     relays: Option<Vec<NodeId>>,
+    awaited_until: Time,
     trace_at: Time,
     is_being_traced: bool,
 }
@@ -67,7 +70,7 @@ impl Relays {
                 publish(cx, None);
             }
         } else if self.next_review.is_none_or(|it| now >= it) {
-            self.follow_traffic(cx);
+            self.follow_traffic(cx, now);
             self.trace(cx, now);
             let tenants = self.fetch(cx, now);
             publish(cx, Some(tenants));
@@ -75,16 +78,17 @@ impl Relays {
         }
     }
 
-    fn follow_traffic(&mut self, cx: &Context) {
+    fn follow_traffic(&mut self, cx: &Context, now: Time) {
         let dests = BTreeSet::from_iter(cx.plane.traffic.destinations());
         // Refused packets are not counted, so a destination that gets no others would seem idle.
         let is_checked = |way: &Way| way.relays.iter().flatten().any(|it| self.differing.contains_key(it));
         self.ways.retain(|dest, way| dests.contains(dest) || is_checked(way) && cx.routed.contains(dest));
-        // Every new policy makes tenants differ for a moment, and running flows must not lose their copies by that.
-        let relays = self.next_review.is_none().then(Vec::new);
-        for dest in dests {
-            self.ways.entry(dest).or_insert_with(|| Way { relays: relays.clone(), ..Way::default() });
-        }
+        // Every new policy makes tenants differ for a moment, and running flows must not lose their paths by that.
+        let new = || match self.next_review {
+            None => Way { relays: Some(Vec::new()), ..Way::default() },
+            Some(_) => Way { awaited_until: now + AWAITED_FOR, ..Way::default() },
+        };
+        dests.into_iter().for_each(|dest| _ = self.ways.entry(dest).or_insert_with(new));
     }
 
     fn trace(&mut self, cx: &mut Context, now: Time) {
@@ -112,10 +116,14 @@ impl Relays {
             *used = now;
             Some(fetch.poll(cx, now, relay, digest))
         };
-        let known = ways.iter().filter_map(|(&dest, way)| Some((dest, way.relays.as_ref()?)));
-        known
-            .map(|(dest, relays)| (dest, relays.iter().filter_map(|&it| tenants_at(it, dest)).collect()))
-            .collect()
+        let on_the_way = |(&dest, way): (&NodeId, &Way)| {
+            let tenants = way
+                .relays
+                .as_ref()
+                .map_or(vec![None], |all| all.iter().filter_map(|&it| tenants_at(it, dest)).collect());
+            (now >= way.awaited_until || tenants.iter().all(Option::is_some)).then_some((dest, tenants))
+        };
+        ways.iter().filter_map(on_the_way).collect()
     }
 }
 

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::rules::TenantRules;
 use crate::ip::IpPacket;
 
-/// For each destination whose path is known, the tenants that a relay on it has and neither end does. `None` stands for
+/// For each destination whose path has been looked into, the tenants that a relay on it has and neither end does. `None` stands for
 /// those that the relay has not told.
 pub type RelayTenants = BTreeMap<NodeId, Vec<Option<Arc<TenantRules>>>>;
 
@@ -23,7 +23,10 @@ pub type RelayTenants = BTreeMap<NodeId, Vec<Option<Arc<TenantRules>>>>;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Outlook {
     Passes,
+    /// A relay has not told its tenants, so the packet gets no copy.
     Unknown,
+    /// The path is still being looked into, so the packet takes no detour either.
+    Awaited,
     Refused,
 }
 
@@ -68,7 +71,7 @@ impl Lookout {
         if ahead.edition.load(Relaxed) != self.edition {
             (self.edition, self.tenants) = ahead.latest.lock().clone();
         }
-        let Some(relays) = self.tenants.get(&dest) else { return Outlook::Unknown };
+        let Some(relays) = self.tenants.get(&dest) else { return Outlook::Awaited };
         let outlooks = relays.iter().map(|rules| match rules {
             Some(rules) => rules.check(packet).map_or(Outlook::Refused, |_| Outlook::Passes),
             None => Outlook::Unknown,
