@@ -11,7 +11,7 @@ use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
 use super::route::Faults;
 use super::steps::crosses;
-use crate::admission::room::{BULK_GAIN, FAR_GAIN};
+use crate::admission::room::{BULK_GAIN, FAR_GAIN, FULL, OVERFLOWING};
 use crate::link::{BULK_SHARE, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, last_resort_limit, length};
 use crate::wire::{Elasticity, Hop};
@@ -44,6 +44,9 @@ pub(super) struct Move {
     pub pressing: bool,
     /// The full tunnels that the move takes the flow off. A shortcut, which only makes the flow faster, has none.
     pub relieves: Vec<Tunnel>,
+    /// Tunnels of the flow's present path that must grant room all the same, if the new one keeps them. They overflow, or
+    /// lie behind an overflow that has so far dropped a part of their load.
+    pub swells: Vec<Tunnel>,
     /// The move's harm or, for bulk, the new path's worth, as in [`Lot::value`](crate::wire::Lot::value). For
     /// a shortcut it is the gain, in the units of harm.
     pub value: f64,
@@ -52,6 +55,11 @@ pub(super) struct Move {
 }
 
 impl Move {
+    /// Whether the move `from` that path adds load to a tunnel of the new one.
+    pub fn loads(&self, from: &[Step], tunnel: Tunnel) -> bool {
+        !crosses(from, tunnel) || self.swells.contains(&tunnel)
+    }
+
     /// The gain that a shortcut bids for room on a nearly full tunnel. Other moves bid nothing.
     pub fn gain(&self) -> f64 {
         if self.relieves.is_empty() { bid(&self.flow, self.value) } else { 0.0 }
@@ -87,6 +95,8 @@ pub(super) struct Planner<'a> {
     pub settled: Option<PathId>,
     /// The path of their copies, which they keep off when they are shed, if there is another way.
     pub copies: &'a [Step],
+    /// The hold will forbid another change, so this one must not leave a flow in the next overflow.
+    pub is_final: bool,
 }
 
 pub(super) fn elasticity(flow: &Flow) -> Elasticity {
@@ -130,6 +140,7 @@ impl<'a> Planner<'a> {
             faults: None,
             settled: None,
             copies: &[],
+            is_final: false,
         }
     }
 
@@ -187,13 +198,21 @@ impl<'a> Planner<'a> {
         )
     }
 
-    fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
-        let fits = |hop: Hop| {
+    fn fits(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
+        self.hop(tunnel).is_none_or(|hop| {
             hop.room(elasticity(flow), hop.ceiling(pressing, bid(flow, gain), flow.rate)) >= flow.rate
-        };
+        })
+    }
+
+    fn may_swell(&self, flow: &Flow, pressing: bool, tunnel: Tunnel) -> bool {
+        self.fits(flow, (pressing, 0.0), tunnel)
+            && !self.refusals.bars_swelling(tunnel, (elasticity(flow), pressing), flow.rate)
+    }
+
+    fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
         self.passes(flow, tunnel)
             && !self.refusals.bars(tunnel, (elasticity(flow), pressing), flow.rate)
-            && (crosses(&self.paths[&flow.path], tunnel) || self.hop(tunnel).is_none_or(fits))
+            && (crosses(&self.paths[&flow.path], tunnel) || self.fits(flow, (pressing, gain), tunnel))
     }
 
     /// The most recent move, if it was for the same kind of flow and its path has room for this one too.
@@ -203,11 +222,15 @@ impl<'a> Planner<'a> {
             .last()
             .filter(|last| (self.kind(&last.flow), last.elasticity) == (self.kind(flow), elasticity(flow)))?;
         let gain = last.gain() * last.flow.rate / flow.rate;
-        last.to.iter().all(|step| self.has_room(flow, (last.pressing, gain), step.tunnel)).then_some(last)
+        let admits = |&Step { tunnel, .. }| {
+            self.has_room(flow, (last.pressing, gain), tunnel)
+                && (!last.swells.contains(&tunnel) || self.may_swell(flow, last.pressing, tunnel))
+        };
+        last.to.iter().all(admits).then_some(last)
     }
 
     fn add(&mut self, it: Move) {
-        for step in it.to.iter().filter(|step| !crosses(&self.paths[&it.flow.path], step.tunnel)) {
+        for step in it.to.iter().filter(|step| it.loads(&self.paths[&it.flow.path], step.tunnel)) {
             let (firm, flows) = self.added.entry(step.tunnel).or_default();
             if it.elasticity == Elasticity::Bulk { *flows += 1 } else { *firm += it.flow.rate }
         }
@@ -245,11 +268,15 @@ impl<'a> Planner<'a> {
             }
             let same =
                 this.last_move_for(&flow).filter(|it| it.relieves == full && flow.rate > ALIKE * searched);
-            let found = same.map(|last| (Arc::clone(&last.to), last.pressing)).or_else(|| {
-                searched = flow.rate;
-                this.way_round(&flow, &full)
-            });
-            let Some((to, pressing)) = found else {
+            let found =
+                same.map(|last| (Arc::clone(&last.to), last.pressing, last.swells.clone())).or_else(|| {
+                    searched = flow.rate;
+                    let swells = this.swells(&flow, &full);
+                    let is_careful = !swells.is_empty();
+                    this.way_round(&flow, &full, swells)
+                        .or_else(|| is_careful.then(|| this.way_round(&flow, &full, Vec::new()))?)
+                });
+            let Some((to, pressing, swells)) = found else {
                 stuck.insert(this.kind(&flow), flow.rate);
                 return None;
             };
@@ -268,6 +295,7 @@ impl<'a> Planner<'a> {
                 elasticity: elasticity(&flow),
                 pressing,
                 relieves,
+                swells,
                 value,
                 least_worth: 0.0,
             })
@@ -281,12 +309,32 @@ impl<'a> Planner<'a> {
         self.reports.get(tunnel).is_some_and(|hop| Hop { firm: hop.firm.max(own), ..*hop }.is_overflowing())
     }
 
+    /// What [`Move::swells`] should be if the flow leaves the `full` tunnels. A slight overflow hides too little to matter.
+    fn swells(&self, flow: &Flow, full: &[Tunnel]) -> Vec<Tunnel> {
+        let (mut swells, mut is_hidden) = (Vec::new(), false);
+        for &Step { tunnel, .. } in self.paths[&flow.path].iter().filter(|_| self.is_final) {
+            swells.extend((is_hidden || self.overflows(tunnel) && full != [tunnel]).then_some(tunnel));
+            is_hidden |= self.reports.get(tunnel).is_some_and(|hop| hop.fullness() * FULL > OVERFLOWING);
+        }
+        swells
+    }
+
     /// Finds the shortest path with room round all the `full` tunnels, or else round any one of them. Failing
-    /// that, a flow on an overflowing tunnel makes a pressing search. Returns the path, and whether it is pressing.
-    fn way_round(&self, flow: &Flow, full: &[Tunnel]) -> Option<(Arc<[Step]>, bool)> {
+    /// that, a flow on an overflowing tunnel makes a pressing search. Returns the path, whether it is pressing, and
+    /// the `swells` that it has room on or avoids.
+    fn way_round(
+        &self,
+        flow: &Flow,
+        full: &[Tunnel],
+        swells: Vec<Tunnel>,
+    ) -> Option<(Arc<[Step]>, bool, Vec<Tunnel>)> {
         let round = |avoided: &[Tunnel], pressing| {
-            let admits = |tunnel| !avoided.contains(&tunnel) && self.has_room(flow, (pressing, 0.0), tunnel);
-            Some((self.search(Metric::INFINITE, pressing, admits)?, pressing))
+            let admits = |tunnel| {
+                !avoided.contains(&tunnel)
+                    && self.has_room(flow, (pressing, 0.0), tunnel)
+                    && (!swells.contains(&tunnel) || self.may_swell(flow, pressing, tunnel))
+            };
+            Some((self.search(Metric::INFINITE, pressing, admits)?, pressing, swells.clone()))
         };
         let overflows = |one: &&[Tunnel]| self.overflows(one[0]);
         let apart = (flow.protected && !self.copies.is_empty()).then(|| {
@@ -346,6 +394,7 @@ impl<'a> Planner<'a> {
                 elasticity: Elasticity::Bulk,
                 pressing: false,
                 relieves: vec![bottleneck],
+                swells: Vec::new(),
                 value,
                 least_worth,
             })
@@ -385,7 +434,16 @@ impl<'a> Planner<'a> {
                 return None;
             };
             let (elasticity, relieves, value) = (elasticity(&flow), Vec::new(), gain(length(&to)));
-            Some(Move { flow, to, elasticity, pressing: false, relieves, value, least_worth: 0.0 })
+            Some(Move {
+                flow,
+                to,
+                elasticity,
+                pressing: false,
+                relieves,
+                swells: Vec::new(),
+                value,
+                least_worth: 0.0,
+            })
         });
         self.flows.reverse();
     }

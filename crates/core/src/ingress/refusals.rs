@@ -20,6 +20,8 @@ pub(super) struct Refusals {
     /// The rate of the lightest flow that each tunnel has refused, by the claim's elasticity and whether it was pressing.
     /// For bulk, it is the least worth that has been asked in vain.
     rates: BTreeMap<(Tunnel, Elasticity, bool), Rate>,
+    /// The same for the tunnels that the flow crosses already, and that its move would [swell](super::plan::Move::swells).
+    swellings: BTreeMap<(Tunnel, Elasticity, bool), Rate>,
     /// When its owner's route left each tunnel that was refused for that reason. It is open to flows that began later.
     departures: BTreeMap<Tunnel, Time>,
     /// The length of the first shortcut that was refused although it had room. A node refuses a tunnel in this way when
@@ -30,6 +32,19 @@ pub(super) struct Refusals {
 impl Refusals {
     pub fn add(&mut self, tunnel: Tunnel, (elasticity, pressing): (Elasticity, bool), rate: Rate) {
         self.rates.entry((tunnel, elasticity, pressing)).and_modify(|it| *it = it.min(rate)).or_insert(rate);
+    }
+
+    pub fn add_swelling(&mut self, tunnel: Tunnel, (elasticity, pressing): (Elasticity, bool), rate: Rate) {
+        self.swellings.insert((tunnel, elasticity, pressing), rate);
+    }
+
+    pub fn bars_swelling(
+        &self,
+        tunnel: Tunnel,
+        (elasticity, pressing): (Elasticity, bool),
+        rate: Rate,
+    ) -> bool {
+        self.swellings.get(&(tunnel, elasticity, pressing)).is_some_and(|&refused| rate > ALIKE * refused)
     }
 
     pub fn add_departure(&mut self, tunnel: Tunnel, at: Time) {

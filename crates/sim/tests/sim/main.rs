@@ -23,6 +23,7 @@ mod repeated;
 mod room;
 mod sabotage;
 mod search;
+mod series;
 mod shipped;
 mod skew;
 mod swings;

@@ -190,7 +190,7 @@ impl Claims {
     pub fn give_back(&mut self, node: &mut Node<'_>, probes: &mut Probes, survey: &Survey) {
         for (ticket, moves) in std::mem::take(&mut self.void) {
             let Move { flow, to, .. } = &moves[0];
-            let claim = claim_for(&moves, fresh(&survey.paths[&flow.path], to));
+            let claim = claim_for(&moves, asked(&moves[0], survey));
             if claim.elasticity != Elasticity::Bulk {
                 let least = Purpose::Reserve(Claim { rate: 1.0, least: 1.0, ..claim });
                 probes.send_as(ticket, node, (flow.dest, None), links(to), least);
@@ -200,7 +200,7 @@ impl Claims {
 
     pub fn hear(&mut self, now: Time, probe: &Probe) {
         let Some(moves) = self.awaited.remove(&probe.ticket) else { return };
-        let (Move { to, elasticity, pressing, .. }, seen) =
+        let (Move { to, elasticity, pressing, swells, .. }, seen) =
             (moves[0].clone(), steps(probe.ingress, &probe.hops));
         // The plan came from the map, which may be out of date: a node on the path may already be draining,
         // for example. So a grant counts only if the probe saw the planned tunnels at about the planned costs.
@@ -231,6 +231,9 @@ impl Claims {
         } else {
             let reached = to[seen.len().clamp(1, to.len()) - 1].tunnel;
             match left.filter(|_| unplanned.is_none()) {
+                _ if unplanned.is_none() && swells.contains(&reached) => {
+                    self.refusals.add_swelling(reached, (elasticity, pressing), claim.least)
+                }
                 Some(left) => self.refusals.add_departure(reached, left),
                 None => self.refusals.add(unplanned.unwrap_or(reached), (elasticity, pressing), claim.least),
             }
@@ -247,13 +250,13 @@ impl Claims {
 }
 
 fn reserve(now: Time, batch: &[Move], survey: &Survey, hasty: bool) -> Purpose {
-    let Move { flow, to, elasticity, relieves, .. } = &batch[0];
+    let Move { elasticity, relieves, .. } = &batch[0];
     let hasty = hasty && !relieves.is_empty() && *elasticity != Elasticity::Bulk;
     let packets: f64 = batch.iter().map(|it| it.flow.rate / f64::from(it.flow.largest.max(1))).sum();
     // One step makes up for the rounding, and one for a claim that travels more slowly than the flows did.
     let oldest = Age::new(now - first_began(batch) + Age::STEP * 2)
         .filter(|_| !relieves.is_empty() && packets >= TRICKLE);
-    Purpose::Reserve(Claim { hasty, oldest, ..claim_for(batch, fresh(&survey.paths[&flow.path], to)) })
+    Purpose::Reserve(Claim { hasty, oldest, ..claim_for(batch, asked(&batch[0], survey)) })
 }
 
 fn first_began(moves: &[Move]) -> Time {
@@ -270,9 +273,15 @@ pub(in crate::ingress) fn fresh(from: &[Step], to: &[Step]) -> u64 {
     to.iter().rev().fold(0, |bits, step| bits << 1 | u64::from(!crosses(from, step.tunnel)))
 }
 
+/// The same mask for a move.
+fn asked(it: &Move, survey: &Survey) -> u64 {
+    let from = &survey.paths[&it.flow.path];
+    fresh(&Vec::from_iter(from.iter().copied().filter(|step| !it.loads(from, step.tunnel))), &it.to)
+}
+
 /// Splits the moves into runs that can share one claim.
 pub(super) fn batches(moves: &[Move]) -> impl Iterator<Item = &[Move]> {
-    let kind = |it: &Move| (it.flow.path, it.elasticity, it.pressing, it.gain() > 0.0);
+    let kind = |it: &Move| (it.flow.path, it.elasticity, it.pressing, it.gain() > 0.0, it.swells.len());
     moves
         .chunk_by(move |a, b| kind(a) == kind(b) && a.elasticity != Elasticity::Bulk && is_same(&a.to, &b.to))
 }
@@ -318,6 +327,7 @@ mod tests {
             elasticity: Elasticity::Steady,
             pressing: false,
             relieves: vec![Tunnel { owner: ME, link: LinkId(0) }],
+            swells: Vec::new(),
             value: 1.0,
             least_worth: 0.0,
         }

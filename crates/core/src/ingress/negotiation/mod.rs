@@ -351,6 +351,7 @@ impl Negotiation {
         let mut planner = Planner::new((&graph, reports, &refusals), route.dest, paths, movable);
         planner.avoids_holes = *avoids_holes;
         planner.faults = Some(&route.faults);
+        planner.is_final = route.excused_for(node) <= CORRECTED_WITHIN;
         planner.copies = route.second().map_or(&[], |it| &it.path.steps);
         let draft = self.offers.draft(node, route, (&self.survey, reports), planner);
         // The tunnel that came back is the excuse for this change, so the owners need not ask for another.
@@ -415,6 +416,7 @@ impl Negotiation {
         );
         planner.avoids_holes = self.survey.avoids_holes;
         planner.faults = Some(&route.faults);
+        planner.is_final = route.excused_for(node) <= CORRECTED_WITHIN;
         planner.copies = route.second().map_or(&[], |it| &it.path.steps);
         planner.settled = route.settled_first(&graph);
         let relief = |tunnel| self.claims.relief(&self.survey, tunnel);

@@ -198,11 +198,14 @@ impl Offers {
         }
         let Some((.., Release { dest, .. })) = self.released().next() else { return };
         // No other change may follow for a minute. So this change also relieves every tunnel that the route
-        // overfills by itself, whether or not that tunnel has released anything.
+        // overfills by itself, whether or not that tunnel has released anything. A final one does the route's share
+        // at every overflow. An owner's answer may be late, and by then all its senders could be on hold.
         for tunnel in survey.paths.values().flatten().map(|step| step.tunnel) {
             let Some(hop) = reports.get(tunnel).filter(|hop| hop.measured) else { continue };
-            let excess =
-                Offer::describing(dest, tunnel, known).sending - relief(tunnel) - FILL * hop.capacity;
+            let sending = Offer::describing(dest, tunnel, known).sending;
+            let is_due = planner.is_final && hop.is_overflowing() && self.released().all(|it| it.0 != tunnel);
+            let share = if is_due { (sending / hop.firm).min(1.0) } else { 1.0 };
+            let excess = sending - relief(tunnel) - share * FILL * hop.capacity;
             if excess > firm.get(&tunnel).map_or(0.0, |it| it.rate) {
                 firm.insert(tunnel, Relief { rate: excess, most_harm: f64::INFINITY });
             }
