@@ -419,25 +419,23 @@ impl Ingress {
             self.with(node, dest, |entry, node, cx| entry.route.hear_test(node, cx, tested));
         }
         // Many paths may share the tunnel at fault, and trying each in turn would take longer than a repair may.
-        match self.monitor.watches.get_mut(&dest).and_then(|watch| watch.has_escape_worked()) {
-            Some(true) => self.stranded.forget(dest),
-            Some(false) => self.strand(node, dest),
-            None => {}
+        if let Some(is_over) = self.monitor.watches.get_mut(&dest).and_then(|watch| watch.has_recovered()) {
+            self.strand(node, dest, is_over);
         }
         self.leave_dark_paths(node, dest);
     }
 
-    /// Makes both ends prefer other gateways. The far end is told, since it may be the one that awaits answers.
-    fn strand(&mut self, node: &mut Node<'_>, dest: NodeId) {
-        self.stranded.note(node.now, dest);
-        node.notify(dest, Body::Stranded);
+    /// Makes both ends prefer other gateways, until that `is_over`. The far end is told, since it may be awaiting answers.
+    fn strand(&mut self, node: &mut Node<'_>, dest: NodeId, is_over: bool) {
+        self.stranded.hear(node.now, dest, is_over);
+        node.notify(dest, Body::Stranded { is_over });
     }
 
     fn leave_dark_paths(&mut self, node: &mut Node<'_>, dest: NodeId) {
         for dark in self.monitor.watches[&dest].dark_paths() {
             let is_fault =
                 self.cx.refusals_foreseen.contains(&dest) || !steps::has_stricter_relay(node, &dark.steps);
-            let fails_all = dark.victims.is_all() && is_fault;
+            let priorities = if is_fault { dark.victims.priorities.clone() } else { BTreeSet::new() };
             let (path, mut has_left) = (dark.id, false);
             self.with(node, dest, |entry, node, cx| {
                 has_left = entry.route.leave_dark_path(node, cx, dark);
@@ -446,8 +444,12 @@ impl Ingress {
             });
             if has_left {
                 self.monitor.watches.entry(dest).and_modify(|watch| watch.acquit(path));
-            } else if fails_all {
-                self.strand(node, dest);
+            }
+            if !priorities.is_empty() {
+                self.monitor.watches.entry(dest).and_modify(|watch| watch.follow(priorities, has_left));
+                if !has_left {
+                    self.strand(node, dest, false);
+                }
             }
         }
     }

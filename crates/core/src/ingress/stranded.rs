@@ -3,6 +3,9 @@
 //! Once the traffic has gone to that node, nothing is left to test the dark path with. So the verdict is *sure* only for a
 //! while. After that the destination is still avoided, but is tried if the other node fails or is drained. In the end the
 //! verdict runs out. Both terms grow each time that the traffic comes back in vain.
+//!
+//! Traffic that stays may show that the path has mended, which lifts the verdict. That traffic need not be like the one that
+//! left, so if the path is found dark again, its next recovery only makes the verdict unsure.
 
 use std::collections::BTreeMap;
 
@@ -20,6 +23,9 @@ struct Verdict {
     found: Time,
     sure_for: Span,
     kept_for: Span,
+    /// Packets have arrived since it was last found dark, and how often that has happened.
+    has_recovered: bool,
+    recoveries: u32,
 }
 
 #[derive(Clone, Default)]
@@ -28,11 +34,26 @@ pub(crate) struct Stranded {
 }
 
 impl Stranded {
-    pub fn note(&mut self, now: Time, dest: NodeId) {
+    pub fn hear(&mut self, now: Time, dest: NodeId, is_over: bool) {
+        if !is_over {
+            self.note(now, dest);
+        } else if let Some(it) = self.verdicts.get_mut(&dest).filter(|it| !it.has_recovered) {
+            (it.has_recovered, it.recoveries) = (true, it.recoveries.saturating_add(1));
+        }
+    }
+
+    fn note(&mut self, now: Time, dest: NodeId) {
         self.verdicts.retain(|_, it| now - it.found < it.kept_for * 2);
-        let first = Verdict { found: now, sure_for: FIRST_SURE, kept_for: FIRST_KEPT };
+        let first = Verdict {
+            found: now,
+            sure_for: FIRST_SURE,
+            kept_for: FIRST_KEPT,
+            has_recovered: false,
+            recoveries: 0,
+        };
         let it = self.verdicts.entry(dest).or_insert(first);
         let age = now - std::mem::replace(&mut it.found, now);
+        it.has_recovered = false;
         if age >= it.kept_for {
             it.kept_for = (it.kept_for * 2).min(LONGEST_KEPT);
         } else if age >= it.sure_for {
@@ -40,15 +61,13 @@ impl Stranded {
         }
     }
 
-    pub(super) fn forget(&mut self, dest: NodeId) {
-        self.verdicts.remove(&dest);
-    }
-
     pub fn is_surely_dark(&self, now: Time, dest: NodeId) -> bool {
-        self.verdicts.get(&dest).is_some_and(|it| now - it.found < it.sure_for)
+        self.verdicts.get(&dest).is_some_and(|it| now - it.found < it.sure_for && !it.has_recovered)
     }
 
     pub fn may_be_dark(&self, now: Time, dest: NodeId) -> bool {
-        self.verdicts.get(&dest).is_some_and(|it| now - it.found < it.kept_for)
+        self.verdicts
+            .get(&dest)
+            .is_some_and(|it| now - it.found < it.kept_for && (!it.has_recovered || it.recoveries > 1))
     }
 }

@@ -115,7 +115,7 @@ impl Traffic {
             Body::Release(release) => self.ingress.hear_release(node, from, release),
             Body::Poll(poll) => answer_poll(node, from, &poll),
             Body::Receipt(receipt) => self.ingress.hear_receipt(node, from, &receipt),
-            Body::Stranded => self.ingress.stranded.note(node.now, from),
+            Body::Stranded { is_over } => self.ingress.stranded.hear(node.now, from, is_over),
             Body::Evict { link, dest } => {
                 self.ingress.hear_eviction(node, Tunnel { owner: from, link }, dest)
             }

@@ -34,8 +34,8 @@ pub enum Body {
     Poll(Poll),
     /// To an ingress: this has.
     Receipt(Receipt),
-    /// To an egress: what the ingress sends it does not arrive, and there is no other path.
-    Stranded,
+    /// To an egress: what the ingress sends it does not arrive, and there is no other path. Or that `is_over`.
+    Stranded { is_over: bool },
     /// To an ingress: this tunnel has no more room for its repair packets to `dest`.
     Evict { link: LinkId, dest: NodeId },
     /// To an egress: what has arrived of the protected packets?
@@ -161,7 +161,7 @@ impl Notice {
                 out.varint(*ticket);
                 put_list(out, back, |link, out| out.varint(link.0));
             }
-            Body::Stranded => out.push(20),
+            Body::Stranded { is_over } => out.extend([20, u8::from(*is_over)]),
             Body::CopyPoll => out.push(13),
             Body::CopyCount(it) => {
                 out.push(14);
@@ -229,7 +229,7 @@ impl Notice {
                 delivered: reader.varint()?,
             }),
             15 => Body::TurnedBack { ticket: reader.varint()?, back: list(reader, link)? },
-            20 => Body::Stranded,
+            20 => Body::Stranded { is_over: reader.u8()? != 0 },
             _ => return Ok(None),
         };
         Ok(Some(Self { from, to, hops_left, body }))

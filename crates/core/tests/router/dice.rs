@@ -247,7 +247,7 @@ impl Dice {
             5 => Body::Receipt(self.receipt()),
             6 => Body::Evict { link: self.link(), dest: self.node() },
             7 => Body::CopyPoll,
-            10 => Body::Stranded,
+            10 => Body::Stranded { is_over: self.flag() },
             8 => Body::CopyCount(CopyCount {
                 numbered: self.u32(),
                 originals: self.u32(),

@@ -1,6 +1,6 @@
 //! Which node gets a shared prefix's traffic, when the way to one of them or back drops data.
 
-use neap_core::Span;
+use neap_core::{Priority, Span};
 use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
 
@@ -25,7 +25,7 @@ fn network(tunnels: &[(usize, usize, u64)], gateways: [usize; 2], leaves: &[usiz
     network
 }
 
-fn ingress(datagram: &Datagram) -> Option<u16> {
+pub fn ingress(datagram: &Datagram) -> Option<u16> {
     DataPacket::parse(&mut datagram.bytes.clone()).ok()?.trail.nodes().next().map(|node| node.0)
 }
 
@@ -78,10 +78,7 @@ fn a_sender_leaves_a_gateway_whose_only_path_drops_its_packets_and_returns_ever_
 #[test]
 fn a_gateway_that_was_dark_is_tried_again_when_the_other_fails_or_is_drained() {
     for (is_drained, is_mended) in [(false, true), (true, true), (true, false)] {
-        let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
-        let [others, stream] = [network.stream(2, 3, 200), network.stream_to(1, 4, HOST)];
-        (network[others].every, network[stream].every) = (Span::millis(1), Span::millis(200));
-        network.run_for(Span::secs(5));
+        let mut network = with_a_thin_stream();
         network.wire(2, 3).drop_if(|datagram| ingress(datagram) == Some(1));
         network.run_for(REPAIR);
         assert_eq!(network.server_of(1, HOST), 4);
@@ -126,5 +123,48 @@ fn a_sender_leaves_in_time_a_gateway_whose_many_paths_end_in_one_dark_tunnel() {
         network.wire(6, 7).drop_if(|datagram| ingress(datagram) == Some(1));
         network.run_for(REPAIR);
         assert_eq!(network.server_of(1, HOST), 8, "{}", network[1].change_log);
+    }
+}
+
+/// Node 1 sends a thin stream to the host by node 2, whose own traffic hides its loss from the tunnel's checks.
+fn with_a_thin_stream() -> Network {
+    let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+    let [others, stream] = [network.stream(2, 3, 200), network.stream_to(1, 4, HOST)];
+    (network[others].every, network[stream].every) = (Span::millis(1), Span::millis(200));
+    network.run_for(Span::secs(5));
+    network
+}
+
+#[test]
+fn a_sender_leaves_a_gateway_whose_only_path_drops_one_priority() {
+    let mut network = with_a_thin_stream();
+    let high = network.stream(1, 3, 200);
+    (network[high].every, network[high].tos) = (Span::millis(500), 46 << 2);
+    network.run_for(REPAIR);
+    network.wire(2, 3).drop_if(|datagram| {
+        ingress(datagram) == Some(1)
+            && DataPacket::parse(&mut datagram.bytes.clone())
+                .is_ok_and(|it| it.header.priority == Priority::Normal)
+    });
+    network.run_for(REPAIR);
+    for _ in 0..30 {
+        assert_eq!(network.server_of(1, HOST), 4);
+        network.run_for(Span::secs(1));
+    }
+}
+
+#[test]
+fn a_gateway_is_used_again_as_soon_as_the_traffic_that_was_dark_arrives() {
+    for (sender, far_end) in [(1, 3), (3, 1)] {
+        let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+        let [others, stream] = [network.stream(2, far_end, 200), network.stream(sender, far_end, 200)];
+        (network[others].every, network[stream].every) = (Span::millis(1), Span::millis(200));
+        network.run_for(Span::secs(5));
+        network.wire(2, far_end).drop_if(move |datagram| ingress(datagram) == Some(sender as u16));
+        network.run_for(REPAIR);
+        assert_eq!(network.server_of(1, HOST), 4);
+        network.wire(2, far_end).drop_if(|_| false);
+        network.run_for(Span::secs(3));
+        assert_eq!(network.server_of(1, HOST), 3, "from node {sender}");
     }
 }

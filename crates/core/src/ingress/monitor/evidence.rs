@@ -160,9 +160,9 @@ impl Account {
         self.is_losing_all() && self.streak.is_some_and(|it| it.intervals >= 2 && it.sent >= FEW_PACKETS)
     }
 
-    /// Whether most packets arrived in an interval that began after this time.
-    pub fn has_delivered_after(&self, time: Time) -> bool {
-        self.streak.is_none() && self.recent[0].from > time
+    /// Whether most packets arrived in an interval that began at this time or later.
+    pub fn has_delivered_since(&self, time: Time) -> bool {
+        self.recent[0].from >= time
     }
 
     pub fn is_losing_all(&self) -> bool {

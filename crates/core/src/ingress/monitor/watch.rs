@@ -13,13 +13,13 @@ use crate::map::Step;
 use crate::node::Node;
 use crate::wire::{Body, Hop, PathSkew, Poll, Probe, Purpose, Receipt};
 use crate::{
-    FlowId, FlowSent, InStep, NodeId, PathId, PathLabel, PathTest, Span, StreamCount, StreamId, StreamMeter,
-    Time,
+    FlowId, FlowSent, InStep, NodeId, PathId, PathLabel, PathTest, Priority, Span, StreamCount, StreamId,
+    StreamMeter, Time,
 };
 
 /// The time between routine polls. With a poll's journey and the time that a verdict takes, Repair has 2 s to spare.
 const POLL_EVERY: Span = Span::millis(2800);
-/// The time between polls in the first [`URGENT_FOR`] of a suspicion.
+/// The time between polls in the first [`URGENT_FOR`] of a suspicion, and after a verdict.
 const URGENT_EVERY: Span = Span::millis(700);
 const URGENT_FOR: Span = Span::secs(8);
 /// How long a receipt is waited for. That doubles twice if none comes, as when a crowded stream drops polls.
@@ -66,6 +66,15 @@ struct Traced {
     strained: bool,
 }
 
+/// The time from a verdict on whole streams until their packets arrive again.
+#[derive(Clone)]
+struct Aftermath {
+    since: Time,
+    priorities: BTreeSet<Priority>,
+    /// Their flows have taken a way out, of which nothing is known yet.
+    is_untried: bool,
+}
+
 #[derive(Clone)]
 pub(in crate::ingress) struct Watch {
     dest: NodeId,
@@ -77,8 +86,7 @@ pub(in crate::ingress) struct Watch {
     answered: Time,
     /// Packets that went missing before this time may have met a restart, a late node or another path.
     steady_since: Time,
-    /// When flows left a dark path, until it is known how they fare on their way out.
-    escaped: Option<Time>,
+    aftermath: Option<Aftermath>,
     accounts: BTreeMap<StreamId, Account>,
     silences: BTreeMap<(PathId, FlowId), Silence>,
     traces: BTreeMap<PathId, Traced>,
@@ -108,7 +116,7 @@ impl Watch {
             unanswered: 0,
             answered: node.now,
             steady_since: node.now,
-            escaped: None,
+            aftermath: None,
             accounts: BTreeMap::new(),
             silences: BTreeMap::new(),
             traces: BTreeMap::new(),
@@ -130,7 +138,7 @@ impl Watch {
             let mut traces = self.traces.iter().filter(|(id, _)| id.label() == label);
             traces.any(|(_, it)| !it.steps.is_empty() && it.unexplained.is_none())
         };
-        self.escaped.is_some_and(|at| now - at < URGENT_FOR)
+        self.aftermath.as_ref().is_some_and(|it| now - it.since < URGENT_FOR)
             || self.suspicions().any(|(label, since)| now - since < URGENT_FOR && !is_explained(label))
     }
 
@@ -323,7 +331,7 @@ impl Watch {
                 // While another priority arrives, a dark stream condemns only its own.
                 match accounts().any(|it| it.has_sent_since(first) && it.suspected_since().is_none()) {
                     true => victims.flows.extend(silent().map(|(key, _)| key.1)),
-                    false => victims = Victims::all(),
+                    false => victims.priorities = Priority::ALL.into(),
                 }
             }
             (!victims.is_empty()).then(|| DarkPath { id, steps: traced.steps.clone(), victims })
@@ -336,15 +344,26 @@ impl Watch {
         self.accounts.iter_mut().filter(|it| it.0.path == path.label()).for_each(|it| it.1.start_over());
         self.silences.retain(|key, _| key.0 != path);
         self.traces.remove(&path);
-        (self.steady_since, self.escaped) = (self.answered, Some(self.answered));
+        self.steady_since = self.answered;
     }
 
-    /// Says once whether packets arrive since the last escape, as soon as the receipts show that.
-    pub fn has_escape_worked(&mut self) -> Option<bool> {
-        self.escaped.take_if(|at| self.answered - *at > URGENT_FOR);
-        let at = self.escaped?;
-        let streams = || self.accounts.iter().filter(|it| it.0.path != PathLabel::TEST).map(|it| it.1);
-        let has_worked = streams().any(|it| it.has_delivered_after(at));
-        self.escaped.take_if(|_| has_worked || streams().any(Account::seems_dark)).map(|_| has_worked)
+    /// Follows what becomes of the priorities that have been found dark.
+    pub fn follow(&mut self, priorities: BTreeSet<Priority>, has_left: bool) {
+        let since = self.aftermath.as_ref().filter(|_| !has_left).map_or(self.answered, |it| it.since);
+        self.aftermath = Some(Aftermath { since, priorities, is_untried: has_left });
+    }
+
+    /// Says once that they arrive again, and once before that if their way out loses everything too.
+    pub fn has_recovered(&mut self) -> Option<bool> {
+        let Aftermath { since, priorities, is_untried } = self.aftermath.as_mut()?;
+        let streams = self.accounts.iter().filter(|(id, _)| id.path != PathLabel::TEST);
+        let mut streams = streams.filter(|(id, _)| priorities.contains(&id.priority)).map(|it| it.1);
+        *is_untried &= self.answered - *since < URGENT_FOR;
+        if streams.clone().any(Account::seems_dark) {
+            return std::mem::take(is_untried).then_some(false);
+        }
+        let has_recovered = streams.clone().all(|it| it.suspected_since().is_none())
+            && streams.any(|it| it.has_delivered_since(*since));
+        self.aftermath.take_if(|_| has_recovered).map(|_| true)
     }
 }
