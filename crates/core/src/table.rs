@@ -253,6 +253,7 @@ impl Table {
 
     /// Whether a packet would leave its waypoints here, and [go on](Self::forward) by the vector. The copy of a protected
     /// packet is dropped instead. It has been granted room on its own path only, and the vector's is often its original's.
+    /// So is a [`PathTest`]'s packet, whose arrival would vouch for tunnels that it never crossed.
     pub fn strays(
         &self,
         dest: NodeId,

@@ -194,7 +194,8 @@ impl Switch {
             return;
         }
         let mut bytes = model.inner.bytes().to_vec();
-        if let Ok(mut inner) = IpPacket::parse(&mut bytes)
+        if !view.table.strays(header.dest, links.first().copied(), model.trail.nodes())
+            && let Ok(mut inner) = IpPacket::parse(&mut bytes)
             && let Ok(Some((link, tag, waypoints))) =
                 self.next_hop(view, header.dest, model.trail, Waypoints::Chosen(links))
             && let Some(header) = for_neighbour(view, link, Header { tag, ..header })
@@ -315,7 +316,7 @@ impl Switch {
     ) -> Fate {
         let Ok(mut inner) = IpPacket::parse(inner) else { return Fate::Malformed };
         let (me, priority) = (view.table.me(), header.priority);
-        if header.options.is_copy()
+        if (header.options.is_copy() || header.is_test())
             && !waypoints.is_empty()
             && view.table.strays(header.dest, waypoints.first(), trail.nodes())
         {

@@ -478,11 +478,11 @@ impl<'a> Fluid<'a> {
         while let Some(table) = tables.forwarding(at).filter(|_| trail.len() <= MAX_HOPS) {
             match table.forward(flow.ends().1, waypoints.first().copied(), trail.iter().copied()) {
                 Verdict::Deliver => return share,
-                Verdict::Send { link, on_detour, .. } => {
+                Verdict::Send { link, on_detour: true, .. } => {
                     let (far, dir) = scenario.nodes[at].links[link.index()];
                     trail.push(node_id(std::mem::replace(&mut at, far)));
                     share *= self.loads[dir].shares_for(flow.bytes).kept;
-                    waypoints = if on_detour { &waypoints[1..] } else { &[] };
+                    waypoints = &waypoints[1..];
                 }
                 _ => break,
             }

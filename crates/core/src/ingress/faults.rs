@@ -13,15 +13,11 @@ use crate::{Flow, FlowId, Metric, NodeId, PathId, PathTest, Priority, Time};
 pub(super) struct Victims {
     /// It fails all flows of these, and so the new ones too.
     pub priorities: BTreeSet<Priority>,
-    /// These flows were each seen to fall silent.
+    /// These flows were each seen to fall silent, or else rode the dark stream.
     pub flows: BTreeSet<FlowId>,
 }
 
 impl Victims {
-    pub fn all() -> Self {
-        Self { priorities: Priority::ALL.into(), flows: BTreeSet::new() }
-    }
-
     pub fn is_all(&self) -> bool {
         self.priorities.len() == Priority::ALL.len()
     }
@@ -62,7 +58,7 @@ impl Fault {
         self.victims.priorities.contains(&flow.priority) || self.victims.flows.contains(&flow.id)
     }
 
-    /// The flow to test the path with. One that fell silent is best, since others of its priority may never have been hit.
+    /// The flow to test the path with. One that was seen to suffer is best, since others of its priority may never have been hit.
     pub(super) fn witness(&self, flows: &[Flow]) -> Option<Flow> {
         let silent = flows.iter().find(|flow| self.victims.flows.contains(&flow.id));
         silent.or_else(|| flows.iter().find(|flow| self.hits(flow))).copied()
@@ -102,6 +98,8 @@ pub(super) struct Faults {
     pub(super) known: Vec<Fault>,
     pub(super) test: Option<Test>,
     pub(super) next_escape: Time,
+    /// When the running flows were last looked at.
+    pub(super) reviewed: Time,
     /// Before this time no mended path is opened early, since one lately was.
     pub(super) next_early_return: Time,
 }
@@ -111,8 +109,10 @@ impl Faults {
         self.known.is_empty()
     }
 
+    /// The suspects of the faults that may yet hit a flow.
     pub fn suspects(&self) -> impl Iterator<Item = Tunnel> {
-        self.known.iter().flat_map(|fault| fault.suspects.iter().copied())
+        let bears = |it: &&Fault| it.needed >= self.reviewed || !it.victims.priorities.is_empty();
+        self.known.iter().filter(bears).flat_map(|fault| fault.suspects.iter().copied())
     }
 
     /// Whether the flow must not be moved onto the tunnel.

@@ -455,7 +455,9 @@ impl Ingress {
     }
 
     pub fn suspects(&self) -> impl Iterator<Item = (NodeId, Tunnel)> {
-        self.entries.iter().flat_map(|(&dest, entry)| entry.route.faults.suspects().map(move |it| (dest, it)))
+        self.entries
+            .iter()
+            .flat_map(|(&dest, entry)| entry.route.avoided_suspects().map(move |it| (dest, it)))
     }
 
     pub fn dark_paths(&self, dest: NodeId) -> Vec<Vec<NodeId>> {

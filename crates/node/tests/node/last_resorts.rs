@@ -5,6 +5,7 @@ use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
 
 use crate::network::{Network, StreamId};
+use crate::sick_gateways::ingress;
 
 const REPAIR: Span = Span::secs(10);
 
@@ -17,11 +18,16 @@ const THREE_WAYS: &Tunnels = &[(1, 2, 2), (2, 3, 2), (1, 4, 5), (4, 3, 5), (1, 5
 type Tunnels = [(usize, usize, u64)];
 
 fn with_a_stream(tunnels: &Tunnels, every_ms: u64) -> (Network, StreamId) {
+    configured(tunnels, every_ms, "")
+}
+
+fn configured(tunnels: &Tunnels, every_ms: u64, sender: &str) -> (Network, StreamId) {
     let mut network = Network::new(5, &Vec::from_iter(tunnels.iter().map(|&(a, b, _)| (a, b))));
     for &(a, b, delay_ms) in tunnels {
         network.wire(a, b).delay = Span::millis(delay_ms);
         network.wire(b, a).delay = Span::millis(delay_ms);
     }
+    network[1].config += sender;
     network.start_all();
     network.run_for(Span::secs(8));
     let stream = network.stream(1, 3, 200);
@@ -46,6 +52,13 @@ fn is_for_3(datagram: &Datagram) -> bool {
 fn darken(network: &mut Network) {
     network.wire(1, 2).drop_if(is_for_3);
     network.run_for(REPAIR);
+}
+
+/// It drops what node 1 sends, which is too little of its traffic for its owner to notice.
+fn darken_second_tunnel(network: &mut Network) {
+    let other = network.stream(2, 3, 200);
+    network[other].every = Span(1250);
+    network.wire(2, 3).drop_if(|it| ingress(it) == Some(1));
 }
 
 fn share_lost(network: &mut Network, stream: StreamId, during: Span) -> f64 {
@@ -218,4 +231,57 @@ fn new_flows_keep_off_a_path_that_drops_their_priority_and_the_others_keep_to_it
     network.run_for(REPAIR * 7);
     assert_eq!(network.lost(&[normal, high]), 0, "{}", network[1].change_log);
     assert!(network[high].arrived.values().all(|it| it.delay < Span::millis(6)));
+}
+
+#[test]
+fn tests_that_cannot_keep_to_a_dark_path_do_not_open_it() {
+    for (a, b) in [(1, 2), (2, 3)] {
+        let (mut network, stream) = with_a_thin_stream(&[THREE_WAYS, &[(2, 5, 20)]].concat());
+        darken_second_tunnel(&mut network);
+        network.run_for(REPAIR * 7);
+        let before = network.lost(&[stream]);
+        network.wire(b, a).drop_if(|_| true);
+        network.run_for(REPAIR * 4);
+        network.wire(b, a).drop_if(|_| false);
+        network.run_for(REPAIR * 4);
+        assert_eq!(network.lost(&[stream]), before, "{a} to {b}\n{}", network[1].change_log);
+    }
+}
+
+#[test]
+fn tests_of_a_dark_path_keep_no_drain_waiting() {
+    let (mut network, _) = with_a_thin_stream(THREE_WAYS);
+    darken_second_tunnel(&mut network);
+    network.run_for(REPAIR * 2);
+    network.drain(2, Some("to3"));
+    network.run_for(Span::secs(5));
+    let before = network.wire(2, 3).filtered;
+    network.run_for(REPAIR * 4);
+    assert_eq!(network.wire(2, 3).filtered, before);
+}
+
+/// The protected flow takes the same tunnels under a label of its own, so the dark flow's stream is dark as a whole.
+#[test]
+fn a_dark_path_is_not_tested_with_a_flow_that_passes_it() {
+    let protect = "[[class]]\nname = 'calls'\nmatch = [{ dscp = [10] }]\nprotect = true\n";
+    let (mut network, dark) = configured(THREE_WAYS, 200, protect);
+    let (sound, other) = (network.stream(1, 3, 700), network.stream(1, 2, 200));
+    (network[sound].every, network[sound].tos, network[other].every) =
+        (Span::millis(50), 10 << 2, Span(1250));
+    network.run_for(REPAIR);
+    network.wire(1, 2).drop_if(|it| is_for_3(it) && it.bytes.len() < 500);
+    network.run_for(REPAIR);
+    let before = network.lost(&[dark]);
+    network.run_for(REPAIR * 10);
+    assert_eq!(network.lost(&[dark]), before, "{}", network[1].change_log);
+}
+
+#[test]
+fn a_suspect_that_the_flows_still_cross_refuses_no_drain() {
+    let tunnels = [(1, 2, 2), (2, 3, 2), (2, 4, 5), (4, 3, 5), (2, 5, 15), (5, 3, 15)];
+    let (mut network, _) = with_a_thin_stream(&tunnels);
+    darken_second_tunnel(&mut network);
+    network.until("the path is left", |network| network[1].change_log.contains("detour 3"));
+    network.run_for(Span::secs(2));
+    assert_eq!(network.try_neap(4, "drain --check").err(), None);
 }

@@ -13,7 +13,7 @@ use crate::ingress::monitor::DarkPath;
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::{crosses, keeps_tenants_apart, nodes};
 use crate::link::FAILED;
-use crate::map::{FRESH_MAP, RECENT_MAP, Step, length};
+use crate::map::{FRESH_MAP, RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::spans_last_resort;
 use crate::{Cause, Event, Flow, Metric, PathId, Priority, Span, Time};
@@ -47,6 +47,11 @@ impl Route {
         let Some(path) = self.paths.get_mut(&id) else { return false };
         if id == PathId::VECTOR && !is_same(&path.steps, &steps) {
             (path.steps, path.hops) = (steps.clone(), Vec::new());
+        }
+        if victims.flows.is_empty() {
+            let mut riders = node.flows(self.dest).into_iter().filter(|flow| flow.path == id);
+            let heaviest = riders.find(|flow| victims.priorities.contains(&flow.priority));
+            victims.flows.extend(heaviest.map(|flow| flow.id));
         }
         let before = self.faults.known.clone();
         for same in self.faults.known.extract_if(.., |fault| is_same(&fault.steps, &steps)) {
@@ -137,6 +142,12 @@ impl Route {
             && node.flows(self.dest).iter().any(|flow| flow.path == id && self.faults.has_fled(flow))
     }
 
+    /// The suspects that flows are kept off. One that all detours cross is not among them, as a sole uplink would be.
+    pub fn avoided_suspects(&self) -> impl Iterator<Item = Tunnel> {
+        let is_avoided = |tunnel| self.detours().any(|(_, path)| !crosses(&path.steps, tunnel));
+        self.faults.suspects().filter(move |&tunnel| !self.has_detours() || is_avoided(tunnel))
+    }
+
     /// For each priority that a path drops while it passes another, the shortest detour that its new flows may take.
     pub(super) fn refuges(&self) -> Vec<(Priority, PathId)> {
         let refuge = |priority| {
@@ -170,6 +181,7 @@ impl Route {
             return;
         }
         let (now, flows, graph) = (node.now, node.flows(self.dest), cx.map.graph(node, RECENT_MAP));
+        self.faults.reviewed = now;
         let (before, Faults { known, test, .. }) = ((self.faults.test(), self.refuges()), &mut self.faults);
         known.retain_mut(|fault| {
             fault.needed = fault.witness(&flows).map_or(fault.needed, |_| now);
@@ -196,6 +208,14 @@ impl Route {
                 tally: None,
             });
         }
+        // A test would stray from a broken path, and would keep a drain waiting.
+        test.take_if(|test| {
+            let cost = |step| graph.cost(step).unwrap_or(Metric::INFINITE);
+            let tested = test.steps.iter().fold(Metric::ZERO, |sum, step| sum + cost(step));
+            let rider = flows.iter().find(|flow| flow.id == test.flow.id);
+            let taken = rider.and_then(|flow| self.paths.get(&flow.path)).map(|path| length(&path.steps));
+            spans_last_resort(tested - taken.unwrap_or_default())
+        });
         cx.testing.extend(test.as_ref().map(|_| self.dest));
         if (self.faults.test(), self.refuges()) != before {
             self.publish(node);
