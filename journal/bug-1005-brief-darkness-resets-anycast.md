@@ -10,4 +10,4 @@
 
 **Cost.** Traffic may return once in vain.
 
-**Test.** `a_gateway_is_used_again_as_soon_as_the_traffic_that_was_dark_arrives` failed before.
+**Tests.** `an_anycast_connection_outlasts_a_brief_darkness` and `a_gateway_is_used_again_after_the_hold_if_the_traffic_that_was_dark_arrives`.

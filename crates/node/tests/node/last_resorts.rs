@@ -283,5 +283,19 @@ fn a_suspect_that_the_flows_still_cross_refuses_no_drain() {
     darken_second_tunnel(&mut network);
     network.until("the path is left", |network| network[1].change_log.contains("detour 3"));
     network.run_for(Span::secs(2));
-    assert_eq!(network.try_neap(4, "drain --check").err(), None);
+    let (Ok(answer) | Err(answer)) = network.try_neap(4, "drain --check");
+    assert!(answer.contains("would move") && !answer.contains("no other way"), "{answer}");
+}
+
+/// The dropped flow is most of its stream, and all paths share the tunnel that drops it.
+#[test]
+fn a_flow_that_arrives_is_not_taken_to_a_last_resort_with_its_stream() {
+    let (mut network, sound) = with_a_stream(&[(1, 2, 2), (2, 3, 2), (2, 4, 3), (4, 5, 3), (5, 3, 3)], 400);
+    let (dark, other) = (network.stream(1, 3, 700), network.stream(1, 2, 200));
+    (network[dark].every, network[other].every) = (Span::millis(50), Span(400));
+    network.lose_at_random(4, 5, 0.33);
+    network.run_for(REPAIR * 3);
+    network.wire(1, 2).drop_if(|it| is_for_3(it) && it.bytes.len() > 700);
+    network.run_for(REPAIR);
+    assert!(share_lost(&mut network, sound, REPAIR * 2) < 0.03, "{}", network[1].change_log);
 }

@@ -7,6 +7,7 @@ use neap_packet::DataPacket;
 use crate::network::Network;
 
 const HOST: &str = "10.70.0.7";
+const ANYCAST: &str = "10.71.0.1";
 const REPAIR: Span = Span::secs(10);
 
 /// The tunnels have these delays in milliseconds, and both `gateways` announce the host's network.
@@ -18,6 +19,7 @@ fn network(tunnels: &[(usize, usize, u64)], gateways: [usize; 2], leaves: &[usiz
         network.wire(b, a).delay = Span::millis(delay_ms);
     }
     gateways.into_iter().for_each(|node| network.configure(node, "announce = ['10.70.0.0/24']"));
+    gateways.into_iter().for_each(|node| network.add_address(node, ANYCAST));
     leaves.iter().for_each(|&node| network.configure(node, "transit = false"));
     network.start_all();
     network.run_for(Span::secs(10));
@@ -154,7 +156,7 @@ fn a_sender_leaves_a_gateway_whose_only_path_drops_one_priority() {
 }
 
 #[test]
-fn a_gateway_is_used_again_as_soon_as_the_traffic_that_was_dark_arrives() {
+fn a_gateway_is_used_again_after_the_hold_if_the_traffic_that_was_dark_arrives() {
     for (sender, far_end) in [(1, 3), (3, 1)] {
         let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
         let [others, stream] = [network.stream(2, far_end, 200), network.stream(sender, far_end, 200)];
@@ -164,7 +166,21 @@ fn a_gateway_is_used_again_as_soon_as_the_traffic_that_was_dark_arrives() {
         network.run_for(REPAIR);
         assert_eq!(network.server_of(1, HOST), 4);
         network.wire(2, far_end).drop_if(|_| false);
-        network.run_for(Span::secs(3));
+        network.run_for(Span::secs(60));
         assert_eq!(network.server_of(1, HOST), 3, "from node {sender}");
     }
+}
+
+#[test]
+fn an_anycast_connection_outlasts_a_brief_darkness() {
+    let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+    let [others, stream] = [network.stream(2, 3, 200), network.stream_to(1, 3, ANYCAST)];
+    (network[others].every, network[stream].every) = (Span::millis(1), Span::millis(200));
+    network.run_for(Span::secs(5));
+    network.wire(2, 3).drop_if(|datagram| ingress(datagram) == Some(1));
+    network.until("the gateway is left", |network| network.server_of(1, HOST) == 4);
+    network.wire(2, 3).drop_if(|_| false);
+    let before = network.lost(&[stream]);
+    network.run_for(REPAIR * 2);
+    assert_eq!(network.lost(&[stream]), before);
 }

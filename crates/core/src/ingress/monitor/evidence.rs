@@ -165,6 +165,10 @@ impl Account {
         self.recent[0].from >= time
     }
 
+    pub fn has_lost_all(&self) -> bool {
+        self.streak.is_some_and(|it| it.lost >= it.sent)
+    }
+
     pub fn is_losing_all(&self) -> bool {
         self.streak.is_some_and(|it| it.lost > WHOLLY * it.sent)
     }

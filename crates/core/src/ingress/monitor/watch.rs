@@ -36,6 +36,8 @@ pub(in crate::ingress) struct DarkPath {
     pub id: PathId,
     pub steps: Vec<Step>,
     pub victims: Victims,
+    /// Some flows are silent, while other packets of their streams arrive.
+    pub is_partial: bool,
 }
 
 /// A flow as it was when a poll left.
@@ -326,15 +328,17 @@ impl Watch {
                     && (it.is_dark(traced.strained) || !flows.is_empty() && it.is_losing_all())
             };
             let dark = self.accounts.iter().filter(|it| it.0.path == id.label() && is_dark(it.1));
-            let mut victims = Victims { priorities: dark.map(|it| it.0.priority).collect(), flows };
+            let mut victims =
+                Victims { priorities: dark.clone().map(|it| it.0.priority).collect(), flows: flows.clone() };
             if !victims.priorities.is_empty() {
+                victims.flows.extend(silent().map(|(key, _)| key.1));
                 // While another priority arrives, a dark stream condemns only its own.
-                match accounts().any(|it| it.has_sent_since(first) && it.suspected_since().is_none()) {
-                    true => victims.flows.extend(silent().map(|(key, _)| key.1)),
-                    false => victims.priorities = Priority::ALL.into(),
+                if !accounts().any(|it| it.has_sent_since(first) && it.suspected_since().is_none()) {
+                    victims.priorities = Priority::ALL.into();
                 }
             }
-            (!victims.is_empty()).then(|| DarkPath { id, steps: traced.steps.clone(), victims })
+            let is_partial = !victims.flows.is_empty() && !dark.clone().any(|it| it.1.has_lost_all());
+            (!victims.is_empty()).then(|| DarkPath { id, steps: traced.steps.clone(), victims, is_partial })
         };
         self.traces.iter().filter_map(verdict).collect()
     }

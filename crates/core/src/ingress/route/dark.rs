@@ -43,7 +43,7 @@ const MOST_TESTS: usize = 6;
 impl Route {
     /// Takes the verdict on a path. Returns whether its flows have left it.
     pub fn leave_dark_path(&mut self, node: &mut Node<'_>, cx: &mut Context, dark: DarkPath) -> bool {
-        let (now, DarkPath { id, steps, mut victims }) = (node.now, dark);
+        let (now, DarkPath { id, steps, mut victims, is_partial }) = (node.now, dark);
         let Some(path) = self.paths.get_mut(&id) else { return false };
         if id == PathId::VECTOR && !is_same(&path.steps, &steps) {
             (path.steps, path.hops) = (steps.clone(), Vec::new());
@@ -64,6 +64,17 @@ impl Route {
             self.faults.known.remove(0);
         }
         self.faults.known.push(Fault::new(now, steps, victims));
+        if is_partial {
+            // Flows that arrive would lose by a last resort, so only the silent ones take that.
+            let flows = node.flows(self.dest);
+            let excess =
+                self.way_out(node, cx, &flows).map(|way| length(&way) - length(&self.paths[&id].steps));
+            if let Some(fault) =
+                self.faults.known.last_mut().filter(|_| excess.is_some_and(spans_last_resort))
+            {
+                fault.victims.priorities.clear();
+            }
+        }
         let has_left = self.escape(node, cx, id);
         if !has_left {
             self.faults.known = before;
