@@ -6,12 +6,12 @@
 
 **Cause.** A datagram from a remembered port counted as the old flow and renewed it. Such a client uses every port again well within the five minutes.
 
-**Fix.** While more than 256 flows to UDP port 53 are remembered, those that have been silent for 2 s are forgotten. With fewer, under one query in a hundred meets a remembered port, and they die out by themselves. My first version had no effect, as the table of flows then vouched for the same port for 10 s.
+**Fix.** Each UDP flow has points for sending steadily. If one client has over 1,024 flows without them to one service, those that have been silent for 2 s are over. With fewer, so few queries meet a remembered port that they die out by themselves.
 
-Forgetting every flow of one datagram would need no port number. But the sender cannot tell such a flow from a session that has only just begun, and those are promised five minutes.
+The first fix knew only port 53, and there it shortened every client's flows, sessions too. Its first version had no effect, as the table of flows then vouched for the same port for 10 s.
 
-**Still open.** A client that reuses its ports as quickly for queries to another UDP port is kept in the same way.
+**Left.** No packet says that its socket is new. So a thousand sessions behind one address that each send single packets look just like queries, and may change their node.
 
-**Tests.** `a_busy_resolver_that_uses_its_ports_again_leaves_a_drained_node_while_sessions_stay`, which failed before. `queries_to_another_port_than_dns_leave_a_drained_node` is expected to fail.
+**Tests.** `a_busy_resolver_that_uses_its_ports_again_…` and `queries_to_another_port_than_dns_leave_a_drained_node` failed before. `sessions_of_single_packets_keep_their_node_however_many_one_client_has` is expected to fail.
 
-**Cost.** Beside a busy resolver, a session on UDP port 53 that pauses for over a second may change its node.
+**Cost.** Those sessions, which 0.4.0 kept.

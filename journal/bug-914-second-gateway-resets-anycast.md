@@ -9,12 +9,12 @@
 **Fix.** There are two parts, as neither is enough.
 
 - A better first guess. The sweep of the table of flows notes each flow in a Bloom filter, which costs packets nothing. A connection that this run has never sent to the first node goes to the nearest. Where it may be from an earlier run, or the filter has filled up, the guess is as before.
-- A second try. A host that lacks a connection answers with a reset without ACK. If that comes within 10 s from a node that was a guess, it is withheld, and the client's next segment goes to another node.
+- A search. A host that lacks a connection answers with a reset without ACK. That is withheld, and the client's next segment goes to the next node. So does a segment that the client sends again, or one that shows that the server has, since the reset may be dropped or go by the old gateway. That one withholds it, as it knows the right node.
 
-The first part alone would only move the harm, to connections that really are at the first node and change gateways. The second alone misses the case as it was found, where the reset can go back by the other gateway.
+The first part alone would only move the harm, to connections that really are at the first node. The first search tried two nodes and needed the reset, so an idle connection from before a start without state hung at a node with a firewall. A search that ended after a fixed time would strand a connection whose last packet was a chance retransmission.
 
-**Still open.** Only two nodes are tried, and a wrong guess is not mended if the reset takes another gateway. That includes a connection at the first node which the old guess happened to get right. UDP has no such signal. A whole fix needs the gateways to share their tables, which was not attempted.
+**Still open.** UDP has no such signal, and goes to the nearest node. That needs the gateways to share their tables, which was not attempted.
 
-**Tests.** `packet/tests/switch/anycast/guesses.rs`. Its first two failed before, and `a_connection_from_another_gateway_finds_the_farthest_of_three_nodes` is expected to fail.
+**Tests.** `packet/tests/switch/anycast/guesses.rs`. Its first two failed before, as did those of three nodes and of an idle connection.
 
-**Cost.** 128 KiB on a node that sends. Each delivered TCP segment has its flags looked at, and one with FIN or RST costs a lookup.
+**Cost.** 128 KiB on a node that sends. Each delivered TCP segment has its flags looked at, and one with FIN or RST costs a lookup. Each wrong node costs the connection a retransmission, also after a real loss in its first 10 s.

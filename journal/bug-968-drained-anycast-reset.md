@@ -12,4 +12,4 @@
 
 **Cost.** A connection that began after the drain is then guessed wrongly, as in 0.4.0.
 
-**What is left.** The same tester found that a node which starts without its state sends an idle connection to a nearer node that has appeared since. That hangs if the node's firewall sends no reset. To the ingress it looks just like bug 914. `an_idle_connection_from_before_a_start_without_state_stays_with_what_was_the_only_node` is expected to fail.
+**What is left.** The same tester found that a node which starts without its state sends an idle connection to a nearer node that has appeared since. That hangs if the node's firewall sends no reset. The search of bug 914 now finds its node.

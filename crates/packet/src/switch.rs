@@ -280,7 +280,7 @@ impl Switch {
                     return fate;
                 }
                 self.recorder.note_anycast(now, server.is_anycast, inner);
-                if !self.recorder.withholds(now, ingress, inner) {
+                if !self.recorder.withholds(now, view.prefixes, ingress, inner) {
                     mss::clamp(inner, view.tcp_mtu);
                     output.deliver(inner);
                 }

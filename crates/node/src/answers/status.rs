@@ -1,7 +1,9 @@
 //! The answers that need no other node.
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 
+use ipnet::IpNet;
 use neap_api::control::policy::Packed;
 use neap_api::control::{
     Answer, Class, Connections, Counters, FlowCounters, NextHop, Peer, Request, Route, Status,
@@ -9,6 +11,7 @@ use neap_api::control::{
 use neap_api::units::{MBIT, millis};
 use neap_core::{LinkId, NodeId, PathId, Time};
 use neap_packet::ClassTotal;
+use neap_packet::is_default;
 
 use super::paths::FlowsByPath;
 use super::repair::repair;
@@ -137,10 +140,20 @@ impl View<'_> {
         // The clients' filters decide what is anycast, and this node's own may refuse the other claims.
         let announced = self.prefixes.directory().prefixes(self.cx.config.id);
         let others = self.cx.router.records().filter(|&(node, _)| node != self.cx.config.id);
-        let claims = others.flat_map(|(_, record)| &record.prefixes);
-        let shared =
-            claims.filter(|it| it.prefix_len() == it.max_prefix_len() && announced.binary_search(it).is_ok());
-        let shared = BTreeSet::from_iter(shared.map(|it| it.addr()));
+        let claims = BTreeSet::from_iter(others.flat_map(|(_, record)| &record.prefixes));
+        // A standby may announce a network around the address. So may a hub that stands in for nothing, and the
+        // operator's login to the node's own address must not hold a drain up.
+        let is_own = |address: IpAddr| {
+            let alike = self.cx.config.addresses.iter().filter(|it| it.addr().is_ipv4() == address.is_ipv4());
+            alike.min_by_key(|it| it.prefix_len()).is_some_and(|it| it.addr() == address)
+        };
+        let is_shared = |it: &IpNet| {
+            let mut around =
+                std::iter::successors(it.supernet(), IpNet::supernet).take_while(|&it| !is_default(it));
+            claims.contains(it) || !is_own(it.addr()) && around.any(|it| claims.contains(&it))
+        };
+        let shared = announced.iter().filter(|it| it.prefix_len() == it.max_prefix_len() && is_shared(it));
+        let shared = BTreeSet::from_iter(shared.map(IpNet::addr));
         self.cx.plane.traffic.connections.watch(now, shared.difference(&own).copied().collect());
         let quiet = now - self.cx.plane.traffic.connections.last_served().max(self.cx.started);
         Connections { addresses: own.union(&shared).copied().collect(), open: 0, quiet_s: quiet.as_secs() }

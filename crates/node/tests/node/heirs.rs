@@ -227,3 +227,18 @@ fn a_drain_waits_for_connections_to_an_address_whose_other_claims_its_own_filter
     network[connection].next = Time::NEVER;
     assert!(network.neap(2, "drain --connections 10").contains("have ended"));
 }
+
+#[test]
+fn a_drain_waits_for_connections_to_an_address_whose_standby_announces_a_network_around_it() {
+    let (mut network, address) = (Network::new(3, &[(1, 2)]), "10.53.0.1");
+    network.plug_delayed(&[(1, 3, 20)]);
+    network.add_address(2, address);
+    network.configure(3, "announce = ['10.0.0.0/10']");
+    network.start_all();
+    network.run_for(SETTLING);
+    let (connection, login) = (network.stream_to(1, 2, address), network.stream_to(1, 2, "10.9.0.2"));
+    network.lost(&[connection, login]);
+    network.refused(2, "drain --connections 10", "packets still come");
+    network[connection].next = Time::NEVER;
+    assert!(network.neap(2, "drain --connections 10").contains("have ended"));
+}

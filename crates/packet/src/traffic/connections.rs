@@ -2,36 +2,34 @@
 //!
 //! A connection is any flow but ICMP's. One that was running before the address had a second node is not in the table.
 //! It is known by not being new, and goes to the node that the address had then. Nor is one that has come over
-//! from another gateway, which is likeliest at the best node. Either is a guess, so if its node does not know a TCP
-//! connection, the reset is withheld and a second node is tried.
+//! from another gateway, which is likeliest at the best node. Either is a guess, which for TCP begins a [search].
+
+mod queries;
+mod search;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64, AtomicUsize};
 
+use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use neap_core::{NodeId, Span, Time};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
+use self::queries::Habit;
+use self::search::Search;
 use super::FORGET_AFTER;
 use super::mirror::{Mirror, Place, Record};
 use crate::anycast::{Anycast, REMEMBER_OPEN};
-use crate::ip::{ACK, FIN, RST, SYN, UDP};
-use crate::{FiveTuple, IpPacket, PrefixTable};
+use crate::ip::{ACK, FIN, RST, SYN};
+use crate::{IpPacket, PrefixTable};
 
 /// A drain asks about connections far more often than this.
 const WATCHED_FOR: Span = Span::secs(30);
 /// How long a silent connection is remembered unless it is open TCP (as by a NAT: RFC 4787, 4.3).
 const REMEMBER_OTHER: Span = Span::secs(300);
-/// Each DNS query takes a random port, and one that finds its port remembered passes for the old flow. Beyond this many
-/// flows to that port, one query in a hundred would, so they are then remembered only for this long.
-const DNS_PORT: u16 = 53;
-const MANY_QUERIES: usize = 256;
-const REMEMBER_QUERY: Span = Span::secs(2);
-/// A node that does not know a connection says so within this time, even if some packets are lost.
-const GUESS_SHOWS_WITHIN: Span = Span::secs(10);
 /// Threads would fight over a connection's entry if each packet wrote its time there.
 const NOTE_EVERY: Span = Span::secs(1);
 /// A sweep keeps this part of the table free for the connections that start before the next.
@@ -52,22 +50,14 @@ pub(super) enum Sent {
     NotInThisRun,
 }
 
-/// The nodes at which a running TCP connection that was not in the table is sought.
-#[derive(Clone, Copy)]
-struct Guess {
-    first: NodeId,
-    second: NodeId,
-    until: Time,
-}
-
 struct Connection {
     address: IpAddr,
     node: AtomicU16,
     phase: AtomicU8,
     /// The server has closed its direction, or either end has reset both.
     is_server_done: AtomicBool,
-    is_query: AtomicBool,
-    guess: Option<Box<Guess>>,
+    habit: Habit,
+    search: Option<Box<Mutex<Search>>>,
     seen: AtomicU64,
     place: Place,
 }
@@ -79,8 +69,8 @@ impl Connection {
             node: record.node.0.into(),
             phase: record.phase.into(),
             is_server_done: false.into(),
-            is_query: false.into(),
-            guess: None,
+            habit: Habit::default(),
+            search: None,
             seen: seen.0.into(),
             place,
         }
@@ -109,7 +99,9 @@ impl Connection {
     }
 
     fn expiry(&self) -> Time {
-        self.seen() + if self.is_open() { REMEMBER_OPEN } else { REMEMBER_OTHER }
+        // A query that is over stays for as long as the table of flows would vouch for it.
+        let other = if self.habit.is_over() { FORGET_AFTER + NOTE_EVERY * 2 } else { REMEMBER_OTHER };
+        self.seen() + if self.is_open() { REMEMBER_OPEN } else { other }
     }
 }
 
@@ -199,10 +191,6 @@ impl SavedAnycast {
     }
 }
 
-fn is_query(packet: &IpPacket<'_>) -> bool {
-    matches!(packet.five_tuple(), FiveTuple { protocol: UDP, ports: [_, DNS_PORT], .. })
-}
-
 pub struct Connections {
     /// By a hash of the addresses and the flow, which is the same in every run.
     entries: papaya::HashMap<u64, Connection, RandomState>,
@@ -244,15 +232,18 @@ impl Connections {
         };
         let or_best = |node| if anycast.keeps(now, node) { node } else { best };
         let entries = self.entries.pin();
-        if let Some(known) = entries.get(&key).filter(|it| !is_syn && it.seen() >= anycast.since) {
-            let node = or_best(known.node());
+        let goes_on = |it: &&Connection| !is_syn && it.seen() >= anycast.since && !it.habit.is_over();
+        if let Some(known) = entries.get(&key).filter(goes_on) {
+            let keeps = |node| anycast.keeps(now, node);
+            let sought = known.search.as_ref().and_then(|it| it.lock().node_for(now, packet, keeps));
+            let node = or_best(sought.unwrap_or(known.node()));
+            known.habit.note(packet, now - known.seen());
             let is_news =
                 node != known.node() || phase > known.phase.load(Relaxed) || is_reset && known.is_open();
             if is_news || now - known.seen() >= NOTE_EVERY {
                 known.node.store(node.0, Relaxed);
                 known.phase.fetch_max(phase, Relaxed);
                 known.is_server_done.fetch_or(is_reset, Relaxed);
-                known.is_query.store(is_query(packet), Relaxed);
                 known.seen.fetch_max(now.0, Relaxed);
             }
             if is_news {
@@ -265,11 +256,10 @@ impl Connections {
         if self.len.load(Relaxed) >= self.limit && !entries.contains_key(&key) {
             return stray;
         }
-        // The table of flows remembers a query for longer than this one does.
-        let is_new = is_syn || is_query(packet) && now - anycast.since >= FORGET_AFTER;
+        let is_new = is_syn || entries.get(&key).is_some_and(|it| it.habit.is_over());
         let is_running = !is_new && sent_to(anycast.first) == Sent::Lately;
         let node = match flags {
-            _ if is_syn => best,
+            _ if is_new => best,
             _ if is_running => or_best(anycast.first),
             Some(_) if anycast.is_former_drained => stray,
             Some(_) if now < anycast.inherits_until || sent_to(anycast.former) != Sent::NotInThisRun => stray,
@@ -277,39 +267,39 @@ impl Connections {
             _ => best,
         };
         let is_guess = flags.is_some() && !is_syn && !is_running;
-        let mut others = [best, stray].into_iter().chain(anycast.keepers(now));
-        let second = is_guess.then(|| others.find(|&it| it != node)).flatten();
+        let likeliest = [node, best, stray].into_iter().chain(anycast.keepers(now));
+        let search = is_guess.then(|| Search::new(now, likeliest, packet)).flatten();
         let record = Record { address: packet.destination(), key, node, phase };
         let connection = Connection {
             is_server_done: is_reset.into(),
-            is_query: is_query(packet).into(),
-            guess: second.map(|second| Guess { first: node, second, until: now + GUESS_SHOWS_WITHIN }.into()),
+            search: search.map(|it| Mutex::new(it).into()),
             ..Connection::new(&record, self.mirror.take_place(), now.max(anycast.since))
         };
+        connection.habit.note(packet, Span::ZERO);
         self.mirror.set(connection.place, &connection.record(key));
         self.insert(key, connection);
         node
     }
 
-    /// Takes a server's segment with FIN or RST. Says whether it only shows that a guess was wrong.
-    pub(super) fn hear_end(&self, now: Time, key: u64, from: NodeId, flags: u8) -> bool {
+    /// Takes a server's segment with FIN or RST. Says whether it only shows that a guess was wrong, be it this node's or
+    /// that of another gateway, which the client has gone over to.
+    pub(super) fn hear_end(&self, now: Time, table: &PrefixTable, key: u64, from: NodeId, flags: u8) -> bool {
         let entries = self.entries.pin();
         let Some(known) = entries.get(&key) else { return false };
         // A host that aborts a connection sets ACK too, and one that has none does not (RFC 9293, 3.10.7.1).
-        let is_unknown_there = flags & (RST | ACK) == RST;
-        let refuted =
-            known.guess.as_deref().filter(|it| is_unknown_there && from == it.first && now < it.until);
-        if from == known.node() {
-            match refuted {
-                Some(guess) => known.node.store(guess.second.0, Relaxed),
-                None => {
-                    known.is_server_done.store(true, Relaxed);
-                    known.phase.fetch_max(if flags & RST != 0 { CLOSING } else { OPENING }, Relaxed);
-                }
+        if flags & (RST | ACK) == RST {
+            let is_kept = table.anycast(known.address).is_some_and(|it| it.keeps(now, known.node()));
+            let is_sought = known.search.as_ref().is_some_and(|it| it.lock().outlasts_denial(now, from));
+            if is_sought || from != known.node() && known.is_open() && is_kept {
+                return true;
             }
+        }
+        if from == known.node() {
+            known.is_server_done.store(true, Relaxed);
+            known.phase.fetch_max(if flags & RST != 0 { CLOSING } else { OPENING }, Relaxed);
             self.mirror.set(known.place, &known.record(key));
         }
-        refuted.is_some()
+        false
     }
 
     fn insert(&self, key: u64, connection: Connection) {
@@ -335,17 +325,20 @@ impl Connections {
                 self.len.fetch_sub(1, Relaxed);
             }
         };
-        let mut queries = Vec::new();
+        let mut queries = HashMap::<_, usize>::default();
         for (&key, it) in entries.iter() {
             let seen = it.seen();
             if it.expiry() <= now {
                 forget((seen, key));
-            } else if it.is_query.load(Relaxed) {
-                queries.push((seen, key));
+            } else if let Some(asker) = it.habit.asker() {
+                *queries.entry(asker).or_default() += 1;
             }
         }
-        if queries.len() > MANY_QUERIES {
-            queries.into_iter().filter(|&(seen, _)| now - seen >= REMEMBER_QUERY).for_each(forget);
+        queries.retain(|_, count| *count > queries::MANY);
+        if !queries.is_empty() {
+            let silent =
+                entries.values().filter(|it| now - it.seen() >= queries::OVER_AFTER).map(|it| &it.habit);
+            silent.filter(|it| it.asker().is_some_and(|it| queries.contains_key(&it))).for_each(Habit::end);
         }
         let excess = self.len.load(Relaxed).saturating_sub(self.limit - self.limit / RESERVE);
         if excess > 0 {

@@ -343,10 +343,16 @@ impl Recorder {
     /// Notes a packet for the host that may end an anycast connection. Says whether it is a reset by a node that was
     /// only a guess, which the host must not get.
     #[inline]
-    pub(crate) fn withholds(&self, now: Time, from: NodeId, packet: &IpPacket<'_>) -> bool {
+    pub(crate) fn withholds(
+        &self,
+        now: Time,
+        table: &crate::PrefixTable,
+        from: NodeId,
+        packet: &IpPacket<'_>,
+    ) -> bool {
         let Some(flags) = packet.tcp_flags().filter(|flags| flags & (FIN | RST) != 0) else { return false };
         let key = packet.view().turn(&mut Turned::default()).map(|it| self.traffic.connection_key(&it));
-        key.is_some_and(|key| self.traffic.connections.hear_end(now, key, from, flags))
+        key.is_some_and(|key| self.traffic.connections.hear_end(now, table, key, from, flags))
     }
 
     /// Notes a delivered packet, if it is for one of this node's own anycast addresses.

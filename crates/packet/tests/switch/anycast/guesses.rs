@@ -1,6 +1,7 @@
 //! A running connection that the ingress does not know, as when its LAN has just come over from another gateway.
 
 use super::{ACK, Ingress, RST};
+use crate::sources::packet;
 
 #[test]
 fn a_connection_that_never_came_this_way_goes_to_the_nearest_node_and_not_to_the_first() {
@@ -32,13 +33,11 @@ fn a_reset_by_the_node_that_had_the_connection_reaches_the_host() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a connection from another gateway is sought at two nodes only")]
 fn a_connection_from_another_gateway_finds_the_farthest_of_three_nodes() {
     let mut ingress = Ingress::new(&[2, 3, 4]);
     for _ in 0..2 {
         let node = ingress.tcp(1, ACK);
-        let is_reset = node != 4 && ingress.answer(node, 1, RST);
-        assert!(!is_reset, "known issue: a connection from another gateway is sought at two nodes only");
+        assert!(node == 4 || !ingress.answer(node, 1, RST));
     }
     assert_eq!(ingress.tcp(1, ACK), 4);
 }
@@ -53,15 +52,52 @@ fn a_connection_from_another_gateway_tries_the_first_node_while_that_is_drained(
     assert_eq!([ingress.tcp(1, super::SYN), ingress.tcp(2, ACK)], [3, 2]);
 }
 
+/// Sends a segment from port 1 a second after the last. It acknowledges the server's first 200 bytes.
+fn segment(ingress: &mut Ingress, sequence: u8, options: &[u8], data: &[u8]) -> u16 {
+    let header = [0, 1, 0, 80, 0, 0, 0, sequence, 0, 0, 0, 200, 0x50 + 4 * options.len() as u8, ACK];
+    ingress.wait(1);
+    ingress.both(|from, to| packet(from, to, 6, &[&header[..], &[0; 6], options, data].concat()))
+}
+
+/// Sends the byte with this number.
+fn byte(ingress: &mut Ingress, sequence: u8) -> u16 {
+    segment(ingress, sequence, &[], b"?")
+}
+
 #[test]
-#[should_panic(expected = "known issue: a connection from before the start is sent to a newer node")]
-fn an_idle_connection_from_before_a_start_without_state_stays_with_what_was_the_only_node() {
+fn an_idle_connection_from_before_a_start_without_state_finds_its_node_though_no_other_sends_a_reset() {
     let mut ingress = Ingress::new(&[3]);
     ingress.wait(14);
     ingress.announce(2, false);
-    assert_eq!(
-        ingress.tcp(1, ACK),
-        3,
-        "known issue: a connection from before the start is sent to a newer node"
-    );
+    assert!((0..2).any(|_| byte(&mut ingress, 1) == 3));
+    assert!((2..20).all(|sequence| byte(&mut ingress, sequence) == 3));
+    assert_eq!(byte(&mut ingress, 19), 3, "a later loss is no reason to look further");
+    assert!(ingress.answer(3, 1, RST));
+}
+
+#[test]
+fn a_download_finds_its_node_when_the_server_sends_its_data_again() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    let sack = |first| [1, 1, 5, 10, 0, 0, 0, first, 0, 0, 0, first + 10];
+    assert_eq!([220, 220, 100, 220].map(|first| segment(&mut ingress, 1, &sack(first), &[])), [2, 2, 3, 3]);
+}
+
+#[test]
+fn a_loss_on_the_way_to_the_right_node_costs_no_reset_however_long_the_connection_then_rests() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    assert_eq!([1, 1].map(|sequence| byte(&mut ingress, sequence)), [2, 3]);
+    ingress.wait(600);
+    assert_eq!(byte(&mut ingress, 2), 3);
+    assert!(!ingress.answer(3, 1, RST));
+    assert_eq!([2, 2, 3].map(|sequence| byte(&mut ingress, sequence)), [2; 3]);
+}
+
+#[test]
+fn the_old_gateway_withholds_the_reset_for_the_new_ones_wrong_guess_while_the_right_node_lives() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    assert!(!ingress.answer(3, 1, RST));
+    ingress.lose(&[2]);
+    ingress.wait(6);
+    assert!(ingress.answer(3, 1, RST));
 }

@@ -81,16 +81,42 @@ fn a_new_daemon_takes_up_each_connection_once_and_mirrors_all_in_one_write() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: queries that reuse a port pass for the old flow")]
 fn queries_to_another_port_than_dns_leave_a_drained_node() {
     let mut ingress = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
     for node in [2, 3] {
         ingress.wait(60);
         for [high, low] in (1..2000).map(u16::to_be_bytes) {
             let found = ingress.both(|from, to| packet(from, to, 17, &[high, low, 0, 123, 0, 8, 0, 0]));
-            assert!(found == node, "known issue: queries that reuse a port pass for the old flow");
+            assert_eq!(found, node);
         }
         ingress.announce(2, true);
+    }
+}
+
+#[test]
+fn a_busy_resolver_shortens_no_other_clients_flow_nor_a_session_of_its_own() {
+    let mut ingress = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
+    ingress.wait(60);
+    let other = || packet("10.0.0.7", "10.53.0.1", 17, &[0, 1, 0, 53, 0, 8, 0, 0]);
+    assert_eq!(ingress.send(other()), 2);
+    assert!([1; 20].into_iter().chain(2..2000).all(|port| ingress.udp(port) == 2));
+    ingress.announce(2, true);
+    ingress.wait(290);
+    assert_eq!([ingress.send(other()), ingress.udp(1), ingress.udp(2)], [2, 2, 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a crowd of sparse sessions passes for queries")]
+fn sessions_of_single_packets_keep_their_node_however_many_one_client_has() {
+    for sessions in [1000, 1100] {
+        let mut ingress = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
+        ingress.wait(60);
+        assert!((0..sessions).all(|port| ingress.udp(port) == 2));
+        ingress.announce(2, true);
+        ingress.wait(25);
+        let node = ingress.udp(1);
+        assert!(node == 2 || sessions > 1000);
+        assert_eq!(node, 2, "known issue: a crowd of sparse sessions passes for queries");
     }
 }
 
