@@ -1,4 +1,4 @@
-# Bug 969: renumbering a bound device drops its tunnel for 1.5 s (open)
+# Bug 969: renumbering a bound device drops its tunnel for 1.5 s
 
 **Found by** the tester of the fixes to packets and connections, a Claude model that had not written them.
 
@@ -6,6 +6,8 @@
 
 **Cause,** from reading. Since [bug 912](bug-912-bound-device-answers-from-elsewhere.md) the source is pinned, and only a peer with an `endpoint` looks for another.
 
-**No fix was tried.** That of 912 stays, as a tunnel that never comes up is worse.
+**Fix.** While an address that the host had is gone, the kernel chooses the source, and the peer follows. That now holds for a called node without `bind` too. An address that the host never listed stays pinned, as it may be in a local route.
 
-**Test.** `a_called_node_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_replaced` is expected to fail.
+**Test.** `a_called_node_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_replaced` failed before.
+
+**Cost.** A lookup for each encrypted peer at each tick.

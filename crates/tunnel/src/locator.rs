@@ -59,6 +59,8 @@ struct Found {
     /// As datagrams arrive, and as ours leave.
     inward: Path,
     outward: Path,
+    /// Whether the host still has the address that they leave from. It is `None` for one that it has never listed.
+    has_source: Option<bool>,
     since: Time,
     heard: Time,
     /// The link has not been up on it yet.
@@ -132,7 +134,28 @@ impl Locator {
 
     /// How our datagrams leave.
     pub fn path(&self) -> Option<Path> {
-        self.found.filter(|_| self.is_ready()).map(|found| Path { device: self.device, ..found.outward })
+        let Found { outward, has_source, .. } = self.found.filter(|_| self.is_ready())?;
+        Some(Path {
+            device: self.device,
+            local: outward.local.filter(|_| has_source != Some(false)),
+            ..outward
+        })
+    }
+
+    /// Leaves the choice of a source to the kernel while the host no longer `has` the address that the peer called, so
+    /// that the peer follows. Says whether the path has changed.
+    pub fn check_source(&mut self, has: impl FnOnce(IpAddr) -> bool) -> bool {
+        let may_change = match self.bind {
+            None => self.parallel.is_none(),
+            Some(Bind::Device(_)) => true,
+            Some(Bind::Address(_)) => false,
+        };
+        let before = self.path();
+        if let Some(found) = self.found.as_mut() {
+            let is_there = found.outward.local.is_some_and(|it| has(it.to_canonical()));
+            found.has_source = (may_change && (is_there || found.has_source.is_some())).then_some(is_there);
+        }
+        self.path() != before
     }
 
     /// How the peer was last heard.
@@ -351,6 +374,7 @@ impl Locator {
         self.found = Some(Found {
             inward,
             outward,
+            has_source: None,
             since: now,
             heard: now,
             is_new: !self.up,

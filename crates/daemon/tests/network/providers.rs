@@ -77,7 +77,6 @@ fn a_caller_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_replaced
 }
 
 #[test]
-#[should_panic(expected = "known issue: a bound node goes on answering from a deleted address")]
 fn a_called_node_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_replaced() {
     let mut world = World::routed();
     world.befriend_from(1, 3, None, "to2");
@@ -90,5 +89,5 @@ fn a_called_node_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_rep
     world.run(1, "ip address del fd00:12::1/64 dev to2");
     let is_whole =
         world.attempt(3, "ping -q -c30 -i0.1 -W1 10.9.0.1").is_ok_and(|it| it.contains(" 30 received"));
-    assert!(is_whole, "known issue: a bound node goes on answering from a deleted address");
+    assert!(is_whole, "pings were lost");
 }

@@ -80,14 +80,15 @@ impl Peers {
     pub(super) fn tend_dialers(&mut self, cx: &mut Context, now: Time, overlay: &impl Overlay) -> bool {
         self.share_out_addresses(cx, now, overlay);
         let spare = self.spare.renew(now, &cx.plane, self.peers.iter().filter_map(|peer| peer.dialer()));
-        let mut took_spare = false;
+        let (mut took_spare, addresses) = (false, cx.plane.host_addresses.load_full());
         for link in (0..).map(LinkId).take(self.peers.len()) {
             let peer = self.get_mut(link);
             let Some(dialer) = peer.dialer_mut() else { continue };
             let (up, resolved) = (cx.is_up(link), dialer.locator.unresolved.is_none());
             dialer.locator.spare = spare;
             let was_homing = dialer.locator.is_homing();
-            let has_moved = dialer.poll(now, &mut sender(&mut cx.out, link), up);
+            let has_moved = dialer.poll(now, &mut sender(&mut cx.out, link), up)
+                | dialer.locator.check_source(|it| addresses.contains(&it));
             let wants_to_dial = dialer.wants_to_dial(now, cx.config.encryption.rekey);
             took_spare |= was_homing && !up && !dialer.locator.is_homing();
             if let Some(why) = dialer.locator.unresolved.as_ref().filter(|_| resolved).cloned() {
