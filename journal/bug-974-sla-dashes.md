@@ -10,8 +10,13 @@
 
 A seeded test of random faults then failed in 32 of 480 runs, mostly with a range that ended too low beside a refusal. A silence around a refusal now counts as a possible outage, and the egress's own silence bounds it.
 
-**Left.** After faults in a row, a bound can be out by about a sparse flow's interval. It was so in 8 of 1,440 runs before the last two changes. With that much slack for such runs, 1 of 1,920 still fails (`NEAP_SEED=27`).
+That test then allowed several faults more slack than the manual's 30 ms. A Claude model that had not written it took the slack out, and added bounds on how vague an answer may be. It found four more faults:
 
-**Test.** `sla/seeded.rs`, whose second test is expected to fail, and `a_dead_gateway_whose_network_another_serves_…`, which failed before.
+- A refusal wiped out a flow's rhythm, so the next silence passed for a pause.
+- So did a packet that was dated late, after waiting for a restart.
+- A block that was given up at the sender's restart left out the refusal before it.
+- An outage that had not ended was too long if the packet before it had been late.
+
+**Tests.** `sla/seeded.rs`, and `a_dead_gateway_whose_network_another_serves_…`. Each failed before.
 
 **Cost.** `neap_sla_lost_destinations` no longer counts such a gateway.

@@ -43,10 +43,9 @@ impl View<'_> {
         });
         let length = |prefix: Option<IpNet>| prefix.map(|it| it.prefix_len());
         let today = found.clone().ok().or_else(|| remembered.max_by_key(|it| length(it.1)));
-        // A wider prefix has not had the address's traffic while the present one was there.
-        let shortest = today.and_then(|it| it.1);
-        let is_meant =
-            |it: &IpNet| shortest.map_or(!is_default(*it), |of| it.prefix_len() >= of.prefix_len());
+        // A wider prefix may have had the address's traffic before the present one came. An exit has had other traffic.
+        let is_outside = today.and_then(|it| it.1).is_some_and(is_default);
+        let is_meant = |it: &IpNet| is_outside || !is_default(*it);
         let mut places = self.sla.far_ends.places(self.cx, now);
         places.retain(|FarPlace { id, name, networks, .. }| {
             today.is_some_and(|it| it.0 == NodeId(*id))

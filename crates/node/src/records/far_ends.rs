@@ -249,10 +249,16 @@ impl FarEnds {
         self.used.values().filter(move |it| is_lost(it) || is_stranded(it)).map(|it| &*it.site)
     }
 
-    /// Drops the nodes that are idle, or that the operator has had forgotten.
+    /// Drops the nodes that are idle, that the operator has had forgotten, or that were revoked and are back under a new id.
     pub fn tidy(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes) {
+        let is_rebuilt = |used: &Used| {
+            let mut routed = cx.routed.iter().filter_map(|&node| cx.router.record(node));
+            used.lost_at().is_some()
+                && used.networks.lack_only_addresses()
+                && routed.any(|it| it.name == used.name)
+        };
         let gone = Vec::from_iter(self.used.extract_if(.., |node, it| match it.lost_at() {
-            _ if prefixes.is_revoked(*node) => true,
+            _ if prefixes.is_revoked(*node) && is_rebuilt(it) => true,
             Some(_) if !it.is_replaced => !prefixes.known_nodes().contains_key(node),
             _ => now - it.last >= IDLE_AFTER,
         }));

@@ -82,6 +82,11 @@ impl Networks {
         !self.used.is_empty() && self.used.values().all(|it| it.is_served)
     }
 
+    /// Whether all are served but single addresses, which a node does not keep when its id changes.
+    pub fn lack_only_addresses(&self) -> bool {
+        self.used.iter().all(|(prefix, it)| it.is_served || prefix.prefix_len() == prefix.max_prefix_len())
+    }
+
     pub fn forget(&mut self, prefix: IpNet) -> bool {
         self.used.remove(&prefix).is_some()
     }

@@ -167,7 +167,8 @@ impl Sla {
             let earliest = update.awaited.entry(site.clone()).or_insert(time);
             *earliest = date(outcome.period.start).min(*earliest);
         }
-        self.open_gap = awaited.iter().map(|(_, it)| it.possible_gap).max().unwrap_or_default();
+        let settled = cx.plane.traffic.blocks.sent.open_gap(now, |dest| self.far_ends.get(dest));
+        self.open_gap = awaited.iter().map(|(_, it)| it.possible_gap).fold(settled, Span::max);
         for (site, outage) in self.far_ends.revealed.drain(..) {
             let minutes =
                 (0..REVEALED_MINUTES).map(|it| Time(outage.end.0.saturating_sub(Span::secs(60 * it).0)));

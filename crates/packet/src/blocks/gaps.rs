@@ -17,6 +17,8 @@ pub(super) struct Gaps {
     last_sent: Option<Time>,
     /// The time between the last two packets.
     rhythm: Span,
+    /// The same, before the present outage.
+    usual: Span,
     /// If the last packet was lost, how long the outage had lasted by then.
     outage: Option<Span>,
 }
@@ -27,7 +29,14 @@ impl Gaps {
     pub fn take(&mut self, sent: Time, is_lost: bool, unrouted: Option<&Range<Time>>) -> Option<Span> {
         let last = self.last_sent.replace(sent).unwrap_or(sent);
         let silence = sent - last;
-        let rhythm = std::mem::replace(&mut self.rhythm, silence);
+        let rhythm = self.rhythm;
+        // A silence that has been bridged says nothing of the sender's rhythm.
+        if silence > Span::ZERO {
+            self.rhythm = silence;
+        }
+        if self.outage.is_none() {
+            self.usual = rhythm;
+        }
         // A connection doubles its silence after each loss.
         let retries = self.outage.filter(|_| is_lost).map_or(Span::ZERO, |outage| SLOWEST + outage * 2);
         let counted = match unrouted {
@@ -57,9 +66,17 @@ impl Gaps {
         }
     }
 
-    /// Says that the present outage, if there is one, began so much earlier.
+    /// How long an outage may have lasted by `now`, if no packet has been delivered since a loss or a refusal.
+    pub fn open(&self, now: Time, refused: &[Range<Time>]) -> Option<Span> {
+        let last = self.last_sent?;
+        let is_open = self.outage.is_some() || refused.iter().any(|it| last < it.end);
+        is_open.then(|| self.outage.unwrap_or_default() + (now - last))
+    }
+
+    /// Says that the present outage, if there is one, began so much earlier. Its packets were dated so late that the
+    /// silences before and after it passed for pauses.
     pub fn lengthen(&mut self, by: Span) {
-        self.outage = self.outage.map(|it| it + by);
+        self.outage = self.outage.map(|it| it + by + std::mem::take(&mut self.usual) * 2);
     }
 
     /// How long the outage has lasted that no packet has ended yet.

@@ -70,6 +70,8 @@ pub struct Outcome {
 pub(super) struct Outages {
     pub certain: Gaps,
     pub possible: Gaps,
+    /// The last packet that was delivered may have been so late, which shortens the outage after it.
+    pub lateness: Span,
     flows: FlowGaps,
 }
 
@@ -166,6 +168,8 @@ impl Block {
                 possible = possible.max(reported.map_or(unexplained, |it| it.most_gap(tick, unexplained)));
             }
         }
+        outages.lateness =
+            reported.filter(|it| it.report.delivered > 0).map_or(outages.lateness, |it| it.report.stall);
         let possible = possible.max(self.unmeasured_gap(reported, certain, outages));
         let (least, most) = self.gaps_of_flows(reported, &mut outages.flows);
         (certain.max(least), possible.max(most))

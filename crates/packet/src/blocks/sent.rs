@@ -140,6 +140,12 @@ impl SentBlocks {
         }
     }
 
+    /// The longest that any class may have been out by `now`, as far as its settled blocks show.
+    pub fn open_gap(&self, now: Time, far_end: impl Fn(NodeId) -> FarEnd) -> Span {
+        let open = |(key, it): (&Key, &Outbound)| it.outages.possible.open(now, &far_end(key.0).refused);
+        self.table.shards().filter_map(|shard| shard.iter().filter_map(open).max()).max().unwrap_or_default()
+    }
+
     /// Takes out the blocks that have their reports, or have waited too long. It also gives the outcomes that the
     /// others will have if the daemon ends now.
     pub fn settle(&self, now: Time, far_end: impl Fn(NodeId) -> FarEnd) -> [Vec<(NodeId, Outcome)>; 2] {
@@ -161,7 +167,8 @@ impl SentBlocks {
                     // An outage is measured best by the packet that ends it, but there may never be one.
                     let (least, most) = (outages.certain.unended(), outages.possible.unended());
                     let unended = least.filter(|&it| it > SLOWEST || blocks.is_empty());
-                    outcome.longest_gap = outcome.longest_gap.max(unended.unwrap_or_default());
+                    outcome.longest_gap =
+                        outcome.longest_gap.max(unended.unwrap_or_default() - outages.lateness);
                     // Packets that waited for the far end's restart were late, on top of that.
                     let is_restart =
                         matches!(outcome.unknown, Some((_, Unknown::Uncounted(Uncounted::Restart))));
@@ -188,7 +195,8 @@ impl SentBlocks {
                     }
                 }
                 if let Some(oldest) = blocks.front() {
-                    let gap = outages.possible.unended().unwrap_or_default() + (now - oldest.period.from);
+                    let open = outages.possible.open(now, &far.refused);
+                    let gap = open.unwrap_or_default().max(now - oldest.period.from);
                     awaited.extend(blocks.iter().map(|it| (dest, it.if_given_up(class, gap))));
                 }
                 let refused = far.refused.last().map(|it| it.end);

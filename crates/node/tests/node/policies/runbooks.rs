@@ -197,3 +197,16 @@ fn two_customers() {
         it.assert_no_alert(2);
     }
 }
+
+#[test]
+fn a_revoked_node_that_was_in_use_counts_as_lost_until_it_is_replaced_or_forgotten() {
+    let mut it = Operator::new(true, 3);
+    it.use_node_3();
+    it.fleet.set(3, "revoked = true");
+    it.roll_out("--force");
+    it.fleet.network.run_for(Span::secs(70));
+    assert_eq!(it.fleet.network.status(1).lost_destinations, 1);
+    it.forget(1, "node3");
+    it.fleet.network.run_for(Span::secs(5));
+    assert_eq!(it.fleet.network.status(1).lost_destinations, 0);
+}

@@ -8,6 +8,8 @@ use rand::seq::IndexedRandom;
 use super::unseen::{NOT_ALLOWED, OTHER_TENANT, UNANNOUNCED, slip};
 use super::*;
 
+/// The manual's tolerance.
+const GAP_WITHIN_MS: f64 = 30.0;
 const RUNS: u64 = 60;
 const LENGTHS_MS: [u64; 8] = [60, 300, 900, 2500, 6000, 12_000, 35_000, 80_000];
 
@@ -65,8 +67,8 @@ fn play(network: &mut Network, fault: Fault, span: Span) {
     }
 }
 
-/// Says what is wrong with the row, if anything is. The bounds of its gap may be out by `slack_ms`.
-fn judge(network: &Network, game: StreamId, row: &Row, slack_ms: f64) -> Result<(), String> {
+/// Says what is wrong with the row, if anything is.
+fn judge(network: &Network, game: StreamId, row: &Row) -> Result<(), String> {
     let (lost, sent, gap_ms) = (lost(network, game), network[game].sent.len(), longest_gap_ms(network, game));
     let loss = lost as f64 / sent as f64;
     // The time between two packets that both arrive in time is no gap.
@@ -75,8 +77,11 @@ fn judge(network: &Network, game: StreamId, row: &Row, slack_ms: f64) -> Result<
         (row.loss.is_none_or(|it| (it - loss).abs() <= loss / 10.0 + 1e-4), "the loss is wrong"),
         (row.lost <= lost, "too many are lost"),
         (row.most_loss.is_none_or(|it| it >= loss - 1e-9), "the most loss is too low"),
-        (row.measured_gap_ms <= gap_ms + slack_ms, "the gap is too long"),
-        (!has_gap || row.most_gap_ms.is_none_or(|it| it >= gap_ms - slack_ms), "the most gap is too short"),
+        (row.measured_gap_ms <= gap_ms + GAP_WITHIN_MS, "the gap is too long"),
+        (
+            !has_gap || row.most_gap_ms.is_none_or(|it| it >= gap_ms - GAP_WITHIN_MS),
+            "the most gap is too short",
+        ),
     ];
     match checks.iter().find(|it| !it.0) {
         Some((_, what)) => {
@@ -84,6 +89,39 @@ fn judge(network: &Network, game: StreamId, row: &Row, slack_ms: f64) -> Result<
         }
         None => Ok(()),
     }
+}
+
+/// An answer that says nothing is never wrong. So this says whether the row is vaguer than its faults excuse.
+fn judge_use(
+    network: &Network,
+    game: StreamId,
+    (row, lacking): (&Row, &[Reason]),
+    played: &[(Fault, u64, u64)],
+) -> Result<(), String> {
+    use Fault::*;
+    // The daemon cannot count while it stands still, nor what the host refuses after a withdrawal or a long outage.
+    let hides_packets = |fault| match fault {
+        Slip(_, change) => change != OTHER_TENANT,
+        _ => matches!(fault, Withdrawal | Stall(1) | Stop(1) | Crash(1) | EmptyDisk(1)),
+    };
+    let has_lost_count = played.iter().any(|it| hides_packets(it.0))
+        || played.iter().map(|it| it.1 + 3000).sum::<u64>() > 9500 && lacking.contains(&Reason::Refused);
+    let (sent, refused) = (network[game].sent.len() as u64, network[game].errors as u64);
+    let (counted, every_ms) = (row.packets + row.unknown_packets, network[game].every.0 / 1000);
+    // Reports lag by up to 10 s, and a repair may take as long.
+    let doubt_ms = |&(_, ms, _): &(Fault, u64, u64)| ms + 20_000 + 2 * every_ms;
+    let doubt_ms: u64 = played.iter().map(doubt_ms).sum();
+    let checks = [
+        (counted <= sent, "more are counted than were sent"),
+        (has_lost_count || counted == sent, "some packets are in no count"),
+        (has_lost_count || row.most_loss.is_some() || row.lost > 0, "the loss has no figure"),
+        (row.unknown_packets * every_ms <= doubt_ms, "too many are unknown"),
+        (row.most_gap_ms.is_none_or(|it| it <= doubt_ms as f64 + GAP_WITHIN_MS), "the most gap is absurd"),
+    ];
+    checks
+        .iter()
+        .find(|it| !it.0)
+        .map_or(Ok(()), |it| Err(format!("{}, of {sent} with {refused} refused: {row:?}", it.1)))
 }
 
 #[test]
@@ -114,11 +152,11 @@ fn every_answer_agrees_with_the_clients_through_random_faults() {
         let is_told = is_told || figures::refusals(&sla).chain(figures::losses(&sla)).next().is_some();
         let loss = lost(&network, game) as f64 / network[game].sent.len() as f64;
         let is_whole = lacking.is_empty() && row.loss.and(row.longest_gap_ms).is_some();
-        // The next test shows why several faults need more slack than the manual's 30 ms.
-        let slack_ms = if played.len() > 1 { every_ms as f64 + 600.0 } else { 30.0 };
-        let verdict = match judge(&network, game, &row, slack_ms) {
+        let verdict = match judge(&network, game, &row)
+            .and_then(|()| judge_use(&network, game, (&row, &lacking), &played))
+        {
             Ok(()) if played.is_empty() && !is_whole => Err(format!("something is unknown: {row:?}")),
-            Ok(()) if loss >= TROUBLING_LOSS && !is_told => Err("no history has a trouble".into()),
+            Ok(()) if loss >= TROUBLING_LOSS && !is_told => Err(format!("no history has a trouble: {row:?}")),
             verdict => verdict,
         };
         failures.extend(
@@ -129,7 +167,6 @@ fn every_answer_agrees_with_the_clients_through_random_faults() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: faults in a row")]
 fn the_bounds_of_a_sparse_flows_gap_hold_through_faults_in_a_row() {
     for phase_ms in (0..3000).step_by(100) {
         let (mut network, game) = line_to_a_network();
@@ -140,7 +177,21 @@ fn the_bounds_of_a_sparse_flows_gap_hold_through_faults_in_a_row() {
         play(&mut network, Fault::EmptyDisk(3), Span::millis(2500));
         network.run_for(Span::secs(70));
         let (row, _) = finish(&mut network, game);
-        judge(&network, game, &row, 3600.0).unwrap();
-        judge(&network, game, &row, 30.0).expect("known issue: faults in a row");
+        judge(&network, game, &row).unwrap();
+    }
+}
+
+#[test]
+fn an_outage_goes_on_through_the_senders_restart_until_a_packet_has_arrived() {
+    for phase_ms in (0..3000).step_by(300) {
+        let (mut network, game) = line_to_a_network();
+        network[game].every = Span::secs(3);
+        network.run_for(Span::millis(20_000 + phase_ms));
+        play(&mut network, Fault::Cut, Span::secs(80));
+        network.run_for(Span::millis(2500));
+        network.restart(1);
+        network.run_for(Span::secs(70));
+        let (row, _) = finish(&mut network, game);
+        judge(&network, game, &row).unwrap();
     }
 }

@@ -283,3 +283,14 @@ fn a_part_that_is_cut_out_of_the_middle_of_a_network_is_lacking_only_if_it_was_i
         }
     }
 }
+
+#[test]
+fn an_address_keeps_its_figures_when_its_part_of_a_network_moves_to_another_site() {
+    let (mut network, game) = settled_line();
+    finish(&mut network, game);
+    network.configure(2, "announce = ['10.5.0.0/28']");
+    network.reload(2);
+    network.run_for(Span::secs(15));
+    let told: u64 = ask(&network, "10.5.0.1").rows.iter().map(|it| it.lost).sum();
+    assert!(told > 0 && told == lost(&network, game), "{told} are told");
+}
