@@ -6,7 +6,9 @@
 
 **Cause,** from reading. Since [bug 912](bug-912-bound-device-answers-from-elsewhere.md) the source is pinned, and only a peer with an `endpoint` looks for another.
 
-**Fix.** While an address that the host had is gone, the kernel chooses the source, and the peer follows. That now holds for a called node without `bind` too. An address that the host never listed stays pinned, as it may be in a local route.
+**Fix.** A bound node that is called at the address which the kernel would choose leaves that choice to the kernel, until the tunnel fails. So it moves as soon as the old address is deprecated. Waiting for the deletion alone still lost two pings.
+
+If the source is pinned, then while an address that the host had is gone, the kernel chooses the source, and the peer follows. That now holds for a called node without `bind` too. An address that the host never listed stays pinned, as it may be in a local route.
 
 **Test.** `a_called_node_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_replaced` failed before.
 

@@ -144,14 +144,19 @@ impl Locator {
 
     /// Leaves the choice of a source to the kernel while the host no longer `has` the address that the peer called, so
     /// that the peer follows. Says whether the path has changed.
-    pub fn check_source(&mut self, has: impl FnOnce(IpAddr) -> bool) -> bool {
+    pub fn check_source(&mut self, now: Time, has: impl FnOnce(IpAddr) -> bool) -> bool {
         let may_change = match self.bind {
             None => self.parallel.is_none(),
             Some(Bind::Device(_)) => true,
             Some(Bind::Address(_)) => false,
         };
         let before = self.path();
+        let has_failed = !self.up && !self.is_on_probation(now) && self.endpoint.is_none();
         if let Some(found) = self.found.as_mut() {
+            // The caller's firewall may take answers only from the address that it has called.
+            if has_failed && found.heard > found.since {
+                found.outward.local = found.inward.local;
+            }
             let is_there = found.outward.local.is_some_and(|it| has(it.to_canonical()));
             found.has_source = (may_change && (is_there || found.has_source.is_some())).then_some(is_there);
         }
@@ -358,13 +363,12 @@ impl Locator {
         // A caller that leaves from where the routing table would have it goes on following that table.
         let free = Path { local: None, device: self.device, ..inward };
         let may_roam = match self.bind {
-            None => self.parallel.is_none(),
+            None => self.parallel.is_none() && self.endpoint.is_some(),
             // A device's temporary IPv6 addresses are replaced every day.
             Some(Bind::Device(_)) => !inward.is_v4(),
             Some(Bind::Address(_)) => false,
         };
         let roams = may_roam
-            && self.endpoint.is_some()
             && inward
                 .local
                 .is_some_and(|it| neap_sys::udp::route(&free).is_ok_and(|route| route.source == it));
