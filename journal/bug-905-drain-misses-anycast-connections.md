@@ -8,7 +8,7 @@
 
 **Fix.** Any other node's claim to one of its single addresses counts. Packets to such an address are noted from the first question on.
 
-A network around the address counts too. So that a hub's summary does not make a drain wait for the operator's login, that leaves out the node's own address. I first took that to be the first in `addresses`, but their order is free.
+A network around the address counts too. So that a hub's summary does not make a drain wait for the operator's login, that leaves out the node's own address. I first took that to be the first in `addresses`, but their order is free. If two could be it, the drain waits for both.
 
 **Tests.** `a_drain_waits_for_connections_to_an_address_whose_other_claims_its_own_filter_refuses` and `…_whose_standby_announces_a_network_around_it`, which both failed before.
 

@@ -144,8 +144,12 @@ impl View<'_> {
         // A standby may announce a network around the address. So may a hub that stands in for nothing, and the
         // operator's login to the node's own address must not hold a drain up.
         let is_own = |address: IpAddr| {
-            let alike = self.cx.config.addresses.iter().filter(|it| it.addr().is_ipv4() == address.is_ipv4());
-            alike.min_by_key(|it| it.prefix_len()).is_some_and(|it| it.addr() == address)
+            let is_alike = |it: &&IpNet| {
+                it.addr().is_ipv4() == address.is_ipv4() && !claims.contains(&IpNet::from(it.addr()))
+            };
+            let alike = self.cx.config.addresses.iter().filter(is_alike);
+            let widest = alike.clone().map(IpNet::prefix_len).min();
+            alike.filter(|it| Some(it.prefix_len()) == widest).map(IpNet::addr).eq([address])
         };
         let is_shared = |it: &IpNet| {
             let mut around =

@@ -233,6 +233,7 @@ fn a_drain_waits_for_connections_to_an_address_whose_standby_announces_a_network
     let (mut network, address) = (Network::new(3, &[(1, 2)]), "10.53.0.1");
     network.plug_delayed(&[(1, 3, 20)]);
     network.add_address(2, address);
+    network[2].config = network[2].config.replace("'10.9.0.2'", "'10.9.0.2/24'");
     network.configure(3, "announce = ['10.0.0.0/10']");
     network.start_all();
     network.run_for(SETTLING);
