@@ -64,6 +64,8 @@ const TIMES_LULL: u64 = 4;
 pub(super) const TIMES_BURST: u64 = 20;
 /// A link that has had bursts is suspect only after this many times their mean length.
 const SUSPECT_TIMES_BURST: u64 = 6;
+/// A suspicion is *grave* once the silence has lasted this long. Few bursts do, even of the longest that are allowed for.
+const GRAVE: Span = Span::millis(600);
 /// No longer silence than this passes for a burst.
 const LONGEST_BURST: Span = Span::millis(2600);
 /// Data that arrives at this many packets a tick seldom leaves a tick empty by chance.
@@ -108,6 +110,8 @@ pub(crate) struct Liveness {
     suspect: bool,
     /// Until this time, the link is suspect because the neighbour has said that it does not hear us.
     missed_until: Time,
+    /// Since when the neighbour has been saying so.
+    missed_since: Time,
     /// When this end found the present silence too long.
     deaf_since: Option<Time>,
     /// When the link was suspended, because either end was deaf.
@@ -173,11 +177,19 @@ impl Liveness {
     /// Notes that the neighbour has not heard us for unusually long, as happens when the tunnel is cut one
     /// way. It says so at every tick for as long as that lasts.
     pub fn hear_suspicion(&mut self, at: Time) {
+        if at > self.missed_until {
+            self.missed_since = at;
+        }
         self.missed_until = at + TICK * 2;
     }
 
     pub fn is_suspect(&self, now: Time) -> bool {
         (self.suspect || now < self.missed_until) && !self.is_suspended()
+    }
+
+    /// Whether the link, if it is suspect, has very likely failed.
+    pub fn is_grave(&self, now: Time) -> bool {
+        self.overdue >= GRAVE || now < self.missed_until && now - self.missed_since >= GRAVE
     }
 
     /// Starts to ping the neighbour, and goes on until it is heard.

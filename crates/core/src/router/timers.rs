@@ -210,11 +210,11 @@ impl Router {
             self.end_epoch(now, id, if alive { DownReason::Unacknowledged } else { DownReason::Silent });
             return true;
         }
-        let watchful = epoch.liveness.is_watchful(now);
+        let (watchful, is_grave) = (epoch.liveness.is_watchful(now), epoch.liveness.is_grave(now));
         self.routes.set_just_heard(id, watchful && now - epoch.liveness.last_heard() < TICK * 3 / 2);
         self.refresh_cost(now, id);
         if self.routes.is_suspect(id) {
-            meter.senders(id).iter().for_each(|sender| self.routes.endanger(sender.dest, id));
+            meter.senders(id).iter().for_each(|sender| self.routes.endanger(sender.dest, id, is_grave));
         }
         watchful
     }

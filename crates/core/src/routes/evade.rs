@@ -11,6 +11,8 @@
 //! - A route with no feasible neighbour sends requests for one. A node that gets such a request from its own
 //!   next hop takes it as a *plea*, and leaves that next hop in the same way. It prefers a neighbour whose label
 //!   proves that its route does not pass through that next hop too.
+//! - The way round may be about twice as long. Once the suspicion is *grave*, any will do that works, since a tunnel
+//!   that may lose in bursts is suspended only after seconds. A node says that by repeating its plea.
 //! - These routes announce no new metric until the suspicion ends, so no other node moves.
 //! - If the link is then suspended, the move was a repair after all. The route's hold ends, and its settling
 //!   window opens.
@@ -27,6 +29,8 @@ use crate::{LinkId, Metric, NodeId, Span, Time};
 /// How long a route avoids a next hop that has made a plea. If there really was a failure, that neighbour
 /// will have announced it by then.
 const CONFIRMED_WITHIN: Span = Span::millis(500);
+/// How soon a plea is repeated in a grave suspicion.
+const PLEAD_AGAIN: Span = Span::millis(70);
 /// A link that is shorter than this counts as fresh, however long it has been silent.
 const SHORT_LINK: Span = Span::millis(2);
 
@@ -35,6 +39,14 @@ const SHORT_LINK: Span = Span::millis(2);
 /// Locality.
 fn longest_way_round(metric: Metric) -> Metric {
     metric + metric.plain() + Metric(500)
+}
+
+/// A route's avoidance of one link.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Evasion {
+    /// The latest time at which it ends.
+    pub until: Time,
+    pub is_grave: bool,
 }
 
 impl Routes {
@@ -91,21 +103,23 @@ impl Routes {
 
     /// Takes the news that a suspect link carries traffic for `dest`. If it is the next hop, the route tries
     /// to leave it.
-    pub fn endanger(&mut self, dest: NodeId, link: LinkId) {
-        self.way(dest).into_iter().for_each(|slot| self.start_evading(slot, link, Time::NEVER));
+    pub fn endanger(&mut self, dest: NodeId, link: LinkId, is_grave: bool) {
+        let evasion = Evasion { until: Time::NEVER, is_grave };
+        self.way(dest).into_iter().for_each(|slot| self.start_evading(slot, link, evasion));
     }
 
     /// Takes a neighbour's own request for a repair. If that neighbour is our next hop, it has no path that
     /// it trusts, so our route tries to leave it too.
     pub(super) fn hear_plea(&mut self, now: Time, slot: Slot, link: LinkId) {
         if !spans_last_resort(self.row(slot)[link.index()].metric) {
-            self.start_evading(slot, link, now + CONFIRMED_WITHIN);
+            let is_grave = self.evading.contains_key(&(slot, link));
+            self.start_evading(slot, link, Evasion { until: now + CONFIRMED_WITHIN, is_grave });
         }
     }
 
-    fn start_evading(&mut self, slot: Slot, link: LinkId, until: Time) {
+    fn start_evading(&mut self, slot: Slot, link: LinkId, evasion: Evasion) {
         if self.dests[slot].next_hop == Some(link) {
-            self.evading.entry((slot, link)).or_insert(until);
+            self.evading.entry((slot, link)).or_insert(evasion).is_grave |= evasion.is_grave;
             // The way round may be a resting link, and the same failure may have cut it.
             self.alarmed = true;
             self.touch(slot);
@@ -128,7 +142,7 @@ impl Routes {
 
     pub(super) fn age_pleas(&mut self, now: Time) {
         self.evaded.retain(|_, until| now < *until);
-        let over: Vec<_> = self.evading.iter().filter(|it| *it.1 <= now).map(|it| *it.0).collect();
+        let over: Vec<_> = self.evading.iter().filter(|it| it.1.until <= now).map(|it| *it.0).collect();
         over.into_iter().for_each(|(slot, link)| self.stop_evading(slot, link, None));
     }
 
@@ -165,7 +179,10 @@ impl Routes {
         let evaded = |link: &LinkId| self.evading.contains_key(&(slot, *link));
         let Some(link) = self.dests[slot].next_hop.filter(evaded) else { return false };
         let present = self.row(slot)[link.index()].metric + self.cost(link);
-        let is_way = |it: &Candidate| !self.avoids(slot, it.link) && it.metric <= longest_way_round(present);
+        let is_grave = self.evading[&(slot, link)].is_grave;
+        let is_short =
+            |metric| metric <= longest_way_round(present) || is_grave && !spans_last_resort(metric - present);
+        let is_way = |it: &Candidate| !self.avoids(slot, it.link) && is_short(it.metric);
         let ways: Vec<_> = self.candidates_at(slot).filter(is_way).collect();
         if let Some(way) = self.likeliest(slot, link, &ways) {
             let left = self.switch_at(now, slot, way.link);
@@ -177,6 +194,9 @@ impl Routes {
         }
         let best = ways.iter().min().filter(|_| self.held_at(now, slot) == Span::ZERO).map(|way| way.metric);
         for way in ways.iter().filter(|way| best.is_some_and(|best| could_contend(way.metric, best))) {
+            if is_grave && self.asked.get(&(slot, way.link)).is_some_and(|&(_, at)| now - at >= PLEAD_AGAIN) {
+                self.asked.remove(&(slot, way.link));
+            }
             if !self.asked.contains_key(&(slot, way.link)) {
                 self.ask_to_use_at(now, slot, way.link, Urgency::Rescue);
             }

@@ -156,7 +156,7 @@ impl RoutingLayer {
             Input::Suspect(link, on) => {
                 routes.set_suspect(link, on);
                 if on {
-                    routes.endanger(dest, link);
+                    routes.endanger(dest, link, true);
                 }
             }
             Input::Doubt => routes.doubt(now, dest),
@@ -259,7 +259,7 @@ impl Hash for RoutingLayer {
         routes
             .evading
             .iter()
-            .map(|(key, until)| (key, *until == Time::NEVER))
+            .map(|(key, it)| (key, it.until == Time::NEVER, it.is_grave))
             .collect::<Vec<_>>()
             .hash(state);
         routes.asked.iter().map(|(key, (bound, _))| (key, bound)).collect::<Vec<_>>().hash(state);

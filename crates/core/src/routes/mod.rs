@@ -129,9 +129,8 @@ pub(crate) struct Routes {
     touched: Vec<Slot>,
     /// Destinations that some neighbour announces, but for which no neighbour is feasible.
     starved: BTreeSet<Slot>,
-    /// Each route that is leaving or has left a suspect link, with that link. The value is the latest time at
-    /// which the route stops avoiding the link.
-    evading: BTreeMap<(Slot, LinkId), Time>,
+    /// Each route that is leaving or has left a suspect link, with that link.
+    evading: BTreeMap<(Slot, LinkId), evade::Evasion>,
     /// The routes that have gone round a suspect or failing link without asking for room. Until the time given,
     /// their flows may leave a full tunnel in spite of their hold.
     evaded: BTreeMap<Slot, Time>,

@@ -467,7 +467,6 @@ fn a_spell_of_bursts_that_is_long_over_does_not_put_off_the_repair_of_a_cut() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cut passes for another burst")]
 fn two_brief_outages_do_not_put_off_the_repair_of_a_cut_soon_after() {
     let repair_s = |outages: &[f64]| {
         let events = [blips(outages), vec![json!({"at_s": 35, "do": "cut", "a": "a", "b": "f"})]].concat();
@@ -478,7 +477,7 @@ fn two_brief_outages_do_not_put_off_the_repair_of_a_cut_soon_after() {
     };
     assert!(repair_s(&[]).unwrap() < 1.0);
     let took = repair_s(&[20.0, 25.0]);
-    assert!(took < Some(1.0), "known issue: a cut passes for another burst, for {took:?} s");
+    assert!(took < Some(1.0), "a cut passes for another burst, for {took:?} s");
 }
 
 #[test]

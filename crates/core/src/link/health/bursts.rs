@@ -109,7 +109,11 @@ impl Bursts {
     pub fn allowances(&self) -> [Span; 2] {
         match (self.are_common, if self.is_over { 0.0 } else { self.count }) {
             (true, 0.5..) => [self.feared(); 2],
-            (true, _) | (_, 1.5..) => [self.seen(), self.feared()],
+            (true, _) => [self.seen(), self.feared()],
+            // A few outages of one tunnel often come before its death. So suspicion allows only for what is sure of them.
+            (false, count @ 1.5..) => {
+                [self.seen() - Span((self.seen().0 as f64 / count.sqrt()) as u64), self.feared()]
+            }
             _ => [Span::ZERO; 2],
         }
     }
