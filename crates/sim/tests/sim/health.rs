@@ -513,7 +513,6 @@ fn a_spell_of_loss_that_ends_as_heavy_traffic_leaves_is_not_taken_for_a_policer(
 }
 
 #[test]
-#[should_panic(expected = "known issue: a tunnel's price outlasts its heavy loss")]
 fn traffic_returns_within_ten_seconds_of_the_end_of_a_heavy_loss() {
     let is_late = |seed, loss: f64| {
         let events = json!([set(20.0, "loss", json!(loss)), set(26.0, "loss", json!(0))]);
@@ -521,11 +520,7 @@ fn traffic_returns_within_ten_seconds_of_the_end_of_a_heavy_loss() {
         run.takes(20.0, "s").last() > run.takes(20.0, "f").last()
     };
     assert!(!(0..64).any(|seed| is_late(seed, 1.0)));
-    assert_eq!(
-        (0..200).find(|&seed| is_late(seed, 0.87)),
-        None,
-        "known issue: a tunnel's price outlasts its heavy loss"
-    );
+    assert_eq!((0..200).find(|&seed| is_late(seed, 0.87)), None, "a tunnel's price outlasts its heavy loss");
 }
 
 #[test]
