@@ -524,7 +524,6 @@ fn traffic_returns_within_ten_seconds_of_the_end_of_a_heavy_loss() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a pause passes for loss")]
 fn a_sound_tunnel_is_not_found_lossy_after_its_ends_were_paused() {
     let is_found_lossy = |has_pauses: bool| {
         let mut file = neap_sim::search::scenario(9_501_547);
@@ -534,5 +533,5 @@ fn a_sound_tunnel_is_not_found_lossy_after_its_ends_were_paused() {
             .any(|seed| !Run::unjudged(seed, &scenario).times(0.0, &["condition n0 > n1 Lossy"]).is_empty())
     };
     assert!(!is_found_lossy(false));
-    assert!(!is_found_lossy(true), "known issue: a pause passes for loss");
+    assert!(!is_found_lossy(true), "a pause passes for loss");
 }

@@ -33,7 +33,9 @@ pub(super) struct Estimate {
     pub mean: Evidence,
     /// The latest packets, for as long as they have lost at most half of the announced loss.
     pub better: Evidence,
-    /// The loss that they are compared with: the mean or the announced loss before them, whichever was higher.
+    /// The packets since the last sample that lost any.
+    unharmed: Evidence,
+    /// The loss that `better` is compared with: the mean or the announced loss before them, whichever was higher.
     before: f64,
     /// The loss has stepped down, and fewer than [`PROOF`] packets have been sent since.
     pub is_falling: bool,
@@ -78,6 +80,7 @@ impl Estimate {
         let is_better =
             self.loss > 0.0 && better.share() < self.before.midpoint(TOLERATED.min(self.before / 2.0));
         self.better = better;
+        self.unharmed = if it.tally.lost > 0.0 { Evidence::default() } else { self.unharmed.pool(it, burst) };
         if !is_better {
             (self.better, self.before) = (Evidence::default(), self.loss.max(self.mean.share()));
         }
@@ -118,8 +121,14 @@ impl Estimate {
         let (announced, is_lossy, band) = (self.loss.sqrt(), self.loss > TOLERATED, error.max(LEAST_CHANGE));
         let sure = (root - 2.0 * error).max(0.0).powi(2);
         let at_most = self.at_most(burst);
+        // The mean may owe its loss to a spell that is over, as the packets since then show.
+        let is_over = self.unharmed.weight(self.mean.share(), burst) > SURE / 3.0;
         // A link becomes lossy only with a margin, so that one near the line does not keep crossing it.
-        let most = if sure.sqrt() - band / 2.0 > TOLERATED.sqrt() { 1.0 } else { TOLERATED };
+        let most = if sure.sqrt() - band / 2.0 > TOLERATED.sqrt() && (is_lossy || !is_over) {
+            1.0
+        } else {
+            TOLERATED
+        };
         let has_fallen = is_lossy && sure <= TOLERATED || announced > at_most.sqrt() + LEAST_CHANGE;
         self.loss = match () {
             () if is_lossy && self.mean.share() >= VERY_LOSSY => {
