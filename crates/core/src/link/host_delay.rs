@@ -205,7 +205,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a spell's end passes for the cuts' success")]
     fn bulk_has_its_rate_back_soon_after_stalls_that_it_did_not_cause() {
         let recovers = |spell_s: usize| {
             let second = std::cell::Cell::new(0);
@@ -213,7 +212,7 @@ mod tests {
             beside_bulk(0, stall_ms)[spell_s + 3].0 > 90.0
         };
         assert!(recovers(0) && recovers(20));
-        assert!((1..8).all(recovers), "known issue: a spell's end passes for the cuts' success");
+        assert!((1..8).all(recovers), "a spell's end passes for the cuts' success");
     }
 
     #[test]
