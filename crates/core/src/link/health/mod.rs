@@ -67,6 +67,9 @@ const MOST_BEATS: u8 = 5;
 /// The time between packets of padding on a link that loses data but passes the padding. It is short enough
 /// that a thin flow is still repaired within 10 s.
 const BETWEEN_TESTS: Span = Span::secs(3);
+/// So many packets of padding test a link whose traffic has left while it was losing over half. If that loss is the
+/// tunnel's own, they all pass once in 250 times at most.
+const RETESTS: f64 = 8.0;
 /// The gap between packets of padding on a lossy link while none of them pass.
 const LONGEST_GAP: Span = Span::secs(2);
 /// Loss that began less than this long ago may yet turn out to be a burst, or our own load's doing.
@@ -98,6 +101,10 @@ pub(crate) struct Health {
     shape: Shape,
     /// Data has been lost since padding last left.
     untested: bool,
+    /// Over half of the data has been lost, and so many packets of data or padding have yet to pass to show that this is over.
+    retests: f64,
+    /// The last sample had no data.
+    is_idle: bool,
     /// The last sample lost so much that few hellos will be echoed, but the link has not yet been found lossy.
     alarmed: bool,
     /// When padding last left.
@@ -152,6 +159,14 @@ impl Health {
         } else {
             *sample
         };
+        let (data, is_heavy) =
+            (sample.data + sample.padding, sample.data.lost > 1.0 && sample.data.share() > ABOUT_HALF);
+        self.retests = match () {
+            () if is_heavy => RETESTS,
+            () if data.lost > 0.0 => self.retests,
+            () => (self.retests - data.packets).max(0.0),
+        };
+        self.is_idle = sample.data.packets == 0.0;
         let outlasted = self.outlasts_excuses(now, sample, diagnosis);
         let diagnosis = if outlasted { Diagnosis::Path } else { diagnosis };
         // A full tunnel still delivers something, so congestion does not explain the loss of all data.
@@ -368,6 +383,8 @@ impl Health {
             () if self.is_lossy() => LONGEST_GAP,
             // The test is repeated during probation, because the sample that had its padding may have been discarded.
             () if self.is_on_probation(self.padding_sent) => HELLO_INTERVAL,
+            // An overload may have excused that loss, and the traffic would come back to find out that it was the tunnel's.
+            () if self.is_idle && self.retests > 0.0 => HELLO_INTERVAL,
             () if self.untested => BETWEEN_TESTS,
             () => return Time::NEVER,
         };

@@ -376,3 +376,16 @@ fn a_black_hole_that_ends_with_an_outage_and_leaves_some_loss_is_soon_no_last_re
         assert!(tunnel.health.penalty(Span::ZERO) < LAST_RESORT, "at {loss}: {}", tunnel.health.loss());
     }
 }
+
+#[test]
+fn a_loss_of_over_half_that_an_overload_excused_is_tested_once_the_traffic_has_left() {
+    let is_found = |share: f64| {
+        let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
+        tunnel.diagnosis = Diagnosis::Congestion;
+        (0..3).for_each(|_| tunnel.step(|shape| 0.7 * hole(shape)));
+        (tunnel.diagnosis, tunnel.flows) = (Diagnosis::Path, Vec::new());
+        (tunnel.until(true, 60, |shape| share * hole(shape)), tunnel.padding_bytes)
+    };
+    assert!(is_found(0.7).0.is_some_and(|after| after < 3.0));
+    assert!(matches!(is_found(0.0), (None, ..10_000)));
+}
