@@ -12,7 +12,7 @@ use super::refusals::{ALIKE, Refusals};
 use super::route::Faults;
 use super::steps::crosses;
 use crate::admission::room::{BULK_GAIN, FAR_GAIN, FULL, OVERFLOWING};
-use crate::link::{BULK_SHARE, LAST_RESORT, SHUNNED};
+use crate::link::{BULK_SHARE, FAILED, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, last_resort_limit, length};
 use crate::wire::{Elasticity, Hop};
 use crate::{Flow, FlowId, Metric, NodeId, PathId, Priority, Rate};
@@ -411,7 +411,9 @@ impl<'a> Planner<'a> {
             if stuck.contains(&this.kind(&flow)) || flow.protected && Some(flow.path) == this.settled {
                 return None;
             }
-            let present = this.length_now(&this.paths[&flow.path]);
+            let path = &this.paths[&flow.path];
+            let is_lost = path.iter().any(|step| !this.passes(&flow, step.tunnel));
+            let present = this.length_now(path) + if is_lost { FAILED } else { Metric::ZERO };
             let gain = |shorter: Metric| f64::from((present - shorter).0) * 1e6 / flow.rate;
             let within_bid = |bid: f64| {
                 let to = this.search(worth_taking(present), false, |tunnel| {

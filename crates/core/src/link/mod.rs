@@ -241,7 +241,8 @@ impl Link {
                 epoch.hear_hello(hello, arrival.at, self.host.lateness, &mut self.capacity)
             {
                 self.observed.lost += sample.data.lost as u64;
-                if diagnosis <= Diagnosis::Pending {
+                // What a hole drops is no outage.
+                if diagnosis <= Diagnosis::Pending && self.health.fits().is_none() {
                     self.shun.observe(arrival.at, &sample, self.health.loses_steadily());
                 }
                 self.shun.heard(arrival.at);

@@ -332,7 +332,8 @@ impl Negotiation {
             flow.rate *= Flow::LEAST_METERED.as_secs() / age.as_secs();
         }
         flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
-        let flees = self.survey.paths.get(&PathId::VECTOR).is_some_and(|it| holes::is_worse_than_a_hole(it));
+        let flees = self.survey.paths.get(&PathId::VECTOR).is_some_and(|it| holes::is_worse_than_a_hole(it))
+            || route.is_lost_in_hole(node);
         self.survey.avoids_holes = !flees && holes::must_stay_away(node, cx, &flows);
         self.survey.flows = flows;
     }

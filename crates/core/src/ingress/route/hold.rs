@@ -67,10 +67,21 @@ impl Route {
 
     /// Ends the hold if the last probe of the vector's path has found a tunnel that loses over half. The vector takes
     /// such a tunnel where the other ways have holes, and the flows that pass those must not wait a minute for them.
+    /// The same goes for a hole that drops some flow, since the vector prefers one narrow hole to two wider ones.
     pub(super) fn yield_to_loss(&mut self, node: &mut Node<'_>) {
-        if self.paths[&PathId::VECTOR].steps.iter().any(|step| step.cost > FAILED) {
+        if self.paths[&PathId::VECTOR].steps.iter().any(|step| step.cost > FAILED)
+            || self.is_lost_in_hole(node)
+        {
             node.routes.end_hold(self.dest);
         }
+    }
+
+    /// Whether the vector's path has a hole that is too narrow for one of the flows on it.
+    pub fn is_lost_in_hole(&self, node: &mut Node<'_>) -> bool {
+        let fits = self.paths[&PathId::VECTOR].hops.iter().filter_map(|hop| hop.fits).min();
+        fits.is_some_and(|fits| {
+            node.flows(self.dest).iter().any(|it| it.path == PathId::VECTOR && it.largest > fits)
+        })
     }
 
     /// Whether the hold forbids the route's flows to leave the tunnel that `hop` describes.
