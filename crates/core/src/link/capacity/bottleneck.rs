@@ -88,6 +88,8 @@ pub(super) struct Bottleneck {
     backoff: f64,
     congested_until: Time,
     next_trial: Time,
+    /// Until this time the limit rests on a single trial, and is worth a test.
+    unconfirmed_until: Time,
     /// When traffic first ran into a policer, which no train could have revealed. A deep bucket lets
     /// its limit be refuted again and again, but the policer is then no longer news.
     pub policed_at: Option<Time>,
@@ -132,6 +134,13 @@ impl Bottleneck {
     /// borne it out. It may be a policer's, or the line may have grown.
     pub fn is_hearsay(&self) -> bool {
         self.told_at.is_some() && self.beside_hint().is_some_and(|shown| !shown.exact) && !self.is_on_trial()
+    }
+
+    /// The load with which to test a new limit that a light load seems to have met. A spell of loss or delay that ends
+    /// during its trial sets such a limit too. The next few flows would then be moved off an empty tunnel.
+    pub fn wanted_test(&self, now: Time) -> Option<Rate> {
+        let is_doubtful = |limit: &Limit| now < self.unconfirmed_until && LIGHT * limit.rate < self.line.rate;
+        self.limit.filter(is_doubtful).map(|limit| 2.0 * limit.rate)
     }
 
     /// Whether traffic is running into the limit just now.
@@ -348,6 +357,7 @@ impl Bottleneck {
                 if sign > Sign::Standing || load.bulk > 0.0 =>
             {
                 self.interrupt(now);
+                self.unconfirmed_until = now;
                 if sign >= Sign::Losing {
                     self.bucket.ran_dry();
                 }
@@ -490,6 +500,9 @@ impl Bottleneck {
                     && clear
                     && detector.is_losing(trial.first.all);
                 self.meet(now, limit);
+                if trial.before.is_none() && self.policed_at.is_none() {
+                    self.unconfirmed_until = now + PACES_FOR;
+                }
                 if policed {
                     self.policed_at.get_or_insert(now);
                     self.bucket.found_policer(limit.rate, trial.first.offered(), detector.carried);

@@ -482,6 +482,9 @@ impl Capacity {
         self.bottleneck.shields =
             self.meter.has_several_priorities() && self.load().firm > self.bottleneck.rate();
         self.bottleneck.tick(now, self.load());
+        if let Some(rate) = self.bottleneck.wanted_test(now) {
+            self.schedule.ask(now, rate);
+        }
         self.finish_train(now);
         self.tick_survey(now);
         if self.is_hurried(now) && !self.passive && !self.needs_quiet() {
