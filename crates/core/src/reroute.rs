@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ingress::{Ingress, URGENT};
-use crate::link::FAILED;
+use crate::link::{FAILED, NEARLY_FAILED};
 use crate::map::{FRESH_MAP, RECENT_MAP, is_longer};
 use crate::node::Node;
 use crate::routes::{Urgency, margin, spans_last_resort};
@@ -99,6 +99,13 @@ impl Prospect {
         let is_large = gain.0 > best.metric.plain().0 / 8;
         let prompt = settling && is_large || has_failed && fleeing;
         let mut dwell = if prompt { Span::ZERO } else { law.dwell };
+        if !settling && best.metric > NEARLY_FAILED && node.routes.hold_left(now, dest) > Span::ZERO {
+            // Both paths may cross the same failed tunnel, and the news that its price has fallen may have come by one first.
+            dwell = law.dwell;
+            if std::mem::replace(&mut self.held_until, now) > now {
+                self.since = now;
+            }
+        }
         if !best.feasible && !fleeing {
             // The neighbour may route through us, and look better only until it has heard our latest metric.
             dwell = dwell.max(node.routes.echo_time(best.link));
@@ -107,16 +114,20 @@ impl Prospect {
         let held_for = node.routes.held_for(now, dest);
         if held_for > Span::ZERO {
             self.held_until = now + held_for;
+            node.routes.forgo(dest, best.metric);
         }
         let mut ready = (self.since + dwell).max(now + held_for);
         if settling && !fleeing {
             ready = ready.max(node.routes.worsened(dest) + SETBACK_SPREADS_IN);
         }
         let is_urgent = is_longer(best.metric + gain, URGENT, best.metric);
-        if !settling && !is_urgent && node.routes.has_left(now, dest, best.link, false) {
+        let passengers = ingress.passengers(node, dest);
+        // Detoured flows could not follow yet, and the change would hold them where they are for another minute.
+        let has_detours = passengers.iter().any(|&it| ingress.has_detours(it));
+        if !settling && (!is_urgent || has_detours) && node.routes.has_left(now, dest, best.link, false) {
             ready = ready.max(now + ASK_AGAIN);
         }
-        let idle = ingress.passengers(node, dest).is_empty();
+        let idle = passengers.is_empty();
         let is_minor = careful && idle && !settling && !is_large;
         if is_minor {
             let due = self.since.max(self.held_until) + turn(node.me(), dest, node.routes.size());

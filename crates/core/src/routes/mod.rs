@@ -134,6 +134,8 @@ pub(crate) struct Routes {
     /// The routes that have gone round a suspect or failing link without asking for room. Until the time given,
     /// their flows may leave a full tunnel in spite of their hold.
     evaded: BTreeMap<Slot, Time>,
+    /// The least metric that the hold has kept each route from since its last change.
+    forgone: BTreeMap<Slot, Metric>,
     /// Destinations to which the map no longer shows a way.
     doubts: BTreeMap<Slot, Doubt>,
     /// The neighbours' routes that have too many hops, by destination.
@@ -189,6 +191,7 @@ impl Routes {
             starved: BTreeSet::new(),
             evading: BTreeMap::new(),
             evaded: BTreeMap::new(),
+            forgone: BTreeMap::new(),
             doubts: BTreeMap::new(),
             too_far: BTreeSet::new(),
             pending: BTreeMap::new(),

@@ -1,7 +1,7 @@
 //! Repairs a destination's next hop, and decides what to announce about it.
 
 use super::dest::{Dest, bit};
-use super::margins::{could_contend, dead_band, least_gain, spans_last_resort};
+use super::margins::{could_contend, dead_band, least_gain, margin, spans_last_resort};
 use super::slots::Slot;
 use super::{Routes, SETTLING, Urgency};
 use crate::link::FAILED;
@@ -87,10 +87,17 @@ impl Routes {
     }
 
     fn may_settle_at(&self, now: Time, slot: Slot) -> bool {
-        let Dest { settle_until, invited_until, inviters, .. } = self.dests[slot];
+        let Dest { settle_until, invited_until, inviters, metric, .. } = self.dests[slot];
+        // A path that fails for a moment and comes back offers nothing new. A small gain that was waiting for the hold
+        // before that goes on waiting.
+        let is_news = |best: Metric| {
+            self.forgone.get(&slot).is_none_or(|&it| best + margin(best) < it) || !could_contend(metric, best)
+        };
         now < settle_until
             || now + STALE < invited_until
-                && self.better_at(slot).is_some_and(|(best, _)| inviters & bit(best.link) != 0)
+                && self
+                    .better_at(slot)
+                    .is_some_and(|(best, _)| inviters & bit(best.link) != 0 && is_news(best.metric))
     }
 
     /// Whether the path in use has a hole or loses over half, and another path does not.
@@ -119,6 +126,13 @@ impl Routes {
             Span::ZERO
         } else {
             self.dests[slot].hold_until - now
+        }
+    }
+
+    /// Notes that the hold keeps the route from a path with this `metric`.
+    pub fn forgo(&mut self, dest: NodeId, metric: Metric) {
+        if let Some(slot) = self.way(dest) {
+            self.forgone.entry(slot).and_modify(|it| *it = metric.min(*it)).or_insert(metric);
         }
     }
 
@@ -190,6 +204,7 @@ impl Routes {
             self.last_switch = now;
         }
         (self.dests[slot].changed, self.dests[slot].left, self.dests[slot].next_hop) = (now, None, link);
+        self.forgone.remove(&slot);
         if self.dests[slot].is_group() {
             self.subscribe(now, dest, link);
             return self.lead_members(now, dest, cause);

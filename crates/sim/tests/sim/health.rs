@@ -8,14 +8,14 @@ use serde_json::{Value, json};
 
 use crate::{flow, scenario, tunnel};
 
-struct Run {
-    report: Report,
+pub struct Run {
+    pub report: Report,
     trace: String,
 }
 
 impl Run {
     /// From `a` to `z`, the way by `f` takes 10 ms and that by `s` 30, unless `tunnels` are given.
-    fn new(seed: u64, duration_s: u32, tunnels: Option<Value>, flows: Value, events: Value) -> Self {
+    pub fn new(seed: u64, duration_s: u32, tunnels: Option<Value>, flows: Value, events: Value) -> Self {
         let roads =
             || json!([tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 15), tunnel("s", "z", 15)]);
         let run = Self::unjudged(seed, &scenario(duration_s, tunnels.unwrap_or_else(roads), flows, events));
@@ -24,7 +24,7 @@ impl Run {
     }
 
     /// A run that may break a promise.
-    fn unjudged(seed: u64, scenario: &Scenario) -> Self {
+    pub fn unjudged(seed: u64, scenario: &Scenario) -> Self {
         let mut trace = Vec::new();
         let options = Options {
             seed: Some(seed),
@@ -36,13 +36,13 @@ impl Run {
     }
 
     /// The times, from `since` on, of the lines that hold all the words.
-    fn times(&self, since: f64, words: &[&str]) -> Vec<f64> {
+    pub fn times(&self, since: f64, words: &[&str]) -> Vec<f64> {
         let lines = self.trace.lines().filter(|line| words.iter().all(|word| line.contains(word)));
         lines.filter_map(|line| line.split(' ').next()?.parse().ok()).filter(|&at| at >= since).collect()
     }
 
     /// When the first flow took the road by `via`.
-    fn takes(&self, since: f64, via: &str) -> Vec<f64> {
+    pub fn takes(&self, since: f64, via: &str) -> Vec<f64> {
         let mut times = [" moved", " lit"]
             .map(|how| self.times(since, &[" flow 0 ", &format!("{how} a {via}")]))
             .concat();

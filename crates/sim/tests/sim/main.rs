@@ -6,6 +6,7 @@ mod crowds;
 mod false_failures;
 mod faults;
 mod full_streams;
+mod guesses;
 mod health;
 mod hosts;
 mod known_issues;

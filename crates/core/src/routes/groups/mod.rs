@@ -238,6 +238,7 @@ impl Routes {
         let group = member.group.filter(|_| member.listings > 0).and_then(|it| self.group_slot(it));
         for slot in group.into_iter().chain([slot]) {
             self.dests[slot].hold_until = now + self.law.hold;
+            self.forgone.remove(&slot);
         }
     }
 

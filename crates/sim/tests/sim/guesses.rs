@@ -1,0 +1,114 @@
+//! A node must guess why a tunnel is silent or loses packets. A wrong guess must neither delay a repair nor lift a hold.
+
+use serde_json::{Value, json};
+
+use crate::health::Run;
+use crate::relief::{crowd, new_delay, sized};
+use crate::{flow, scenario, tunnel};
+
+fn set(at_s: f64, (a, b): (&str, &str), field: &str, value: impl Into<Value>) -> Value {
+    json!({"at_s": at_s, "do": "set", "a": a, "b": b, field: value.into()})
+}
+
+fn outage(at_s: f64, length_s: f64, (a, b): (&str, &str)) -> [Value; 2] {
+    [(at_s, "cut"), (at_s + length_s, "mend")]
+        .map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "a": a, "b": b}))
+}
+
+/// The way round is three times as long, and begins at the node before the cut.
+#[test]
+fn a_cut_is_soon_left_beside_two_tunnels_that_lose_in_bursts() {
+    let bursty =
+        |to| json!({"a": "f", "b": to, "delay_ms": 30, "rate_mbit": 100, "loss": 0.03, "loss_burst_ms": 80});
+    let roads = [tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 15), tunnel("s", "z", 15)];
+    let tunnels = Value::from([&roads[..], &[bursty("x"), bursty("y")]].concat());
+    let flows = json!([flow("a", "z", 1.0), flow("f", "x", 1.0), flow("f", "y", 1.0)]);
+    for seed in 0..16 {
+        let cut = json!([{"at_s": 35, "do": "cut", "a": "f", "b": "z"}]);
+        let left = Run::new(seed, 45, Some(tunnels.clone()), flows.clone(), cut).takes(35.0, "s")[0];
+        assert!(left < 36.0, "seed {seed}: {left}");
+    }
+}
+
+#[test]
+fn a_flow_leaves_a_narrow_hole_for_two_that_it_passes() {
+    let tunnels =
+        json!([tunnel("a", "z", 20), tunnel("a", "b", 5), tunnel("b", "z", 5), tunnel("y", "a", 5)]);
+    let large = |from| json!({"from": from, "to": "z", "rate_mbit": 1, "packet_bytes": 1300});
+    let flows = json!([flow("a", "z", 0.5), large("y"), large("b")]);
+    let holes = [(15.0, ("b", "z"), 1000), (15.0, ("a", "b"), 1000), (25.0, ("a", "z"), 400)];
+    let events = json!(holes.map(|(at_s, ends, bytes)| set(at_s, ends, "max_bytes", bytes)));
+    for seed in 0..8 {
+        Run::new(seed, 60, Some(tunnels.clone()), flows.clone(), events.clone());
+    }
+}
+
+/// Both ways from `a` end in the tunnel from `m`, and the news of its price comes first by the longer one.
+#[test]
+fn a_new_price_of_a_failed_tunnel_that_all_paths_cross_lifts_no_hold() {
+    let tunnels = [("a", "b", 40), ("b", "m", 40), ("a", "c", 50), ("c", "m", 50), ("m", "z", 5)];
+    let tunnels = json!(tunnels.map(|(a, b, delay_ms)| tunnel(a, b, delay_ms)));
+    let loss = |at_s, share| set(at_s, ("m", "z"), "data_loss", share);
+    let events = json!([
+        loss(10.0, 0.9),
+        new_delay(25.0, "a", "c", 20),
+        new_delay(35.0, "a", "b", 10),
+        loss(45.0, 0.52)
+    ]);
+    let scenario = scenario(80, tunnels, json!([flow("m", "z", 1.0)]), events);
+    for seed in 0..8 {
+        let changes = Run::unjudged(seed, &scenario).times(20.0, &["route a to z"]);
+        assert!(changes.len() <= 1, "seed {seed}: {changes:?}");
+    }
+}
+
+#[test]
+fn a_short_spell_of_loss_under_a_thin_load_leaves_no_limit_that_moves_later_flows() {
+    let tunnels = json!([tunnel("a", "z", 10), tunnel("a", "b", 40), tunnel("b", "z", 40)]);
+    let late = json!({"from": "a", "to": "z", "rate_mbit": 0.5, "start_s": 100});
+    let early = json!({"from": "a", "to": "z", "rate_mbit": 1.5, "stop_s": 23});
+    let flows = json!([early, flow("a", "z", 0.1), late, late, late, late, late]);
+    for seed in 0..32 {
+        let loss = |at_s, share| set(at_s, ("a", "z"), "loss", share);
+        let events = json!([loss(20.0, 0.25), loss(20.5 + 0.02 * seed as f64, 0.0)]);
+        let run = Run::unjudged(seed, &scenario(110, tunnels.clone(), flows.clone(), events));
+        assert_eq!(run.times(100.0, &["Spill"]), [0.0; 0], "seed {seed}");
+    }
+}
+
+/// The route moves to `s` at about 23 s, and `f` is a little shorter again from 30 s on.
+#[test]
+fn a_short_outage_of_a_path_that_was_waiting_for_the_hold_does_not_lift_it() {
+    let tunnels =
+        json!([tunnel("a", "f", 50), tunnel("f", "z", 50), tunnel("a", "s", 52), tunnel("s", "z", 52)]);
+    let delays = [new_delay(20.0, "a", "f", 70), new_delay(30.0, "a", "f", 50)];
+    let events = Value::from([delays, outage(50.0, 1.0, ("f", "z"))].concat());
+    let flows = json!([flow("z", "f", 1.0)]);
+    for seed in 0..8 {
+        let back = Run::new(seed, 100, Some(tunnels.clone()), flows.clone(), events.clone())
+            .times(20.0, &["route a to z", "via f"]);
+        assert!(matches!(back[..], [at] if at > 80.0), "seed {seed}: {back:?}");
+    }
+}
+
+/// Some flows spill to `c`. The others then leave the direct tunnel for `b`, until that tunnel is short again, and wide.
+#[test]
+fn detoured_flows_come_along_when_the_route_returns_at_the_end_of_its_hold() {
+    let tunnels = [
+        ("a", "z", 5, 10),
+        ("a", "b", 50, 12),
+        ("b", "z", 10, 100),
+        ("a", "c", 15, 100),
+        ("c", "z", 15, 100),
+    ];
+    let tunnels = json!(tunnels.map(|(a, b, delay_ms, rate_mbit)| sized(a, b, delay_ms, rate_mbit)));
+    let events = json!([
+        new_delay(70.0, "a", "z", 27),
+        new_delay(80.0, "a", "b", 10),
+        set(85.0, ("a", "z"), "rate_mbit", 100),
+        new_delay(90.0, "a", "z", 5),
+    ]);
+    for seed in 0..8 {
+        Run::new(seed, 200, Some(tunnels.clone()), crowd(20, 0.0), events.clone());
+    }
+}
