@@ -143,9 +143,37 @@ fn nor_does_a_flush_of_the_rules_that_follows_one_of_the_routes() {
 
 #[test]
 #[ignore = "the race is lost only with a core for the sender and another for the deletions"]
-#[should_panic(expected = "known issue: the cache outlasts the last rule")]
 fn nor_does_a_deletion_of_the_rules_that_leaves_the_gate_to_the_last() {
-    assert!((0..20).all(|_| leaks_by_the_cache(OPEN) == 0), "known issue: the cache outlasts the last rule");
+    assert!((0..20).all(|_| leaks_by_the_cache(OPEN) == 0));
+}
+
+/// A rule stands in for the cache here, so that those microseconds last.
+#[test]
+fn nor_does_a_proof_that_has_outlasted_the_gate() {
+    assert_eq!(ways_with_a_stale_proof("true"), ["refused"; 2]);
+    assert_eq!(ways_with_a_stale_proof(SOURCE_RULES), ["refused"; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: routing again would forget the user")]
+fn nor_does_such_a_proof_beside_a_rule_for_users() {
+    let ways = ways_with_a_stale_proof("ip rule add uidrange 1000-1000 lookup 9");
+    assert_eq!(ways, ["refused"; 2], "known issue: routing again would forget the user");
+}
+
+fn ways_with_a_stale_proof(rules: &str) -> [&'static str; 2] {
+    let _together = together();
+    let world = client("");
+    world.run(1, rules);
+    world.neap(1, "reload");
+    world.pause(1);
+    let ways = |from| [Type::DGRAM, Type::STREAM].map(|it| world.connects(it, from, SERVERS[0]));
+    for change in ["true", FLUSH_ROUTES, "{ echo flush ruleset; nft list ruleset; } | nft -f -"] {
+        world.run(1, change);
+        assert_eq!(ways(Some((OUTSIDE[0], 0))), ["default"; 2], "{change}");
+    }
+    world.run(1, &format!("{FLUSH_RULES}; ip rule add priority 32765 lookup main realms 78/0"));
+    ways(None)
 }
 
 #[test]

@@ -15,7 +15,8 @@ mod writer;
 
 pub use self::firewall::inherited_sets;
 pub use self::rule::{
-    Field, ORIGINAL, REPLY, Rule, STATUS_DNAT, STATUS_EXPECTED, STATUS_SEEN_REPLY, STATUS_SNAT, Version,
+    Field, ORIGINAL, REPLY, Rule, STATUS_CONFIRMED, STATUS_DNAT, STATUS_EXPECTED, STATUS_SEEN_REPLY,
+    STATUS_SNAT, Version,
 };
 pub use self::set::Set;
 pub use self::table::{Chain, Hook, Table};

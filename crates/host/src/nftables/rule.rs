@@ -34,6 +34,8 @@ pub const REPLY: u8 = 1;
 /// Bits of [`Field::CtStatus`].
 pub const STATUS_EXPECTED: u32 = 1;
 pub const STATUS_SEEN_REPLY: u32 = 1 << 1;
+/// A connection has this bit from its second packet on.
+pub const STATUS_CONFIRMED: u32 = 1 << 3;
 pub const STATUS_SNAT: u32 = 1 << 4;
 pub const STATUS_DNAT: u32 = 1 << 5;
 

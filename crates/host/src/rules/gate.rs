@@ -4,7 +4,8 @@
 //! that nothing there answers fails, and never takes the host's default route. Without the gate a lookup does take that
 //! route, but lacks the proof that the copy gives, and [the seal](crate::seal) drops the packet.
 //!
-//! For IPv4 the proof is a realm. IPv6 has none, so the seal asks the rules itself, with two marks of its own.
+//! For IPv4 the proof is a realm, which the seal confirms for each new connection.
+//! IPv6 has none, so the seal asks the rules itself, with two marks of its own.
 
 use ipnet::IpNet;
 use neap_config::MAIN_TABLE;
@@ -12,7 +13,7 @@ use netlink_packet_route::AddressFamily;
 use netlink_packet_route::route::RouteRealm;
 use netlink_packet_route::rule::RuleAction;
 
-use super::message::{Found, GATED, Marks, PRIORITY, Rule};
+use super::message::{Found, GATED, Marks, PRIORITY, REFUSED_REALM, Rule};
 use super::named::{self, Named};
 use crate::tables;
 
@@ -44,7 +45,12 @@ pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], named:
             Rule::jump(TO_EXIT).only(Marks::ROUTE_PROBE).at(GATED),
             Rule::refuse().only(Marks::ROUTE_PROBE).at(GATED + 1),
         ],
-        _ => vec![Rule::nop().at(GATED)],
+        _ => vec![
+            Rule::nop().at(GATED),
+            Rule { realm: Some(RouteRealm::new(REFUSED_REALM, 0)), ..Rule::lookup(tables::PROBE) }
+                .only(Marks::GATE_PROBE)
+                .at(GATED),
+        ],
     };
     copy.extend(named.fork(family));
     let head = copy.len();
@@ -82,7 +88,8 @@ pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], named:
     };
     copy.extend(named::copy(family, copy[head..].iter().filter(is_needed)));
 
-    let finds_way = |it: &Rule| ![0, tables::EXIT].contains(&it.table) && it.longer_than != Some(32);
+    let finds_way =
+        |it: &Rule| ![0, tables::EXIT, tables::PROBE].contains(&it.table) && it.longer_than != Some(32);
     for rule in copy.iter_mut().filter(|it| family == AddressFamily::Inet && finds_way(it)) {
         rule.realm = Some(RouteRealm::new(REALM, rule.realm.map_or(0, |it| it.destination)));
     }

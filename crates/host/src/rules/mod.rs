@@ -62,6 +62,8 @@ struct Family {
     installed: usize,
     /// A rule that is not ours looks at the source.
     by_source: bool,
+    /// One looks at the user, the interface or the ports, which a kernel may forget when nftables has a packet routed again.
+    by_socket: bool,
     /// What the rules that are not ours ask of a mark.
     marks: BTreeSet<Marks>,
     selectors: Vec<Selector>,
@@ -157,6 +159,14 @@ impl Rules {
     /// What other programs' rules ask of a mark, for IPv4 and for IPv6.
     pub fn foreign_marks(&self) -> [BTreeSet<Marks>; 2] {
         self.families.each_ref().map(|it| it.marks.clone())
+    }
+
+    /// Whether an IPv4 packet that is routed again surely takes the same route.
+    pub fn can_route_again(&self) -> bool {
+        let [ipv4, _] = &self.families;
+        // The seal's mark must not lead it into a rule of the operator's before the gate.
+        let meets = |it: &Marks, mark: u32| (mark ^ it.value) & it.mask & Marks::MASK == 0;
+        !ipv4.by_socket && ipv4.marks.iter().all(|it| meets(it, Marks::GATE_PROBE.value) == meets(it, 0))
     }
 
     pub fn selectors(&self) -> impl Iterator<Item = &Selector> {
@@ -262,6 +272,9 @@ impl Family {
         let version = if family == AddressFamily::Inet { Version::V4 } else { Version::V6 };
         self.selectors = selectors::read(version, table, found);
         self.by_source = theirs().any(|it| it.from.is_some());
+        self.by_socket = theirs().any(|it| {
+            !it.more.is_empty() || it.source_ports.or(it.destination_ports).is_some() || it.protocol.is_some()
+        });
         self.marks = theirs().map(|it| it.marks).filter(|it| it.mask != 0).collect();
         if table == MAIN_TABLE {
             return;

@@ -10,8 +10,8 @@ use neap_packet::is_default;
 
 use super::table::{LOCAL, exemptions, name, new_lans};
 use crate::memory::OwnWays;
-use crate::nftables::{self, Chain, Field, Hook, Rule, Set, Table, Version};
-use crate::rules::{Marks, REALM, Selector};
+use crate::nftables::{self, Chain, Field, Hook, Rule, STATUS_CONFIRMED, Set, Table, Version};
+use crate::rules::{Marks, REALM, REFUSED_REALM, Selector, VXLAN_PORTS};
 
 pub const STOP: &str = "exit_stop";
 const PAST: &str = "past_exit";
@@ -33,6 +33,8 @@ pub struct ExitTraffic {
     pub inside: Vec<IpAddr>,
     /// The condition of an answer to a caller from outside, if connections are tracked.
     pub answer: Option<Rule>,
+    /// The kernel has all that [`confirmation`] needs.
+    pub can_confirm: bool,
     /// The destinations for which no proof counts, as a socket may have connected to them while the rules were gone.
     pub doubted: Vec<IpNet>,
 }
@@ -88,6 +90,7 @@ impl ExitTraffic {
             Chain::new(STOP, [Rule::new().count().drop()]),
         ];
         chains.extend(probe());
+        chains.extend(confirmation().into_iter().filter(|_| self.can_confirm));
         Table { chains, sets }
     }
 
@@ -148,6 +151,33 @@ pub fn inherited_doubts() -> BTreeSet<IpNet> {
     let sets = nftables::inherited_sets();
     let all = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
     all.into_iter().filter(|it| sets.contains(&name(DOUBTED, Version::of(it.addr())))).collect()
+}
+
+/// The chains that drop the first packet of an IPv4 call which has the realm, unless the gate is still there. The kernel's
+/// cache of routes keeps the realm for a moment after the gate's deletion.
+///
+/// A change of its mark has the packet routed again, and behind the gate that finds another realm. A second change undoes it.
+fn confirmation() -> [Chain; 2] {
+    let (v4, udp) = (Version::V4, libc::IPPROTO_UDP as u8);
+    let mark = |rule: Rule, marks: Marks| rule.set_bits(Field::Mark, marks.mask, marks.value).accept();
+    let to = Field::Daddr(v4);
+    let call = Rule::new().version(v4).in_realm(REALM).bits(Field::Mark, Marks::MASK, 0);
+    let call = call.bits(Field::CtStatus, STATUS_CONFIRMED, 0).within(&[to], &name("exit", v4));
+    let call = call.outside(&[to, Field::OifName], &name("exit_routed", v4));
+    // DHCP and the kernel's tunnels may name an interface, and would lose it.
+    let datagram = Rule::new().is(Field::L4Proto, udp).differs(Field::Sport, 68_u16.to_be_bytes());
+    let datagram = VXLAN_PORTS.iter().fold(datagram, |it, port| it.differs(Field::Dport, port.to_be_bytes()));
+    let others = [libc::IPPROTO_TCP, libc::IPPROTO_ICMP].map(|it| Rule::new().is(Field::L4Proto, it as u8));
+    let questions =
+        others.into_iter().chain([datagram]).map(|it| mark(call.clone().and(it), Marks::GATE_PROBE));
+    let asked = || Rule::new().version(v4).bits(Field::Mark, Marks::MASK, Marks::GATE_PROBE.value);
+    let verdicts = [mark(asked().in_realm(REFUSED_REALM), Marks::NONE), asked().goto(STOP)];
+    // These come after all other chains that set marks.
+    let priority = libc::NF_IP_PRI_NAT_DST + 20;
+    [
+        Chain::base("exit_question", Hook::Route, priority, questions),
+        Chain::base("exit_verdict", Hook::Route, priority + 1, verdicts),
+    ]
 }
 
 /// The chains that drop an IPv6 packet unless the gate is there, and leads a socket without a source to the exit or its sink.

@@ -139,6 +139,10 @@ impl Steering {
             in_use: &self.rules.in_use(config) | expected,
             selectors: self.rules.selectors().cloned().collect(),
             inside: config.addresses.iter().map(IpNet::addr).chain(exit.announced.iter().copied()).collect(),
+            can_confirm: has_table
+                && self.mended.as_ref().is_some_and(|it| it.iter().copied().eq(exit.routes()))
+                && self.sink.has_probe_route
+                && self.rules.can_route_again(),
             answer: has_table.then(marks::answer),
             doubted: self.doubted.iter().map(|&it| it.into()).chain(&self.gaps | &self.moving).collect(),
         }

@@ -19,7 +19,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use crate::interfaces::DEVICE_GROUP;
 use crate::netlink::Netlink;
 use crate::route_message::{FAMILIES, metric, ours, place, route_to};
-use crate::settings;
+use crate::{settings, tables};
 
 pub const NAME: &str = "neap-sink";
 /// Behind the routes into the TUN device, and before the guards.
@@ -44,6 +44,8 @@ pub struct Sink {
     /// Those of them that the kernel took.
     present: Places,
     own: Option<IpAddr>,
+    /// The kernel has taken the [`probe_route`].
+    pub has_probe_route: bool,
     has_failed: bool,
 }
 
@@ -63,7 +65,10 @@ impl Sink {
             Message::NewLink(link) => is_it(link.header.index) && !link.header.flags.contains(LinkFlags::Up),
             Message::DelLink(link) => is_it(link.header.index),
             Message::DelAddress(address) => is_it(address.header.index),
-            Message::DelRoute(route) => recognise(route).is_some_and(|it| self.present.contains(&it)),
+            Message::DelRoute(route) => {
+                recognise(route).is_some_and(|it| self.present.contains(&it))
+                    || place(route).is_some_and(|it| it.0 == tables::PROBE)
+            }
             _ => false,
         }
     }
@@ -89,6 +94,7 @@ impl Sink {
             return Ok(());
         }
         self.present.clear();
+        self.has_probe_route = false;
         let mut failure = None;
         self.index = set_up(netlink).map_err(|error| failure = Some(error)).ok();
         let Some(index) = self.index else {
@@ -111,6 +117,8 @@ impl Sink {
                 Err(error) => failure = Some(error),
             }
         }
+        self.has_probe_route = self.present.iter().any(|it| it.0 == tables::EXIT && it.1.addr().is_ipv4())
+            && netlink.change_one(Message::NewRoute(probe_route(index))).is_ok();
         let others = &read(netlink, index)? - wanted;
         netlink.change_all(others.into_iter().map(|place| Message::DelRoute(route(index, place))))?;
         let mut former = Vec::new();
@@ -137,7 +145,7 @@ impl Sink {
             link.header.index = index;
             netlink.change_all([Message::DelLink(link)])?;
         }
-        (self.index, self.present) = (None, Places::new());
+        (self.index, self.present, self.has_probe_route) = (None, Places::new(), false);
         Ok(())
     }
 
@@ -203,6 +211,13 @@ fn set_up(netlink: &mut Netlink) -> io::Result<u32> {
 fn route(index: u32, (table, prefix): (u32, IpNet)) -> RouteMessage {
     let mut route = route_to(table, prefix, RouteType::Unicast, METRIC);
     route.attributes.push(RouteAttribute::Oif(index));
+    route
+}
+
+/// No packet takes it. It has another protocol than our other routes, so that a flush of those refuses no bound socket's call.
+fn probe_route(index: u32) -> RouteMessage {
+    let mut route = route(index, (tables::PROBE, IpNet::V4(Default::default())));
+    route.header.protocol = libc::RTPROT_STATIC.into();
     route
 }
 

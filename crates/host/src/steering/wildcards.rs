@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use super::marks::{FIRST, LAST, Marking, OUTSIDE, UDP, inside_set};
 use super::{decoys, sink};
-use crate::nftables::{Chain, Field, Hook, ORIGINAL, Rule, STATUS_SEEN_REPLY, Set, Table, Version};
+use crate::nftables::{
+    Chain, Field, Hook, ORIGINAL, Rule, STATUS_CONFIRMED, STATUS_SEEN_REPLY, Set, Table, Version,
+};
 
 /// Tracking remembers an idle stream of datagrams as long.
 const REMEMBERED_FOR: Duration = Duration::from_secs(120);
 /// By default tracking has room for a quarter as many at most, but keeps a single exchange only a quarter as long.
 const MAX_FLOWS: u32 = 1 << 20;
-/// A connection has this bit from its second packet on.
-const STATUS_CONFIRMED: u32 = 1 << 3;
 
 pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
     if !marking.is_tracking {
