@@ -27,7 +27,8 @@ pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
     for version in Version::BOTH {
         let [called, inside] = version.pick(["called4", "by_overlay4"], ["called6", "by_overlay6"]);
         sets.push(Set::flows(called, version, REMEMBERED_FOR, MAX_FLOWS).with_addresses(version));
-        sets.push(Set::flows(inside, version, REMEMBERED_FOR, MAX_FLOWS));
+        let calling = version.pick("calling4", "calling6");
+        sets.extend([inside, calling].map(|it| Set::flows(it, version, REMEMBERED_FOR, MAX_FLOWS)));
         let (source, destination) = (Field::Saddr(version), Field::Daddr(version));
         let (from, to) = ([Field::Sport, Field::Dport, source], [Field::Dport, Field::Sport, destination]);
         let datagram = || Rule::new().version(version).is(Field::L4Proto, UDP);
@@ -51,15 +52,17 @@ pub fn table(marking: &Marking, tunnel_port: u16) -> Table {
         ));
         // A flush empties the sets, and the server may then have sent first. Tracking still knows that it had answered.
         let answered = outsider.clone().bits_not(Field::CtStatus, STATUS_SEEN_REPLY, 0);
-        heard.push(answered.outside(&from, called).forget(&from, inside));
+        heard.push(answered.forget(&from, calling));
+        heard.push(outsider.clone().within(&from, calling).remember(&from, inside));
         heard.extend([outsider, untracked].map(|it| wildcard(it).remember_with(&from, destination, called)));
-        calls.push(datagram().remember(&to, inside));
+        calls.push(datagram().within(&to, inside).remember(&to, inside).accept());
+        calls.push(datagram().remember(&to, calling));
         let by_route = [
             datagram().within(&[source], inside_set(version)),
             datagram().is(source, sink::SOURCES[version.pick(0, 1)]),
         ];
         sent.extend(by_route.map(|it| wildcard(it).goto("wildcard_answers")));
-        let answer = datagram().outside(&to, inside).set_source(version, &to, called);
+        let answer = datagram().outside(&to, inside).outside(&to, calling).set_source(version, &to, called);
         answers.push(answer.remember_with(&to, source, called).accept());
     }
     answers.push(Rule::new().goto("wildcard_calls"));
