@@ -106,12 +106,15 @@ fn nor_by_a_new_port_of_an_exits_client() {
     let server = router.within(|| Ok(UdpSocket::bind("0.0.0.0:9")?)).unwrap();
     server.set_nonblocking(true).unwrap();
     let socket = bound_to(&world, "inner");
-    let arrives = |to| {
-        let _ = socket.send_to(b"secret", (to, 9));
-        world.run(1, "ping -c1 -w9 10.61.0.9");
-        server.recv(&mut [0; 9]).is_ok()
-    };
-    assert_eq!(["10.9.0.3", "20.0.0.1", "10.61.0.9"].map(arrives), [false, false, true]);
+    let mut heard = [0; 16];
+    world.until("the LAN is reached", || {
+        for to in ["10.9.0.3", "20.0.0.1", "10.61.0.9"] {
+            let _ = socket.send_to(to.as_bytes(), (to, 9));
+            world.run(1, "ping -c1 -w9 10.61.0.9");
+        }
+        server.recv(&mut heard).is_ok()
+    });
+    assert!(heard.starts_with(b"10.61.0.9"), "{}", String::from_utf8_lossy(&heard));
 }
 
 #[test]
