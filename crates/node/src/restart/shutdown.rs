@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ipnet::IpNet;
+use neap_api::text::Plain;
 use neap_core::wire::Pause;
 use neap_core::{Condition, LinkId, SavedPath, Span, Time};
 use neap_packet::STALE_AFTER;
@@ -168,6 +169,12 @@ impl Shutdown {
                         }
                         return None;
                     }
+                    if let Some(&link) = unanswered.first() {
+                        let (count, name) = (unanswered.len(), Plain(&peers.get(link).name));
+                        tracing::info!(
+                            "peers that have not paused, and whose packets may be lost: {count}, such as {name}"
+                        );
+                    }
                     // The next run answers the calls in this order.
                     let mut calls = Vec::from_iter(std::mem::take(answered));
                     calls.sort_by_key(|&(link, _)| used_instead(cx, link).is_some());
@@ -180,6 +187,9 @@ impl Shutdown {
                     if (now >= *paused + QUEUE_EMPTIES || are_queues_empty())
                         && (now >= *read_by || cx.plane.has_read(*paused)) =>
                 {
+                    if !are_queues_empty() || !cx.plane.has_read(*paused) {
+                        tracing::warn!("stopping with packets still queued or unread, which may be lost");
+                    }
                     Stage::HeadStart { until: now + HEAD_START }
                 }
                 Stage::HeadStart { until } if now >= *until => {

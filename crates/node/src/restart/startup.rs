@@ -27,6 +27,17 @@ pub enum Startup {
     Settled,
 }
 
+/// Names the counters of all that this run has dropped so far, so that the log explains a loss in its restart.
+fn log_drops(cx: &Context) {
+    let counters = serde_json::to_value(cx.plane.totals.read()).expect("plain data serialises");
+    let counters = counters.as_object().into_iter().flatten();
+    let drops = counters.filter(|(name, count)| name.ends_with("_drops") && **count != 0);
+    let drops = Vec::from_iter(drops.map(|(name, count)| format!("{name} {count}")));
+    if !drops.is_empty() {
+        tracing::info!("dropped in the {:.0} s since the restart: {}", LEARNING.as_secs(), drops.join(", "));
+    }
+}
+
 impl Startup {
     pub fn after_restart(peers: &Peers, handover: &Handover) -> Self {
         // The configuration may have changed, and with it the links' numbers.
@@ -63,6 +74,7 @@ impl Startup {
         }
         if matches!(self, Self::Learning { .. }) && now >= cx.started + LEARNING {
             cx.router.recall(&[]);
+            log_drops(cx);
             *self = Self::Settled;
         }
         let (detours, may_wait) = match self {
