@@ -181,7 +181,7 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
                 continue;
             }
             let doubts = is_rehearsed.then(|| rehearsals.doubts(&map, &fit.takers));
-            let refusals = Vec::from_iter(stricter_relays(&map, me, &demands, &fit.takers));
+            let refusals = Vec::from_iter(stricter_relays(&map, me, &fit));
             let mut obstacles = obstacles(&map, &Fit { shortages, ..fit });
             obstacles.extend((!obstacles.is_empty() && !later.is_empty()).then(|| LATER.into()));
             obstacles.extend(refusals);
@@ -207,27 +207,21 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
 
 /// Names the relays that would get more traffic, and enforce tenants which some of that has not been seen to pass.
 /// Refused traffic looks for no other path, so undoing the drain might not bring it back.
-fn stricter_relays(
-    map: &FleetMap,
-    me: u16,
-    demands: &[Demand],
-    takers: &[(usize, f64)],
-) -> impl Iterator<Item = String> {
+fn stricter_relays(map: &FleetMap, me: u16, fit: &Fit) -> impl Iterator<Item = String> {
     let tenants: BTreeMap<_, _> =
         map.nodes.iter().filter_map(|it| Some((it.id, it.tenants.as_ref()?))).collect();
-    let may_refuse = move |relay: &u16| {
-        let is_untried =
-            |it: &Demand| [it.from, it.to, me].iter().all(|node| tenants.get(node) != tenants.get(relay));
-        tenants.contains_key(relay) && demands.iter().any(is_untried)
+    let may_refuse = |(relay, [from, to]): &&(u16, [u16; 2])| {
+        tenants.contains_key(relay)
+            && [from, to, &me].into_iter().all(|node| tenants.get(node) != tenants.get(relay))
     };
-    let relays = BTreeSet::from_iter(takers.iter().map(|&(tunnel, _)| map.tunnels[tunnel].from_id));
+    let relays = BTreeSet::from_iter(fit.new_relays.iter().filter(may_refuse).map(|it| it.0));
     let words = |relay| {
         format!(
             "{} would get traffic, and may refuse it, as it has other tenants than this node",
             name(map, relay)
         )
     };
-    relays.into_iter().filter(may_refuse).take(MOST_LISTED).map(words)
+    relays.into_iter().take(MOST_LISTED).map(words)
 }
 
 fn obstacles(map: &FleetMap, fit: &Fit) -> Vec<String> {

@@ -31,8 +31,11 @@ fn share(packets: u64, lost: u64) -> f64 {
 
 impl RecentLosses {
     pub fn update(&mut self, now: Time, settled: &[(NodeId, Outcome)]) {
-        for (dest, it) in settled.iter().filter(|(_, it)| it.packets > 0) {
-            let block = Block { period: it.period.clone(), packets: it.packets.into(), lost: it.lost.into() };
+        for (dest, it) in settled.iter().filter(|(_, it)| !it.streams.is_empty()) {
+            // What this node itself refuses is on no stream, and has nothing to do with a path.
+            let sent: u32 = it.streams.iter().map(|(_, [sent, ..])| sent).sum();
+            let lost = it.lost.saturating_sub(it.packets.saturating_sub(sent));
+            let block = Block { period: it.period.clone(), packets: sent.into(), lost: lost.into() };
             self.0.entry((*dest, it.class)).or_default().push(block);
         }
         self.0.retain(|_, blocks| {
@@ -52,9 +55,13 @@ impl RecentLosses {
             let blocks = self.0.get(key).map_or(&[][..], Vec::as_slice).iter().rev();
             let before = blocks.clone().filter(|it| it.period.end <= at);
             let latest = blocks.filter(|it| it.period.start >= at).take(Losses::REPORTS);
+            // Loss that began shortly before the change hardly shows in the mean.
+            let lasting =
+                before.clone().take(Losses::REPORTS).map(|it| share(it.packets, it.lost)).reduce(f64::min);
+            let mean = share(before.clone().map(|it| it.packets).sum(), before.map(|it| it.lost).sum());
             Losses {
                 to: key.0.0,
-                before: share(before.clone().map(|it| it.packets).sum(), before.map(|it| it.lost).sum()),
+                before: mean.max(lasting.unwrap_or(0.0)),
                 latest: latest.map(|it| share(it.packets, it.lost)).collect(),
                 is_awaited: sending.contains(key),
             }

@@ -189,7 +189,7 @@ fn a_drain_does_not_count_on_a_tunnel_that_keeps_failing() {
 #[test]
 fn a_drain_is_refused_if_another_relays_tenants_may_refuse_the_traffic() {
     let mut network = ring(5);
-    network[3].config += "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";
+    network[3].config += ACME;
     network.add_address(1, "10.1.0.1");
     network.start_all();
     network.until_way_is(1, 2, 4);
@@ -230,4 +230,37 @@ fn a_drain_is_undone_if_another_gateway_refuses_the_traffic() {
     let (mut network, stream) = beside_a_stricter_gateway();
     network.refused(2, "drain", "100% of the packets from node1 to node3 are no longer delivered");
     network.until_nothing_is_lost(&[stream]);
+}
+
+const ACME: &str = "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";
+
+#[test]
+fn the_tenants_of_one_sender_refuse_no_drain_for_anothers_traffic() {
+    let mut network = Network::new(5, &[(1, 2), (5, 2), (2, 4), (3, 4)]);
+    network.plug_delayed(&[(1, 3, 5), (5, 3, 5)]);
+    network[5].config += ACME;
+    network.start_all();
+    [1, 5].into_iter().for_each(|from| network.until_way_is(from, 2, 4));
+    let streams = [1, 5].map(|from| network.stream(from, 4, 100));
+    network.run_for(Span::secs(10));
+    network.neap(2, "drain");
+    assert_eq!(network.lost(&streams), 0);
+}
+
+#[test]
+fn a_drain_is_not_undone_for_refusals_that_began_before_it_or_are_the_senders_own() {
+    for (refuser, seconds_before) in [(1, 10), (1, 0), (4, 10)] {
+        let mut network = ring(5);
+        network[refuser].config += ACME;
+        network.add_address(1, "10.1.0.1");
+        network.start_all();
+        network.until_way_is(1, 2, 4);
+        let allowed = network.stream(1, 4, 100);
+        network.run_for(Span::secs(50));
+        let refused = network.stream(1, 4, 100);
+        network[refused].source = [10, 1, 0, 1].into();
+        network.run_for(Span::secs(seconds_before));
+        network.neap(2, "drain");
+        assert_eq!((network.lost(&[allowed]), network[refused].arrived.len()), (0, 0));
+    }
 }
