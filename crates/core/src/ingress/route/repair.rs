@@ -100,7 +100,8 @@ impl Route {
         let &Second { id, ref path, is_sole, is_last_resort, lossy_first, .. } = self.second()?;
         Some(Protection {
             first: self.first.filter(is_open),
-            lossy: lossy_first,
+            // All packets then lack a copy, and they need a grant to leave together.
+            lossy: lossy_first.filter(|_| !is_last_resort),
             second: (id, links(&path.steps)),
             is_sole,
             is_standby: is_last_resort,
@@ -175,7 +176,7 @@ impl Route {
     /// The first path, if it has a price for loss and is not urgently slow. Protected flows take no ordinary shortcut from
     /// it, because that would give up delay to shun loss.
     pub fn settled_first(&self, graph: &Graph) -> Option<PathId> {
-        let id = self.first?;
+        let id = self.first.filter(|_| self.second().is_none_or(|it| !it.is_last_resort))?;
         let (mut length, mut delay) = (Metric::ZERO, Metric::ZERO);
         for step in &self.paths.get(&id)?.steps {
             let cost = graph.cost(step);

@@ -206,3 +206,20 @@ fn copies_that_are_crowded_off_their_path_follow_originals_on_a_lossy_one() {
     let (lost, sent) = (network.lost(&[game]) - before, network[game].sent.len() - sent);
     assert!(lost * 100 < sent * 3, "{lost} of {sent} were lost\n{}", network[1].change_log);
 }
+
+#[test]
+fn a_drain_of_the_copies_relay_sends_no_originals_where_they_have_no_room() {
+    let mut network = build(5, &[(1, 2, 5), (2, 4, 5), (1, 3, 8), (3, 4, 8), (1, 5, 10), (5, 4, 10)]);
+    narrow(&mut network, 5, 4, 1.5, 50);
+    let (mut network, stream) = start(network, 4, 1000);
+    network.run_for(Span::secs(6));
+    network.lose_at_random(2, 4, 0.08);
+    network.run_for(Span::secs(16));
+    network.drain(3, None);
+    let first = network[stream].sent.len();
+    network.run_for(Span::secs(22));
+    let arrived =
+        |second: usize| network[stream].arrived.range(first + 500 * second..first + 500 * (second + 1));
+    let lost = Vec::from_iter((0..20).map(|second| 500 - arrived(second).count()));
+    assert!(lost.iter().all(|&it| it < 75), "{lost:?}\n{}", network[1].change_log);
+}
