@@ -5,8 +5,8 @@
 //! allowance travels unmarked for as long as it stays heavy. The whole DSCP does so, which keeps its flows in order.
 //!
 //! The allowance goes by the most that the tunnel has carried since it came up. Its capacity falls when other people fill
-//! the line, and that is when the marks are needed. Marked datagrams also pass the queue that the hellos wait in, so
-//! the tunnel's pace does not fall under the rate that they had before.
+//! the line, and that is when the marks are needed. A call's datagrams may also pass the queue that the hellos wait in,
+//! so the tunnel's pace does not fall under the rate that they had before, for as long as they arrive.
 
 use neap_core::{Rate, Span, Time, Usage};
 
@@ -25,6 +25,21 @@ const AFTER_FAILURE: Span = Span::secs(60);
 /// The rate of marked datagrams is taken over this long, and the pace leaves them this many times as much.
 const RATE_OVER: Span = Span::secs(1);
 const HEADROOM: f64 = 1.1;
+/// CS3 is the first of the DSCPs that ask a line to serve them first. Those below it are for bulk.
+const FIRST_URGENT: u8 = 24 << 2;
+/// A line that loses more than one datagram in so many does not honour the marks, or has no room for them.
+const ONE_LOST_IN: u64 = 100;
+
+/// What a tunnel has done with its data.
+#[derive(Clone, Copy, Default)]
+pub struct Carriage {
+    pub pace: Option<Rate>,
+    /// The part of its load that does not slow down if it is held back.
+    pub firm: Rate,
+    /// The datagrams that it has sent so far, and those that its neighbour has missed.
+    pub sent: u64,
+    pub lost: u64,
+}
 
 struct Heavy {
     dscp: u8,
@@ -40,9 +55,10 @@ pub struct DscpAllowance {
     credit: f64,
     credited: Time,
     heavy: Vec<Heavy>,
-    /// The bytes that have kept their mark since `counted_since`.
+    /// The bytes that have kept an urgent mark since `counted_since`, and the tunnel's counts at that time.
     marked: usize,
     counted_since: Time,
+    counted: Carriage,
     least_pace: Rate,
 }
 
@@ -58,13 +74,17 @@ impl DscpAllowance {
         self.allowance = usage.filter(|_| now >= self.unmarked_until).map_or(0.0, allowance);
     }
 
-    /// Gives the rate under which the tunnel is not to be held, whatever its `pace`. That rate rises only while the pace
-    /// is above it, so no marked flow can grow by it.
-    pub fn least_pace(&mut self, now: Time, pace: Option<Rate>) -> Rate {
+    /// Gives the rate under which the tunnel is not to be held, whatever its pace. That rate rises only while the pace
+    /// is above it, so no marked flow can grow by it, and it halves in each second in which data is lost.
+    pub fn least_pace(&mut self, now: Time, tunnel: Carriage) -> Rate {
         if now - self.counted_since >= RATE_OVER {
             let rate = std::mem::take(&mut self.marked) as Rate / (now - self.counted_since).as_secs();
-            let most = pace.unwrap_or(Rate::INFINITY).max(self.least_pace);
-            (self.least_pace, self.counted_since) = ((HEADROOM * rate).min(most), now);
+            let before = std::mem::replace(&mut self.counted, tunnel);
+            let tolerated = (tunnel.sent.saturating_sub(before.sent) / ONE_LOST_IN).max(1);
+            let kept = if tunnel.lost.saturating_sub(before.lost) > tolerated { 0.5 } else { 1.0 };
+            let has_room = tunnel.pace.is_none_or(|pace| pace >= HEADROOM * tunnel.firm);
+            let most = if has_room { Rate::INFINITY } else { kept * self.least_pace };
+            (self.least_pace, self.counted_since) = ((HEADROOM * rate.min(tunnel.firm)).min(most), now);
         }
         self.least_pace.min(self.allowance)
     }
@@ -89,7 +109,7 @@ impl DscpAllowance {
         let fits = bytes as f64 <= self.credit;
         if fits {
             self.credit -= bytes as f64;
-            self.marked += bytes;
+            self.marked += if dscp >= FIRST_URGENT { bytes } else { 0 };
         } else {
             self.heavy.push(Heavy { dscp, since: now, bytes });
         }
@@ -117,7 +137,8 @@ mod tests {
             marks
                 .follow(now, capacity.map(|capacity| Usage { capacity, measured: true, ..Usage::default() }));
             for dscp in 0..N {
-                marked[dscp] += bytes[dscp] * usize::from(marks.keeps_mark(now, dscp as u8, bytes[dscp]));
+                marked[dscp] += bytes[dscp]
+                    * usize::from(marks.keeps_mark(now, FIRST_URGENT + 4 * dscp as u8, bytes[dscp]));
             }
         }
         marked
@@ -147,7 +168,11 @@ mod tests {
         let marks = &mut DscpAllowance::default();
         let mut least = |second, bytes, pace| {
             play(marks, second..second + 1, MEGABYTE, [bytes]);
-            (marks.least_pace(Time(0) + Span::secs(second + 1), pace) / 1e3).round()
+            (marks.least_pace(
+                Time(0) + Span::secs(second + 1),
+                Carriage { pace, firm: 1e3 * bytes as Rate, ..Carriage::default() },
+            ) / 1e3)
+                .round()
         };
         assert_eq!(
             [least(0, 0, None), least(1, 100, None), least(2, 100, Some(1e3)), least(3, 200, Some(1e3))],

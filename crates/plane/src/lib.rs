@@ -31,7 +31,7 @@ pub use self::awaited::{Awaited, RESTART_WAIT};
 pub use self::backend::{Backend, Control, Dropped, Received, Transmit};
 pub use self::batch::Batch;
 pub use self::device_times::DeviceTimes;
-pub use self::dscp_allowance::DscpAllowance;
+pub use self::dscp_allowance::{Carriage, DscpAllowance};
 pub use self::echo::Echo;
 pub use self::forwarder::{Forwarder, Unsent};
 pub use self::line::{MOST_BYTES as MOST_WAITING_BYTES, Room};

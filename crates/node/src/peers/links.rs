@@ -219,10 +219,11 @@ impl Peers {
             if cx.config.copy_dscp && (up || !is_restarting(link)) {
                 peer.dscp_allowance.lock().follow(now, cx.router.usage(now, link).filter(|_| up));
             }
-            let least_pace = cx
-                .config
-                .copy_dscp
-                .then(|| peer.dscp_allowance.lock().least_pace(now, cx.router.table().pace(link)));
+            let least_pace = cx.config.copy_dscp.then(|| {
+                let (pace, lost) = (cx.router.table().pace(link), peer.meter.lost.load(Relaxed));
+                let firm = cx.router.usage(now, link).map_or(0.0, |it| it.offered - it.bulk);
+                peer.dscp_allowance.lock().least_pace(now, neap_plane::Carriage { pace, firm, sent, lost })
+            });
             peer.meter.least_pace.store(least_pace.unwrap_or(0.0) as u64, Relaxed);
             let copied = ecn::ECN | if cx.config.copy_dscp { ecn::DSCP } else { 0 };
             changed |= std::mem::replace(&mut peer.copied, copied) != copied;

@@ -15,6 +15,7 @@ mod hints;
 mod hubs;
 mod last_resorts;
 mod leaves;
+mod marks;
 mod network;
 mod overloads;
 mod policies;
