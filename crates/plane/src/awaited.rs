@@ -1,11 +1,10 @@
 //! The restarts that packets may wait for, and for how long.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use neap_core::{EpochTag, LinkId, NodeId, Span, Time};
+use neap_core::{EpochTag, LinkId, NodeId, Span, Table, Time};
 use neap_packet::STALE_AFTER;
-
-use crate::line::Source;
 
 /// How long packets wait for a node that is restarting. Its keeper waits 3.5 s, and then the routes must come back.
 pub const RESTART_WAIT: Span = Span::secs(4);
@@ -15,11 +14,12 @@ pub const RESTART_WAIT: Span = Span::secs(4);
 pub struct Awaited {
     /// This node has just restarted, and may not have heard of every route and prefix yet.
     pub own: bool,
-    /// Until then the host's packets wait for any node, as one that began to stop meanwhile could not say so.
+    /// Until then the host's packets wait for any node, as one that began to stop meanwhile could not say so. Packets
+    /// for the host wait as long for their link's epoch and their source's record.
     pub any_until: Time,
     /// The nodes that have said that they may stop, until a moment after they are lost, and all that are `held`.
     pub nodes: BTreeSet<NodeId>,
-    /// Those of them that have only just said so, and when each is given up. Their packets wait until then, for
+    /// Those of them that may be restarting, and when each is given up. Their packets wait until then, for
     /// [`RESTART_WAIT`] at most. Others wait for a second.
     pub restarting: BTreeMap<NodeId, Time>,
     /// Those of them that have asked for a pause, or seem to have just said goodbye. Any route to one is about to
@@ -30,6 +30,9 @@ pub struct Awaited {
     pub back: BTreeSet<LinkId>,
     /// The epochs that awaited neighbours have just ended, each with its inbound tag and the time of its end here.
     pub ended: BTreeMap<LinkId, (EpochTag, Time)>,
+    /// The tables of the last second, the latest first. A drain turns routes round while packets are under way, and
+    /// those go on as they would have.
+    pub earlier: Vec<Arc<Table>>,
 }
 
 impl Awaited {
@@ -41,9 +44,9 @@ impl Awaited {
     }
 
     /// How long a packet may wait for this node. A daemon that has just started may not know whose an address is.
-    pub(crate) fn patience(&self, now: Time, source: Source, dest: Option<NodeId>) -> Span {
+    pub(crate) fn patience(&self, now: Time, is_the_hosts: bool, dest: Option<NodeId>) -> Span {
         let announced = dest.map_or_else(|| self.restarting.values().max(), |it| self.restarting.get(&it));
-        let given_up = announced.copied().max((source == Source::Host).then_some(self.any_until));
+        let given_up = announced.copied().max(is_the_hosts.then_some(self.any_until));
         given_up.map_or(STALE_AFTER, |at| (at - now).clamp(STALE_AFTER, RESTART_WAIT))
     }
 }
@@ -66,7 +69,7 @@ mod tests {
     fn a_new_daemons_packets_outwait_the_restart_of_a_node_that_could_not_announce_it() {
         let awaited = Awaited { own: true, any_until: Time(0) + RESTART_WAIT, ..Awaited::default() };
         for dest in [None, Some(NodeId(2))] {
-            let patience = |second| awaited.patience(Time(0) + Span::secs(second), Source::Host, dest);
+            let patience = |second| awaited.patience(Time(0) + Span::secs(second), true, dest);
             assert_eq!([0, 2, 9].map(patience), [RESTART_WAIT, Span::secs(2), STALE_AFTER]);
         }
     }

@@ -109,11 +109,11 @@ impl Line {
         packets.insert(packets.partition_point(|other| other.since <= packet.since), packet);
     }
 
-    /// Takes out the packets that have waited in vain. One that is leaving has not, unless `now` is [`Time::NEVER`].
-    pub fn expire(&mut self, now: Time, sizes: &mut Sizes) -> Vec<Packet> {
+    /// Takes out the packets that have waited in vain. One that is leaving has not, unless the node `was_paused`.
+    pub fn expire(&mut self, now: Time, was_paused: bool, sizes: &mut Sizes) -> Vec<Packet> {
         let count = self.stuck.iter().take_while(|packet| now > packet.until).count();
         let stuck = self.stuck.drain(..count).inspect(|packet| sizes.stuck -= packet.size());
-        let count = if now == Time::NEVER { self.leaving.len() } else { 0 };
+        let count = self.leaving.iter().take_while(|packet| was_paused && now > packet.until).count();
         stuck.chain(self.leaving.drain(..count).inspect(|packet| sizes.leaving -= packet.size())).collect()
     }
 

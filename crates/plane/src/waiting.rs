@@ -226,7 +226,7 @@ impl Serving<'_> {
             !may_mend(fate)
         };
         let is_new = !std::mem::replace(tried, Arc::downgrade(snapshot)).ptr_eq(tried);
-        // The control thread has this called at each of its turns, so after such a gap the whole node has been paused.
+        // The control thread has this called at each of its turns, so such a gap is a pause or a long turn.
         let was_paused = now - std::mem::replace(served, now) > STALE_AFTER;
         if is_new || now >= *next_expiry {
             *next_expiry = now + EXPIRE_EVERY;
@@ -234,7 +234,7 @@ impl Serving<'_> {
             let mut questions = BTreeSet::new();
             lines.retain(|&key, line| {
                 questions.extend(line.adjust(now, |node| answers.get(&node).copied()));
-                expired.extend(line.expire(if was_paused { Time::NEVER } else { now }, sizes));
+                expired.extend(line.expire(now, was_paused, sizes));
                 if is_new && line.retry(now, sizes, &mut place) {
                     moving.insert(key);
                 }

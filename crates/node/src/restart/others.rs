@@ -1,8 +1,9 @@
 //! Other nodes' restarts: which of them packets wait for, and for how long.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use neap_core::{Cause, DownReason, EpochTag, LinkId, Metric, NodeId, Span, Time};
+use neap_core::{Cause, DownReason, EpochTag, LinkId, Metric, NodeId, Span, Table, Time};
 use neap_packet::STALE_AFTER;
 use neap_plane::{Awaited, RESTART_WAIT};
 
@@ -15,8 +16,9 @@ use crate::context::Context;
 
 /// By then the nodes nearby have heard a goodbye too, and have retracted their routes.
 const NEWS_SPREADS: Span = Span::millis(100);
-/// How often the sessions of protected flows are checked for an egress that has restarted unannounced.
-const CHECK_SESSIONS_EVERY: Span = Span::millis(150);
+/// How often the sessions of protected flows are checked for an egress that has restarted unannounced, and the routes
+/// for a relay that may stop.
+const CHECK_EVERY: Span = Span::millis(150);
 
 /// Whether the packets for a node wait when it has no route.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -58,11 +60,16 @@ struct Remote {
 #[derive(Default)]
 pub struct Restarts {
     nodes: BTreeMap<NodeId, Remote>,
+    /// The nodes that have only a last resort for a route, while some node may stop. That may be their sole relay, so they
+    /// are awaited with it.
+    beyond: BTreeSet<NodeId>,
     pub pauses: Pauses,
     returns: Returns,
     /// As [`Awaited::ended`]. Each is kept until all its data would be dropped for its age.
     ended: BTreeMap<LinkId, (EpochTag, Time)>,
-    next_session_check: Time,
+    /// As [`Awaited::earlier`], each with the time at which it was last seen in use.
+    tables: VecDeque<(Time, Arc<Table>)>,
+    next_check: Time,
 }
 
 impl Restarts {
@@ -152,7 +159,14 @@ impl Restarts {
             }
             (None, _) => {
                 self.returns.left(now, node);
+                if self.beyond.contains(&node) {
+                    self.nodes.entry(node).or_default().stage = Stage::MayStop;
+                }
                 let Some(remote) = self.nodes.get_mut(&node) else { return };
+                // A node that was drained long ago has the same record when it stops, so only its loss shows that.
+                if remote.stage == Stage::MayStop {
+                    remote.restarting_until = remote.restarting_until.max(Some(now + RESTART_WAIT));
+                }
                 let wait = if remote.restarting_until.is_some() { RESTART_WAIT } else { STALE_AFTER };
                 if let Some(end) = remote.stage.end() {
                     remote.stage = Stage::Away { until: end.min(now + wait) };
@@ -202,12 +216,30 @@ impl Restarts {
             *remote != Remote::default()
         });
         self.pauses.expire(now);
-        if now >= self.next_session_check {
-            self.next_session_check = now + CHECK_SESSIONS_EVERY;
+        if now >= self.next_check {
+            self.next_check = now + CHECK_EVERY;
             cx.plane.traffic.sessions.follow_editions(|node| cx.router.edition(node));
+            self.find_those_beyond(cx);
+            self.note_table(now, cx.router.table());
         }
         self.ended.retain(|_, (_, end)| now - *end <= STALE_AFTER);
         given_up
+    }
+
+    fn note_table(&mut self, now: Time, table: &Table) {
+        let same = self.tables.pop_front_if(|(_, last)| **last == *table);
+        self.tables.retain(|(seen, _)| now - *seen < STALE_AFTER);
+        self.tables.push_front((now, same.map_or_else(|| table.clone().into(), |it| it.1)));
+    }
+
+    fn find_those_beyond(&mut self, cx: &Context) {
+        if !self.nodes.keys().any(|&node| self.awaits(node) && cx.is_known_drained(node)) {
+            return self.beyond.clear();
+        }
+        let is_beyond =
+            |&node: &NodeId| route(&cx.router, node).is_some_and(|it| !it.is_direct && it.is_last_resort());
+        let away = self.beyond.iter().copied().filter(|node| !cx.routed.contains(node) && self.awaits(*node));
+        self.beyond = cx.routed.iter().copied().filter(is_beyond).chain(away).collect();
     }
 
     /// Adds what packets wait for on account of other nodes' restarts.
@@ -217,7 +249,7 @@ impl Restarts {
             if end.is_some() {
                 awaited.nodes.insert(node);
             }
-            if let Some(until) = remote.restarting_until {
+            if let Some(until) = end.filter(|_| remote.stage == Stage::MayStop).or(remote.restarting_until) {
                 awaited.restarting.insert(node, until.min(end.unwrap_or(Time::NEVER)));
             }
             if remote.just_left_until.is_some() || remote.rerouted_until.is_some() {
@@ -229,8 +261,18 @@ impl Restarts {
         let is_away = |node| self.nodes.get(&node).is_some_and(|remote| remote.restarting_until.is_some());
         awaited.held.extend(self.returns.review(now, present, is_away));
         awaited.held.extend(self.pauses.held());
+        let paused = BTreeSet::from_iter(self.pauses.paused());
+        if !paused.is_empty() {
+            let is_paused =
+                |node: &&NodeId| cx.router.table().next_hop(**node).is_some_and(|it| paused.contains(&it));
+            for &node in cx.routed.iter().filter(is_paused) {
+                awaited.held.insert(node);
+                awaited.restarting.insert(node, Time::NEVER);
+            }
+        }
         awaited.nodes.extend(&awaited.held);
         awaited.back = back;
+        awaited.earlier = self.tables.iter().map(|it| it.1.clone()).collect();
         awaited.ended = self.ended.clone();
     }
 }

@@ -51,7 +51,7 @@ pub fn send_pause(cx: &mut Context, peers: &Peers, link: LinkId, pause: Pause<'_
 impl Pauses {
     pub fn begin(&mut self, now: Time, link: LinkId, node: NodeId, is_good: bool, initiation: Vec<u8>) {
         let stage = Stage::Paused { initiation, answer_by: Some(now + QUEUE_EMPTIES) };
-        self.0.insert(link, Absence { node, is_good, stage, until: now + STALE_AFTER });
+        self.0.insert(link, Absence { node, is_good, stage, until: now + RESTART_WAIT });
     }
 
     /// Takes a request on a link that is paused already. Says whether it is.
@@ -100,6 +100,11 @@ impl Pauses {
     pub fn held(&self) -> impl Iterator<Item = NodeId> {
         let held = self.0.values().filter(|it| matches!(it.stage, Stage::Paused { .. } | Stage::Greeting));
         held.map(|absence| absence.node)
+    }
+
+    /// The links that may carry nothing more, whichever node it is for.
+    pub fn paused(&self) -> impl Iterator<Item = LinkId> {
+        self.0.iter().filter(|(_, it)| matches!(it.stage, Stage::Paused { .. })).map(|(&link, _)| link)
     }
 
     /// The links that packets take to their neighbours, whatever route those have.

@@ -21,8 +21,9 @@ use crate::peers::Peers;
 pub const STOP_WITHIN: Span = Span::secs(8);
 /// With the 2.5 s that moving transit may take, this leaves time to exit in order.
 const DISK_PATIENCE: Span = Span::secs(4);
-/// How long after a round trip the neighbours are given to pause, and how often they are asked meanwhile.
-const ANSWER_SLACK: Span = Span::millis(250);
+/// How long the neighbours are given to pause, and how often they are asked meanwhile. One that is in a long turn goes on
+/// sending data, though it seems dead.
+const ANSWER_WITHIN: Span = READS_FOR;
 const ASK_EVERY: Span = Span::millis(50);
 const HEAD_START: Span = Span::millis(5);
 /// A daemon that is behind in reading goes on for this long after it has asked for the pause. The neighbours keep theirs
@@ -39,11 +40,12 @@ enum Stage {
     Saving {
         until: Time,
     },
-    /// The neighbours are asked to pause. Whatever one sent before its answer has arrived by then. `answered` has the
-    /// links that have answered in their present epoch, each with its call to the next daemon.
+    /// The neighbours are asked to pause. Whatever one sent before its answer has arrived by then. `live` has the
+    /// links that could answer when first `asked`, and `answered` those
+    /// that have answered in their present epoch, each with its call to the next daemon.
     Pausing {
         asked: Time,
-        until: Time,
+        live: Vec<LinkId>,
         next_ask: Time,
         answered: BTreeMap<LinkId, Option<Call>>,
     },
@@ -91,12 +93,6 @@ fn used_instead(cx: &Context, link: LinkId) -> Option<LinkId> {
     table
         .next_hop(neighbour)
         .filter(|&used| used != link && table.port(used).is_some_and(|it| it.neighbour == neighbour))
-}
-
-fn time_to_pause(cx: &Context, now: Time, peers: &Peers) -> Span {
-    let views = live_links(cx, now, peers).into_iter().map(|link| cx.router.link_view(now, link));
-    let farthest = views.map(|view| Span(view.distance.0.into()) + view.queue).max();
-    (farthest.unwrap_or_default() * 2 + ANSWER_SLACK).min(STALE_AFTER)
 }
 
 impl Shutdown {
@@ -154,14 +150,21 @@ impl Shutdown {
                 }
                 Stage::Saving { until } if !cx.out.is_saving || now >= *until => {
                     cx.out.push(Output::AvoidSlowWrites);
-                    let until = now + time_to_pause(cx, now, peers);
-                    Stage::Pausing { asked: now, until, next_ask: now, answered: BTreeMap::new() }
+                    Stage::Pausing {
+                        asked: now,
+                        live: live_links(cx, now, peers),
+                        next_ask: now,
+                        answered: BTreeMap::new(),
+                    }
                 }
-                Stage::Pausing { asked, until, next_ask, answered } => {
+                Stage::Pausing { asked, live, next_ask, answered } => {
                     let read_by = (*asked + READS_FOR).max(now + QUEUE_EMPTIES);
                     let mut unanswered = live_links(cx, now, peers);
+                    unanswered.extend(live.iter().filter(|&&link| cx.is_up(link)));
+                    unanswered.sort_unstable();
+                    unanswered.dedup();
                     unanswered.retain(|link| !answered.contains_key(link));
-                    if now < *until && !unanswered.is_empty() {
+                    if now < *asked + ANSWER_WITHIN && !unanswered.is_empty() {
                         if now >= *next_ask {
                             *next_ask = now + ASK_EVERY;
                             unanswered.sort_by_key(|&link| used_instead(cx, link).is_some());

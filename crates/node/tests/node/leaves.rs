@@ -172,10 +172,11 @@ fn a_group_that_was_open_is_still_open_after_its_gateways_restart() {
         network.run_for(Span::millis(away_ms));
         network.start(4);
         network.run_for(Span::millis(900));
-        let sent = streams.map(|it| network[it].sent.len());
+        let before = streams.map(|it| network[it].arrived.len());
         network.run_for(Span::millis(500));
-        for (stream, sent) in streams.into_iter().zip(sent) {
-            assert!(network[stream].arrived.contains_key(&sent), "{} after {away_ms} ms", network[stream]);
+        for (stream, before) in streams.into_iter().zip(before) {
+            assert!(network[stream].arrived.len() >= before + 230, "{} after {away_ms} ms", network[stream]);
         }
+        assert_eq!(network.lost(&streams), 0, "{}", network.losses(&streams));
     }
 }

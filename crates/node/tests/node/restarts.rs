@@ -430,7 +430,6 @@ fn a_dead_peer_that_has_a_new_endpoint_gets_the_whole_wait() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing holds the packets for a node beyond")]
 fn the_restart_of_a_sole_relay_loses_nothing() {
     let lost = |tunnels: &[_]| {
         let mut network = Network::running(4, tunnels);
@@ -440,7 +439,28 @@ fn the_restart_of_a_sole_relay_loses_nothing() {
     };
     let square = [(1, 2), (2, 3), (3, 4), (4, 1)];
     assert_eq!(lost(&square), 0);
-    assert_eq!(lost(&square[..3]), 0, "known issue: nothing holds the packets for a node beyond");
+    assert_eq!(lost(&square[..3]), 0);
+}
+
+#[test]
+fn nor_does_a_slow_or_drained_one_between_nodes_that_are_not_its_neighbours() {
+    let mut network = Network::new(5, &[]);
+    network.plug_delayed(&[(1, 2, 10), (2, 3, 5), (3, 4, 20), (4, 5, 1)]);
+    network.keep_state(3);
+    network.start_all();
+    network.run_for(Span::secs(11));
+    let streams = network.streams_between(1, 5);
+    for is_drained in [false, true] {
+        if is_drained {
+            network.drain(3, None);
+        }
+        for restart in [Network::restart, restart_slowly] {
+            network.run_for(Span::secs(15));
+            restart(&mut network, 3);
+            assert_eq!(network.lost(&streams), 0, "{}", network.losses(&streams));
+        }
+    }
+    assert_eq!(streams.map(|stream| network[stream].overtaken), [0; 4]);
 }
 
 fn lost_by_restart_of_a_late_reader(lag_ms: u64) -> usize {

@@ -55,6 +55,7 @@ struct Daemon {
     plane: Arc<Plane>,
     inbox: Arc<Inbox>,
     next_sweep: Time,
+    stepped: Time,
     settings: Settings,
     /// Each piece with the time at which it is done.
     key_work: VecDeque<(Time, KeyWork)>,
@@ -117,6 +118,8 @@ pub struct Machine {
     pub sla_dir: Option<tempfile::TempDir>,
     /// All of the daemon's threads stand still.
     pub is_stalled: bool,
+    /// A time in which the control thread takes no input, while forwarding goes on.
+    pub long_turn: std::ops::Range<Time>,
     pub change_log: String,
     /// What the history was told, but for changes of routes.
     pub events: Vec<Event>,
@@ -152,6 +155,7 @@ impl Machine {
             sla: neap_history::sla::Store::new(None),
             sla_dir: None,
             is_stalled: false,
+            long_turn: Time(0)..Time(0),
             change_log: String::new(),
             events: Vec::new(),
             troubles: Vec::new(),
@@ -292,6 +296,7 @@ impl Machine {
             inbox,
             settings,
             next_sweep: now.time,
+            stepped: now.time,
             key_work: VecDeque::new(),
         });
         self.store_policy(now);
@@ -324,6 +329,9 @@ impl Machine {
     pub fn due(&self) -> Time {
         match self.daemon.as_ref().filter(|_| !self.is_stalled) {
             None => Time::NEVER,
+            Some(daemon) if self.long_turn.contains(&daemon.stepped) => {
+                self.long_turn.end.min(daemon.plane.due())
+            }
             Some(daemon) if daemon.inbox.is_urgent.load(Relaxed) => Time(0),
             Some(daemon) => self.clock.reaches(
                 daemon
@@ -340,7 +348,10 @@ impl Machine {
             return;
         }
         let now = self.clock.both_at(now);
-        let Some(Daemon { node, plane, inbox, next_sweep, key_work, .. }) = &mut self.daemon else { return };
+        let Some(Daemon { node, plane, inbox, next_sweep, stepped, key_work, .. }) = &mut self.daemon else {
+            return;
+        };
+        *stepped = now.time;
         self.io.step(plane);
         if now.time >= *next_sweep {
             *next_sweep = now.time + Traffic::SWEEP_EVERY;
@@ -350,7 +361,9 @@ impl Machine {
             inbox.is_urgent.store(true, Relaxed);
             node.handle(now, Input::KeyWorkDone(work.run()));
         }
-        if !inbox.is_urgent.swap(false, Relaxed) && now.time < node.deadline() {
+        if self.long_turn.contains(&now.time)
+            || !inbox.is_urgent.swap(false, Relaxed) && now.time < node.deadline()
+        {
             return;
         }
         if self.disk.work(now.time) {

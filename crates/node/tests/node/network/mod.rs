@@ -429,6 +429,24 @@ impl Network {
         lost
     }
 
+    /// Says when the streams' missing datagrams were sent, and what each running daemon has dropped.
+    pub fn losses(&self, streams: &[StreamId]) -> String {
+        let gaps = streams.iter().map(|&id| &self[id]).filter_map(|stream| {
+            let numbers = 0..*stream.arrived.last_key_value()?.0;
+            let missing = Vec::from_iter(numbers.filter(|it| !stream.arrived.contains_key(it)));
+            let [first, last] = [missing.first()?, missing.last()?].map(|&it| stream.sent[it].0 / 1000);
+            Some(format!("{stream} lacks {} of {first}..={last} ms", missing.len()))
+        });
+        let running = (1..=self.machines.len()).filter(|&node| self[node].is_running());
+        let drops = running.flat_map(|node| {
+            let counters = serde_json::to_value(self.status(node).counters.data).unwrap();
+            let drops =
+                counters.as_object().unwrap().iter().filter(|it| it.0.ends_with("_drops") && *it.1 != 0);
+            Vec::from_iter(drops.map(|(name, count)| format!("node {node} has {count} {name}")))
+        });
+        Vec::from_iter(gaps.chain(drops)).join("; ")
+    }
+
     /// Waits until the streams have lost nothing for a second, and gives how many datagrams they lost before.
     #[track_caller]
     pub fn until_nothing_is_lost(&mut self, streams: &[StreamId]) -> usize {

@@ -103,7 +103,7 @@ impl Wire {
     pub fn is_on(&self, path: &Path) -> bool {
         match self.interface {
             Some(index) => path.socket == PLAIN && path.remote.scope_id() == index,
-            None => usize::from(path.remote.ip().octets()[15]) == self.to,
+            None => path.socket != PLAIN && usize::from(path.remote.ip().octets()[15]) == self.to,
         }
     }
 

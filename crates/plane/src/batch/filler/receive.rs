@@ -175,6 +175,9 @@ impl Filler<'_> {
         // Data outruns the record that announces its source, which is fetched hop by hop.
         if may_mend(fate) && (fate == Fate::ForeignSource || self.awaits_destination(datagram)) {
             self.wait(fate, Source::Tunnel, datagram, switch);
+        } else if fate == Fate::Revisit {
+            let fate = self.take_former_way(datagram, switch);
+            self.count(fate);
         } else {
             self.count(fate);
         }

@@ -89,6 +89,20 @@ impl Filler<'_> {
         dest.is_ok_and(|dest| if dest == table.me() { awaited.own } else { awaited.nodes.contains(&dest) })
     }
 
+    /// Sends a datagram whose next hop is on its trail by the one before, if that link is still in the same epoch.
+    #[cold]
+    pub(super) fn take_former_way(&mut self, datagram: &mut [u8], switch: &mut Switch) -> Fate {
+        let Snapshot { awaited, table, .. } = &**self.snapshot;
+        let Ok(packet) = DataPacket::parse(datagram) else { return Fate::Malformed };
+        let former = awaited.earlier.iter().find_map(|earlier| {
+            let link = earlier.next_hop(packet.header.dest)?;
+            let port = table.open_port(link).filter(|&port| earlier.port(link) == Some(port))?;
+            packet.trail.nodes().all(|node| node != port.neighbour).then_some([link])
+        });
+        let Some(former) = &former else { return Fate::Revisit };
+        self.transit(self.now, DataPacket { waypoints: Waypoints::Chosen(former), ..packet }, switch)
+    }
+
     #[cold]
     pub(super) fn wait(&mut self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) {
         let key = self.line_key(source, bytes, switch);
@@ -117,8 +131,8 @@ impl Filler<'_> {
             Source::Host => self.node_for(bytes, switch),
             _ => DataPacket::parse(bytes).ok().map(|packet| packet.header.dest),
         };
-        let until = self.now + awaited.patience(self.now, source, dest);
         let has_arrived = source != Source::Host && dest == Some(table.me());
+        let until = self.now + awaited.patience(self.now, source == Source::Host || has_arrived, dest);
         Packet { since: self.read, until, fate, source, dest, has_arrived, bytes: bytes.into() }
     }
 }

@@ -1,0 +1,148 @@
+//! Planned work loses nothing: random restarts, drains and reloads, one at a time, on a random ring with chords.
+
+use neap_core::Span;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::network::{Network, StreamId};
+
+#[derive(Clone, Copy, Debug)]
+enum Work {
+    Restart,
+    SlowRestart,
+    Drain,
+    DrainedRestart,
+    DrainTunnel,
+    Reload,
+}
+
+const WORK: [Work; 7] = {
+    use Work::*;
+    [Restart, Restart, SlowRestart, Drain, DrainedRestart, DrainTunnel, Reload]
+};
+
+/// The first two streams are protected.
+fn fleet(rng: &mut ChaCha8Rng, nodes: usize) -> (Network, Vec<StreamId>) {
+    let ring = (1..=nodes).map(|node| (node, node % nodes + 1));
+    let chords = (2..=nodes).flat_map(|a| (a + 2..=nodes).map(move |b| (a, b)));
+    let tunnels = Vec::from_iter(ring.chain(chords.filter(|_| rng.random_bool(0.25))));
+    let mut network = Network::new(nodes, &[]);
+    for (a, b) in tunnels {
+        let (delay_ms, is_encrypted) = ([1, 2, 5, 10, 20, 40][rng.random_range(0..6)], rng.random());
+        println!("{a} to {b}: {delay_ms} ms, encrypted: {is_encrypted}");
+        if is_encrypted {
+            network.plug_delayed(&[(a, b, delay_ms)]);
+        } else {
+            network.plug((a, &format!("to{b}")), (b, &format!("to{a}")));
+            [(a, b), (b, a)].into_iter().for_each(|(a, b)| network.wire(a, b).delay = Span::millis(delay_ms));
+        }
+    }
+    for node in 1..=nodes {
+        network.keep_state(node);
+        network[node].config +=
+            "[[class]]\nname = 'games'\nmatch = [{ ports = [5000, 5001] }]\nprotect = true\n";
+    }
+    network.start_all();
+    network.run_for(Span::secs(5));
+    let stream = |_| {
+        let from = rng.random_range(1..=nodes);
+        let stream = network.stream(from, (from + rng.random_range(0..nodes - 1)) % nodes + 1, 100);
+        network[stream].every = Span::millis(5);
+        stream
+    };
+    let streams = (0..10).map(stream).collect();
+    network.run_for(Span::secs(5));
+    (network, streams)
+}
+
+fn carry_out(network: &mut Network, rng: &mut ChaCha8Rng, work: Work, node: usize, neighbour: usize) {
+    let a_while = Span::millis(rng.random_range(200..2500));
+    match work {
+        Work::Restart => network.restart(node),
+        Work::SlowRestart => {
+            network.stop(node);
+            network.run_for(a_while);
+            network.start(node);
+        }
+        Work::Drain | Work::DrainedRestart | Work::DrainTunnel => {
+            let peer = matches!(work, Work::DrainTunnel).then(|| format!("to{neighbour}"));
+            network.drain(node, peer.as_deref());
+            network.run_for(a_while * 8);
+            if matches!(work, Work::DrainedRestart) {
+                carry_out(network, rng, Work::SlowRestart, node, neighbour);
+            }
+            network.ask(node, neap_api::control::Request::Undrain { peer, ticket: None });
+        }
+        Work::Reload => {
+            network.add_address(node, &format!("fd00:8::{node}:{:x}", rng.random::<u16>()));
+            network.reload(node);
+        }
+    }
+    network.converge();
+}
+
+fn loses_nothing(seed: u64) {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let nodes = rng.random_range(4..=8);
+    let (mut network, streams) = fleet(rng, nodes);
+    for _ in 0..6 {
+        let (work, node) = (WORK[rng.random_range(0..WORK.len())], rng.random_range(1..=nodes));
+        println!("{:?}: {work:?} of {node}", network.now);
+        carry_out(&mut network, rng, work, node, node % nodes + 1);
+        network.run_for(Span::millis(rng.random_range(1000..8000)));
+        // What has waited at a relay arrives late if the path has changed meanwhile.
+        if network.lost(&streams) > 0 {
+            network.run_for(neap_plane::RESTART_WAIT);
+        }
+        let lost = network.lost(&streams);
+        assert!(lost == 0, "seed {seed}: {work:?} of {node} lost {lost}: {}", network.losses(&streams));
+    }
+}
+
+#[test]
+fn restarts_drains_and_reloads_lose_nothing() {
+    match std::env::var("NEAP_SEED") {
+        Ok(seed) => loses_nothing(seed.parse().unwrap()),
+        Err(_) => (0..12).for_each(loses_nothing),
+    }
+}
+
+/// Many prefixes or a busy host make turns long. Gives what node 1's restart loses if the `busy` node has such a turn, for
+/// each moment from just before the pause until the routes are back.
+fn losses_by_a_long_turn(busy: usize, turn: Span, is_encrypted: bool) -> impl Iterator<Item = String> {
+    (2480..2720).step_by(7).filter_map(move |after_ms| {
+        let mut network = Network::new(3, if is_encrypted { &[(2, 3)] } else { &[(1, 2), (2, 3)] });
+        if is_encrypted {
+            network.plug_delayed(&[(1, 2, 5)]);
+        }
+        [(1, 2), (2, 1)].into_iter().for_each(|(a, b)| network.wire(a, b).delay = Span::millis(5));
+        network.keep_state(1);
+        network.start_all();
+        network.run_for(Span::secs(1));
+        let streams = [(1, 2), (2, 1), (1, 3), (3, 1)].map(|(from, to)| network.stream(from, to, 4));
+        streams.iter().for_each(|&stream| network[stream].every = Span::millis(10));
+        let begins = network.now + Span::millis(after_ms);
+        network[busy].long_turn = begins..begins + turn;
+        network.restart(1);
+        network.run_for(turn + Span::secs(1));
+        (network.lost(&streams) > 0).then(|| {
+            format!("{turn:?} after {after_ms} ms, encrypted: {is_encrypted}: {}", network.losses(&streams))
+        })
+    })
+}
+
+fn long_turns_lose_nothing(busy: usize, turns_ms: &[u64]) {
+    let cases = turns_ms.iter().flat_map(|&ms| [false, true].map(|it| (Span::millis(ms), it)));
+    let losses = Vec::from_iter(cases.flat_map(|(turn, it)| losses_by_a_long_turn(busy, turn, it)));
+    assert!(losses.is_empty(), "{losses:#?}");
+}
+
+#[test]
+fn a_long_turn_of_the_old_daemon_or_the_new_loses_nothing() {
+    long_turns_lose_nothing(1, &[400, 1200]);
+}
+
+#[test]
+fn a_long_turn_of_a_neighbour_loses_nothing() {
+    long_turns_lose_nothing(2, &[400, 700]);
+}
