@@ -45,12 +45,13 @@ pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], named:
             Rule::jump(TO_EXIT).only(Marks::ROUTE_PROBE).at(GATED),
             Rule::refuse().only(Marks::ROUTE_PROBE).at(GATED + 1),
         ],
-        _ => vec![
-            Rule::nop().at(GATED),
-            Rule { realm: Some(RouteRealm::new(REFUSED_REALM, 0)), ..Rule::lookup(tables::PROBE) }
-                .only(Marks::GATE_PROBE)
-                .at(GATED),
-        ],
+        _ => {
+            // That table has no route for a socket that names an interface, but a refusal gives it the realm too.
+            let realm = Some(RouteRealm::new(REFUSED_REALM, 0));
+            let answers = [Rule::lookup(tables::PROBE), Rule::refuse()];
+            let answers = answers.map(|it| Rule { realm, ..it }.only(Marks::GATE_PROBE));
+            [Rule::nop()].into_iter().chain(answers).map(|it| it.at(GATED)).collect()
+        }
     };
     copy.extend(named.fork(family));
     let head = copy.len();
