@@ -56,6 +56,8 @@ type Stamp = (Identity, u64, i64, i64);
 pub struct StateFile {
     pub dir: PathBuf,
     path: PathBuf,
+    /// The file that this node had under its former id. It is removed once its own has been written.
+    former: Option<PathBuf>,
     id: NodeId,
     run: Option<u32>,
     /// The directory, locked against other daemons.
@@ -102,13 +104,24 @@ impl StateFile {
         let (dir, place) = (dir.to_owned(), place(dir));
         let run = getrandom::u32().ok();
         (
-            Self { dir, path, id, run, held, written: written.clone(), stamp, place, has_command: false },
+            Self {
+                dir,
+                path,
+                former: None,
+                id,
+                run,
+                held,
+                written: written.clone(),
+                stamp,
+                place,
+                has_command: false,
+            },
             written,
         )
     }
 
     /// If this node has no file yet, the state that the directory was last given under another id. If that `is_own`, the node
-    /// goes on in its file, so that no outdated one is left for a return to the old id.
+    /// takes its file over, so that no outdated one is left for a return to the old id.
     pub fn succeed(&mut self, is_own: impl Fn(&State) -> bool) -> Option<State> {
         if self.path.symlink_metadata().is_ok() {
             return None;
@@ -120,8 +133,11 @@ impl StateFile {
                 let Found::Ours(stored) = load(&path, NodeId(other)) else { return None };
                 Some((path, stored.state))
             })?;
-        if is_own(&state) {
-            (self.stamp, self.path) = (stamp(&path), path);
+        match is_own(&state) {
+            true if path.ends_with(FILE) => (self.stamp, self.path) = (stamp(&path), path),
+            // The next start would not look for a name with the old id.
+            true => self.former = Some(path),
+            false => {}
         }
         Some(state)
     }
@@ -149,6 +165,9 @@ impl StateFile {
         // If another directory has taken the place during the wait for the disk, its file is not the one just written.
         let stamp = stamp(&self.path).filter(|_| place == self::place(&self.dir));
         (self.written, self.stamp, self.place) = (stored.state, stamp, place);
+        if let Some(Err(error)) = self.former.take().map(fs::remove_file) {
+            tracing::warn!("cannot remove the state of this node's former id: {error}");
+        }
         Ok(())
     }
 

@@ -307,10 +307,13 @@ fn a_node_with_a_new_id_keeps_its_guards_its_policy_and_its_drain() {
         world.neap(1, "drain --force --wait 0");
         (1..=2).for_each(|node| world.crash(node));
         let _ = fs::remove_file(world.path(1, "state/fleet.policy"));
-        // The second time it is a clone, which has no cause to be drained.
-        for (old, new, is_drained) in
-            [("id = 1", "id = 8", true), ("node1\"\nid = 8", "clone\"\nid = 9", false)]
-        {
+        // The second time it is a clone, which has no cause to be drained. That gets another id too, and starts twice.
+        for (old, new, is_drained) in [
+            ("id = 1", "id = 8", true),
+            ("node1\"\nid = 8", "clone\"\nid = 9", false),
+            ("id = 9", "id = 7", true),
+            ("", "", true),
+        ] {
             fs::write(world.path(1, "toml"), world.read(1, "toml").replace(old, new)).unwrap();
             world.forget_as_at_a_boot(1);
             world.neap(1, &format!("guard --config {:?}", world.path(1, "toml")));
@@ -323,6 +326,7 @@ fn a_node_with_a_new_id_keeps_its_guards_its_policy_and_its_drain() {
                 (is_drained, has_policy.then_some(1))
             );
             assert_ne!(world.way(1, "10.50.0.1"), "default");
+            world.neap(1, "drain --force --wait 0");
             world.crash(1);
         }
     }
