@@ -17,8 +17,8 @@ impl Survey {
         self.status.peers_up == 0 || self.status.policy.as_ref().is_some_and(|it| it.catching_up)
     }
 
-    /// Whom the daemon does not hear, in words, if those may still have traffic with each other. A single silent node has
-    /// none, and the silence of nodes that all leave the fleet with this policy is no surprise.
+    /// Whom the daemon does not hear, in words, if those may still have traffic. A single silent node has none, unless a live node has a
+    /// tunnel to it, and the silence of nodes that all leave the fleet with this policy is no surprise.
     pub fn possible_partition(&self, new: &Policy) -> Option<String> {
         if self.is_alone() {
             return Some("hears no other node".into());
@@ -27,7 +27,11 @@ impl Survey {
         let silent: Vec<_> =
             self.held.as_ref()?.nodes.iter().filter(|(id, _)| !heard.contains(&id.0)).collect();
         let names: Vec<_> = silent.iter().map(|(_, it)| Plain(&it.name).to_string()).collect();
-        (silent.len() > 1 && silent.iter().any(|(id, _)| new.nodes.contains_key(id)))
+        let live: BTreeSet<_> = self.live().map(|it| it.id).collect();
+        let up = self.map.tunnels.iter().filter(|it| !it.down && live.contains(&it.from_id));
+        let has_tunnel =
+            up.filter_map(|it| it.to_id).any(|id| silent.binary_search_by_key(&id, |it| it.0.0).is_ok());
+        (has_tunnel || silent.len() > 1 && silent.iter().any(|(id, _)| new.nodes.contains_key(id)))
             .then(|| format!("does not hear {}", list(&names)))
     }
 

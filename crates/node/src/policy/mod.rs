@@ -233,6 +233,7 @@ impl Policies {
             let neighbour = self.neighbours.entry(link).or_insert_with(|| Neighbour::new(serial));
             let in_epoch = cx.router.table().port(link).map(|port| port.neighbour);
             neighbour.node = in_epoch.or(neighbour.node);
+            neighbour.heard_at = None;
             if old.policy_keys != self.config.policy_keys {
                 neighbour.forgive();
             }

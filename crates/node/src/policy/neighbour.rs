@@ -30,8 +30,8 @@ pub struct Neighbour {
     pub has_answered: bool,
     /// What it holds, if it follows a policy.
     pub offer: Option<PolicySummary>,
-    /// When it last said so.
-    heard_at: Time,
+    /// When it last said so, if that was since this node's policy changed.
+    pub heard_at: Option<Time>,
     /// When it was last heard at all, or last began to be waited for.
     pub silent_since: Time,
     /// Its last greeting, if that was kept from the core.
@@ -59,7 +59,7 @@ impl Neighbour {
             self.failures = self.failures.min(1);
             self.tell_at = offer.map_or(Time::NEVER, |_| self.tell_at.min(now + COMPARE_EVERY));
         }
-        (self.has_answered, self.offer, self.heard_at) = (true, offer, now);
+        (self.has_answered, self.offer, self.heard_at) = (true, offer, Some(now));
         is_news
     }
 
@@ -97,7 +97,9 @@ impl Neighbour {
     /// Its id, if it has just said that it holds other revocations than this node, and is not revoked itself.
     pub fn barred(&self, now: Time, policy: Option<&Policy>, own: PolicySummary) -> Option<NodeId> {
         let differs = self.offer.is_some_and(|it| it.revocations != own.revocations);
-        self.node.filter(|_| differs && now - self.heard_at < GREETS_WITHIN && !self.is_revoked(policy))
+        self.node.filter(|_| {
+            differs && self.heard_at.is_some_and(|it| now - it < GREETS_WITHIN) && !self.is_revoked(policy)
+        })
     }
 
     /// What it holds, if that is worth fetching.

@@ -1,5 +1,6 @@
 //! `neap apply` asks for `--force` whenever a policy may cut live traffic off, and not otherwise.
 
+use neap_cli::apply::Reason;
 use neap_core::Span;
 
 use super::Fleet;
@@ -183,4 +184,25 @@ fn a_node_that_has_just_started_cuts_off_nothing_that_another_may_announce() {
     fleet.network.start(1);
     fleet.unset("'10.1.0.0/16'");
     assert!(fleet.refused("").contains("10.1.7.0/24"));
+}
+
+#[test]
+fn nor_is_one_that_only_a_node_without_transit_reaches() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+    fleet.set(3, LAN);
+    fleet.applied("");
+    fleet.network.crash(2);
+    fleet.network[2].config.insert_str(0, "transit = false\n");
+    fleet.network.start(2);
+    fleet.network.run_for(Span::secs(20));
+    fleet.unset(LAN);
+    assert!(fleet.refused("").contains("does not hear node3; if they are running, 10.1.0.0/24"));
+}
+
+#[test]
+fn a_node_that_has_just_stopped_is_not_said_to_refuse_a_revocation() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], true);
+    fleet.network.stop(2);
+    fleet.set(3, "revoked = true");
+    assert_eq!(fleet.lacking("--force --wait 1"), [(2, Reason::Unreachable)]);
 }
