@@ -11,12 +11,14 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use boringtun::x25519;
 use curve25519_dalek::MontgomeryPoint;
 use neap_api::text::Plain;
+use zeroize::Zeroizing;
 
 /// The characters of a key before its `=`.
 const DIGITS: usize = 43;
 
 fn decode(text: &str) -> Option<[u8; 32]> {
-    BASE64_STANDARD.decode(text.trim_start_matches('\u{feff}').trim()).ok()?.try_into().ok()
+    let bytes = Zeroizing::new(BASE64_STANDARD.decode(text.trim_start_matches('\u{feff}').trim()).ok()?);
+    bytes[..].try_into().ok()
 }
 
 /// Blanks all that looks like a key, since a private one may have been pasted anywhere.
@@ -83,7 +85,8 @@ impl PrivateKey {
         if metadata.permissions().mode() & 0o006 != 0 {
             return Err("is open to every user; run `chmod 600` on it".into());
         }
-        let mut text = Vec::new();
+        // It has room for all that is read, as growing would leave a copy behind.
+        let mut text = Zeroizing::new(Vec::with_capacity(512));
         File::open(path).and_then(|file| file.take(256).read_to_end(&mut text)).map_err(unreadable)?;
         let key = decode(&String::from_utf8_lossy(&text));
         key.map(Self::new).ok_or("holds no key; it should be one line of 44 characters".into())

@@ -10,6 +10,8 @@ pub mod tun;
 #[allow(unsafe_code)]
 pub mod udp;
 #[allow(unsafe_code)]
+mod wiped;
+#[allow(unsafe_code)]
 pub mod xdp;
 
 use std::io;
@@ -19,6 +21,7 @@ use neap_core::{Span, Time};
 use nix::time::ClockId;
 
 pub use self::sync::sync;
+pub use self::wiped::Wiped;
 
 /// The monotonic clock. This one runs on through a suspend, which the core must see as a pause.
 pub fn now() -> Time {

@@ -15,6 +15,7 @@ use neap_config::keys::{PrivateKey, PublicKey};
 use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::path::Path;
+use neap_sys::Wiped;
 
 use super::message::{Index, Refused};
 use super::session::Session;
@@ -135,8 +136,15 @@ impl Identity {
         Ok(Vetted::From(PublicKey(half.peer_static_public)))
     }
 
-    pub(super) fn tunnel(&self, peer: PublicKey, index: Index) -> Tunn {
-        Tunn::new(self.key.secret.clone(), peer.0.into(), None, None, index.0, Some(self.limiter.clone()))
+    pub(super) fn tunnel(&self, peer: PublicKey, index: Index) -> Wiped<Tunn> {
+        Wiped::new(Tunn::new(
+            self.key.secret.clone(),
+            peer.0.into(),
+            None,
+            None,
+            index.0,
+            Some(self.limiter.clone()),
+        ))
     }
 
     /// Drops the session keys of one of its tunnels, which still knows replayed initiations.
@@ -191,7 +199,7 @@ impl HandshakeGuard {
         Identity { key: self.key.clone(), tag: self.tag, limiter: self.mac_filter.0.clone() }
     }
 
-    pub(super) fn tunnel(&self, peer: PublicKey, index: Index) -> Tunn {
+    pub(super) fn tunnel(&self, peer: PublicKey, index: Index) -> Wiped<Tunn> {
         self.identity().tunnel(peer, index)
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use boringtun::noise::{Tunn, TunnResult};
 use neap_config::keys::PublicKey;
 use neap_core::Time;
+use neap_sys::Wiped;
 use parking_lot::MutexGuard;
 
 use super::handshake::{Identity, LONGEST};
@@ -51,7 +52,7 @@ impl Pairing {
     }
 
     /// The first call makes the tunnel.
-    pub fn tunnel(&self) -> MutexGuard<'_, Tunn> {
+    pub fn tunnel(&self) -> MutexGuard<'_, Wiped<Tunn>> {
         self.main.tunnel.get_or_init(|| self.identity.tunnel(self.theirs, self.main.index).into()).lock()
     }
 

@@ -16,6 +16,7 @@ use arc_swap::{ArcSwap, Guard};
 use boringtun::noise::{Packet, Tunn, TunnResult};
 use neap_config::keys::PublicKey;
 use neap_core::Time;
+use neap_sys::Wiped;
 use parking_lot::{ArcMutexGuard, Mutex, MutexGuard, RawMutex};
 
 use crate::aes::{AesKeys, SealingKey};
@@ -27,14 +28,14 @@ pub(super) struct Lane {
     pub born: Time,
     /// The key that the peer has at its end.
     pub theirs: PublicKey,
-    pub tunnel: Arc<Mutex<Tunn>>,
+    pub tunnel: Arc<Mutex<Wiped<Tunn>>>,
 }
 
 /// A main tunnel. Making it takes a key exchange, which is put off until its first handshake.
 #[derive(Clone)]
 pub(super) struct Main {
     pub index: Index,
-    pub tunnel: Arc<OnceLock<Mutex<Tunn>>>,
+    pub tunnel: Arc<OnceLock<Mutex<Wiped<Tunn>>>>,
 }
 
 #[derive(Default)]
@@ -56,7 +57,7 @@ pub struct Session {
 }
 
 /// The sole use of a lane. Keep it until what it sealed has been sent.
-pub struct Lease(ArcMutexGuard<RawMutex, Tunn>);
+pub struct Lease(ArcMutexGuard<RawMutex, Wiped<Tunn>>);
 
 impl Lease {
     /// Seals messages of `stride` bytes in place, as [`frame`] has made them. False if there are no keys.

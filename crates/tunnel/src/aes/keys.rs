@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arc_swap::ArcSwap;
+use neap_sys::Wiped;
 use parking_lot::Mutex;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce};
 use ring::hkdf::{HKDF_SHA256, Prk, Salt};
@@ -29,7 +30,7 @@ pub(super) fn secret(answer: &[u8], shared: &[u8]) -> Prk {
 
 struct Phase {
     number: u64,
-    key: LessSafeKey,
+    key: Wiped<LessSafeKey>,
 }
 
 impl Phase {
@@ -37,19 +38,19 @@ impl Phase {
     fn derive(secret: &Prk, number: u64) -> Self {
         let info = [b"neap key".as_slice(), &number.to_be_bytes()];
         let key = secret.expand(&info, &AES_256_GCM).expect("a key is no longer than a hash");
-        Self { number, key: LessSafeKey::new(key.into()) }
+        Self { number, key: Wiped::new(LessSafeKey::new(key.into())) }
     }
 }
 
 struct KeySchedule {
-    secret: Prk,
+    secret: Wiped<Prk>,
     /// Only a cache: any phase's key is one derivation away.
     latest: ArcSwap<Phase>,
 }
 
 impl KeySchedule {
     fn new(secret: Prk) -> Self {
-        Self { latest: ArcSwap::from_pointee(Phase::derive(&secret, 0)), secret }
+        Self { latest: ArcSwap::from_pointee(Phase::derive(&secret, 0)), secret: Wiped::new(secret) }
     }
 
     /// Lends out the key and nonce of a counter. A new key is kept only if `work` succeeds, so a forgery evicts nothing.
