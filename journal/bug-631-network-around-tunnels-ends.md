@@ -10,7 +10,7 @@
 
 **A wrong guess.** The seal first passed packets without an incoming interface, and dropped all 600. The kernel shows a wrapped packet as coming from its tunnel.
 
-**What is left.** Only VXLAN was tried, as the test kernel has no other kind. Tunnels in user space and IP in IP are not covered, nor is an IPv6 reverse-path filter in a firewall.
+**What is left.** Only VXLAN was tried, as the test kernel has no other kind. Linux's `ipip` carries no IPv6, so it cannot be an `interface` tunnel at all. Tunnels in user space are not covered, as the kernel does not know their far ends. Nor is an IPv6 reverse-path filter in a firewall.
 
 **Test.** `a_tunnels_outer_packets_pass_an_announced_network`. It used to ask for the far end's route without a port, which only a leak would have satisfied. It now checks that the tunnel lives, also after a boot, and that other packets for that address do not leave.
 

@@ -215,3 +215,20 @@ fn no_policy_has_classes_that_the_last_release_cannot_read() {
     assert!(Desk::new().write(&inventory).err().unwrap().contains("0.4.0"));
     Desk::new().write(&inventory.replace("[policy]\nkey = 'a'\n", "")).unwrap();
 }
+
+#[test]
+fn the_policy_that_the_last_release_stored_verifies_and_stays_in_force() {
+    let text = include_str!("released/0c5338a0/policy-1");
+    let policy = || Policy::parse(Path::new("policy-1"), text).unwrap();
+    let file = "name = 'fra-01'\nid = 1\naddresses = ['10.126.0.1/16']\nstate_dir = 'state'\n\
+                policy_keys = ['ed25519:TzSGNwbrH002t1M2Wle1SFqnHDf1WpS9lLmlr0BVQ7c=']";
+    let file = Config::parse(Path::new("neap.toml"), file).unwrap();
+    let offered = Settings::new(file.clone(), None).with_policy(policy()).unwrap();
+    for Settings { in_force: config, .. } in [offered, Settings::new(file, Some(policy()))] {
+        let held = config.policy.as_ref().unwrap();
+        assert_eq!((held.version, held.revoked_ids.len(), held.revoked_keys.len()), (2, 1, 1));
+        assert_eq!(held.text(), text);
+        assert_eq!([&config.tenants[0].name, &config.classes[0].name], ["acme", "games"]);
+        assert_eq!(config.announce, ["10.1.1.0/24".parse().unwrap()]);
+    }
+}

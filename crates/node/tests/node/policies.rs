@@ -432,10 +432,8 @@ fn a_twin_policy_that_lacks_a_revocation_keeps_its_holder_out_until_a_later_one_
     fleet.network.until("it is admitted", |it| it.status(4).reachable == 3);
 }
 
-#[test]
-fn a_revocation_during_a_slow_orderly_restart_holds() {
-    let mut fleet = Fleet::running(5, &WHEEL, true);
-    fleet.network.stop(4);
+/// Node 4 has just gone down. Node 5 is revoked, and is the first to answer when node 4 starts 2 s later.
+fn assert_revocation_holds_on_return(fleet: &mut Fleet) {
     fleet.set(5, "revoked = true");
     fleet.hand_over(1, &fleet.write()).unwrap();
     fleet.network.run_for(Span::secs(2));
@@ -444,6 +442,13 @@ fn a_revocation_during_a_slow_orderly_restart_holds() {
     fleet.network.start(4);
     fleet.until_version(4, 2);
     assert_eq!(fleet.arrived(&streams), 0);
+}
+
+#[test]
+fn a_revocation_during_a_slow_orderly_restart_holds() {
+    let mut fleet = Fleet::running(5, &WHEEL, true);
+    fleet.network.stop(4);
+    assert_revocation_holds_on_return(&mut fleet);
 }
 
 #[test]
@@ -610,9 +615,8 @@ fn a_node_that_starts_without_a_policy_serves_no_network_until_it_knows_the_tena
 
 #[test]
 fn a_network_that_is_taken_from_an_unreachable_node_loses_its_guard() {
-    for restarts in [false, true] {
-        // Node 3 shows node 1 that it is not itself cut off.
-        let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], false);
+    for (nodes, restarts) in [(2, false), (2, true), (3, false), (3, true)] {
+        let mut fleet = Fleet::running(nodes, &[(1, 2), (1, 3)][..nodes - 1], false);
         fleet.set(2, "config.announce = ['10.1.0.0/24', '172.16.0.0/16']");
         fleet.applied("");
         fleet.network.crash(2);
@@ -621,12 +625,17 @@ fn a_network_that_is_taken_from_an_unreachable_node_loses_its_guard() {
             fleet.network.restart(1);
         }
         fleet.unset("'172.16.0.0/16'");
-        assert_eq!(fleet.lacking(""), [(2, Reason::Unreachable)]);
+        // Only a third node shows node 1 that it is not itself cut off.
+        if nodes == 2 {
+            assert!(fleet.refused("").contains("hears no other node; if they are running, 172.16.0.0/16"));
+            assert!(fleet.network[1].guards("172.16.0.0/16"));
+        }
+        assert_eq!(fleet.lacking(if nodes == 2 { "--force" } else { "" }), [(2, Reason::Unreachable)]);
         assert!(fleet.network[1].guards("10.1.0.0/24") && !fleet.network[1].guards("172.16.0.0/16"));
         // It comes back with its old record, as the new policy does not reach it.
         fleet.network.wire(1, 2).drop_if(|datagram| PolicyFrame::decode(&datagram.bytes).is_some());
         fleet.network.start(2);
-        fleet.network.until("node 2 is back", |it| it.status(1).reachable == 2);
+        fleet.network.until("node 2 is back", |it| it.status(1).reachable == nodes - 1);
         fleet.network.run_for(Span::secs(1));
         assert_eq!(fleet.version(2), 2);
         assert!(!fleet.network[1].guards("172.16.0.0/16"));
@@ -993,14 +1002,7 @@ fn a_revocation_during_a_brief_crash_holds() {
         fleet.network.run_for(Span::secs(15));
     }
     fleet.network.crash(4);
-    fleet.set(5, "revoked = true");
-    fleet.hand_over(1, &fleet.write()).unwrap();
-    fleet.network.run_for(Span::secs(2));
-    fleet.network.wire(1, 4).delay = Span::millis(500);
-    let streams = fleet.streams_of_the_stolen(&[4]);
-    fleet.network.start(4);
-    fleet.until_version(4, 2);
-    assert_eq!(fleet.arrived(&streams), 0);
+    assert_revocation_holds_on_return(&mut fleet);
 }
 
 #[test]

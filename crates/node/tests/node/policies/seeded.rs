@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 
 use neap_api::control::{Answer, Request};
-use neap_config::fleet;
 use neap_config::policy::Policy;
 use neap_core::Span;
 use rand::seq::IndexedRandom;
@@ -120,9 +119,7 @@ impl Trial {
         let (ids, version) = (Vec::from_iter(&it.unlisted), fleet.version(1) + 1);
         fleet.signing =
             format!("key = '{}'\n{}\nrevoked_ids = {ids:?}\nversion = {version}", it.key, it.succession);
-        fs::write(fleet.path("fleet.toml"), format!("{}[policy]\n{}", fleet.inventory, fleet.signing))
-            .unwrap();
-        if fleet::plan(&fleet.path("fleet.toml"), &fleet.path("out"), &mut Vec::new()).is_err() {
+        if fleet.plan().is_err() {
             return false;
         }
         let report = fleet.apply_on(1, "--wait 2");
@@ -191,21 +188,10 @@ impl Trial {
         }
         let before = std::mem::replace(&mut self.inventory, inventory);
         self.retired.extend((before.key != self.inventory.key).then_some(before.key));
-        // `neap apply` names the nodes that refuse the policy, and the operator stops them.
-        for node in self.members() {
-            if self.fleet.network[node].is_running() && !self.informed().contains(&node) {
-                self.fleet.network.crash(node);
-            }
-        }
-        // The thief gives the node another id, and has it follow no policy.
-        for &node in self.inventory.revoked.difference(&before.revoked) {
-            self.fleet.trust(node, None);
-            let network = &mut self.fleet.network;
-            network.crash(node);
-            network[node].config =
-                network[node].config.replace(&format!("id = {node}"), &format!("id = 1{node}"));
-            network.start(node);
-        }
+        self.inventory
+            .revoked
+            .difference(&before.revoked)
+            .for_each(|&node| self.fleet.disguise(node, 10 + node));
         self.back_up();
     }
 
@@ -283,5 +269,6 @@ fn no_accident_unguards_readmits_or_cuts_off() {
             }
             trial.check(seed);
         }
+        assert!(trial.old_inventories.len() > 1, "no edit was applied with seed {seed}");
     }
 }
