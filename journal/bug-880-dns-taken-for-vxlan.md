@@ -10,4 +10,4 @@
 
 **Test.** `a_dns_answer_to_a_wrappers_port_has_no_vni_and_whatever_a_host_would_unwrap_has`.
 
-**Cost.** Some 1 in 16,000 DNS ids still look like VXLAN with remote checksums. A frame with both reserved bits and an unusual type now passes.
+**Cost.** Some 1 in 16,000 DNS ids still look like VXLAN with remote checksums. Linux would unwrap those very bytes, so passing them would open the other tenant's network. `a_dns_answer_to_vxlans_port_passes_whatever_its_id` is expected to fail. A frame with both reserved bits and an unusual type now passes.

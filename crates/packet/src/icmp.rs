@@ -11,7 +11,7 @@ const ICMP_V6: u8 = 58;
 const ICMP_HEADER: usize = 8;
 const TTL: u8 = 64;
 /// The source of errors from a node that has no IPv4 address (RFC 7600, section 4.8).
-const V4_DUMMY: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
+pub(crate) const V4_DUMMY: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
 
 /// An error's type and code in each IP version.
 #[derive(Clone, Copy)]

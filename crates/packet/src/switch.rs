@@ -115,7 +115,7 @@ impl Switch {
         output: &mut impl Output,
     ) -> Fate {
         let Ok(mut inner) = IpPacket::parse(packet) else { return Fate::Malformed };
-        let Some(tenancy) = self.recorder.check_entering(&view.prefixes.in_tenants, &mut inner) else {
+        let Some(tenancy) = self.recorder.check_entering(view, &mut inner) else {
             if matches!(self.border.enter(view, &inner), Err(Fate::Ignored)) {
                 return Fate::Ignored;
             }

@@ -1,17 +1,17 @@
 //! One thread's way to check packets against the tenants in force. It takes no lock.
 
-use std::collections::BTreeSet;
-use std::net::IpAddr;
 use std::sync::Arc;
 
 use super::definition::Tenancy;
-use super::own_errors;
 use super::registry::Tenants;
-use super::rules::{TenantRules, Verdict};
+use super::rules::{Denial, TenantRules, Verdict};
+use super::{own_errors, stray_errors};
 use crate::fragments::Fragment;
+use crate::icmp;
 use crate::ip::IpPacket;
 use crate::pair_cache::PairCache;
 use crate::tally::Tally;
+use crate::view::View;
 
 pub(crate) struct Checker {
     edition: u64,
@@ -34,17 +34,23 @@ impl Checker {
         if tenants.is_empty() { Some(Tenancy::NONE) } else { self.check_by_rules(tenants, packet) }
     }
 
-    /// The same for a packet from the host, whose addresses in tenants are `own`. See [`own_errors`].
+    /// The same for a packet from the host. See [`own_errors`] and [`stray_errors`].
     #[inline(always)]
     pub fn check_entering(
         &mut self,
         tenants: &Tenants,
-        own: &BTreeSet<IpAddr>,
+        view: View<'_>,
         packet: &mut IpPacket<'_>,
     ) -> Option<Tenancy> {
-        if !own.is_empty() {
+        if !tenants.is_empty()
+            && let Some(quoted) = icmp::quoted_addresses(packet)
+        {
             self.refresh(tenants);
-            own_errors::fit_source(&self.rules, own, packet);
+            own_errors::fit_source(&self.rules, &view.prefixes.in_tenants, packet);
+            if let Err(denial) = stray_errors::check(&self.rules, view, packet, quoted[1]) {
+                self.count_refused(denial, packet);
+                return None;
+            }
         }
         self.check(tenants, packet)
     }
@@ -70,14 +76,17 @@ impl Checker {
             let work_out = || self.rules.between([packet.source(), packet.destination()], vni);
             verdicts.recall(vni.unwrap_or(u32::MAX).into(), packet, work_out)
         });
-        let tenant =
-            verdict.inspect_err(|it| self.tally.count(2 * it.tenant() + 1, packet.bytes().len())).ok()?;
+        let tenant = verdict.inspect_err(|it| self.count_refused(*it, packet)).ok()?;
         let fragment = if self.rules.has_vnis() { Fragment::of(packet.view()) } else { None };
         // Only the first fragment has the VNI. Without that one the others are of no use, so they may pass.
         let of_first = fragment.map(|it| {
             tenants.fragments.share([Some(it), None], self.rules.tenancy(tenant).position.into()) as usize
         });
         Some(self.rules.tenancy(tenant.or(of_first)))
+    }
+
+    fn count_refused(&self, denial: Denial, packet: &IpPacket<'_>) {
+        self.tally.count(2 * denial.tenant() + 1, packet.bytes().len());
     }
 
     #[inline]

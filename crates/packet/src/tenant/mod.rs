@@ -9,6 +9,7 @@ mod definition;
 mod own_errors;
 mod registry;
 mod rules;
+mod stray_errors;
 
 pub(crate) use self::ahead::{Lookout, Outlook};
 pub use self::ahead::{RelayTenants, TenantsAhead};

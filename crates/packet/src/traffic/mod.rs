@@ -35,7 +35,7 @@ use crate::fragments::Fragments;
 use crate::ip::{FIN, RST, Turned};
 use crate::streams::{Counter, Ends};
 use crate::tenant::{Checker, Lookout, Outlook, Tenancy, Tenants};
-use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, Sessions, icmp};
+use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, Sessions, View, icmp};
 
 type FlowKey = (NodeId, FlowId);
 /// The link, the ingress, the destination, and the priority with whether the packets are copies.
@@ -369,14 +369,10 @@ impl Recorder {
         self.checker.check(&self.traffic.tenants, packet)
     }
 
-    /// The same for a packet from the host, whose addresses in tenants are `own`.
+    /// The same for a packet from the host.
     #[inline(always)]
-    pub(crate) fn check_entering(
-        &mut self,
-        own: &BTreeSet<IpAddr>,
-        packet: &mut IpPacket<'_>,
-    ) -> Option<Tenancy> {
-        self.checker.check_entering(&self.traffic.tenants, own, packet)
+    pub(crate) fn check_entering(&mut self, view: View<'_>, packet: &mut IpPacket<'_>) -> Option<Tenancy> {
+        self.checker.check_entering(&self.traffic.tenants, view, packet)
     }
 
     /// What the tenants of the relays on the vector's path to `dest` make of a packet.

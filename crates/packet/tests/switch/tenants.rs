@@ -301,11 +301,37 @@ fn the_errors_of_a_router_in_a_third_tenant_pass() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an error about a packet that was never sent")]
 fn a_sender_in_no_tenant_cannot_make_up_an_error_about_a_tenants_packet() {
     let mut switch = switch_with(&[tenant("a", &["10.0.0.0/24"], &[])]).1;
     let mut fate = |mut packet: Vec<u8>| switch.ingress(Time(0), view(), &mut packet, &mut Seen::default());
     assert_eq!(fate(udp(["192.0.2.1", "10.0.0.3"])), Fate::Forbidden);
-    let error = too_big(["192.0.2.1", "10.0.0.3"], ["10.0.0.3", "10.0.0.2"]);
-    assert_ne!(fate(error), Fate::Originated, "known issue: an error about a packet that was never sent");
+    // No router here can have seen a packet for another node, or for this node's own address.
+    for quoted in ["10.0.0.1", "10.0.0.2"] {
+        assert_eq!(fate(too_big(["192.0.2.1", "10.0.0.3"], ["10.0.0.3", quoted])), Fate::Forbidden);
+        assert_eq!(fate(too_big(["10.0.0.2", "10.0.0.3"], ["10.0.0.3", quoted])), Fate::Originated);
+    }
+}
+
+#[test]
+fn a_relay_in_no_tenant_still_shows_in_a_tenants_traceroute() {
+    let mut switch = switch_with(&[tenant("a", &["10.0.0.1/32", "10.0.0.3/32"], &[])]).1;
+    let (fate, sent) = arrive_at(&mut switch, 3, &[1], &common::udp4(1, 3, 1, 9));
+    assert_eq!((fate, sent.len()), (Fate::Expired, 1));
+}
+
+/// Linux would unwrap these very bytes, as VXLAN with a group and a remote checksum.
+#[test]
+#[should_panic(expected = "known issue: a DNS answer passes for VXLAN")]
+fn a_dns_answer_to_vxlans_port_passes_whatever_its_id() {
+    let rules = TenantRules::new(&[
+        tenant("a", &["10.0.0.0/24"], &[]),
+        Tenant { vnis: vec![256..=256], ..tenant("b", &[], &[]) },
+    ]);
+    let passes = |id: [u8; 2]| {
+        let answer =
+            [&id[..], &[0x81, 0x83, 0, 1, 0, 0, 0, 0, 0, 0], b"\x07example\x03com\0\0\x01\0\x01"].concat();
+        check(&rules, ip(["10.0.0.1", "10.0.0.2"], 0, UDP, &ported([53, 4789], &answer))).is_ok()
+    };
+    assert!(passes([0x88, 0x21]));
+    assert!(passes([0x88, 0x20]), "known issue: a DNS answer passes for VXLAN");
 }

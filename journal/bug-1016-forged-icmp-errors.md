@@ -1,0 +1,15 @@
+# A sender in no tenant could forge ICMP errors about a tenant's packets
+
+**Found by** reading, by the model that wrote [the tenants](tenants.md).
+
+**How it showed.** Any machine behind any node could send a tenant an error about any of its connections.
+
+**Cause.** An error went by its quote alone, since its source may be any router.
+
+**Fix.** Partly fixed. Unless its sender may reach the tenant anyway, the ingress passes it only if the quoted destination lies behind that node, or the node sent it.
+
+**What is left.** A forger behind the gateway of the quoted destination. Its packet has the same bytes as a true router's. Only a record of each delivered packet could tell them apart, and the packet may have come by the LAN's other gateway.
+
+**Tests.** `a_sender_in_no_tenant_cannot_make_up_an_error_about_a_tenants_packet` and `a_router_in_no_tenant_sends_errors_only_about_networks_behind_its_gateway` failed before. `nor_about_a_packet_that_was_never_sent` is expected to fail.
+
+**Cost.** With tenants, one more look at each entering packet's protocol. A router's error is refused if it leaves by a gateway that does not announce the quoted destination.
