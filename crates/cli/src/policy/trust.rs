@@ -1,4 +1,4 @@
-//! Finds the nodes that would refuse a policy for its signing key, and so lose their tunnels for lacking its revocations.
+//! Finds the nodes that would refuse a policy for its signing key, and so lose their tunnels for holding other revocations.
 
 use neap_api::control::errand::Errand;
 use neap_api::control::policy::PolicyStatus;
@@ -16,7 +16,7 @@ pub fn trusted_keys(status: &PolicyStatus) -> Vec<Signer> {
 
 /// It asks the nodes only if the policy changes the revocations.
 pub fn hazard(daemon: &dyn Daemon, survey: &Survey, new: &Policy) -> Option<String> {
-    if [0, survey.held.as_ref().map_or(0, |it| it.revocations)].contains(&new.revocations) {
+    if survey.held.as_ref().map_or(0, |it| it.revocations) == new.revocations {
         return None;
     }
     let (revoked, end) = (survey.revoked(new), daemon.now() + ASK_FOR);
@@ -29,7 +29,7 @@ pub fn hazard(daemon: &dyn Daemon, survey: &Survey, new: &Policy) -> Option<Stri
     let names: Vec<_> = control::for_each(daemon, &asked, distrusting).into_iter().flatten().collect();
     (!names.is_empty()).then(|| {
         format!(
-            "until they reload their new files, these do not trust its key, and would be cut off as they lack its \
+            "until they reload their new files, these do not trust its key, and would be cut off as they hold other \
              revocations: {}",
             list(&names)
         )

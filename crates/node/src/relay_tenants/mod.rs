@@ -1,4 +1,4 @@
-//! Finds out which relays on this node's paths have tenants that neither end has, and what those tenants are.
+//! Finds out which relays on this node's paths have other tenants than it, and what those tenants are.
 //!
 //! The plane then drops what such a relay would refuse, so the core can take all loss on a path for a fault. Nothing is
 //! sent while no node's tenants differ.
@@ -67,13 +67,12 @@ impl Relays {
         if self.differing.is_empty() {
             if self.next_review.is_some() {
                 std::mem::take(self).fetches.into_values().for_each(|(fetch, _)| fetch.abandon(cx));
-                publish(cx, None);
+                publish(cx, None, BTreeSet::new());
             }
         } else if self.next_review.is_none_or(|it| now >= it) {
             self.follow_traffic(cx, now);
             self.trace(cx, now);
-            let tenants = self.fetch(cx, now);
-            publish(cx, Some(tenants));
+            self.fetch(cx, now);
             self.next_review = Some(now + REVIEW_EVERY);
         }
     }
@@ -105,30 +104,36 @@ impl Relays {
         }
     }
 
-    /// Gives the tenants on each path, and asks for those that are not known.
-    fn fetch(&mut self, cx: &mut Context, now: Time) -> RelayTenants {
+    /// Publishes the tenants on each path, and asks for those that are not known.
+    fn fetch(&mut self, cx: &mut Context, now: Time) {
         let Self { differing, ways, fetches, .. } = self;
         let unused = fetches.extract_if(.., |_, (_, used)| now - *used >= KEPT_UNUSED);
         unused.for_each(|(_, (fetch, _))| fetch.abandon(cx));
-        let mut tenants_at = |relay: NodeId, dest: NodeId| {
-            let digest = *differing.get(&relay).filter(|&it| differing.get(&dest) != Some(it))?;
-            let (fetch, used) = fetches.entry(digest).or_default();
-            *used = now;
-            Some(fetch.poll(cx, now, relay, digest))
-        };
-        let on_the_way = |(&dest, way): (&NodeId, &Way)| {
-            let tenants = way
-                .relays
-                .as_ref()
-                .map_or(vec![None], |all| all.iter().filter_map(|&it| tenants_at(it, dest)).collect());
-            (now >= way.awaited_until || tenants.iter().all(Option::is_some)).then_some((dest, tenants))
-        };
-        ways.iter().filter_map(on_the_way).collect()
+        let (mut all, mut foreseen) = (RelayTenants::new(), BTreeSet::new());
+        for (&dest, way) in ways.iter() {
+            let mut is_known = way.relays.is_some();
+            let mut tenants = if is_known { Vec::new() } else { vec![None] };
+            for &relay in way.relays.iter().flatten() {
+                let Some(&digest) = differing.get(&relay) else { continue };
+                let (fetch, used) = fetches.entry(digest).or_default();
+                *used = now;
+                let rules = fetch.poll(cx, now, relay, digest);
+                is_known &= rules.is_some();
+                // No copy or detour gets round tenants that the destination has too, so those need not wait for them.
+                if rules.is_some() || differing.get(&dest) != Some(&digest) {
+                    tenants.push(rules);
+                }
+            }
+            foreseen.extend(is_known.then_some(dest));
+            if now >= way.awaited_until || tenants.iter().all(Option::is_some) {
+                all.insert(dest, tenants);
+            }
+        }
+        publish(cx, Some(all), foreseen);
     }
 }
 
-fn publish(cx: &mut Context, tenants: Option<RelayTenants>) {
-    let foreseen = tenants.iter().flatten().filter(|(_, relays)| relays.iter().all(Option::is_some));
-    cx.router.set_refusals_foreseen(foreseen.map(|(&dest, _)| dest).collect());
+fn publish(cx: &mut Context, tenants: Option<RelayTenants>, foreseen: BTreeSet<NodeId>) {
     cx.plane.traffic.tenants.ahead.publish(tenants);
+    cx.router.set_refusals_foreseen(foreseen);
 }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::rules::TenantRules;
 use crate::ip::IpPacket;
 
-/// For each destination whose path has been looked into, the tenants that a relay on it has and neither end does. `None` stands for
+/// For each destination whose path has been looked into, the tenants that a relay on it has and this node lacks. `None` stands for
 /// those that the relay has not told.
 pub type RelayTenants = BTreeMap<NodeId, Vec<Option<Arc<TenantRules>>>>;
 

@@ -178,7 +178,7 @@ fn a_node_that_does_not_take_the_revocation_leads_no_stolen_one_back_and_rejoins
         fleet.network.reload(2);
         fleet.network.wire(1, 2).drop_if(move |it| is_deaf && PolicyFrame::decode(&it.bytes).is_some());
         fleet.set(3, "revoked = true");
-        assert_eq!(fleet.refused("").contains("lack its revocations: node2"), !is_deaf);
+        assert_eq!(fleet.refused("").contains("other revocations: node2"), !is_deaf);
         fleet.hand_over(1, &fleet.write()).unwrap();
         fleet.network.run_for(Span::secs(within));
         fleet.disguise(3, 9);
@@ -193,6 +193,17 @@ fn a_node_that_does_not_take_the_revocation_leads_no_stolen_one_back_and_rejoins
         fleet.network.run_for(Span::secs(if is_deaf { 70 } else { 5 }));
         assert_eq!([1, 3].map(|node| fleet.network.status(node).reachable), [1, 0]);
     }
+}
+
+#[test]
+fn lifting_the_last_revocation_with_a_key_that_a_node_does_not_trust_must_be_meant() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], true);
+    fleet.set(3, "revoked = true");
+    fleet.applied("--force");
+    fleet.trust(2, Some("typo"));
+    fleet.network.reload(2);
+    fleet.unset("revoked = true");
+    assert!(fleet.refused("--reinstate").contains("other revocations: node2"));
 }
 
 #[test]

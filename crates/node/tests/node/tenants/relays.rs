@@ -2,7 +2,7 @@
 
 use neap_core::Span;
 
-use super::{TENANTS, network, stream, why_from_acme};
+use super::{network, stream, why_from_acme};
 use crate::network::{Network, StreamId};
 use crate::restarts::narrow;
 
@@ -51,16 +51,17 @@ fn refused_packets_find_no_way_round_the_only_node_that_has_the_tenants() {
 
 #[test]
 fn refused_packets_do_not_move_to_a_gateway_that_lacks_the_tenants() {
-    let mut network = network(4, &[], &[]);
-    network.plug_delayed(&[(1, 2, 1), (2, 4, 1), (1, 3, 30)]);
-    network[2].config += TENANTS;
-    [3, 4].into_iter().for_each(|node| network.configure(node, "announce = ['10.2.7.0/24']"));
-    network.start_all();
-    network.run_for(Span::secs(15));
-    let across = network.stream_to(1, 4, "10.2.7.1");
-    network[across].source = [10, 1, 0, 1].into();
-    network.run_for(Span::secs(30));
-    assert_eq!(network[across].arrived.len(), 0);
+    for enforcing in [&[2][..], &[2, 4]] {
+        let mut network = network(4, &[], enforcing);
+        network.plug_delayed(&[(1, 2, 1), (2, 4, 1), (1, 3, 30)]);
+        [3, 4].into_iter().for_each(|node| network.configure(node, "announce = ['10.2.7.0/24']"));
+        network.start_all();
+        network.run_for(Span::secs(15));
+        let across = network.stream_to(1, 4, "10.2.7.1");
+        network[across].source = [10, 1, 0, 1].into();
+        network.run_for(Span::secs(30));
+        assert_eq!(network[across].arrived.len(), 0);
+    }
 }
 
 #[test]
