@@ -353,6 +353,12 @@ impl Ingress {
             let may_follow = node.routes.may_settle(now, dest) && metric < NEARLY_FAILED;
             if slow && !self.entries.contains_key(&dest) && !may_follow {
                 self.with(node, dest, |entry, _, _| entry.next_refresh = now);
+            } else if !may_follow && self.cx.map.may_hide_length(node, dest) {
+                self.with(node, dest, |entry, node, cx| {
+                    if entry.negotiation.is_none() && entry.route.hold_left(node) == Span::ZERO {
+                        entry.negotiation = Some(Negotiation::review(node, cx, &entry.route));
+                    }
+                });
             }
         }
     }

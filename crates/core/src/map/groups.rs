@@ -8,9 +8,9 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::annex::own_annex;
-use super::{Map, Want};
+use super::{Map, RECENT_MAP, Want};
 use crate::node::Node;
-use crate::routes::{Routes, is_short};
+use crate::routes::{FAR, Routes, is_short};
 use crate::wire::{Annex, GroupState, MAX_HOPS};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
@@ -50,6 +50,18 @@ impl Map {
             self.members_changed = true;
             self.subscribe_promptly(now, routes, dest);
         }
+    }
+
+    /// Whether the vector's way to a member of a group may be far longer than its metric says. It may if it can end at a
+    /// gateway that has no tunnel to the member, and is so short that the way on from there matters.
+    pub fn may_hide_length(&mut self, node: &Node<'_>, dest: NodeId) -> bool {
+        let metric = node.routes.metric(dest);
+        let Some(group) = node.routes.followed_group(dest).filter(|_| metric < FAR + FAR) else {
+            return false;
+        };
+        let (graph, inward) = (self.graph(node, RECENT_MAP), &self.annex(dest).inward);
+        let is_apart = |gateway| !inward.is_empty() && inward.iter().all(|it| it.to != gateway);
+        self.gateways(group).any(|it| is_apart(it) && graph.distance(it) < metric)
     }
 
     /// Whether the list of `dest` is on its way. No search finds a path to a member without it.

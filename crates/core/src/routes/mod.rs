@@ -33,7 +33,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub(crate) use self::message_queue::MessageQueue;
 pub(crate) use doubt::DOUBTED_FOR;
-pub(crate) use groups::is_short;
+pub(crate) use groups::{FAR, is_short};
 pub(crate) use lanes::Lane;
 pub(crate) use outbox::Urgency;
 

@@ -147,7 +147,6 @@ fn no_route_flaps_when_a_group_closes() {
 
 /// The group's metric at `b` leaves out `l2`, which is far from there, so `d` does not see that its path is slow.
 #[test]
-#[should_panic(expected = "known issue: a group's metric hides a slow path")]
 fn no_flow_stays_slow_behind_a_gateway_that_is_far_from_its_leaf() {
     let tunnels = wide(&[
         ("a0", "a1", 3.0),
@@ -167,5 +166,5 @@ fn no_flow_stays_slow_behind_a_gateway_that_is_far_from_its_leaf() {
     let relays = scenario(80, tunnels, json!([flow("d", "l2", 0.3)]), json!([]));
     run(&relays);
     let failed = first_draw(&with_leaves(relays), |report| report.slow_flows > 0);
-    assert_eq!(failed, None, "known issue: a group's metric hides a slow path");
+    assert_eq!(failed, None, "a group's metric hides a slow path");
 }

@@ -32,7 +32,7 @@ use crate::{Capabilities, Cause, Label, LinkId, Metric, NodeId, Span, Time};
 /// A leaf joins a group if none of its tunnels is longer than this.
 const NEAR: Metric = Metric(2_000);
 /// It leaves again if one gets longer than this. It is also the most that the way by a group may add to a path.
-const FAR: Metric = Metric(4_000);
+pub(crate) const FAR: Metric = Metric(4_000);
 /// How long after it was last seen in one group a leaf is taken for a member of another. News crosses the network
 /// in half that time, and Repair has no more to spare.
 const REGROUPED_AFTER: Span = Span::secs(2);
