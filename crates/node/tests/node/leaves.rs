@@ -131,7 +131,6 @@ fn a_gateways_restart_costs_nothing_of_a_leaf_that_has_lost_its_tunnel_to_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a group hides the loss between its gateways")]
 fn a_leaf_is_as_soon_rid_of_a_lossy_tunnel_between_its_gateways_as_a_relay_would_be() {
     let last_loss = |is_leaf: bool, phase: u64| {
         let mut network = sites();
@@ -153,7 +152,7 @@ fn a_leaf_is_as_soon_rid_of_a_lossy_tunnel_between_its_gateways_as_a_relay_would
         [false, true].map(|is_leaf| Span((0..8).map(|phase| last_loss(is_leaf, phase).0 / 8).sum()));
     assert!(
         leaf < relay + Span::millis(300),
-        "known issue: a group hides the loss between its gateways: {leaf:?}, {relay:?}"
+        "a group hides the loss between its gateways: {leaf:?}, {relay:?}"
     );
 }
 

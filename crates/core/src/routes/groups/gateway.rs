@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use super::state::{DIVIDED_AFTER, Gateway};
 use super::{FAR, is_short, is_sound};
+use crate::link::NEARLY_FAILED;
 use crate::routes::slots::Slot;
 use crate::routes::{Routes, SETTLING, Urgency, spans_last_resort};
 use crate::wire::{GroupState, Scope};
@@ -248,10 +249,16 @@ impl Routes {
     ) {
         let is_uneven = self.groups.served.contains_key(&id) && self.review_outliers(id, way_within);
         let is_troubled = self.table.transit && (part.is_some() || !self.originates(id) || is_uneven);
+        // No coming or going of a member looks like a tunnel that loses half, so that need not last to be believed.
+        let is_failing = is_uneven
+            && self
+                .find_outliers(id)
+                .iter()
+                .any(|&it| (NEARLY_FAILED..Metric::INFINITE).contains(&self.metric(it)));
         let Some(gateway) = self.groups.served.get_mut(&id) else { return };
         gateway.troubled = is_troubled.then(|| gateway.troubled.unwrap_or(now));
         gateway.is_cut_off = part.is_some();
-        gateway.is_confirmed &= is_troubled;
+        gateway.is_confirmed = is_troubled && (gateway.is_confirmed || is_failing);
         if is_uneven {
             gateway.stranded_until = now + DIVIDED_AFTER;
         }

@@ -77,7 +77,7 @@ pub(in crate::routes) struct Gateway {
     pub(super) troubled: Option<Time>,
     /// Some gateway that seems alive is cut off from this one.
     pub(super) is_cut_off: bool,
-    /// Such a gateway has said so too, so there is no need to wait for signs of its death.
+    /// Such a gateway has said so too, or a member's packets are being lost. So there is no need to wait for signs of a death.
     pub(super) is_confirmed: bool,
     /// Until when a member counts as just lost, or as reached only by a way that has just gone bad.
     pub(super) stranded_until: Time,
