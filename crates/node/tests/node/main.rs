@@ -18,6 +18,7 @@ mod leaves;
 mod marks;
 mod network;
 mod overloads;
+mod paused_flows;
 mod planned;
 mod policies;
 mod protection;
