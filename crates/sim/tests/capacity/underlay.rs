@@ -22,8 +22,7 @@ fn loss(pair: &mut Pair, seconds: u64, demand: f64) -> f64 {
 }
 
 /// About one draw in seven is slower than the aim, or is more than 5% out.
-#[test]
-fn an_overload_is_usually_known_in_a_third_of_a_second() {
+fn overloads_known_late_or_roughly() -> Vec<(u64, f64)> {
     let is_miss = |&(seed, times): &(u64, f64)| {
         let mut pair = Pair::with_tunnels(seed, &[tunnel(50.0)]);
         pair.run(seed % 12 * 37 * MILLISECOND);
@@ -35,7 +34,21 @@ fn an_overload_is_usually_known_in_a_third_of_a_second() {
         assert!(took < 3.0 && error < 0.15, "{took} s and {error} out at {times}, seed {seed}");
         took >= 0.45 || error >= 0.05
     };
-    let misses: Vec<_> = (0..).zip([1.2, 1.5, 2.0, 3.0].repeat(50)).filter(is_miss).collect();
+    (0..).zip([1.2, 1.5, 2.0, 3.0].repeat(50)).filter(is_miss).collect()
+}
+
+#[test]
+#[should_panic(expected = "known issue: an overload is measured late or roughly")]
+fn an_overload_is_always_known_in_a_third_of_a_second() {
+    assert!(
+        overloads_known_late_or_roughly().is_empty(),
+        "known issue: an overload is measured late or roughly"
+    );
+}
+
+#[test]
+fn an_overload_is_usually_known_in_a_third_of_a_second() {
+    let misses = overloads_known_late_or_roughly();
     assert!(misses.len() <= 45, "{misses:?}");
 }
 
@@ -90,8 +103,7 @@ fn other_peoples_traffic_is_left_its_room_until_it_ends() {
 }
 
 /// In about one draw of twelve, ours is let in too far or not at all.
-#[test]
-fn other_peoples_traffic_is_usually_found_before_ours_is_let_in() {
+fn misjudged_cross_traffic() -> Vec<String> {
     let miss = |seed| {
         let mut pair = Pair::with_tunnels(seed, &[Params { cross_bps: 70e6, ..tunnel(100.0) }]);
         pair.tunnels[0].demand = Some(48.0);
@@ -101,7 +113,18 @@ fn other_peoples_traffic_is_usually_found_before_ours_is_let_in() {
         (lost > 0.0 || !(80.0..95.0).contains(&total))
             .then(|| format!("{lost} lost, {total} full, seed {seed}"))
     };
-    let misses: Vec<_> = (0..100).filter_map(miss).collect();
+    (0..100).filter_map(miss).collect()
+}
+
+#[test]
+#[should_panic(expected = "known issue: other people's traffic is misjudged")]
+fn other_peoples_traffic_is_always_found_before_ours_is_let_in() {
+    assert!(misjudged_cross_traffic().is_empty(), "known issue: other people's traffic is misjudged");
+}
+
+#[test]
+fn other_peoples_traffic_is_usually_found_before_ours_is_let_in() {
+    let misses = misjudged_cross_traffic();
     assert!(misses.len() <= 18, "{misses:?}");
 }
 

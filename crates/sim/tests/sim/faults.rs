@@ -28,6 +28,12 @@ fn replay(name: &str, known: &[(&str, f64)]) {
     Rates { known, batch: DRAWS }.assert(|draws| runs(name, draws).collect());
 }
 
+/// For a scenario that has failed in none of 150 draws.
+#[track_caller]
+fn keeps_every_verdict(name: &str) {
+    assert_eq!(runs(name, 0..DRAWS).find_any(|run| !run.1.is_empty()), None);
+}
+
 /// Asserts what is promised, where a test below allows a rate of failures. It stops at the first failure, so it can
 /// afford enough draws to meet a rare one.
 #[track_caller]
@@ -97,7 +103,7 @@ fn a_flow_always_leaves_a_tunnel_that_loses_just_over_half_in_time() {
 
 #[test]
 fn a_crowd_of_sessions_in_a_triangle_leaves_its_full_queue() {
-    replay("crowd-in-a-triangle", &[("no_herding", 0.023)]);
+    keeps_every_verdict("crowd-in-a-triangle");
 }
 
 #[test]
@@ -107,12 +113,12 @@ fn a_crowd_of_sessions_on_a_ladder_leaves_its_full_queue() {
 
 #[test]
 fn flows_among_four_nodes_leave_their_full_queue() {
-    replay("full-queue-among-four", &[]);
+    keeps_every_verdict("full-queue-among-four");
 }
 
 #[test]
 fn flows_among_five_nodes_leave_their_full_queue() {
-    replay("full-queue-among-five", &[]);
+    keeps_every_verdict("full-queue-among-five");
 }
 
 /// A node resumes behind an uplink whose queue one burst of size probes would fill.
@@ -125,12 +131,12 @@ fn size_probes_do_not_crowd_out_the_greetings_of_a_node_that_resumes() {
 
 #[test]
 fn a_node_whose_every_epoch_ends_in_one_turn_closes_its_gate_though_a_new_one_began_in_it() {
-    replay("every-epoch-ends-in-one-turn", &[]);
+    keeps_every_verdict("every-epoch-ends-in-one-turn");
 }
 
 #[test]
 fn a_ring_of_ocean_tunnels_turns_round_in_time() {
-    replay("ocean-ring", &[]);
+    keeps_every_verdict("ocean-ring");
 }
 
 #[test]
@@ -154,12 +160,12 @@ fn our_own_overload_is_seldom_taken_for_a_failure() {
 
 #[test]
 fn bulk_leaves_a_queue_of_its_own_making_for_a_path_with_room() {
-    replay("locality-bulk-in-its-own-queue", &[]);
+    keeps_every_verdict("locality-bulk-in-its-own-queue");
 }
 
 #[test]
 fn the_hold_is_not_spent_on_the_second_best_path_while_flows_wait_to_return_to_a_hole() {
-    replay("locality-hold-spent-on-second-best", &[]);
+    keeps_every_verdict("locality-hold-spent-on-second-best");
 }
 
 #[test]
@@ -178,36 +184,39 @@ fn flows_seldom_swing_when_their_load_raises_a_tunnels_loss() {
 
 #[test]
 fn steady_load_among_three_nodes_does_not_leave_and_return() {
-    replay("loop-three-nodes-steady-load-no-events", &[]);
+    keeps_every_verdict("loop-three-nodes-steady-load-no-events");
 }
 
 #[test]
 fn a_tunnel_that_loses_almost_half_ranks_above_a_hole() {
-    replay(
-        "repair-49-percent-loss-ranked-below-a-hole",
-        &[("repair", 0.04), ("flaps", 0.02), ("severe.dark", 0.02)],
-    );
+    keeps_every_verdict("repair-49-percent-loss-ranked-below-a-hole");
 }
 
 /// The vector prefers a loss of 50 to 55% to all but the widest hole, so the flow needs a detour.
 #[test]
 fn a_flow_leaves_a_tunnel_that_loses_just_over_half_for_a_hole_that_it_passes() {
-    replay("repair-52-percent-loss-beside-a-hole", &[("repair", 0.06), ("severe.dark", 0.015)]);
+    keeps_every_verdict("repair-52-percent-loss-beside-a-hole");
 }
 
 #[test]
 fn a_narrow_tunnel_finishes_its_sync() {
-    replay("repair-narrow-tunnel-never-syncs", &[]);
+    keeps_every_verdict("repair-narrow-tunnel-never-syncs");
 }
 
 #[test]
 fn heavy_loss_of_a_thin_flow_is_found_in_time() {
-    replay("repair-thin-flow-heavy-loss-found-late", &[("repair", 0.01), ("severe.dark", 0.01)]);
+    keeps_every_verdict("repair-thin-flow-heavy-loss-found-late");
 }
 
 #[test]
 fn a_capacity_that_was_put_too_low_is_corrected() {
-    replay("stuck-capacity-underestimated-for-good", &[]);
+    keeps_every_verdict("stuck-capacity-underestimated-for-good");
+}
+
+#[test]
+#[should_panic(expected = "known issue: no_herding in stuck-half-a-move")]
+fn one_move_always_sheds_enough() {
+    never_fails("stuck-half-a-move-spends-the-hold", "no_herding");
 }
 
 #[test]
@@ -217,20 +226,20 @@ fn one_move_sheds_enough() {
 
 #[test]
 fn the_tests_of_a_limit_do_not_keep_a_longer_path_passing_for_a_queue() {
-    replay("limit-beside-a-phantom-queue", &[]);
+    keeps_every_verdict("limit-beside-a-phantom-queue");
 }
 
 #[test]
 fn the_one_move_waits_for_a_tunnel_that_is_recovering() {
-    replay("spill-onto-a-recovering-tunnel", &[]);
+    keeps_every_verdict("spill-onto-a-recovering-tunnel");
 }
 
 #[test]
 fn a_hole_is_not_taken_for_a_policer() {
-    replay("stuck-hole-taken-for-policer-paces-idle-tunnel", &[]);
+    keeps_every_verdict("stuck-hole-taken-for-policer-paces-idle-tunnel");
 }
 
 #[test]
 fn no_room_is_granted_on_a_line_that_others_fill() {
-    replay("stuck-shortcut-into-cross-traffic", &[]);
+    keeps_every_verdict("stuck-shortcut-into-cross-traffic");
 }

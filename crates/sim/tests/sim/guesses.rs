@@ -112,3 +112,19 @@ fn detoured_flows_come_along_when_the_route_returns_at_the_end_of_its_hold() {
         Run::new(seed, 200, Some(tunnels.clone()), crowd(20, 0.0), events.clone());
     }
 }
+
+/// The route takes the way by `f` at about 29 s, for a mere gain, and is cut there at 35 s.
+#[test]
+#[should_panic(expected = "known issue: a route on hold waits for the suspension")]
+fn a_route_on_hold_also_soon_leaves_a_cut_after_two_brief_outages() {
+    let left_at = |outages: &[f64]| {
+        let tunnels =
+            json!([tunnel("a", "f", 5), tunnel("f", "z", 50), tunnel("a", "s", 15), tunnel("s", "z", 15)]);
+        let outages = outages.iter().flat_map(|&at_s| outage(at_s, 0.3, ("a", "f")));
+        let events = outages.chain([new_delay(28.0, "f", "z", 5)]).chain(outage(35.0, 9.0, ("a", "f")));
+        let flows = json!([flow("a", "z", 1.0), flow("a", "f", 1.0)]);
+        Run::new(1, 45, Some(tunnels), flows, events.collect()).takes(35.0, "s")[0]
+    };
+    assert!(left_at(&[]) < 36.0);
+    assert!(left_at(&[12.0, 17.0]) < 36.0, "known issue: a route on hold waits for the suspension");
+}

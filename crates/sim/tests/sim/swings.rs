@@ -100,11 +100,22 @@ fn detours_dropped(way_round: Vec<Value>, events: Value) -> usize {
     (0..48).into_par_iter().map(dropped).sum()
 }
 
+fn detours_dropped_beside(cross_mbit: u32) -> usize {
+    let deep = json!({"a": "b", "b": "a", "delay_ms": 5, "rate_mbit": 100, "buffer_ms": 1500});
+    let events = json!([{"at_s": 20, "do": "set", "a": "b", "b": "a", "cross_mbit": cross_mbit}]);
+    detours_dropped(vec![deep, tunnel("b", "z", 5)], events)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sound detour is dropped as unconfirmed")]
+fn a_detour_always_outlives_a_deep_queue_that_overflows_on_its_probes_way_home() {
+    assert_eq!(detours_dropped_beside(50), 0);
+    assert_eq!(detours_dropped_beside(130), 0, "known issue: a sound detour is dropped as unconfirmed");
+}
+
 #[test]
 fn a_detour_outlives_a_deep_queue_that_overflows_on_its_probes_way_home() {
-    let deep = json!({"a": "b", "b": "a", "delay_ms": 5, "rate_mbit": 100, "buffer_ms": 1500});
-    let events = json!([{"at_s": 20, "do": "set", "a": "b", "b": "a", "cross_mbit": 130}]);
-    let dropped = detours_dropped(vec![deep, tunnel("b", "z", 5)], events);
+    let dropped = detours_dropped_beside(130);
     // About one draw in four drops it once in its three minutes.
     assert!(dropped <= 24, "{dropped}");
 }
