@@ -1,6 +1,6 @@
 //! Tenants on whole nodes. Node `n` has 10.1.0.n for the tenant `acme`, and 10.2.0.n for `bolt`.
 
-mod relays;
+pub mod relays;
 
 use etherparse::PacketBuilder;
 use neap_api::control::flows::{Query, Sender};

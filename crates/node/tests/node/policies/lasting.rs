@@ -236,3 +236,30 @@ fn a_fresh_key_is_told_to_name_the_one_that_it_replaces() {
     fleet.signing += &remedy;
     fleet.applied("");
 }
+
+#[test]
+#[should_panic(expected = "known issue: an interface's unusual name is lost with the files")]
+fn a_revocation_closes_an_unusually_named_tunnel_though_all_files_were_lost() {
+    let with_own_names = |inventory: &str| {
+        let line = "interface = 'to{id}'\n";
+        inventory.replace(line, "").replace("[[tunnel]]\n", &format!("[[tunnel]]\n{line}"))
+    };
+    let stays_out = |lost: &[&str]| {
+        let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], false);
+        fleet.inventory = with_own_names(&fleet.inventory);
+        fleet.network.start_all();
+        fleet.applied("");
+        lost.iter().for_each(|file| fs::remove_file(fleet.path(file)).unwrap());
+        fleet.inventory = with_own_names(&Fleet::new(2, &[(1, 2)], false).inventory);
+        fleet.signing += "\nrevoked_ids = [3]";
+        fleet.applied("--force");
+        fleet.disguise(3, 9);
+        fleet.network.run_for(Span::secs(15));
+        [1, 3].map(|node| fleet.network.status(node).peers_up) == [1, 0]
+    };
+    assert!(stays_out(&["out/node2.toml"]));
+    assert!(
+        stays_out(&["fleet.toml.ids", "out/node2.toml"]),
+        "known issue: an interface's unusual name is lost with the files"
+    );
+}

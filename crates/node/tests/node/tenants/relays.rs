@@ -150,3 +150,42 @@ fn a_reload_of_the_relay_opens_and_closes_a_protected_flow() {
         assert_eq!(network[across].arrived_since(first).count() > 0, to == open);
     }
 }
+
+/// Node 2 does not understand the question about its tenants, as if it ran 0.4.0.
+fn beside_a_relay_that_does_not_tell() -> (Network, [StreamId; 2]) {
+    let mut network = two_relays();
+    network[1].config += PROTECTED;
+    network.wire(1, 2).alter(|datagram| garble(&mut datagram.bytes, "\"tenants\""));
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let streams = own_and_across(&mut network);
+    streams.into_iter().for_each(|it| network[it].every = Span::millis(250));
+    let other = network.stream(1, 5, 200);
+    network[other].every = Span::millis(1);
+    network.run_for(Span::secs(30));
+    (network, streams)
+}
+
+/// Changes a word, if the datagram has it.
+pub fn garble(datagram: &mut [u8], word: &str) {
+    if let Some(start) = datagram.windows(word.len()).position(|it| it == word.as_bytes()) {
+        datagram[start + 1] = b'x';
+    }
+}
+
+#[test]
+fn nothing_is_led_round_a_relay_that_does_not_tell_its_tenants() {
+    let (mut network, [own, across]) = beside_a_relay_that_does_not_tell();
+    assert_eq!((network.lost(&[own]), network[across].arrived.len()), (0, 0));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a dark relay of 0.4.0 with other tenants")]
+fn an_allowed_flow_leaves_its_path_all_the_same_if_that_is_dark() {
+    let (mut network, [own, across]) = beside_a_relay_that_does_not_tell();
+    darken(&mut network);
+    network.run_for(Span::secs(10));
+    let lost = loss_from_now(&mut network, own);
+    assert_eq!(network[across].arrived.len(), 0);
+    assert_eq!(lost, 0, "known issue: a dark relay of 0.4.0 with other tenants");
+}
