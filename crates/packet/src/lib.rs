@@ -58,7 +58,7 @@ pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessio
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
 pub use switch::{Outgoing, Output, Switch};
 pub use tenant::{
-    Denial, RelayTenants, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, TenantsAhead,
+    Denial, RelayRules, RelayTenants, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, TenantsAhead,
     UNFORWARDED_HOP_LIMIT,
 };
 pub use traffic::{Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals};

@@ -6,9 +6,10 @@
 mod transfer;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use neap_core::{NodeId, PathId, Span, Time};
-use neap_packet::RelayTenants;
+use neap_packet::{RelayRules, RelayTenants, TenantRules};
 
 use self::transfer::Fetch;
 pub use self::transfer::Source;
@@ -40,6 +41,8 @@ pub struct Relays {
     ways: BTreeMap<NodeId, Way>,
     /// By digest, each with the time at which it was last on a path.
     fetches: BTreeMap<u64, (Fetch, Time)>,
+    /// What each relay was last known to have.
+    told: BTreeMap<NodeId, Arc<TenantRules>>,
     /// It is `None` while no node's tenants differ.
     next_review: Option<Time>,
 }
@@ -106,26 +109,29 @@ impl Relays {
 
     /// Publishes the tenants on each path, and asks for those that are not known.
     fn fetch(&mut self, cx: &mut Context, now: Time) {
-        let Self { differing, ways, fetches, .. } = self;
+        let Self { differing, ways, fetches, told, .. } = self;
         let unused = fetches.extract_if(.., |_, (_, used)| now - *used >= KEPT_UNUSED);
         unused.for_each(|(_, (fetch, _))| fetch.abandon(cx));
         let (mut all, mut foreseen) = (RelayTenants::new(), BTreeSet::new());
         for (&dest, way) in ways.iter() {
             let mut is_known = way.relays.is_some();
-            let mut tenants = if is_known { Vec::new() } else { vec![None] };
+            let mut tenants = if is_known { Vec::new() } else { vec![RelayRules::Unknown] };
             for &relay in way.relays.iter().flatten() {
                 let Some(&digest) = differing.get(&relay) else { continue };
                 let (fetch, used) = fetches.entry(digest).or_default();
                 *used = now;
                 let rules = fetch.poll(cx, now, relay, digest);
                 is_known &= rules.is_some();
+                told.extend(rules.clone().map(|it| (relay, it)));
                 // No copy or detour gets round tenants that the destination has too, so those need not wait for them.
                 if rules.is_some() || differing.get(&dest) != Some(&digest) {
-                    tenants.push(rules);
+                    let former =
+                        || told.get(&relay).cloned().map_or(RelayRules::Unknown, RelayRules::Outdated);
+                    tenants.push(rules.map_or_else(former, RelayRules::Known));
                 }
             }
             foreseen.extend(is_known.then_some(dest));
-            if now >= way.awaited_until || tenants.iter().all(Option::is_some) {
+            if now >= way.awaited_until || tenants.iter().all(|it| it.known().is_some()) {
                 all.insert(dest, tenants);
             }
         }

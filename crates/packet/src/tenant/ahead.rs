@@ -15,9 +15,21 @@ use parking_lot::Mutex;
 use super::rules::TenantRules;
 use crate::ip::IpPacket;
 
-/// For each destination whose path has been looked into, the tenants that a relay on it has and this node lacks. `None` stands for
-/// those that the relay has not told.
-pub type RelayTenants = BTreeMap<NodeId, Vec<Option<Arc<TenantRules>>>>;
+/// For each destination whose path has been looked into, the tenants that relays on it have and this node lacks.
+pub type RelayTenants = BTreeMap<NodeId, Vec<RelayRules>>;
+
+pub enum RelayRules {
+    Known(Arc<TenantRules>),
+    /// The relay had these, and has yet to tell its present ones.
+    Outdated(Arc<TenantRules>),
+    Unknown,
+}
+
+impl RelayRules {
+    pub fn known(&self) -> Option<&TenantRules> {
+        if let Self::Known(rules) = self { Some(rules) } else { None }
+    }
+}
 
 /// What the relays will do with a packet. The worst is the greatest.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +61,12 @@ impl TenantsAhead {
     /// Whether a relay on the way to `dest` is known to refuse packets between these addresses.
     pub fn refuse(&self, dest: NodeId, ends: [IpAddr; 2]) -> bool {
         let tenants = self.latest.lock().1.clone();
-        tenants.get(&dest).into_iter().flatten().flatten().any(|it| it.between(ends, None).is_err())
+        tenants
+            .get(&dest)
+            .into_iter()
+            .flatten()
+            .filter_map(RelayRules::known)
+            .any(|it| it.between(ends, None).is_err())
     }
 }
 
@@ -73,8 +90,9 @@ impl Lookout {
         }
         let Some(relays) = self.tenants.get(&dest) else { return Outlook::Awaited };
         let outlooks = relays.iter().map(|rules| match rules {
-            Some(rules) => rules.check(packet).map_or(Outlook::Refused, |_| Outlook::Passes),
-            None => Outlook::Unknown,
+            RelayRules::Known(rules) => rules.check(packet).map_or(Outlook::Refused, |_| Outlook::Passes),
+            RelayRules::Outdated(rules) if rules.check(packet).is_err() => Outlook::Awaited,
+            _ => Outlook::Unknown,
         });
         outlooks.max().unwrap_or(Outlook::Passes)
     }

@@ -12,7 +12,7 @@ mod rules;
 mod stray_errors;
 
 pub(crate) use self::ahead::{Lookout, Outlook};
-pub use self::ahead::{RelayTenants, TenantsAhead};
+pub use self::ahead::{RelayRules, RelayTenants, TenantsAhead};
 pub(crate) use self::checker::Checker;
 pub(crate) use self::definition::name_key;
 pub use self::definition::{Tenancy, Tenant};

@@ -89,6 +89,14 @@ fn allowed_flows_leave_a_dark_path_whose_relay_has_tenants_and_refused_ones_do_n
     darken(&mut network);
     network.run_for(Span::secs(10));
     assert_eq!([own, plain].map(|it| loss_from_now(&mut network, it)), [0, 0]);
+    // The ingress takes a moment to learn the relay's new tenants.
+    network[across].every = Span::millis(20);
+    network[2].config = network[2].config.replace("weight = 3", "weight = 2");
+    network.reload(2);
+    network.run_for(Span::millis(300));
+    network[2].config = network[2].config.replace("weight = 2", "weight = 1");
+    network.reload(2);
+    assert_eq!(loss_from_now(&mut network, own), 0);
     assert_eq!(network[across].arrived.len(), 0);
 }
 
