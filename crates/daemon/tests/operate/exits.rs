@@ -287,7 +287,7 @@ fn packets_that_an_exit_refuses_by_their_mark_do_not_withdraw_it() {
     world.run(3, "ip route flush table 101");
     let socket = world.within(1, || std::net::UdpSocket::bind("0.0.0.0:0").unwrap());
     // The first mark has lost its way, and the second has never had one.
-    for (port, packets) in [(26, 1), (25, 200)] {
+    for (port, packets) in [(26, 1), (26, 200), (25, 200)] {
         world.neap(3, "reload");
         let before = world.counters(3).delivered;
         (0..packets).for_each(|_| _ = socket.send_to(b"mail", (SERVERS[0], port)).unwrap());

@@ -20,8 +20,8 @@ pub struct ClientMarks {
     pub table: Table,
     /// What the rules ask for, and last the value that stands for all other packets.
     marks: Vec<Marks>,
-    /// For each chain, its last count and by how much that has grown.
-    counts: BTreeMap<String, (u64, u64)>,
+    /// By the chain that counts them.
+    counts: BTreeMap<String, Count>,
     /// See [`crate::Memory::served_marks`].
     pub served: BTreeSet<(u32, bool)>,
     /// The marks that have had a way in this run, each with the time since when it has none.
@@ -74,8 +74,7 @@ impl ClientMarks {
     }
 
     pub fn forget(&mut self) {
-        self.counts.values_mut().for_each(|it| it.1 = 0);
-        self.lost.retain(|_, since| since.is_none());
+        self.counts.values_mut().for_each(|it| it.lately = 0);
     }
 
     /// `packets` gives what a chain has counted.
@@ -83,8 +82,9 @@ impl ClientMarks {
         let marks = self.marks.iter().filter(|_| !self.table.chains.is_empty());
         for name in marks.flat_map(|&marks| Version::BOTH.map(|it| chain(it, marks))) {
             let Some(count) = packets(&name) else { return };
-            let (last, growth) = self.counts.entry(name).or_default();
-            *growth += count.saturating_sub(std::mem::replace(last, count));
+            let it = self.counts.entry(name).or_default();
+            let growth = count.saturating_sub(it.read);
+            *it = Count { read: count, ever: it.ever + growth, lately: it.lately + growth };
         }
     }
 
@@ -98,44 +98,40 @@ impl ClientMarks {
         version: Version,
         mut ask: impl FnMut(u32) -> Option<BTreeSet<u32>>,
     ) -> Option<BTreeSet<u32>> {
-        let mut all = Vec::new();
-        for &marks in &self.marks {
-            let (tables, key) = (ask(marks.value)?, (marks.value, version == Version::V4));
-            let (ever, lately) = self.counts.get(&chain(version, marks)).copied().unwrap_or_default();
+        let count = |marks| self.counts.get(&chain(version, marks)).copied().unwrap_or_default();
+        let counts = Vec::from_iter(self.marks.iter().map(|&it| (it, count(it))));
+        let most_lately = counts.iter().map(|it| it.1.lately).max()?;
+        let (is_ipv4, mut usual) = (version == Version::V4, Vec::new());
+        for (marks, count) in counts {
+            let (tables, key) = (ask(marks.value)?, (marks.value, is_ipv4));
             if !tables.is_empty() {
-                self.served.insert(key);
                 self.lost.insert(key, None);
-            } else if lately == 0 {
-                self.lost.remove(&key);
+            }
+            // These packets have come since the last look, so it is enough that they had a way then.
+            if count.lately == most_lately && most_lately > 0 && self.lost.get(&key) == Some(&None) {
+                self.served.retain(|it| it.1 != is_ipv4 || most_lately < ENOUGH);
+                self.served.insert(key);
             }
             let lost = self.lost.get_mut(&key).filter(|_| tables.is_empty());
             let is_just_lost = lost.is_some_and(|it| now - *it.get_or_insert(now) < FEW_DECIDE_FOR);
-            all.push(Share {
-                tables,
-                ever,
-                lately,
-                is_just_lost,
-                is_served: marks.mask == 0 || self.served.contains(&key),
-            });
+            // Any other mark is refused on purpose, or has lost a way that few packets took.
+            if !tables.is_empty() || marks.mask == 0 || self.served.contains(&key) {
+                usual.push((tables, count, is_just_lost));
+            }
         }
-        // A mark that has never had a way is refused on purpose, unless the clients get no other.
-        if all.iter().any(|it| it.is_served && it.ever > 0) || all.iter().all(|it| it.lately < ENOUGH) {
-            all.retain(|it| it.is_served);
-        }
-        let most_ever = all.iter().map(|it| it.ever).max()?;
-        let most_lately = all.iter().map(|it| it.lately).max()?;
-        let is_clear =
-            most_lately >= ENOUGH || all.iter().any(|it| it.lately == most_lately && it.is_just_lost);
-        all.retain(|it| it.lately == most_lately || !is_clear && it.ever == most_ever);
-        Some(all.into_iter().flat_map(|it| it.tables).collect())
+        let most_lately = usual.iter().map(|it| it.1.lately).max()?;
+        let most_ever = usual.iter().map(|it| it.1.ever).max()?;
+        let is_clear = most_lately >= ENOUGH || usual.iter().any(|it| it.1.lately == most_lately && it.2);
+        usual.retain(|it| it.1.lately == most_lately || !is_clear && it.1.ever == most_ever);
+        Some(usual.into_iter().flat_map(|it| it.0).collect())
     }
 }
 
 /// The clients' packets that have one mark.
-struct Share {
-    tables: BTreeSet<u32>,
+#[derive(Clone, Copy, Default)]
+struct Count {
+    /// The counter's last reading, which a flush resets.
+    read: u64,
     ever: u64,
     lately: u64,
-    is_just_lost: bool,
-    is_served: bool,
 }
