@@ -105,8 +105,11 @@ fn they_answer_on_an_address_that_no_daemon_has_seen() {
 #[test]
 fn they_answer_from_a_boot() {
     let _together = together();
-    for table in ["", "table = 78"] {
+    for (table, priority) in [("", "priority 100"), ("table = 78", "priority 100"), ("table = 78", "")] {
         let mut world = client(table);
+        if priority.is_empty() {
+            world.run(1, "for v in -4 -6; do ip $v rule add priority 32764 lookup 78; ip $v rule delete priority 100; done");
+        }
         world.neap(1, "reload");
         world.signal(1, nix::sys::signal::Signal::SIGTERM);
         world.reap(1);
@@ -118,9 +121,17 @@ fn they_answer_from_a_boot() {
         world.run(1, "sysctl -qw net.ipv4.conf.to2.src_valid_mark=0 net.ipv4.conf.all.rp_filter=0");
         world.guard(1);
         lease(&world, 9);
-        world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=1; for v in -4 -6; do ip $v rule add priority 100 lookup 78; done");
+        world.run(1, &format!("sysctl -qw net.ipv4.conf.all.rp_filter=1; for v in -4 -6; do ip $v rule add {priority} lookup 78; done"));
         check_servers(&world, OUTSIDE, 100);
         assert_eq!(SERVERS.map(|it| world.connects(Type::DGRAM, None, it)), ["refused"; 2]);
+        world.run(1, "nft flush ruleset; tc qdisc delete dev to2 clsact");
+        assert_eq!(
+            SERVERS.map(|it| world.connects(Type::DGRAM, None, it)),
+            ["refused"; 2],
+            "by routes alone"
+        );
+        world.start(1);
+        world.until("the exit is back", || SERVERS.map(|it| world.way(1, it)) == ["overlay"; 2]);
     }
 }
 

@@ -48,3 +48,23 @@ fn a_guest_on_a_macvlan_reaches_its_router_from_an_announced_network() {
     );
     assert_eq!(wire.carries_from(&world, &["10.9.0.1"], |to| send_from(&guest, to)), [true]);
 }
+
+#[test]
+fn a_boots_guard_leaves_the_qdisc_to_whoever_made_it_last_time() {
+    let _together = together();
+    let mut world = crate::World::new(2, &[(1, 2)]);
+    world.plug(1, 2);
+    world.add_uplink(1);
+    world.keep_state(1);
+    let set_up = "tc qdisc add dev uplink clsact";
+    world.run(1, set_up);
+    (1..=2).for_each(|node| world.start(node));
+    world.converge();
+    world.neap(1, "reload");
+    assert!(world.run(1, "tc filter show dev uplink egress").contains("6327"));
+    world.stop(1);
+    world.forget_as_at_a_boot(1);
+    world.run(1, "ip link set uplink down && ip address flush dev uplink");
+    world.guard(1);
+    world.run(1, set_up);
+}

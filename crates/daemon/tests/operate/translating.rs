@@ -257,3 +257,21 @@ fn a_published_server_reaches_its_caller_by_a_connection_that_a_helper_expects()
     let send = || callers.iter().for_each(|to| _ = data.send_to(b"\0\x03\0\x01data", to).unwrap());
     assert_eq!(carried(&world, &wire, 2, send), ABROAD[..1]);
 }
+
+#[test]
+fn a_caller_by_a_lans_port_is_not_answered_by_the_default_route_though_it_never_had_a_route() {
+    let _together = together();
+    let world = gateways(2, "");
+    let (wire, guest) = (Wire::tap(&world, 2), guest(&world, 2));
+    world.run(2, "nft 'table inet n { chain c { type nat hook postrouting priority 100; oifname neap0 masquerade; }; }'");
+    world.run(2, "sysctl -qw net.ipv4.conf.all.rp_filter=2; ip address add 20.0.0.7 dev lo");
+    world.neap(2, "reload");
+    sh(&guest, "ip address add 20.0.0.1 dev eth0; ip address add 2a00::1 dev eth0 nodad");
+    let server = world.within(1, discard_port);
+    let [v4, v6] = ABROAD.map(|from| guest.within(|| Ok(UdpSocket::bind((from, 9))?)).unwrap());
+    let own = world.within(2, || UdpSocket::bind("20.0.0.7:9").unwrap());
+    let callers = [(v4, 0), (v6, 1), (own, 0)].map(|it| call(&world, &it.0, NODE_1[it.1], &server));
+    world.run(2, "ip address delete 20.0.0.7/32 dev lo");
+    let answer = || callers.iter().for_each(|to| _ = server.send_to(b"secret", to).unwrap());
+    assert_eq!(carried(&world, &wire, 3, answer), [""; 0]);
+}

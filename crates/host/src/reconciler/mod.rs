@@ -32,7 +32,7 @@ use crate::netlink::Netlink;
 use crate::nftables::{Table, Writer};
 use crate::on_link::OnLink;
 use crate::outer::OuterPackets;
-use crate::prefix::outwards;
+use crate::prefix::{halves, outwards};
 use crate::routes::{self, Routes};
 use crate::seal::{self, Overlay, Seal};
 use crate::steering::{self, Steering};
@@ -433,14 +433,15 @@ impl Reconciler {
         let has_new_fence = std::mem::take(&mut self.stale.fence);
         if has_new_fence {
             let in_use = self.in_use();
-            let lans = self.routes.hidden_lans(&in_use).map(|it| (self.config.table, it));
+            let ahead = self.steering.rules.intent.ahead.iter().flat_map(|&it| halves(it));
+            let holes = self.routes.hidden_lans(&in_use).chain(ahead).map(|it| (self.config.table, it));
             let needs = Needs {
                 networks: self.subnets.networks().collect(),
                 diverted: self.diverted(),
                 returns: &self.surroundings.returns,
                 own: self.routes.own_pieces(),
                 backing: self.backing.guards(&self.routes),
-                holes: &Vec::from_iter(lans.chain(self.steering.exit().holes.iter().copied())),
+                holes: &Vec::from_iter(holes.chain(self.steering.exit().holes.iter().copied())),
             };
             self.fence.want(now, &self.config, needs);
             self.fence.install(&mut self.requests, self.device.index, &self.routes)?;
@@ -597,7 +598,7 @@ impl Reconciler {
         }
         self.faults.unsealed = [0, 3, 4].into_iter().find_map(|it| self.nftables.fault(it)).map(Into::into);
         let is_stamped = self.nftables.fault(6).is_none() && !self.nftables.host_offloads();
-        self.seal.screen.mend(&mut self.requests, is_stamped);
+        self.seal.screen.mend(&mut self.requests, &self.interfaces, is_stamped);
         self.steering.adjust_filters(&mut self.requests, self.nftables.fault(1).is_none());
         let Self { config, interfaces, routes, .. } = self;
         let facts = steering::Facts { config, interfaces, routes, device: self.device.index };

@@ -110,6 +110,7 @@ impl Reconciler {
         let covered = inheritance.memory.covered.clone();
         it.expected = Memory { covered: BTreeMap::new(), ..inheritance.memory };
         it.steering.rules.awaited = it.expected.rule_priorities;
+        it.steering.rules.awaited_for.clone_from(&it.expected.in_use);
         let in_use = it.in_use();
         it.expected.lans.retain(|&lan| it.routes.has_inside(lan) || it.routes.would_hide(lan, &in_use));
         it.read(now)?;

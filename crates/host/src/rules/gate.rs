@@ -105,7 +105,7 @@ pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], named:
 ///
 /// The kernel empties its cache of routes some microseconds after it has unlinked a rule. If the gate's deletion opened the
 /// way to the default route, a lookup in that time would find it cached with the realm. A flush deletes these after the gate.
-fn backstop(holes: &[IpNet]) -> impl Iterator<Item = Rule> {
+pub fn backstop(holes: &[IpNet]) -> impl Iterator<Item = Rule> {
     let to_hole =
         |&to: &IpNet| Rule { to: Some(to).filter(|it| it.prefix_len() > 0), ..Rule::jump(PRIORITY + 1) };
     holes.iter().map(to_hole).chain([Rule::refuse().unless(Marks::DIRECT)])

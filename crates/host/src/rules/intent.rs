@@ -14,6 +14,9 @@ use crate::remotes::Outer;
 pub struct Intent {
     pub exit: Exit,
     pub named: Named,
+    /// At a boot, the exit's routes for which the operator's rule will come before all of ours, as it has no fixed priority.
+    /// No answer could pass them by in `table`. So that has a hole for them, and our own rules lead to the sink instead.
+    pub ahead: Vec<IpNet>,
     pub barriers: Vec<Barrier>,
     /// The seal needs [`super::message::Rule::noting_refusals`]. Any rule slows all of a host's lookups, so others do without.
     pub notes_refusals: bool,

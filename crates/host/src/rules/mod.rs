@@ -112,6 +112,8 @@ pub struct Rules {
     /// The priority of the operator's first rule for `table` in each IP version, and at a boot the one that it will have.
     pub priorities: [Option<u32>; 2],
     pub awaited: [Option<u32>; 2],
+    /// The destinations that the awaited rules are for.
+    pub awaited_for: BTreeSet<IpNet>,
     has_read: bool,
     stale: bool,
     next_mend: Time,
@@ -198,6 +200,14 @@ impl Rules {
                 found[0].iter().any(|it| it.is(&Rule::noting_refusals(MAIN_TABLE).local()));
         }
         self.priorities = found.each_ref().map(|it| Some(Early::find(config, it)?.operators_priority()));
+        let is_ahead = |route: &IpNet| {
+            let version = usize::from(route.addr().is_ipv6());
+            config.table != MAIN_TABLE
+                && self.priorities[version].is_none()
+                && self.awaited[version] >= Some(LOWEST_AUTOMATIC)
+                && self.awaited_for.iter().any(|it| it.contains(route))
+        };
+        self.intent.ahead = self.intent.exit.routes().filter(is_ahead).collect();
         self.add_awaited(config, &mut found);
         self.intent.cover = if self.needs_cover() { cover(guards) } else { Vec::new() };
         let early = found.iter().filter_map(|found| Early::find(config, found));

@@ -12,7 +12,7 @@ use super::message::{Found, Marks, PRIORITY, Rule};
 use super::to_exit::ToExit;
 use super::{gate, sources};
 use crate::netlink;
-use crate::prefix::without;
+use crate::prefix::{EVERYTHING, without};
 use crate::remotes::{Outer, Wrapping};
 use crate::tables;
 
@@ -43,16 +43,20 @@ impl Intent {
         }
         rules.extend(bypass);
         rules.extend(self.last(family, config, stand_ins, to_exit.as_ref(), found));
+        let holes = |routes: BTreeSet<IpNet>| {
+            let holes = self.exit.holes.iter().map(|it| it.1).chain(without(&EVERYTHING.into(), &routes));
+            IpNet::aggregate(&holes.filter(of_family).collect())
+        };
         if config.table == MAIN_TABLE && self.exit.routes().any(|it| of_family(&it)) {
-            let all = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];
-            let unserved = without(&all.into(), &self.exit.routes().collect());
-            let holes = self.exit.holes.iter().map(|it| it.1).chain(unserved);
-            gate::add(
-                &mut rules,
-                family,
-                &IpNet::aggregate(&holes.filter(of_family).collect()),
-                &self.named,
-                found,
+            gate::add(&mut rules, family, &holes(self.exit.routes().collect()), &self.named, found);
+        }
+        if self.ahead.iter().any(of_family) {
+            let mut rest = Vec::from_iter(gate::backstop(&holes(self.ahead.iter().copied().collect())));
+            // An IPv6 server that names an interface needs the main table's route.
+            let refusal = rest.pop().filter(|_| family == AddressFamily::Inet);
+            rules.push(Rule::specific(MAIN_TABLE, family));
+            rules.extend(
+                rest.into_iter().chain([Rule::lookup(tables::EXIT).unless(Marks::DIRECT)]).chain(refusal),
             );
         }
         rules.sort_by_key(|rule| (rule.priority.is_none(), rule.priority));

@@ -49,6 +49,8 @@ pub struct Screen {
     pub table: Table,
     wanted: Filters,
     uplinks: BTreeMap<String, Screened>,
+    /// The interfaces whose qdisc this run or an earlier one has made. Another program would fail to make its own at a boot.
+    pub own_qdiscs: BTreeSet<String>,
     /// `None` if the kernel may have any.
     present: Option<Filters>,
     has_failed: bool,
@@ -139,7 +141,7 @@ impl Screen {
     /// The uplinks that the next boot can screen before they are up.
     pub fn for_next_boot(&self) -> BTreeMap<String, Screened> {
         let is_in_force = !self.has_failed && self.present.as_ref() == Some(&self.wanted);
-        if is_in_force { self.uplinks.clone() } else { BTreeMap::new() }
+        self.uplinks.clone().into_iter().filter(|it| is_in_force && self.own_qdiscs.contains(&it.0)).collect()
     }
 
     /// Says that another program may have changed the filters, of which the daemon hears nothing.
@@ -148,12 +150,13 @@ impl Screen {
     }
 
     /// Call it once [`Self::table`] is written. The filters are removed unless all that the host routes `is_stamped`.
-    pub fn mend(&mut self, netlink: &mut Netlink, is_stamped: bool) {
+    pub fn mend(&mut self, netlink: &mut Netlink, interfaces: &Interfaces, is_stamped: bool) {
         let wanted = if is_stamped { &self.wanted } else { &Filters::new() };
         if self.present.as_ref() == Some(wanted) {
             return;
         }
-        let outcome = tc::write(netlink, wanted);
+        let outcome =
+            tc::write(netlink, wanted, |it| self.own_qdiscs.extend(interfaces.name(it).map(Into::into)));
         if let (false, Err(error)) = (std::mem::replace(&mut self.has_failed, outcome.is_err()), outcome) {
             tracing::warn!(
                 "overlay traffic may leak if both the firewall and the routes are flushed: cannot put a tc filter on an uplink: {error}"

@@ -17,7 +17,8 @@ const CLSACT: &str = "clsact";
 const HOOK: TcHandle = TcHandle::CLSACT;
 
 /// Makes these the only filters of ours. One that fails does not keep the others from being written.
-pub fn write(netlink: &mut Netlink, filters: &Filters) -> io::Result<()> {
+/// `made` hears of each interface that is given its qdisc.
+pub fn write(netlink: &mut Netlink, filters: &Filters, mut made: impl FnMut(u32)) -> io::Result<()> {
     let mut has_clsact = BTreeMap::new();
     netlink.dump(Message::GetQdisc(TcMessage::default()), |message| {
         if let Message::NewQdisc(it) = message
@@ -40,6 +41,7 @@ pub fn write(netlink: &mut Netlink, filters: &Filters) -> io::Result<()> {
                 qdisc.header.handle = (u32::from(HOOK.major) << 16).into();
                 netlink.create(Message::NewQdisc(qdisc))?;
                 has_clsact.insert(place.0, true);
+                made(place.0);
             }
         }
         netlink.change_one(Message::NewFilter(running(filter(place), program)))

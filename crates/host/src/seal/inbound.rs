@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ipnet::IpNet;
-use neap_packet::is_default;
+use neap_packet::{PRIVATE, is_default};
 
 use super::host_routes::MAX_ALL;
 use super::policy::{HostRoute, Overlay};
@@ -44,6 +44,8 @@ pub struct Inbound<'a> {
     pub once_routed: &'a [IpNet],
     /// That also has what earlier runs have seen.
     pub knows_history: bool,
+    /// The interfaces that have had a default route in this run.
+    pub once_uplinks: &'a BTreeSet<String>,
     /// Whether the rules may look at connections. Any use of that turns tracking on for the whole host.
     pub translates: bool,
     /// The destinations for which all of this host's traffic takes an exit.
@@ -101,7 +103,9 @@ impl Inbound<'_> {
             for kind in [Rule::new().is(Field::CtDirection, ORIGINAL), expected()] {
                 callers.push(call.clone().differs(Field::IifName, self.device).and(kind).goto(CALLERS));
             }
-            labels.extend(from_lan(&ways, &mut sets).into_iter().map(|it| it.label(FROM_LAN).accept()));
+            labels.extend(
+                self.sent_from_lan(&ways, &mut sets).into_iter().map(|it| it.label(FROM_LAN).accept()),
+            );
             labels.push(Rule::new().label(FROM_AFAR));
         }
         // An exit's route is a default route too.
@@ -176,21 +180,28 @@ impl Inbound<'_> {
         }
         rules.push(to(&open));
     }
-}
 
-/// The conditions of a packet whose sender is not behind a default route.
-fn from_lan(ways: &OwnWays, sets: &mut Vec<Set>) -> Vec<Rule> {
-    let uplinks = format!("{SCOPE}uplinks");
-    sets.push(Set::interfaces(&uplinks, ways.uplinks.iter().map(String::as_str)));
-    let mut conditions = Vec::new();
-    for version in Version::BOTH {
-        // A caller from afar may come by any port, and an uplink may lack its default route for a moment.
-        let by_port = Rule::new().outside(&[Field::IifName], &uplinks).version(version);
-        conditions.push(by_port.within(&[Field::Saddr(version)], &set_name(ONCE_ROUTED, version)));
-        let (near, routes) =
-            (set_name("near", version), ways.routes.iter().filter(|it| ways.uplinks.contains(&it.interface)));
-        sets.push(Set::prefixes(&near, version, routes.map(|it| it.network)));
-        conditions.push(Rule::new().version(version).within(&[Field::Saddr(version)], &near));
+    /// The conditions of a packet whose sender is not behind a default route.
+    ///
+    /// A port without such a route leads to a LAN. But a sender that has never had a route is from afar all the same, if the port
+    /// has lost its default route, or if it calls a published port from a public address.
+    fn sent_from_lan(&self, ways: &OwnWays, sets: &mut Vec<Set>) -> Vec<Rule> {
+        let [uplinks, once_uplinks] = ["uplinks", "once_uplinks"].map(|it| format!("{SCOPE}{it}"));
+        sets.push(Set::interfaces(&uplinks, ways.uplinks.iter().map(String::as_str)));
+        sets.push(Set::interfaces(&once_uplinks, self.once_uplinks.iter().map(String::as_str)));
+        let by_lan = || Rule::new().outside(&[Field::IifName], &once_uplinks);
+        let mut conditions = vec![by_lan().bits(Field::CtStatus, STATUS_DNAT, 0)];
+        conditions.extend((!self.knows_history).then(by_lan));
+        for version in Version::BOTH {
+            let [near, private, routed] = ["near", "private", ONCE_ROUTED].map(|it| set_name(it, version));
+            let routes = ways.routes.iter().filter(|it| ways.uplinks.contains(&it.interface));
+            sets.push(Set::prefixes(&near, version, routes.map(|it| it.network)));
+            sets.push(Set::prefixes(&private, version, PRIVATE));
+            let by_port = Rule::new().outside(&[Field::IifName], &uplinks);
+            for (rule, sources) in [(Rule::new(), near), (by_port, routed), (by_lan(), private)] {
+                conditions.push(rule.version(version).within(&[Field::Saddr(version)], &sources));
+            }
+        }
+        conditions
     }
-    conditions
 }

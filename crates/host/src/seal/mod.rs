@@ -64,6 +64,7 @@ pub struct Seal {
     /// See [`inbound::add_routed`].
     pub once_routed: Vec<IpNet>,
     knows_history: bool,
+    once_uplinks: BTreeSet<String>,
     is_current: bool,
     next_review: Time,
     next_busy_review: Time,
@@ -113,7 +114,9 @@ impl Overlay {
 impl Seal {
     pub fn recall(config: &Config, memory: &Memory) -> Self {
         let knows_history = config.state_dir.is_some() || !inbound::had_routed_networks();
-        Self { once_routed: memory.once_routed.clone(), knows_history, ..Self::default() }
+        let mut screen = Screen::default();
+        screen.own_qdiscs.extend(memory.screened.keys().cloned());
+        Self { once_routed: memory.once_routed.clone(), knows_history, screen, ..Self::default() }
     }
 
     pub fn host_routes(&self) -> impl Iterator<Item = &Route> {
@@ -205,9 +208,13 @@ impl Seal {
         let has_ipsec = std::path::Path::new("/proc/sys/net/ipv4/xfrm4_gc_thresh").exists();
         self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec);
         let has_all_routes = self.host_routes.has_all();
+        self.once_uplinks.retain(|name| interfaces.indices().any(|it| interfaces.name(it) == Some(name)));
+        self.once_uplinks.extend(self.ways.uplinks.iter().cloned());
         if translates {
             let networks = routes.iter().map(|it| it.prefix).filter(|&it| !is_default(it));
-            let networks = networks.chain(self.ways.lans.iter().map(|it| it.0));
+            let networks = networks
+                .chain(self.ways.lans.iter().map(|it| it.0))
+                .chain(interfaces.local_addresses().map(IpNet::from));
             inbound::add_routed(&mut self.once_routed, has_all_routes.then_some(networks));
         }
         routes.retain(|it| has_all_routes || translates && self.ways.uplinks.contains(it.interface));
@@ -225,6 +232,7 @@ impl Seal {
             has_all_routes,
             once_routed: &self.once_routed,
             knows_history: self.knows_history,
+            once_uplinks: &self.once_uplinks,
             translates,
             by_exit: &exit,
             has_ipsec,

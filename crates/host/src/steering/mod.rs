@@ -140,6 +140,7 @@ impl Steering {
             selectors: self.rules.selectors().cloned().collect(),
             inside: config.addresses.iter().map(IpNet::addr).chain(exit.announced.iter().copied()).collect(),
             can_confirm: has_table
+                && config.table == MAIN_TABLE
                 && self.mended.as_ref().is_some_and(|it| it.iter().copied().eq(exit.routes()))
                 && self.sink.has_probe_route
                 && self.rules.can_route_again(),
@@ -269,7 +270,8 @@ impl Steering {
         self.decoys.take_if(|it| !it.is_empty());
         self.next_look = has_exit.then_some(now + LOOK_EVERY);
         self.follow_host();
-        let places = sink_routes(self.exit(), config.table);
+        let mut places = sink_routes(self.exit(), config.table);
+        places.extend(self.rules.intent.ahead.iter().map(|&it| (tables::EXIT, it)));
         self.sink.raise(netlink, &places, facts.routes.source(IpNet::V6(Default::default())))?;
         let intent = &mut self.rules.intent;
         intent.fenced = fenced;
