@@ -451,3 +451,20 @@ fn a_rule_for_a_type_of_service_exempts_every_class_that_the_kernel_takes_it_for
         [0x10, 0x90, 0x08].map(|tos| world.sends(Type::DGRAM, 0, to, |it| it.set_tos_v4(tos).unwrap()));
     assert_eq!(ways, ["default", "default", "overlay"]);
 }
+
+#[test]
+fn a_bound_call_passes_although_another_table_shares_the_main_tables_next_hop() {
+    let _together = together();
+    let world = client("");
+    world.run(
+        1,
+        "set -e; ip nexthop add id 1 via 30.0.1.2 dev to2; ip rule add priority 50 fwmark 5 lookup 9
+        for it in main 9; do ip route replace default nhid 1 table $it; done",
+    );
+    world.neap(1, "reload");
+    world.pause(1);
+    // Each processor caches the route with the realm of its first lookup.
+    let script = "cpu=$(sed -n 's/^Cpus_allowed_list:\\s*\\([0-9]*\\).*/\\1/p' /proc/self/status); ip route flush cache
+        taskset -c $cpu sh -c 'ping -c1 -w5 -m 5 20.0.0.2 && ping -c1 -w5 -I 30.0.1.9 20.0.0.2'";
+    world.run(1, script);
+}
