@@ -17,6 +17,8 @@ pub struct Memory {
     pub covered: BTreeMap<IpNet, u8>,
     /// The host's LANs, which the guards of a boot must not hide.
     pub lans: BTreeSet<IpNet>,
+    /// The tables whose default routes may share a next-hop object.
+    pub sharing_tables: BTreeSet<u32>,
     /// The uplinks that had a screen.
     pub screened: BTreeMap<String, Screened>,
     /// The networks that the host has had a route to while it translated addresses.

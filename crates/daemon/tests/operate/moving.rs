@@ -114,3 +114,26 @@ fn udp_from_an_announced_address_stays_in_the_overlay_while_a_peer_is_called_out
 fn an_ipv6_reverse_path_filter_passes_a_moved_peers_answers_to_an_announced_address() {
     is_found_at("announce = ['2b00::/64']", "fd70::3");
 }
+
+#[test]
+#[should_panic(expected = "known issue: only a mark leads such a filter past the overlay")]
+fn it_passes_them_without_neaps_table_too() {
+    let _together = together();
+    let world = moved_name("", "::ffff:30.0.9.9", "fd70::3");
+    world.until("the calls have their rules", || world.way(1, "fd70::3 ipproto udp mark 78") == "default");
+    world.neap(1, "reload");
+    world.pause(1);
+    let dropped = ["true", "nft delete table inet neap_daemon"].map(|change| {
+        world.run(1, change);
+        world.firewall(
+            1,
+            "prerouting",
+            "udp sport 6328 counter fib saddr . mark . iif oif missing counter drop",
+        );
+        world.run(2, "echo | socat -u - 'UDP:[2b00::1]:6328,bind=[fd70::3]:6328'");
+        world.until("it has come", || world.counted(1)[0] > 0);
+        world.counted(1)[1]
+    });
+    assert_eq!(dropped[0], 0);
+    assert_eq!(dropped[1], 0, "known issue: only a mark leads such a filter past the overlay");
+}

@@ -187,3 +187,19 @@ fn a_copy_of_a_gateways_disk_on_another_machine_lifts_none_of_its_guards() {
 fn nor_does_one_that_has_the_machines_id_too() {
     assert!(is_guarded_beside_a_clone("a1"), "known issue: a whole copy is the owner");
 }
+
+#[test]
+#[should_panic(expected = "known issue: it might be a clone")]
+fn a_gateway_that_is_renamed_and_renumbered_at_once_still_withdraws_its_network() {
+    let _together = together();
+    let mut world = gateways(2, LAN);
+    world.until("the gateway serves the LAN", || world.is_served_by(1, "node2"));
+    world.neap(2, "reload");
+    for (from, to) in [(LAN, ""), ("'node2'", "'renamed'"), ("10.9.0.2", "10.9.0.5"), ("9::2", "9::5")] {
+        edit(&world, 2, from, to);
+    }
+    world.crash_and_start(2);
+    world.until("it is heard", || world.way(1, "10.9.0.5") == "overlay");
+    world.neap(1, "reload");
+    assert_eq!(world.way(1, LAN_HOSTS[0]), "default", "known issue: it might be a clone");
+}

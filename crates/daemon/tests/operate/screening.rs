@@ -47,6 +47,12 @@ fn a_guest_on_a_macvlan_reaches_its_router_from_an_announced_network() {
         "ip link set eth0 up; ip address add 10.5.0.7/24 dev eth0; ip route add default via 10.5.0.2; ping -c1 -w9 10.5.0.2",
     );
     assert_eq!(wire.carries_from(&world, &["10.9.0.1"], |to| send_from(&guest, to)), [true]);
+
+    sh(&wire.far_end, "ip route add default via 192.0.2.1 src 10.5.0.2");
+    world.pause(2);
+    world.run(2, "nft flush ruleset; ip route flush proto 78 table all; ip rule flush protocol 78");
+    let forwarded = wire.carries_from(&world, &["10.9.0.1", "20.0.0.1"], |to| send_from(&wire.far_end, to));
+    assert_eq!(forwarded, [false, true], "what the host itself forwards from that network is screened");
 }
 
 #[test]

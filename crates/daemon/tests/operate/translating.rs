@@ -275,3 +275,19 @@ fn a_caller_by_a_lans_port_is_not_answered_by_the_default_route_though_it_never_
     let answer = || callers.iter().for_each(|to| _ = server.send_to(b"secret", to).unwrap());
     assert_eq!(carried(&world, &wire, 3, answer), [""; 0]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: only tracking shows what is an answer")]
+fn a_caller_from_the_internet_whom_the_host_translates_without_tracking_is_answered() {
+    let _together = together();
+    let world = gateways(2, ROLES[0]);
+    let wire = Wire::tap(&world, 2);
+    let rule = "ip daddr 10.99.0.9 ip daddr set 20.0.0.1";
+    // Only the first user namespace may change a packet.
+    let _ = world.attempt(
+        2,
+        &format!("nft 'table ip n {{ chain c {{ type filter hook prerouting priority raw; {rule}; }}; }}'"),
+    );
+    let seen = carried(&world, &wire, 1, || send_from_1(&world, &MAPPED[..1]));
+    assert_eq!(seen, ABROAD[..1], "known issue: only tracking shows what is an answer");
+}

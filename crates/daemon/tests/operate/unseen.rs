@@ -146,3 +146,18 @@ fn a_lan_inside_a_prefix_in_the_operators_table_is_reached_and_leaks_nothing_onc
         }
     }
 }
+
+#[test]
+fn a_former_lan_that_a_boot_finds_behind_the_gateway_is_no_way_to_a_prefix_in_it() {
+    let _together = together();
+    let mut world = gateways(2, "announce_via_default = ['10.8.0.128/25']");
+    let wire = Wire::tap(&world, 1);
+    world.until("it is routed", || world.way(1, "10.8.0.200") == "overlay");
+    world.run(1, "ip link add old up type veth peer name older; ip link set older up; ip address add 10.8.0.1/24 dev old");
+    world.neap(1, "reload");
+    world.stop(1);
+    world.forget_as_at_a_boot(1);
+    world.run(1, "ip link delete old; ip route add 10.8.0.0/24 via 192.0.2.2");
+    world.guard(1);
+    assert_eq!(wire.carries(&world, 1, &["10.8.0.200", "10.8.0.7"]), [false, true]);
+}

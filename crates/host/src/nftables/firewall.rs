@@ -34,7 +34,7 @@ pub struct Firewall {
     written: Option<Table>,
     /// Whether any table has a chain that translates addresses, if that is known.
     has_nat: Option<bool>,
-    /// A rule or a map of another table has changed.
+    /// A rule of another table has changed.
     pub has_foreign_change: bool,
 }
 
@@ -116,7 +116,7 @@ impl Firewall {
             match self.notices.recv(&mut self.buffer, libc::MSG_DONTWAIT) {
                 Ok(size) => {
                     self.has_foreign_change |= frames(&self.buffer[..size]).any(|it| {
-                        (it.is(libc::NFT_MSG_NEWRULE) || it.is(libc::NFT_MSG_DELRULE) || it.changes_map())
+                        (it.is(libc::NFT_MSG_NEWRULE) || it.is(libc::NFT_MSG_DELRULE))
                             && !it.is_about_our_table()
                     });
                     // The notice of a deleted chain does not give its type.
@@ -316,12 +316,6 @@ impl Frame<'_> {
 
     fn is(&self, kind: i32) -> bool {
         i32::from(self.kind & 0xff) == kind
-    }
-
-    /// A member of a map has data, unlike one of a set. Sets, as of banned addresses, change too often to be followed.
-    fn changes_map(&self) -> bool {
-        (self.is(libc::NFT_MSG_NEWSETELEM) || self.is(libc::NFT_MSG_DELSETELEM))
-            && self.attribute(3).and_then(|members| attribute(attribute(members, 1)?, 2)).is_some()
     }
 
     fn is_nat_chain(&self) -> bool {

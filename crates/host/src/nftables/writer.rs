@@ -71,7 +71,7 @@ impl Writer {
         self.firewall.as_mut().is_some_and(Firewall::has_flowtable)
     }
 
-    /// Whether a rule or a map of another table has changed since the last call.
+    /// Whether a rule of another table has changed since the last call.
     pub fn take_foreign_change(&mut self) -> bool {
         self.firewall.as_mut().is_some_and(|it| std::mem::take(&mut it.has_foreign_change))
     }

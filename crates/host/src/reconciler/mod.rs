@@ -281,8 +281,8 @@ impl Reconciler {
         }
         if self.stale.subnets || now >= self.subnets.due(&self.interfaces) {
             self.subnets.client_marks.read(|chain| self.nftables.packets(&[chain]));
-            // An exit that has withdrawn gets no packet that could show a change of the firewall's marks.
-            if std::mem::take(&mut self.stale.subnets) | self.nftables.take_foreign_change() {
+            self.subnets.client_marks.follow_firewall(now, self.nftables.take_foreign_change());
+            if std::mem::take(&mut self.stale.subnets) {
                 self.subnets.client_marks.forget();
             }
             // What is about to be withdrawn was needed until now.
@@ -542,6 +542,12 @@ impl Reconciler {
             let outer = &self.steering.rules.intent.outer;
             let overlay = || Overlay {
                 outer: outer.clone(),
+                // A LAN that a boot only expects makes no other route to its network a way.
+                attached: self
+                    .interfaces
+                    .networks(self.device.index, &self.faults.suspended)
+                    .into_iter()
+                    .collect(),
                 unguarded_lans: routes
                     .hidden_lans(&in_use)
                     .chain(self.expected.lans.iter().copied())
@@ -554,8 +560,9 @@ impl Reconciler {
             self.stale.fence |=
                 uplinks != self.seal.ways.uplinks && self.steering.exit().routes().next().is_some();
             let (seal, intent) = (&self.seal, &mut self.steering.rules.intent);
-            if (&seal.barriers, seal.has_room_for_lans) != (&intent.barriers, intent.notes_refusals) {
-                (intent.barriers, intent.notes_refusals) = (seal.barriers.clone(), seal.has_room_for_lans);
+            let needs = (seal.barriers.clone(), seal.has_room_for_lans, seal.sharing_tables());
+            if (&needs.0, needs.1, &needs.2) != (&intent.barriers, intent.notes_refusals, &intent.sharing) {
+                (intent.barriers, intent.notes_refusals, intent.sharing) = needs;
                 (self.stale.rules, self.stale.fence) = (true, true);
             }
             self.hairpins = self.hairpins();
@@ -638,6 +645,7 @@ impl Reconciler {
             memory.covered.clone_from(&self.surroundings.covered);
             memory.in_use = if is_main { BTreeSet::new() } else { self.steering.rules.in_use(&self.config) };
             memory.screened = self.seal.screen.for_next_boot();
+            memory.sharing_tables.clone_from(&self.steering.rules.intent.sharing);
             memory.once_routed.clone_from(&self.seal.once_routed);
             (self.facts.memory, self.facts.guards) =
                 (Some(memory.clone()), Some(self.routes.guards().collect()));

@@ -139,6 +139,7 @@ impl Reconciler {
         it.backing.inherit(now, it.fence.present_backing().chain(inheritance.memory.backed.iter().copied()));
         let has_guards = it.routes.guards().next().is_some();
         it.steering = Steering::new(it.device.exists(), has_guards, inheritance.memory.doubted.clone());
+        it.steering.rules.intent.sharing.clone_from(&inheritance.memory.sharing_tables);
         it.seal = Seal::recall(&it.config, &inheritance.memory);
         Ok(it)
     }

@@ -13,8 +13,9 @@ use netlink_packet_route::AddressFamily;
 use netlink_packet_route::route::RouteRealm;
 use netlink_packet_route::rule::RuleAction;
 
+use super::intent::Intent;
 use super::message::{Found, GATED, Marks, PRIORITY, REFUSED_REALM, Rule};
-use super::named::{self, Named};
+use super::named;
 use crate::tables;
 
 /// The source realm of an IPv4 route that was found behind the gate.
@@ -25,9 +26,10 @@ const OURS: u32 = GATED + PRIORITY + 1;
 const TO_EXIT: u32 = GATED + 1_000_000;
 
 /// Adds the gate and the copy to our `rules`. `holes` are the networks that are left to the host's own routes.
-pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], named: &Named, found: &[Found]) {
+pub fn add(rules: &mut Vec<Rule>, family: AddressFamily, holes: &[IpNet], intent: &Intent, found: &[Found]) {
+    let named = &intent.named;
     let theirs = || found.iter().filter(|it| !it.ours && it.priority > 0);
-    let needs_proof = theirs().find(|it| it.rule.needs_proof());
+    let needs_proof = theirs().find(|it| it.rule.needs_proof() || intent.sharing.contains(&it.rule.table));
     let mut first = needs_proof.map_or(PRIORITY + 1, |it| it.priority.min(PRIORITY + 1));
     // No jump may lead over the gate. And the kernel caches a route with the realm of its first lookup, so all lookups in
     // a table must pass the gate if any does.

@@ -14,6 +14,8 @@ use crate::remotes::Outer;
 pub struct Intent {
     pub exit: Exit,
     pub named: Named,
+    /// The host's tables that may share a next hop, and with it the realm that the kernel has cached.
+    pub sharing: BTreeSet<u32>,
     /// At a boot, the exit's routes for which the operator's rule will come before all of ours, as it has no fixed priority.
     /// No answer could pass them by in `table`. So that has a hole for them, and our own rules lead to the sink instead.
     pub ahead: Vec<IpNet>,

@@ -48,7 +48,7 @@ impl Intent {
             IpNet::aggregate(&holes.filter(of_family).collect())
         };
         if config.table == MAIN_TABLE && self.exit.routes().any(|it| of_family(&it)) {
-            gate::add(&mut rules, family, &holes(self.exit.routes().collect()), &self.named, found);
+            gate::add(&mut rules, family, &holes(self.exit.routes().collect()), self, found);
         }
         if self.ahead.iter().any(of_family) {
             let mut rest = Vec::from_iter(gate::backstop(&holes(self.ahead.iter().copied().collect())));

@@ -113,6 +113,11 @@ impl Screen {
             let behind = [apart_from(networks, &lans), apart_from(needs.own.iter().copied(), &open)].concat();
             let sources = interfaces.local_addresses().map(IpNet::from).chain(behind);
             let sources = widest(sources.chain(expected.sources), MAX_PREFIXES / 2);
+            let by_router = ways.routes.iter().filter(|it| it.interface == name && it.gateway.is_some());
+            let common = |a: IpNet, &b: &IpNet| a.contains(&b).then_some(b).or(b.contains(&a).then_some(a));
+            let routed =
+                by_router.flat_map(|way| needs.own.iter().filter_map(move |it| common(way.network, it)));
+            let routed = widest(apart_from(routed, &lans), MAX_PREFIXES / 4);
             let past_exit = needs.past_exit.iter().filter(|it| ports.contains_key(it.1)).map(|it| it.0);
             let past_exit =
                 IpNet::aggregate(&past_exit.chain(lans.clone()).chain(expected.past_exit).collect());
@@ -124,10 +129,10 @@ impl Screen {
                 );
             }
             for version in Version::BOTH {
-                let [sources, closed, past_exit, exit] =
-                    [&sources, &closed, &past_exit, &exit].map(|it| of_version(it, version));
+                let [sources, routed_sources, closed, past_exit, exit] =
+                    [&sources, &routed, &closed, &past_exit, &exit].map(|it| of_version(it, version));
                 self.wanted.extend(
-                    Lists { sources, closed, past_exit, exit }
+                    Lists { sources, routed_sources, mac: interfaces.mac(index), closed, past_exit, exit }
                         .program(version)
                         .map(|it| ((index, version), it)),
                 );

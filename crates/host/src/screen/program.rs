@@ -84,6 +84,10 @@ fn if_within(place: u32, prefixes: &[IpNet], verdict: Instruction) -> Program {
 pub struct Lists {
     /// The host's addresses and the networks behind it. A new LAN comes with another source, and so passes.
     pub sources: Vec<IpNet>,
+    /// The networks behind a router on this uplink. A guest on a macvlan may be in one, so they count only in frames from
+    /// the uplink's own MAC address.
+    pub routed_sources: Vec<IpNet>,
+    pub mac: Option<[u8; 6]>,
     /// The overlay's prefixes that the host has no way to by this uplink.
     pub closed: Vec<IpNet>,
     pub exit: Vec<IpNet>,
@@ -103,7 +107,17 @@ impl Lists {
             ]);
         }
         let onwards = plain(BPF_JMP | BPF_JA, 0);
-        let mut known = [if_within(SOURCE, &self.sources, onwards), vec![PASS]].concat();
+        let from_guest = self.mac.map(|[_, _, end @ ..]| {
+            let load = plain(BPF_LD | BPF_W | BPF_ABS, (libc::SKF_LL_OFF + 8) as u32);
+            rule(&[load, test(BPF_JEQ, u32::from_be_bytes(end), false)], PASS)
+        });
+        let mut known = [
+            if_within(SOURCE, &self.sources, onwards),
+            from_guest.unwrap_or_default(),
+            if_within(SOURCE, &self.routed_sources, onwards),
+            vec![PASS],
+        ]
+        .concat();
         known.iter_mut().rev().zip(0..).filter(|it| *it.0 == onwards).for_each(|(jump, rest)| jump.3 = rest);
         program.extend([known, if_within(DESTINATION, &self.closed, DROP)].concat());
         let exit = [

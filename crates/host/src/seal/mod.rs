@@ -33,7 +33,7 @@ use super::interfaces::Interfaces;
 use super::mirror::Route;
 use super::netlink::Netlink;
 use super::nftables::Table;
-use super::prefix::{outwards, without};
+use super::prefix::{EVERYTHING, outwards, without};
 use super::routes::{Routes, Standing};
 use crate::memory::{Memory, OwnWays, Way};
 use crate::rules::Barrier;
@@ -88,7 +88,6 @@ impl Overlay {
             direct: direct.chain(&memory.listed).copied().filter(is_network).collect(),
             is_in_main_table: config.table == MAIN_TABLE,
             via_default: config.announce_via_default.iter().copied().filter(is_network).collect(),
-            attached: routes.attached().iter().copied().collect(),
             peers: routes.endpoints().clone(),
             tunnels: config.peers.iter().filter_map(|peer| Some(peer.interface()?.to_owned())).collect(),
             ..Self::default()
@@ -113,14 +112,25 @@ impl Overlay {
 
 impl Seal {
     pub fn recall(config: &Config, memory: &Memory) -> Self {
-        let knows_history = config.state_dir.is_some() || !inbound::had_routed_networks();
+        // A list that has overflowed begins again.
+        let is_whole = memory.once_routed != EVERYTHING;
+        let once_routed = if is_whole { memory.once_routed.clone() } else { Vec::new() };
+        let knows_history = is_whole && (config.state_dir.is_some() || !inbound::had_routed_networks());
         let mut screen = Screen::default();
         screen.own_qdiscs.extend(memory.screened.keys().cloned());
-        Self { once_routed: memory.once_routed.clone(), knows_history, screen, ..Self::default() }
+        Self { once_routed, knows_history, screen, ..Self::default() }
     }
 
     pub fn host_routes(&self) -> impl Iterator<Item = &Route> {
         self.host_routes.routes()
+    }
+
+    /// The tables whose IPv4 default routes have next-hop objects, if there are several. Groups of those can share a member.
+    pub fn sharing_tables(&self) -> BTreeSet<u32> {
+        let defaults = self.host_routes().filter(|it| is_default(it.prefix) && it.prefix.addr().is_ipv4());
+        let tables =
+            BTreeSet::from_iter(defaults.filter(|it| it.next_hop_object.is_some()).map(|it| it.table));
+        if tables.len() > 1 { tables } else { BTreeSet::new() }
     }
 
     /// Says that the overlay or the host's interfaces may have changed.

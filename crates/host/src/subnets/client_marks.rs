@@ -14,6 +14,9 @@ const MAX_MARKS: usize = 16;
 const ENOUGH: u64 = 20;
 /// Fewer decide only for this long after their mark has lost its way.
 const FEW_DECIDE_FOR: Span = Span::secs(30);
+/// A change of the firewall brings a withdrawn exit back on trial, which costs its clients seconds if nothing is mended. So
+/// each trial is followed by four times the last rest, from the first of these up to the second.
+const TRIAL_REST: (Span, Span) = (Span::secs(20), Span::secs(600));
 
 #[derive(Default)]
 pub struct ClientMarks {
@@ -26,6 +29,10 @@ pub struct ClientMarks {
     pub served: BTreeSet<(u32, bool)>,
     /// The marks that have had a way in this run, each with the time since when it has none.
     lost: BTreeMap<(u32, bool), Option<Time>>,
+    /// The firewall has changed since the counts began.
+    is_outdated: bool,
+    last_trial: Time,
+    rest: Span,
 }
 
 fn chain(version: Version, marks: Marks) -> String {
@@ -73,7 +80,33 @@ impl ClientMarks {
         self.table.chains.push(Chain::base("clients", Hook::Prerouting, i32::MAX - 1, rules));
     }
 
+    /// An exit that has withdrawn gets no packet that could show a change of the firewall's marks, so it forgets its counts.
+    pub fn follow_firewall(&mut self, now: Time, has_changed: bool) {
+        self.is_outdated |= has_changed;
+        let is_failing = Version::BOTH.into_iter().any(|version| {
+            let lately = |&it: &Marks| self.counts.get(&chain(version, it)).map_or(0, |it| it.lately);
+            let most = self.marks.iter().map(lately).max();
+            let mut usual = self
+                .marks
+                .iter()
+                .filter(|it| Some(lately(it)) == most)
+                .map(|it| (it.value, version == Version::V4));
+            usual.any(|key| self.served.contains(&key) && self.lost.get(&key) != Some(&None))
+        });
+        if !is_failing {
+            self.rest = Span::default();
+        }
+        if self.is_outdated && now >= self.last_trial + self.rest {
+            self.forget();
+            self.last_trial = now;
+            if is_failing {
+                self.rest = (self.rest * 4).clamp(TRIAL_REST.0, TRIAL_REST.1);
+            }
+        }
+    }
+
     pub fn forget(&mut self) {
+        self.is_outdated = false;
         self.counts.values_mut().for_each(|it| it.lately = 0);
     }
 
