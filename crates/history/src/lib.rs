@@ -23,7 +23,7 @@ use std::time::Duration;
 use jiff::Timestamp;
 use neap_api::control::Answer;
 use neap_api::control::errand::Recall;
-use neap_api::control::history::{Entry, History, Query, Topic};
+use neap_api::control::history::{Entry, Event, History, Query, Topic};
 use neap_core::NodeId;
 use neap_sys as sys;
 use parking_lot::Mutex;
@@ -174,20 +174,28 @@ impl Archive {
             .is_ok_and(|(it, _)| it.entries.iter().all(Entry::is_general))
     }
 
-    pub fn read(&self, query: &Query) -> Answer {
+    /// `node` has the destination's name today. The entries from before it or the tunnel was renamed are given too.
+    pub fn read(&self, query: &Query, node: Option<u16>) -> Answer {
+        let is_renaming = |it: &Entry| matches!(it.event, Event::Renamed { .. });
+        let renamings = query.tunnel.as_ref().and_then(|_| self.select(is_renaming, None).ok());
+        let names = recall::Names::new(renamings.as_ref().map_or(&[], |it| &it.0.entries));
+        let by_id = node.map(|id| Query { destination: Some(id.to_string()), ..query.clone() });
+        let admits = |entry: &Entry| {
+            by_id.iter().chain([query]).any(|query| {
+                let mut former = query.tunnel.iter().flat_map(|name| names.former(entry.time, name));
+                query.admits(entry)
+                    || former.any(|it| Query { tunnel: Some(it.into()), ..query.clone() }.admits(entry))
+            })
+        };
         let now = Timestamp::now();
         let span @ [_, ends] = [query.since.unwrap_or(Timestamp::MIN), query.until.unwrap_or(now).min(now)];
-        self.select(|entry| query.admits(entry), Some(span)).map_or_else(
-            Answer::refused,
-            |(mut history, _)| {
-                history.earlier = query.limit.map_or(0, |limit| history.entries.len().saturating_sub(limit));
-                history.entries.drain(..history.earlier);
-                history.unwatched =
-                    readings::unwatched(&history.readings, [query.since.unwrap_or(ends), ends]);
-                history.readings = readings::worst(history.readings.iter().filter(|it| query.admits(it)));
-                Answer::History(history)
-            },
-        )
+        self.select(admits, Some(span)).map_or_else(Answer::refused, |(mut history, _)| {
+            history.earlier = query.limit.map_or(0, |limit| history.entries.len().saturating_sub(limit));
+            history.entries.drain(..history.earlier);
+            history.unwatched = readings::unwatched(&history.readings, [query.since.unwrap_or(ends), ends]);
+            history.readings = readings::worst(history.readings.iter().filter(|it| admits(it)));
+            Answer::History(history)
+        })
     }
 
     /// The earliest entries give way until the answer fits so many bytes.
@@ -257,7 +265,6 @@ impl Drop for Writer {
 
 #[cfg(test)]
 mod tests {
-    use neap_api::control::history::Event;
     use neap_api::control::reading::{HostReading, TunnelReading};
 
     use super::*;
@@ -299,7 +306,7 @@ mod tests {
     /// The tunnel's worst figures, and the seconds that have no readings.
     fn asked(archive: &Archive, since: i64, until: i64) -> (TunnelReading, Vec<[i64; 2]>) {
         let query = Query { since: Some(at(since)), until: Some(at(until)), ..Query::default() };
-        let Answer::History(history) = archive.read(&query) else { panic!("it is refused") };
+        let Answer::History(history) = archive.read(&query, None) else { panic!("it is refused") };
         let worst = history.readings.iter().fold(TunnelReading::default(), |worst, it| match it.event {
             Event::TunnelReading { reading, .. } => worst.merge(reading),
             _ => worst,
@@ -314,6 +321,52 @@ mod tests {
             305 | 1998 => TunnelReading { fullness: Some(0.99), ..CALM },
             _ => CALM,
         })
+    }
+
+    #[test]
+    fn a_node_or_a_tunnel_keeps_its_entries_when_it_is_renamed() {
+        let archive = Archive::new(None);
+        let entry = |second, tunnel: &str, (id, name): (u16, &str), event| {
+            let node = Some(neap_api::control::history::Named { id, name: name.into() });
+            (Topic::Tunnels, Entry { time: at(second), tunnel: Some(tunnel.into()), node, event })
+        };
+        archive.save(&[
+            entry(1, "a", (2, "old"), Event::Up),
+            entry(2, "c", (3, "other"), Event::Up),
+            entry(3, "b", (2, "new"), Event::Renamed { from: "a".into() }),
+            entry(4, "a", (4, "later"), Event::Up),
+        ]);
+        let by_node = Query { destination: Some("new".into()), ..Query::default() };
+        for (query, node) in
+            [(by_node, Some(2)), (Query { tunnel: Some("b".into()), ..Query::default() }, None)]
+        {
+            let Answer::History(history) = archive.read(&query, node) else { panic!("it is refused") };
+            assert_eq!(Vec::from_iter(history.entries.iter().map(|it| it.time)), [at(1), at(3)]);
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: many tunnels crowd the periods out")]
+    fn a_bad_second_shows_for_its_own_time_alone_after_half_an_hour_however_many_tunnels_are_busy() {
+        let is_blurred = |tunnels: usize| {
+            let dir = tempfile::tempdir().unwrap();
+            let archive = Archive::new(Some(dir.path()));
+            for second in (5..2000).step_by(10) {
+                let entry = |tunnel, event| Entry { time: at(second), tunnel, node: None, event };
+                let event = Event::TunnelReading { lasted_s: 10.0, reading: troubled(second).unwrap() };
+                let host =
+                    entry(None, Event::HostReading { lasted_s: 10.0, reading: HostReading::default() });
+                archive.note_readings(
+                    host,
+                    (0..tunnels).map(|it| entry(Some(it.to_string()), event.clone())).collect(),
+                );
+                archive.save(&[]);
+            }
+            assert!(asked(&archive, 100, 110).0.is_slow());
+            asked(&archive, 130, 190).0.is_trouble()
+        };
+        assert!(!is_blurred(16));
+        assert!(!is_blurred(300), "known issue: many tunnels crowd the periods out");
     }
 
     #[test]

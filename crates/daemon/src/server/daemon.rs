@@ -80,7 +80,13 @@ impl Daemon {
                 return known;
             }
         }
-        self.history.read(&query)
+        let node =
+            match query.destination.clone().map(|destination| self.ask(Request::Whereabouts { destination }))
+            {
+                Some(Answer::Whereabouts(found)) => found.node.map(|it| it.id),
+                _ => None,
+            };
+        self.history.read(&query, node)
     }
 
     pub(super) fn answer(&self, client: Uid, line: &[u8], is_closed: impl Fn() -> bool) -> Answer {

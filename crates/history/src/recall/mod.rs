@@ -11,7 +11,7 @@ use neap_api::control::errand::{Recall, Recalled, Traffic};
 use neap_api::control::history::{Entry, Event, Path};
 
 use self::gaps::{gaps, unwatched};
-use self::names::Names;
+pub(super) use self::names::Names;
 pub use self::parts::Present;
 use self::parts::{Parts, USUAL_AFTER, is_start, route};
 use super::readings::worst;
