@@ -184,6 +184,8 @@ impl Findings {
                 count: group.flows,
                 rate_mbit: group.rate / MBIT,
                 elastic: group.elastic,
+                priority: group.priority,
+                protect: group.protected,
             }));
         }
         FleetMap { seen_from: self.name(self.me), nodes, tunnels, flows, ..FleetMap::default() }

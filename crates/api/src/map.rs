@@ -109,7 +109,7 @@ pub struct Tunnel {
 }
 
 /// Flows of about one size.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Flows {
     pub from_id: u16,
     pub to_id: u16,
@@ -118,6 +118,11 @@ pub struct Flows {
     pub rate_mbit: f64,
     /// TCP or QUIC.
     pub elastic: bool,
+    /// Version 0.4.0 neither tells nor relays these two.
+    #[serde(default)]
+    pub priority: neap_core::Priority,
+    #[serde(default)]
+    pub protect: bool,
 }
 
 /// The kinds of trouble, the least first.

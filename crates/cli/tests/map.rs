@@ -167,7 +167,14 @@ fn several_tunnels_between_two_nodes_stay_apart_with_their_own_ways_back() {
 #[test]
 fn flows_keep_their_total_and_only_heavy_elastic_ones_are_bulk() {
     let mut fleet = fleet(&FOUR, [(1, 2, carrying(0.0, 1.0, true))]);
-    let group = |to_id, count, rate_mbit, elastic| Flows { from_id: 1, to_id, count, rate_mbit, elastic };
+    let group = |to_id, count, rate_mbit, elastic| Flows {
+        from_id: 1,
+        to_id,
+        count,
+        rate_mbit,
+        elastic,
+        ..Flows::default()
+    };
     fleet.flows = vec![
         group(2, 2, 1.0, true),
         group(2, 1, 40.0, true),
@@ -223,7 +230,7 @@ fn round_node_2(flows: u16, ways: [Tunnel; 2], change: impl FnOnce(&mut FleetMap
     let tunnels =
         [(1, 2, busy()), (2, 4, busy()), (1, 3, by_3), (3, 4, idle()), (1, 5, by_5), (5, 4, idle())];
     let mut fleet = fleet(&[("", ""); 5], tunnels);
-    fleet.flows = vec![Flows { from_id: 1, to_id: 4, count: flows, rate_mbit: 10.0, elastic: false }];
+    fleet.flows = vec![Flows { from_id: 1, to_id: 4, count: flows, rate_mbit: 10.0, ..Flows::default() }];
     change(&mut fleet);
     fit(
         &fleet,

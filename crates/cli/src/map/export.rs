@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use neap_api::map::{FleetMap, NodeState, Tunnel};
 use neap_api::text::Plain;
 use neap_scenario::file::{
-    FlowEntry, FlowKind, MAX_FLOWS, MAX_PARALLEL, NodeEntry, ScenarioFile, TunnelEntry,
+    FlowEntry, FlowKind, MAX_FLOWS, MAX_PARALLEL, NodeEntry, Priority, ScenarioFile, TunnelEntry,
 };
 use serde::{Deserialize, Serialize};
 
@@ -174,6 +174,12 @@ fn flows(map: &FleetMap, nodes: &BTreeMap<u16, NodeEntry>) -> Vec<FlowEntry> {
             to: nodes.get(&group.to_id)?.name.clone(),
             rate_mbit: tidy(group.rate_mbit / count as f64),
             kind: bulk.then_some(FlowKind::Bulk),
+            priority: match group.priority {
+                neap_core::Priority::High => Some(Priority::High),
+                neap_core::Priority::Normal => None,
+                neap_core::Priority::Low => Some(Priority::Low),
+            },
+            protect: group.protect.then_some(true),
             ..FlowEntry::default()
         };
         (entry.rate_mbit > 0.0).then(|| std::iter::repeat_n(entry, count))

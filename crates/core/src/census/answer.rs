@@ -76,9 +76,12 @@ fn reading(now: Time, link: &Link, usage: Usage, shared: Option<Usage>) -> Tunne
 /// still shows their sizes, which decide which flows take a detour.
 pub(crate) fn flow_groups(flows: &[Flow]) -> Vec<FlowGroup> {
     let mut groups = BTreeMap::new();
-    for &Flow { dest, elastic, rate, .. } in flows.iter().filter(|flow| flow.rate > 0.0) {
-        let empty = FlowGroup { dest, elastic, flows: 0, rate: 0.0 };
-        let group = groups.entry((dest, elastic, (rate as u64).checked_ilog2())).or_insert(empty);
+    for &Flow { dest, elastic, priority, protected, rate, .. } in flows.iter().filter(|flow| flow.rate > 0.0)
+    {
+        let empty = FlowGroup { dest, elastic, priority, protected, flows: 0, rate: 0.0 };
+        let group = groups
+            .entry((dest, elastic, priority, protected, (rate as u64).checked_ilog2()))
+            .or_insert(empty);
         (group.flows, group.rate) = (group.flows.saturating_add(1), group.rate + rate);
     }
     let mut groups: Vec<_> = groups.into_values().collect();

@@ -2,7 +2,7 @@
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{link, list, put_list, put_rate, rate};
-use crate::{Condition, LinkId, MAX_NAME, Metric, NodeId, Rate, Span};
+use crate::{Condition, LinkId, MAX_NAME, Metric, NodeId, Priority, Rate, Span};
 
 const QUEUE_STEP: Span = Span(10);
 const LOSS_STEPS: f64 = 10_000.0;
@@ -147,6 +147,8 @@ pub struct Parallel {
 pub struct FlowGroup {
     pub dest: NodeId,
     pub elastic: bool,
+    pub priority: Priority,
+    pub protected: bool,
     pub flows: u16,
     /// The total rate of these flows.
     pub rate: Rate,
@@ -291,7 +293,9 @@ impl Census {
                 put_bytes(out, bytes);
             }
             CensusBody::Answer { part, last, facts } => {
-                put_flags(out, [true, *last, facts.drained, facts.never_transit]);
+                let class = |it: &FlowGroup| it.priority.bits() << 1 | u8::from(it.protected);
+                let has_classes = facts.flows.iter().any(|it| class(it) != 0);
+                put_flags(out, [true, *last, facts.drained, facts.never_transit, has_classes]);
                 out.varint(*part);
                 put_name(out, &facts.site);
                 put_span(out, facts.host_delay);
@@ -301,6 +305,7 @@ impl Census {
                     out.varint(u32::from(group.flows) << 1 | u32::from(group.elastic));
                     put_rate(out, group.rate);
                 });
+                out.extend(facts.flows.iter().filter(|_| has_classes).map(class));
                 facts.versions.iter().for_each(|versions| versions.encode(out));
             }
         }
@@ -311,15 +316,24 @@ impl Census {
         let group = |it: &mut Reader<'_>| {
             let (dest, word) = (it.node()?, it.varint::<u32>()?);
             let flows = u16::try_from(word >> 1).map_err(|_| Malformed::Range)?;
-            Ok(FlowGroup { dest, elastic: word & 1 == 1, flows, rate: rate(it)? })
+            let (priority, protected) = Default::default();
+            Ok(FlowGroup { dest, elastic: word & 1 == 1, priority, protected, flows, rate: rate(it)? })
         };
-        let body = match flags(reader)? {
-            [false, _, _, _] if is_errand => CensusBody::Request(bytes(reader)?),
-            [true, last, _, _] if is_errand => {
+        let groups = |reader: &mut Reader<'_>, has_classes: bool| {
+            let mut groups = list(reader, group)?;
+            for group in groups.iter_mut().filter(|_| has_classes) {
+                let class = reader.u8()?;
+                (group.priority, group.protected) = (Priority::from_bits(class >> 1), class & 1 == 1);
+            }
+            Ok::<_, Malformed>(groups)
+        };
+        let body = match flags::<5>(reader)? {
+            [false, ..] if is_errand => CensusBody::Request(bytes(reader)?),
+            [true, last, ..] if is_errand => {
                 CensusBody::Reply { part: reader.varint()?, last, bytes: bytes(reader)? }
             }
-            [false, flows, _, _] => CensusBody::Question { flows },
-            [true, last, drained, never_transit] => CensusBody::Answer {
+            [false, flows, ..] => CensusBody::Question { flows },
+            [true, last, drained, never_transit, has_classes] => CensusBody::Answer {
                 part: reader.varint()?,
                 last,
                 facts: NodeFacts {
@@ -328,7 +342,7 @@ impl Census {
                     never_transit,
                     host_delay: span(reader)?,
                     tunnels: list(reader, TunnelFacts::decode)?,
-                    flows: list(reader, group)?,
+                    flows: groups(reader, has_classes)?,
                     versions: Versions::decode(reader).ok(),
                 },
             },

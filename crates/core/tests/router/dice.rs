@@ -390,6 +390,8 @@ impl Dice {
             flows: it.list(MAX_HOPS, |it| FlowGroup {
                 dest: it.node(),
                 elastic: it.flag(),
+                priority: neap_core::Priority::from_bits(it.up_to(2) as u8),
+                protected: it.flag(),
                 flows: it.u16(),
                 rate: it.rate(),
             }),

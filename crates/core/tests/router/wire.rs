@@ -136,7 +136,14 @@ fn facts() -> NodeFacts {
         TunnelFacts { link: LinkId(3), to: Some(NODE), state: TunnelState::Up(reading) },
         TunnelFacts { link: LinkId(4), to: None, state: TunnelState::Down("w".into()) },
     ];
-    let flows = vec![FlowGroup { dest: NODE, elastic: true, flows: 2, rate: 4.0 }];
+    let flows = vec![FlowGroup {
+        dest: NODE,
+        elastic: true,
+        priority: <_>::default(),
+        protected: false,
+        flows: 2,
+        rate: 4.0,
+    }];
     NodeFacts {
         site: "ab".into(),
         drained: true,

@@ -126,3 +126,20 @@ fn a_protected_class_with_a_built_in_name_has_each_series_once() {
         page.contains(&format!("neap_class_packets_total{{class=\"voice\",priority=\"high\"}} {sent}\n"))
     );
 }
+
+#[test]
+fn an_exported_scenario_keeps_the_priority_and_protection_of_a_far_nodes_flows() {
+    let mut network = Network::new(3, &[(1, 2), (2, 3)]);
+    network[1].config += "[[class]]\nname = 'games'\npriority = 'high'\nprotect = true\n\
+                          match = [{ protocol = 'udp', ports = ['5000'] }]\n";
+    network.start_all();
+    (0..2).for_each(|_| _ = network.stream(1, 3, 100));
+    network.run_for(neap_core::Span::secs(5));
+    let request = serde_json::from_str(r#"{"command": "map", "flows": true}"#).unwrap();
+    let map = serde_json::from_value(serde_json::json!(network.ask(3, request))).unwrap();
+    let flows = neap_cli::map::export(&map).scenario.flows;
+    let mut classes =
+        Vec::from_iter(flows.iter().map(|it| serde_json::json!([it.priority, it.protect]).to_string()));
+    classes.sort();
+    assert_eq!(classes, [r#"["high",true]"#, "[null,null]"]);
+}
