@@ -78,7 +78,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.peer }} on {{ $labels.instance }} is full"
+          summary: "{{ $labels.peer }} on {{ $labels.instance }} is over 80% full"
       # Set `le` to the one-way delay that you promise.
       - alert: NeapPathSlow
         expr: rate(neap_sla_delay_seconds_bucket{le="0.2"}[5m]) / ignoring (le) rate(neap_sla_delay_seconds_count[5m]) < 0.99
