@@ -16,6 +16,9 @@ use super::questions::{Key, MOST_LISTED, key, one_at_each_sender};
 
 /// So many of the tunnels that would gain the most are tried, as a node tries one at a time.
 const MOST: usize = 8;
+/// A smaller load is only a few packets of filler in each of a rehearsal's windows. Many windows then fall short by a
+/// packet and do not count, though the load has been carried throughout.
+const LEAST_EVEN_MBIT: f64 = 1.0;
 
 /// A tunnel that could not be tried has no result.
 #[derive(Default)]
@@ -51,7 +54,9 @@ impl Rehearsals {
             let (it, mbit) = (&map.tunnels[tunnel], capacity * FILL);
             let result = self.0.get(&key(it)).copied().flatten();
             let carried_s = result.map_or(0.0, |it| it.carried_s);
-            let is_known = carried_s >= REHEARSED_FOR.as_secs() || self.limit_mbit(map, it).is_some();
+            let is_known = carried_s >= REHEARSED_FOR.as_secs()
+                || mbit < LEAST_EVEN_MBIT && carried_s > 0.0
+                || self.limit_mbit(map, it).is_some();
             (!is_known).then(|| format!("{it} passes a brief test, but could be tried with {mbit:.1} Mbit/s for only {carried_s:.1} s"))
         };
         let mut doubts: Vec<_> = takers.iter().filter_map(doubt).collect();

@@ -264,3 +264,16 @@ fn a_drain_is_not_undone_for_refusals_that_began_before_it_or_are_the_senders_ow
         assert_eq!((network.lost(&[allowed]), network[refused].arrived.len()), (0, 0));
     }
 }
+
+#[test]
+fn a_check_of_a_trickle_knows_that_it_fits() {
+    for every_ms in [10, 30, 100, 200] {
+        let mut network = ring(5);
+        network.start_all();
+        network.until_way_is(1, 2, 4);
+        let trickle = network.stream(1, 4, 300);
+        network[trickle].every = Span::millis(every_ms);
+        network.run_for(Span::secs(5));
+        network.neap(2, "drain --check");
+    }
+}

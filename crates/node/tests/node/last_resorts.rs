@@ -283,7 +283,7 @@ fn a_suspect_that_the_flows_still_cross_refuses_no_drain() {
     darken_second_tunnel(&mut network);
     network.until("the path is left", |network| network[1].change_log.contains("detour 3"));
     network.run_for(Span::secs(2));
-    let (Ok(answer) | Err(answer)) = network.try_neap(4, "drain --check");
+    let answer = network.neap(4, "drain --check");
     assert!(answer.contains("would move") && !answer.contains("no other way"), "{answer}");
 }
 
