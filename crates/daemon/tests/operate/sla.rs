@@ -111,17 +111,30 @@ fn the_wait_for_a_paused_daemon_is_part_of_the_delay_or_of_the_gap() {
     let world = World::chain(2);
     let _load = Load::start(&world, 1, "10.9.0.2");
     world.until("delays are measured", || sla(&world).rows.iter().any(|it| it.worst_ms.is_some()));
-    // The second pause ends the tunnel's epoch, so its packets are lost.
-    for pause_ms in [300, 1000] {
-        thread::sleep(Duration::from_secs(1));
+    // Gives the row after a pause, and how long that may have been on a busy machine.
+    let pause = |ms| {
+        let began = std::time::Instant::now();
         world.pause(1);
-        thread::sleep(Duration::from_millis(pause_ms));
+        thread::sleep(Duration::from_millis(ms));
         world.signal(1, Signal::SIGCONT);
-    }
-    let resumed = jiff::Timestamp::now() + Duration::from_secs(1);
-    world.until("the pauses are reported", || sla(&world).awaited_since > Some(resumed));
-    let Sla { rows, .. } = sla(&world);
-    assert!(rows.iter().any(|it| it.worst_ms >= Some(270.0) && it.most_gap_ms >= Some(900.0)), "{rows:?}");
+        world.status(1).unwrap();
+        let (most_ms, resumed) =
+            (began.elapsed().as_secs_f64() * 1e3, jiff::Timestamp::now() + Duration::from_secs(1));
+        world.until("the pause is reported", || sla(&world).awaited_since > Some(resumed));
+        (sla(&world).rows.remove(0), most_ms)
+    };
+    let (row, most_ms) = pause(300);
+    assert!(row.worst_ms.is_some_and(|it| (270.0..most_ms + 300.0).contains(&it)), "{most_ms} ms: {row:?}");
+    // This one ends the tunnel's epoch. Each packet that it held must show as that late, or as lost.
+    let (row, _) = pause(1000);
+    let dropped = world.status(1).unwrap().counters.data;
+    let dropped = dropped.stale_drops + dropped.no_route_drops;
+    assert!(row.worst_ms >= Some(900.0) || dropped > 0, "{row:?}");
+    assert!(
+        row.lost + row.unknown_packets >= dropped * 9 / 10 && (dropped == 0 || row.loss != Some(0.0)),
+        "{dropped} were dropped: {row:?}"
+    );
+    assert!(row.most_gap_ms >= Some(900.0) && row.longest_gap_ms.is_none_or(|it| it >= 900.0), "{row:?}");
 }
 
 /// Each datagram's fragments come to exactly one full read of the device.

@@ -426,17 +426,31 @@ fn a_tunnel_that_has_always_been_longer_one_way_is_measured() {
 }
 
 #[test]
-fn an_old_relay_or_a_far_end_that_never_reports_is_named_and_loses_nothing() {
-    let changes: [(_, _, fn(&mut Datagram), _); 2] =
-        [(2, 3, strip_label, Reason::OldVersion), (3, 2, remove_receipts, Reason::NoReport)];
-    for (from, to, change, reason) in changes {
-        let (mut network, game) = line_with(|network| network.wire(from, to).alter(change));
-        network[game].next = Time::NEVER;
-        network.run_for(Span::secs(60));
-        let (row, lacking) = finish(&mut network, game);
-        assert_eq!((row.loss, row.p99_ms, row.longest_gap_ms), (None, None, None));
-        assert_eq!((row.unknown_packets, lacking), (network[game].sent.len() as u64, vec![reason]));
+fn an_old_relay_is_named_and_loses_nothing() {
+    let (mut network, game) = line_with(|network| network.wire(2, 3).alter(strip_label));
+    let (row, lacking) = finish(&mut network, game);
+    assert_eq!((row.loss, row.p99_ms, row.longest_gap_ms), (None, None, None));
+    assert_eq!((row.unknown_packets, lacking), (network[game].sent.len() as u64, vec![Reason::OldVersion]));
+}
+
+/// Nothing tells such a far end from one whose reports are lost, so it is awaited for a minute.
+#[test]
+fn a_far_end_that_never_reports_is_awaited_and_then_named_and_never_has_a_figure() {
+    let (mut network, game) = line_with(|network| network.wire(3, 2).alter(remove_receipts));
+    network[game].next = Time::NEVER;
+    for _ in 0..60 {
+        let sla = ask(&network, "node3");
+        assert!(sla.awaited_since.is_some() || !sla.lacking.is_empty());
+        assert!(
+            sla.rows
+                .iter()
+                .all(|it| (it.lost, it.loss, it.p99_ms, it.longest_gap_ms) == (0, None, None, None))
+        );
+        network.run_for(Span::secs(1));
     }
+    let (row, lacking) = finish(&mut network, game);
+    assert_eq!((row.loss, row.p99_ms, row.longest_gap_ms), (None, None, None));
+    assert_eq!((row.unknown_packets, lacking), (network[game].sent.len() as u64, vec![Reason::NoReport]));
 }
 
 #[test]
