@@ -235,8 +235,13 @@ impl Connections {
         let goes_on = |it: &&Connection| !is_syn && it.seen() >= anycast.since && !it.habit.is_over();
         if let Some(known) = entries.get(&key).filter(goes_on) {
             let keeps = |node| anycast.keeps(now, node);
-            let sought = known.search.as_ref().and_then(|it| it.lock().node_for(now, packet, keeps));
-            let node = or_best(sought.unwrap_or(known.node()));
+            let sought = known
+                .search
+                .as_ref()
+                .map(|it| it.lock())
+                .map(|mut it| (it.node_for(now, packet, keeps), it.likeliest()));
+            let (tried, likeliest) = sought.unwrap_or_default();
+            let node = or_best(likeliest.or(tried).unwrap_or(known.node()));
             known.habit.note(packet, now - known.seen());
             let is_news =
                 node != known.node() || phase > known.phase.load(Relaxed) || is_reset && known.is_open();
@@ -249,7 +254,7 @@ impl Connections {
             if is_news {
                 self.mirror.set(known.place, &known.record(key));
             }
-            return node;
+            return tried.map_or(node, or_best);
         }
         let stray = if now - anycast.since < REMEMBER_OPEN { or_best(anycast.former) } else { best };
         // With no room to remember it, a connection must start where its later packets will go.
@@ -289,8 +294,15 @@ impl Connections {
         // A host that aborts a connection sets ACK too, and one that has none does not (RFC 9293, 3.10.7.1).
         if flags & (RST | ACK) == RST {
             let is_kept = table.anycast(known.address).is_some_and(|it| it.keeps(now, known.node()));
-            let is_sought = known.search.as_ref().is_some_and(|it| it.lock().outlasts_denial(now, from));
-            if is_sought || from != known.node() && known.is_open() && is_kept {
+            let search = known.search.as_ref().map(|it| it.lock());
+            if let Some(next) =
+                search.and_then(|mut it| it.outlasts_denial(now, from).then(|| it.likeliest())?)
+            {
+                known.node.store(next.0, Relaxed);
+                self.mirror.set(known.place, &known.record(key));
+                return true;
+            }
+            if from != known.node() && known.is_open() && is_kept {
                 return true;
             }
         }

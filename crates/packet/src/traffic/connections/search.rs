@@ -1,7 +1,8 @@
 //! Finds the node of a running TCP connection that this node does not know, by trying one after another.
 //!
 //! A wrong node answers with a reset, but that may go by another gateway, or its firewall may drop the segment. So a
-//! segment that either end has had to send again also counts against the node.
+//! segment that either end has had to send again also counts against the node. That may be plain loss, and each try
+//! doubles the sender's wait. So it takes two in a row, and every other try goes back to the likeliest node.
 
 use etherparse::{TcpOptionElement, TcpSlice};
 use neap_core::{NodeId, Span, Time};
@@ -13,14 +14,19 @@ const SHOWS_WITHIN: Span = Span::secs(10);
 /// Segments that are sent again together count only once.
 const ONE_ROUND: Span = Span::millis(150);
 
+#[derive(Default)]
 pub(super) struct Search {
-    /// The nodes that have not denied the connection, from the one that is being tried on.
+    /// The nodes that have not denied the connection, the likeliest first. It is empty once the search is over.
     nodes: Vec<NodeId>,
+    /// Segments go to the second of them.
+    is_trying: bool,
+    /// Something has been sent again since the last progress.
+    is_doubted: bool,
     last_sent: Time,
-    last_turn: Option<Time>,
-    /// The sequence number after the client's last data.
-    sent_up_to: Option<u32>,
-    /// The first node is the right one, unless it is refuted by this time. That is set once new data has gone there.
+    last_round: Option<Time>,
+    /// The sequence numbers after the client's last data, and after the last that it has received.
+    reached: [Option<u32>; 2],
+    /// The present node is the right one, unless it is doubted by this time. That is set by progress.
     proved_at: Time,
 }
 
@@ -37,8 +43,7 @@ impl Search {
     pub fn new(now: Time, likeliest: impl Iterator<Item = NodeId>, packet: &IpPacket<'_>) -> Option<Self> {
         let mut nodes = Vec::new();
         likeliest.for_each(|node| nodes.extend((!nodes.contains(&node)).then_some(node)));
-        let mut search =
-            Self { nodes, last_sent: now, last_turn: None, sent_up_to: None, proved_at: Time::NEVER };
+        let mut search = Self { nodes, proved_at: Time::NEVER, ..Self::default() };
         search.node_for(now, packet, |_| true);
         (search.nodes.len() > 1).then_some(search)
     }
@@ -50,23 +55,27 @@ impl Search {
         packet: &IpPacket<'_>,
         keep: impl Fn(NodeId) -> bool,
     ) -> Option<NodeId> {
-        self.nodes.retain(|&node| now < self.proved_at && keep(node));
-        self.nodes.first()?;
+        if now >= self.proved_at {
+            return std::mem::take(&mut self.nodes).get(usize::from(self.is_trying)).copied();
+        }
+        self.keep_only(keep);
         self.last_sent = now;
         if let Ok(segment) = TcpSlice::from_slice(packet.transport().bytes) {
             let length = segment.payload().len() as u32 + u32::from(segment.fin());
-            let end = segment.sequence_number().wrapping_add(length);
-            if length > 0 && self.sent_up_to.is_none_or(|last| end.wrapping_sub(last).cast_signed() > 0) {
-                (self.sent_up_to, self.proved_at) = (Some(end), self.proved_at.min(now + SHOWS_WITHIN));
-            } else if (length > 0 || reports_duplicate(&segment))
-                && self.last_turn.is_none_or(|at| now - at >= ONE_ROUND)
-            {
-                self.nodes.rotate_left(1);
-                (self.last_turn, self.proved_at) = (Some(now), Time::NEVER);
+            let is_new = length > 0 && self.advance(0, segment.sequence_number().wrapping_add(length));
+            let has_received = self.reached[1].is_some() & self.advance(1, segment.acknowledgment_number());
+            if !is_new && (length > 0 || reports_duplicate(&segment)) {
+                self.doubt(now);
+            } else if is_new || has_received {
+                (self.is_doubted, self.proved_at) = (false, self.proved_at.min(now + SHOWS_WITHIN));
             }
         }
-        self.last_turn = self.last_turn.map(|at| at.min(now));
-        Some(self.nodes[0])
+        self.nodes.get(usize::from(self.is_trying)).copied()
+    }
+
+    /// The node to remember while the search lasts.
+    pub fn likeliest(&self) -> Option<NodeId> {
+        self.nodes.first().copied()
     }
 
     /// Takes a node's word that it lacks the connection. Says whether another may still have it.
@@ -74,11 +83,37 @@ impl Search {
         if now >= self.proved_at || now - self.last_sent >= SHOWS_WITHIN {
             return false;
         }
-        if self.nodes.first() == Some(&from) {
-            // The next node's turn begins with the next segment.
-            (self.last_turn, self.proved_at) = (Some(Time::NEVER), Time::NEVER);
-        }
-        self.nodes.retain(|&node| node != from);
+        self.keep_only(|node| node != from);
         !self.nodes.is_empty()
+    }
+
+    /// Says whether this `number` is further than that `direction` had come.
+    fn advance(&mut self, direction: usize, number: u32) -> bool {
+        let is_further =
+            self.reached[direction].is_none_or(|last| number.wrapping_sub(last).cast_signed() > 0);
+        if is_further {
+            self.reached[direction] = Some(number);
+        }
+        is_further
+    }
+
+    fn doubt(&mut self, now: Time) {
+        if self.last_round.is_some_and(|at| now - at < ONE_ROUND) {
+            return;
+        }
+        (self.last_round, self.proved_at) = (Some(now), Time::NEVER);
+        if std::mem::replace(&mut self.is_doubted, true) && self.nodes.len() > 1 {
+            self.nodes[1..].rotate_left(self.is_trying.into());
+            self.is_trying = !self.is_trying;
+        }
+    }
+
+    fn keep_only(&mut self, keep: impl Fn(NodeId) -> bool) {
+        let present = self.nodes.get(usize::from(self.is_trying)).copied();
+        self.nodes.retain(|&node| keep(node));
+        self.is_trying &= self.nodes.get(1).copied() == present;
+        if !present.is_some_and(keep) {
+            (self.is_doubted, self.proved_at) = (false, Time::NEVER);
+        }
     }
 }

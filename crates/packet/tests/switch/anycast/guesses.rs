@@ -69,7 +69,7 @@ fn an_idle_connection_from_before_a_start_without_state_finds_its_node_though_no
     let mut ingress = Ingress::new(&[3]);
     ingress.wait(14);
     ingress.announce(2, false);
-    assert!((0..2).any(|_| byte(&mut ingress, 1) == 3));
+    assert!((0..3).any(|_| byte(&mut ingress, 1) == 3));
     assert!((2..20).all(|sequence| byte(&mut ingress, sequence) == 3));
     assert_eq!(byte(&mut ingress, 19), 3, "a later loss is no reason to look further");
     assert!(ingress.answer(3, 1, RST));
@@ -79,13 +79,13 @@ fn an_idle_connection_from_before_a_start_without_state_finds_its_node_though_no
 fn a_download_finds_its_node_when_the_server_sends_its_data_again() {
     let mut ingress = Ingress::new(&[2, 3]);
     let sack = |first| [1, 1, 5, 10, 0, 0, 0, first, 0, 0, 0, first + 10];
-    assert_eq!([220, 220, 100, 220].map(|first| segment(&mut ingress, 1, &sack(first), &[])), [2, 2, 3, 3]);
+    assert_eq!([220, 100, 100, 220].map(|first| segment(&mut ingress, 1, &sack(first), &[])), [2, 2, 3, 3]);
 }
 
 #[test]
-fn a_loss_on_the_way_to_the_right_node_costs_no_reset_however_long_the_connection_then_rests() {
+fn losses_on_the_way_to_the_right_node_cost_no_reset_however_long_the_connection_then_rests() {
     let mut ingress = Ingress::new(&[2, 3]);
-    assert_eq!([1, 1].map(|sequence| byte(&mut ingress, sequence)), [2, 3]);
+    assert_eq!([1, 1, 1].map(|sequence| byte(&mut ingress, sequence)), [2, 2, 3]);
     ingress.wait(600);
     assert_eq!(byte(&mut ingress, 2), 3);
     assert!(!ingress.answer(3, 1, RST));
@@ -100,4 +100,23 @@ fn the_old_gateway_withholds_the_reset_for_the_new_ones_wrong_guess_while_the_ri
     ingress.lose(&[2]);
     ingress.wait(6);
     assert!(ingress.answer(3, 1, RST));
+}
+
+#[test]
+fn one_loss_moves_no_connection_and_every_other_try_goes_to_the_likeliest_node() {
+    let mut ingress = Ingress::new(&[2, 3, 4]);
+    assert_eq!([1, 1, 2, 2].map(|sequence| byte(&mut ingress, sequence)), [2; 4]);
+    assert_eq!([2; 5].map(|sequence| byte(&mut ingress, sequence)), [3, 2, 4, 2, 3]);
+}
+
+#[test]
+fn a_restart_keeps_neither_a_node_that_is_only_being_tried_nor_one_that_has_denied_the_connection() {
+    for (tries, is_denied, node) in [(3, false, 2), (1, true, 3)] {
+        let mut ingress = Ingress::new(&[2, 3]);
+        (0..tries).for_each(|_| _ = byte(&mut ingress, 1));
+        assert!(!is_denied || !ingress.answer(2, 1, RST));
+        let mut next = Ingress::restored(&ingress.traffic.connections.save(ingress.directory.table(), true));
+        [2, 3].into_iter().for_each(|node| next.announce(node, false));
+        assert_eq!(byte(&mut next, 1), node);
+    }
 }
