@@ -17,7 +17,7 @@ The asker keeps the spells in which a prefix had no known node, and makes an ent
 
 **The files of 0d14617** show neither a rename nor what a full disk lost. So a time in one of its runs is a gap, going by the version in the run's `started`. So is a past run whose `started` has rolled out. The entries still show. Cases of the same test, and `a_past_run_whose_start_has_rolled_out_may_have_been_an_older_releases`, cover that.
 
-**Left.** `history NAME --local` lacks the entries from before that node took the name.
+**Later.** `history NAME --local` lacked the entries from before that node took the name, and so did `--tunnel`. They now match by the node's id and the tunnel's former names too (`a_node_or_a_tunnel_keeps_its_entries_when_it_is_renamed`, written with the fix).
 
 **The fix caused a bug.** The tester of these fixes, a Claude model, found that a longer prefix which came and went was credited with all earlier times, since only its going made an entry. Now neither does while it is idle, and its lifetime is a gap: `a_longer_prefix_that_came_and_went_is_not_credited_with_earlier_times`.
 

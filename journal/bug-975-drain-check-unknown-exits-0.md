@@ -13,3 +13,5 @@
 **Test.** `a_check_says_that_it_does_not_know_…` failed before. `a_shaper_whose_bucket_outlasts_the_rehearsal_fails_the_check` is expected to fail.
 
 **Cost.** Scripts that check large drains must accept 3.
+
+**That fix failed the check of a trickle,** as a Claude model found in a test of dark paths. A load of a few packets leaves many of the rehearsal's windows short of filler, so they did not count. Under 1 Mbit/s any window that passes now does. `a_check_of_a_trickle_knows_that_it_fits` failed before.

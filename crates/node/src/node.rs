@@ -85,6 +85,7 @@ impl Node {
                 now,
                 std::mem::take(&mut saved.far_ends),
                 !inherited.is_empty(),
+                inherited.keys().copied().filter(|_| saved.nodes.is_empty()).collect(),
                 handover.as_ref(),
             ),
             policies: Policies::new(&mut cx, now, handover.as_ref(), std::mem::take(&mut saved.silent_peers)),
@@ -466,7 +467,8 @@ impl Node {
         self.take_events(now);
         self.records.end_turn(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
         if self.sla.tend(&self.cx, now) {
-            self.sla.update(&mut self.cx, now, &self.prefixes, self.records.take_host_troubles());
+            let troubles = self.records.take_host_troubles();
+            self.sla.update(&mut self.cx, now, &self.prefixes, &self.host.guards, troubles);
         }
         for (client, request) in std::mem::take(&mut self.requests) {
             self.take_request(now, client, request);
@@ -487,7 +489,8 @@ impl Node {
         let Some(handover) = self.shutdown.finish(&self.cx, now, &self.peers) else { return };
         self.prefixes.remember_connections(&mut self.cx, true);
         self.records.stop(&mut self.cx, now, &self.peers, self.drains.is_node_drained());
-        self.sla.update(&mut self.cx, now, &self.prefixes, self.records.take_host_troubles());
+        let troubles = self.records.take_host_troubles();
+        self.sla.update(&mut self.cx, now, &self.prefixes, &self.host.guards, troubles);
         self.cx.out.save();
         let (device_drops, open_gap_us) = (self.records.device_drops(), self.sla.open_gap.0);
         let handover = self.policies.hand_over(Handover { device_drops, open_gap_us, ..handover });

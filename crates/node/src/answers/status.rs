@@ -111,7 +111,7 @@ impl View<'_> {
             peers: self.peers.iter().count(),
             peers_up: self.peers.iter().filter(|&(link, _)| table.port(link).is_some()).count(),
             reachable,
-            known: self.cx.router.records().filter(|it| !self.prefixes.forgotten().contains(&it.0)).count(),
+            known: self.known_nodes(),
             flows: flows.len(),
             lost_destinations: self.sla.far_ends.unreachable(now).count(),
             detoured_flows: flows.iter().filter(|flow| flow.path != PathId::VECTOR).count(),
@@ -130,6 +130,15 @@ impl View<'_> {
                 },
             },
         }
+    }
+
+    /// Those that were dead already at the start are known only from the state.
+    fn known_nodes(&self) -> usize {
+        let unheard = self.prefixes.known_nodes().keys().copied();
+        let unheard =
+            unheard.filter(|&it| self.cx.router.record(it).is_none() && !self.prefixes.is_revoked(it));
+        let all = self.cx.router.records().map(|it| it.0).chain(unheard);
+        all.filter(|it| *it != self.cx.config.id && !self.prefixes.forgotten().contains(it)).count()
     }
 
     /// Leaves the host's sockets for the caller to count.

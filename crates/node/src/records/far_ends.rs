@@ -25,7 +25,7 @@ const MOST_REFUSALS: usize = 8;
 /// A shorter loss of a route is a repair or a restart, and does not make its node count as lost.
 const BRIDGED_FOR: Span = Span::secs(3);
 /// The host hands over a lost node's packets for at least this long, so all of those are counted.
-const HANDED_OVER_FOR: Span = Span::millis(9500);
+pub(super) const HANDED_OVER_FOR: Span = Span::millis(9500);
 /// A node's prefixes may lead to it again a little later than its route returns.
 const PREFIXES_RETURN_WITHIN: Span = Span::secs(3);
 

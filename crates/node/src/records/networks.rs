@@ -13,7 +13,7 @@ use super::addresses::Addresses;
 /// A node or network that is served is no longer in use when it has had no traffic for this long.
 pub(super) const IDLE_AFTER: Span = Span::secs(24 * 3600);
 /// One that has left the overlay may have been retired on purpose, so it is missed for only this long.
-const MISSED_FOR: Span = Span::secs(3600);
+pub(super) const MISSED_FOR: Span = Span::secs(3600);
 /// The state file has at most so many of a node's networks.
 pub(super) const MOST_SAVED: usize = 64;
 

@@ -3,14 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use ipnet::IpNet;
 use jiff::{SignedDuration, Timestamp};
 use neap_api::control::sla::{OTHER, Reason};
 use neap_core::{NodeId, Span, StreamId, Time, Uncounted};
 use neap_history::sla::{Figures, Update};
 use neap_packet::blocks::{Outcome, Unknown};
 
-use super::far_ends::FarEnds;
+use super::far_ends::{FarEnds, HANDED_OVER_FOR};
 use super::losses::RecentLosses;
+use super::networks::MISSED_FOR;
 use crate::context::Context;
 use crate::interface::Output;
 use crate::prefixes::Prefixes;
@@ -51,6 +53,8 @@ pub struct Sla {
     /// How long any outage may have lasted by the last update, and by the end of the last run.
     pub open_gap: Span,
     inherited_gap: Span,
+    /// The last run's prefixes that no node has served since, if it is not known which of them had traffic.
+    unexplained: BTreeSet<IpNet>,
 }
 
 fn duration(span: Span) -> SignedDuration {
@@ -94,12 +98,14 @@ fn figures(outcome: &Outcome) -> Figures {
 }
 
 impl Sla {
-    /// `has_inherited` says that the host had routes or guards of the overlay already.
+    /// `has_inherited` says that the host had routes or guards of the overlay already. They are `unexplained` if the
+    /// state is lost.
     pub fn new(
         cx: &mut Context,
         now: Time,
         saved: SavedFarEnds,
         has_inherited: bool,
+        unexplained: BTreeSet<IpNet>,
         handover: Option<&Handover>,
     ) -> Self {
         let blocks = &cx.plane.traffic.blocks;
@@ -120,6 +126,7 @@ impl Sla {
             latest: BTreeMap::new(),
             updated: (now, cx.wall),
             open_gap: Span::ZERO,
+            unexplained,
             inherited_gap: handover
                 .filter(|it| it.open_gap_us > 0)
                 .map_or(Span::ZERO, |it| Span(it.open_gap_us) + (now - Time(it.written_us))),
@@ -133,7 +140,14 @@ impl Sla {
     }
 
     /// The host's `troubles` since the last update bear on all sites.
-    pub fn update(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes, troubles: BTreeSet<Reason>) {
+    pub fn update(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        prefixes: &Prefixes,
+        guards: &[IpNet],
+        troubles: BTreeSet<Reason>,
+    ) {
         let ((then, wall_then), time) = (std::mem::replace(&mut self.updated, (now, cx.wall)), cx.wall);
         let date = |at: Time| date(cx, now, at);
         let watched = if now - then > PAUSED_AFTER { Span::ZERO } else { now - then };
@@ -185,6 +199,14 @@ impl Sla {
             self.open_gap = self.open_gap.max(outage);
             let figures = Figures { possible_gap_ms: outage.0 / 1000, ..Figures::default() };
             update.figures.extend(classes.iter().map(|it| (time, site.into(), it.clone(), figures.clone())));
+        }
+        let (directory, uptime) = (prefixes.directory(), now - cx.started);
+        self.unexplained.retain(|&it| !directory.is_served(it) && uptime < MISSED_FOR);
+        if uptime > HANDED_OVER_FOR
+            && !self.unexplained.is_empty()
+            && guards.iter().any(|it| self.unexplained.contains(it))
+        {
+            update.lacking.push((time, None, Reason::Refused));
         }
         self.far_ends.tidy(cx, now, prefixes);
         self.latest.retain(|_, it| now - it.period.end < LATEST_KEPT_FOR);

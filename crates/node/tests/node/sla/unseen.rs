@@ -294,3 +294,34 @@ fn an_address_keeps_its_figures_when_its_part_of_a_network_moves_to_another_site
     let told: u64 = ask(&network, "10.5.0.1").rows.iter().map(|it| it.lost).sum();
     assert!(told > 0 && told == lost(&network, game), "{told} are told");
 }
+
+#[test]
+fn a_node_that_has_lost_its_disk_calls_no_minute_complete_while_its_guards_refuse_packets() {
+    let (mut network, game) = settled_line();
+    network.crash(3);
+    network.run_for(Span::secs(30));
+    network.crash(1);
+    (network[1].disk.file, network[1].sla_dir) = (None, Some(tempfile::tempdir().unwrap()));
+    network.start(1);
+    let lacks_the_present = |network: &Network| {
+        let Answer::Sla(sla) = network[1].sla.answer(&Query::default(), |_| unreachable!()) else { panic!() };
+        sla.lacking.iter().any(|it| it.until == sla.until)
+    };
+    network.run_for(Span::secs(150));
+    assert!(network[game].errors > 7000 && lacks_the_present(&network));
+    network.start(3);
+    network.run_for(Span::secs(120));
+    assert!(!lacks_the_present(&network));
+}
+
+#[test]
+fn a_dead_node_is_still_known_after_a_restart_until_it_is_forgotten() {
+    let (mut network, _) = line();
+    network.crash(3);
+    network.run_for(Span::secs(30));
+    network.restart(1);
+    network.run_for(Span::secs(10));
+    assert_eq!((network.status(1).reachable, network.status(1).known), (1, 2));
+    network.ask(1, Request::Forget { node: "node3".into() });
+    assert_eq!(network.status(1).known, 1);
+}
