@@ -31,3 +31,16 @@ By a Claude model. The tests for what is left now each build a small network, wh
   That seed failed 9 of 12 draws, and now 1. The test is `the_hold_is_not_spent_just_before_a_far_shorter_tunnel_stops_being_shunned`. The cost is up to 20 s more on the slower path, and a second search of the map while any tunnel is shunned.
 - **An idle tunnel that is believed full.** Other people filled a jittery gigabit line for 10 s, and 300 Mbit/s then stayed on a path four times as long for good. No train could tell that they had gone, and the allowance ended every ramp.
   That belief now ends after ten minutes without a sign, as a limit does. The ten minutes are still a breach, and have a test that is expected to fail. If the traffic is still there, the flows that return lose packets for a hold, every eleven minutes.
+
+## A third pass
+
+By a Claude model, in the simulator, on the 141 networks that had broken Locality among 26,000 seeds.
+
+**Time on the wire: built, and undone.** A cost counted the time to send 700 bytes, once trains had measured the line. On the 54 networks with paths of under 4 ms, the failing draws fell from 95 of 162 to 60.
+But only lines with traffic are measured. A tester, a Claude model, found on real daemons that a load which fitted got its own line priced, moved to a farther gateway behind an equally narrow one, and had its connections reset.
+Measuring all the node's similar lines at once lost the race within three draws, and cannot cover other nodes' lines. So that time must not be in a cost unless every line is measured as it comes up.
+`a_flow_does_not_leave_a_narrow_line_for_others_that_have_only_not_been_measured` guards against another such try.
+
+**Waiting for a recovering tunnel: no gain.** Such a tunnel was priced as a shunned one, which the map shows and routes wait for. In one further draw of each network, 50 failed with that and 50 without.
+
+**What is left** among the short paths is mostly a queue of 1 to 6 ms on a line that is 85 to 96% full. No cost may count it, and no owner sheds for it. That is from reading about fifteen traces.

@@ -77,7 +77,7 @@ pub(crate) struct Cost {
     was_long: bool,
 }
 
-pub(super) fn apart(a: Span, b: Span) -> Span {
+fn apart(a: Span, b: Span) -> Span {
     Span(a.0.abs_diff(b.0))
 }
 

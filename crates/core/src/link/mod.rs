@@ -23,7 +23,6 @@ mod rest;
 mod sample;
 mod shun;
 mod slew;
-mod wire_time;
 
 pub(crate) use allowance::Allowances;
 pub(crate) use capacity::Uplinks;
@@ -48,7 +47,6 @@ use self::host_delay::Host;
 use self::rest::RESTING_PATIENCE;
 use self::sample::Diagnosis;
 use self::shun::Shun;
-use self::wire_time::WireTime;
 use crate::gate::{LONGEST_ROUND_TRIP, WAIT_FOR_SIGN_OF_LIFE};
 use crate::rivals::RivalCost;
 use crate::wire::{Capabilities, Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding, PathSkew};
@@ -83,7 +81,6 @@ pub(crate) struct Link {
     new_until: Time,
     /// About the longest queue that a round trip has met in the last minutes, while the neighbour filled the tunnel.
     deepest_queue: Span,
-    wire_time: WireTime,
     nonce: u64,
     neighbour_nonce: u64,
     echo: Option<Echo>,
@@ -174,7 +171,6 @@ impl Link {
             observed: Observed::default(),
             new_until: now + NEW_FOR,
             deepest_queue: Span::ZERO,
-            wire_time: WireTime::default(),
             nonce,
             neighbour_nonce: 0,
             echo: None,
@@ -560,7 +556,6 @@ impl Link {
         self.host = host;
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
         self.capacity.slow = epoch.sender.budget.seems_slow(now);
-        self.wire_time.review(now, &mut self.capacity, epoch.cost.half_trip(), epoch.sending);
         self.capacity.has_hole = self.health.fits().is_some();
         if let Some((load, long_enough)) = self.health.bar.doubted_load() {
             let is_new = !std::mem::replace(&mut self.health.bar.is_tested, true);
@@ -628,11 +623,7 @@ impl Link {
             () if self.shun.remaining(now) > Span::ZERO || self.health.is_on_probation(now) => SHUNNED,
             () => Metric::ZERO,
         };
-        epoch.cost.total()
-            + self.wire_time.time.into()
-            + self.host.charge.into()
-            + self.health.penalty(epoch.cost.half_trip())
-            + avoidance
+        epoch.cost.total() + self.host.charge.into() + self.health.penalty(epoch.cost.half_trip()) + avoidance
     }
 
     pub fn cost(&mut self, now: Time) -> Metric {

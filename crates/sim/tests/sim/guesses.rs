@@ -128,3 +128,14 @@ fn a_route_on_hold_also_soon_leaves_a_cut_after_two_brief_outages() {
     assert!(left_at(&[]) < 36.0);
     assert!(left_at(&[12.0, 17.0]) < 36.0, "known issue: a route on hold waits for the suspension");
 }
+
+#[test]
+fn a_flow_does_not_leave_a_narrow_line_for_others_that_have_only_not_been_measured() {
+    let narrow = |(a, b)| json!({"a": a, "b": b, "delay_ms": 1.2, "rate_mbit": 2});
+    let tunnels = json!([("a", "z"), ("a", "b"), ("b", "z"), ("a", "c"), ("c", "z")].map(narrow));
+    let flows = json!([{"from": "a", "to": "z", "rate_mbit": 0.8, "start_s": 20}]);
+    for seed in 0..16 {
+        let run = Run::new(seed, 40, Some(tunnels.clone()), flows.clone(), json!([]));
+        assert_eq!(run.times(0.0, &["flow 0", "moved"]), [0.0; 0], "seed {seed}");
+    }
+}

@@ -338,11 +338,6 @@ impl Capacity {
         self.failed && self.heard < self.shared_until
     }
 
-    /// The rate of the line, if trains have measured it.
-    pub fn line_rate(&self) -> Option<Rate> {
-        self.bottleneck.line.exactly()
-    }
-
     /// The share of packets that a trial has shown to be lost whatever we send.
     pub fn own_loss(&self) -> f64 {
         self.detector.own_loss
