@@ -6,11 +6,14 @@
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
-use neap_core::{ByPriority, Queued, Rate, Time};
+use neap_core::{ByPriority, Queued, Rate, Span, Time};
 use neap_packet::{FlowQueue, Offer};
 use parking_lot::Mutex;
 
 use crate::totals::Totals;
+
+/// A queue that has not been empty for this long is offered more than its pace.
+const STANDS_AFTER: Span = Span::millis(20);
 
 #[derive(Default)]
 pub struct Backlog {
@@ -22,11 +25,20 @@ pub struct Backlog {
     uses: AtomicUsize,
     /// How many of the queue's drops are in the node's total. This too changes only under the lock.
     reported: AtomicU64,
+    /// When the queue was last empty.
+    filled: AtomicU64,
 }
 
 impl Backlog {
     pub fn is_in_use(&self) -> bool {
         self.uses.load(Acquire) > 0
+    }
+
+    /// Whether it is growing towards drops. Bulk keeps a queue standing too, but makes way.
+    pub(crate) fn is_backed_up(&self, now: Time) -> bool {
+        self.is_in_use()
+            && now - Time(self.filled.load(Relaxed)) > STANDS_AFTER
+            && self.totals().bulk_flows == 0.0
     }
 
     pub fn totals(&self) -> Queued {
@@ -73,6 +85,9 @@ impl Backlog {
         self.report(queue, totals);
         let filled = was_empty && !queue.is_empty();
         self.uses.fetch_add(filled.into(), AcqRel);
+        if filled {
+            self.filled.store(now.0, Relaxed);
+        }
         filled && !self.listed.swap(true, Relaxed)
     }
 

@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 
-use neap_core::{LinkId, NodeId, Span, Time};
+use neap_core::{LinkId, NodeId, Rate, Span, Time};
 use neap_packet::Fate;
 
 /// More than one TCP flow's window.
@@ -24,6 +24,11 @@ const CATCH_UP: Span = Span::millis(3500);
 const SHOWS_AFTER: Span = Span::millis(1500);
 /// A longer gap is cut to this. Traffic that has such gaps fills no tunnel.
 const LONGEST_GAP: Span = Span::millis(50);
+/// A line that takes this share of its own node's tunnel stops while that is full, and for so long in all.
+const HEAVY: f64 = 0.05;
+const MOST_YIELDED: Span = Span::secs(1);
+/// One that falls this much further behind is in an overload, which its tunnel's owner must get to see.
+const MOST_SETBACK: Span = Span::millis(250);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Source {
@@ -84,6 +89,10 @@ pub struct Line {
     paced: Time,
     /// When the line began to move, and the longest gap between the packets that it had then.
     start: (Time, Span),
+    /// For how long it has stopped for a full tunnel.
+    yielded: Span,
+    /// How long its first packet had waited.
+    first_lag: Span,
 }
 
 impl Line {
@@ -130,6 +139,7 @@ impl Line {
         (self.leaving, self.last) = (rest, (first.since, now));
         self.pace = if first.has_arrived { f64::INFINITY } else { LEAST_PACE };
         (self.wanted, self.paced) = (LEAST_PACE, now);
+        (self.yielded, self.first_lag) = (Span::ZERO, now - first.since);
         true
     }
 
@@ -152,6 +162,33 @@ impl Line {
         }
     }
 
+    /// Puts the next packet off if it is due, and the queue of its tunnel would come to drop it. `exceeded_pace` gives the pace
+    /// of such a tunnel.
+    pub fn yield_to_queue(&mut self, now: Time, by: Span, exceeded_pace: impl Fn(NodeId) -> Option<Rate>) {
+        let Some((first, last)) = self.leaving.front().zip(self.leaving.back()) else { return };
+        let (bytes, time) = (self.leaving.len() * last.bytes.len(), last.since - first.since);
+        let is_heavy = |pace| bytes as f64 >= HEAVY * pace * time.as_secs() && time > Span::ZERO;
+        if now - first.since > self.first_lag + MOST_SETBACK {
+            self.yielded = MOST_YIELDED;
+        }
+        let due = self.due(first.since);
+        if due <= now
+            && self.yielded < MOST_YIELDED
+            && last.dest.and_then(exceeded_pace).is_some_and(is_heavy)
+        {
+            let later = now + by - due;
+            (self.last.1, self.yielded) = (self.last.1 + later, self.yielded + later);
+        }
+    }
+
+    /// When the next packet is to leave, which has waited `since` then.
+    fn due(&self, since: Time) -> Time {
+        let gap = ((since - self.last.0).0 as f64 / self.pace) as u64;
+        // What comes to a relay after the start has waited at its ingress, and the gap before it is that wait.
+        let longest = if (self.last.0..since).contains(&self.start.0) { self.start.1 } else { LONGEST_GAP };
+        self.last.1 + Span(gap).min(longest).min(LONGEST_GAP)
+    }
+
     /// Offers `place` the packets that are due. Returns when the next one is, if there is any.
     pub fn release(
         &mut self,
@@ -161,11 +198,7 @@ impl Line {
     ) -> Option<Time> {
         loop {
             let since = self.leaving.front()?.since;
-            let gap = ((since - self.last.0).0 as f64 / self.pace) as u64;
-            // What comes to a relay after the start has waited at its ingress, and the gap before it is that wait.
-            let longest =
-                if (self.last.0..since).contains(&self.start.0) { self.start.1 } else { LONGEST_GAP };
-            let due = self.last.1 + Span(gap).min(longest).min(LONGEST_GAP);
+            let due = self.due(since);
             // When room is short, a packet is sent early, as the next would otherwise be dropped.
             if due > now && sizes.leaving <= MOST_BYTES {
                 return Some(due);

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use neap_config::Config;
-use neap_core::Table;
+use neap_core::{NodeId, Rate, Table, Time};
 use neap_packet::{PrefixTable, Stamp, View};
 
 use crate::awaited::Awaited;
@@ -33,6 +33,13 @@ impl Snapshot {
             tcp_mtu: config.tcp_mtu.min(config.mtu - 1 - Stamp::SIZE as u16),
             awaited: Arc::default(),
         }
+    }
+
+    /// The pace of the route's first tunnel, if that is offered more.
+    pub(crate) fn exceeded_pace(&self, now: Time, dest: NodeId) -> Option<Rate> {
+        let link = self.table.next_hop(dest)?;
+        let pace = self.table.pace(link)?;
+        self.tunnels.get(link)?.meter.backlog.is_backed_up(now).then_some(pace)
     }
 
     pub(crate) fn view(&self) -> View<'_> {

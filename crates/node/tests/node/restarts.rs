@@ -28,7 +28,9 @@ pub fn lost_by_restart_of(network: &mut Network, node: usize, streams: &[StreamI
     let before = network.until_nothing_is_lost(streams);
     network.restart(node);
     network.run_for(Span::secs(1));
-    network.lost(streams) - before
+    let lost = network.lost(streams) - before;
+    println!("{}", network.losses(streams));
+    lost
 }
 
 pub fn narrow(network: &mut Network, from: usize, to: usize, mbit: f64, queue_ms: u64) {
@@ -483,7 +485,6 @@ fn so_does_one_that_is_far_behind() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: catching up overfills a nearly full tunnel")]
 fn catching_up_drops_nothing_on_a_neighbours_tunnel_that_is_nearly_full() {
     let loses = |mbit| {
         let mut network = Network::new(2, &[]);
@@ -496,5 +497,5 @@ fn catching_up_drops_nothing_on_a_neighbours_tunnel_that_is_nearly_full() {
         (0..40).position(|_| lost_by_restart_of(&mut network, 1, &streams) > 0)
     };
     assert_eq!(loses(8.0), None);
-    assert_eq!(loses(5.1), None, "known issue: catching up overfills a nearly full tunnel");
+    assert_eq!(loses(5.1), None);
 }
