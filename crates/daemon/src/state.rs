@@ -21,6 +21,8 @@ use self::file::StateFile;
 
 /// A write that takes longer would use up too much of the time for which packets wait for a restart.
 const SLOW_WRITE: Duration = Duration::from_millis(50);
+/// A write that has failed is tried again after this long, so that a disk which was full soon has the state.
+const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// What the file is to hold, and the file that follows it.
 pub struct Store {
@@ -116,14 +118,20 @@ impl Store {
 
     /// The work of a thread of its own, so that a slow disk holds up no route.
     pub fn keep_saving(&self) -> ! {
+        let mut has_failed = false;
         loop {
             let mut saving = self.saving.lock();
             saving.is_busy = false;
-            self.wake.wait_while(&mut saving, |saving| !std::mem::take(&mut saving.is_due));
+            let is_idle = |saving: &mut Saving| !std::mem::take(&mut saving.is_due);
+            if has_failed {
+                self.wake.wait_while_for(&mut saving, is_idle, RETRY_AFTER);
+            } else {
+                self.wake.wait_while(&mut saving, is_idle);
+            }
             saving.is_busy = true;
             drop(saving);
             // A failure has been logged.
-            let _ = self.flush();
+            has_failed = self.flush().is_err() && self.is_kept;
         }
     }
 
@@ -178,6 +186,8 @@ impl Store {
         self.saving.lock().is_slow = began.elapsed() > SLOW_WRITE;
         if let (false, Err(error)) = (std::mem::replace(&mut disk.failing, result.is_err()), &result) {
             tracing::warn!("drains and learned capacities will not outlast a restart: {error:#}");
+            // A command's own write may be the first to fail.
+            self.save();
         }
         result
     }
@@ -323,6 +333,26 @@ mod tests {
         fs::rename(&copy, &dir).unwrap();
         add_guard();
         assert_eq!(opened(&dir, 1).host.guards.len(), 3);
+    }
+
+    #[test]
+    fn a_write_that_has_failed_is_tried_again_unasked() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = &*Box::leak(Box::new(Store::open(Some(dir.path()), NodeId(1))));
+        let draft = dir.path().join("state.json.new");
+        fs::create_dir(&draft).unwrap();
+        store.with(|state| state.node.drained = true);
+        store.save();
+        std::thread::spawn(|| store.keep_saving());
+        store.wait_until_idle(Duration::from_secs(20));
+        assert!(!opened(dir.path(), 1).node.drained);
+        fs::remove_dir(&draft).unwrap();
+        let began = Instant::now();
+        while !dir.path().join(FILE).exists() {
+            assert!(began.elapsed().as_secs() < 20, "it is not written");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        assert!(opened(dir.path(), 1).node.drained);
     }
 
     #[test]
