@@ -83,8 +83,9 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     plane.listen(&config)?;
     let history_dir = config.state_dir.as_ref().map(|dir| dir.join(neap_config::history_dir(config.id)));
     let history = Arc::new(Archive::new(history_dir.as_deref()));
-    let daemon = Daemon { inbox, kernel: kernel_thread.shared.clone(), store, history };
-    let Daemon { inbox, kernel, store, history } = daemon.clone();
+    let daemon =
+        Daemon { inbox, kernel: kernel_thread.shared.clone(), store, history, at_disk: Arc::default() };
+    let Daemon { inbox, kernel, store, history, .. } = daemon.clone();
     let channels =
         Channels { inbox, plane: plane.clone(), kernel, store, history, change_log, notes: notes.clone() };
     let (control, unsent) = ControlThread::new(channels, state.node, inheritance)?;

@@ -17,7 +17,7 @@ use socket2::Socket;
 use super::daemon::Daemon;
 
 /// The most that wait to send their request, and the most that are being answered.
-const MAX_CLIENTS: usize = 64;
+pub const MAX_CLIENTS: usize = 64;
 const WAIT_FOR_DESCRIPTORS: Duration = Duration::from_millis(10);
 /// How long the clients that were shut down may take to end.
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(500);

@@ -8,6 +8,7 @@ use neap_api::control::{Answer, Drained, Forgotten, Reloaded, Request, flows, hi
 use neap_history::Archive;
 use nix::unistd::Uid;
 
+use super::clients::MAX_CLIENTS;
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, Kernel};
 use crate::state::Store;
@@ -16,6 +17,16 @@ use crate::state::Store;
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// How long a reload waits for the disk. It is in force by then, and a disk that hangs must not make it seem to fail.
 const RELOAD_WAITS: Duration = Duration::from_secs(3);
+/// A thread that waits for a dead disk cannot be made to end, so these must leave some threads to other clients.
+const MOST_AT_DISK: usize = MAX_CLIENTS * 3 / 2;
+
+fn needs_disk(request: &Request) -> bool {
+    use Request::{Apply, Drain, Forget, History, Reload, Sla, Undrain};
+    matches!(
+        request,
+        Reload | Apply { .. } | History(_) | Sla(_) | Drain { .. } | Undrain { .. } | Forget { .. }
+    )
+}
 
 /// What clients' threads need of the daemon.
 #[derive(Clone)]
@@ -24,6 +35,8 @@ pub struct Daemon {
     pub kernel: Arc<Kernel>,
     pub store: Arc<Store>,
     pub history: Arc<Archive>,
+    /// Each request that may be waiting for a disk holds a weak reference to this.
+    pub at_disk: Arc<()>,
 }
 
 impl Daemon {
@@ -93,7 +106,12 @@ impl Daemon {
         if !client.is_root() && client != Uid::effective() {
             return Answer::refused("only root and the user that runs the daemon may use its socket");
         }
-        match Request::parse(line) {
+        let request = Request::parse(line);
+        let at_disk = request.as_ref().is_ok_and(needs_disk).then(|| Arc::downgrade(&self.at_disk));
+        if at_disk.is_some() && Arc::weak_count(&self.at_disk) > MOST_AT_DISK {
+            return Answer::refused("too many earlier commands are still waiting for the disk");
+        }
+        match request {
             Err(error) => Answer::refused(format_args!("bad request: {error}")),
             Ok(Request::Reload) => match self.kernel.reload() {
                 // The control thread takes its commands in order, so once it answers it has the new configuration, and

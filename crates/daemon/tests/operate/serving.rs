@@ -122,3 +122,20 @@ fn the_address_of_the_metrics_cannot_go_unnoticed_and_keeps_no_daemon_from_start
         world.run(1, &format!("bash -c 'exec 3<>/dev/tcp/10.9.0.1/9100; {SCRAPE}'")).contains("neap_info")
     );
 }
+
+#[test]
+fn clients_that_wait_for_a_dead_disk_do_not_shut_out_a_new_one() {
+    let _together = together();
+    let world = World::chain(2);
+    let config = world.path(1, "toml");
+    std::fs::remove_file(&config).unwrap();
+    nix::unistd::mkfifo(&config, nix::sys::stat::Mode::S_IRWXU).unwrap();
+    let ask = |_| {
+        let mut socket = UnixStream::connect(world.path(1, "sock")).unwrap();
+        socket.write_all(b"{\"command\":\"reload\"}\n").unwrap();
+        socket
+    };
+    let _waiting: Vec<_> = (0..200).map(ask).collect();
+    world.neap(1, "status");
+    assert!(world.try_neap(1, "reload").unwrap_err().contains("waiting for the disk"));
+}
