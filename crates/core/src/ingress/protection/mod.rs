@@ -261,7 +261,8 @@ impl Protector {
                 (it.first, &self.first, joint_elasticity(&moving), rate(&moving)),
                 (it.second, &copies, Elasticity::Repair, rate(flows)),
             ],
-            None if !has_repair => {
+            // A lossy first path cannot wait for a second that has failed to come back.
+            None if !has_repair || working.is_none() && has_loss_price(&graph, &self.first) => {
                 let path = chooser.without_change(route.standby());
                 Vec::from_iter(path.map(|path| (path.to_vec(), &copies, Elasticity::Repair, rate(flows))))
             }

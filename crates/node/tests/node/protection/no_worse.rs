@@ -223,3 +223,20 @@ fn a_drain_of_the_copies_relay_sends_no_originals_where_they_have_no_room() {
     let lost = Vec::from_iter((0..20).map(|second| 500 - arrived(second).count()));
     assert!(lost.iter().all(|&it| it < 75), "{lost:?}\n{}", network[1].change_log);
 }
+
+#[test]
+fn copies_follow_originals_on_a_lossy_path_as_soon_as_their_own_is_gone() {
+    let faults: [Event; 3] = [|it| cut(it, 1, 3, true), |it| it.begin_stop(3), |it| it.drain(3, None)];
+    for fault in faults {
+        let (mut network, stream) = start(build(4, &[(1, 2, 5), (2, 4, 5), (1, 3, 8), (3, 4, 8)]), 4, 100);
+        network.run_for(Span::secs(6));
+        network.lose_at_random(2, 4, 0.04);
+        network.run_for(Span::secs(16));
+        fault(&mut network);
+        network.run_for(Span::secs(3));
+        let before = network.lost(&[stream]);
+        network.run_for(Span::secs(4));
+        let lost = network.lost(&[stream]) - before;
+        assert!(lost < 25, "{lost} of 2,000\n{}", network[1].change_log);
+    }
+}
