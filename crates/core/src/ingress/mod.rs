@@ -210,7 +210,11 @@ impl Entry {
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
             let hurries = urgent || route.excused_for(node) > Span::ZERO;
             let rested = now - self.reviewed >= if hurries { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
-            if review && held == Span::ZERO && rested && !is_worth_waiting(node, cx, route.dest) {
+            if review
+                && rested
+                && (held == Span::ZERO || route.is_lost_in_hole(node))
+                && !is_worth_waiting(node, cx, route.dest)
+            {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }
             // A route on hold may move onto a tunnel that has just come back, since that is a change of topology.

@@ -1,5 +1,6 @@
 //! A node must guess why a tunnel is silent or loses packets. A wrong guess must neither delay a repair nor lift a hold.
 
+use neap_scenario::{SECOND, Scenario};
 use serde_json::{Value, json};
 
 use crate::health::Run;
@@ -40,6 +41,17 @@ fn a_flow_leaves_a_narrow_hole_for_two_that_it_passes() {
     let events = json!(holes.map(|(at_s, ends, bytes)| set(at_s, ends, "max_bytes", bytes)));
     for seed in 0..8 {
         Run::new(seed, 60, Some(tunnels.clone()), flows.clone(), events.clone());
+    }
+}
+
+/// Here the route is on hold.
+#[test]
+fn so_do_the_flows_of_a_ring_with_several_holes() {
+    let scenario =
+        Scenario { duration: 50 * SECOND, ..neap_sim::search::scenario(9_803_793).resolve().unwrap() };
+    for seed in 0..6 {
+        let report = Run::unjudged(seed, &scenario).report;
+        assert!(!report.broken().contains(&"repair"), "{report}");
     }
 }
 
@@ -137,5 +149,21 @@ fn a_flow_does_not_leave_a_narrow_line_for_others_that_have_only_not_been_measur
     for seed in 0..16 {
         let run = Run::new(seed, 40, Some(tunnels.clone()), flows.clone(), json!([]));
         assert_eq!(run.times(0.0, &["flow 0", "moved"]), [0.0; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_hole_that_no_path_avoids_lifts_no_hold() {
+    let tunnels = [("a", "b", 5), ("b", "m", 5), ("a", "c", 15), ("c", "m", 15), ("m", "z", 5)];
+    let tunnels = json!(tunnels.map(|(a, b, delay_ms)| tunnel(a, b, delay_ms)));
+    let flows = json!(
+        [200, 1300].map(|bytes| json!({"from": "a", "to": "z", "rate_mbit": 0.3, "packet_bytes": bytes}))
+    );
+    let delays = (3..10).map(|turn| new_delay(f64::from(10 * turn), "a", "b", 5 + turn % 2 * 60));
+    let events: Value = [set(12.0, ("m", "z"), "max_bytes", 400)].into_iter().chain(delays).collect();
+    for seed in 0..8 {
+        let run = Run::unjudged(seed, &scenario(90, tunnels.clone(), flows.clone(), events.clone()));
+        let moves = run.times(30.0, &["flow 0", "moved"]);
+        assert!(moves.len() <= 1, "seed {seed}: {moves:?}");
     }
 }

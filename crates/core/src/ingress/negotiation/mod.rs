@@ -422,7 +422,8 @@ impl Negotiation {
         planner.settled = route.settled_first(&graph);
         let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
         self.offers.carry_out(&mut planner, (&self.survey, reports), relief);
-        let changing = !planner.moves.is_empty() || !self.claims.secured.is_empty();
+        let changing = !planner.moves.is_empty()
+            || self.claims.secured.iter().any(|(it, _)| !it.relieves.is_empty() || !route.drops(&it.flow));
         let is_free = route.hold_left(node) == Span::ZERO;
         if let Some(during) = self.mended.as_ref().filter(|_| !is_free) {
             // Only a move off a full tunnel that has been released for growth may go anywhere else.
@@ -433,6 +434,9 @@ impl Negotiation {
                 .retain(|it| grown && !it.relieves.is_empty() || cx.map.has_mended_on(during, &it.to));
         } else if !self.offers.held && (changing || is_free) {
             planner.shorten();
+        } else if !changing && route.is_lost_in_hole(node) {
+            planner.shorten();
+            planner.moves.retain(|it| route.drops(&it.flow));
         }
         let mut moves = planner.moves;
         let is_known = |way: &[Step]| self.survey.paths.values().any(|path| is_same(path, way));
@@ -464,7 +468,9 @@ impl Negotiation {
                 route.begin_spill(node, grown || mended)
             }
             None if secured.is_empty() => false,
-            None => route.begin_shortcut(node) || mended,
+            None => {
+                route.begin_shortcut(node) || mended || secured.iter().all(|(it, _)| route.drops(&it.flow))
+            }
         };
         if changed {
             route.change(node, secured, &mut cx.next_path);

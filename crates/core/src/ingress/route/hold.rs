@@ -5,7 +5,7 @@
 //! The other is *growth*: the route's own new flows have made a tunnel overflow. A change that could wait
 //! never breaks a hold, and growth never moves a flow that has already moved within the hold.
 
-use super::{MOST_DETOURS, Route, carried};
+use super::{MOST_DETOURS, NEXT_CALL, Route, carried};
 use crate::ingress::plan::Move;
 use crate::ingress::probes::is_same;
 use crate::ingress::steps::crosses;
@@ -67,21 +67,21 @@ impl Route {
 
     /// Ends the hold if the last probe of the vector's path has found a tunnel that loses over half. The vector takes
     /// such a tunnel where the other ways have holes, and the flows that pass those must not wait a minute for them.
-    /// The same goes for a hole that drops some flow, since the vector prefers one narrow hole to two wider ones.
     pub(super) fn yield_to_loss(&mut self, node: &mut Node<'_>) {
-        if self.paths[&PathId::VECTOR].steps.iter().any(|step| step.cost > FAILED)
-            || self.is_lost_in_hole(node)
-        {
+        if self.paths[&PathId::VECTOR].steps.iter().any(|step| step.cost > FAILED) {
             node.routes.end_hold(self.dest);
         }
     }
 
-    /// Whether the vector's path has a hole that is too narrow for one of the flows on it.
+    /// Whether the flow is on the vector's path, and that has a hole which is too narrow for it. The vector prefers one
+    /// narrow hole to two wider ones, so such a flow may take a detour in spite of the hold.
+    pub fn drops(&self, flow: &Flow) -> bool {
+        let mut holes = self.paths[&PathId::VECTOR].hops.iter().filter_map(|hop| hop.fits);
+        flow.path == PathId::VECTOR && flow.id != NEXT_CALL && holes.any(|fits| flow.largest > fits)
+    }
+
     pub fn is_lost_in_hole(&self, node: &mut Node<'_>) -> bool {
-        let fits = self.paths[&PathId::VECTOR].hops.iter().filter_map(|hop| hop.fits).min();
-        fits.is_some_and(|fits| {
-            node.flows(self.dest).iter().any(|it| it.path == PathId::VECTOR && it.largest > fits)
-        })
+        node.flows(self.dest).iter().any(|flow| self.drops(flow))
     }
 
     /// Whether the hold forbids the route's flows to leave the tunnel that `hop` describes.
