@@ -10,8 +10,10 @@
 
 **What failed.** Undoing alone did not mend the relay's case. Refused traffic looks for no other path, so between two relays of equal delay it stayed where it was lost.
 
-**What is left.** What a gateway refuses is lost for some 10 s until the drain is undone, and `--check` still passes. A sender of 0.4.0 does not say, and is taken to lose nothing.
+**The other gateway is now asked first,** about the heaviest flow between each two prefixes. That covers ten pairs each of the 16 heaviest senders, and costs two errands for each.
 
-**Tests.** `a_drain_is_refused_if_another_relays_tenants_may_refuse_the_traffic` and `a_drain_is_undone_if_another_gateway_refuses_the_traffic`, which both failed before. `a_check_finds_that_another_gateway_would_refuse_the_traffic` is expected to fail.
+**What is left.** What a gateway refuses of the others, or beside 0.4.0, is lost for some 10 s until the drain is undone, and `--check` still passes. A sender of 0.4.0 does not say, and is taken to lose nothing.
+
+**Tests.** `a_drain_is_refused_if_another_relays_tenants_may_refuse_the_traffic` and `a_drain_is_undone_if_another_gateway_refuses_the_traffic`, which both failed before. `a_check_finds_that_another_gateway_would_refuse_the_traffic` failed until the gateway was asked.
 
 **Cost.** A drain waits for one block's report, which may add a second or two. While tenants differ, a drain may need `--force` though nothing would be refused.

@@ -587,6 +587,12 @@ impl Node {
             }
             Errand::Senders { link, limit } => Answer::Senders(self.view().senders(now, link, limit)),
             Errand::Heirs { node } => Answer::Heirs(self.view().heirs(now, NodeId(node))),
+            Errand::AddressPairs { node } => {
+                Answer::AddressPairs(self.view().address_pairs(now, NodeId(node)))
+            }
+            Errand::Refusals { from, pairs } => {
+                self.view().refusals(NodeId(from), pairs).map_or_else(Answer::refused, Answer::AddressPairs)
+            }
             Errand::Replies => Answer::Replies(self.view().replies(now)),
             Errand::Policy => Answer::PolicyStatus(self.policies.status(now, &self.peers)),
             Errand::Underlay => Answer::Underlay(self.view().underlay()),

@@ -32,6 +32,10 @@ pub enum Errand {
     Losses { since_ms: u32 },
     /// Who would get the traffic for the prefixes that this node gives up when it is drained. Answered with [`Heir`]s.
     Heirs { node: u16 },
+    /// Answered with some sources and destinations of the node's flows to that one, but refused by 0.4.0.
+    AddressPairs { node: u16 },
+    /// Answered with those of the pairs that the node would refuse from that sender, but refused by 0.4.0.
+    Refusals { from: u16, pairs: Vec<[IpAddr; 2]> },
     /// What the node sends from each of its prefixes. Answered with [`Replies`].
     Replies,
     /// Answered with the ids of the nodes that the node remembers, reachable or not.

@@ -6,6 +6,7 @@ mod later;
 mod layout;
 mod page;
 pub mod questions;
+mod refusals;
 mod rehearsals;
 pub mod shared;
 pub mod survey;

@@ -10,6 +10,7 @@ use neap_packet::is_default;
 
 use super::fit::{Demand, Distances, Drain, NOISE_MS};
 use super::questions::{MOST_LISTED, census, name};
+use super::refusals;
 use crate::columns::mbit;
 
 /// So many of the nodes with the most traffic to and from the drained one are asked.
@@ -141,13 +142,14 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
     // An exit that has been forgotten here is retired, though its clients may still remember it.
     let known: BTreeSet<u16> = control::ask_node(daemon, None, Errand::Known).unwrap_or_default();
     let is_remembered = |nodes: &[u16]| nodes.iter().any(|it| known.contains(it));
-    let mut handover = Handover::default();
+    let (mut handover, mut senders) = (Handover::default(), Vec::new());
     for (far, total) in partners {
         let Some(heirs) = answers.next().flatten() else {
             handover.unknown_mbit += total;
             continue;
         };
         let mut by_heir = BTreeMap::<_, [f64; 2]>::new();
+        let mut servers = BTreeMap::from_iter(heirs.iter().map(|it| (it.prefix, me)));
         for Heir { prefix, node, mbit: there, others, lost } in heirs {
             let back = replies.get(&(prefix, far)).copied().unwrap_or(0.0);
             if there + back <= 0.0 {
@@ -155,6 +157,7 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
             }
             if node != me {
                 let heir = choice.nearest(far, std::iter::once(node).chain(others)).unwrap_or(node);
+                servers.insert(prefix, heir);
                 let sums = by_heir.entry(heir).or_default();
                 *sums = [sums[0] + there, sums[1] + back];
             } else if (shared.prefixes.contains(&prefix) || is_default(prefix) && is_remembered(&lost))
@@ -167,7 +170,11 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
                 ));
             }
         }
+        senders.extend(
+            (!by_heir.is_empty() && senders.len() < refusals::MOST_SENDERS).then_some((far, servers)),
+        );
         handover.demands.extend(by_heir.into_iter().flat_map(|(heir, mbit)| passing(far, [me, heir], mbit)));
     }
+    handover.stranded.extend(refusals::by_heirs(daemon, map, me, &senders));
     handover
 }

@@ -20,7 +20,7 @@ const MOST_OTHERS: usize = 64;
 const STEADY_AFTER: Span = Span::secs(5);
 
 /// Finds the longest of some prefixes that has an address.
-fn longest_match(prefixes: &[IpNet]) -> impl Fn(IpAddr) -> Option<IpNet> {
+pub(super) fn longest_match(prefixes: &[IpNet]) -> impl Fn(IpAddr) -> Option<IpNet> {
     let lengths = BTreeSet::from_iter(prefixes.iter().map(IpNet::prefix_len));
     move |address| {
         let around = lengths.iter().rev().filter_map(|&length| IpNet::new(address, length).ok());
@@ -88,7 +88,11 @@ impl View<'_> {
     ///
     /// The rates of short flows do not add up. One that has just ended still counts beside the next, and a single packet
     /// has hardly a rate. So they only share out what the meters for their node show beyond the steady flows.
-    fn flow_rates(&self, now: Time, wanted: impl Fn(NodeId) -> bool) -> Vec<(NodeId, [IpAddr; 2], f64)> {
+    pub(super) fn flow_rates(
+        &self,
+        now: Time,
+        wanted: impl Fn(NodeId) -> bool,
+    ) -> Vec<(NodeId, [IpAddr; 2], f64)> {
         let traffic = &self.cx.plane.traffic;
         let flows = traffic.remembered_flows(now, |dest, _| wanted(dest));
         let is_steady = |flow: &Flow| now - flow.began >= STEADY_AFTER;

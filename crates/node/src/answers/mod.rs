@@ -10,6 +10,7 @@ mod flows;
 mod heirs;
 mod measuring;
 mod paths;
+mod refusals;
 mod repair;
 mod status;
 mod tenants;

@@ -219,15 +219,19 @@ fn beside_a_stricter_gateway() -> (Network, StreamId) {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a check does not ask whose sources a gateway accepts")]
 fn a_check_finds_that_another_gateway_would_refuse_the_traffic() {
-    let is_refused = beside_a_stricter_gateway().0.try_neap(2, "drain --check").is_err();
-    assert!(is_refused, "known issue: a check does not ask whose sources a gateway accepts");
+    let (mut network, stream) = beside_a_stricter_gateway();
+    for command in ["drain --check", "drain"] {
+        network.refused(2, command, "node3 would refuse what node1 sends from 10.1.0.1 to 10.7.0.1");
+    }
+    assert_eq!(network.lost(&[stream]), 0);
 }
 
 #[test]
 fn a_drain_is_undone_if_another_gateway_refuses_the_traffic() {
     let (mut network, stream) = beside_a_stricter_gateway();
+    // The other gateway does not understand the check's question, as if it ran 0.4.0.
+    network.wire(2, 1).alter(|datagram| crate::tenants::relays::garble(&mut datagram.bytes, "refusals"));
     network.refused(2, "drain", "100% of the packets from node1 to node3 are no longer delivered");
     network.until_nothing_is_lost(&[stream]);
 }

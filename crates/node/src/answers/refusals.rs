@@ -1,0 +1,37 @@
+//! Tells a drain's check whether another gateway would take a sender's traffic.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use neap_core::{NodeId, Time};
+
+use super::heirs::longest_match;
+use super::view::View;
+
+const MOST_PAIRS: usize = 100;
+
+impl View<'_> {
+    /// The source and destination of the heaviest flow between each of this node's prefixes and each of the other's.
+    pub fn address_pairs(&self, now: Time, node: NodeId) -> Vec<[IpAddr; 2]> {
+        let [ours, theirs] =
+            [self.cx.config.id, node].map(|it| longest_match(self.prefixes.directory().prefixes(it)));
+        let (mut flows, mut seen) = (self.flow_rates(now, |dest| dest == node), BTreeSet::new());
+        flows.sort_by(|a, b| b.2.total_cmp(&a.2));
+        let pairs = flows.into_iter().filter(|it| it.2 > 0.0).map(|it| it.1);
+        pairs.filter(|&[from, to]| seen.insert((ours(from), theirs(to)))).take(MOST_PAIRS).collect()
+    }
+
+    /// Those of the pairs that this node would refuse from that one, for their source or its tenants.
+    pub fn refusals(
+        &self,
+        from: NodeId,
+        mut pairs: Vec<[IpAddr; 2]>,
+    ) -> Result<Vec<[IpAddr; 2]>, &'static str> {
+        self.cx.router.record(from).ok_or("it does not know that node yet")?;
+        let (table, tenants) = (self.prefixes.directory().table(), self.cx.plane.traffic.tenants.rules());
+        pairs.retain(|&it| {
+            !table.accepts(self.cx.config.id, from, it[0]) || tenants.between(it, None).is_err()
+        });
+        Ok(pairs)
+    }
+}
