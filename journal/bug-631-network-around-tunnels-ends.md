@@ -12,6 +12,6 @@
 
 **What is left.** Only VXLAN was tried, as the test kernel has no other kind. Linux's `ipip` carries no IPv6, so it cannot be an `interface` tunnel at all. Tunnels in user space are not covered, as the kernel does not know their far ends. Nor is an IPv6 reverse-path filter in a firewall.
 
-**Test.** `a_tunnels_outer_packets_pass_an_announced_network`. It used to ask for the far end's route without a port, which only a leak would have satisfied. It now checks that the tunnel lives, also after a boot, and that other packets for that address do not leave.
+**Test.** `a_tunnels_outer_packets_pass_an_announced_network`. It used to ask for the far end's route without a port, which only a leak would have satisfied. It now checks that the tunnel lives, also after a boot, and that other packets for that address do not leave. `a_tunnel_whose_far_end_is_unknown_outlasts_an_announced_network` is expected to fail.
 
 **Cost.** Up to three rules while a far end is covered. WireGuard's endpoints are now read every 5 s without a policy too.

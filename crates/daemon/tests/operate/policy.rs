@@ -404,3 +404,55 @@ fn a_revoked_node_that_was_forgotten_under_the_last_release_stays_so() {
         assert_eq!(world.way(1, "10.50.0.1"), way);
     }
 }
+
+/// `crates/node` has the other runbooks. This one needs the history's files.
+#[test]
+fn the_runbook_for_a_lag_ticket_finds_the_tunnel_and_the_heavy_flow() {
+    let _turn = together();
+    for has_policy in [false, true] {
+        let mut world = World::new(2, &[(1, 2)]);
+        world.plug(1, 2);
+        deploy(&world, has_policy, "");
+        (1..=2).for_each(|node| world.start(node));
+        world.converge();
+        world.run(1, "tc qdisc add dev to2 root tbf rate 3mbit burst 4kb latency 50ms");
+        let _flood = world.iperf3(1, 2, "10.9.0.2", 5201, "-u -b 6M -l 1000 -t 90");
+        let says = |command: &str, words: &str| world.neap(1, command).contains(words);
+        world.until("the history names the overload", || {
+            says(&format!("history 10.9.0.2 --at {}", jiff::Timestamp::now()), "heaviest: node1 to node2")
+        });
+        for (command, words) in [
+            ("why 10.9.0.2:5201", "node2"),
+            ("map --full --lossy --down", "overloaded"),
+            ("flows --tunnel to2", "10.9.0.2:5201"),
+        ] {
+            world.until(command, || says(command, words));
+        }
+        deploy(
+            &world,
+            has_policy,
+            "[[class]]\nname = 'backup'\nmatch = { ports = 5201 }\npriority = 'low'\n",
+        );
+        (1..=2).for_each(|node| _ = world.neap(node, "reload"));
+        if has_policy {
+            world.neap(1, &format!("apply {:?}", world.path(0, "out/fleet.policy")));
+        }
+        world.until("the flow has its class", || says("flows --class backup", "10.9.0.2:5201"));
+    }
+}
+
+/// As with a tunnel in user space, the daemon cannot read the far end: only the bridge's table has it.
+#[test]
+#[should_panic(expected = "known issue: a tunnel's far end is unknown")]
+fn a_tunnel_whose_far_end_is_unknown_outlasts_an_announced_network() {
+    let _turn = together();
+    let (world, apply) = about_to_announce_the_underlay();
+    world.run(1, "ip link set to2 type vxlan remote 198.51.100.1; bridge fdb append 00:00:00:00:00:00 dev to2 dst 172.16.2.1");
+    world.neap(1, "reload");
+    let is_answered = || world.attempt(1, "ping -c3 -i0.2 -w2 10.9.0.2").is_ok();
+    world.until("the tunnel works", is_answered);
+    let _ = world.try_neap(1, &format!("{apply} --force"));
+    world.until("the network is the overlay's", || world.way(1, "172.16.9.9") != "default");
+    assert_ne!(world.way(1, "172.16.2.1"), "default");
+    assert!(is_answered(), "known issue: a tunnel's far end is unknown");
+}
