@@ -150,7 +150,11 @@ impl ArrivedBlocks {
     pub fn report(&self, now: Time, ingress: NodeId, queries: &[BlockQuery]) -> BlockReports {
         let answer = |(index, query): (usize, &BlockQuery)| {
             let (mut shard, mut none) = (self.table.lock(ingress), Vec::new());
-            let blocks = shard.get_mut(&(ingress, query.id.class)).map_or(&mut none, |it| &mut it.blocks);
+            let blocks = shard.get_mut(&(ingress, query.id.class)).map_or(&mut none, |it| {
+                // The ingress is still sending, so the time of the last delivery may yet measure an outage.
+                it.kept_until = it.kept_until.max(now + KEPT_FOR);
+                &mut it.blocks
+            });
             // The ingress asks for the oldest first, so it has the reports of the class's earlier blocks. Two blocks that
             // begin at nearly the same time may have their numbers in either order.
             if queries[..index].iter().all(|it| it.id.class != query.id.class) {
@@ -176,7 +180,8 @@ impl ArrivedBlocks {
             let mut freed = 0;
             shard.retain(|_, Inbound { blocks, kept_until, .. }| {
                 for block in blocks.extract_if(.., |it| now - it.began >= KEPT_FOR) {
-                    *kept_until = if block.is_reported { now } else { now + LONGEST_CUT };
+                    *kept_until =
+                        if block.is_reported { (*kept_until).min(now + KEPT_FOR) } else { now + LONGEST_CUT };
                     freed += 1;
                 }
                 let is_kept = !blocks.is_empty() || now < *kept_until;

@@ -91,6 +91,8 @@ pub(super) struct Block {
     pub dropped: u32,
     pub dropped_ticks: Ticks,
     pub longest_wait: Span,
+    /// Some of its packets had waited so long that the egress has other ticks for them.
+    pub is_misdated: bool,
     pub lanes: SentLanes,
     pub probes: Probes,
     pub reported: Option<Box<Reported>>,
@@ -152,11 +154,17 @@ impl Block {
         let sent =
             |&(tick, _): &(u8, Time)| self.stamped_ticks.contains(tick) || self.dropped_ticks.contains(tick);
         let (mut certain, mut possible) = (reported.map_or(Span::ZERO, Reported::stall), Span::ZERO);
+        let is_unclear =
+            self.is_misdated && survivors.is_some() && reported.is_some_and(|it| it.report.delivered > 0);
         for (tick, time) in self.period.ticks().filter(sent) {
             let (is_lost, unrouted) = (!delivered.contains(tick), far.unrouted.as_ref());
-            let least = outages.certain.take(time, is_lost, unrouted);
+            let least = outages.certain.take(
+                time,
+                is_lost && !(is_unclear && self.stamped_ticks.contains(tick)),
+                unrouted,
+            );
             outages.possible.bridge(time, &far.refused);
-            let most = outages.possible.take(time, is_lost || reported.is_none(), unrouted);
+            let most = outages.possible.take(time, is_lost || is_unclear || reported.is_none(), unrouted);
             let mut unexplained = most.filter(|_| most != least).unwrap_or_default();
             if let Some(least) = least {
                 let silence = reported.and_then(|it| it.silence_within(tick, least.max(unexplained)));

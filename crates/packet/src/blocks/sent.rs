@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use neap_core::{BlockId, BlockQuery, BlockReports, FlowId, InStep, NodeId, Span, StreamId, Time, Uncounted};
 use parking_lot::Mutex;
 
-use super::clock::Period;
+use super::clock::{DATED_WITHIN, Period};
 use super::gaps::{SLOWEST, STEADY};
 use super::outcome::{Block, FarEnd, LOST_AFTER, Outages, Outcome, Reported, Unknown};
 use super::probes::{Expiries, Probe};
@@ -87,6 +87,7 @@ impl SentBlocks {
             Departure::Stamped(stream) => {
                 block.stamped.add(stream, packets);
                 block.stamped_ticks.insert(tick);
+                block.is_misdated |= waited > DATED_WITHIN;
                 block.lanes.add(flows, tick);
                 block.probes.add(probes);
             }

@@ -195,3 +195,30 @@ fn an_outage_goes_on_through_the_senders_restart_until_a_packet_has_arrived() {
         judge(&network, game, &row).unwrap();
     }
 }
+
+#[test]
+fn packets_that_waited_at_their_sender_do_not_pass_for_lost_beside_others_that_are() {
+    let (mut network, game) = line();
+    network.lose_at_random(1, 2, 0.2);
+    for _ in 0..40 {
+        (network[game].every, network[game].next) = (Span::millis(400), network.now + Span::millis(10));
+        network.stall(1, Span::millis(300));
+        network.run_for(Span::millis(100));
+    }
+    network.wire(1, 2).drop_if(|_| false);
+    network.run_for(Span::secs(10));
+    let (row, _) = finish(&mut network, game);
+    judge(&network, game, &row).unwrap();
+}
+
+#[test]
+fn an_outage_that_follows_late_packets_is_as_long_as_the_far_end_found_it() {
+    let (mut network, game) = line();
+    network.wire(2, 3).delay = Span::millis(210);
+    network.run_for(Span::millis(100));
+    network.wire(2, 3).delay = Span::millis(10);
+    play(&mut network, Fault::DarkOneWay, Span::secs(20));
+    network.run_for(Span::secs(20));
+    let (row, _) = finish(&mut network, game);
+    judge(&network, game, &row).unwrap();
+}
