@@ -127,6 +127,9 @@ impl Restarts {
     /// If the node is stopping, a way that takes over from a lost one is about to be lost too. Packets that took it would wait
     /// at another relay than those before them, and overtake them.
     pub fn route_changed(&mut self, now: Time, node: NodeId, cause: Cause) {
+        if cause == Cause::Repair && self.beyond.contains(&node) {
+            self.returns.left(now, node);
+        }
         let Some(remote) = self.nodes.get_mut(&node) else { return };
         let is_doomed = cause == Cause::Repair && remote.restarting_until.is_some();
         remote.rerouted_until = is_doomed.then_some(now + NEWS_SPREADS);
@@ -164,10 +167,8 @@ impl Restarts {
                 }
                 let Some(remote) = self.nodes.get_mut(&node) else { return };
                 // A node that was drained long ago has the same record when it stops, so only its loss shows that.
-                if remote.stage == Stage::MayStop {
-                    remote.restarting_until = remote.restarting_until.max(Some(now + RESTART_WAIT));
-                }
-                let wait = if remote.restarting_until.is_some() { RESTART_WAIT } else { STALE_AFTER };
+                let may_restart = remote.stage == Stage::MayStop || remote.restarting_until.is_some();
+                let wait = if may_restart { RESTART_WAIT } else { STALE_AFTER };
                 if let Some(end) = remote.stage.end() {
                     remote.stage = Stage::Away { until: end.min(now + wait) };
                 }
@@ -233,13 +234,24 @@ impl Restarts {
     }
 
     fn find_those_beyond(&mut self, cx: &Context) {
-        if !self.nodes.keys().any(|&node| self.awaits(node) && cx.is_known_drained(node)) {
-            return self.beyond.clear();
-        }
+        let mut relays =
+            self.nodes.iter().filter(|&(&node, _)| self.awaits(node) && cx.is_known_drained(node));
         let is_beyond =
             |&node: &NodeId| route(&cx.router, node).is_some_and(|it| !it.is_direct && it.is_last_resort());
         let away = self.beyond.iter().copied().filter(|node| !cx.routed.contains(node) && self.awaits(*node));
-        self.beyond = cx.routed.iter().copied().filter(is_beyond).chain(away).collect();
+        let beyond = match relays.clone().next() {
+            Some(_) => cx.routed.iter().copied().filter(is_beyond).chain(away).collect(),
+            None => away.collect::<BTreeSet<_>>(),
+        };
+        // Behind a lasting drain a worse route is most likely a repair, which must not wait.
+        let is_restart = relays.any(|(_, relay)| relay.restarting_until.is_some());
+        for &node in self.beyond.union(&beyond).filter(|&&node| !cx.is_known_drained(node)) {
+            match route(&cx.router, node).filter(|_| is_restart && beyond.contains(&node)) {
+                Some(route) => self.returns.may_stop(node, route),
+                None => self.returns.stays(node),
+            }
+        }
+        self.beyond = beyond;
     }
 
     /// Adds what packets wait for on account of other nodes' restarts.
@@ -249,8 +261,8 @@ impl Restarts {
             if end.is_some() {
                 awaited.nodes.insert(node);
             }
-            if let Some(until) = end.filter(|_| remote.stage == Stage::MayStop).or(remote.restarting_until) {
-                awaited.restarting.insert(node, until.min(end.unwrap_or(Time::NEVER)));
+            if let Some(until) = end.or(remote.restarting_until) {
+                awaited.restarting.insert(node, until);
             }
             if remote.just_left_until.is_some() || remote.rerouted_until.is_some() {
                 awaited.held.insert(node);
@@ -261,6 +273,8 @@ impl Restarts {
         let is_away = |node| self.nodes.get(&node).is_some_and(|remote| remote.restarting_until.is_some());
         awaited.held.extend(self.returns.review(now, present, is_away));
         awaited.held.extend(self.pauses.held());
+        // Waypoints would lead to the relay as soon as its link is back, which is before it may relay.
+        awaited.held.extend(self.beyond.difference(&cx.routed).filter(|&&node| self.returns.expects(node)));
         let paused = BTreeSet::from_iter(self.pauses.paused());
         if !paused.is_empty() {
             let is_paused =

@@ -53,6 +53,10 @@ impl Returns {
         self.0.entry(node).and_modify(|former| _ = former.left.get_or_insert(now));
     }
 
+    pub fn expects(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
     /// The node no longer says that it may stop.
     pub fn stays(&mut self, node: NodeId) {
         self.0.retain(|&other, former| other != node || former.left.is_some());

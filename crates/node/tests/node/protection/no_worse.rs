@@ -240,3 +240,53 @@ fn copies_follow_originals_on_a_lossy_path_as_soon_as_their_own_is_gone() {
         assert!(lost < 25, "{lost} of 2,000\n{}", network[1].change_log);
     }
 }
+
+/// Gives the packets that a fault on the first path costs, and the longest that one waits.
+fn fault_before_a_drained_node(fault: Event) -> (usize, Span) {
+    let (mut network, stream) = start(build(4, &[(1, 2, 5), (2, 4, 5), (1, 3, 12), (3, 4, 12)]), 4, 100);
+    network.run_for(Span::secs(6));
+    network.drain(4, None);
+    network.run_for(Span::secs(18));
+    assert_eq!(network.lost(&[stream]), 0);
+    fault(&mut network);
+    network.run_for(Span::secs(6));
+    (network.lost(&[stream]), network[stream].longest_wait())
+}
+
+#[test]
+fn a_relays_death_is_hidden_though_the_destination_is_drained() {
+    let (lost, wait) = fault_before_a_drained_node(|it| it.crash(2));
+    assert!(lost == 0 && wait < Span::millis(150), "{lost}, {wait:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a cut passes for a drained node's restart")]
+fn so_is_a_cut_of_the_last_tunnel() {
+    let (lost, wait) = fault_before_a_drained_node(|it| cut(it, 2, 4, true));
+    assert!(lost == 0 && wait < Span::millis(150), "known issue: a cut passes for a drained node's restart");
+}
+
+/// Node 1 has a second way to the relay 3, by node 2. The relay's gate waits for node 5.
+fn restart_sole_relay(from_2_ms: u64, from_5_ms: u64) {
+    let network = build(5, &[(1, 3, 5), (1, 2, 1), (3, 4, 5), (2, 3, from_2_ms), (3, 5, from_5_ms)]);
+    let (mut network, first) = start(network, 4, 100);
+    // The last of these is in no class.
+    let streams = Vec::from_iter([first].into_iter().chain((0..4).map(|_| network.stream(1, 4, 100))));
+    streams.iter().for_each(|&stream| network[stream].every = Span::millis(5));
+    for _ in 0..3 {
+        network.run_for(Span::secs(8));
+        network.restart(3);
+        network.run_for(Span::secs(6));
+        assert_eq!(network.lost(&streams), 0, "{}", network.losses(&streams));
+    }
+}
+
+#[test]
+fn packets_with_waypoints_wait_at_a_sole_relay_until_it_may_relay() {
+    restart_sole_relay(8, 120);
+}
+
+#[test]
+fn packets_take_no_stale_route_to_a_node_beyond_a_sole_relay() {
+    restart_sole_relay(60, 1);
+}
