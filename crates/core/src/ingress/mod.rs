@@ -212,7 +212,7 @@ impl Entry {
             let rested = now - self.reviewed >= if hurries { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
             if review
                 && rested
-                && (held == Span::ZERO || route.is_lost_in_hole(node))
+                && (held == Span::ZERO || route.drops_any(node))
                 && !is_worth_waiting(node, cx, route.dest)
             {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);

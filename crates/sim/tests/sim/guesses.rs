@@ -154,13 +154,22 @@ fn a_flow_does_not_leave_a_narrow_line_for_others_that_have_only_not_been_measur
 
 #[test]
 fn a_hole_that_no_path_avoids_lifts_no_hold() {
+    assert_held_behind("max_bytes", json!(400));
+}
+
+#[test]
+fn nor_does_a_loss_of_over_half_that_no_path_avoids() {
+    assert_held_behind("data_loss", json!(0.8));
+}
+
+fn assert_held_behind(fault: &str, value: Value) {
     let tunnels = [("a", "b", 5), ("b", "m", 5), ("a", "c", 15), ("c", "m", 15), ("m", "z", 5)];
     let tunnels = json!(tunnels.map(|(a, b, delay_ms)| tunnel(a, b, delay_ms)));
     let flows = json!(
         [200, 1300].map(|bytes| json!({"from": "a", "to": "z", "rate_mbit": 0.3, "packet_bytes": bytes}))
     );
     let delays = (3..10).map(|turn| new_delay(f64::from(10 * turn), "a", "b", 5 + turn % 2 * 60));
-    let events: Value = [set(12.0, ("m", "z"), "max_bytes", 400)].into_iter().chain(delays).collect();
+    let events: Value = [set(12.0, ("m", "z"), fault, value)].into_iter().chain(delays).collect();
     for seed in 0..8 {
         let run = Run::unjudged(seed, &scenario(90, tunnels.clone(), flows.clone(), events.clone()));
         let moves = run.times(30.0, &["flow 0", "moved"]);

@@ -333,7 +333,7 @@ impl Negotiation {
         }
         flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
         let flees = self.survey.paths.get(&PathId::VECTOR).is_some_and(|it| holes::is_worse_than_a_hole(it))
-            || route.is_lost_in_hole(node);
+            || route.drops_any(node);
         self.survey.avoids_holes = !flees && holes::must_stay_away(node, cx, &flows);
         self.survey.flows = flows;
     }
@@ -434,7 +434,7 @@ impl Negotiation {
                 .retain(|it| grown && !it.relieves.is_empty() || cx.map.has_mended_on(during, &it.to));
         } else if !self.offers.held && (changing || is_free) {
             planner.shorten();
-        } else if !changing && route.is_lost_in_hole(node) {
+        } else if !changing && route.drops_any(node) {
             planner.shorten();
             planner.moves.retain(|it| route.drops(&it.flow));
         }

@@ -65,22 +65,17 @@ impl Route {
         node.routes.hold_left(node.now, self.dest).max(self.hold.held_until - node.now)
     }
 
-    /// Ends the hold if the last probe of the vector's path has found a tunnel that loses over half. The vector takes
-    /// such a tunnel where the other ways have holes, and the flows that pass those must not wait a minute for them.
-    pub(super) fn yield_to_loss(&mut self, node: &mut Node<'_>) {
-        if self.paths[&PathId::VECTOR].steps.iter().any(|step| step.cost > FAILED) {
-            node.routes.end_hold(self.dest);
-        }
-    }
-
-    /// Whether the flow is on the vector's path, and that has a hole which is too narrow for it. The vector prefers one
-    /// narrow hole to two wider ones, so such a flow may take a detour in spite of the hold.
+    /// Whether the flow is on the vector's path, and the last probe found that this loses over half, or has a hole which
+    /// is too narrow for the flow. The vector takes such a path where the other ways have holes. A flow that passes those
+    /// may go there in spite of the hold.
     pub fn drops(&self, flow: &Flow) -> bool {
-        let mut holes = self.paths[&PathId::VECTOR].hops.iter().filter_map(|hop| hop.fits);
-        flow.path == PathId::VECTOR && flow.id != NEXT_CALL && holes.any(|fits| flow.largest > fits)
+        let fails = |hop: &Hop| hop.cost > FAILED || hop.fits.is_some_and(|fits| flow.largest > fits);
+        flow.path == PathId::VECTOR
+            && flow.id != NEXT_CALL
+            && self.paths[&PathId::VECTOR].hops.iter().any(fails)
     }
 
-    pub fn is_lost_in_hole(&self, node: &mut Node<'_>) -> bool {
+    pub fn drops_any(&self, node: &mut Node<'_>) -> bool {
         node.flows(self.dest).iter().any(|flow| self.drops(flow))
     }
 

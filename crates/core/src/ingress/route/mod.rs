@@ -267,7 +267,6 @@ impl Route {
         if id == PathId::VECTOR {
             (path.steps, path.hops) = if whole { (seen, hops.to_vec()) } else { Default::default() };
             path.confirmed = sent;
-            self.yield_to_loss(node);
             // While the route has a better next hop, news is spreading that may outdate the probe.
             if node.routes.better(self.dest).is_none() {
                 self.release_pins(node);
