@@ -17,3 +17,5 @@
 `a_claim_keeps_the_limit_that_traffic_has_met_on_a_shaper` shows that with a real bucket in the model, and is expected to fail: 23 Mbit/s are offered on a shaper of 20.
 
 **Tried and dropped.** Trains of 32 ms on an idle link that has a limit. That test then passed. But it cannot help on a link in use or with a larger bucket, and a game on such a link would wait behind each train.
+
+**Tried later, and dropped.** A train that overrates a shaper also makes its owner release too little. With eight flows that began together on a line of 10 Mbit/s, which was taken for 15, the one move left an overflow in 3 of 151 draws. Counting only what got through during the first trial mended none of them, since the bucket inflates that figure too.
