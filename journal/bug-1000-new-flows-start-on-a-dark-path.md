@@ -8,6 +8,8 @@
 
 **Fix.** A fault names priorities as well as flows. The forwarding plane starts the new flows of such a priority on a way round, and places the others as before. Tests copy a flow that was seen to fall silent, if one still runs.
 
-**Cost.** If one flow is dark and alone in its priority, new flows of that priority go round too.
+**What failed.** We first started them on the shortest way round. A new tester of the core, a Claude model, showed on real daemons that they then overloaded a narrow one for good. They now take the best that is open by the ranking for all new flows (`new_flows_of_a_dark_priority_do_not_all_start_on_a_narrow_way_round`).
+
+**Cost.** Quotas do not bind them between two rankings. If one flow is dark and alone in its priority, new flows of that priority go round too.
 
 **Test.** `new_flows_keep_off_a_path_that_drops_their_priority_and_the_others_keep_to_it` lost 27 packets before.

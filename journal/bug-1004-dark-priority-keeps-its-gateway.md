@@ -6,8 +6,10 @@
 
 **Cause.** Only a verdict on all flows counted against a gateway.
 
-**Fix.** A verdict on any whole priority does.
+**Fix.** A verdict on any whole priority does, if over half of all packets to that node are lost.
 
-**Cost.** One dark flow that is alone in its priority now takes the sender's other flows to the other gateway too.
+**What failed.** We first left that condition out. A new tester of the core, a Claude model, showed on real daemons that one thin dark flow then reset all sound connections through the gateway.
 
-**Test.** `a_sender_leaves_a_gateway_whose_only_path_drops_one_priority` failed before.
+**Cost, and what is left.** A dark priority that is the smaller part of the traffic keeps its gateway.
+
+**Tests.** `a_sender_leaves_a_gateway_whose_only_path_drops_one_priority` failed before, and `a_gateway_is_kept_while_most_of_the_traffic_arrives` with the first fix.

@@ -6,7 +6,9 @@ Found by a new tester of the core, a Claude model, on real daemons. 0.4.0 does t
 
 **Cause, from reading.** Only the gateway gets the verdict on the way back, and it does not tell the sender. In the second case each path is tried in turn.
 
-**Fix.** An ingress that has no way out tells its egress, and both then prefer other gateways. After an escape the polls stay frequent. If two of them show that nothing arrives by the way out, that counts as having none, while the search for a path goes on. The verdict is now lifted by a way out that delivers, and no longer by one that merely exists.
+**Fix.** An ingress that has no way out tells its egress, and both then prefer other gateways. After an escape the polls stay frequent. If two of them show that nothing arrives by a way out that could not avoid every suspect, that counts as having none, while the search for a path goes on. The verdict is now lifted by a way out that delivers, and no longer by one that merely exists.
+
+**What failed.** At first any dark way out counted. A new tester of the core, a Claude model, showed on real daemons that a sound third path was then never tried (`a_gateway_is_kept_if_a_third_path_avoids_two_dark_ones`).
 
 **Dropped on paper.** Waiting for a second whole verdict takes up to 10.4 s. Changing gateways at the first would end translated connections where another path would have done.
 

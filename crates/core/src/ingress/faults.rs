@@ -15,6 +15,8 @@ pub(super) struct Victims {
     pub priorities: BTreeSet<Priority>,
     /// These flows were each seen to fall silent, or else rode the dark stream.
     pub flows: BTreeSet<FlowId>,
+    /// These arrive, whatever their priority. The next verdict on the path judges them afresh.
+    pub spared: BTreeSet<FlowId>,
 }
 
 impl Victims {
@@ -55,7 +57,8 @@ impl Fault {
     }
 
     pub(super) fn hits(&self, flow: &Flow) -> bool {
-        self.victims.priorities.contains(&flow.priority) || self.victims.flows.contains(&flow.id)
+        self.victims.priorities.contains(&flow.priority) && !self.victims.spared.contains(&flow.id)
+            || self.victims.flows.contains(&flow.id)
     }
 
     /// The flow to test the path with. One that was seen to suffer is best, since others of its priority may never have been hit.

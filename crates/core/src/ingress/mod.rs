@@ -436,9 +436,12 @@ impl Ingress {
     }
 
     /// Makes both ends prefer other gateways, until that `is_over`. The far end is told, since it may be awaiting answers.
+    /// Another gateway may reset the connections that work, so a minority of dark traffic is no reason.
     fn strand(&mut self, node: &mut Node<'_>, dest: NodeId, is_over: bool) {
-        self.stranded.hear(node.now, dest, is_over);
-        node.notify(dest, Body::Stranded { is_over });
+        if is_over || self.monitor.watches[&dest].loses_most() {
+            self.stranded.hear(node.now, dest, is_over);
+            node.notify(dest, Body::Stranded { is_over });
+        }
     }
 
     fn leave_dark_paths(&mut self, node: &mut Node<'_>, dest: NodeId) {
@@ -446,9 +449,11 @@ impl Ingress {
             let is_fault =
                 self.cx.refusals_foreseen.contains(&dest) || !steps::has_stricter_relay(node, &dark.steps);
             let priorities = if is_fault { dark.victims.priorities.clone() } else { BTreeSet::new() };
-            let (path, mut has_left) = (dark.id, false);
+            let (path, mut has_left, mut keeps_suspect) = (dark.id, false, false);
             self.with(node, dest, |entry, node, cx| {
                 has_left = entry.route.leave_dark_path(node, cx, dark);
+                keeps_suspect =
+                    entry.route.avoided_suspects().count() < entry.route.faults.suspects().count();
                 // Its plans may lead onto the dark path.
                 entry.negotiation.take_if(|_| has_left);
             });
@@ -456,7 +461,10 @@ impl Ingress {
                 self.monitor.watches.entry(dest).and_modify(|watch| watch.acquit(path));
             }
             if !priorities.is_empty() {
-                self.monitor.watches.entry(dest).and_modify(|watch| watch.follow(priorities, has_left));
+                self.monitor
+                    .watches
+                    .entry(dest)
+                    .and_modify(|watch| watch.follow(priorities, has_left, keeps_suspect));
                 if !has_left {
                     self.strand(node, dest, false);
                 }

@@ -5,6 +5,7 @@ use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
 
 use crate::network::{Network, StreamId};
+use crate::restarts::narrow;
 use crate::sick_gateways::ingress;
 
 const REPAIR: Span = Span::secs(10);
@@ -59,6 +60,14 @@ fn darken_second_tunnel(network: &mut Network) {
     let other = network.stream(2, 3, 200);
     network[other].every = Span(1250);
     network.wire(2, 3).drop_if(|it| ingress(it) == Some(1));
+}
+
+fn drop_normal_priority(network: &mut Network) {
+    network.wire(1, 2).drop_if(|it| {
+        DataPacket::parse(&mut it.bytes.clone())
+            .is_ok_and(|it| (it.header.dest.0, it.header.priority) == (3, Priority::Normal))
+    });
+    network.run_for(REPAIR);
 }
 
 fn share_lost(network: &mut Network, stream: StreamId, during: Span) -> f64 {
@@ -222,11 +231,7 @@ fn new_flows_keep_off_a_path_that_drops_their_priority_and_the_others_keep_to_it
     };
     begin(&mut network, 46);
     network.run_for(REPAIR);
-    network.wire(1, 2).drop_if(|it| {
-        DataPacket::parse(&mut it.bytes.clone())
-            .is_ok_and(|it| (it.header.dest.0, it.header.priority) == (3, Priority::Normal))
-    });
-    network.run_for(REPAIR);
+    drop_normal_priority(&mut network);
     let [normal, high] = [0, 46].map(|dscp| begin(&mut network, dscp));
     network.run_for(REPAIR * 7);
     assert_eq!(network.lost(&[normal, high]), 0, "{}", network[1].change_log);
@@ -298,4 +303,37 @@ fn a_flow_that_arrives_is_not_taken_to_a_last_resort_with_its_stream() {
     network.wire(1, 2).drop_if(|it| is_for_3(it) && it.bytes.len() > 700);
     network.run_for(REPAIR);
     assert!(share_lost(&mut network, sound, REPAIR * 2) < 0.03, "{}", network[1].change_log);
+}
+
+#[test]
+fn a_flow_that_is_mostly_lost_takes_a_last_resort_beside_one_that_is_silent() {
+    let (mut network, heavy) = with_a_stream(TWO_WAYS, 50);
+    let (thin, other) = (network.stream(1, 3, 700), network.stream(1, 2, 200));
+    (network[thin].every, network[other].every) = (Span::millis(900), Span(400));
+    network.drain(4, None);
+    network.run_for(REPAIR);
+    let mut turns = (0..5).cycle();
+    network.wire(1, 2).drop_if(move |it| is_for_3(it) && (it.bytes.len() > 700 || turns.next() != Some(0)));
+    network.until("the path is left", |network| network[1].change_log.contains("detour 3"));
+    assert!(share_lost(&mut network, heavy, Span::secs(3)) < 0.05, "{}", network[1].change_log);
+}
+
+#[test]
+fn new_flows_of_a_dark_priority_do_not_all_start_on_a_narrow_way_round() {
+    let (mut network, _) = with_a_thin_stream(THREE_WAYS);
+    narrow(&mut network, 1, 4, 1.0, 100);
+    let high = network.stream(1, 3, 200);
+    (network[high].every, network[high].tos) = (Span::millis(200), 46 << 2);
+    network.run_for(REPAIR);
+    drop_normal_priority(&mut network);
+    let calls = [(); 8].map(|()| {
+        let stream = network.stream(1, 3, 1000);
+        (network[stream].every, network[stream].call_length) = (Span::millis(40), 100);
+        network.run_for(Span::millis(500));
+        stream
+    });
+    network.run_for(REPAIR * 2);
+    let before = network.lost(&calls);
+    network.run_for(REPAIR);
+    assert!(network.lost(&calls) - before < 20, "{}", network[1].change_log);
 }

@@ -184,3 +184,33 @@ fn an_anycast_connection_outlasts_a_brief_darkness() {
     network.run_for(REPAIR * 2);
     assert_eq!(network.lost(&[stream]), before);
 }
+
+#[test]
+fn a_gateway_is_kept_while_most_of_the_traffic_arrives() {
+    let mut network = with_a_thin_stream();
+    let high = network.stream(1, 3, 200);
+    (network[high].every, network[high].tos) = (Span::millis(500), 46 << 2);
+    network.run_for(REPAIR);
+    network.wire(2, 3).drop_if(|datagram| {
+        DataPacket::parse(&mut datagram.bytes.clone()).is_ok_and(|it| it.header.priority == Priority::High)
+    });
+    network.run_for(REPAIR * 2);
+    assert_eq!(network.server_of(1, HOST), 3);
+}
+
+#[test]
+fn a_gateway_is_kept_if_a_third_path_avoids_two_dark_ones() {
+    let ways = [2, 3, 4].into_iter().flat_map(|relay| [(1, relay, relay as u64), (relay, 5, 2)]);
+    let mut network = network(&Vec::from_iter(ways.chain([(1, 6, 40)])), [5, 6], &[]);
+    let stream = network.stream_to(1, 5, HOST);
+    network[stream].every = Span::millis(150);
+    for relay in [2, 3] {
+        let others = network.stream(relay, 5, 200);
+        network[others].every = Span::millis(1);
+        network.wire(relay, 5).drop_if(|datagram| ingress(datagram) == Some(1));
+    }
+    network.run_for(REPAIR * 2);
+    let before = network.lost(&[stream]);
+    network.run_for(REPAIR);
+    assert_eq!((network.server_of(1, HOST), network.lost(&[stream])), (5, before));
+}

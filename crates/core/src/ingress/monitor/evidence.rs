@@ -63,6 +63,7 @@ struct Reading {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Account {
     last: Option<Reading>,
+    latest: Interval,
     streak: Option<Streak>,
     /// Decaying sums of the packets that were sent and lost before the streak.
     usual: (f64, f64),
@@ -90,6 +91,7 @@ impl Account {
 
     fn weigh(&mut self, interval: Interval) {
         let Interval { until: at, sent, lost, .. } = interval;
+        self.latest = interval;
         if lost > BAD * sent {
             // The fault began inside the first interval, which would dilute the share.
             let counts = f64::from(self.streak.is_some() || lost == sent);
@@ -165,8 +167,15 @@ impl Account {
         self.recent[0].from >= time
     }
 
-    pub fn has_lost_all(&self) -> bool {
-        self.streak.is_some_and(|it| it.lost >= it.sent)
+    /// The share that has arrived while the stream has been suspected.
+    pub fn passing(&self) -> f64 {
+        self.streak.map_or(1.0, |it| 1.0 - it.lost / it.sent.max(1.0))
+    }
+
+    /// The packets a second that it sent before the poll that left `at` that time.
+    pub fn packet_rate(&self, at: Time) -> f64 {
+        let Interval { from, until, sent, .. } = self.latest;
+        if until == at && from < until { sent / (until - from).as_secs() } else { 0.0 }
     }
 
     pub fn is_losing_all(&self) -> bool {

@@ -36,8 +36,8 @@ pub(in crate::ingress) struct DarkPath {
     pub id: PathId,
     pub steps: Vec<Step>,
     pub victims: Victims,
-    /// Some flows are silent, while other packets of their streams arrive.
-    pub is_partial: bool,
+    /// The least share that arrives of any dark stream.
+    pub passing: f64,
 }
 
 /// A flow as it was when a poll left.
@@ -73,7 +73,7 @@ struct Traced {
 struct Aftermath {
     since: Time,
     priorities: BTreeSet<Priority>,
-    /// Their flows have taken a way out, of which nothing is known yet.
+    /// Their flows have taken a way out that shares a suspect with the dark path, and nothing is known of it yet.
     is_untried: bool,
 }
 
@@ -328,8 +328,11 @@ impl Watch {
                     && (it.is_dark(traced.strained) || !flows.is_empty() && it.is_losing_all())
             };
             let dark = self.accounts.iter().filter(|it| it.0.path == id.label() && is_dark(it.1));
-            let mut victims =
-                Victims { priorities: dark.clone().map(|it| it.0.priority).collect(), flows: flows.clone() };
+            let mut victims = Victims {
+                priorities: dark.clone().map(|it| it.0.priority).collect(),
+                flows: flows.clone(),
+                spared: BTreeSet::new(),
+            };
             if !victims.priorities.is_empty() {
                 victims.flows.extend(silent().map(|(key, _)| key.1));
                 // While another priority arrives, a dark stream condemns only its own.
@@ -337,8 +340,8 @@ impl Watch {
                     victims.priorities = Priority::ALL.into();
                 }
             }
-            let is_partial = !victims.flows.is_empty() && !dark.clone().any(|it| it.1.has_lost_all());
-            (!victims.is_empty()).then(|| DarkPath { id, steps: traced.steps.clone(), victims, is_partial })
+            let passing = dark.map(|it| it.1.passing()).fold(1.0, f64::min);
+            (!victims.is_empty()).then(|| DarkPath { id, steps: traced.steps.clone(), victims, passing })
         };
         self.traces.iter().filter_map(verdict).collect()
     }
@@ -351,10 +354,16 @@ impl Watch {
         self.steady_since = self.answered;
     }
 
+    /// Whether over half of all that is sent to the destination is being lost, as the last receipt shows it.
+    pub fn loses_most(&self) -> bool {
+        let streams = self.accounts.iter().filter(|it| it.0.path != PathLabel::TEST);
+        streams.map(|(_, it)| it.packet_rate(self.answered) * (0.5 - it.passing())).sum::<f64>() > 0.0
+    }
+
     /// Follows what becomes of the priorities that have been found dark.
-    pub fn follow(&mut self, priorities: BTreeSet<Priority>, has_left: bool) {
+    pub fn follow(&mut self, priorities: BTreeSet<Priority>, has_left: bool, keeps_suspect: bool) {
         let since = self.aftermath.as_ref().filter(|_| !has_left).map_or(self.answered, |it| it.since);
-        self.aftermath = Some(Aftermath { since, priorities, is_untried: has_left });
+        self.aftermath = Some(Aftermath { since, priorities, is_untried: has_left && keeps_suspect });
     }
 
     /// Says once that they arrive again, and once before that if their way out loses everything too.

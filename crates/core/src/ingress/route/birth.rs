@@ -81,9 +81,16 @@ impl Route {
             quotas.clear();
         }
         let (newborn, _) = ranked[0];
+        let refuge = |priority| {
+            let is_open = |id: &PathId| !self.faults.closes_to(priority, *id, &self.paths[id].steps);
+            Some((priority, ranked.iter().map(|it| it.0).find(is_open)?))
+        };
+        let refuges: Vec<_> = self.faults.singled_out().into_iter().filter_map(refuge).collect();
         let misjudged = !quotas.is_empty() && self.expected.abs_diff(typical as u64) > self.expected / 4;
-        let changed = misjudged || (self.newborn, &self.quotas) != (newborn, &quotas);
+        let changed =
+            misjudged || (self.newborn, &self.quotas, &self.refuges) != (newborn, &quotas, &refuges);
         if changed {
+            self.refuges = refuges;
             (self.newborn, self.quotas, self.expected) = (newborn, quotas, typical as u64);
         }
         changed

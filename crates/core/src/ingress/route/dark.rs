@@ -16,7 +16,7 @@ use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::spans_last_resort;
-use crate::{Cause, Event, Flow, Metric, PathId, Priority, Span, Time};
+use crate::{Cause, Event, Flow, Metric, PathId, Span, Time};
 
 /// A route leaves at most this many dark paths within one hold. If all are dark, the fault is hardly theirs.
 const MOST_FAULTS: usize = 4;
@@ -27,6 +27,8 @@ const SUSPECT: Metric = Metric(1_000_000);
 const FULL: Metric = Metric(200_000);
 /// In the search among last resorts, costs count this many times less. A suspect then outweighs eight of them.
 const SHRUNK: u32 = 256;
+/// A flow that is older than this, and has not been found silent, has had packets arrive.
+const SILENT_WITHIN: Span = Span::secs(3);
 /// A fault is forgotten once none of its flows has run for this long.
 const KEPT_IDLE: Span = Span::secs(60);
 /// Or once a suspect has been out of the map for this long. A restart of either end takes it out too, and mends nothing.
@@ -43,7 +45,7 @@ const MOST_TESTS: usize = 6;
 impl Route {
     /// Takes the verdict on a path. Returns whether its flows have left it.
     pub fn leave_dark_path(&mut self, node: &mut Node<'_>, cx: &mut Context, dark: DarkPath) -> bool {
-        let (now, DarkPath { id, steps, mut victims, is_partial }) = (node.now, dark);
+        let (now, DarkPath { id, steps, mut victims, passing }) = (node.now, dark);
         let Some(path) = self.paths.get_mut(&id) else { return false };
         if id == PathId::VECTOR && !is_same(&path.steps, &steps) {
             (path.steps, path.hops) = (steps.clone(), Vec::new());
@@ -64,22 +66,33 @@ impl Route {
             self.faults.known.remove(0);
         }
         self.faults.known.push(Fault::new(now, steps, victims));
-        if is_partial {
-            // Flows that arrive would lose by a last resort, so only the silent ones take that.
-            let flows = node.flows(self.dest);
-            let excess =
-                self.way_out(node, cx, &flows).map(|way| length(&way) - length(&self.paths[&id].steps));
-            if let Some(fault) =
-                self.faults.known.last_mut().filter(|_| excess.is_some_and(spans_last_resort))
-            {
-                fault.victims.priorities.clear();
-            }
-        }
+        self.spare_sound_flows(node, cx, id, passing);
         let has_left = self.escape(node, cx, id);
         if !has_left {
             self.faults.known = before;
         }
         has_left
+    }
+
+    /// Narrows the latest fault if its way out is a last resort, by which a flow that arrives would lose. The flows that
+    /// have not fallen silent are taken to arrive, if the share that is `passing` accounts for their packets.
+    fn spare_sound_flows(&mut self, node: &mut Node<'_>, cx: &mut Context, path: PathId, passing: f64) {
+        let mut riders = node.flows(self.dest);
+        riders.retain(|flow| flow.path == path && self.faults.known.last().is_some_and(|it| it.hits(flow)));
+        let excess =
+            self.way_out(node, cx, &riders).map(|way| length(&way) - length(&self.paths[&path].steps));
+        let Some(Fault { victims, .. }) = self.faults.known.last_mut() else { return };
+        let sound =
+            riders.iter().filter(|it| !victims.flows.contains(&it.id) && node.now - it.began > SILENT_WITHIN);
+        let packets = |flow: &Flow| flow.rate / f64::from(flow.largest.max(1));
+        let share = sound.clone().map(packets).sum::<f64>() / riders.iter().map(packets).sum::<f64>();
+        if excess.is_some_and(spans_last_resort) && share > 0.0 && share < 2.0 * passing {
+            victims.spared = sound.map(|flow| flow.id).collect();
+            // One flow's fate says nothing of new ones.
+            if victims.spared.len() + 1 == riders.len() && victims.flows.len() == 1 {
+                victims.priorities.clear();
+            }
+        }
     }
 
     /// Moves the flows for which the path is dark to another. Like any repair, this ignores the hold and asks for no
@@ -159,15 +172,6 @@ impl Route {
         self.faults.suspects().filter(move |&tunnel| !self.has_detours() || is_avoided(tunnel))
     }
 
-    /// For each priority that a path drops while it passes another, the shortest detour that its new flows may take.
-    pub(super) fn refuges(&self) -> Vec<(Priority, PathId)> {
-        let refuge = |priority| {
-            let open = self.detours().filter(|(id, path)| !self.faults.closes_to(priority, *id, &path.steps));
-            Some((priority, open.min_by_key(|(_, path)| length(&path.steps))?.0))
-        };
-        self.faults.singled_out().into_iter().filter_map(refuge).collect()
-    }
-
     /// Moves the flows that have come back onto a dark path, as they do when their detour fails. Returns when to
     /// call it again.
     pub fn stay_off_dark_paths(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Time {
@@ -193,7 +197,7 @@ impl Route {
         }
         let (now, flows, graph) = (node.now, node.flows(self.dest), cx.map.graph(node, RECENT_MAP));
         self.faults.reviewed = now;
-        let (before, Faults { known, test, .. }) = ((self.faults.test(), self.refuges()), &mut self.faults);
+        let (before, Faults { known, test, .. }) = (self.faults.test(), &mut self.faults);
         known.retain_mut(|fault| {
             fault.needed = fault.witness(&flows).map_or(fault.needed, |_| now);
             // A tunnel whose owner has found the fault is avoided by everyone, and is used again when it has mended.
@@ -228,7 +232,7 @@ impl Route {
             spans_last_resort(tested - taken.unwrap_or_default())
         });
         cx.testing.extend(test.as_ref().map(|_| self.dest));
-        if (self.faults.test(), self.refuges()) != before {
+        if self.faults.test() != before {
             self.publish(node);
         }
     }

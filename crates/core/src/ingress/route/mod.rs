@@ -30,7 +30,9 @@ use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::spans_last_resort;
 use crate::wire::{Elasticity, Hop, Purpose};
-use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
+use crate::{
+    Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Priority, Rate, Span, Time,
+};
 
 /// The most paths that a route may have besides the vector's. Each one costs regular probes.
 pub(super) const MOST_DETOURS: usize = 15;
@@ -127,6 +129,8 @@ pub(super) struct Route {
     moved: BTreeMap<FlowId, (PathId, Time)>,
     /// The path on which new flows start.
     newborn: PathId,
+    /// As in [`Detours::refuges`].
+    refuges: Vec<(Priority, PathId)>,
     /// As in [`Detours::quotas`].
     quotas: Vec<(PathId, Option<NonZeroU64>)>,
     /// As in [`Detours::expected`].
@@ -158,6 +162,7 @@ impl Route {
             paths,
             moved: BTreeMap::new(),
             newborn: PathId::VECTOR,
+            refuges: Vec::new(),
             quotas: Vec::new(),
             expected: 0,
             hold: Hold::default(),
@@ -416,7 +421,7 @@ impl Route {
             paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
             moved: self.moved.iter().map(|(&flow, &(path, _))| (flow, path)).collect(),
             newborn: self.newborn,
-            refuges: self.refuges(),
+            refuges: self.refuges.clone(),
             quotas: self.quotas.clone(),
             expected: self.expected,
             test,
