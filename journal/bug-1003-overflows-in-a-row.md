@@ -10,6 +10,12 @@
 
 **What failed.** We first blamed the late answer alone, and only shed the route's share. That took 43% to 19%, and left 17 to 26% where the first tunnel was the narrower. The claims alone left 1% in a case with twenty flows to a route.
 
+**What is left.** A new tester of the core, a Claude model, started twelve flows of four senders on real daemons, over two tunnels of 2 Mbit/s. Some stayed in an overflow in 7 runs of 8 before the fix, and in 7 of 41 after it. In 60 simulated networks of that kind the counts were 42 and 0.
+On real daemons the first tunnel's report lagged: it gave 2.5 Mbit/s of 6.2. We had ignored overflows of under 6%, and now count every one. Then 1 run of 32 failed. There the second tunnel granted room that it did not have, probably while the first one's trial held traffic back. That is not traced, and has no test of its own.
+Making no offers until new flows were 0.6 s old gave 3 of 36 by itself, and nothing beside the other change (1 of 16, against 0 of 16), so it was left out. A batch of 72 runs at once overloaded the machine, and is not counted: 27 failed, and in the two that we read no tunnel had asked anyone to leave.
+
+**Checks.** On `world-5000` with seed 71, under 0.1% is lost from the twelfth second on, but for two seconds at 35 s. Before, that took 39 s. No flow is severely stuck in the first 40 s, and 15 are stuck, where 528 were.
+
 **Cost.** Such a claim may wait for more tunnels to be measured, and some flows take a longer way for a minute. Nothing changes on the wire.
 
 **Tests.** Both in `crates/sim/tests/sim/series.rs` failed before.

@@ -34,7 +34,7 @@ A look-alike of `world-2500` took 24 s with lanes alone, and 7 s with all. `worl
 
 **Checks.** Among the 98 real daemons the loss ended after 3, 3 and 6 s. On seeds 12100000 to 12120000 of the search, 0.4.0 and f69c4cda had 5 and 5 failures of Repair, 74 and 72 of flapping, 112 and 111 of Locality, and 457 and 467 with stuck flows. That build has the fixes of 848 to 853 too.
 
-The first 45 s of `world-5000` at 98adb19f, once each. Seeds 171 and 172 had never been run. **The cause of what is left on seed 71 is not traced, and it has no test.**
+The first 45 s of `world-5000` at 98adb19f, once each. Seeds 171 and 172 had never been run. What was left on seed 71 is [bug 1003](bug-1003-overflows-in-a-row.md).
 
 | seed | seconds until under 0.1% is lost | lost from 30 s on, % | stuck flows | severely |
 |---|---|---|---|---|

@@ -11,7 +11,7 @@ use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
 use super::route::Faults;
 use super::steps::crosses;
-use crate::admission::room::{BULK_GAIN, FAR_GAIN, FULL, OVERFLOWING};
+use crate::admission::room::{BULK_GAIN, FAR_GAIN};
 use crate::link::{BULK_SHARE, FAILED, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, last_resort_limit, length};
 use crate::wire::{Elasticity, Hop};
@@ -309,12 +309,13 @@ impl<'a> Planner<'a> {
         self.reports.get(tunnel).is_some_and(|hop| Hop { firm: hop.firm.max(own), ..*hop }.is_overflowing())
     }
 
-    /// What [`Move::swells`] should be if the flow leaves the `full` tunnels. A slight overflow hides too little to matter.
+    /// What [`Move::swells`] should be if the flow leaves the `full` tunnels. Even an overflow that seems slight
+    /// counts, as a report can lag far behind a new load.
     fn swells(&self, flow: &Flow, full: &[Tunnel]) -> Vec<Tunnel> {
         let (mut swells, mut is_hidden) = (Vec::new(), false);
         for &Step { tunnel, .. } in self.paths[&flow.path].iter().filter(|_| self.is_final) {
             swells.extend((is_hidden || self.overflows(tunnel) && full != [tunnel]).then_some(tunnel));
-            is_hidden |= self.reports.get(tunnel).is_some_and(|hop| hop.fullness() * FULL > OVERFLOWING);
+            is_hidden |= self.overflows(tunnel);
         }
         swells
     }
