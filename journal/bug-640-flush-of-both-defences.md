@@ -19,3 +19,9 @@ Left are UDP calls from a server's port, ports without a default route, marked p
 **Test.** `nor_does_one_together_with_a_flush_of_the_firewall`, `a_host_without_an_exit_leaks_nothing_when_its_routes_and_its_firewall_are_flushed` and `no_packet_slips_through_while_the_firewall_is_being_flushed`. Two more are expected to fail. The exception for flowtables has met no kernel that has them.
 
 **Cost.** The `clsact` qdisc leaves no room for an `ingress` one. The time for each packet was not measured.
+
+## From a boot
+
+The state now has each screened uplink's networks, so `neap guard` screens it before it is up: `an_uplink_that_comes_up_after_a_boots_guard_is_screened`. That first broke [other programs' set-up](bug-1050-boot-screen-takes-clsact.md). An interface that is made or renamed after the guard still waits for the daemon.
+
+A call from a server's port and an answer from it are the same packet to a filter without state, so that part stays. Ports without a default route were not attempted.

@@ -14,3 +14,5 @@ Testers found three faults, all mended. An exit's client sent such packets to it
 **Test.** `translating.rs`. The last fault has only the tester's script.
 
 **Cost.** A target of DNAT behind the default gateway needs a route. Masqueraded connections from behind that gateway end at the upgrade, since they have no room for a label. Each packet out of the overlay takes one more lookup in a set, which was not timed.
+
+**Since then** connections outlast the upgrade. The host remembers every network that it has had a route to, and an unlabelled answer passes if it is for none of them. After a restart without `state_dir` that is unknown, and such answers are refused. A network that was lost before the upgrade is unknown too, so its old connections leak as in 0.4.0 until their caller sends again. Test: `connections_from_before_the_seal_go_on_unless_their_network_is_lost`.

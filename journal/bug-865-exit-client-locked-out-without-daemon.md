@@ -11,3 +11,5 @@
 **Test.** `they_answer_from_a_boot` and `they_answer_on_an_address_that_no_daemon_has_seen`.
 
 **Cost.** None. It does not help if that rule has no fixed priority below 32,700.
+
+**Fixed since** for such a rule too. The kernel puts it before any rule of ours, so no answer can jump over it. The boot's guard therefore leaves a hole for the Internet in the operator's table, and leads that traffic to the sink by rules of its own. `they_answer_from_a_boot` has that case, and checks that routes alone still refuse calls.

@@ -9,3 +9,9 @@
 **Fix.** Mended for TCP. For UDP the same change would widen [940](bug-940-preferred-uplink-meets-source-rule.md) to every resolver, so it stays.
 
 **Test.** `an_ipv6_server_that_names_the_uplink_answers_on_a_port_that_the_kernel_might_choose` is expected to fail.
+
+## Fixed since, while the uplink stays up
+
+Such a lookup now ends at the [decoy](bug-940-preferred-uplink-meets-source-rule.md), so nftables sees the answer. Without nftables the packet goes nowhere. Sparing all ports would have leaked there.
+
+**Test.** `they_answer_on_a_port_that_the_kernel_might_choose`. From a boot or a loss of the link until a daemon runs there is no decoy: `an_ipv6_server_on_such_a_port_answers_by_an_uplink_that_has_been_down` is expected to fail.

@@ -9,3 +9,11 @@
 **Fix.** None was built. The daemon could refill the notes from the tracked connections.
 
 **Test.** `a_wildcard_server_that_sends_first_after_a_flush_goes_on_answering_its_caller` is expected to fail.
+
+## Fixed since
+
+Tracking outlasts the flush, and knows that the caller had been answered. That caller's next datagram takes the flow back. A forged one never has been answered, and pins the flow to the overlay instead.
+
+The first version asked a map whether it lacks a key. Linux 6.1 refuses that, and lost all the rules for wildcard servers, as a run on Debian's kernel showed.
+
+**Cost.** One more set. Until the caller sends again, the server's datagrams take the exit. The test above passes.

@@ -11,3 +11,5 @@
 **Test.** `the_guards_from_a_boot_leave_the_host_all_of_its_lan`.
 
 **Undone.** This fix [opened a leak](bug-949-flush-after-boot-leaks-prefix-in-lan.md). So the bug is open again, and its test is expected to fail.
+
+**Fixed since.** At a boot the last run's LANs count as attached, and a prefix inside one gets a [barrier](bug-387-unseen-gateway-passes-for-router.md) that only a route as long as the LAN's passes. A guard route for the whole LAN would have refused the rest of it on a host that has moved. Both tests pass. A tester then found [1049](bug-1049-former-lan-leaks-after-boot.md).

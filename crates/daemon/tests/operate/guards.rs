@@ -433,7 +433,7 @@ fn what_an_untried_router_sends_back_for_a_dead_branch_goes_no_further() {
 #[test]
 #[should_panic(expected = "known issue: one lap to the router")]
 fn a_dead_branchs_packet_comes_to_the_hub_only_once_whatever_its_router() {
-    assert!(visits_by_an_untried_router() <= 1, "known issue: one lap to the router");
+    assert!(visits_by_an_untried_router() == 1, "known issue: one lap to the router");
 }
 
 #[test]
@@ -587,6 +587,18 @@ fn the_network_in_which_a_tunnel_works_is_left_to_the_hosts_routes_until_the_hos
     world.run(1, "ip address add 30.0.2.9/24 dev to2 && ip route replace default via 30.0.2.2");
     world.run(1, "ip address delete 30.0.1.9/24 dev to2");
     world.until_refused(1, &["30.0.3.2"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a working tunnel lifts the guard")]
+fn what_the_host_forwards_to_that_network_stays_refused() {
+    let _together = together();
+    let world = with_a_tunnel_that_worked_in_a_guarded_network();
+    let guest = crate::seal::guest(&world, 1);
+    world.firewall(2, "prerouting", "iifname to1 udp dport 9 counter");
+    crate::seal::send_from(&guest, "30.0.3.2");
+    world.run(1, "ping -c1 -w9 30.0.1.2");
+    assert_eq!(world.counted(2), [0], "known issue: a working tunnel lifts the guard");
 }
 
 /// Node 1 is stopped, and the name of its absent peer leads into node 3's network.

@@ -1,0 +1,15 @@
+# Packets that an exit refused by their mark withdrew it
+
+**Found by** the tester of clients and connectors, a Claude model that had not written the code.
+
+**How it showed.** One client's call to a mail port cut all clients off for good.
+
+**Cause.** The exit went by the most common mark since its firewall last changed, and a withdrawn exit gets no further packet.
+
+**Fix.** A mark without a way counts only if most packets have lately had a way with it. That is saved. Under 20 packets decide for 30 s at most.
+
+The first fix let any 20 packets decide, and a second tester got there with seven connections.
+
+**Test.** `packets_that_an_exit_refuses_by_their_mark_do_not_withdraw_it`.
+
+**Cost.** An exit that starts without state while its marked way is down stays announced, as in 0.4.0.

@@ -1,0 +1,13 @@
+# A busy wildcard UDP server fell silent
+
+**Found by** the tester of clients and connectors, a Claude model that had not written the code.
+
+**How it showed.** Beyond 2,200 new callers a second, none was answered.
+
+**Cause.** The notes last four times as long as a tracked query, and had no more room than tracking.
+
+**Fix.** They have four times the room. That moves the limit to where tracking has its own.
+
+**Test.** Only the tester's script, as it takes minutes to fill.
+
+**Cost.** Up to four times the memory.
