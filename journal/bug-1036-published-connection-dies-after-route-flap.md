@@ -8,4 +8,4 @@
 
 **Fix.** A port that has had a default route, or a public caller of a published port, counts as a LAN's only if the host has had a route to the caller. The first fix asked only that, and [leaked](bug-1048-masqueraded-answers-leak.md).
 
-**Test.** `a_caller_from_the_internet_is_answered_again_after_the_default_route_has_been_away`. The second port has only the tester's script.
+**Test.** `a_caller_from_the_internet_is_answered_again_after_the_default_route_has_been_away` and `so_is_one_whose_calls_come_by_another_port`.

@@ -197,6 +197,23 @@ fn a_caller_from_the_internet_is_answered_again_after_the_default_route_has_been
 }
 
 #[test]
+fn so_is_one_whose_calls_come_by_another_port() {
+    let _together = together();
+    let world = gateways(2, "");
+    let (wire, router) = (Wire::tap(&world, 2), guest(&world, 2));
+    world.run(2, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
+    translate(&world, NODE_1);
+    let server = world.within(1, discard_port);
+    for (from, is_answered) in [("20.0.0.1", true), ("198.51.100.9", true), ("192.168.7.7", false)] {
+        sh(&router, &format!("ip address add {from} dev eth0"));
+        let client = router.within(|| Ok(UdpSocket::bind((from, 9))?)).unwrap();
+        let caller = call(&world, &client, "192.0.2.1", &server);
+        let seen = carried(&world, &wire, 1, || _ = server.send_to(b"answer", caller).unwrap());
+        assert_eq!(seen == [from], is_answered, "{from}");
+    }
+}
+
+#[test]
 fn connections_from_before_the_seal_go_on_unless_their_network_is_lost() {
     let _together = together();
     let mut world = gateways(2, "");

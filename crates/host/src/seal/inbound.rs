@@ -65,6 +65,14 @@ pub fn had_routed_networks() -> bool {
     crate::nftables::inherited_sets().contains(&set_name(ONCE_ROUTED, Version::V4))
 }
 
+/// The ranges that are reserved for documentation are private too, but stand for the Internet.
+fn is_for_lans(range: &IpNet) -> bool {
+    match range {
+        IpNet::V4(it) => !it.addr().is_documentation(),
+        IpNet::V6(it) => it.addr().is_unique_local(),
+    }
+}
+
 fn set_name(set: &str, version: Version) -> String {
     name(&format!("{SCOPE}{set}"), version)
 }
@@ -196,7 +204,7 @@ impl Inbound<'_> {
             let [near, private, routed] = ["near", "private", ONCE_ROUTED].map(|it| set_name(it, version));
             let routes = ways.routes.iter().filter(|it| ways.uplinks.contains(&it.interface));
             sets.push(Set::prefixes(&near, version, routes.map(|it| it.network)));
-            sets.push(Set::prefixes(&private, version, PRIVATE));
+            sets.push(Set::prefixes(&private, version, PRIVATE.into_iter().filter(is_for_lans)));
             let by_port = Rule::new().outside(&[Field::IifName], &uplinks);
             for (rule, sources) in [(Rule::new(), near), (by_port, routed), (by_lan(), private)] {
                 conditions.push(rule.version(version).within(&[Field::Saddr(version)], &sources));
