@@ -52,7 +52,7 @@ pub struct Roles {
     pub lost: Option<PrefixDigest>,
     /// The node is drained or stopping, so a prefix that another node announces too should go there.
     pub drained: bool,
-    /// It is only stopping, and may be back in a moment.
+    /// It is stopping, and may be back in a moment. A node that has only just been drained does not say so.
     pub stopping: bool,
     /// A random number that the node keeps for as long as it remembers what it has announced. It tells two nodes with one
     /// id apart. Version 0.3.0 sends none, and drops it as a relay.

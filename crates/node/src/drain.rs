@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use neap_api::control::Drained;
 use neap_api::text::{self, Plain};
-use neap_core::Time;
+use neap_core::{Span, Time};
 
 use crate::context::Context;
 use crate::peers::Peers;
@@ -17,6 +17,8 @@ type Tickets = BTreeMap<Option<u64>, BTreeSet<u64>>;
 
 /// A drain that so many requests want is no longer listed.
 const MOST_TICKETS: usize = 64;
+/// By then every node has heard of a drain, and an exit's clients have left it.
+const KNOWN_AFTER: Span = Span::secs(3);
 
 /// What a request wants of a drain.
 #[derive(Clone, Copy, PartialEq)]
@@ -31,17 +33,30 @@ pub struct Drains {
     is_requested: bool,
     /// The node is drained, by that or by its configuration.
     is_in_force: bool,
+    /// When that last changed.
+    changed: Time,
     tickets: Tickets,
     last_ticket: u64,
 }
 
 impl Drains {
     pub fn new(was_drained: bool) -> Self {
-        Self { is_requested: was_drained, is_in_force: false, tickets: Tickets::new(), last_ticket: 0 }
+        Self {
+            is_requested: was_drained,
+            is_in_force: false,
+            changed: Time(0),
+            tickets: Tickets::new(),
+            last_ticket: 0,
+        }
     }
 
     pub fn is_node_drained(&self) -> bool {
         self.is_in_force
+    }
+
+    /// Whether some nodes may have yet to act on the node's drain.
+    pub fn is_news(&self, now: Time) -> bool {
+        self.is_in_force && now - self.changed < KNOWN_AFTER
     }
 
     /// Reminds the operator of the drains that the last run has left.
@@ -59,6 +74,7 @@ impl Drains {
         let drained = self.is_requested || cx.config.drained;
         if std::mem::replace(&mut self.is_in_force, drained) != drained {
             tracing::info!("this node is {}, at the operator's request", text::drained(drained));
+            self.changed = now;
             cx.router.set_drained(now, drained);
             records.node_drained(cx, now, peers, drained);
         }

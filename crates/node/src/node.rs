@@ -333,7 +333,8 @@ impl Node {
         if let Some(roles) = &mut record.roles {
             roles.tenants = self.cx.plane.traffic.tenants.rules().digest();
             roles.drained = self.drains.is_node_drained() || self.shutdown.has_begun();
-            roles.stopping = !self.drains.is_node_drained() && self.shutdown.has_begun();
+            // An exit's clients stay through a stop, so that must not hide a drain from them.
+            roles.stopping = !self.drains.is_news(now) && self.shutdown.has_begun();
             // A node that has not been told its networks has not given them up, so the others keep their guards.
             if self.cx.config.lacks_its_networks() {
                 (roles.suspended, roles.lost) = (true, None);
