@@ -1,4 +1,4 @@
-//! `copy_dscp` on a line that takes no notice of the marks.
+//! `copy_dscp` on a line that slows.
 
 use neap_core::Span;
 
@@ -30,4 +30,31 @@ fn a_line_that_slows_under_marked_traffic_is_still_paced() {
         let on_time = network[game].arrived_since(first).filter(|it| it.delay < Span::millis(30)).count();
         assert!(on_time > 450, "{on_time} of 500 beside {tos:#x}");
     }
+}
+
+/// The line serves marked datagrams first, so while they overfill it nothing passes between them.
+#[test]
+#[should_panic(expected = "known issue: marks starve the rest on a line that has shrunk")]
+fn a_line_that_honours_marks_and_shrinks_under_their_rate_starves_nothing() {
+    let fails = |copy_dscp: bool| {
+        let mut network = Network::new(2, &[(1, 2)]);
+        network.configure(1, &format!("copy_dscp = {copy_dscp}"));
+        network.start_all();
+        network.run_for(Span::secs(2));
+        let video = network.load(1, 2, "10.9.0.2", 1, 24.0)[0];
+        network.run_for(Span::secs(5));
+        (network[video].every, network[video].tos) = (network[video].every * 4, EF);
+        network.run_for(Span::secs(12));
+        let mut since_marked = usize::MAX;
+        network.wire(1, 2).drop_if(move |it| {
+            since_marked = if it.tos == EF { 0 } else { since_marked.saturating_add(1) };
+            (1..20).contains(&since_marked)
+        });
+        let pings = network.stream(1, 2, 4);
+        network[pings].every = Span::millis(50);
+        network.run_for(Span::secs(5));
+        network[pings].arrived.len() < 90
+    };
+    assert!(!fails(false));
+    assert!(!fails(true), "known issue: marks starve the rest on a line that has shrunk");
 }

@@ -146,3 +146,28 @@ fn a_long_turn_of_the_old_daemon_or_the_new_loses_nothing() {
 fn a_long_turn_of_a_neighbour_loses_nothing() {
     long_turns_lose_nothing(2, &[400, 700]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a stop waits under a second for a neighbour")]
+fn nor_does_one_of_over_a_second() {
+    let loss = losses_by_a_long_turn(2, Span::millis(1200), false).next();
+    assert!(loss.is_none(), "known issue: a stop waits under a second for a neighbour: {loss:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stop does not outwait a very slow disk")]
+fn a_prefix_that_was_learned_before_a_stop_is_stored_however_slow_the_disk() {
+    let is_stored = |seconds| {
+        let mut network = Network::new(2, &[(1, 2)]);
+        network[1].disk.delay = Some(Span::secs(seconds));
+        network.start_all();
+        network.run_for(Span::secs(30));
+        network.add_address(2, "10.7.0.1");
+        network.reload(2);
+        network.until("it is learned", |network| network.server_of(1, "10.7.0.1") == 2);
+        network.stop(1);
+        network[1].disk.file.as_ref().unwrap().contains("10.7.0.1")
+    };
+    assert!(is_stored(1));
+    assert!(is_stored(8), "known issue: a stop does not outwait a very slow disk");
+}

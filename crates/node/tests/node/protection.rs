@@ -247,9 +247,12 @@ fn a_path_that_comes_to_cross_an_old_relay_delivers_everything_once() {
     let mut network = build(5, &[&DIAMOND[..], &[(2, 5, 2), (5, 4, 2)]].concat());
     make_old(&mut network, 5, &[2, 4]);
     let (mut network, stream) = start(network, 4, 100);
+    // Both arrive for only a round trip, which must have enough packets to count.
+    network[stream].every = Span(250);
+    network.run_for(Span::secs(3));
     cut(&mut network, 2, 4, true);
     network.until("the old node relays", |network| network.status(5).counters.data.relayed > 10);
-    network.run_for(Span::millis(100));
+    until_protected(&mut network, stream);
     cut(&mut network, 3, 4, true);
     network.run_for(Span::secs(15));
     assert_eq!(network.lost(&[stream]), 0);

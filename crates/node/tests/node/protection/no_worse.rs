@@ -282,11 +282,26 @@ fn restart_sole_relay(from_2_ms: u64, from_5_ms: u64) {
 }
 
 #[test]
-fn packets_with_waypoints_wait_at_a_sole_relay_until_it_may_relay() {
+fn packets_with_waypoints_wait_until_a_sole_relay_may_relay() {
     restart_sole_relay(8, 120);
 }
 
 #[test]
 fn packets_take_no_stale_route_to_a_node_beyond_a_sole_relay() {
     restart_sole_relay(60, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: both packets cross a shared tunnel together")]
+fn two_paths_that_share_a_bursty_tunnel_lose_no_more_than_one_would() {
+    let lost = |tunnels: &[_]| {
+        let (mut network, stream) = start(build(4, tunnels), 4, 100);
+        let mut turns = (0..500).cycle();
+        network.wire(1, 2).drop_if(move |it| sequence(it).is_some() && turns.next() < Some(4));
+        network.run_for(Span::secs(5));
+        network.lost(&[stream])
+    };
+    let tunnels = [(1, 2, 5), (2, 4, 5), (2, 3, 5), (3, 4, 5)];
+    assert_eq!(lost(&tunnels[..3]), 0);
+    assert_eq!(lost(&tunnels), 0, "known issue: both packets cross a shared tunnel together");
 }
