@@ -12,4 +12,4 @@
 
 **Cost.** The listener can be held up for half a second.
 
-**Left.** If 128 threads are stuck on something else, such as a reload on a dead disk, a new client is still turned away.
+**A dead disk.** Threads that wait for one cannot be ended, and 128 of them still shut all clients out. Commands that need a disk may now take only 96, and further ones are told why they are refused. `clients_that_wait_for_a_dead_disk_do_not_shut_out_a_new_one` failed before.

@@ -19,3 +19,5 @@
 **Tests.** `a_line_that_is_slowed_down_stays_so_until_a_report_can_show_why`. Only the tester's script shows that a pace sets it off. `lines_whose_tunnels_share_an_uplink_unknown_do_not_overflow_it` is expected to fail.
 
 **Cost.** The delay fades more slowly on a node whose tunnels get a pace for other reasons meanwhile.
+
+A nearly full tunnel of the node's own is mended as [bug 818](bug-818-catching-up-overfills-a-pace.md).

@@ -19,3 +19,6 @@ So a child process now does each fsync of the state. If the daemon exits first, 
 
 **What is left.** A file system that blocks in `write` or `rename` can still hold up the exit. `a_file_system_that_hangs_in_a_renaming_holds_up_no_stop` is expected to fail.
 No fix was built. A child could do the state's whole write, but its late renaming could then replace the next daemon's newer drain, and the history and the change log would hold up the exit all the same. All three would have to move to a process that outlives the daemon.
+
+**A disk that was full.** A failed write was not tried again until the next save, up to a minute later. It is now tried every 2 s. `a_write_that_has_failed_is_tried_again_unasked` failed before.
+What a disk cannot write within the stop's 4 s is still not stored, as waiting longer would have the service manager kill the daemon. No command has confirmed it. `a_prefix_that_was_learned_before_a_stop_is_stored_however_slow_the_disk` is expected to fail.

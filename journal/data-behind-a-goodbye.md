@@ -43,3 +43,5 @@ The other two, one before and one after, show no drop at any running daemon. The
 the goodbye's effect is still dropped.
 
 A stop also left data unread, which would show as no drop. That is [partly mended](tests-of-known-issues.md#data-unread-at-the-exit-bug-805).
+
+The new daemon's stale drops were later shown in virtual time, and mended with [bug 675](bug-675-long-turns-in-a-restart.md).

@@ -40,7 +40,7 @@ struct Target<'a> {
 pub struct Args {
     #[command(flatten)]
     subject: Subject,
-    /// Only say whether the traffic would fit elsewhere
+    /// Drain nothing, but send test traffic to find out whether the real traffic would fit elsewhere
     #[arg(long, conflicts_with_all = ["force", "wait", "connections"])]
     check: bool,
     /// Drain without asking whether the traffic fits elsewhere
