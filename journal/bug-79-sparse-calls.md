@@ -15,4 +15,12 @@ In the finder's script 0 of 82 late calls were slow in two runs, against 99 of 1
 
 **Cost.** One more scan of the flow table every 2 s. A new large flow on such a route starts on the narrow path, and loses packets until it is shed.
 
-**Not done.** A flow that keeps its ports, and sends only a burst every few seconds, is still moved only when a review happens to see it running. That is from reading, and was not tried.
+## Flows that send in bursts
+
+A flow that keeps its ports, and sends only a burst every few seconds, was moved only when a review happened to see it running.
+
+**Fix.** The meter names each stopped flow that has paused before, within its last 8 s. If its path is urgently slow, it takes part in the search for shortcuts. A route's next change also no longer forgets where such a flow was moved to.
+
+**Test.** `flows_that_send_in_bursts_take_a_far_shorter_path`, of whole nodes, which failed before.
+
+**Cost.** Such a flow that has really ended may be moved in vain for 10 s more, which spends a hold.

@@ -1,6 +1,6 @@
 # Bug 854: untuned networks break a verdict
 
-Found by the independent check of the promises at the brief's size, made by a model that had not written the code, in the simulator. **Only its largest cause is mended.**
+Found by the independent check of the promises at the brief's size, made by a model that had not written the code, in the simulator. **Partly fixed.**
 
 **How it showed.** `tidewell-churn` had 7, 174 and 301 flaps on seeds 81 to 83, where 0.3.0 has 0, 15 and 130. Other networks had a few flaps, or slow or stuck flows.
 
@@ -24,13 +24,57 @@ The first version also dropped the mark of a tunnel that had itself just come up
 
 **Test.** `a_gain_that_had_only_waited_for_a_neighbours_hold_lifts_no_other_hold`. Its scenario flapped in 6 of 6 draws on 0.4.0.
 
+## A second pass
+
+By a Claude model. All figures are of the simulator.
+
+**A path that came back.** On seed 83, a site's routes were on hold beside a path that was 4% shorter. A node on it paused for 0.3 s, and its return invited them, though they then went round that node.
+A route now remembers the best metric that its hold has kept it from, and a small gain that is no better lifts nothing. Seed 83 went from 11 flaps to none, in one run. The test is `a_short_outage_of_a_path_that_was_waiting_for_the_hold_does_not_lift_it`.
+
+**A failed tunnel's new price.** Where all paths crossed one failed tunnel, the news that its price had fallen came by one neighbour first, and a route on hold took that for a repair. It now waits 0.6 s if the other path loses from 45% up too. The test is `a_new_price_of_a_failed_tunnel_that_all_paths_cross_lifts_no_hold`.
+
+**A leaf that is far from the gateway.** A group's metric hid that a flow took 4.9 ms beside 1.5. The ingress now probes such a route every 3 s, if it is under 8 ms long and may end at a gateway without a tunnel to the leaf. The test is `no_flow_stays_slow_behind_a_gateway_that_is_far_from_its_leaf`. All three tests failed before.
+
+**The search's flaps,** in 99 networks of 26,000 seeds. The counts are rough, since most were sorted by their last two changes.
+
+| cause | networks | now |
+|---|---|---|
+| a false limit under a thin load | 20 | [bug 1027](bug-1027-a-false-limit-lifts-holds.md) |
+| a route counts its own new flows, and the judge takes off those that others have ended | 15 | open |
+| a move finds a hole or loss that nothing had met | 13 | open |
+| a failed tunnel that all paths cross | 6 | above, and [bug 1051](bug-1051-an-unavoidable-loss-lifts-the-hold.md) |
+
+With bugs 400, 732, 733 and 1025 to 1028 fixed, and a change to relief, the 20,000 seeds from 20,000 failed Repair in 8 for 10, flapping in 65 for 71, and Locality in 96 for 107. None of those differences is beyond chance, and that build still had [time on the wire](bug-81-flows-stay-slow.md#a-third-pass).
+
+**Two proposed cures gained nothing,** in further draws of the networks that had failed.
+
+| cure | without | with |
+|---|---|---|
+| No repair gives the hold back, and a suspension of under 2 s opens no window as it ends. This is cruder than the proposal, which needs a mark on the wire | 22 of 99 flap | 23 |
+| a segment in any hello | 61 of 174 break Locality, and 6 flap | 62 and 5 |
+
+The first cannot help where a route on hold meets the false suspension, since leaving is already the flap. The second had been undone because relief stuck in 5 of 80 runs of one scenario. That scenario sticks in 6 of 150 without it, so that was probably chance.
+
+**Repair's failures** among those seeds:
+
+| seeds | cause | now |
+|---|---|---|
+| 29613, 9800822 | an excused loss was never tested | bug 1025 |
+| 9803793 | a narrow hole beside two wide ones | bug 1026 |
+| 29679, 31918, 9804219 | a new fault puts the flow back on a failed tunnel for 0.3 to 3 s, and the judge counts from the first time | open |
+| 27725, 32782 | a loss of about half, beside a way that is or has just been as bad | open |
+| 33615, 36386, 9805106, 30823 | a move onto a tunnel whose loss nothing had shown yet | open |
+| 26403 | a false suspension, of untraced cause | open |
+| 21067 | untraced | open |
+
+**`bursts`** flapped on 4 of 18 fresh networks before these fixes, none of which aims at them: a first burst at 12 s, a burst of over 1.8 s, a false policer, and an overflow on the way round a suspect tunnel. `shared-fate` and one `world-1000` kept every verdict.
+
 ## Still open
 
 | breach | what is known | expected failure |
 |---|---|---|
-| the last flaps under churn | In one trace, a node that had just resumed took up a neighbour's deferred gain, and so passed it on as mended. The other is untraced | none of its own; `no_route_flaps_under_a_steady_load` |
+| the last flaps under churn | Seed 82 still has 3, which are untraced | none of its own; `no_route_flaps_under_a_steady_load` |
 | `bursts`, seed 82: a severe flap | a spill 13 s after a change of the next hop, under a light load. Why its hold yielded is untraced | none of its own; `nor_does_a_long_burst_that_nothing_foretold` |
 | `shared-fate`, seed 81: a slow flow | two of its route's changes, a minute apart, left it on a long detour. Why it got no room is untraced | none of its own; `no_flow_stays_slow_because_the_best_path_opened_just_after_its_move` |
 | routes flap as a group closes | only leaves join its gateways | `no_route_flaps_when_a_group_closes` |
-| a flow to a leaf takes 4.9 ms beside 1.5 | the ingress compares the group's metric with the map, and that leaves out a member which is far from the gateway | `no_flow_stays_slow_behind_a_gateway_that_is_far_from_its_leaf` |
-| `world-1000`, and `tidewell-faults` on seed 81 | not run again | |
+| `world-1000` on seeds 81 to 83, and `tidewell-faults` on 81 | not run again | |

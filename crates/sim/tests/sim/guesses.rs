@@ -4,6 +4,7 @@ use neap_scenario::{SECOND, Scenario};
 use serde_json::{Value, json};
 
 use crate::health::Run;
+use crate::known_issues::is_caused;
 use crate::relief::{crowd, new_delay, sized};
 use crate::{flow, scenario, tunnel};
 
@@ -175,4 +176,35 @@ fn assert_held_behind(fault: &str, value: Value) {
         let moves = run.times(30.0, &["flow 0", "moved"]);
         assert!(moves.len() <= 1, "seed {seed}: {moves:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a short queue moves nothing")]
+fn no_thin_flow_stays_twice_as_slow_in_the_queue_of_a_line_that_is_nearly_full() {
+    let network = |is_shared| {
+        let cross_mbit = if is_shared { 13.6 } else { 0.0 };
+        let direct = json!({"a": "a", "b": "z", "delay_ms": 0.1, "rate_mbit": 20, "cross_mbit": cross_mbit});
+        let tunnels = json!([direct, short("a", "b", 0.15), short("b", "z", 0.15)]);
+        scenario(90, tunnels, vec![flow("a", "z", 0.5); 8].into(), json!([]))
+    };
+    assert!(!is_caused(network, |report| report.slow_flows > 0), "known issue: a short queue moves nothing");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a relay's short waits cost nothing")]
+fn no_flow_stays_twice_as_slow_behind_a_relay_in_which_it_waits_for_two_milliseconds() {
+    let network = |is_slow| {
+        let tunnels =
+            json!([short("a", "f", 0.1), short("f", "z", 0.1), short("a", "s", 0.3), short("s", "z", 0.3)]);
+        let throttle = json!({"at_s": 10, "do": "throttle", "node": "f", "run_ms": if is_slow { 2 } else { 8 }, "period_ms": 8});
+        scenario(100, tunnels, json!([flow("a", "z", 1.0)]), json!([throttle]))
+    };
+    assert!(
+        !is_caused(network, |report| report.slow_flows > 0),
+        "known issue: a relay's short waits cost nothing"
+    );
+}
+
+fn short(a: &str, b: &str, delay_ms: f64) -> Value {
+    json!({"a": a, "b": b, "delay_ms": delay_ms, "rate_mbit": 1000})
 }
