@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, bail};
-use neap_scenario::{FlowIx, MILLISECOND, Nanos, Network, NodeIx, SECOND};
+use neap_scenario::{Flow, FlowIx, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
 use rayon::prelude::*;
 
 use super::daemon::Daemon;
@@ -31,7 +31,12 @@ pub fn wait(lab: &Lab, daemon: &dyn Daemon, fleet: &mut Fleet) -> Result<bool> {
     let joined = |a, b| network.joins(&components, [a, b]);
     let connected = |&flow: &FlowIx| joined(scenario.flows[flow].from, scenario.flows[flow].to);
     let stride = scenario.flows.len().div_ceil(TRIAL_FLOWS).max(1);
-    let trial_flows: Vec<FlowIx> = (0..scenario.flows.len()).step_by(stride).filter(connected).collect();
+    let trial_flows = (0..scenario.flows.len()).step_by(stride).filter(connected);
+    let trial_flows: Vec<_> = trial_flows
+        .filter_map(|flow| {
+            Some((flow, trial_end(scenario, flow).filter(|&end| joined(scenario.flows[flow].from, end))?))
+        })
+        .collect();
     let mut receivers = Receivers::new(lab, lab.division.nodes.iter().copied())?;
     let lacks = |node: NodeIx| {
         let wanted = (0..nodes).filter(|&other| other != node && joined(node, other)).count();
@@ -68,8 +73,16 @@ pub fn wait(lab: &Lab, daemon: &dyn Daemon, fleet: &mut Fleet) -> Result<bool> {
     }
 }
 
+/// Where a flow's probe goes. One to a leaf would make the sender fetch that leaf's list of tunnels while the network is
+/// idle, and so hide any trouble in fetching it under load. It goes to a gateway of the leaf instead.
+fn trial_end(scenario: &Scenario, flow: FlowIx) -> Option<NodeIx> {
+    let Flow { from, to, .. } = scenario.flows[flow];
+    let mut ends = [to].into_iter().chain(scenario.nodes[to].links.iter().map(|link| link.0));
+    ends.find(|&node| scenario.nodes[node].transit).filter(|&end| end != from)
+}
+
 /// Sends one probe for each flow. All but 1% must arrive, leaving aside those that the scenario itself loses.
-fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> Result<bool> {
+fn trial(lab: &Lab, flows: &[(FlowIx, NodeIx)], receivers: &mut Receivers) -> Result<bool> {
     let clock = &lab.clock;
     lab.trials_lost_by_chance.store(0, Relaxed);
     let began = lab.coordinator.decide(&(), |_| Ok(clock.now()))?;
@@ -77,13 +90,15 @@ fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> Result<bool>
     let gap =
         ((SMALLEST_PROBE as f64 * 4.0 * 8e9 / probing::slowest_bps(&lab.scenario)) as Nanos).max(50_000);
     let mut scratch = Vec::new();
-    let here = |&(_, &flow): &(_, &FlowIx)| lab.division.is_here(lab.scenario.flows[flow].from);
-    for (index, &flow) in flows.iter().enumerate().filter(here) {
+    let here =
+        |&(_, &(flow, _)): &(_, &(FlowIx, NodeIx))| lab.division.is_here(lab.scenario.flows[flow].from);
+    for (index, &(flow, to)) in flows.iter().enumerate().filter(here) {
         clock.sleep_until(began + index as Nanos * gap);
         let (sent, bytes) = (clock.now().max(began), SMALLEST_PROBE as u16);
         traffic::send(
             lab,
             flow,
+            to,
             Marker { flow: TRIAL_FLOW, sent, path: 0, detour: false, copy: false, bytes, regular: false },
             &mut scratch,
         );
@@ -105,5 +120,24 @@ fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> Result<bool>
             return Ok(passed);
         }
         clock.sleep_until(clock.now() + 2 * MILLISECOND);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn nothing_is_sent_to_a_leaf_before_time_0() {
+        let tunnels =
+            [["a", "b"], ["b", "leaf"]].map(|[a, b]| json!({"a": a, "b": b, "delay_ms": 1, "rate_mbit": 10}));
+        let flows = [["a", "leaf"], ["leaf", "a"], ["b", "leaf"]]
+            .map(|[from, to]| json!({"from": from, "to": to, "rate_mbit": 1}));
+        let nodes = json!([{"name": "a"}, {"name": "b"}, {"name": "leaf", "transit": false}]);
+        let file = json!({"name": "test", "seed": 1, "duration_s": 1, "nodes": nodes, "tunnels": tunnels, "flows": flows});
+        let scenario = Scenario::from_json(&file.to_string()).unwrap();
+        assert_eq!([0, 1, 2].map(|flow| trial_end(&scenario, flow)), [Some(1), Some(0), None]);
     }
 }

@@ -51,9 +51,9 @@ pub fn port(flow: FlowIx) -> u16 {
     10_000 + (flow % 55_000) as u16
 }
 
-/// Sends a probe with the ports of `flow`.
-pub fn send(lab: &Lab, flow: FlowIx, marker: Marker, scratch: &mut Vec<u8>) {
-    let Flow { from, to, .. } = lab.scenario.flows[flow];
+/// Sends a probe `to` a node, with the source and ports of `flow`.
+pub fn send(lab: &Lab, flow: FlowIx, to: NodeIx, marker: Marker, scratch: &mut Vec<u8>) {
+    let Flow { from, .. } = lab.scenario.flows[flow];
     build_probe(scratch, hosts::ipv6(from), hosts::ipv6(to), port(flow), marker);
     // Without a route this fails, and the probe is lost like any other that never arrives.
     let _ = lab.hosts[from].sender.send_to(scratch, &SocketAddrV6::new(hosts::ipv6(to), 0, 0, 0).into());
@@ -252,7 +252,7 @@ impl<'a> Clients<'a> {
             bytes,
             regular,
         };
-        send(self.lab, train.flow, marker, &mut self.scratch);
+        send(self.lab, train.flow, self.lab.scenario.flows[train.flow].to, marker, &mut self.scratch);
         self.outbox.push(marker.sent, Seen::Sent { marker });
     }
 }
