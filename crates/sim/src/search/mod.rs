@@ -3,6 +3,7 @@
 //! In each [`Family`], a seed stands for one scenario: a small random network, its traffic, a spell of overlapping faults, and
 //! then enough time for every promise to be judged.
 
+mod crowds;
 mod leaves;
 mod network;
 mod random;
@@ -36,10 +37,12 @@ pub enum Family {
     Leaves,
     /// The scenarios of the first and the third in turn, with a tenth of their flows protected.
     Protected,
+    /// Up to thousands of routes between leaves, over narrow trunks in a row.
+    Crowds,
 }
 
 impl Family {
-    pub const ALL: [Self; 4] = [Self::Faults, Self::Hosts, Self::Leaves, Self::Protected];
+    pub const ALL: [Self; 5] = [Self::Faults, Self::Hosts, Self::Leaves, Self::Protected, Self::Crowds];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -47,6 +50,7 @@ impl Family {
             Self::Hosts => "hosts",
             Self::Leaves => "leaves",
             Self::Protected => "protected",
+            Self::Crowds => "crowds",
         }
     }
 
@@ -64,6 +68,10 @@ impl Family {
                 // The same seed of the other family has nothing in common with it.
                 let rng = &mut side_stream(&ChaCha8Rng::seed_from_u64(seed), u64::MAX);
                 ScenarioFile { name: format!("search-hosts-{seed}"), seed, ..restless::draw(rng) }
+            }
+            Self::Crowds => {
+                let rng = &mut side_stream(&ChaCha8Rng::seed_from_u64(seed), u64::MAX - 2);
+                ScenarioFile { name: format!("search-crowds-{seed}"), seed, ..crowds::draw(rng) }
             }
             Self::Leaves => {
                 let rng = &mut side_stream(&ChaCha8Rng::seed_from_u64(seed), u64::MAX - 1);

@@ -305,6 +305,6 @@ impl<'a> Schedule<'a> {
     }
 }
 
-fn on_tunnel(at: f64, verb: Verb, a: &str, b: &str) -> EventEntry {
+pub fn on_tunnel(at: f64, verb: Verb, a: &str, b: &str) -> EventEntry {
     EventEntry { at_s: round(at), verb, a: Some(a.into()), b: Some(b.into()), ..EventEntry::default() }
 }
