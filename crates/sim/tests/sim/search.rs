@@ -115,3 +115,43 @@ fn drawn_scenarios_are_valid_survive_a_file_and_use_every_verb_and_field() {
         assert!(fields.contains(field), "{field}");
     }
 }
+
+/// The draws of [`Family::Crowds`] that are small enough to be quick.
+fn small_crowds(draws: Range<u64>) -> Vec<Run> {
+    let small = (0..).filter(|&seed| Family::Crowds.scenario(seed).flows.len() < 300);
+    let seeds = Vec::from_iter(small.take(draws.end as usize).skip(draws.start as usize));
+    seeds.into_par_iter().flat_map(|seed| search(Family::Crowds, seed..seed + 1)).collect()
+}
+
+#[test]
+fn crowds_on_trunks_in_a_row_keep_the_five_promises_and_are_seldom_stuck() {
+    Rates { known: &[("no_herding", 0.07), ("severe.stuck", 0.05)], batch: 60 }.assert(small_crowds);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a crowd stays in a full queue")]
+fn no_crowd_on_trunks_in_a_row_is_stuck() {
+    for batch in 0..20 {
+        let stuck = small_crowds(batch * 20..batch * 20 + 20)
+            .into_iter()
+            .find(|it| it.1.iter().any(|it| it == "severe.stuck"));
+        assert_eq!(stuck, None, "known issue: a crowd stays in a full queue");
+    }
+}
+
+/// In this network over a thousand idle routes change their next hop, some seconds before their flows begin.
+#[test]
+#[should_panic(expected = "known issue: many small new flows wait out their routes' holds")]
+fn a_crowd_of_new_flows_leaves_an_overflow_though_their_idle_routes_have_just_changed() {
+    let last_loss = |latest_start_s: f64| {
+        let mut file = Family::Crowds.scenario(182);
+        file.duration_s = 22.0;
+        file.flows.iter_mut().for_each(|it| it.start_s = it.start_s.map(|at| at.min(latest_start_s)));
+        simulate(&file.resolve().unwrap(), Options::default(), |_| {}).series.loss[21].unwrap()
+    };
+    assert!(last_loss(0.0) < 0.01);
+    assert!(
+        last_loss(f64::INFINITY) < 0.01,
+        "known issue: many small new flows wait out their routes' holds"
+    );
+}
