@@ -157,7 +157,7 @@ fn nor_does_a_proof_that_has_outlasted_the_gate() {
 #[test]
 #[should_panic(expected = "known issue: routing again would forget the user")]
 fn nor_does_such_a_proof_beside_a_rule_for_users() {
-    let ways = ways_with_a_stale_proof("ip rule add uidrange 1000-1000 lookup 9");
+    let ways = ways_with_a_stale_proof("ip rule add not uidrange 0-0 lookup 9");
     assert_eq!(ways, ["refused"; 2], "known issue: routing again would forget the user");
 }
 
