@@ -13,3 +13,5 @@ If the source is pinned, then while an address that the host had is gone, the ke
 **Test.** `a_called_node_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_replaced` failed before.
 
 **Cost.** A lookup for each encrypted peer at each tick.
+
+**Left.** The fix's tester, a Claude model, found that such a node loses its tunnel for 1.2 s when it only gains an address, if the caller has a stateful firewall. Moving only once the old address is deprecated would mend that, but the node is not told of that in time. `a_called_node_that_is_bound_to_a_device_stays_up_behind_a_firewall_…` is expected to fail.

@@ -28,7 +28,10 @@ fn cost(traffic: &Arc<Traffic>, thread: u8, nodes: u32, is_egress: bool) -> f64 
             let (block, mut room) = (BlockId { class: 0, number: (now.0 >> 21) as u16 }, [0; Stamp::SIZE]);
             let header =
                 Header { options: Stamp { block, sent: now.0 as u32 / 32 }.write(&mut room), ..header };
-            recorder.count_arrival(now, placed.dest, header, packet, Fate::Delivered);
+            recorder.count_arrival(
+                now,
+                neap_packet::Arrived { ingress: placed.dest, header, packet, fate: Fate::Delivered },
+            );
         } else {
             black_box(recorder.count_departure(now, &placed, packet));
         }

@@ -61,7 +61,9 @@ pub use tenant::{
     Denial, RelayRules, RelayTenants, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, TenantsAhead,
     UNFORWARDED_HOP_LIMIT,
 };
-pub use traffic::{Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals};
+pub use traffic::{
+    Arrived, Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals,
+};
 pub use view::View;
 
 /// Why a packet could not be read.

@@ -12,6 +12,7 @@ use neap_core::{Capabilities, EpochTag, LinkId, NodeId, PathLabel, Priority, Spa
 use crate::border::{Border, Server};
 use crate::fate::Fate;
 use crate::tenant::{Outlook, Tenancy};
+use crate::traffic::Arrived;
 use crate::view::View;
 use crate::{
     DataPacket, Dissection, Header, IpPacket, Options, RateLimit, Recorder, Stamp, Traffic, Trail, Waypoints,
@@ -255,7 +256,7 @@ impl Switch {
             return Fate::Ignored;
         };
         let fate = self.deliver(now, view, ingress, header.options, &mut inner, output);
-        self.recorder.count_second_try(now, ingress, header, &inner, fate);
+        self.recorder.count_second_try(now, Arrived { ingress, header, packet: &inner, fate });
         fate
     }
 
@@ -362,7 +363,7 @@ impl Switch {
                     true => Fate::Ignored,
                     false => self.deliver(now, view, ingress, header.options, &mut inner, output),
                 };
-                self.recorder.count_arrival(now, ingress, header, &inner, fate);
+                self.recorder.count_arrival(now, Arrived { ingress, header, packet: &inner, fate });
                 fate
             }
             Err(fate) => fate,

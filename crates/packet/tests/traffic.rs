@@ -224,10 +224,12 @@ fn an_egress_owns_up_to_blocks_that_it_has_no_room_for_and_frees_the_room_in_tim
         };
         host.recorder.count_arrival(
             host.now,
-            DEST,
-            header,
-            &IpPacket::parse(&mut bytes).unwrap(),
-            Fate::Delivered,
+            neap_packet::Arrived {
+                ingress: DEST,
+                header,
+                packet: &IpPacket::parse(&mut bytes).unwrap(),
+                fate: Fate::Delivered,
+            },
         );
         host.recorder.flush();
         let reports = host.traffic.blocks.arrived.report(

@@ -15,6 +15,15 @@ const LEAST_TTL: u8 = 32;
 /// For this long after such a packet, the silence of its flow says nothing either.
 const LOW_TTL_EXCUSES: Span = Span::secs(10);
 
+/// A packet that has reached its destination, and the fate that it met there.
+#[derive(Clone, Copy)]
+pub struct Arrived<'a> {
+    pub ingress: NodeId,
+    pub header: Header<'a>,
+    pub packet: &'a IpPacket<'a>,
+    pub fate: Fate,
+}
+
 /// For [`StreamMeter`](neap_core::StreamMeter).
 impl Traffic {
     pub fn destinations(&self) -> Vec<NodeId> {
@@ -100,10 +109,7 @@ impl Recorder {
     pub(crate) fn count_second_try(
         &mut self,
         now: Time,
-        ingress: NodeId,
-        header: Header<'_>,
-        packet: &IpPacket<'_>,
-        fate: Fate,
+        Arrived { ingress, header, packet, fate }: Arrived<'_>,
     ) {
         if let (Some(stamp), Fate::Delivered) = (header.options.stamp(), fate) {
             let flow = flow_of(&self.traffic.fragments, &Dissection::of(packet));
@@ -111,18 +117,11 @@ impl Recorder {
         }
     }
 
-    /// Counts a packet that has reached its destination, and met this `fate` there.
+    /// Counts a packet that has reached its destination.
     #[inline]
-    pub fn count_arrival(
-        &mut self,
-        now: Time,
-        ingress: NodeId,
-        header: Header<'_>,
-        packet: &IpPacket<'_>,
-        fate: Fate,
-    ) {
+    pub fn count_arrival(&mut self, now: Time, Arrived { ingress, header, packet, fate }: Arrived<'_>) {
         if header.options.is_copy() {
-            return self.count_second_try(now, ingress, header, packet, fate);
+            return self.count_second_try(now, Arrived { ingress, header, packet, fate });
         }
         let id = StreamId { path: header.path, priority: header.priority };
         let is_intact = self.arrived.count(now, (ingress, id), packet);

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use self::carried::Carried;
 use self::connections::Sent;
 pub use self::connections::{Connections, SavedAnycast};
+pub use self::ends::Arrived;
 use self::quotas::Quotas;
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, Key, RateTable, Writer, drain};

@@ -120,3 +120,19 @@ fn a_restart_keeps_neither_a_node_that_is_only_being_tried_nor_one_that_has_deni
         assert_eq!(byte(&mut next, 1), node);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a UDP flow from another gateway is not sought")]
+fn a_udp_session_from_another_gateway_finds_its_node() {
+    let (mut old, mut new) = (Ingress::new(&[2, 3]), Ingress::new(&[2, 3]));
+    old.wait(60);
+    old.announce(2, true);
+    assert_eq!(old.udp(1), 3);
+    old.announce(2, false);
+    assert_eq!(old.udp(1), 3);
+    let is_found = (0..10).any(|_| {
+        new.wait(1);
+        new.udp(1) == 3
+    });
+    assert!(is_found, "known issue: a UDP flow from another gateway is not sought");
+}
