@@ -13,10 +13,10 @@
 
 The first part alone would only move the harm, to connections that really are at the first node. The first search tried two nodes and needed the reset, so an idle connection from before a start without state hung at a node with a firewall. A search that ended after a fixed time would strand a connection whose last packet was a chance retransmission.
 
-The second search moved on at each retransmission, and remembered the node that it was trying. Its tester, a Claude model, showed that one loss then stalled a connection for 27 s among eight nodes, and that a restart kept the wrong node. It now takes two retransmissions, returns to the likeliest node between tries, and remembers only that.
+The second search moved on at each retransmission, and remembered the node that it was trying. Its tester, a Claude model, showed that one loss then stalled a connection for 27 s among eight nodes, and that a restart kept the wrong node. It now takes two retransmissions, returns to the likeliest node between tries, and remembers only that. The next tester found that a restart then forgot a node that had been found, so an answer makes its node the likeliest.
 
 **Still open.** UDP has no such signal, and goes to the nearest node. That needs the gateways to share their tables, which was not attempted.
 
 **Tests.** `packet/tests/switch/anycast/guesses.rs`. Its first two failed before, as did those of three nodes and of an idle connection.
 
-**Cost.** 128 KiB on a node that sends. Each delivered TCP segment has its flags looked at, and one with FIN or RST costs a lookup. Each wrong node costs the connection a retransmission, or two if it is silent. Two real losses in a row in its first 10 s cost one more.
+**Cost.** 128 KiB on a node that sends. Each delivered TCP segment has its flags looked at, and one with FIN or RST costs a lookup. Each wrong node costs the connection a retransmission, or two if it is silent, and each doubles the wait: the last of five silent nodes takes 27 s. Two real losses in a row in its first 10 s cost one more.

@@ -68,6 +68,10 @@ impl Search {
                 self.doubt(now);
             } else if is_new || has_received {
                 (self.is_doubted, self.proved_at) = (false, self.proved_at.min(now + SHOWS_WITHIN));
+                // An answer makes the node that was tried the likeliest.
+                if has_received && std::mem::take(&mut self.is_trying) && self.nodes.len() > 1 {
+                    self.nodes.swap(0, 1);
+                }
             }
         }
         self.nodes.get(usize::from(self.is_trying)).copied()

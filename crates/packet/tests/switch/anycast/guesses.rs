@@ -136,3 +136,14 @@ fn a_udp_session_from_another_gateway_finds_its_node() {
     });
     assert!(is_found, "known issue: a UDP flow from another gateway is not sought");
 }
+
+#[test]
+fn a_restart_keeps_the_node_that_has_answered_a_try() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    assert_eq!([1; 3].map(|sequence| byte(&mut ingress, sequence)), [2, 2, 3]);
+    let acknowledgement = [0, 1, 0, 80, 0, 0, 0, 2, 0, 0, 0, 201, 0x50, ACK, 0, 0, 0, 0, 0, 0];
+    assert_eq!(ingress.both(|from, to| packet(from, to, 6, &acknowledgement)), 3);
+    let mut next = Ingress::restored(&ingress.traffic.connections.save(ingress.directory.table(), true));
+    [2, 3].into_iter().for_each(|node| next.announce(node, false));
+    assert_eq!(byte(&mut next, 2), 3);
+}
