@@ -6,7 +6,7 @@
 
 **Cause.** Only the state said which nodes had had traffic.
 
-**Fix.** After a start without state, minutes are lacking for all sites while any guard from before has no node, for up to an hour. If the host has lost its guards too, nothing is left to go by.
+**Fix.** After a start without state, minutes are lacking for all sites while any guard from before has no node, for up to an hour. The state keeps those guards, since a tester, a Claude model, showed that a second restart forgot them. If the host has lost its guards too, nothing is left to go by.
 
 **Test.** `a_node_that_has_lost_its_disk_calls_no_minute_complete_while_its_guards_refuse_packets`, which failed before.
 

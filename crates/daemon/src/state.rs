@@ -262,6 +262,7 @@ mod tests {
             drained: true,
             silent_peers: ["lon".into()].into(),
             far_ends: SavedFarEnds {
+                unexplained: Default::default(),
                 far_sites: [("7".into(), "lon".into())].into(),
                 far_uses: serde_json::from_str(r#"{"7": {"networks": {"10.5.0.0/24": "10.5.0.1"}}}"#)
                     .unwrap(),

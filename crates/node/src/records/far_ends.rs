@@ -12,7 +12,7 @@ use neap_core::{NodeId, Span, Time};
 use neap_packet::blocks::FarEnd;
 use neap_packet::{Change, FORGET_AFTER};
 
-use super::networks::{IDLE_AFTER, MOST_SAVED, Networks};
+use super::networks::{IDLE_AFTER, MISSED_FOR, MOST_SAVED, Networks};
 use super::sla::date;
 use crate::context::Context;
 use crate::prefixes::Prefixes;
@@ -25,7 +25,7 @@ const MOST_REFUSALS: usize = 8;
 /// A shorter loss of a route is a repair or a restart, and does not make its node count as lost.
 const BRIDGED_FOR: Span = Span::secs(3);
 /// The host hands over a lost node's packets for at least this long, so all of those are counted.
-pub(super) const HANDED_OVER_FOR: Span = Span::millis(9500);
+const HANDED_OVER_FOR: Span = Span::millis(9500);
 /// A node's prefixes may lead to it again a little later than its route returns.
 const PREFIXES_RETURN_WITHIN: Span = Span::secs(3);
 
@@ -87,6 +87,8 @@ pub struct FarEnds {
     guarded_since: Option<Time>,
     /// The sites of the nodes whose traffic was first seen as a long outage ended, each with that outage.
     pub revealed: Vec<(String, Range<Time>)>,
+    /// As in [`SavedFarEnds`].
+    unexplained: BTreeSet<IpNet>,
     next_search: Time,
     is_saved: bool,
     /// The forwarding plane has the prefixes of those that are lost.
@@ -97,7 +99,7 @@ pub struct FarEnds {
 
 impl FarEnds {
     pub fn new(now: Time, saved: SavedFarEnds, follows_a_run: bool) -> Self {
-        let SavedFarEnds { far_sites, mut far_uses, former_far_ends } = saved;
+        let SavedFarEnds { far_sites, mut far_uses, former_far_ends, unexplained } = saved;
         let used = far_sites.into_iter().filter_map(|(id, site)| {
             let FarUse { name, classes, networks } = far_uses.remove(&id).unwrap_or_default();
             let unrouted = Some(now..Time::NEVER);
@@ -108,7 +110,7 @@ impl FarEnds {
         let guarded_since = follows_a_run.then_some(now);
         let mut far_ends = Self { used: used.collect(), guarded_since, ..Self::default() };
         former_far_ends.into_iter().for_each(|place| far_ends.remember(place));
-        Self { is_saved: true, ..far_ends }
+        Self { is_saved: unexplained.is_empty(), unexplained, ..far_ends }
     }
 
     fn remember(&mut self, mut place: FarPlace) {
@@ -249,6 +251,14 @@ impl FarEnds {
         self.used.values().filter(move |it| is_lost(it) || is_stranded(it)).map(|it| &*it.site)
     }
 
+    /// Whether one of the `guards` may be refusing traffic that only a lost state knew of.
+    pub fn may_refuse_unexplained(&mut self, uptime: Span, prefixes: &Prefixes, guards: &[IpNet]) -> bool {
+        let before = self.unexplained.len();
+        self.unexplained.retain(|&it| !prefixes.directory().is_served(it) && uptime < MISSED_FOR);
+        self.is_saved &= self.unexplained.len() == before;
+        uptime > HANDED_OVER_FOR && before > 0 && guards.iter().any(|it| self.unexplained.contains(it))
+    }
+
     /// Drops the nodes that are idle, that the operator has had forgotten, or that were revoked and are back under a new id.
     pub fn tidy(&mut self, cx: &mut Context, now: Time, prefixes: &Prefixes) {
         let is_rebuilt = |used: &Used| {
@@ -284,6 +294,7 @@ impl FarEnds {
         SavedFarEnds {
             far_sites: self.used.iter().map(|(node, it)| (node.to_string(), it.site.clone())).collect(),
             far_uses: self.used.iter().map(|(node, it)| (node.to_string(), uses(it))).collect(),
+            unexplained: self.unexplained.iter().copied().take(MOST_SAVED).collect(),
             former_far_ends: self.former.values().cloned().collect(),
         }
     }

@@ -10,9 +10,8 @@ use neap_core::{NodeId, Span, StreamId, Time, Uncounted};
 use neap_history::sla::{Figures, Update};
 use neap_packet::blocks::{Outcome, Unknown};
 
-use super::far_ends::{FarEnds, HANDED_OVER_FOR};
+use super::far_ends::FarEnds;
 use super::losses::RecentLosses;
-use super::networks::MISSED_FOR;
 use crate::context::Context;
 use crate::interface::Output;
 use crate::prefixes::Prefixes;
@@ -53,8 +52,6 @@ pub struct Sla {
     /// How long any outage may have lasted by the last update, and by the end of the last run.
     pub open_gap: Span,
     inherited_gap: Span,
-    /// The last run's prefixes that no node has served since, if it is not known which of them had traffic.
-    unexplained: BTreeSet<IpNet>,
 }
 
 fn duration(span: Span) -> SignedDuration {
@@ -103,7 +100,7 @@ impl Sla {
     pub fn new(
         cx: &mut Context,
         now: Time,
-        saved: SavedFarEnds,
+        mut saved: SavedFarEnds,
         has_inherited: bool,
         unexplained: BTreeSet<IpNet>,
         handover: Option<&Handover>,
@@ -112,6 +109,7 @@ impl Sla {
         blocks.clock.restart(now);
         blocks.clock.set(now, cx.router.clock_shift(), cx.wall.as_microsecond());
         blocks.arrived.start(now);
+        saved.unexplained.extend(unexplained);
         let follows_a_run = has_inherited || !saved.far_sites.is_empty();
         let mut update = Update { time: cx.wall, ..Update::default() };
         // Only a handover proves that the packets since the last run are all waiting to be counted.
@@ -126,7 +124,6 @@ impl Sla {
             latest: BTreeMap::new(),
             updated: (now, cx.wall),
             open_gap: Span::ZERO,
-            unexplained,
             inherited_gap: handover
                 .filter(|it| it.open_gap_us > 0)
                 .map_or(Span::ZERO, |it| Span(it.open_gap_us) + (now - Time(it.written_us))),
@@ -200,12 +197,7 @@ impl Sla {
             let figures = Figures { possible_gap_ms: outage.0 / 1000, ..Figures::default() };
             update.figures.extend(classes.iter().map(|it| (time, site.into(), it.clone(), figures.clone())));
         }
-        let (directory, uptime) = (prefixes.directory(), now - cx.started);
-        self.unexplained.retain(|&it| !directory.is_served(it) && uptime < MISSED_FOR);
-        if uptime > HANDED_OVER_FOR
-            && !self.unexplained.is_empty()
-            && guards.iter().any(|it| self.unexplained.contains(it))
-        {
+        if self.far_ends.may_refuse_unexplained(now - cx.started, prefixes, guards) {
             update.lacking.push((time, None, Reason::Refused));
         }
         self.far_ends.tidy(cx, now, prefixes);

@@ -19,6 +19,9 @@ pub struct SavedFarEnds {
     /// The oldest first.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub former_far_ends: Vec<FarPlace>,
+    /// The prefixes that no node has served since a start without state, so that any of them may be in use.
+    #[serde(rename = "unexplained_prefixes", default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub unexplained: BTreeSet<IpNet>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

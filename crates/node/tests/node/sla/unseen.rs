@@ -309,6 +309,9 @@ fn a_node_that_has_lost_its_disk_calls_no_minute_complete_while_its_guards_refus
     };
     network.run_for(Span::secs(150));
     assert!(network[game].errors > 7000 && lacks_the_present(&network));
+    network.restart(1);
+    network.run_for(Span::secs(150));
+    assert!(lacks_the_present(&network));
     network.start(3);
     network.run_for(Span::secs(120));
     assert!(!lacks_the_present(&network));
