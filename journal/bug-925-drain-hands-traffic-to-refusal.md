@@ -10,7 +10,7 @@
 
 **What failed.** Undoing alone did not mend the relay's case. Refused traffic looks for no other path, so between two relays of equal delay it stayed where it was lost.
 
-**The other gateway is now asked first,** about the heaviest flow between each two prefixes. That covers ten pairs each of the 16 heaviest senders, and costs two errands for each.
+**The other gateway is now asked first,** about pairs of addresses. The 16 heaviest senders share 16 errands of ten pairs each. At first only the heaviest flow between each two prefixes was asked about. The tester of this fix, a Claude model, showed that a tenant on half a network went unseen. The test for that is `so_it_does_for_a_thin_flow_to_a_part_of_the_network`.
 
 **What is left.** What a gateway refuses of the others, or beside 0.4.0, is lost for some 10 s until the drain is undone, and `--check` still passes. A sender of 0.4.0 does not say, and is taken to lose nothing.
 

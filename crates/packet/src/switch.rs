@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use neap_core::{Capabilities, EpochTag, LinkId, NodeId, PathLabel, Priority, Span, Time, Verdict};
 
+use crate::blocks::Departure;
 use crate::border::{Border, Server};
 use crate::fate::Fate;
 use crate::tenant::{Outlook, Tenancy};
@@ -103,7 +104,7 @@ impl Switch {
         if let Ok(inner) = IpPacket::parse(packet)
             && view.prefixes.lookup(inner.destination()) != Some(view.table.me())
         {
-            self.recorder.count_unsent(now, view.prefixes, &inner);
+            self.recorder.count_unsent(now, view.prefixes, &inner, Departure::Dropped);
         }
     }
 
@@ -130,7 +131,7 @@ impl Switch {
         };
         let outlook = self.recorder.outlook(dest, &inner);
         if outlook == Outlook::Refused {
-            self.recorder.count_unsent(now, view.prefixes, &inner);
+            self.recorder.count_unsent(now, view.prefixes, &inner, Departure::DroppedForRelay);
             return Fate::Forbidden;
         }
         let dissection = Dissection::of(&inner);

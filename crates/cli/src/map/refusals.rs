@@ -31,15 +31,18 @@ pub(super) fn by_heirs(daemon: &dyn Daemon, map: &FleetMap, me: u16, senders: &[
                 by_heir.entry(heir).or_default().push(pair);
             }
         }
-        let refused = |(heir, mut pairs): (u16, Vec<_>)| {
-            pairs.truncate(MOST_PAIRS);
+        let refused = |(heir, pairs): (u16, Vec<_>)| {
             let theirs = ask(heir, Errand::Refusals { from, pairs });
             let ours = ask(me, Errand::Refusals { from, pairs: theirs.clone() });
             let [source, destination] = theirs.into_iter().find(|it| !ours.contains(it))?;
             let (heir, from) = (name(map, heir), name(map, from));
             Some(format!("{heir} would refuse what {from} sends from {source} to {destination}"))
         };
-        Vec::from_iter(by_heir.into_iter().filter_map(refused))
+        // Few senders share the questions that many would take.
+        let questions = by_heir.iter().flat_map(|(&heir, pairs)| {
+            pairs.chunks(MOST_PAIRS).take(MOST_SENDERS / senders.len()).map(move |it| (heir, it.to_vec()))
+        });
+        Vec::from_iter(questions.filter_map(refused))
     };
     control::for_each(daemon, senders, of_sender).into_iter().flatten().take(MOST_LISTED).collect()
 }

@@ -11,14 +11,18 @@ use super::view::View;
 const MOST_PAIRS: usize = 100;
 
 impl View<'_> {
-    /// The source and destination of the heaviest flow between each of this node's prefixes and each of the other's.
+    /// The sources and destinations of the flows to the node. The heaviest between each two prefixes come first.
     pub fn address_pairs(&self, now: Time, node: NodeId) -> Vec<[IpAddr; 2]> {
         let [ours, theirs] =
             [self.cx.config.id, node].map(|it| longest_match(self.prefixes.directory().prefixes(it)));
         let (mut flows, mut seen) = (self.flow_rates(now, |dest| dest == node), BTreeSet::new());
         flows.sort_by(|a, b| b.2.total_cmp(&a.2));
         let pairs = flows.into_iter().filter(|it| it.2 > 0.0).map(|it| it.1);
-        pairs.filter(|&[from, to]| seen.insert((ours(from), theirs(to)))).take(MOST_PAIRS).collect()
+        let mut covered = BTreeSet::new();
+        let (first, rest): (Vec<_>, _) = pairs
+            .filter(|&it| seen.insert(it))
+            .partition(|&[from, to]| covered.insert((ours(from), theirs(to))));
+        first.into_iter().chain(rest).take(MOST_PAIRS).collect()
     }
 
     /// Those of the pairs that this node would refuse from that one, for their source or its tenants.

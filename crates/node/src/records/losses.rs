@@ -31,9 +31,11 @@ fn share(packets: u64, lost: u64) -> f64 {
 
 impl RecentLosses {
     pub fn update(&mut self, now: Time, settled: &[(NodeId, Outcome)]) {
-        for (dest, it) in settled.iter().filter(|(_, it)| !it.streams.is_empty()) {
-            // What this node itself refuses is on no stream, and has nothing to do with a path.
-            let sent: u32 = it.streams.iter().map(|(_, [sent, ..])| sent).sum();
+        let is_telling =
+            |it: &Outcome| !it.streams.is_empty() || it.dropped_for_relay > 0 && it.unknown.is_none();
+        for (dest, it) in settled.iter().filter(|(_, it)| is_telling(it)) {
+            // What this node itself refuses is on no stream, and has nothing to do with a path, unless it is for a relay.
+            let sent = it.streams.iter().map(|(_, [sent, ..])| sent).sum::<u32>() + it.dropped_for_relay;
             let lost = it.lost.saturating_sub(it.packets.saturating_sub(sent));
             let block = Block { period: it.period.clone(), packets: sent.into(), lost: lost.into() };
             self.0.entry((*dest, it.class)).or_default().push(block);
@@ -49,7 +51,11 @@ impl RecentLosses {
     pub fn within(&self, cx: &Context, now: Time, since: Span) -> Vec<Losses> {
         let at = Time(now.0.saturating_sub(since.0));
         let flows = cx.plane.traffic.remembered_flows(now, |_, _| true);
-        let running = flows.iter().filter(|(flow, ..)| flow.rate > 0.0);
+        // A flow that is dropped for a relay seems to have paused.
+        let ahead = &cx.plane.traffic.tenants.ahead;
+        let running = flows.iter().filter(|(flow, headers, _)| {
+            flow.rate > 0.0 || ahead.refuse(flow.dest, headers.outer_addresses())
+        });
         let sending = BTreeSet::from_iter(running.map(|(flow, _, class)| (flow.dest, class.number())));
         let losses = |key: &(NodeId, u16)| {
             let blocks = self.0.get(key).map_or(&[][..], Vec::as_slice).iter().rev();

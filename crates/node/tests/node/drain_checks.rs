@@ -228,6 +228,20 @@ fn a_check_finds_that_another_gateway_would_refuse_the_traffic() {
 }
 
 #[test]
+fn so_it_does_for_a_thin_flow_to_a_part_of_the_network() {
+    let (mut network, _) = beside_a_stricter_gateway();
+    network[3].config =
+        network[3].config.replace("'10.1.0.0/24'", "") + &ACME.replace("10.1.0.0/16", "10.7.0.128/25");
+    network.reload(3);
+    for host in (2..20).chain([200]) {
+        let stream = network.stream_to(1, 2, &format!("10.7.0.{host}"));
+        network[stream].every = Span::millis(100 + host);
+    }
+    network.run_for(Span::secs(10));
+    network.refused(2, "drain --check", "to 10.7.0.200");
+}
+
+#[test]
 fn a_drain_is_undone_if_another_gateway_refuses_the_traffic() {
     let (mut network, stream) = beside_a_stricter_gateway();
     // The other gateway does not understand the check's question, as if it ran 0.4.0.

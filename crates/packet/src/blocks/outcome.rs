@@ -49,6 +49,8 @@ pub struct Outcome {
     pub packets: u32,
     pub lost: u32,
     pub lost_before_repair: u32,
+    /// Those of the lost that this node dropped because a relay's tenants would.
+    pub dropped_for_relay: u32,
     /// For each stream, the packets that were sent on it, those that it lost, and those that the egress refused.
     pub streams: Vec<(StreamId, [u32; 3])>,
     /// Further packets, whose fate is not.
@@ -89,6 +91,7 @@ pub(super) struct Block {
     pub stamped: ByStream,
     pub stamped_ticks: Ticks,
     pub dropped: u32,
+    pub dropped_for_relay: u32,
     pub dropped_ticks: Ticks,
     pub longest_wait: Span,
     /// Some of its packets had waited so long that the egress has other ticks for them.
@@ -228,6 +231,7 @@ impl Block {
             packets: lost,
             lost,
             lost_before_repair: lost,
+            dropped_for_relay: std::mem::take(&mut self.dropped_for_relay),
             ..Outcome::default()
         }
     }

@@ -22,6 +22,8 @@ pub(crate) enum Departure {
     Stamped(StreamId),
     /// It had no route, or this node refused it.
     Dropped,
+    /// This node dropped it because a relay's tenants would.
+    DroppedForRelay,
 }
 
 /// What the packets of one run have in common.
@@ -91,7 +93,8 @@ impl SentBlocks {
                 block.lanes.add(flows, tick);
                 block.probes.add(probes);
             }
-            Departure::Dropped => {
+            how @ (Departure::Dropped | Departure::DroppedForRelay) => {
+                block.dropped_for_relay += if how == Departure::DroppedForRelay { packets } else { 0 };
                 block.dropped += packets;
                 block.dropped_ticks.insert(tick);
             }

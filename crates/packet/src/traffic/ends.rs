@@ -81,13 +81,19 @@ impl Recorder {
 
     /// Counts a packet of the host's that is dropped here.
     #[cold]
-    pub(crate) fn count_unsent(&mut self, now: Time, prefixes: &PrefixTable, packet: &IpPacket<'_>) {
+    pub(crate) fn count_unsent(
+        &mut self,
+        now: Time,
+        prefixes: &PrefixTable,
+        packet: &IpPacket<'_>,
+        how: Departure,
+    ) {
         let (blocks, address) = (&self.traffic.blocks, packet.destination());
         if let Some(dest) = prefixes.lookup(address).or_else(|| blocks.lost_node(address)) {
             let tenancy = self.checker.whose(&self.traffic.tenants, packet);
             let Placement { class, flow, .. } = self.place(now, dest, &Dissection::of(packet), tenancy, None);
             let key = blocks::key(dest, class, false);
-            self.blocks.depart(&self.traffic.blocks, now, key, Departure::Dropped, (flow, packet));
+            self.blocks.depart(&self.traffic.blocks, now, key, how, (flow, packet));
         }
     }
 

@@ -197,3 +197,21 @@ fn an_allowed_flow_leaves_its_path_all_the_same_if_that_is_dark() {
     assert_eq!(network[across].arrived.len(), 0);
     assert_eq!(lost, 0, "known issue: a dark relay of 0.4.0 with other tenants");
 }
+
+#[test]
+fn a_drain_is_undone_for_what_the_sender_drops_in_a_relays_place() {
+    let mut network = two_relays();
+    network[2].config = network[2].config.replace(super::TENANTS, "");
+    network.start_all();
+    let across = stream(&mut network, (1, 1), (2, 4));
+    network.run_for(Span::secs(20));
+    // The other relay gets its tenants only after the check has passed.
+    let drain = network.spawn_neap(2, "drain");
+    network.until("it is drained", |it| it.status(2).drained);
+    network[3].config += super::TENANTS;
+    network.reload(3);
+    let error = network.finish(drain).unwrap_err();
+    assert!(error.contains("100% of the packets from node1 to node4"), "{error}");
+    network.run_for(Span::secs(70));
+    assert_eq!(loss_from_now(&mut network, across), 0);
+}
