@@ -10,6 +10,8 @@
 
 **What is left.** A forger behind the gateway of the quoted destination. Its packet has the same bytes as a true router's. Only a record of each delivered packet could tell them apart, and the packet may have come by the LAN's other gateway.
 
+**The tester of this fix,** a Claude model, got past it with the source 192.0.0.8. That now counts as the node's own only if the node has no IPv4 address, as only then does it use it.
+
 **Tests.** `a_sender_in_no_tenant_cannot_make_up_an_error_about_a_tenants_packet` and `a_router_in_no_tenant_sends_errors_only_about_networks_behind_its_gateway` failed before. `nor_about_a_packet_that_was_never_sent` is expected to fail.
 
 **Cost.** With tenants, one more look at each entering packet's protocol. A router's error is refused if it leaves by a gateway that does not announce the quoted destination.

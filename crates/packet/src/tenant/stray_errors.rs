@@ -20,7 +20,8 @@ pub(super) fn check(
 ) -> Result<(), Denial> {
     let from = error.source();
     // The node itself sends errors about what it relays.
-    let is_own = view.addresses.contains(&from) || from == V4_DUMMY;
+    let is_own =
+        view.addresses.contains(&from) || from == V4_DUMMY && view.addresses.iter().all(IpAddr::is_ipv6);
     let is_behind =
         view.prefixes.lookup(quoted) == Some(view.table.me()) && !view.addresses.contains(&quoted);
     if is_own || is_behind { Ok(()) } else { rules.between([from, error.destination()], None).map(drop) }

@@ -308,6 +308,7 @@ fn a_sender_in_no_tenant_cannot_make_up_an_error_about_a_tenants_packet() {
     // No router here can have seen a packet for another node, or for this node's own address.
     for quoted in ["10.0.0.1", "10.0.0.2"] {
         assert_eq!(fate(too_big(["192.0.2.1", "10.0.0.3"], ["10.0.0.3", quoted])), Fate::Forbidden);
+        assert_eq!(fate(too_big(["192.0.0.8", "10.0.0.3"], ["10.0.0.3", quoted])), Fate::Forbidden);
         assert_eq!(fate(too_big(["10.0.0.2", "10.0.0.3"], ["10.0.0.3", quoted])), Fate::Originated);
     }
 }
