@@ -10,7 +10,7 @@
 
 At first a socket that names an interface found no answer, and its calls to a new LAN were refused. The project's own test showed that, and was wrongly taken for a flaky one, so the fault was on the main branch for two minutes.
 
-Routing again forgets the user, so nothing is confirmed beside a rule for users, ports, protocols or interfaces. Nor is a call that is untracked or has a mark.
+Routing again forgets the user, so nothing is confirmed beside a rule for users, ports, protocols or interfaces. Nor is a call that is untracked or has a mark. It also forgets `IP_UNICAST_IF`, which sent exempt calls by the wrong uplink, as a tester showed, a Claude model. So a host with several uplinks confirms nothing: `an_exempt_call_leaves_by_the_uplink_that_it_prefers`.
 
 **Test.** `nor_does_a_proof_that_has_outlasted_the_gate`, in which a rule stands in for the cache, so that it needs no race. The racing test passes too. `nor_does_such_a_proof_beside_a_rule_for_users` is expected to fail.
 

@@ -131,3 +131,22 @@ fn a_socket_that_names_a_second_port_reaches_no_router_with_proxy_arp_while_the_
     world.run(1, "nft flush ruleset; sysctl -qw net.ipv4.conf.all.rp_filter=2");
     assert!(!is_answered(), "known issue: only uplinks have a screen");
 }
+
+#[test]
+fn an_exempt_call_leaves_by_the_uplink_that_it_prefers() {
+    let _together = together();
+    let world = client("");
+    world.plug_named((1, "second"), (2, "second"));
+    [1, 2].into_iter().for_each(|it| _ = world.run(it, &format!("ip address add 30.0.2.{it}/24 dev second")));
+    world.run(1, "ip route add default via 30.0.2.2 metric 200 && ip rule add to 20.0.0.2 lookup main");
+    world.neap(1, "reload");
+    world.firewall(
+        2,
+        "prerouting",
+        "iifname to1 udp dport 9 counter; iifname \"second\" udp dport 9 counter",
+    );
+    let index: u32 = world.run(1, "ip -o link show second | cut -d: -f1").trim().parse().unwrap();
+    world.run(1, &format!("echo | socat -u - UDP-SENDTO:20.0.0.2:9,setsockopt-listen=0:50:x{index:08x}"));
+    world.until("it arrives", || world.counted(2) != [0, 0]);
+    assert_eq!(world.counted(2), [0, 1]);
+}

@@ -14,6 +14,7 @@ use crate::nftables::{self, Chain, Field, Hook, Rule, STATUS_CONFIRMED, Set, Tab
 use crate::rules::{Marks, REALM, REFUSED_REALM, Selector, VXLAN_PORTS};
 
 pub const STOP: &str = "exit_stop";
+const HAS_ROUTE: &str = "exit_has_route4";
 const PAST: &str = "past_exit";
 /// These sets exist only while they have elements, which is how the next run learns of them.
 const DOUBTED: &str = "exit_doubted";
@@ -90,7 +91,18 @@ impl ExitTraffic {
             Chain::new(STOP, [Rule::new().count().drop()]),
         ];
         chains.extend(probe());
-        chains.extend(confirmation().into_iter().filter(|_| self.can_confirm));
+        // Routing again forgets the interface that a socket only prefers, so the packet must have no other way.
+        let defaults = routes.iter().filter(|it| is_default(it.1) && it.1.addr().is_ipv4());
+        if let [uplink] = Vec::from_iter(BTreeSet::from_iter(defaults.map(|it| it.2)))[..]
+            && self.can_confirm
+        {
+            sets.push(Set::prefixes(
+                HAS_ROUTE,
+                Version::V4,
+                routes.iter().map(|it| it.1).filter(|&it| !is_default(it)),
+            ));
+            chains.extend(confirmation(uplink));
+        }
         Table { chains, sets }
     }
 
@@ -157,13 +169,13 @@ pub fn inherited_doubts() -> BTreeSet<IpNet> {
 /// cache of routes keeps the realm for a moment after the gate's deletion.
 ///
 /// A change of its mark has the packet routed again, and behind the gate that finds another realm. A second change undoes it.
-fn confirmation() -> [Chain; 2] {
+fn confirmation(uplink: &str) -> [Chain; 2] {
     let (v4, udp) = (Version::V4, libc::IPPROTO_UDP as u8);
     let mark = |rule: Rule, marks: Marks| rule.set_bits(Field::Mark, marks.mask, marks.value).accept();
     let to = Field::Daddr(v4);
     let call = Rule::new().version(v4).in_realm(REALM).bits(Field::Mark, Marks::MASK, 0);
     let call = call.bits(Field::CtStatus, STATUS_CONFIRMED, 0).within(&[to], &name("exit", v4));
-    let call = call.outside(&[to, Field::OifName], &name("exit_routed", v4));
+    let call = call.is(Field::OifName, uplink).outside(&[to], HAS_ROUTE);
     // DHCP and the kernel's tunnels may name an interface, and would lose it.
     let datagram = Rule::new().is(Field::L4Proto, udp).differs(Field::Sport, 68_u16.to_be_bytes());
     let datagram = VXLAN_PORTS.iter().fold(datagram, |it, port| it.differs(Field::Dport, port.to_be_bytes()));
