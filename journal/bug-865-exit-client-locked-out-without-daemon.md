@@ -13,3 +13,5 @@
 **Cost.** None. It does not help if that rule has no fixed priority below 32,700.
 
 **Fixed since** for such a rule too. The kernel puts it before any rule of ours, so no answer can jump over it. The boot's guard therefore leaves a hole for the Internet in the operator's table, and leads that traffic to the sink by rules of its own. `they_answer_from_a_boot` has that case, and checks that routes alone still refuse calls.
+
+A tester, a Claude model, showed that a later rule of the operator's took calls out through that hole after a flush of the firewall. So there is no hole beside another such rule, and `a_host_with_such_a_rule_answers_from_a_boot` is expected to fail.

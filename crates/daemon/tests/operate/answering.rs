@@ -271,3 +271,36 @@ fn an_untracked_server_that_names_the_uplink_answers_and_calls_nobody() {
         }
     }
 }
+
+/// The operator's rules for a source and for `table` have no fixed priorities, and come after the guard.
+fn booted_beside_a_rule_for_the_source() -> World {
+    let mut world = client("table = 78");
+    let flush = "for v in -4 -6; do for it in 9 78; do ip $v rule flush table $it; done; done";
+    let rules = "for it in -4,30.0.1.9 -6,2b00:1::9; do
+        ip ${it%,*} rule add priority 32764 from ${it#*,} lookup 9; ip ${it%,*} rule add priority 32763 lookup 78; done";
+    world.run(1, &format!("{flush}; {rules}"));
+    world.neap(1, "reload");
+    world.stop(1);
+    world.forget_as_at_a_boot(1);
+    world.run(1, flush);
+    world.guard(1);
+    world.run(1, rules);
+    world
+}
+
+#[test]
+fn a_rule_for_the_source_lets_no_call_out_after_a_boot_and_a_flush() {
+    let _together = together();
+    let world = booted_beside_a_rule_for_the_source();
+    world.run(1, "nft flush ruleset");
+    let ways = [0, 1].map(|it| world.connects(Type::DGRAM, Some((OUTSIDE[it], 123)), SERVERS[it]));
+    assert_eq!(ways, ["refused"; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: no rule of ours comes before the operator's")]
+fn a_host_with_such_a_rule_answers_from_a_boot() {
+    let _together = together();
+    let answer = booted_beside_a_rule_for_the_source().attempt(2, "ping -c1 -w2 -I 20.0.0.1 30.0.1.9");
+    assert!(answer.is_ok(), "known issue: no rule of ours comes before the operator's");
+}

@@ -638,7 +638,7 @@ impl Reconciler {
         if self.routes.backlog() == 0 {
             let (memory, is_main) = (&mut self.memory, self.config.table == MAIN_TABLE);
             memory.backed = self.backing.prefixes().copied().collect();
-            memory.rule_priorities = self.steering.rules.priorities;
+            memory.rule_priorities = self.steering.rules.to_await();
             memory.returning.clone_from(&self.routes.returning);
             memory.doubted.clone_from(&self.steering.doubted);
             memory.own_ways = OwnWays { ports: BTreeSet::new(), ..self.seal.ways.clone() };

@@ -110,10 +110,12 @@ pub struct Rules {
     /// The tables that packets from a peer's interface try before `table`.
     pub passage_tables: BTreeSet<u32>,
     /// The priority of the operator's first rule for `table` in each IP version, and at a boot the one that it will have.
-    pub priorities: [Option<u32>; 2],
+    priorities: [Option<u32>; 2],
     pub awaited: [Option<u32>; 2],
     /// The destinations that the awaited rules are for.
     pub awaited_for: BTreeSet<IpNet>,
+    /// Another rule without a fixed priority may lead to a default route, and would take what a hole in `table` lets by.
+    has_rival: [bool; 2],
     has_read: bool,
     stale: bool,
     next_mend: Time,
@@ -171,6 +173,13 @@ impl Rules {
         !ipv4.by_socket && ipv4.marks.iter().all(|it| meets(it, Marks::GATE_PROBE.value) == meets(it, 0))
     }
 
+    /// What the next boot is to have as [`Self::awaited`].
+    pub fn to_await(&self) -> [Option<u32>; 2] {
+        [0, 1].map(|version| {
+            self.priorities[version].filter(|&it| it < LOWEST_AUTOMATIC || !self.has_rival[version])
+        })
+    }
+
     pub fn selectors(&self) -> impl Iterator<Item = &Selector> {
         self.families.iter().flat_map(|it| &it.selectors)
     }
@@ -200,6 +209,13 @@ impl Rules {
                 found[0].iter().any(|it| it.is(&Rule::noting_refusals(MAIN_TABLE).local()));
         }
         self.priorities = found.each_ref().map(|it| Some(Early::find(config, it)?.operators_priority()));
+        self.has_rival = found.each_ref().map(|all| {
+            let mut theirs =
+                all.iter().filter(|it| !it.ours && (LOWEST_AUTOMATIC..=PRIORITY).contains(&it.priority));
+            theirs.any(|it| {
+                it.rule.table != config.table && it.rule.action.is_none() && it.rule.longer_than.is_none()
+            })
+        });
         let is_ahead = |route: &IpNet| {
             let version = usize::from(route.addr().is_ipv6());
             config.table != MAIN_TABLE
