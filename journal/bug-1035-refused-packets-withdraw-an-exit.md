@@ -12,4 +12,6 @@ The first fix let any 20 packets decide, and a second tester got there with seve
 
 **Test.** `packets_that_an_exit_refuses_by_their_mark_do_not_withdraw_it`.
 
-**Cost.** An exit that starts without state while its marked way is down stays announced, as in 0.4.0.
+**Cost.** That left an exit announced whose marked way was down at its first start, as a third tester showed. So 64 refused packets now withdraw one that has never passed any, for ten minutes at a time, even if they are refused on purpose.
+
+The same tester moved the clients to another mark by a map, and the old mark's loss withdrew the exit. The other marks' counts now halve at each look at which one with a way leads. The last two tests of `exits.rs` show both.

@@ -376,3 +376,47 @@ fn so_does_one_that_redirects_its_clients_to_a_proxy() {
     let redirect = "nft 'table ip m { chain c { type nat hook prerouting priority -100; iifname neap0 tcp dport 443 redirect; }; }'";
     assert!(serves_before_a_refusal(redirect), "known issue: a lookup knows nothing of translation");
 }
+
+/// The exit marks its client's large packets with 2 and the others with 1. Each mark has a table, and no other way.
+fn marking_by_size() -> World {
+    let world = network("", "30.0.3.9");
+    world.firewall(
+        3,
+        "prerouting",
+        "iifname neap0 meta mark set 1; iifname neap0 meta length > 500 meta mark set 2",
+    );
+    world.run(
+        3,
+        "sysctl -qw net.ipv4.conf.all.rp_filter=0
+        for it in 1 2; do ip route add unreachable default metric 9 table 10$it; ip rule add fwmark $it lookup 10$it; done",
+    );
+    world.neap(3, "reload");
+    world.until("it is routed", || world.way(1, SERVERS[0]) == "overlay");
+    world
+}
+
+#[test]
+fn an_exit_that_has_never_had_a_way_for_any_of_many_packets_withdraws() {
+    let _together = together();
+    let world = marking_by_size();
+    let socket = world.within(1, || std::net::UdpSocket::bind("0.0.0.0:0").unwrap());
+    world.until("it withdraws", || (0..10).any(|_| socket.send_to(b"x", (SERVERS[0], 9)).is_err()));
+    world.run(3, "ip route add default via 30.0.3.2 table 101");
+    world.browses_by_the_exit();
+}
+
+#[test]
+fn an_exit_whose_clients_have_moved_to_another_mark_outlasts_the_first_ones_way() {
+    let _together = together();
+    let world = marking_by_size();
+    world.run(3, "for it in 101 102; do ip route add default via 30.0.3.2 table $it; done");
+    world.neap(3, "reload");
+    world.run(1, "ping -qf -c1000 20.0.0.1");
+    for metric in 1..=4 {
+        world.run(1, "ping -qf -c100 -s600 20.0.0.1");
+        // This has the exit look at its ways again.
+        world.run(3, &format!("ip route add default via 30.0.3.2 metric {metric}; sleep 1.5"));
+    }
+    world.run(3, "ip route delete default via 30.0.3.2 table 101; sleep 3");
+    world.run(1, "ping -c1 -w5 -s600 20.0.0.1");
+}

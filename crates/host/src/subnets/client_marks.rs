@@ -12,7 +12,9 @@ use crate::rules::Marks;
 const MAX_MARKS: usize = 16;
 /// So many packets with one mark show that the firewall now gives it to the clients.
 const ENOUGH: u64 = 20;
-/// Fewer decide only for this long after their mark has lost its way.
+/// So many refused packets withdraw an exit that has never passed one. It is then tried again after the longest rest.
+const ENOUGH_UNPROVED: u64 = 64;
+/// Fewer than [`ENOUGH`] decide only for this long after their mark has lost its way.
 const FEW_DECIDE_FOR: Span = Span::secs(30);
 /// A change of the firewall brings a withdrawn exit back on trial, which costs its clients seconds if nothing is mended. So
 /// each trial is followed by four times the last rest, from the first of these up to the second.
@@ -33,6 +35,8 @@ pub struct ClientMarks {
     is_outdated: bool,
     last_trial: Time,
     rest: Span,
+    /// The IP versions for which [`ENOUGH_UNPROVED`] has decided.
+    unproved: BTreeSet<Version>,
 }
 
 fn chain(version: Version, marks: Marks) -> String {
@@ -82,7 +86,7 @@ impl ClientMarks {
 
     /// An exit that has withdrawn gets no packet that could show a change of the firewall's marks, so it forgets its counts.
     pub fn follow_firewall(&mut self, now: Time, has_changed: bool) {
-        self.is_outdated |= has_changed;
+        self.is_outdated |= has_changed || !self.unproved.is_empty() && now >= self.last_trial + TRIAL_REST.1;
         let is_failing = Version::BOTH.into_iter().any(|version| {
             let lately = |&it: &Marks| self.counts.get(&chain(version, it)).map_or(0, |it| it.lately);
             let most = self.marks.iter().map(lately).max();
@@ -91,7 +95,8 @@ impl ClientMarks {
                 .iter()
                 .filter(|it| Some(lately(it)) == most)
                 .map(|it| (it.value, version == Version::V4));
-            usual.any(|key| self.served.contains(&key) && self.lost.get(&key) != Some(&None))
+            self.unproved.contains(&version)
+                || usual.any(|key| self.served.contains(&key) && self.lost.get(&key) != Some(&None))
         });
         if !is_failing {
             self.rest = Span::default();
@@ -117,7 +122,7 @@ impl ClientMarks {
             let Some(count) = packets(&name) else { return };
             let it = self.counts.entry(name).or_default();
             let growth = count.saturating_sub(it.read);
-            *it = Count { read: count, ever: it.ever + growth, lately: it.lately + growth };
+            *it = Count { read: count, ever: it.ever + growth, lately: it.lately + growth, fresh: growth };
         }
     }
 
@@ -135,8 +140,15 @@ impl ClientMarks {
         let counts = Vec::from_iter(self.marks.iter().map(|&it| (it, count(it))));
         let most_lately = counts.iter().map(|it| it.1.lately).max()?;
         let (is_ipv4, mut usual) = (version == Version::V4, Vec::new());
+        let most_fresh = counts.iter().map(|it| it.1.fresh).max()?;
         for (marks, count) in counts {
             let (tables, key) = (ask(marks.value)?, (marks.value, is_ipv4));
+            // The firewall may have moved the clients without a word, so the other marks' past fades.
+            if !tables.is_empty() && count.fresh == most_fresh && most_fresh >= ENOUGH {
+                for &other in self.marks.iter().filter(|&&it| it != marks) {
+                    self.counts.entry(chain(version, other)).and_modify(|it| it.lately /= 2);
+                }
+            }
             if !tables.is_empty() {
                 self.lost.insert(key, None);
             }
@@ -151,6 +163,14 @@ impl ClientMarks {
             if !tables.is_empty() || marks.mask == 0 || self.served.contains(&key) {
                 usual.push((tables, count, is_just_lost));
             }
+        }
+        if self.served.iter().any(|it| it.1 == is_ipv4) || usual.iter().any(|it| it.1.ever > 0) {
+            self.unproved.remove(&version);
+        } else if most_lately >= ENOUGH_UNPROVED {
+            if self.unproved.insert(version) {
+                self.last_trial = now;
+            }
+            return Some(BTreeSet::new());
         }
         let most_lately = usual.iter().map(|it| it.1.lately).max()?;
         let most_ever = usual.iter().map(|it| it.1.ever).max()?;
@@ -167,4 +187,6 @@ struct Count {
     read: u64,
     ever: u64,
     lately: u64,
+    /// Since the last look.
+    fresh: u64,
 }
