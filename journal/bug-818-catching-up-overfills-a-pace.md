@@ -11,3 +11,5 @@
 **Tests.** `catching_up_drops_nothing_on_a_neighbours_tunnel_that_is_nearly_full` was expected to fail. `restarts_lose_nothing_beside_tunnels_that_are_overloaded_nearly_full_drained_slow_and_narrow` failed on seed 8, and now passes on 160.
 
 **Cost.** Up to 250 ms more delay for such a flow. Only the route's first tunnel is watched, and not a detour's or a later one.
+
+**A regression.** A tester of the fix, a Claude model, found a `high` flow yielding to a queue of `low` traffic, for 0.3 s more delay. A line now yields only to a queue with one priority, and not once that has stood for 80 ms. `a_high_flow_that_catches_up_does_not_wait_for_a_flood_of_low_priority` failed before. The script then passed once, and failed narrowly once on crowded cores: after the sender's own restart the flow was still up to 0.2 s late.

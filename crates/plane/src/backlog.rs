@@ -3,6 +3,7 @@
 //! It is *in use* from the first packet that it takes until it is empty and all that it held has been sent. A packet
 //! that goes round it meanwhile could overtake its flow.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
@@ -12,8 +13,9 @@ use parking_lot::Mutex;
 
 use crate::totals::Totals;
 
-/// A queue that has not been empty for this long is offered more than its pace.
-const STANDS_AFTER: Span = Span::millis(20);
+/// A queue that has not been empty for this long is offered more than its pace. If it stands for longer, though
+/// packets have made way for it, those are not the cause.
+const STANDS_FOR: Range<Span> = Span::millis(20)..Span::millis(80);
 
 #[derive(Default)]
 pub struct Backlog {
@@ -34,11 +36,11 @@ impl Backlog {
         self.uses.load(Acquire) > 0
     }
 
-    /// Whether it is growing towards drops. Bulk keeps a queue standing too, but makes way.
+    /// Whether it is growing towards drops. Bulk and lower priorities keep a queue standing too, but make way.
     pub(crate) fn is_backed_up(&self, now: Time) -> bool {
         self.is_in_use()
-            && now - Time(self.filled.load(Relaxed)) > STANDS_AFTER
-            && self.totals().bulk_flows == 0.0
+            && STANDS_FOR.contains(&(now - Time(self.filled.load(Relaxed))))
+            && matches!(self.totals(), Queued { bulk_flows: 0.0, is_mixed: false, .. })
     }
 
     pub fn totals(&self) -> Queued {

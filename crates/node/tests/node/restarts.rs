@@ -499,3 +499,18 @@ fn catching_up_drops_nothing_on_a_neighbours_tunnel_that_is_nearly_full() {
     assert_eq!(loses(8.0), None);
     assert_eq!(loses(5.1), None);
 }
+
+#[test]
+fn a_high_flow_that_catches_up_does_not_wait_for_a_flood_of_low_priority() {
+    let mut network = Network::new(3, &[(1, 2), (2, 3)]);
+    narrow(&mut network, 1, 2, 10.0, 50);
+    network.start_all();
+    let (video, flood) = (network.stream(1, 3, 400), network.load(1, 2, "10.9.0.2", 1, 12.0)[0]);
+    (network[video].tos, network[flood].tos) = (46 << 2, 8 << 2);
+    network.run_for(Span::secs(10));
+    let first = network[video].sent.len();
+    network.restart(3);
+    network.run_for(Span::secs(2));
+    let longest = network[video].arrived_since(first).map(|it| it.delay).max().unwrap();
+    assert!(longest < Span::millis(200), "{longest:?}");
+}
