@@ -6,7 +6,7 @@
 
 **Cause.** A packet without a copy leaves a lossy path with no grant. That was meant for one round trip, but the drain left all packets without copies.
 
-**Fix.** They stay then, and leave by an ordinary grant. [Bug 1024](bug-1024-no-copies-after-second-path-fails.md) gives them copies meanwhile.
+**Fix.** They stay then, and leave by an ordinary grant. [Bug 1024](bug-1024-no-copies-after-second-path-fails.md) gives them copies meanwhile, though often not at this much loss.
 
 **Test.** `a_drain_of_the_copies_relay_sends_no_originals_where_they_have_no_room`, which failed before. The tester's script passed.
 

@@ -13,3 +13,5 @@
 **Tests.** `a_call_keeps_its_mark_while_others_fill_the_line_but_not_once_the_tunnel_has_failed`, which failed before, and `a_falling_pace_leaves_marked_datagrams_the_rate_that_they_had_and_no_more`.
 
 **Cost.** If the line itself shrinks under the marked rate, marks can starve the hellos and fail the tunnel once. It then shows no mark for a minute, and starts anew. A call that begins when the pace is already low is still held to that.
+
+**Open.** A tester of the fixes, a Claude model, found that the call still loses 3% beside 1 Mbit/s of unmarked UDP, which probably takes a part of the rate that the pace leaves. It has no test, as the wires in virtual time serve no mark first. [Bug 1017](bug-1017-marked-bulk-defeats-pacing.md) has narrowed the fix.

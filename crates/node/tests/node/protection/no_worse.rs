@@ -207,8 +207,8 @@ fn copies_that_are_crowded_off_their_path_follow_originals_on_a_lossy_one() {
     assert!(lost * 100 < sent * 3, "{lost} of {sent} were lost\n{}", network[1].change_log);
 }
 
-#[test]
-fn a_drain_of_the_copies_relay_sends_no_originals_where_they_have_no_room() {
+/// The first path loses 8%, and the third is narrow. Gives the loss in each second of 500 packets.
+fn losses_after_a_drain_of_the_copies_relay() -> Vec<usize> {
     let mut network = build(5, &[(1, 2, 5), (2, 4, 5), (1, 3, 8), (3, 4, 8), (1, 5, 10), (5, 4, 10)]);
     narrow(&mut network, 5, 4, 1.5, 50);
     let (mut network, stream) = start(network, 4, 1000);
@@ -220,8 +220,23 @@ fn a_drain_of_the_copies_relay_sends_no_originals_where_they_have_no_room() {
     network.run_for(Span::secs(22));
     let arrived =
         |second: usize| network[stream].arrived.range(first + 500 * second..first + 500 * (second + 1));
-    let lost = Vec::from_iter((0..20).map(|second| 500 - arrived(second).count()));
-    assert!(lost.iter().all(|&it| it < 75), "{lost:?}\n{}", network[1].change_log);
+    Vec::from_iter((0..20).map(|second| 500 - arrived(second).count()))
+}
+
+#[test]
+fn a_drain_of_the_copies_relay_sends_no_originals_where_they_have_no_room() {
+    let lost = losses_after_a_drain_of_the_copies_relay();
+    assert!(lost.iter().all(|&it| it < 75), "{lost:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a lossy tunnel seems to have no room for copies")]
+fn copies_then_follow_their_originals_on_a_wide_path_that_loses_much() {
+    let lost = losses_after_a_drain_of_the_copies_relay();
+    assert!(
+        lost[10..].iter().all(|&it| it < 15),
+        "known issue: a lossy tunnel seems to have no room for copies"
+    );
 }
 
 #[test]
