@@ -198,13 +198,18 @@ fn an_allowed_flow_leaves_its_path_all_the_same_if_that_is_dark() {
     assert_eq!(lost, 0, "known issue: a dark relay of 0.4.0 with other tenants");
 }
 
-#[test]
-fn a_drain_is_undone_for_what_the_sender_drops_in_a_relays_place() {
+/// Drains node 2 until the refusals of node 3 undo that. Gives what the flow loses in 3 s, once its hold is over.
+fn loss_after_an_undone_drain(is_as_near: bool) -> usize {
     let mut network = two_relays();
     network[2].config = network[2].config.replace(super::TENANTS, "");
     network.start_all();
     let across = stream(&mut network, (1, 1), (2, 4));
-    network.run_for(Span::secs(20));
+    network.run_for(Span::secs(10));
+    if is_as_near {
+        let delay = network.wire(1, 2).delay;
+        [(1, 3), (3, 1)].into_iter().for_each(|(from, to)| network.wire(from, to).delay = delay);
+    }
+    network.run_for(Span::secs(10));
     // The other relay gets its tenants only after the check has passed.
     let drain = network.spawn_neap(2, "drain");
     network.until("it is drained", |it| it.status(2).drained);
@@ -213,5 +218,20 @@ fn a_drain_is_undone_for_what_the_sender_drops_in_a_relays_place() {
     let error = network.finish(drain).unwrap_err();
     assert!(error.contains("100% of the packets from node1 to node4"), "{error}");
     network.run_for(Span::secs(70));
-    assert_eq!(loss_from_now(&mut network, across), 0);
+    loss_from_now(&mut network, across)
+}
+
+#[test]
+fn a_drain_is_undone_for_what_the_sender_drops_in_a_relays_place() {
+    assert_eq!(loss_after_an_undone_drain(false), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: traffic stays at the relay that refuses it")]
+fn the_traffic_then_returns_even_if_that_relay_is_as_near() {
+    assert_eq!(
+        loss_after_an_undone_drain(true),
+        0,
+        "known issue: traffic stays at the relay that refuses it"
+    );
 }
