@@ -85,8 +85,6 @@ pub struct Ended {
     pub rate: Rate,
     /// When the last of them ended.
     pub at: Time,
-    /// A flow that has paused before has probably only paused again. It is given here, and is counted with no other.
-    pub paused: Option<Flow>,
 }
 
 /// The traffic that one ingress, which may be this node, offers to a link for one destination at one priority.

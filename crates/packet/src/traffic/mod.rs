@@ -185,14 +185,11 @@ impl Traffic {
     /// For [`Meter::ended`](neap_core::Meter::ended).
     pub fn ended(&self, now: Time) -> Vec<Ended> {
         let mut sums = BTreeMap::new();
-        self.flows.stopped(now, |key @ (dest, _), entry, rate| {
+        self.flows.stopped(now, |key @ (dest, _), path, at, rate| {
             if key.is_bucket() {
                 return;
             }
-            let (path, at) = (entry.path(), entry.sent().last_packet);
-            let paused = entry.sent().has_paused().then(|| flow(key, entry, rate));
-            let sum = sums.entry((dest, path, paused.map(|it| it.id)));
-            let sum = sum.or_insert(Ended { dest, path, flows: 0, rate: 0.0, at, paused });
+            let sum = sums.entry((dest, path)).or_insert(Ended { dest, path, flows: 0, rate: 0.0, at });
             (sum.flows, sum.rate, sum.at) = (sum.flows + 1, sum.rate + rate, sum.at.max(at));
         });
         sums.into_values().collect()

@@ -66,10 +66,6 @@ pub struct Entry<L> {
 }
 
 impl<L> Entry<L> {
-    pub fn sent(&self) -> FlowSent {
-        self.meter.sent()
-    }
-
     pub fn path(&self) -> PathId {
         PathId(self.path.load(Relaxed))
     }
@@ -211,15 +207,15 @@ impl<K: Key, L: Copy> RateTable<K, L> {
         }
     }
 
-    /// Gives `visit` each key that has stopped, with the rate that it had at its last packet.
-    pub fn stopped(&self, now: Time, mut visit: impl FnMut(K, &Entry<L>, Rate)) {
+    /// Gives `visit` each key that has stopped, with the path and time of its last packet and the rate that it had then.
+    pub fn stopped(&self, now: Time, mut visit: impl FnMut(K, PathId, Time, Rate)) {
         let mut reader = self.reader.lock();
         for (&key, entry) in self.entries.pin().iter() {
             let last = entry.meter.last_packet();
             if entry.meter.rate(now, &mut reader).is_none()
                 && let Some(rate) = entry.meter.rate(last, &mut reader)
             {
-                visit(key, entry, rate);
+                visit(key, entry.path(), last, rate);
             }
         }
     }

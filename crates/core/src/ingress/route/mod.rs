@@ -432,8 +432,9 @@ impl Route {
 
     /// Carries out all these moves as one change. Each move comes with the reports in the probe that claimed its room.
     pub fn change(&mut self, node: &mut Node<'_>, moves: &[(Move, Vec<Hop>)], next_id: &mut u16) {
-        let now = node.now;
-        self.forget_ended(node);
+        let (now, before) = (node.now, node.flows(self.dest));
+        let running: BTreeSet<_> = before.iter().map(|flow| flow.id).collect();
+        self.moved.retain(|flow, _| running.contains(flow));
         let (mut left, mut joined) = (BTreeSet::new(), BTreeSet::new());
         for (it, hops) in moves {
             let pins = self.must_pin(node, it) || self.faults.has_fled(&it.flow);
