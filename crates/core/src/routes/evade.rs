@@ -11,7 +11,7 @@
 //! - A route with no feasible neighbour sends requests for one. A node that gets such a request from its own
 //!   next hop takes it as a *plea*, and leaves that next hop in the same way. It prefers a neighbour whose label
 //!   proves that its route does not pass through that next hop too.
-//! - The way round may be about twice as long. Once the suspicion is *grave*, any will do that works, since a tunnel
+//! - The way round may be about twice as long. Once the suspicion is *grave*, it may be longer still, since a tunnel
 //!   that may lose in bursts is suspended only after seconds. A node says that by repeating its plea.
 //! - These routes announce no new metric until the suspicion ends, so no other node moves.
 //! - If the link is then suspended, the move was a repair after all. The route's hold ends, and its settling
@@ -29,6 +29,9 @@ use crate::{LinkId, Metric, NodeId, Span, Time};
 /// How long a route avoids a next hop that has made a plea. If there really was a failure, that neighbour
 /// will have announced it by then.
 const CONFIRMED_WITHIN: Span = Span::millis(500);
+/// How much longer still the way round may be in a grave suspicion. A false alarm leaves the traffic there for a hold,
+/// so this is no more than the price of a loss of 4%.
+const GRAVE_DETOUR: Metric = Metric(20_000);
 /// How soon a plea is repeated in a grave suspicion.
 const PLEAD_AGAIN: Span = Span::millis(70);
 /// A link that is shorter than this counts as fresh, however long it has been silent.
@@ -180,9 +183,8 @@ impl Routes {
         let Some(link) = self.dests[slot].next_hop.filter(evaded) else { return false };
         let present = self.row(slot)[link.index()].metric + self.cost(link);
         let is_grave = self.evading[&(slot, link)].is_grave;
-        let is_short =
-            |metric| metric <= longest_way_round(present) || is_grave && !spans_last_resort(metric - present);
-        let is_way = |it: &Candidate| !self.avoids(slot, it.link) && is_short(it.metric);
+        let longest = longest_way_round(present) + if is_grave { GRAVE_DETOUR } else { Metric::ZERO };
+        let is_way = |it: &Candidate| !self.avoids(slot, it.link) && it.metric <= longest;
         let ways: Vec<_> = self.candidates_at(slot).filter(is_way).collect();
         if let Some(way) = self.likeliest(slot, link, &ways) {
             let left = self.switch_at(now, slot, way.link);

@@ -208,3 +208,12 @@ fn no_flow_stays_twice_as_slow_behind_a_relay_in_which_it_waits_for_two_millisec
 fn short(a: &str, b: &str, delay_ms: f64) -> Value {
     json!({"a": a, "b": b, "delay_ms": delay_ms, "rate_mbit": 1000})
 }
+
+#[test]
+fn an_outage_that_may_be_a_burst_sends_no_flow_a_far_worse_way() {
+    let tunnels = json!([tunnel("a", "z", 5), tunnel("a", "s", 40), tunnel("s", "z", 40)]);
+    let outages = [(15.0, 0.1), (20.0, 0.1), (25.0, 0.1), (30.0, 0.8)];
+    let events = outages.map(|(at_s, length_s)| outage(at_s, length_s, ("a", "z"))).concat();
+    let run = Run::new(1, 45, Some(tunnels), json!([flow("a", "z", 1.0)]), events.into());
+    assert_eq!(run.takes(10.0, "s"), [0.0; 0]);
+}
