@@ -87,7 +87,7 @@ pub(crate) struct Losses {
     pub link: bool,
     /// Some route can no longer use its next hop.
     pub next_hop: bool,
-    /// This gateway has lost its last way to a member of a group.
+    /// This gateway has lost its last way to a member of a group, or has only one that loses about half.
     pub member: bool,
 }
 

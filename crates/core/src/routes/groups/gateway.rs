@@ -76,6 +76,7 @@ impl Routes {
         let mut scope = None;
         if let Some(id) = new {
             let group = self.group_slot(id).unwrap_or_else(|| self.add_group(id));
+            self.losses.member |= self.dests[slot].metric >= NEARLY_FAILED;
             let gateway = self.groups.served.entry(id).or_default();
             gateway.leaves.insert(slot);
             if self.groups.were_open.remove(&id) {
