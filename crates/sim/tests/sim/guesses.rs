@@ -217,3 +217,17 @@ fn an_outage_that_may_be_a_burst_sends_no_flow_a_far_worse_way() {
     let run = Run::new(1, 45, Some(tunnels), json!([flow("a", "z", 1.0)]), events.into());
     assert_eq!(run.takes(10.0, "s"), [0.0; 0]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: tests of loss overload a narrow line")]
+fn the_tests_of_a_spell_of_loss_do_not_keep_a_narrow_line_overloaded() {
+    let network = |is_narrow| {
+        let mbit = if is_narrow { 0.256 } else { 10.0 };
+        let line = json!({"a": "a", "b": "z", "delay_ms": 10, "rate_mbit": mbit, "buffer_ms": 80});
+        let flows = json!([{"from": "a", "to": "z", "rate_mbit": 0.12, "packet_bytes": 1000}]);
+        let events = json!([set(15.0, ("a", "z"), "loss", 0.3), set(21.0, ("a", "z"), "loss", 0.0)]);
+        scenario(120, json!([line]), flows, events)
+    };
+    let goes_on_losing = is_caused(network, |report| report.last_minute.loss > 0.001);
+    assert!(!goes_on_losing, "known issue: tests of loss overload a narrow line");
+}
