@@ -368,7 +368,7 @@ fn backbone(seed: u64, nodes: usize, load: f64, dying: usize, duration_s: f64) -
 #[should_panic(expected = "known issue: flows stay in a full queue at peak")]
 fn no_flow_of_a_backbone_at_peak_stays_in_a_full_queue() {
     let network = |is_peak| backbone(3, 60, if is_peak { 2.0 } else { 0.3 }, usize::MAX, 45.0);
-    assert!(!is_caused_in(3, network, is_stuck), "known issue: flows stay in a full queue at peak");
+    assert!(!is_caused_in(12, network, is_stuck), "known issue: flows stay in a full queue at peak");
 }
 
 #[test]
