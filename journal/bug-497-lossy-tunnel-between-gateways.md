@@ -6,7 +6,7 @@ Recorded with [the groups of leaves](leaves.md), and traced by a Claude model.
 
 **Cause.** The gateway waited 2 s before it opened the group, because a gateway that has just died or started also makes a member seem far away.
 
-**Fix.** It does not wait if its way to that member loses from 45% up, or has a hole.
+**Fix.** It does not wait if its way to that member loses from 45% up, or has a hole. At first it still waited for a round of hellos, and the test failed on 5 of 12 other seeds. It now passes on all of 16.
 
 **Test.** `a_leaf_is_as_soon_rid_of_a_lossy_tunnel_between_its_gateways_as_a_relay_would_be`, which was expected to fail.
 

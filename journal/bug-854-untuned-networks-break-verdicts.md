@@ -67,7 +67,8 @@ The first cannot help where a route on hold meets the false suspension, since le
 | 26403 | a false suspension, of untraced cause | open |
 | 21067 | untraced | open |
 
-**`bursts`** flapped on 4 of 18 fresh networks before these fixes, none of which aims at them: a first burst at 12 s, a burst of over 1.8 s, a false policer, and an overflow on the way round a suspect tunnel. `shared-fate` and one `world-1000` kept every verdict.
+**`bursts`** flapped on 4 of 18 fresh networks before these fixes, none of which aims at them: a first burst at 12 s, a burst of over 1.8 s, a false policer, and an overflow on the way round a suspect tunnel. One `world-1000` kept every verdict then.
+On the fresh seeds 301 to 320, the same nine networks flap before and after, and two have stuck flows. The swings of seed 315 rose from 2 to 19, which is untraced. `shared-fate` kept every verdict on those twenty. That build had yet to bound [a grave suspicion's way round](bug-400-a-cut-passes-for-a-burst.md).
 
 ## Still open
 
