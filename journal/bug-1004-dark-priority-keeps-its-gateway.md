@@ -10,6 +10,6 @@
 
 **What failed.** We first left that condition out. A new tester of the core, a Claude model, showed on real daemons that one thin dark flow then reset all sound connections through the gateway.
 
-**Cost, and what is left.** A dark priority that is the smaller part of the traffic keeps its gateway.
+**Cost, and what is left.** A dark priority that is the smaller part of the traffic keeps its gateway, as a third tester then showed. Sending only that priority, or only new connections, to the other gateway was not tried. `flows_leave_a_gateway_that_drops_their_priority_however_much_else_arrives` is expected to fail.
 
 **Tests.** `a_sender_leaves_a_gateway_whose_only_path_drops_one_priority` failed before, and `a_gateway_is_kept_while_most_of_the_traffic_arrives` with the first fix.

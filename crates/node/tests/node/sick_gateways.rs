@@ -139,9 +139,24 @@ fn with_a_thin_stream() -> Network {
 
 #[test]
 fn a_sender_leaves_a_gateway_whose_only_path_drops_one_priority() {
+    assert_eq!(gateways_beside_a_sound_priority(500), [4; 30]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a dark minority keeps its gateway")]
+fn flows_leave_a_gateway_that_drops_their_priority_however_much_else_arrives() {
+    assert_eq!(
+        gateways_beside_a_sound_priority(50),
+        [4; 30],
+        "known issue: a dark minority keeps its gateway"
+    );
+}
+
+/// The gateway in each second after the time for a repair, while only a stream of high priority arrives.
+fn gateways_beside_a_sound_priority(every_ms: u64) -> [usize; 30] {
     let mut network = with_a_thin_stream();
     let high = network.stream(1, 3, 200);
-    (network[high].every, network[high].tos) = (Span::millis(500), 46 << 2);
+    (network[high].every, network[high].tos) = (Span::millis(every_ms), 46 << 2);
     network.run_for(REPAIR);
     network.wire(2, 3).drop_if(|datagram| {
         ingress(datagram) == Some(1)
@@ -149,10 +164,11 @@ fn a_sender_leaves_a_gateway_whose_only_path_drops_one_priority() {
                 .is_ok_and(|it| it.header.priority == Priority::Normal)
     });
     network.run_for(REPAIR);
-    for _ in 0..30 {
-        assert_eq!(network.server_of(1, HOST), 4);
+    std::array::from_fn(|_| {
+        let gateway = network.server_of(1, HOST);
         network.run_for(Span::secs(1));
-    }
+        gateway
+    })
 }
 
 #[test]
