@@ -13,3 +13,5 @@
 **Test.** `a_line_that_slows_under_marked_traffic_is_still_paced`, which failed before. The tester's script passed with TCP and with UDP, and so did that of bug 886.
 
 **Cost.** On a line that loses data for other reasons, a call is held to the pace, as in 0.4.0.
+
+**Open.** Beside a steady EF flood, the game is still often late on 9 of 24 seeds, and on 4 without `copy_dscp`. Keeping the floor down for a minute after an overload gave 8, and was dropped. `so_is_one_that_slows_under_urgent_marks` is expected to fail.
