@@ -46,6 +46,11 @@ impl Writer {
         }
     }
 
+    /// Lets the next repair come at once, however recent the last.
+    pub fn end_rest(&mut self) {
+        self.next_repair = Time(0);
+    }
+
     /// Why the part at this position is not in the kernel.
     pub fn fault(&self, part: usize) -> Option<&str> {
         self.parts.get(part)?.1.as_deref()

@@ -166,6 +166,7 @@ impl Reconciler {
             self.device.await_addresses(now);
         }
         (self.config, self.stale, self.next_sweep) = (new, Stale::ALL, now);
+        self.nftables.end_rest();
         let (device, setting) = self.device();
         Ok(device.order_addresses(setting)?)
     }
