@@ -79,3 +79,12 @@ On the fresh seeds 301 to 320, the same nine networks flap before and after, and
 | `shared-fate`, seed 81: a slow flow | two of its route's changes, a minute apart, left it on a long detour. Why it got no room is untraced | none of its own; `no_flow_stays_slow_because_the_best_path_opened_just_after_its_move` |
 | routes flap as a group closes | only leaves join its gateways | `no_route_flaps_when_a_group_closes` |
 | `world-1000` on seeds 81 to 83, and `tidewell-faults` on 81 | not run again | |
+
+**The search at f7b377cc.** Seeds 12100000 to 12120000 were not used in tuning.
+
+| networks that break | Repair | flapping | Locality | no herding |
+|---|---|---|---|---|
+| 0.4.0 | 5 | 74 | 112 | 457 |
+| f7b377cc | 2 | 56 | 124 | 457 |
+
+The two that break Repair, 12110561 and 12115017, are not traced.
