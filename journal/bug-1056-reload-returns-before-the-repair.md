@@ -6,7 +6,7 @@
 
 **Cause.** After each write the daemon rests for ten times as long as that took, so that two programs cannot keep a core busy by undoing each other's work. A reload did not end that rest. We first suspected that tracking had lost the caller, but the table was simply absent.
 
-**Fix.** A reload ends the rest.
+**Fix.** A reload ends that rest, and those between two reviews of the rules and of the seal. The latter could keep a new rule of the operator's from counting, which made the test of [bug 1047](bug-1047-shared-next-hop-refuses-bound-call.md) fail now and then.
 
 **Cost.** None is known.
 

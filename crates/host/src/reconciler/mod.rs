@@ -166,6 +166,9 @@ impl Reconciler {
             self.device.await_addresses(now);
         }
         (self.config, self.stale, self.next_sweep) = (new, Stale::ALL, now);
+        // The rules and the seal must fit the host when a reload returns.
+        self.steering.rules.end_rest();
+        self.seal.end_rest();
         self.nftables.end_rest();
         let (device, setting) = self.device();
         Ok(device.order_addresses(setting)?)

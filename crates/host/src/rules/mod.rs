@@ -132,6 +132,10 @@ impl Rules {
         if self.stale { self.next_mend } else { Time::NEVER }
     }
 
+    pub fn end_rest(&mut self) {
+        self.next_mend = Time(0);
+    }
+
     /// Says whether that is a change.
     pub fn set_lost(&mut self, config: &Config, suspended: &[IpNet]) -> bool {
         let is_network = |it: &&IpNet| !is_default(**it) && it.prefix_len() < it.max_prefix_len();

@@ -107,6 +107,10 @@ impl HostRoutes {
         if self.is_stale { self.next_read.min(self.next_lookups) } else { Time::NEVER }
     }
 
+    pub fn end_rest(&mut self) {
+        self.next_read = Time(0);
+    }
+
     /// While a stale mirror waits for its read, as amid a flood of BGP routes, this asks for the routes to these networks.
     pub fn look_up<'a>(
         &mut self,

@@ -169,6 +169,12 @@ impl Seal {
         review.min(self.host_routes.due()).max(self.next_review)
     }
 
+    /// Lets the next review and its read come at once, however recent the last.
+    pub fn end_rest(&mut self) {
+        (self.next_review, self.next_busy_review) = (Time(0), Time(0));
+        self.host_routes.end_rest();
+    }
+
     /// Works out [`Self::table`] again. `device` is the TUN device's index. `expected` has ways that the host may not have yet.
     pub fn review(
         &mut self,
