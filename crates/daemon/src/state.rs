@@ -263,6 +263,7 @@ mod tests {
             silent_peers: ["lon".into()].into(),
             far_ends: SavedFarEnds {
                 unexplained: Default::default(),
+                tenant_use: serde_json::from_str(r#"{"flows": [[["10.1.0.1", "10.5.0.1"], 7]]}"#).unwrap(),
                 far_sites: [("7".into(), "lon".into())].into(),
                 far_uses: serde_json::from_str(r#"{"7": {"networks": {"10.5.0.0/24": "10.5.0.1"}}}"#)
                     .unwrap(),

@@ -308,6 +308,7 @@ impl Node {
 
     /// Makes the node's drain and its peers those of the configuration.
     fn follow_config(&mut self, now: Time) {
+        self.sla.far_ends.follow_tenants(&self.cx, now, self.policies.is_uninstructed(&self.cx.config));
         self.drains.enforce(&mut self.cx, now, &self.peers, &mut self.records);
         self.announce_roles(now);
         let difference = self.peers.match_config(&mut self.cx, now);

@@ -104,7 +104,7 @@ impl Switch {
         if let Ok(inner) = IpPacket::parse(packet)
             && view.prefixes.lookup(inner.destination()) != Some(view.table.me())
         {
-            self.recorder.count_unsent(now, view.prefixes, &inner, Departure::Dropped);
+            self.recorder.count_unsent(now, view, &inner, Departure::Dropped);
         }
     }
 
@@ -131,7 +131,7 @@ impl Switch {
         };
         let outlook = self.recorder.outlook(dest, &inner);
         if outlook == Outlook::Refused {
-            self.recorder.count_unsent(now, view.prefixes, &inner, Departure::DroppedForRelay);
+            self.recorder.count_unsent(now, view, &inner, Departure::DroppedForRelay);
             return Fate::Forbidden;
         }
         let dissection = Dissection::of(&inner);

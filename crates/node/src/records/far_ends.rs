@@ -14,6 +14,7 @@ use neap_packet::{Change, FORGET_AFTER};
 
 use super::networks::{IDLE_AFTER, MISSED_FOR, MOST_SAVED, Networks};
 use super::sla::date;
+use super::tenant_edits::TenantEdits;
 use crate::context::Context;
 use crate::prefixes::Prefixes;
 use crate::saved::{FarPlace, FarUse, SavedFarEnds, Update};
@@ -89,6 +90,7 @@ pub struct FarEnds {
     pub revealed: Vec<(String, Range<Time>)>,
     /// As in [`SavedFarEnds`].
     unexplained: BTreeSet<IpNet>,
+    edits: TenantEdits,
     next_search: Time,
     is_saved: bool,
     /// The forwarding plane has the prefixes of those that are lost.
@@ -98,8 +100,8 @@ pub struct FarEnds {
 }
 
 impl FarEnds {
-    pub fn new(now: Time, saved: SavedFarEnds, follows_a_run: bool) -> Self {
-        let SavedFarEnds { far_sites, mut far_uses, former_far_ends, unexplained } = saved;
+    pub fn new(cx: &Context, now: Time, saved: SavedFarEnds, follows_a_run: bool) -> Self {
+        let SavedFarEnds { far_sites, mut far_uses, former_far_ends, unexplained, tenant_use } = saved;
         let used = far_sites.into_iter().filter_map(|(id, site)| {
             let FarUse { name, classes, networks } = far_uses.remove(&id).unwrap_or_default();
             let unrouted = Some(now..Time::NEVER);
@@ -110,7 +112,8 @@ impl FarEnds {
         let guarded_since = follows_a_run.then_some(now);
         let mut far_ends = Self { used: used.collect(), guarded_since, ..Self::default() };
         former_far_ends.into_iter().for_each(|place| far_ends.remember(place));
-        Self { is_saved: unexplained.is_empty(), unexplained, ..far_ends }
+        let edits = TenantEdits::new(cx, now, tenant_use);
+        Self { is_saved: unexplained.is_empty(), unexplained, edits, ..far_ends }
     }
 
     fn remember(&mut self, mut place: FarPlace) {
@@ -182,6 +185,15 @@ impl FarEnds {
         self.is_published = false;
     }
 
+    /// Call it at the start, and whenever the node's tenants may have changed.
+    pub fn follow_tenants(&mut self, cx: &Context, now: Time, is_uninstructed: bool) {
+        for (_, headers, _) in cx.plane.traffic.remembered_flows(now, |_, _| true) {
+            self.edits.note(now, &headers);
+        }
+        self.edits.follow(cx, now, is_uninstructed);
+        self.is_saved = false;
+    }
+
     /// The operator has said that these prefixes are retired.
     pub fn forget(&mut self, prefixes: &[IpNet]) {
         for used in self.used.values_mut() {
@@ -213,6 +225,7 @@ impl FarEnds {
             self.next_search = now + FORGET_AFTER * 3 / 4;
             let table = &cx.plane.snapshot.load().prefixes;
             for (flow, headers, _) in cx.plane.traffic.remembered_flows(now, |_, _| true) {
+                self.is_saved &= !self.edits.note(now, &headers);
                 let address = headers.outer_addresses()[1];
                 // A node that gets a lost network's traffic by a wider prefix has not withdrawn that network.
                 let is_own = |&prefix: &_| {
@@ -274,6 +287,7 @@ impl FarEnds {
         }));
         self.is_published &= gone.is_empty() && !self.has_returned_nodes;
         gone.into_iter().for_each(|(node, it)| self.remember(it.place(cx, now, node)));
+        self.is_saved &= !self.edits.tidy(cx, now);
         if !std::mem::replace(&mut self.is_saved, true) {
             let mut ends = Vec::from_iter(self.former.values().map(|it| it.until));
             ends.sort_unstable();
@@ -281,11 +295,11 @@ impl FarEnds {
             self.former.retain(|_, it| {
                 Some(it.until) > crowded_out && cx.wall.duration_since(it.until) < FORMER_KEPT_FOR
             });
-            cx.out.update(Update::FarEnds(self.to_save()));
+            cx.out.update(Update::FarEnds(self.to_save(cx, now)));
         }
     }
 
-    fn to_save(&self) -> SavedFarEnds {
+    fn to_save(&self, cx: &Context, now: Time) -> SavedFarEnds {
         let uses = |it: &Used| FarUse {
             name: it.name.clone(),
             classes: it.classes.clone(),
@@ -296,6 +310,7 @@ impl FarEnds {
             far_uses: self.used.iter().map(|(node, it)| (node.to_string(), uses(it))).collect(),
             unexplained: self.unexplained.iter().copied().take(MOST_SAVED).collect(),
             former_far_ends: self.former.values().cloned().collect(),
+            tenant_use: self.edits.to_save(cx, now),
         }
     }
 }

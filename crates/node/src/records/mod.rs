@@ -11,6 +11,7 @@ mod overloads;
 mod recent;
 mod recorder;
 mod sla;
+mod tenant_edits;
 
 use std::collections::BTreeSet;
 

@@ -54,7 +54,7 @@ pub struct Sla {
     inherited_gap: Span,
 }
 
-fn duration(span: Span) -> SignedDuration {
+pub(super) fn duration(span: Span) -> SignedDuration {
     SignedDuration::from_micros(span.0.cast_signed())
 }
 
@@ -119,7 +119,7 @@ impl Sla {
         }
         cx.out.push(Output::Sla(update));
         Self {
-            far_ends: FarEnds::new(now, saved, follows_a_run),
+            far_ends: FarEnds::new(cx, now, saved, follows_a_run),
             losses: RecentLosses::default(),
             latest: BTreeMap::new(),
             updated: (now, cx.wall),

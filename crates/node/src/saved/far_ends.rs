@@ -22,6 +22,24 @@ pub struct SavedFarEnds {
     /// The prefixes that no node has served since a start without state, so that any of them may be in use.
     #[serde(rename = "unexplained_prefixes", default, skip_serializing_if = "BTreeSet::is_empty")]
     pub unexplained: BTreeSet<IpNet>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tenant_use: Option<SavedTenantUse>,
+}
+
+/// All that tenants judge a flow by: its source and destination, and its VNI.
+pub type FlowEnds = ([IpAddr; 2], Option<u32>);
+
+/// What tells the next run whether its tenants cut traffic off.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SavedTenantUse {
+    /// That of the tenants in force. It is empty if there are none.
+    pub digest: String,
+    /// Some of those that have been in use lately.
+    pub flows: Vec<FlowEnds>,
+    pub has_more_flows: bool,
+    /// Until when the traffic counts as lost that the last edit has cut off.
+    pub missed_until: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

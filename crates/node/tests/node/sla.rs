@@ -1,6 +1,7 @@
 //! The figures of `neap sla`, beside what a game's two ends saw for themselves.
 
 mod flows;
+mod forbidden;
 mod probes;
 mod repeats;
 mod seeded;

@@ -55,10 +55,21 @@ impl Checker {
         self.check(tenants, packet)
     }
 
-    /// Whose the packet is, even if it is refused. It counts nothing.
-    pub fn whose(&mut self, tenants: &Tenants, packet: &IpPacket<'_>) -> Tenancy {
+    /// Whose loss it is if this packet of the host's is dropped, or `None` if it was never to pass. It counts nothing.
+    pub fn whose_loss(
+        &mut self,
+        tenants: &Tenants,
+        view: View<'_>,
+        packet: &IpPacket<'_>,
+    ) -> Option<Tenancy> {
         self.refresh(tenants);
-        self.rules.tenancy(self.rules.check(packet).unwrap_or_else(|denial| Some(denial.tenant())))
+        if let Some([_, quoted]) = icmp::quoted_addresses(packet) {
+            stray_errors::check(&self.rules, view, packet, quoted).ok()?;
+        }
+        match self.rules.check(packet) {
+            Ok(tenant) => Some(self.rules.tenancy(tenant)),
+            Err(denial) => tenants.used_to_allow(packet).then(|| self.rules.tenancy(Some(denial.tenant()))),
+        }
     }
 
     #[inline(always)]

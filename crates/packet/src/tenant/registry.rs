@@ -6,12 +6,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::Count;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use super::ahead::TenantsAhead;
 use super::definition::Tenant;
 use super::rules::TenantRules;
 use crate::fragments::Fragments;
+use crate::ip::IpPacket;
 use crate::tally::Tally;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -47,6 +48,7 @@ pub struct Tenants {
     /// It is new after each change of the tenants, and zero while there are none.
     edition: AtomicU64,
     state: Mutex<State>,
+    former: RwLock<Vec<Arc<TenantRules>>>,
     /// Where the first fragment of a VXLAN or Geneve datagram leaves its tenant.
     pub(super) fragments: Fragments,
 }
@@ -57,6 +59,7 @@ impl Default for Tenants {
             ahead: TenantsAhead::default(),
             edition: 0.into(),
             state: Mutex::default(),
+            former: RwLock::default(),
             fragments: Fragments::new(),
         }
     }
@@ -75,6 +78,15 @@ impl Tenants {
         let earlier = tenants.iter().map(|it| totals.get(&it.name).copied().unwrap_or_default()).collect();
         *state = State { rules, changes: state.changes + 1, earlier, tallies: Vec::new() };
         self.edition.store(if tenants.is_empty() { 0 } else { state.changes }, Relaxed);
+    }
+
+    /// Takes the tenants from before an edit that has cut traffic off. A refused packet is a loss only if they allowed it.
+    pub fn set_former(&self, former: Vec<Arc<TenantRules>>) {
+        *self.former.write() = former;
+    }
+
+    pub(crate) fn used_to_allow(&self, packet: &IpPacket<'_>) -> bool {
+        self.former.read().iter().any(|it| it.check(packet).is_ok())
     }
 
     #[inline]

@@ -8,7 +8,7 @@ use neap_core::{FlowId, FlowSent, NodeId, PathLabel, Span, StreamCount, StreamId
 use super::table::Key;
 use super::{Placement, Recorder, Traffic, flow_of};
 use crate::blocks::{self, Arrival, Departure};
-use crate::{Dissection, Fate, Header, IpPacket, PrefixTable, Stamp, icmp};
+use crate::{Dissection, Fate, Header, IpPacket, Stamp, View, icmp};
 
 /// A packet with a lower TTL may be meant to expire on the way, as those of `traceroute` are. Its loss says nothing.
 const LEAST_TTL: u8 = 32;
@@ -81,16 +81,11 @@ impl Recorder {
 
     /// Counts a packet of the host's that is dropped here.
     #[cold]
-    pub(crate) fn count_unsent(
-        &mut self,
-        now: Time,
-        prefixes: &PrefixTable,
-        packet: &IpPacket<'_>,
-        how: Departure,
-    ) {
+    pub(crate) fn count_unsent(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>, how: Departure) {
         let (blocks, address) = (&self.traffic.blocks, packet.destination());
-        if let Some(dest) = prefixes.lookup(address).or_else(|| blocks.lost_node(address)) {
-            let tenancy = self.checker.whose(&self.traffic.tenants, packet);
+        if let Some(dest) = view.prefixes.lookup(address).or_else(|| blocks.lost_node(address))
+            && let Some(tenancy) = self.checker.whose_loss(&self.traffic.tenants, view, packet)
+        {
             let Placement { class, flow, .. } = self.place(now, dest, &Dissection::of(packet), tenancy, None);
             let key = blocks::key(dest, class, false);
             self.blocks.depart(&self.traffic.blocks, now, key, how, (flow, packet));
