@@ -10,7 +10,7 @@
 
 **Not chosen.** A list of tunnels in the policy would outlast the loss of both files. But 0.4.0 refuses new keys there, and every new tunnel would need a new policy.
 
-**If both files are lost** in the edit that deletes a key, `neap fleet` writes no policy until that key is in `revoked_keys`. The test is `no_revocation_is_written_if_the_nodes_key_was_lost_with_the_files`. A node that had `interface` tunnels gets only the guess, so its key or an unusual name stays open until the roll-out.
+**If both files are lost** in the edit that deletes a key, `neap fleet` writes no policy until that key is in `revoked_keys`. The test is `no_revocation_is_written_if_the_nodes_key_was_lost_with_the_files`. For a node that had `interface` tunnels it guesses only in a fleet that has no keys and no unusual names, and otherwise asks for the node's tunnels. The test is `no_tunnel_is_guessed_at_in_a_fleet_that_has_unusual_names`. A fleet's only unusual name, or one beside a neighbour's file that survived, still stays open until the roll-out. Refusing those too would hold up every such revocation.
 
 **Test.** `a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels`, `a_revocation_closes_the_nodes_former_tunnels_and_no_others`.
 

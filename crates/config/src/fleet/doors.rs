@@ -69,13 +69,15 @@ pub fn recover(
     }
 }
 
-/// Fails if one of the `revoked` may have a key that nothing tells of any more. Its thief would need only another id.
-pub fn check_keys_known(
+/// Fails if one of the `revoked` may have a door that nothing tells of any more. Its thief would need only another id.
+/// A guess at its tunnels `is_safe` if all those of the inventory are interfaces with their usual names.
+pub fn check_known(
     revoked: impl Iterator<Item = u16>,
     raw: &RawPolicy,
     last: Option<&Policy>,
     files: &BTreeMap<u16, Vec<PeerConfig>>,
     known: &BTreeMap<u16, Doors>,
+    is_safe: bool,
 ) -> Result<(), String> {
     let may_have_key = |id: &u16| match last {
         Some(last) => {
@@ -88,7 +90,20 @@ pub fn check_keys_known(
     let is_unknown = |id: &u16| known.get(id).is_none_or(|it| it.keys.is_empty() && it.interfaces.is_empty());
     let named = raw.revoked_keys.iter().filter_map(|it| PublicKey::parse(it.get_ref()));
     let named = named.filter(|key| last.is_none_or(|it| !it.revoked_keys.contains(key))).count();
-    match revoked.filter(is_unknown).filter(may_have_key).nth(named).filter(|_| is_encrypted) {
+    let unknown = Vec::from_iter(revoked.filter(is_unknown));
+    let with_interfaces =
+        || last.iter().flat_map(|it| &it.nodes).filter(|it| it.1.has_interfaces).map(|it| it.0.0);
+    let may_have_interface = |&&id: &&u16| {
+        with_interfaces().any(|it| it == id)
+            && with_interfaces().any(|it| it != id && !files.contains_key(&it))
+    };
+    if let Some(id) = unknown.iter().find(may_have_interface).filter(|_| !is_safe) {
+        return Err(format!(
+            "nothing tells which tunnels the revoked id {id} had, so it could return under another id; keep that node \
+             and its tunnels in the inventory with `revoked = true`, or restore the ids file or those in --out"
+        ));
+    }
+    match unknown.into_iter().filter(may_have_key).nth(named).filter(|_| is_encrypted) {
         None => Ok(()),
         Some(id) => Err(format!(
             "nothing tells which key the revoked id {id} had, so it could return under another id; add that key to \

@@ -237,29 +237,45 @@ fn a_fresh_key_is_told_to_name_the_one_that_it_replaces() {
     fleet.applied("");
 }
 
+/// The edit that revokes node 3 deletes it, and the files that told of its tunnel are `lost`. That tunnel has a name of its
+/// own. The others have one too if they `are_unusual`.
+fn with_a_lost_tunnel(lost: &[&str], are_unusual: bool) -> Fleet {
+    let line = "interface = 'to{id}'\n";
+    let with_own_names =
+        |inventory: &str| inventory.replace(line, "").replace("[[tunnel]]\n", &format!("[[tunnel]]\n{line}"));
+    let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], false);
+    fleet.inventory = with_own_names(&fleet.inventory);
+    fleet.network.start_all();
+    fleet.applied("");
+    lost.iter().for_each(|file| fs::remove_file(fleet.path(file)).unwrap());
+    let rest = Fleet::new(2, &[(1, 2)], false).inventory;
+    fleet.inventory = if are_unusual { with_own_names(&rest) } else { rest.replace(line, "") };
+    fleet.signing += "\nrevoked_ids = [3]";
+    fleet
+}
+
+fn stays_out(mut fleet: Fleet) -> bool {
+    fleet.applied("--force");
+    fleet.disguise(3, 9);
+    fleet.network.run_for(Span::secs(15));
+    [1, 3].map(|node| fleet.network.status(node).peers_up) == [1, 0]
+}
+
+const ALL_FILES: [&str; 3] = ["fleet.toml.ids", "out/node1.toml", "out/node2.toml"];
+
+#[test]
+fn no_tunnel_is_guessed_at_in_a_fleet_that_has_unusual_names() {
+    assert!(stays_out(with_a_lost_tunnel(&ALL_FILES[1..], true)));
+    let error = with_a_lost_tunnel(&ALL_FILES, true).plan().err().unwrap();
+    assert!(error.contains("which tunnels the revoked id 3 had"), "{error}");
+}
+
 #[test]
 #[should_panic(expected = "known issue: an interface's unusual name is lost with the files")]
-fn a_revocation_closes_an_unusually_named_tunnel_though_all_files_were_lost() {
-    let with_own_names = |inventory: &str| {
-        let line = "interface = 'to{id}'\n";
-        inventory.replace(line, "").replace("[[tunnel]]\n", &format!("[[tunnel]]\n{line}"))
-    };
-    let stays_out = |lost: &[&str]| {
-        let mut fleet = Fleet::new(3, &[(1, 2), (2, 3)], false);
-        fleet.inventory = with_own_names(&fleet.inventory);
-        fleet.network.start_all();
-        fleet.applied("");
-        lost.iter().for_each(|file| fs::remove_file(fleet.path(file)).unwrap());
-        fleet.inventory = with_own_names(&Fleet::new(2, &[(1, 2)], false).inventory);
-        fleet.signing += "\nrevoked_ids = [3]";
-        fleet.applied("--force");
-        fleet.disguise(3, 9);
-        fleet.network.run_for(Span::secs(15));
-        [1, 3].map(|node| fleet.network.status(node).peers_up) == [1, 0]
-    };
-    assert!(stays_out(&["out/node2.toml"]));
+fn a_revocation_closes_the_only_unusually_named_tunnel_though_all_files_were_lost() {
+    assert!(stays_out(with_a_lost_tunnel(&ALL_FILES[1..], false)));
     assert!(
-        stays_out(&["fleet.toml.ids", "out/node2.toml"]),
+        stays_out(with_a_lost_tunnel(&ALL_FILES, false)),
         "known issue: an interface's unusual name is lost with the files"
     );
 }
