@@ -12,6 +12,10 @@
 
 **The tester of this fix,** a Claude model, got past it with the source 192.0.0.8. That now counts as the node's own only if the node has no IPv4 address, as only then does it use it.
 
-**Tests.** `a_sender_in_no_tenant_cannot_make_up_an_error_about_a_tenants_packet` and `a_router_in_no_tenant_sends_errors_only_about_networks_behind_its_gateway` failed before. `nor_about_a_packet_that_was_never_sent` is expected to fail.
+**Tests.** `a_sender_in_no_tenant_cannot_make_up_an_error_about_a_tenants_packet` and `a_router_in_no_tenant_sends_errors_only_about_networks_behind_its_gateway` failed before. 
 
 **Cost.** With tenants, one more look at each entering packet's protocol. A router's error is refused if it leaves by a gateway that does not announce the quoted destination.
+
+**A network's sole gateway now asks whether it has delivered the quoted flow,** by [the record of bug 1060](bug-1060-third-tenants-router.md). So does any node for an error from its own IPv6 address, which a machine behind it can forge. `nor_about_a_flow_that_was_never_sent_even_if_it_poses_as_the_gateway` failed before.
+
+**No gateway can do more** for a network that has several, or for an exit. The packet may have left by another, and then a true error finds it in just the state that a forged one does. Refusing both would end path MTU discovery. `none_passes_about_a_packet_that_neither_gateway_has_had` is expected to fail. A forger who knows a running flow's ports still passes too.

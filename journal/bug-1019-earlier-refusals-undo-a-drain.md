@@ -6,6 +6,6 @@
 
 **Fix.** Only packets that were sent count. A loss that shows in both of the last blocks before the drain is not the drain's.
 
-**Test.** `a_drain_is_not_undone_for_refusals_that_began_before_it_or_are_the_senders_own`, which failed before. The tester's script passed.
+**Test.** `a_drain_is_not_undone_for_refusals_that_either_end_would_make_by_any_path`, which failed before. The tester's script passed.
 
-**Left.** A far end's refusals that begin within two blocks of the drain are still blamed on it.
+**Refusals that began within two blocks of the drain** were still blamed on it. But a report tells what arrived and was refused from what never arrived, and a far end refuses the same by any path. So its refusals now count only if the drain may have changed either end of the traffic. The test has such cases, which failed before. Between two gateways of one network, a coincidence still undoes the drain.

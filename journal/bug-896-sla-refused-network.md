@@ -10,4 +10,4 @@
 
 **Test.** `a_network_that_a_slip_refuses_…`, `a_network_that_is_seldom_used_…`, `a_flow_that_begins_while_…` and `a_sparse_flows_outage_is_a_gap` in `node/tests/node/sla/unseen.rs`. Each failed before.
 
-**Cost.** The control thread reads the flow table every 7.5 s. A tenant's forbidden packets raise its class's loss. A network that is retired while in use counts as a lost destination for an hour.
+**Cost.** The control thread reads the flow table every 7.5 s. A tenant's forbidden packets raised its class's loss, which became [bug 1057](bug-1057-forbidden-flows-count-as-lost.md). A network that is retired while in use counts as a lost destination for an hour.

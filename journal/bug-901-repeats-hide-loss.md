@@ -15,3 +15,7 @@ A first fix had the ingress and the egress keep fingerprints. It left the tunnel
 **Tests.** `node/tests/node/sla/repeats.rs`. `repeated_packets_hide_no_loss` and `a_tunnel_that_repeats_packets_has_its_loss_measured` failed before.
 
 **Cost.** A short hash and an atomic write for each packet at both ends of an interface, and 8 KiB for each. Two bytes on the packets after one that was sent twice. A new capability.
+
+**Repeats that are missed now make the loss a range,** once a block has had more arrivals than packets. For a minute, four times the greatest surplus of each block's packets count as unknown. The factor is a guess, as the surplus is only the repeats less the losses. Calling the whole minute unknown would cost a day its figure for one stray repeat. With 10% lost and 10% repeated beside 0.4.0, the loss had read as 1.9% for 8.7%. The test is `repeats_that_pass_an_end_of_the_last_release_make_the_loss_a_range`, which failed before.
+
+No more can be done beside 0.4.0. As a receiver it reports one count for both, and as a sender it gives a program's own twins the same bytes as a repeat.

@@ -12,7 +12,9 @@
 
 **The other gateway is now asked first,** about pairs of addresses. The 16 heaviest senders share 16 errands of ten pairs each. At first only the heaviest flow between each two prefixes was asked about. The tester of this fix, a Claude model, showed that a tenant on half a network went unseen. The test for that is `so_it_does_for_a_thin_flow_to_a_part_of_the_network`.
 
-**What is left.** What a gateway refuses of the others, or beside 0.4.0, is lost for some 10 s until the drain is undone, and `--check` still passes. A sender of 0.4.0 does not say, and is taken to lose nothing.
+**The check passed all that it had not asked about.** Asking about everything would take minutes in a large fleet. So both gateways now say, in one errand, which of the fleet's prefixes they take no packets from. An heir with the same tenants that refuses no more of a sender needs no further question, however many senders and addresses there are. The 16 questions go to the others, and if they do not suffice, or a node runs 0.4.0, `--check` exits with 3. `so_it_does_for_the_lightest_of_many_senders_…` and `a_check_of_very_many_addresses_…` failed before.
+
+**What is left.** A drain goes ahead in spite of that doubt. What is then refused is lost for some 10 s, until it is undone. A sender of 0.4.0 does not say, and is taken to lose nothing.
 
 **Tests.** `a_drain_is_refused_if_another_relays_tenants_may_refuse_the_traffic` and `a_drain_is_undone_if_another_gateway_refuses_the_traffic`, which both failed before. `a_check_finds_that_another_gateway_would_refuse_the_traffic` failed until the gateway was asked.
 

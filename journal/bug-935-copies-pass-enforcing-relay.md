@@ -13,3 +13,5 @@
 **What is left.** Copies go on for about 0.1 s and a round trip after a relay is the first to get other tenants. Stopping them sooner would interrupt all protection at every new policy. A detour can still pass a relay of 0.4.0.
 
 **Cost.** Flows through a relay of 0.4.0 with tenants that neither end has get no copies.
+
+**No fix exists for that moment.** Until news of the edit has crossed the path, the ingress is in the same state as if there had been none, and its copies and detours do not meet the relay. Only sending none while any relay might be edited would close it. Give the tenants to either end first, as a policy does.

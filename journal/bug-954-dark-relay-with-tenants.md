@@ -19,3 +19,5 @@
 **Tests.** `allowed_flows_leave_a_dark_path_whose_relay_has_tenants_and_refused_ones_do_not`, which replaces the expected failure, and `refusals_move_no_allowed_flow_off_the_relay`.
 
 **Cost.** One more atomic load for each entering packet, and a new errand. While tenants differ, a node sends a trace a second for each destination in use, up to 160, and checks packets against each set on their path without a cache. The relay's counters miss what the ingress drops. Refused traffic resumes up to a second after its route has left the relay. Beside a relay of 0.4.0, which does not tell its tenants, the rule of 917 and this bug remain.
+
+Since [bug 1059](bug-1059-relay-counts-no-refusals.md) the refused packets go to the relay again.

@@ -156,12 +156,14 @@ impl Memory {
                 });
             }
             let came = DeviceTimes::default().read(plane.waits.stalled_since(now), now, true);
-            let mut times = DeviceTimes::spread(came, self.queues.lock().from_host.len());
+            let mut times = DeviceTimes::spread(came.clone(), self.queues.lock().from_host.len());
             while plane.under_way().reads_host()
                 && let Some(mut read) = self.read(|queues| &mut queues.from_host)
             {
                 let frames = read.iter_mut().map(Vec::as_mut_slice).zip(&mut times);
-                pass(plane, forwarder, |forwarder, batch| forwarder.take_frames(plane, batch, frames));
+                pass(plane, forwarder, |forwarder, batch| {
+                    forwarder.take_frames(plane, batch, came.start, frames)
+                });
             }
             forwarder.serve_waiting(plane, now);
             while forwarder.serve_pacer(plane, now).is_some_and(|packets| packets > 0) {}

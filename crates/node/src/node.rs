@@ -584,9 +584,12 @@ impl Node {
                 .peers
                 .links_called(&self.cx.router, peer.trim())
                 .map_or_else(Answer::refused, Answer::Links),
-            Errand::Losses { since_ms } => {
-                Answer::Losses(self.sla.losses.within(&self.cx, now, Span::millis(since_ms.into())))
-            }
+            Errand::Losses { since_ms, unchanged } => Answer::Losses(self.sla.losses.within(
+                &self.cx,
+                now,
+                Span::millis(since_ms.into()),
+                &unchanged,
+            )),
             Errand::Senders { link, limit } => Answer::Senders(self.view().senders(now, link, limit)),
             Errand::Heirs { node } => Answer::Heirs(self.view().heirs(now, NodeId(node))),
             Errand::AddressPairs { node } => {
@@ -595,6 +598,7 @@ impl Node {
             Errand::Refusals { from, pairs } => {
                 self.view().refusals(NodeId(from), pairs).map_or_else(Answer::refused, Answer::AddressPairs)
             }
+            Errand::Distrust => Answer::Distrust(self.view().distrust()),
             Errand::Replies => Answer::Replies(self.view().replies(now)),
             Errand::Policy => Answer::PolicyStatus(self.policies.status(now, &self.peers)),
             Errand::Underlay => Answer::Underlay(self.view().underlay()),

@@ -22,6 +22,7 @@ pub(crate) struct Error {
 
 /// With this `traceroute` lists the overlay's nodes.
 pub(crate) const TIME_EXCEEDED: Error = Error { v4: [11, 0], v6: [3, 0] };
+const TOO_BIG: Error = Error { v4: [3, 4], v6: [2, 0] };
 pub(crate) const HOST_UNREACHABLE: Error = Error { v4: [3, 1], v6: [1, 3] };
 
 /// Whether the packet tells a host of the routers, neighbours or multicast groups on its own link.
@@ -50,11 +51,32 @@ fn begins_error(packet: &IpPacket<'_>, transport: &Transport<'_>) -> bool {
     matches!(kind, (true, ICMP, Some(3 | 11 | 12)) | (false, ICMP_V6, Some(1..=4)))
 }
 
-/// The source and destination of the packet that an error quotes. A first fragment counts, since the host will act on it.
+/// The start of the packet that an error is about. A first fragment counts, since the host will act on it.
+#[inline]
+pub(crate) fn quote<'a>(packet: &'a IpPacket<'_>) -> Option<IpView<'a>> {
+    let transport = Some(packet.transport()).filter(|it| begins_error(packet, it))?;
+    IpView::starting(transport.bytes.get(ICMP_HEADER..)?)
+}
+
+/// The source and destination of the [`quote`].
 #[inline]
 pub(crate) fn quoted_addresses(packet: &IpPacket<'_>) -> Option<[IpAddr; 2]> {
-    let transport = Some(packet.transport()).filter(|it| begins_error(packet, it))?;
-    IpView::starting(transport.bytes.get(ICMP_HEADER..)?).map(|quote| [quote.source(), quote.destination()])
+    quote(packet).map(|quote| [quote.source(), quote.destination()])
+}
+
+pub(crate) fn is_too_big(packet: &IpPacket<'_>) -> bool {
+    is_error(packet)
+        && packet.transport().bytes.starts_with(if packet.is_v4() { &TOO_BIG.v4 } else { &TOO_BIG.v6 })
+}
+
+/// Puts zeros in an error's quote after so many bytes, which must be an even number.
+pub(crate) fn blank_quote_after(error: &mut IpPacket<'_>, kept: usize) {
+    if let Some(([_, _, high, low, ..], rest)) =
+        error.transport_mut().split_at_mut_checked(ICMP_HEADER + kept)
+    {
+        [*high, *low] = checksum(&[&[!*high, !*low], &checksum(&[rest])]);
+        rest.fill(0);
+    }
 }
 
 /// Whether the packet is an error that means the same from any sender. With "time exceeded" the sender is the news.

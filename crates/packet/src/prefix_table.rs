@@ -103,6 +103,13 @@ impl PrefixTable {
         self.slots.longest(address).is_some_and(|(_, slot)| slot.service == Service::Lost)
     }
 
+    /// Whether another node may deliver packets for an address that this one serves. An exit does not know the others.
+    pub(crate) fn may_have_several_gateways(&self, address: IpAddr) -> bool {
+        self.slots
+            .longest(address)
+            .is_some_and(|(length, slot)| is_default(address, length) || !slot.speakers.is_empty())
+    }
+
     /// Whether the address is in a prefix that a repair may bring back.
     pub fn awaits(&self, address: IpAddr) -> bool {
         self.services(address).any(|it| it == Service::Lost)

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use neap_core::{Capabilities, EpochTag, LinkId, NodeId, PathLabel, Priority, Span, Time, Verdict};
 
-use crate::blocks::Departure;
 use crate::border::{Border, Server};
 use crate::fate::Fate;
 use crate::tenant::{Outlook, Tenancy};
@@ -99,12 +98,18 @@ impl Switch {
         self.recorder.blocks.set_times(read, now);
     }
 
+    /// Says that the host's next packets may have waited for so long, whatever their times are. That bounds their gaps.
+    #[inline]
+    pub fn set_unread_for(&mut self, span: Span) {
+        self.recorder.blocks.unread_for = span;
+    }
+
     /// Counts a packet of the host's as lost, because it is dropped here without having been sent.
     pub fn count_unsent(&mut self, now: Time, view: View<'_>, packet: &mut [u8]) {
         if let Ok(inner) = IpPacket::parse(packet)
             && view.prefixes.lookup(inner.destination()) != Some(view.table.me())
         {
-            self.recorder.count_unsent(now, view, &inner, Departure::Dropped);
+            self.recorder.count_unsent(now, view, &inner);
         }
     }
 
@@ -130,20 +135,17 @@ impl Switch {
             Err(fate) => return fate,
         };
         let outlook = self.recorder.outlook(dest, &inner);
-        if outlook == Outlook::Refused {
-            self.recorder.count_unsent(now, view, &inner, Departure::DroppedForRelay);
-            return Fate::Forbidden;
-        }
+        let is_doomed = outlook == Outlook::Refused;
         let dissection = Dissection::of(&inner);
-        let detours = view.table.detours(dest).filter(|_| outlook != Outlook::Awaited);
+        let detours = view.table.detours(dest).filter(|_| outlook < Outlook::Awaited);
         let mut placed = self.recorder.place(now, dest, &dissection, tenancy, detours);
-        let mut protection =
-            placed.class.is_protected().then(|| self.protect(now, view, &mut placed, &inner, outlook));
+        let mut protection = (placed.class.is_protected() && !is_doomed)
+            .then(|| self.protect(now, view, &mut placed, &inner, outlook));
         let trail = Trail::default();
         match self.next_hop(view, dest, trail, Waypoints::Chosen(placed.links)) {
             Ok(Some((link, tag, waypoints))) => {
                 let priority = placed.class.priority();
-                let (path, stamp) = self.recorder.count_departure(now, &placed, &inner);
+                let (path, stamp) = self.recorder.count_departure(now, &placed, &inner, is_doomed);
                 let mut room = [0; Stamp::SIZE];
                 let mut options = stamp.map_or(Options::NONE, |stamp| stamp.write(&mut room));
                 if let Some(all) = &mut protection {
@@ -162,8 +164,12 @@ impl Switch {
                     waypoints,
                 };
                 let size = self.send(now, link, &packet, output);
-                self.recorder.count_flow(now, placed, &dissection, size);
                 self.recorder.count_tenant(tenancy, size);
+                // The core would try to move or protect a flow that it knew of.
+                if is_doomed {
+                    return Fate::Originated;
+                }
+                self.recorder.count_flow(now, placed, &dissection, size);
                 if placed.class.is_protected() {
                     self.follow_with_copy(now, view, &placed, (&packet, size), output);
                 }
@@ -271,15 +277,16 @@ impl Switch {
         inner: &mut IpPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
-        if self.recorder.check_tenants(inner).is_none() {
-            return Fate::Forbidden;
-        }
+        let Some(tenancy) = self.recorder.check_tenants(inner) else { return Fate::Forbidden };
         match self.border.leave(view, ingress, inner) {
             Ok(server) => {
                 if options.is_protected()
                     && let Some(fate) = self.eliminate(now, view, ingress, options, inner, output)
                 {
                     return fate;
+                }
+                if !tenancy.is_none() {
+                    self.recorder.allow_errors(inner);
                 }
                 self.recorder.note_anycast(now, server.is_anycast, inner);
                 if !self.recorder.withholds(now, view.prefixes, ingress, inner) {
@@ -330,6 +337,7 @@ impl Switch {
                     && self.errors.allow(now)
                     && icmp::answer(icmp::TIME_EXCEEDED, &inner, view.addresses, &mut self.error)
                 {
+                    self.recorder.allow_errors(&inner);
                     let mut error = std::mem::take(&mut self.error);
                     self.ingress(now, view, &mut error, output);
                     self.error = error;

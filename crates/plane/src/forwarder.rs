@@ -9,7 +9,7 @@
 //! Threads may do the second and third side by side, for any batches. The others must keep the order of reading among
 //! batches that share a neighbour, or a flow of the host's. One thread may finish what another has filled.
 
-use neap_core::Time;
+use neap_core::{Span, Time};
 use neap_packet::Switch;
 use neap_packet::path::PLAIN;
 
@@ -63,19 +63,23 @@ impl<B: Backend> Forwarder<B> {
         })
     }
 
-    /// The same for the host's frames, as [`neap_packet::offload`] describes them, each with the time at which it came.
+    /// The same for the host's frames, as [`neap_packet::offload`] describes them, each with the time by which it came.
+    /// Any may have been there `since` an earlier time.
     pub fn take_frames<'a>(
         &mut self,
         plane: &Plane,
         batch: &mut Batch,
+        since: Time,
         frames: impl Iterator<Item = (&'a mut [u8], Time)>,
     ) -> usize {
         let now = self.backend.now();
         batch.fill(plane, now, now, |filler| {
+            self.switch.set_unread_for(now - since);
             for (frame, came) in frames {
                 filler.read = came;
                 filler.take_frame(frame, &mut self.switch);
             }
+            self.switch.set_unread_for(Span::ZERO);
         })
     }
 

@@ -12,6 +12,8 @@ use super::history::Entry;
 
 /// How long a daemon waits for another's reply. A measurement may have to wait its turn.
 pub const PATIENCE: Duration = Duration::from_secs(20);
+/// No answer to [`Errand::AddressPairs`] has more.
+pub const MOST_ADDRESS_PAIRS: usize = 100;
 /// A node's refusal of an errand that its release does not have. Every release uses these words.
 pub const UNKNOWN: &str = "it does not know this errand";
 
@@ -29,13 +31,16 @@ pub enum Errand {
     /// Whose traffic this link carries, or with none given, whose the node relays. Answered with [`Senders`].
     Senders { link: Option<u16>, limit: usize },
     /// How the node's own traffic has fared in so many of the last milliseconds. Answered with [`Losses`], but refused by 0.4.0.
-    Losses { since_ms: u32 },
+    /// What the nodes that are `unchanged` refuse is left out, as they would refuse it by any path.
+    Losses { since_ms: u32, unchanged: Vec<u16> },
     /// Who would get the traffic for the prefixes that this node gives up when it is drained. Answered with [`Heir`]s.
     Heirs { node: u16 },
     /// Answered with some sources and destinations of the node's flows to that one, but refused by 0.4.0.
     AddressPairs { node: u16 },
     /// Answered with those of the pairs that the node would refuse from that sender, but refused by 0.4.0.
     Refusals { from: u16, pairs: Vec<[IpAddr; 2]> },
+    /// Answered with a [`Distrust`], but refused by 0.4.0.
+    Distrust,
     /// What the node sends from each of its prefixes. Answered with [`Replies`].
     Replies,
     /// Answered with the ids of the nodes that the node remembers, reachable or not.
@@ -60,6 +65,15 @@ pub enum Errand {
 pub struct TextPart {
     pub text: String,
     pub is_last: bool,
+}
+
+/// Where the sources that a node accepts differ from what the others announce.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Distrust {
+    /// Each node, with a part of its prefixes from which its packets are refused.
+    pub refused: BTreeSet<(u16, IpNet)>,
+    /// The sources that any node may use.
+    pub unchecked: BTreeSet<IpNet>,
 }
 
 /// It stands for all flows with its VNI between the same tenants.

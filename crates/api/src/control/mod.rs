@@ -410,6 +410,7 @@ pub enum Answer {
     Replies(Vec<errand::Replies>),
     Known(Vec<u16>),
     Suspects(Vec<errand::Suspect>),
+    Distrust(errand::Distrust),
     Underlay(errand::Underlay),
     Wrapped(Vec<errand::Wrapped>),
     Tenants(errand::TextPart),

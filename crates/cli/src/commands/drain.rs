@@ -62,7 +62,7 @@ pub struct Report {
     /// Whether the node or the tunnels are drained afterwards, if the daemon says.
     pub drained: Option<bool>,
     /// What the check before the drain found. It is unknown without a check, if some traffic could not be counted,
-    /// and if a shaper may hold the traffic back.
+    /// and if a shaper may hold the traffic back or another gateway may refuse it.
     pub fits: Option<bool>,
     pub moved_mbit: Option<f64>,
     pub obstacles: Vec<String>,
@@ -121,9 +121,10 @@ fn carry_out(
 ) -> anyhow::Result<String> {
     let (daemon, &Args { check, force, wait, connections, .. }) = (target.daemon, args);
     let verdict = (!force).then(|| survey::drain(daemon, &target.names, check)).transpose()?;
-    let Verdict { moved_mbit, unknown_mbit, obstacles, doubts, watch, shared } = verdict.unwrap_or_default();
+    let Verdict { moved_mbit, unknown_mbit, obstacles, doubts, possible_refusals, watch, shared } =
+        verdict.unwrap_or_default();
     report.obstacles.clone_from(&obstacles);
-    report.doubts = doubts.clone().unwrap_or_default();
+    report.doubts = doubts.iter().flatten().chain(&possible_refusals).cloned().collect();
     report.moved_mbit = (!force).then_some(moved_mbit);
     report.fits = Some(obstacles.is_empty())
         .filter(|&fits| !force && (!fits || report.doubts.is_empty() && unknown_mbit == 0.0));
@@ -137,6 +138,11 @@ fn carry_out(
         bail!("the traffic would not fit elsewhere:\n{}{outcome}", obstacles.join("\n"));
     }
     if check {
+        let refusals = possible_refusals.join("\n");
+        ensure!(
+            refusals.is_empty(),
+            Undecided(format!("another gateway could not be asked about all of it:\n{refusals}"))
+        );
         return Ok(passed(moved_mbit, unknown_mbit, doubts)?);
     }
 

@@ -23,6 +23,8 @@ pub(super) struct Handover {
     pub unknown_mbit: f64,
     /// In words, the traffic that no other node would take.
     pub stranded: Vec<String>,
+    /// In words, the traffic of which it is not known whether its next node would take it.
+    pub possible_refusals: Vec<String>,
 }
 
 /// The prefixes of this node that others have too, and those others.
@@ -170,11 +172,10 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
                 ));
             }
         }
-        senders.extend(
-            (!by_heir.is_empty() && senders.len() < refusals::MOST_SENDERS).then_some((far, servers)),
-        );
+        senders.extend((!by_heir.is_empty()).then_some((far, servers)));
         handover.demands.extend(by_heir.into_iter().flat_map(|(heir, mbit)| passing(far, [me, heir], mbit)));
     }
-    handover.stranded.extend(refusals::by_heirs(daemon, map, me, &senders));
-    handover
+    let refusals = refusals::by_heirs(daemon, map, me, &senders);
+    handover.stranded.extend(refusals.certain);
+    Handover { possible_refusals: refusals.possible, ..handover }
 }

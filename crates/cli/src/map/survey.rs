@@ -40,6 +40,8 @@ pub struct Verdict {
     /// The tunnels whose capacity may be a shaper's bucket, in words. It is `None` unless this was a check and some tunnel
     /// would get more traffic.
     pub doubts: Option<Vec<String>>,
+    /// The traffic that another gateway may refuse, in words.
+    pub possible_refusals: Vec<String>,
     /// What to look out for once it is drained, if any traffic is to move or may have moved already.
     pub watch: Option<Watch>,
     /// The prefixes that the node gives up, whose traffic must not come back.
@@ -127,7 +129,7 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
             (it.capacity_mbit, it.measured) = (mbit, true);
             asked.insert(key(it), f64::INFINITY);
         }
-        let Handover { demands: handed, unknown_mbit, stranded } =
+        let Handover { demands: handed, unknown_mbit, stranded, possible_refusals } =
             handed_over.get_or_insert_with(|| handover(daemon, &map, &shared));
         if !stranded.is_empty() {
             return Ok(Verdict { obstacles: stranded.clone(), ..Verdict::default() });
@@ -190,6 +192,7 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
                 unknown_mbit: *unknown_mbit,
                 obstacles,
                 doubts,
+                possible_refusals: possible_refusals.clone(),
                 watch: (has_begun || !demands.is_empty()).then(|| {
                     Watch::new(map, drain, &demands, has_begun).awaiting_clients(later.changes_exit)
                 }),

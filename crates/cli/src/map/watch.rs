@@ -29,6 +29,8 @@ const LEFT: f64 = 0.1;
 const EXIT_IS_LEFT: Duration = Duration::from_secs(13);
 /// Two blocks that began after the drain have had their losses reported by then.
 const REPORTED_WITHIN: Duration = Duration::from_secs(14);
+/// So many ids fit a request.
+const MOST_UNCHANGED: usize = 150;
 
 pub struct Watch {
     before: FleetMap,
@@ -152,7 +154,8 @@ impl Watch {
         senders.truncate(MOST_ASKED);
         loop {
             let ask = |&from: &u16| {
-                let errand = Errand::Losses { since_ms: (daemon.now() - began).as_millis() as u32 };
+                let since_ms = (daemon.now() - began).as_millis() as u32;
+                let errand = Errand::Losses { since_ms, unchanged: self.unchanged(&prefixes, from) };
                 let mut all: Vec<Losses> = control::ask_node(daemon, Some(from), errand).unwrap_or_default();
                 all.retain(|it| {
                     it.latest.first().is_none_or(|&lost| lost > it.before + HARM)
@@ -180,8 +183,20 @@ impl Watch {
         }
     }
 
-    fn has_moved(&self, prefixes: &Prefixes, [from, to]: [u16; 2]) -> bool {
-        self.moving.iter().any(|&[was_from, was_to]| {
+    fn has_moved(&self, prefixes: &Prefixes, ends: [u16; 2]) -> bool {
+        self.former_ends(prefixes, ends).next().is_some()
+    }
+
+    /// The nodes that get the same traffic from this sender as before the drain, if by another path.
+    fn unchanged(&self, prefixes: &Prefixes, from: u16) -> Vec<u16> {
+        let own = self.moving.range([from, 0]..=[from, u16::MAX]);
+        let kept = own.filter(|&ends| self.former_ends(prefixes, *ends).all(|it| it == ends));
+        kept.map(|&[_, to]| to).take(MOST_UNCHANGED).collect()
+    }
+
+    /// Where the moved traffic may have entered and left that now runs between these two.
+    fn former_ends(&self, prefixes: &Prefixes, [from, to]: [u16; 2]) -> impl Iterator<Item = &[u16; 2]> {
+        self.moving.iter().filter(move |&&[was_from, was_to]| {
             from == was_from && prefixes.may_stand_in(to, was_to)
                 || to == was_to && prefixes.may_stand_in(from, was_from)
         })

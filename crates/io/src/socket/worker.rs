@@ -393,7 +393,7 @@ impl<'a> Worker<'a> {
         for (part, _, batch) in &mut batches {
             let times = DeviceTimes::spread(came.clone(), self.reader.count().div_ceil(parts));
             let frames = self.reader.frames(*part, parts).zip(times);
-            packets += self.forwarder.take_frames(plane, &mut batch.packets, frames);
+            packets += self.forwarder.take_frames(plane, &mut batch.packets, came.start, frames);
         }
         drop(turn);
         batches.into_iter().for_each(|(_, ticket, batch)| self.hand_in(HOST, ticket, batch));

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
+use ipnet::IpNet;
+use neap_api::control::errand::{Distrust, MOST_ADDRESS_PAIRS};
 use neap_core::{NodeId, Time};
 
 use super::heirs::longest_match;
 use super::view::View;
-
-const MOST_PAIRS: usize = 100;
 
 impl View<'_> {
     /// The sources and destinations of the flows to the node. The heaviest between each two prefixes come first.
@@ -22,7 +22,26 @@ impl View<'_> {
         let (first, rest): (Vec<_>, _) = pairs
             .filter(|&it| seen.insert(it))
             .partition(|&[from, to]| covered.insert((ours(from), theirs(to))));
-        first.into_iter().chain(rest).take(MOST_PAIRS).collect()
+        first.into_iter().chain(rest).take(MOST_ADDRESS_PAIRS).collect()
+    }
+
+    pub fn distrust(&self) -> Distrust {
+        let (me, directory, filter) = (self.cx.config.id, self.prefixes.directory(), self.prefixes.filter());
+        let outside = BTreeSet::from_iter(
+            filter.attached.iter().chain(&filter.protect).map(|it| (it.network(), it.trunc())),
+        );
+        let mut refused = BTreeSet::new();
+        for (node, record) in self.cx.router.records().filter(|it| self.cx.routed.contains(&it.0)) {
+            for prefix in record.prefixes.iter().map(IpNet::trunc) {
+                let inside = outside
+                    .range((prefix.network(), prefix)..)
+                    .map(|it| it.1)
+                    .take_while(|it| prefix.contains(it));
+                let is_refused = |part: &IpNet| !directory.table().accepts(me, node, part.network());
+                refused.extend(inside.chain([prefix]).filter(is_refused).map(|part| (node.0, part)));
+            }
+        }
+        Distrust { refused, unchecked: filter.accept_sources.iter().copied().collect() }
     }
 
     /// Those of the pairs that this node would refuse from that one, for their source or its tenants.

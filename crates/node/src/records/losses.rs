@@ -19,6 +19,8 @@ struct Block {
     period: Range<Time>,
     packets: u64,
     lost: u64,
+    /// Those of the lost that reached the far end.
+    refused: u64,
 }
 
 /// The blocks that have been reported, by destination and the number of their class, the oldest first.
@@ -31,13 +33,12 @@ fn share(packets: u64, lost: u64) -> f64 {
 
 impl RecentLosses {
     pub fn update(&mut self, now: Time, settled: &[(NodeId, Outcome)]) {
-        let is_telling =
-            |it: &Outcome| !it.streams.is_empty() || it.dropped_for_relay > 0 && it.unknown.is_none();
-        for (dest, it) in settled.iter().filter(|(_, it)| is_telling(it)) {
-            // What this node itself refuses is on no stream, and has nothing to do with a path, unless it is for a relay.
-            let sent = it.streams.iter().map(|(_, [sent, ..])| sent).sum::<u32>() + it.dropped_for_relay;
+        for (dest, it) in settled.iter().filter(|(_, it)| !it.streams.is_empty()) {
+            // What this node itself refuses is on no stream, and has nothing to do with a path.
+            let sent = it.streams.iter().map(|(_, [sent, ..])| sent).sum::<u32>();
             let lost = it.lost.saturating_sub(it.packets.saturating_sub(sent));
-            let block = Block { period: it.period.clone(), packets: sent.into(), lost: lost.into() };
+            let refused = it.streams.iter().map(|(_, [.., refused])| refused).sum::<u32>().min(lost).into();
+            let block = Block { period: it.period.clone(), packets: sent.into(), lost: lost.into(), refused };
             self.0.entry((*dest, it.class)).or_default().push(block);
         }
         self.0.retain(|_, blocks| {
@@ -47,11 +48,11 @@ impl RecentLosses {
     }
 
     /// Compares the traffic `since` a change with that before it. The worst comes first, and what has no loss in its
-    /// latest report is left out.
-    pub fn within(&self, cx: &Context, now: Time, since: Span) -> Vec<Losses> {
+    /// latest report is left out. So are the refusals of the far ends that are `unchanged`.
+    pub fn within(&self, cx: &Context, now: Time, since: Span, unchanged: &[u16]) -> Vec<Losses> {
         let at = Time(now.0.saturating_sub(since.0));
         let flows = cx.plane.traffic.remembered_flows(now, |_, _| true);
-        // A flow that is dropped for a relay seems to have paused.
+        // A flow that a relay refuses seems to have paused.
         let ahead = &cx.plane.traffic.tenants.ahead;
         let running = flows.iter().filter(|(flow, headers, _)| {
             flow.rate > 0.0 || ahead.refuse(flow.dest, headers.outer_addresses())
@@ -59,16 +60,17 @@ impl RecentLosses {
         let sending = BTreeSet::from_iter(running.map(|(flow, _, class)| (flow.dest, class.number())));
         let losses = |key: &(NodeId, u16)| {
             let blocks = self.0.get(key).map_or(&[][..], Vec::as_slice).iter().rev();
+            let lost = |it: &Block| it.lost - if unchanged.contains(&key.0.0) { it.refused } else { 0 };
             let before = blocks.clone().filter(|it| it.period.end <= at);
             let latest = blocks.filter(|it| it.period.start >= at).take(Losses::REPORTS);
             // Loss that began shortly before the change hardly shows in the mean.
             let lasting =
-                before.clone().take(Losses::REPORTS).map(|it| share(it.packets, it.lost)).reduce(f64::min);
-            let mean = share(before.clone().map(|it| it.packets).sum(), before.map(|it| it.lost).sum());
+                before.clone().take(Losses::REPORTS).map(|it| share(it.packets, lost(it))).reduce(f64::min);
+            let mean = share(before.clone().map(|it| it.packets).sum(), before.map(lost).sum());
             Losses {
                 to: key.0.0,
                 before: mean.max(lasting.unwrap_or(0.0)),
-                latest: latest.map(|it| share(it.packets, it.lost)).collect(),
+                latest: latest.map(|it| share(it.packets, lost(it))).collect(),
                 is_awaited: sending.contains(key),
             }
         };

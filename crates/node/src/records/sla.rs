@@ -71,6 +71,8 @@ fn reasons(outcome: &Outcome) -> impl Iterator<Item = Reason> {
         Unknown::Uncounted(Uncounted::OldRelay) => Some(Reason::OldVersion),
         // The records are whole, and only the sender knows what it meant.
         Unknown::Expired => None,
+        // The records are whole, and only their counts are in doubt.
+        Unknown::Repeats => None,
     });
     let is_untimed = outcome.delays.packets() < (outcome.packets - outcome.lost).into();
     is_untimed.then_some(Reason::ClocksUnsteady).into_iter().chain(unknown)

@@ -1,7 +1,7 @@
 //! Finds out which relays on this node's paths have other tenants than it, and what those tenants are.
 //!
-//! The plane then drops what such a relay would refuse, so the core can take all loss on a path for a fault. Nothing is
-//! sent while no node's tenants differ.
+//! The plane then hides what such a relay will refuse from the core, which can take all loss on a path for a fault.
+//! Nothing is sent while no node's tenants differ.
 
 mod transfer;
 
@@ -82,7 +82,7 @@ impl Relays {
 
     fn follow_traffic(&mut self, cx: &Context, now: Time) {
         let dests = BTreeSet::from_iter(cx.plane.traffic.destinations());
-        // Refused packets are not counted, so a destination that gets no others would seem idle.
+        // Refused packets are in no stream, so a destination that gets only a few of those may seem idle.
         let is_checked = |way: &Way| way.relays.iter().flatten().any(|it| self.differing.contains_key(it));
         self.ways.retain(|dest, way| dests.contains(dest) || is_checked(way) && cx.routed.contains(dest));
         // Every new policy makes tenants differ for a moment, and running flows must not lose their paths by that.

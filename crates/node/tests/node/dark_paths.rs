@@ -57,10 +57,16 @@ pub fn strip_label(datagram: &mut Datagram) {
 }
 
 pub fn remove_receipts(datagram: &mut Datagram) {
+    edit_messages(datagram, |all| {
+        all.retain(|it| !matches!(it, Message::Notice(it) if matches!(it.body, Body::Receipt(_))))
+    });
+}
+
+pub fn edit_messages(datagram: &mut Datagram, edit: impl FnOnce(&mut Vec<Message>)) {
     let (bytes, mut messages, mut kept) = (datagram.bytes.clone(), Vec::new(), vec![99, 0]);
     let Ok(packet @ Packet { segment: Some(segment), .. }) = Packet::decode(&bytes) else { return };
     Message::decode_all(segment.messages, &mut messages).unwrap();
-    messages.retain(|it| !matches!(it, Message::Notice(it) if matches!(it.body, Body::Receipt(_))));
+    edit(&mut messages);
     messages.iter().for_each(|message| message.encode(&mut kept));
     Packet { segment: Some(Segment { messages: &kept, ..segment }), ..packet }.encode(&mut datagram.bytes);
 }

@@ -242,10 +242,52 @@ fn so_it_does_for_a_thin_flow_to_a_part_of_the_network() {
 }
 
 #[test]
+fn so_it_does_for_the_lightest_of_many_senders_and_it_knows_when_none_is_refused() {
+    let mut network = Network::new(23, &Vec::from_iter((4..=23).chain([2]).map(|it| (1, it))));
+    network.plug_delayed(&[(1, 3, 5)]);
+    [2, 3].into_iter().for_each(|node| network.configure(node, "announce = ['10.7.0.0/24']"));
+    network.configure(23, "announce = ['10.1.0.0/16']");
+    network.start_all();
+    network.run_for(Span::secs(10));
+    for from in 4..=23 {
+        let stream = network.stream_to(from, 2, "10.7.0.1");
+        network[stream].every = Span::millis(10 * from as u64);
+        if from == 23 {
+            network[stream].source = [10, 1, 5, 1].into();
+        }
+    }
+    network.run_for(Span::secs(10));
+    network.neap(2, "drain --check");
+    network.configure(3, "protect = ['10.1.5.0/24']");
+    network.reload(3);
+    network.run_for(Span::secs(5));
+    network.refused(2, "drain --check", "node3 would refuse what node23 sends from 10.1.5.1");
+}
+
+#[test]
+fn a_check_of_very_many_addresses_passes_only_if_the_other_gateway_is_no_stricter() {
+    let (mut network, _) = beside_a_stricter_gateway();
+    network[3].config = network[3].config.replace("'10.1.0.0/24'", "");
+    network.reload(3);
+    for host in 2..=200 {
+        let stream = network.stream_to(1, 2, &format!("10.7.0.{host}"));
+        network[stream].every = Span::millis(100 + host);
+    }
+    network.run_for(Span::secs(10));
+    network.neap(2, "drain --check");
+    network[3].config += &ACME.replace("10.1.0.0/16", "10.7.0.200");
+    network.reload(3);
+    network.run_for(Span::secs(5));
+    network.refused(2, "drain --check", "node3 may refuse some of what node1 sends");
+}
+
+#[test]
 fn a_drain_is_undone_if_another_gateway_refuses_the_traffic() {
     let (mut network, stream) = beside_a_stricter_gateway();
     // The other gateway does not understand the check's question, as if it ran 0.4.0.
     network.wire(2, 1).alter(|datagram| crate::tenants::relays::garble(&mut datagram.bytes, "refusals"));
+    let doubt = network.refused(2, "drain --check", "node3 may refuse some of what node1 sends");
+    assert!(doubt.starts_with("it is not known"), "{doubt}");
     network.refused(2, "drain", "100% of the packets from node1 to node3 are no longer delivered");
     network.until_nothing_is_lost(&[stream]);
 }
@@ -266,8 +308,8 @@ fn the_tenants_of_one_sender_refuse_no_drain_for_anothers_traffic() {
 }
 
 #[test]
-fn a_drain_is_not_undone_for_refusals_that_began_before_it_or_are_the_senders_own() {
-    for (refuser, seconds_before) in [(1, 10), (1, 0), (4, 10)] {
+fn a_drain_is_not_undone_for_refusals_that_either_end_would_make_by_any_path() {
+    for (refuser, seconds_before) in [(1, 10), (1, 0), (4, 10), (4, 2), (4, 0)] {
         let mut network = ring(5);
         network[refuser].config += ACME;
         network.add_address(1, "10.1.0.1");

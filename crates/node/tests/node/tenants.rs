@@ -1,8 +1,8 @@
 //! Tenants on whole nodes. Node `n` has 10.1.0.n for the tenant `acme`, and 10.2.0.n for `bolt`.
 
+mod errors;
 pub mod relays;
 
-use etherparse::PacketBuilder;
 use neap_api::control::flows::{Query, Sender};
 use neap_api::control::{Answer, Request, metrics};
 use neap_cli::tables;
@@ -53,9 +53,7 @@ fn any_one_node_on_the_path_keeps_tenants_apart_and_names_those_that_do_not() {
         network.run_for(Span::secs(20));
         assert_eq!((network.lost(&[own]), network[across].arrived.len()), (0, 0));
         let (status, sent) = (network.status(enforcing), network[across].sent.len() as u64);
-        // The ingress drops what it has learned that a relay refuses.
-        let early = if enforcing == 2 { network.status(1).counters.data.tenant_drops } else { 0 };
-        assert!((status.counters.data.tenant_drops + early).abs_diff(sent) < 3);
+        assert!(status.counters.data.tenant_drops.abs_diff(sent) < 3);
         let line = format!(
             "neap_tenant_refused_packets_total{{tenant=\"acme\"}} {}\n",
             status.counters.data.tenant_drops
@@ -181,39 +179,5 @@ fn a_tenants_flood_leaves_another_its_share_of_the_uplink() {
     assert!(
         other_tunnel > 0.9,
         "known issue: an uplink is divided without regard to tenants: {other_tunnel}"
-    );
-}
-
-/// Whether node 2, a gateway of `acme`, passes a router's error about a packet from node 1 to `quoted`.
-fn passes_an_error_about(quoted: [u8; 4], was_sent: bool) -> bool {
-    let mut network = network(2, &[(1, 2)], &[]);
-    network.configure(2, "announce = ['10.1.7.0/24']");
-    network[2].config += TENANTS;
-    network.start_all();
-    let (mut quote, mut error) = (vec![0; 28], vec![0; 56]);
-    PacketBuilder::ipv4([10, 1, 0, 1], quoted, 64).udp(1, 2).write_to_slice(&mut quote, &[]).unwrap();
-    let too_big = PacketBuilder::ipv4([172, 16, 0, 1], [10, 1, 0, 1], 64).icmpv4_raw(3, 4, [0, 0, 5, 0]);
-    too_big.write_to_slice(&mut error, &quote).unwrap();
-    if was_sent {
-        network[1].io.send_from_host(quote);
-        network.run_for(Span::millis(100));
-    }
-    network.wire(2, 1).drop_if(|_| true);
-    network[2].io.send_from_host(error);
-    network.run_for(Span::millis(100));
-    network.status(2).counters.data.originated == 1
-}
-
-#[test]
-fn a_router_in_no_tenant_sends_errors_only_about_networks_behind_its_gateway() {
-    assert_eq!([[10, 1, 7, 1], [10, 1, 0, 2]].map(|it| passes_an_error_about(it, true)), [true, false]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: an error about a packet that was never sent")]
-fn nor_about_a_packet_that_was_never_sent() {
-    assert!(
-        !passes_an_error_about([10, 1, 7, 1], false),
-        "known issue: an error about a packet that was never sent"
     );
 }

@@ -132,6 +132,28 @@ impl FlowGaps {
         (least, most)
     }
 
+    /// The same for a report that has no lanes, as a node of 0.4.0 has written or relayed it. Any flow may have had all of
+    /// the `lost` packets that the class's own outages do not explain. Gives only the longest outage that one may have had.
+    pub fn take_without_lanes(
+        &mut self,
+        period: Period,
+        sent: &SentLanes,
+        delivered: &Ticks,
+        lost: u32,
+    ) -> Span {
+        let flows = Vec::from_iter(sent.0.iter().flat_map(|(_, lane)| &lane.flows));
+        let missed = |ticks: &Ticks| ticks.iter().filter(|&it| !delivered.contains(it)).count();
+        let unexplained = (lost as usize).saturating_sub(flows.iter().map(|(_, ticks)| missed(ticks)).sum());
+        let (mut earlier, mut most) = (std::mem::take(self).flows, Span::ZERO);
+        for (id, ticks) in &flows {
+            let delivered_since = earlier.remove(id).and_then(|it| it.delivered_since);
+            let flow = self.flows.entry(*id).or_insert(Flow { delivered_since, ..Flow::default() });
+            let times = Vec::from_iter(period.ticks().filter(|it| ticks.contains(it.0)).map(|it| it.1));
+            most = most.max(flow.bound(times.into_iter(), unexplained + missed(ticks)));
+        }
+        if unexplained > 0 && flows.len() > 1 { most } else { Span::ZERO }
+    }
+
     /// Adds a block's `evidence` against a lane. If that stands out now, or did until this block, says since when.
     fn suspect(&mut self, lane: u8, period: Period, evidence: Option<f64>) -> Option<Time> {
         let mut suspicion =

@@ -20,6 +20,10 @@ pub(super) const LOST_AFTER: Span = Span::secs(4);
 const LEAST_SLIP_US: u32 = 300;
 /// A wait in the device is dated by the hellos that arrived meanwhile, so it may be longer by the time between two.
 const WAIT_ERROR: Span = Span::millis(200);
+/// A tunnel's repeats show only where they outnumber its losses. So there are taken to be several times as many, in
+/// the next blocks too.
+const REPEATS_FOR_EACH_SEEN: u32 = 4;
+const REPEATS_RECUR_WITHIN: Span = Span::secs(60);
 
 /// What the node knows of a destination.
 #[derive(Clone, Default)]
@@ -37,6 +41,8 @@ pub enum Unknown {
     Uncounted(Uncounted),
     /// They did not arrive, but had so low a TTL that they may not have been meant to.
     Expired,
+    /// More have lately arrived than were sent, so repeats may have made up for lost ones.
+    Repeats,
 }
 
 /// What became of a block.
@@ -49,8 +55,6 @@ pub struct Outcome {
     pub packets: u32,
     pub lost: u32,
     pub lost_before_repair: u32,
-    /// Those of the lost that this node dropped because a relay's tenants would.
-    pub dropped_for_relay: u32,
     /// For each stream, the packets that were sent on it, those that it lost, and those that the egress refused.
     pub streams: Vec<(StreamId, [u32; 3])>,
     /// Further packets, whose fate is not.
@@ -75,6 +79,19 @@ pub(super) struct Outages {
     /// The last packet that was delivered may have been so late, which shortens the outage after it.
     pub lateness: Span,
     flows: FlowGaps,
+    /// The most packets that a block has lately had too many, and when any last had.
+    surplus: (u32, Time),
+}
+
+impl Outages {
+    /// Takes the `surplus` of a block that began at this time. Gives how many lost packets its count may hide.
+    fn hidden_by_repeats(&mut self, began: Time, surplus: u32) -> u32 {
+        let earlier = if began - self.surplus.1 < REPEATS_RECUR_WITHIN { self.surplus.0 } else { 0 };
+        if surplus > 0 {
+            self.surplus = (earlier.max(surplus), began);
+        }
+        earlier.max(surplus).saturating_mul(REPEATS_FOR_EACH_SEEN)
+    }
 }
 
 pub(super) struct Reported {
@@ -91,7 +108,6 @@ pub(super) struct Block {
     pub stamped: ByStream,
     pub stamped_ticks: Ticks,
     pub dropped: u32,
-    pub dropped_for_relay: u32,
     pub dropped_ticks: Ticks,
     pub longest_wait: Span,
     /// Some of its packets had waited so long that the egress has other ticks for them.
@@ -192,6 +208,10 @@ impl Block {
             Some(Some(Survivors { ticks, lanes: Some(lanes), .. })) if self.longest_wait <= DATED_WITHIN => {
                 gaps.take(self.period, &self.lanes, ticks, Some(lanes))
             }
+            Some(Some(Survivors { ticks, lanes: None, .. })) if self.longest_wait <= DATED_WITHIN => {
+                let lost = self.stamped.total().saturating_sub(reported.map_or(0, |it| it.report.delivered));
+                (Span::ZERO, gaps.take_without_lanes(self.period, &self.lanes, ticks, lost))
+            }
             _ => {
                 *gaps = FlowGaps::default();
                 Default::default()
@@ -231,7 +251,6 @@ impl Block {
             packets: lost,
             lost,
             lost_before_repair: lost,
-            dropped_for_relay: std::mem::take(&mut self.dropped_for_relay),
             ..Outcome::default()
         }
     }
@@ -278,7 +297,14 @@ impl Block {
             };
             outcome.streams =
                 self.stamped.0.iter().map(|it| (it.id, [it.intact, missing(it), refused(it)])).collect();
-            outcome.packets += stamped;
+            let surplus = report.delivered.saturating_sub(stamped);
+            let doubtful =
+                outages.hidden_by_repeats(self.period.from, surplus).min(stamped - lost.max(unarrived));
+            outcome.unknown = (doubtful > 0).then_some((doubtful, Unknown::Repeats));
+            if doubtful > 0 {
+                outcome.possible_gap = outcome.possible_gap.max(silence.unwrap_or_default());
+            }
+            outcome.packets += stamped - doubtful;
             outcome.lost += lost;
             outcome.lost_before_repair += lost.max(unarrived);
         } else {

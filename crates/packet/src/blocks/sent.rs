@@ -3,7 +3,9 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use neap_core::{BlockId, BlockQuery, BlockReports, FlowId, InStep, NodeId, Span, StreamId, Time, Uncounted};
+use neap_core::{
+    BlockId, BlockQuery, BlockReports, FlowId, InStep, NodeId, PathLabel, Span, StreamId, Time, Uncounted,
+};
 use parking_lot::Mutex;
 
 use super::clock::{DATED_WITHIN, Period};
@@ -22,8 +24,6 @@ pub(crate) enum Departure {
     Stamped(StreamId),
     /// It had no route, or this node refused it.
     Dropped,
-    /// This node dropped it because a relay's tenants would.
-    DroppedForRelay,
 }
 
 /// What the packets of one run have in common.
@@ -34,6 +34,8 @@ pub(super) struct Departures {
     pub tick: u8,
     /// How long they had been in this host.
     pub waited: Span,
+    /// How long that may have been.
+    pub longest_wait: Span,
     pub departure: Departure,
 }
 
@@ -68,7 +70,7 @@ impl SentBlocks {
     /// Takes a run, with the flow of each of its packets. If they have a low TTL, each is among the `probes` too.
     pub(super) fn add(&self, run: Departures, flows: &[FlowId], probes: &[Probe]) {
         let packets = flows.len() as u32;
-        let Departures { key, period, tick, waited, departure } = run;
+        let Departures { key, period, tick, waited, longest_wait, departure } = run;
         let mut shard = self.table.lock(key.0);
         let Outbound { blocks, settled, .. } = match shard.entry(key) {
             Entry::Vacant(_) if !self.table.reserve() => return self.note_uncounted(run, packets),
@@ -84,7 +86,7 @@ impl SentBlocks {
             None => return self.note_uncounted(run, packets),
         };
         let block = &mut blocks[index];
-        block.longest_wait = block.longest_wait.max(waited);
+        block.longest_wait = block.longest_wait.max(longest_wait);
         match departure {
             Departure::Stamped(stream) => {
                 block.stamped.add(stream, packets);
@@ -93,19 +95,21 @@ impl SentBlocks {
                 block.lanes.add(flows, tick);
                 block.probes.add(probes);
             }
-            how @ (Departure::Dropped | Departure::DroppedForRelay) => {
-                block.dropped_for_relay += if how == Departure::DroppedForRelay { packets } else { 0 };
+            Departure::Dropped => {
                 block.dropped += packets;
                 block.dropped_ticks.insert(tick);
             }
         }
     }
 
-    /// Those that get packets with a low TTL, which are in no stream.
-    pub(crate) fn low_ttl_destinations(&self) -> Vec<NodeId> {
+    /// Those that get packets which are in no stream.
+    pub(crate) fn streamless_destinations(&self) -> Vec<NodeId> {
         let mut nodes = Vec::new();
         for shard in self.table.shards() {
-            nodes.extend(shard.keys().filter(|key| key.1 & MAY_EXPIRE != 0).map(|key| key.0));
+            let has_any = |it: &Block| it.stamped.0.iter().any(|it| it.id.path == PathLabel::UNKNOWN);
+            let keys =
+                shard.iter().filter(|(key, it)| key.1 & MAY_EXPIRE != 0 || it.blocks.iter().any(has_any));
+            nodes.extend(keys.map(|(key, _)| key.0));
         }
         nodes
     }

@@ -18,6 +18,8 @@ pub(crate) struct Tally {
     /// The time of the present batch, and how long its packets from the host have waited since they were read.
     now: Time,
     waited: Span,
+    /// They may have waited this long in the device.
+    pub unread_for: Span,
     /// When the last run of departures was read and sent.
     last_departure: (Time, Time),
     /// The time in its stamps.
@@ -55,7 +57,9 @@ impl Tally {
                 let (period, waited) = (blocks.clock.period(now), self.waited);
                 self.stamped = blocks.clock.stamp(read);
                 let tick = tick(if waited > DATED_WITHIN { blocks.clock.stamp(now) } else { self.stamped });
-                self.departures.push_mut((Departures { key, period, tick, waited, departure }, 0))
+                let longest_wait = waited.max(self.unread_for);
+                self.departures
+                    .push_mut((Departures { key, period, tick, waited, longest_wait, departure }, 0))
             }
         };
         let stamp = Stamp { block: BlockId { class: key.1, number: run.period.number }, sent: self.stamped };

@@ -1,7 +1,7 @@
 //! Lets an ingress foresee what the relays on its way will refuse, while some node's tenants differ from its own.
 //!
-//! It drops such a packet itself. A copy or a detour would lead it round the only node that checks it, and its
-//! loss would make a sound path seem dark.
+//! Such a packet keeps to the vector, for the relay to refuse and count, and is left out of the watch on paths. A copy or
+//! a detour would lead it round the only node that checks it, and its loss would make a sound path seem dark.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;

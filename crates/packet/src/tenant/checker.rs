@@ -42,12 +42,11 @@ impl Checker {
         view: View<'_>,
         packet: &mut IpPacket<'_>,
     ) -> Option<Tenancy> {
-        if !tenants.is_empty()
-            && let Some(quoted) = icmp::quoted_addresses(packet)
-        {
+        if !tenants.is_empty() && icmp::quote(packet).is_some() {
             self.refresh(tenants);
             own_errors::fit_source(&self.rules, &view.prefixes.in_tenants, packet);
-            if let Err(denial) = stray_errors::check(&self.rules, view, packet, quoted[1]) {
+            own_errors::adopt_too_big(&self.rules, &tenants.delivered, packet);
+            if let Err(denial) = stray_errors::check(&self.rules, &tenants.delivered, view, packet) {
                 self.count_refused(denial, packet);
                 return None;
             }
@@ -63,9 +62,7 @@ impl Checker {
         packet: &IpPacket<'_>,
     ) -> Option<Tenancy> {
         self.refresh(tenants);
-        if let Some([_, quoted]) = icmp::quoted_addresses(packet) {
-            stray_errors::check(&self.rules, view, packet, quoted).ok()?;
-        }
+        stray_errors::check(&self.rules, &tenants.delivered, view, packet).ok()?;
         match self.rules.check(packet) {
             Ok(tenant) => Some(self.rules.tenancy(tenant)),
             Err(denial) => tenants.used_to_allow(packet).then(|| self.rules.tenancy(Some(denial.tenant()))),

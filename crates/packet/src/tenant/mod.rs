@@ -6,6 +6,7 @@
 mod ahead;
 mod checker;
 mod definition;
+mod delivered;
 mod own_errors;
 mod registry;
 mod rules;

@@ -3,10 +3,14 @@
 //! The kernel sends them from one of the host's addresses, whatever they are about. If that address is a third tenant's,
 //! every node refuses them, and path MTU discovery fails. So such an error takes the quoted packet's destination as its
 //! source, as it would behind NAT. Only the ingress can tell that its host wrote the error, and other nodes need not know.
+//!
+//! A router behind the gateway may have such an address too. Nothing tells it from that tenant's other machines, except
+//! that it has seen the packet. So the gateway makes its "too big" its own if it quotes a packet that was just delivered.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
+use super::delivered::Delivered;
 use super::rules::{Denial, TenantRules};
 use crate::icmp;
 use crate::ip::IpPacket;
@@ -26,6 +30,19 @@ pub(super) fn fit_source(rules: &TenantRules, own: &BTreeSet<IpAddr>, packet: &m
         && from == packet.destination()
         && matches!(rules.check(packet), Err(Denial::ForeignError { .. }))
     {
+        icmp::set_source(packet, to);
+    }
+}
+
+/// The same for a third tenant's "too big". It keeps only as much of its quote as is known to be true.
+#[inline(never)]
+pub(super) fn adopt_too_big(rules: &TenantRules, delivered: &Delivered, packet: &mut IpPacket<'_>) {
+    if icmp::is_too_big(packet)
+        && matches!(rules.check(packet), Err(Denial::ForeignError { .. }))
+        && let Some(quote) = icmp::quote(packet).filter(|it| it.source() == packet.destination())
+        && let (to, Some(proven)) = (quote.destination(), delivered.recognise(quote))
+    {
+        icmp::blank_quote_after(packet, proven);
         icmp::set_source(packet, to);
     }
 }

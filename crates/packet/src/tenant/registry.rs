@@ -10,6 +10,7 @@ use parking_lot::{Mutex, RwLock};
 
 use super::ahead::TenantsAhead;
 use super::definition::Tenant;
+use super::delivered::Delivered;
 use super::rules::TenantRules;
 use crate::fragments::Fragments;
 use crate::ip::IpPacket;
@@ -45,6 +46,7 @@ impl State {
 
 pub struct Tenants {
     pub ahead: TenantsAhead,
+    pub(crate) delivered: Delivered,
     /// It is new after each change of the tenants, and zero while there are none.
     edition: AtomicU64,
     state: Mutex<State>,
@@ -57,6 +59,7 @@ impl Default for Tenants {
     fn default() -> Self {
         Self {
             ahead: TenantsAhead::default(),
+            delivered: Delivered::default(),
             edition: 0.into(),
             state: Mutex::default(),
             former: RwLock::default(),

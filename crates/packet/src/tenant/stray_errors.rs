@@ -1,28 +1,34 @@
 //! Keeps a stranger from reaching a tenant with an ICMP error about a packet that cannot have come its way.
 //!
 //! An error goes by the packet that it quotes, since any router may send one. But such a router lies behind a node that
-//! serves the quoted destination, and only the ingress knows whether it does.
+//! serves the quoted destination, and only the ingress knows whether it does, and whether it has delivered that flow.
 
 use std::net::IpAddr;
 
+use super::delivered::Delivered;
 use super::rules::{Denial, TenantRules};
-use crate::icmp::V4_DUMMY;
+use crate::icmp::{self, V4_DUMMY};
 use crate::ip::IpPacket;
 use crate::view::View;
 
-/// Takes an error from the host about a packet for the address `quoted`. A stray one passes only as any other packet would.
+/// Takes a packet from the host. A stray error passes only as any other packet would.
 #[cold]
 pub(super) fn check(
     rules: &TenantRules,
+    delivered: &Delivered,
     view: View<'_>,
     error: &IpPacket<'_>,
-    quoted: IpAddr,
 ) -> Result<(), Denial> {
-    let from = error.source();
-    // The node itself sends errors about what it relays.
-    let is_own =
-        view.addresses.contains(&from) || from == V4_DUMMY && view.addresses.iter().all(IpAddr::is_ipv6);
+    let Some(quote) = icmp::quote(error) else { return Ok(()) };
+    let (from, quoted) = (error.source(), quote.destination());
+    let is_own = view.addresses.contains(&from);
+    // The node itself sends errors about what it relays. Its host forwards none from its own IPv4 addresses, but any
+    // machine can use its other sources.
+    let may_be_own = is_own || from == V4_DUMMY && view.addresses.iter().all(IpAddr::is_ipv6);
     let is_behind =
         view.prefixes.lookup(quoted) == Some(view.table.me()) && !view.addresses.contains(&quoted);
-    if is_own || is_behind { Ok(()) } else { rules.between([from, error.destination()], None).map(drop) }
+    let is_credible = is_own && from.is_ipv4()
+        || is_behind && view.prefixes.may_have_several_gateways(quoted)
+        || (may_be_own || is_behind) && delivered.has_flow_of(quote);
+    if is_credible { Ok(()) } else { rules.between([from, error.destination()], None).map(drop) }
 }

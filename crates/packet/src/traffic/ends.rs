@@ -27,7 +27,7 @@ pub struct Arrived<'a> {
 /// For [`StreamMeter`](neap_core::StreamMeter).
 impl Traffic {
     pub fn destinations(&self) -> Vec<NodeId> {
-        let all = self.ends.sent.nodes().into_iter().chain(self.blocks.sent.low_ttl_destinations());
+        let all = self.ends.sent.nodes().into_iter().chain(self.blocks.sent.streamless_destinations());
         BTreeSet::from_iter(all).into_iter().collect()
     }
 
@@ -51,17 +51,19 @@ impl Traffic {
 
 impl Recorder {
     /// Counts a packet that enters the overlay here. Returns its label, and its stamp if it is to be measured.
+    /// One that `is_doomed` by a relay's tenants is in no stream, as its loss says nothing of its path.
     #[inline]
     pub fn count_departure(
         &mut self,
         now: Time,
         placed: &Placement<'_>,
         packet: &IpPacket<'_>,
+        is_doomed: bool,
     ) -> (PathLabel, Option<Stamp>) {
         let may_expire = packet.ttl() < LEAST_TTL;
-        let path = if may_expire { PathLabel::UNKNOWN } else { placed.path.label() };
+        let path = if may_expire || is_doomed { PathLabel::UNKNOWN } else { placed.path.label() };
         let id = StreamId { path, priority: placed.class.priority() };
-        if may_expire {
+        if may_expire || is_doomed {
             self.traffic.ends.low_ttl_flows.note(now, placed.flow.digest());
         } else if !self.sent.count(now, (placed.dest, id), packet) {
             return (id.path, None);
@@ -81,14 +83,14 @@ impl Recorder {
 
     /// Counts a packet of the host's that is dropped here.
     #[cold]
-    pub(crate) fn count_unsent(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>, how: Departure) {
+    pub(crate) fn count_unsent(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>) {
         let (blocks, address) = (&self.traffic.blocks, packet.destination());
         if let Some(dest) = view.prefixes.lookup(address).or_else(|| blocks.lost_node(address))
             && let Some(tenancy) = self.checker.whose_loss(&self.traffic.tenants, view, packet)
         {
             let Placement { class, flow, .. } = self.place(now, dest, &Dissection::of(packet), tenancy, None);
             let key = blocks::key(dest, class, false);
-            self.blocks.depart(&self.traffic.blocks, now, key, how, (flow, packet));
+            self.blocks.depart(&self.traffic.blocks, now, key, Departure::Dropped, (flow, packet));
         }
     }
 

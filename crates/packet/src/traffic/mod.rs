@@ -376,6 +376,14 @@ impl Recorder {
         self.checker.check_entering(&self.traffic.tenants, view, packet)
     }
 
+    /// Notes a packet that ends its way through the overlay here, so that an ICMP error about it may enter.
+    #[inline(always)]
+    pub(crate) fn allow_errors(&self, packet: &IpPacket<'_>) {
+        if !self.traffic.tenants.is_empty() {
+            self.traffic.tenants.delivered.note(packet.view());
+        }
+    }
+
     /// What the tenants of the relays on the vector's path to `dest` make of a packet.
     #[inline(always)]
     pub(crate) fn outlook(&mut self, dest: NodeId, packet: &IpPacket<'_>) -> Outlook {

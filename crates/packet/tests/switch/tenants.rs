@@ -291,15 +291,6 @@ fn a_dns_answer_to_a_wrappers_port_has_no_vni_and_whatever_a_host_would_unwrap_h
     }
 }
 
-/// Nothing tells such a router from the third tenant's other machines, which must not reach the client.
-#[test]
-#[should_panic(expected = "known issue: a router in a third tenant")]
-fn the_errors_of_a_router_in_a_third_tenant_pass() {
-    let from = |router| check(&two(), too_big([router, "10.0.0.1"], ["10.0.0.1", "10.0.0.2"]));
-    assert!(from("10.0.0.254").is_ok());
-    assert!(from("10.1.0.254").is_ok(), "known issue: a router in a third tenant");
-}
-
 #[test]
 fn a_sender_in_no_tenant_cannot_make_up_an_error_about_a_tenants_packet() {
     let mut switch = switch_with(&[tenant("a", &["10.0.0.0/24"], &[])]).1;

@@ -1,6 +1,9 @@
 //! The gaps of single flows, among very many of their class.
 
+use neap_core::wire::{Body, Message};
+
 use super::*;
+use crate::dark_paths::edit_messages;
 
 fn line_of_one_class() -> (Network, StreamId) {
     line_with(|network| network[1].config = network[1].config.replace("'5000'", "'5000-9999'"))
@@ -57,4 +60,70 @@ fn short_flows_that_lose_packets_at_random_make_no_long_gap() {
         let (row, _) = finish(&mut network, game);
         assert!(row.longest_gap_ms.is_some_and(|ms| ms < 100.0), "with {packets} packets: {row:?}");
     }
+}
+
+/// As a relay of 0.4.0 does.
+pub fn remove_lanes(datagram: &mut Datagram) {
+    edit_messages(datagram, |messages| {
+        for message in messages {
+            if let Message::Notice(notice) = message
+                && let Body::Receipt(receipt) = &mut notice.body
+            {
+                receipt
+                    .reports
+                    .blocks
+                    .iter_mut()
+                    .flat_map(|it| &mut it.survivors)
+                    .for_each(|it| it.lanes = None);
+            }
+        }
+    });
+}
+
+/// Drops the game's packets alone for a while, and says whether the row allows for its gap.
+fn tells_an_outage(
+    network: &mut Network,
+    game: StreamId,
+    others: &[StreamId],
+    dark_ms: u64,
+    loss: f64,
+) -> bool {
+    for (is_dark, ms) in [(false, 1500), (true, dark_ms), (false, 2000)] {
+        let mut rng = ChaCha8Rng::seed_from_u64(ms);
+        network.wire(1, 2).drop_if(move |it| {
+            is_data(it) && if it.bytes.len() < 500 { is_dark } else { rng.random_bool(loss) }
+        });
+        network.run_for(Span::millis(ms));
+    }
+    others.iter().for_each(|&it| network[it].next = Time::NEVER);
+    let (row, _) = finish(network, game);
+    let seen = longest_gap_ms(network, game);
+    assert!(
+        row.measured_gap_ms <= seen + 30.0 && row.most_gap_ms < Some(seen + 4000.0),
+        "{seen} ms: {row:?}"
+    );
+    row.most_gap_ms >= Some(seen - 30.0)
+}
+
+#[test]
+fn one_flows_outage_is_not_hidden_by_a_report_of_the_last_release() {
+    for dark_ms in [300, 5000] {
+        let (mut network, game) = line_of_one_class();
+        network.wire(2, 1).alter(remove_lanes);
+        let others = add_flows(&mut network, 3, 10);
+        assert!(tells_an_outage(&mut network, game, &others, dark_ms, 0.0));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an outage within its lane's share of the loss")]
+fn nor_by_a_thousand_others_that_lose_as_much() {
+    let tells = |loss| {
+        let (mut network, game) = line_of_one_class();
+        network[game].every = Span::millis(200);
+        let others = add_flows(&mut network, 1000, 40);
+        tells_an_outage(&mut network, game, &others, 1600, loss)
+    };
+    assert!(tells(0.0));
+    assert!(tells(0.05), "known issue: an outage within its lane's share of the loss");
 }

@@ -82,3 +82,20 @@ fn packets_that_their_sender_repeats_all_arrive_whatever_their_size_and_the_rela
         assert_eq!(network.status(3).counters.data.delivered, sent);
     }
 }
+
+#[test]
+fn repeats_that_pass_an_end_of_the_last_release_make_the_loss_a_range() {
+    for share in [0.1, 0.25, 1.0] {
+        let (mut network, game) = line_with(|network| {
+            for (from, to) in [(2, 3), (3, 2)] {
+                network.wire(from, to).alter(|it| lack(Capabilities::NUMBERED_TWINS, it));
+            }
+        });
+        network[game].may_arrive_twice = true;
+        spoil(&mut network, 2, share, false);
+        network.run_for(Span::secs(60));
+        let (row, _) = finish(&mut network, game);
+        assert_right_or_unknown(&network, game, &row);
+        assert!(row.lost + row.unknown_packets >= lost(&network, game), "{row:?}");
+    }
+}

@@ -222,7 +222,7 @@ fn loss_after_an_undone_drain(is_as_near: bool) -> usize {
 }
 
 #[test]
-fn a_drain_is_undone_for_what_the_sender_drops_in_a_relays_place() {
+fn a_drain_is_undone_for_what_the_sender_knows_that_a_relay_refuses() {
     assert_eq!(loss_after_an_undone_drain(false), 0);
 }
 

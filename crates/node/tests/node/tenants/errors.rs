@@ -1,0 +1,125 @@
+//! Whose ICMP errors node 2 passes, as the gateway of a network of `acme`, about packets from node 1.
+
+use std::cell::RefCell;
+use std::net::IpAddr;
+use std::rc::Rc;
+
+use etherparse::PacketBuilder;
+use neap_core::Span;
+use neap_packet::{DataPacket, checksum};
+
+use super::network;
+use crate::network::Network;
+
+/// A client at node 1, and a server behind node 2.
+const V4: [&str; 2] = ["10.1.0.1", "10.1.7.1"];
+const V6: [&str; 2] = ["fd01::1", "fd01:0:0:7::1"];
+
+fn with_gateways(gateways: &[usize]) -> Network {
+    let mut network = network(3, &[(1, 2), (2, 3)], &[1, 2, 3]);
+    network.add_address(1, V6[0]);
+    for node in 1..=3 {
+        let config = network[node].config.replace("'10.1.0.0/16'", "'10.1.0.0/16', 'fd01::/32'");
+        network[node].config = config.replace("'10.2.0.0/16'", "'10.2.0.0/16', 'fd02::/32'");
+    }
+    gateways
+        .iter()
+        .for_each(|&node| network.configure(node, "announce = ['10.1.7.0/24', 'fd01:0:0:7::/64']"));
+    network.start_all();
+    network.run_for(Span::secs(5));
+    network
+}
+
+fn builder(ends: [&str; 2]) -> etherparse::PacketBuilderStep<etherparse::IpHeaders> {
+    match ends.map(|it| it.parse().unwrap()) {
+        [IpAddr::V4(from), IpAddr::V4(to)] => PacketBuilder::ipv4(from.octets(), to.octets(), 64),
+        [IpAddr::V6(from), IpAddr::V6(to)] => PacketBuilder::ipv6(from.octets(), to.octets(), 64),
+        _ => unreachable!("both ends have one IP version"),
+    }
+}
+
+fn datagram(ends: [&str; 2], port: u16, filler: u8) -> Vec<u8> {
+    let builder = builder(ends).udp(port, 2);
+    let mut packet = vec![0; builder.size(1000)];
+    builder.write_to_slice(&mut packet, &[filler; 1000]).unwrap();
+    packet
+}
+
+fn send(network: &mut Network, packet: &[u8]) {
+    network[1].io.send_from_host(packet);
+    network.run_for(Span::millis(100));
+}
+
+/// Has a `router` say that the packet was too big. Gives what node 2 sends on.
+fn error_from(network: &mut Network, router: &str, packet: &[u8]) -> Option<Vec<u8>> {
+    let (quote, is_v6) = (&packet[..500], router.contains(':'));
+    let mut error = vec![0; if is_v6 { 548 } else { 528 }];
+    match is_v6 {
+        true => builder([router, V6[0]]).icmpv6_raw(2, 0, [0, 0, 5, 0]).write_to_slice(&mut error, quote),
+        false => builder([router, V4[0]]).icmpv4_raw(3, 4, [0, 0, 3, 0]).write_to_slice(&mut error, quote),
+    }
+    .unwrap();
+    let passed = Rc::new(RefCell::new(None));
+    let seen = passed.clone();
+    network.wire(2, 1).drop_if(move |datagram| {
+        let inner = DataPacket::parse(&mut datagram.bytes.clone()).map(|it| it.inner.to_vec());
+        inner.map(|it| seen.replace(Some(it))).is_ok()
+    });
+    network[2].io.send_from_host(error);
+    network.run_for(Span::millis(100));
+    passed.take()
+}
+
+#[test]
+fn a_router_in_no_tenant_sends_errors_only_about_networks_behind_its_gateway() {
+    for (server, passes) in [(V4[1], true), ("10.1.0.2", false)] {
+        let (mut network, packet) = (with_gateways(&[2]), datagram([V4[0], server], 1, 7));
+        send(&mut network, &packet);
+        assert_eq!(error_from(&mut network, "172.16.0.1", &packet).is_some(), passes);
+    }
+}
+
+#[test]
+fn nor_about_a_flow_that_was_never_sent_even_if_it_poses_as_the_gateway() {
+    for (ends, router) in [(V4, "172.16.0.1"), (V6, "fd77::1"), (V6, "fd00:9::2")] {
+        let mut network = with_gateways(&[2]);
+        send(&mut network, &datagram(ends, 1, 7));
+        let passes = [1, 3].map(|port| error_from(&mut network, router, &datagram(ends, port, 7)).is_some());
+        assert_eq!(passes, [true, false], "from {router}");
+    }
+}
+
+#[test]
+fn an_error_passes_if_its_packet_came_by_the_other_gateway() {
+    let (mut network, packet) = (with_gateways(&[2, 3]), datagram(V4, 1, 7));
+    network.drain(2, None);
+    network.until("node 3 serves the network", |it| it.server_of(1, V4[1]) == 3);
+    send(&mut network, &packet);
+    assert!(error_from(&mut network, "172.16.0.1", &packet).is_some());
+}
+
+/// Node 2 sees the same as in the test above.
+#[test]
+#[should_panic(expected = "known issue: an error about a packet that was never sent")]
+fn none_passes_about_a_packet_that_neither_gateway_has_had() {
+    let error = error_from(&mut with_gateways(&[2, 3]), "172.16.0.1", &datagram(V4, 1, 7));
+    assert!(error.is_none(), "known issue: an error about a packet that was never sent");
+}
+
+#[test]
+fn a_router_in_a_third_tenant_tells_the_mtu_only_for_a_packet_that_it_has_seen_and_tells_no_more() {
+    for (ends, router, header) in [(V4, "10.2.0.254", 20), (V6, "fd02::254", 40)] {
+        let (mut network, packet) = (with_gateways(&[2]), datagram(ends, 1, 7));
+        send(&mut network, &packet);
+        for guess in [datagram(ends, 1, 8), datagram(ends, 3, 7)] {
+            assert_eq!(error_from(&mut network, router, &guess), None);
+        }
+        let mut error = error_from(&mut network, router, &packet).unwrap();
+        let (message, proven) = (&error[header..], header + 24);
+        assert_eq!(message[8..][..proven], packet[..proven]);
+        assert!(message[8 + proven..].iter().all(|&it| it == 0));
+        let pseudo_header = [&error[8..40], &[1, 252, 0, 58]].concat();
+        assert_eq!(checksum(&[if header == 40 { &pseudo_header } else { &[] }, message]), [0, 0]);
+        assert_eq!(neap_packet::IpPacket::parse(&mut error).unwrap().source().to_string(), ends[1]);
+    }
+}
