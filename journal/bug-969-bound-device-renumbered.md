@@ -14,4 +14,6 @@ If the source is pinned, then while an address that the host had is gone, the ke
 
 **Cost.** A lookup for each encrypted peer at each tick.
 
-**Left.** The fix's tester, a Claude model, found that such a node loses its tunnel for 1.2 s when it only gains an address, if the caller has a stateful firewall. Moving only once the old address is deprecated would mend that, but the node is not told of that in time. `a_called_node_that_is_bound_to_a_device_stays_up_behind_a_firewall_…` is expected to fail.
+**A regression, and the second fix.** The fix's tester, a Claude model, found that such a node lost its tunnel for 1.2 s when it only gained an address, if the caller had a stateful firewall. So the source is now always pinned. When the kernel comes to prefer another, a scout leaves from that, and the tunnel moves only if the peer answers there.
+Moving at the deprecation would have lost packets where an address is deleted without one, and behind the firewall too.
+`a_called_node_that_is_bound_to_a_device_stays_up_behind_a_firewall_…` failed before. The cost is a route lookup for each such tunnel at each tick, and at most 200 a second in all.

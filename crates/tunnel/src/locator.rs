@@ -61,6 +61,8 @@ struct Found {
     outward: Path,
     /// Whether the host still has the address that they leave from. It is `None` for one that it has never listed.
     has_source: Option<bool>,
+    /// When the kernel was last asked which source it prefers, if that was ours when the path was taken.
+    preference_checked: Option<Time>,
     since: Time,
     heard: Time,
     /// The link has not been up on it yet.
@@ -144,19 +146,14 @@ impl Locator {
 
     /// Leaves the choice of a source to the kernel while the host no longer `has` the address that the peer called, so
     /// that the peer follows. Says whether the path has changed.
-    pub fn check_source(&mut self, now: Time, has: impl FnOnce(IpAddr) -> bool) -> bool {
+    pub fn check_source(&mut self, has: impl FnOnce(IpAddr) -> bool) -> bool {
         let may_change = match self.bind {
             None => self.parallel.is_none(),
             Some(Bind::Device(_)) => true,
             Some(Bind::Address(_)) => false,
         };
         let before = self.path();
-        let has_failed = !self.up && !self.is_on_probation(now) && self.endpoint.is_none();
         if let Some(found) = self.found.as_mut() {
-            // The caller's firewall may take answers only from the address that it has called.
-            if has_failed && found.heard > found.since {
-                found.outward.local = found.inward.local;
-            }
             let is_there = found.outward.local.is_some_and(|it| has(it.to_canonical()));
             found.has_source = (may_change && (is_there || found.has_source.is_some())).then_some(is_there);
         }
@@ -203,6 +200,16 @@ impl Locator {
         let local = self.scouting.poll(now, self.parallel.as_ref()?, seat, can_afford)?;
         self.may_have_scouted |= Some(local) != self.home;
         Some(Path { local: Some(local), ..Path::to(seat.remote, LISTENING) })
+    }
+
+    /// A path from the address that the kernel has come to prefer on the bound device, as temporary IPv6 addresses are
+    /// replaced every day. The peer's firewall may not let that one in, so the tunnel moves only if a scout is answered.
+    /// The kernel is asked once in `every`.
+    pub fn scout_preferred_source(&mut self, now: Time, every: Span) -> Option<Path> {
+        let path = self.path().filter(|it| self.up && it.local.is_some())?;
+        *self.found.as_mut()?.preference_checked.as_mut().filter(|at| now - **at >= every)? = now;
+        let preferred = neap_sys::udp::route(&Path { local: None, ..path }).ok()?.source;
+        Some(Path { local: Some(preferred), ..path }).filter(|&it| it != path)
     }
 
     fn is_ready(&self) -> bool {
@@ -335,6 +342,15 @@ impl Locator {
             {
                 Verdict::Stay
             }
+            // And of our move to the address that the kernel prefers.
+            Some(found)
+                if at - found.since < PROBATION
+                    && found.preference_checked.is_some()
+                    && found.previous == Some(path)
+                    && found.inward.remote == path.remote =>
+            {
+                Verdict::Stay
+            }
             // The two ends keep changing places, as each follows the other.
             Some(found) if found.returns >= MOST_RETURNS && at - found.since < self.insists_for => {
                 Verdict::Stay
@@ -362,23 +378,19 @@ impl Locator {
         }
         // A caller that leaves from where the routing table would have it goes on following that table.
         let free = Path { local: None, device: self.device, ..inward };
-        let may_roam = match self.bind {
-            None => self.parallel.is_none() && self.endpoint.is_some(),
-            // A device's temporary IPv6 addresses are replaced every day.
-            Some(Bind::Device(_)) => !inward.is_v4(),
-            Some(Bind::Address(_)) => false,
+        let is_preferred = || {
+            inward.local.is_some_and(|it| neap_sys::udp::route(&free).is_ok_and(|route| route.source == it))
         };
-        let roams = may_roam
-            && inward
-                .local
-                .is_some_and(|it| neap_sys::udp::route(&free).is_ok_and(|route| route.source == it));
-        let outward = if roams { free } else { inward };
+        let may_roam = self.bind.is_none() && self.parallel.is_none() && self.endpoint.is_some();
+        let may_scout = matches!(self.bind, Some(Bind::Device(_))) && !inward.is_v4();
+        let outward = if may_roam && is_preferred() { free } else { inward };
         let left = self.found.filter(|it| it.previous == Some(inward) && now - it.since < PROBATION);
         let (previous, returns) = (self.inward(), left.map_or(0, |it| it.returns.saturating_add(1)));
         self.found = Some(Found {
             inward,
             outward,
             has_source: None,
+            preference_checked: (may_scout && is_preferred()).then_some(now),
             since: now,
             heard: now,
             is_new: !self.up,

@@ -92,11 +92,10 @@ fn a_called_node_that_is_bound_to_a_device_stays_up_when_its_ipv6_address_is_rep
     assert!(is_whole, "pings were lost");
 }
 
-#[test]
-#[should_panic(expected = "known issue: a bound node answers from its new address")]
-fn a_called_node_that_is_bound_to_a_device_stays_up_behind_a_firewall_when_it_gains_an_ipv6_address() {
+/// Node 1 gains an address that its peer's firewall does not let in.
+fn gain_an_address_behind_a_firewall(endpoint: Option<&str>) {
     let mut world = World::routed();
-    world.befriend_from(1, 3, None, "to2");
+    world.befriend_from(1, 3, endpoint, "to2");
     world.befriend(3, 1, Some("fd00:12::1"));
     world.run(2, "ip -6 rule add from fd00:12::aaaa blackhole");
     [1, 3].into_iter().for_each(|node| world.start(node));
@@ -104,6 +103,15 @@ fn a_called_node_that_is_bound_to_a_device_stays_up_behind_a_firewall_when_it_ga
     world.run(1, "ip address add fd00:12::aaaa/64 dev to2 nodad");
     let is_whole =
         world.attempt(3, "ping -q -c20 -i0.1 -W1 10.9.0.1").is_ok_and(|it| it.contains(" 20 received"));
-    world.until_pinged(3, 1);
-    assert!(is_whole, "known issue: a bound node answers from its new address");
+    assert!(is_whole, "pings were lost");
+}
+
+#[test]
+fn a_called_node_that_is_bound_to_a_device_stays_up_behind_a_firewall_when_it_gains_an_ipv6_address() {
+    gain_an_address_behind_a_firewall(None);
+}
+
+#[test]
+fn so_does_one_that_calls_too() {
+    gain_an_address_behind_a_firewall(Some("fd00:23::3"));
 }

@@ -88,7 +88,7 @@ impl Peers {
             dialer.locator.spare = spare;
             let was_homing = dialer.locator.is_homing();
             let has_moved = dialer.poll(now, &mut sender(&mut cx.out, link), up)
-                | dialer.locator.check_source(now, |it| addresses.contains(&it));
+                | dialer.locator.check_source(|it| addresses.contains(&it));
             let wants_to_dial = dialer.wants_to_dial(now, cx.config.encryption.rekey);
             took_spare |= was_homing && !up && !dialer.locator.is_homing();
             if let Some(why) = dialer.locator.unresolved.as_ref().filter(|_| resolved).cloned() {

@@ -21,6 +21,8 @@ const TEND_EVERY: Span = Span::millis(150);
 const MTU_CHECK_EVERY: Span = Span::millis(500);
 /// The same for any other tunnel. It must know its limit before the first large datagram, whose fragments may be dropped.
 const IDLE_MTU_CHECK_EVERY: Span = Span::secs(20);
+/// On average, no more often than this does one of the node's tunnels ask the kernel which source it prefers.
+const SOURCE_CHECK_EVERY: Span = Span::millis(5);
 
 impl Peers {
     /// Notes where a control packet came from. Says whether the packet is to be [taken](Self::take).
@@ -199,7 +201,7 @@ impl Peers {
         let took_spare = self.tend_dialers(cx, now, overlay);
         // Tunnels that are yet to be tested cut large datagrams, if several others have just narrowed.
         self.changed |= sizing::take_precautions(now, self.iter_mut().map(|(_, peer)| &mut peer.sizing));
-        let life = cx.config.encryption.rekey;
+        let (life, ask_every) = (cx.config.encryption.rekey, SOURCE_CHECK_EVERY * self.peers.len() as u64);
         let (mut changed, mut live) = (false, Vec::new());
         for peer in self.peers.iter_mut().filter(|peer| !matches!(peer.way, Way::Removed)) {
             let link = peer.link;
@@ -208,7 +210,7 @@ impl Peers {
                 let offers = dialer.offer_data_keys(now, guard, life, sent);
                 peer.send_whole(&mut cx.out, up, offers);
             }
-            peer.scout(now, &mut cx.out, &mut self.scouts);
+            peer.scout(now, &mut cx.out, &mut self.scouts, ask_every);
             peer.fragmenter.count_lost(now, &cx.plane);
             if up {
                 let largest = peer.fragmenter.largest.swap(0, Relaxed);

@@ -184,8 +184,10 @@ impl Peer {
     }
 
     /// Has the peer answer by another path, if an encrypted tunnel wants to try one.
-    pub fn scout(&mut self, now: Time, out: &mut Outputs, budget: &mut RateLimit) {
-        let Some(path) = self.dialer_mut().and_then(|it| it.scout(now, || budget.allow(now))) else { return };
+    pub fn scout(&mut self, now: Time, out: &mut Outputs, budget: &mut RateLimit, ask_every: Span) {
+        let Some(dialer) = self.dialer_mut() else { return };
+        let preferred = dialer.locator.scout_preferred_source(now, ask_every);
+        let Some(path) = dialer.scout(now, || budget.allow(now)).or(preferred) else { return };
         if let Some(tunnel) = self.open_tunnel(true) {
             out.transmit(Via::OtherPath(tunnel, path), SCOUT);
             self.send_whole(out, true, [SCOUT.into()]);
