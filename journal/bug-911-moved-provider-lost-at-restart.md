@@ -16,6 +16,9 @@ Giving such a call any tunnel that is down would have been too simple, in three 
 
 My first version of the last left both tunnels down once the misplaced one failed: the sibling went on sending to the borrowed address, and the peer could not tell the two apart. It now forgets that path.
 
-**Tests.** `tunnel/src/tests/other_addresses.rs`, whose first three failed before. The fourth, of a clone with the same tag, is expected to fail. `a_second_tunnel_whose_endpoint_is_outdated_comes_up_and_outlasts_a_restart` runs real daemons.
+**Tests.** `tunnel/src/tests/other_addresses.rs`, whose first three failed before. The fourth, of a clone with the same tag, failed until the second fix. `a_second_tunnel_whose_endpoint_is_outdated_comes_up_and_outlasts_a_restart` runs real daemons.
 
-**Cost.** The tag has five bits, so one clone in 32 can get a tunnel that is down. Two tunnels that have changed places have each other's names until the misplaced one fails, and the other then needs a new handshake.
+**Cost.** Two tunnels that have changed places have each other's names until the misplaced one fails, and the other then needs a new handshake.
+
+**A second fix.** The tag has five bits, so one clone in 32 got a tunnel that was down, which 0.4.0 never allowed. Handshakes now carry 64 more random bits in WireGuard's `mac2`, which is otherwise zero and unchecked. Asking over the tunnel that is up would have needed a new message and a round trip.
+Only the five bits count if both the peer and its clone run 0.4.0, or if a flood makes either answer a cookie.

@@ -17,6 +17,7 @@ use super::handshake::{Budget, Handshake, HandshakeGuard, Identity, Vetted};
 use super::handshaker::{Handshaker, Promotion, Transmit};
 use super::locator::Locator;
 use super::message::{Index, Refused};
+use super::sender::Sender;
 use super::session::Session;
 
 pub struct Dialer {
@@ -89,7 +90,7 @@ impl Dialer {
     }
 
     /// The peer's end of the last handshake that moved on.
-    pub(super) fn far_end(&self) -> Option<Index> {
+    pub(super) fn far_end(&self) -> Option<Sender> {
         self.handshaker.far_end
     }
 

@@ -18,6 +18,7 @@ use neap_packet::path::Path;
 use neap_sys::Wiped;
 
 use super::message::{Index, Refused};
+use super::sender::Sender;
 use super::session::Session;
 
 /// The size of an initiation, the longest handshake message.
@@ -59,8 +60,8 @@ impl Handshake {
     }
 
     /// The tunnel that made an initiation or a response.
-    pub(super) fn sender(&self) -> Index {
-        Index::of_keys(u32::from_le_bytes(std::array::from_fn(|at| self.bytes[4 + at])))
+    pub(super) fn sender(&self) -> Sender {
+        Sender::of(self.bytes())
     }
 
     pub(super) fn bytes(&self) -> &[u8] {
@@ -123,6 +124,7 @@ impl Budget {
 pub struct Identity {
     pub(super) key: PrivateKey,
     pub(super) tag: u32,
+    pub(super) run: u64,
     limiter: Arc<RateLimiter>,
 }
 
@@ -159,8 +161,9 @@ impl Identity {
 
 pub struct HandshakeGuard {
     pub key: PrivateKey,
-    /// By this a peer tells our further tunnels from a clone's. See [`Index`].
+    /// By these two a peer tells our further tunnels from a clone's. See [`Sender`].
     pub(super) tag: u32,
+    run: u64,
     /// Its limiter has no limit, and serves the tunnels too, which would otherwise count each message again.
     pub mac_filter: MacFilter,
     /// Its limit is zero, so it checks every message for a cookie.
@@ -191,12 +194,13 @@ impl HandshakeGuard {
             has_aes: super::aes::has_instructions(),
             aes_offers: RateLimit::new(100, Span::millis(2)),
             tag: getrandom::u32().unwrap_or_default(),
+            run: getrandom::u64().unwrap_or_default(),
             key,
         }
     }
 
     pub fn identity(&self) -> Identity {
-        Identity { key: self.key.clone(), tag: self.tag, limiter: self.mac_filter.0.clone() }
+        Identity { key: self.key.clone(), tag: self.tag, run: self.run, limiter: self.mac_filter.0.clone() }
     }
 
     pub(super) fn tunnel(&self, peer: PublicKey, index: Index) -> Wiped<Tunn> {

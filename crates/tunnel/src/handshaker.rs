@@ -17,6 +17,7 @@ use super::handshake::{Handshake, Identity, LONGEST, Vetted};
 use super::locator::Locator;
 use super::message::{Index, Refused};
 use super::pairing::{Pairing, TimerAction};
+use super::sender::Sender;
 use super::session::Main;
 
 /// The time between tries to reach a lost peer, unless its round trip is known to be longer.
@@ -70,7 +71,7 @@ pub(super) struct Handshaker {
     afresh_since: Option<usize>,
     pub duplicate: Duplicate,
     /// The peer's end of the last handshake that moved on.
-    pub far_end: Option<Index>,
+    pub far_end: Option<Sender>,
     /// The library's timers have asked for a handshake.
     owes_dial: bool,
     /// A random number by which the renewals of tunnels that came up together are spread out.
@@ -346,6 +347,7 @@ impl Handshaker {
         match result {
             TunnResult::WriteToNetwork(reply) => {
                 if !is_response {
+                    pairing.sign(reply);
                     pairing.ring.made(now, reply);
                     pairing.unanswered_since = None;
                     if may_be_clone {

@@ -20,6 +20,7 @@ mod message;
 mod pairing;
 mod parallel;
 mod ring;
+mod sender;
 mod session;
 #[cfg(test)]
 mod tests;

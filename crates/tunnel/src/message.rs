@@ -40,14 +40,8 @@ impl Index {
         Self::new(link, false, tag & Self::TAG | serial & !Self::TAG)
     }
 
-    /// Whether both are of one daemon, as far as their tags show.
-    pub(super) fn shares_daemon_with(self, other: Self) -> bool {
+    pub(super) fn has_tag_of(self, other: Self) -> bool {
         (self.0 ^ other.0) & Self::TAG == 0
-    }
-
-    /// Whether they are of different links of one daemon.
-    pub(super) fn is_sibling_of(self, other: Self) -> bool {
-        self.shares_daemon_with(other) && self.link() != other.link()
     }
 
     /// The tunnel that a message is for. An initiation names none.

@@ -12,6 +12,7 @@ use parking_lot::MutexGuard;
 use super::handshake::{Identity, LONGEST};
 use super::message::Index;
 use super::ring::Ring;
+use super::sender::sign;
 use super::session::Main;
 
 #[derive(Clone)]
@@ -61,9 +62,15 @@ impl Pairing {
         self.ours == ours && self.withdrawn.is_none()
     }
 
+    /// Marks an initiation or a response as this daemon's.
+    pub fn sign(&self, message: &mut [u8]) {
+        sign(message, self.identity.run);
+    }
+
     fn make_initiation(&mut self, now: Time) -> [u8; LONGEST] {
         let mut initiation = [0; LONGEST];
         self.tunnel().format_handshake_initiation(&mut initiation, true);
+        self.sign(&mut initiation);
         self.ring.made(now, &initiation);
         self.unanswered_since.get_or_insert(now);
         initiation

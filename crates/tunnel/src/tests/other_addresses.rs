@@ -72,7 +72,6 @@ fn a_clone_does_not_get_the_tunnel_of_a_provider_that_has_failed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a clone with the peer's tag gets a tunnel that is down")]
 fn a_clone_with_the_peers_tag_does_not_get_a_tunnel_that_is_down() {
     let hosts = &mut Hosts::new(0);
     hosts.call_from([17, 33]);
@@ -82,11 +81,8 @@ fn a_clone_with_the_peers_tag_does_not_get_a_tunnel_that_is_down() {
     hosts.hosts[2].guard.tag = hosts.hosts[1].guard.tag;
     hosts.list(2, 0, Some(10), None);
     hosts.run(REPAIR);
-    assert_eq!(hosts.far_ends()[0], Some(ip(17)));
-    assert!(
-        hosts.far_ends()[1].is_none(),
-        "known issue: a clone with the peer's tag gets a tunnel that is down"
-    );
+    assert_eq!(hosts.far_ends(), [Some(ip(17)), None]);
+    assert!(hosts.hosts[0].tunnels[0].dialer.duplicate(hosts.now).is_some());
 }
 
 #[test]
