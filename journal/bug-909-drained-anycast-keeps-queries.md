@@ -10,8 +10,11 @@
 
 The first fix knew only port 53, and there it shortened every client's flows, sessions too. Its first version had no effect, as the table of flows then vouched for the same port for 10 s.
 
-**Left.** No packet says that its socket is new. So a thousand sessions behind one address that each send single packets look just like queries, and may change their node.
+**A third fix.** The second took any 1,024 sparse sessions behind one address for queries, though 0.4.0 kept them. One flow cannot be told from a query, but a crowd can: random ports recur in proportion to the share of all ports that is remembered, and sessions either not yet or nearly always. So the rule now needs that pattern, except for DNS and NTP, which have no sessions.
+A crowd passes through that pattern as its first keepalives come. The verdict is therefore made anew each second, and such flows are not forgotten early.
 
-**Tests.** `a_busy_resolver_that_uses_its_ports_again_…` and `queries_to_another_port_than_dns_leave_a_drained_node` failed before. `sessions_of_single_packets_keep_their_node_however_many_one_client_has` is expected to fail.
+**Tests.** `a_busy_resolver_that_uses_its_ports_again_…`, `queries_to_another_port_than_dns_leave_a_drained_node`, `queries_from_random_ports_leave_a_drained_node_whatever_their_service` and `thousands_of_sessions_of_single_packets_from_one_client_keep_their_node`.
 
-**Cost.** Those sessions, which 0.4.0 kept.
+**Left.** Over 14,000 sparse sessions from one address fill a host's range of ports, and look just like queries: `so_do_as_many_as_a_host_has_ports` is expected to fail. A drain in the second in which a new crowd sends its first keepalives moves those.
+
+**Cost.** Queries to other services than DNS and NTP take room in the table for five minutes, as in 0.4.0. They give way first when it is full.

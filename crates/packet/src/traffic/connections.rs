@@ -18,7 +18,7 @@ use neap_core::{NodeId, Span, Time};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
-use self::queries::Habit;
+use self::queries::{Crowd, Habit};
 use self::search::Search;
 use super::FORGET_AFTER;
 use super::mirror::{Mirror, Place, Record};
@@ -100,7 +100,8 @@ impl Connection {
 
     fn expiry(&self) -> Time {
         // A query that is over stays for as long as the table of flows would vouch for it.
-        let other = if self.habit.is_over() { FORGET_AFTER + NOTE_EVERY * 2 } else { REMEMBER_OTHER };
+        let other =
+            if self.habit.is_over_for_good() { FORGET_AFTER + NOTE_EVERY * 2 } else { REMEMBER_OTHER };
         self.seen() + if self.is_open() { REMEMBER_OPEN } else { other }
     }
 }
@@ -261,7 +262,8 @@ impl Connections {
         if self.len.load(Relaxed) >= self.limit && !entries.contains_key(&key) {
             return stray;
         }
-        let is_new = is_syn || entries.get(&key).is_some_and(|it| it.habit.is_over());
+        let follows_query = entries.get(&key).is_some_and(|it| it.habit.is_over());
+        let is_new = is_syn || follows_query;
         let is_running = !is_new && sent_to(anycast.first) == Sent::Lately;
         let node = match flags {
             _ if is_new => best,
@@ -277,6 +279,7 @@ impl Connections {
         let record = Record { address: packet.destination(), key, node, phase };
         let connection = Connection {
             is_server_done: is_reset.into(),
+            habit: Habit::new(follows_query),
             search: search.map(|it| Mutex::new(it).into()),
             ..Connection::new(&record, self.mirror.take_place(), now.max(anycast.since))
         };
@@ -326,9 +329,9 @@ impl Connections {
         self.entries.pin().get(&key).map(Connection::node)
     }
 
-    /// Forgets the silent. A crowded table first loses the half-closed that have been silent for minutes, as most of
-    /// those have ended. Then the more numerous kind loses its oldest, so that neither a flood of queries nor a heap of
-    /// abandoned TCP connections drives the other kind out.
+    /// Forgets the silent. A crowded table first loses the queries that are over, and the half-closed that have been
+    /// silent for minutes, as most of those have ended. Then the more numerous kind loses its oldest, so that neither a
+    /// flood of queries nor a heap of abandoned TCP connections drives the other kind out.
     pub(super) fn sweep(&self, now: Time) {
         let entries = self.entries.pin();
         let forget = |(seen, key): (Time, u64)| {
@@ -337,20 +340,22 @@ impl Connections {
                 self.len.fetch_sub(1, Relaxed);
             }
         };
-        let mut queries = HashMap::<_, usize>::default();
+        let (mut askers, mut is_any_over) = (HashMap::<_, Crowd>::default(), false);
         for (&key, it) in entries.iter() {
             let seen = it.seen();
             if it.expiry() <= now {
                 forget((seen, key));
             } else if let Some(asker) = it.habit.asker() {
-                *queries.entry(asker).or_default() += 1;
+                askers.entry(asker).or_default().add(&it.habit, now - seen);
+                is_any_over |= it.habit.is_over();
             }
         }
-        queries.retain(|_, count| *count > queries::MANY);
-        if !queries.is_empty() {
-            let silent =
-                entries.values().filter(|it| now - it.seen() >= queries::OVER_AFTER).map(|it| &it.habit);
-            silent.filter(|it| it.asker().is_some_and(|it| queries.contains_key(&it))).for_each(Habit::end);
+        askers.retain(|_, crowd| crowd.is_of_queries());
+        if is_any_over || !askers.is_empty() {
+            for it in entries.values() {
+                let is_query = it.habit.asker().is_some_and(|it| askers.contains_key(&it));
+                it.habit.judge(is_query && now - it.seen() >= queries::OVER_AFTER);
+            }
         }
         let excess = self.len.load(Relaxed).saturating_sub(self.limit - self.limit / RESERVE);
         if excess > 0 {
@@ -358,7 +363,7 @@ impl Connections {
             for (&key, it) in entries.iter() {
                 let kind = match it.phase.load(Relaxed) {
                     OPEN => &mut open,
-                    _ if now - it.seen() >= REMEMBER_OTHER => &mut ended,
+                    _ if it.habit.is_over() || now - it.seen() >= REMEMBER_OTHER => &mut ended,
                     _ => &mut other,
                 };
                 kind.push((it.seen(), key));

@@ -1,5 +1,6 @@
 //! For how long each kind of connection is remembered.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -105,18 +106,64 @@ fn a_busy_resolver_shortens_no_other_clients_flow_nor_a_session_of_its_own() {
     assert_eq!([ingress.send(other()), ingress.udp(1), ingress.udp(2)], [2, 2, 3]);
 }
 
+impl Ingress {
+    /// Sends a datagram to a service that may have sessions.
+    fn stun(&mut self, port: u16) -> u16 {
+        let [high, low] = port.to_be_bytes();
+        self.send(packet("10.0.0.1", "10.53.0.1", 17, &[high, low, 13, 150, 0, 8, 0, 0]))
+    }
+}
+
 #[test]
-#[should_panic(expected = "known issue: a crowd of sparse sessions passes for queries")]
-fn sessions_of_single_packets_keep_their_node_however_many_one_client_has() {
-    for sessions in [1000, 1100] {
-        let mut ingress = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
-        ingress.wait(60);
-        assert!((0..sessions).all(|port| ingress.udp(port) == 2));
-        ingress.announce(2, true);
-        ingress.wait(25);
-        let node = ingress.udp(1);
-        assert!(node == 2 || sessions > 1000);
-        assert_eq!(node, 2, "known issue: a crowd of sparse sessions passes for queries");
+fn thousands_of_sessions_of_single_packets_from_one_client_keep_their_node() {
+    for sessions in [1000, 1100, 5000, 14_000] {
+        // They begin all at once, or spread over the 25 s between their packets.
+        for (spread, drained_at) in [(1, 1), (1, 60), (25, 32), (25, 60)] {
+            let mut ingress = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
+            ingress.wait(60);
+            for second in 0..drained_at + 60 {
+                ingress.announce(2, second >= drained_at);
+                let mut due = (0..sessions).filter(|port| port % spread == second % 25);
+                assert!(due.all(|port| ingress.stun(port) == 2), "{sessions} over {spread} s, at {second} s");
+                ingress.wait(1);
+            }
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: sessions on all of a host's ports pass for queries")]
+fn so_do_as_many_as_a_host_has_ports() {
+    let mut ingress = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
+    ingress.wait(60);
+    for second in 0..40 {
+        ingress.announce(2, second >= 35);
+        let mut due = (0..16_384).filter(|port| port % 25 == second % 25);
+        assert!(
+            due.all(|it| ingress.stun(it) == 2),
+            "known issue: sessions on all of a host's ports pass for queries"
+        );
+        ingress.wait(1);
+    }
+}
+
+#[test]
+fn queries_from_random_ports_leave_a_drained_node_whatever_their_service() {
+    for (each_second, warm) in [(20, 120), (200, 20), (1000, 20), (1000, 120)] {
+        for ports in [16_384, 28_232, 64_512] {
+            let mut ingress = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
+            let mut draws = (0_u32..)
+                .map(|nth| (BuildHasherDefault::<DefaultHasher>::new().hash_one(nth) % ports) as u16);
+            let mut stayed = 0;
+            ingress.wait(60);
+            for second in 0..warm + 23 {
+                ingress.announce(2, second >= warm);
+                let count = draws.by_ref().take(each_second).filter(|&port| ingress.stun(port) == 2).count();
+                stayed += if second >= warm + 13 { count } else { 0 };
+                ingress.wait(1);
+            }
+            assert_eq!(stayed, 0, "{each_second} a second from {ports} ports");
+        }
     }
 }
 
