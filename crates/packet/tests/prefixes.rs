@@ -90,12 +90,24 @@ fn a_drain_that_is_soon_undone_brings_back_a_sender_for_whom_both_nodes_are_equa
 }
 
 #[test]
-#[should_panic(expected = "known issue: the hold outlasts a relay's drain")]
 fn a_sender_goes_back_to_its_gateway_when_a_relays_drain_is_undone() {
     let mut serves = two_gateways(false);
     assert_eq!(serves(0, [4_000, 15_000]), Some(0));
     assert_eq!(serves(100, [DRAIN + 4_000, 15_000]), Some(1));
-    assert_eq!(serves(106, [4_000, 15_000]), Some(0), "known issue: the hold outlasts a relay's drain");
+    assert_eq!(serves(106, [4_000, 15_000]), Some(0));
+    assert_eq!(serves(110, [2 * DRAIN + 4_000, 15_000]), Some(1), "a second drain does not wait either");
+    assert_eq!(serves(116, [4_000, 15_000]), Some(0));
+    assert_eq!(serves(120, [40_000, 15_000]), Some(0), "the return has started the hold");
+}
+
+#[test]
+fn a_path_that_is_shunned_lossy_or_perhaps_dark_does_not_pass_for_a_drained_one() {
+    for penalty in [DRAIN / 2, DRAIN + 700_000, 3 * DRAIN] {
+        let mut serves = two_gateways(false);
+        assert_eq!(serves(0, [4_000, 15_000]), Some(0));
+        assert_eq!(serves(100, [penalty + 4_000, 15_000]), Some(1));
+        assert_eq!(serves(159, [4_000, 15_000]), Some(1));
+    }
 }
 
 #[test]

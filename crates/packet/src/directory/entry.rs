@@ -21,6 +21,14 @@ fn has_failed(metric: Metric, least: Metric) -> bool {
     metric != RESTARTING && metric - least > FAILED
 }
 
+/// Whether a path passes a drained relay or tunnel, and the one with the `least` metric does not. Heavy loss has the
+/// same penalty, but also makes its path seem far longer. A path that may be dark has a higher one.
+fn is_drained_on_the_way(metric: Metric, least: Metric, margin: Metric) -> bool {
+    let plain = |metric: Metric| metric.without_last_resorts().0;
+    let excess = (metric.without_shunning() - plain(metric)) - (least - plain(least));
+    excess > Metric::ZERO && excess.0 <= FAILED.0 / 2 && plain(metric) <= plain(least) + margin
+}
+
 /// What became of a prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -272,12 +280,14 @@ impl Entry {
         let Some((present, chosen)) = offers.into_iter().find(|&(_, node)| Some(node) == self.chosen) else {
             return Some(nearest);
         };
+        // A drain is the operator's doing, so the hold keeps traffic neither from leaving nor from coming back.
+        let is_drain = is_drained_on_the_way(present, least, margin);
         if present <= least + margin || now < self.resumed_until {
             Some(chosen)
         } else if now < self.settling_until {
             Some(nearest)
-        } else if now >= self.held_until.max(outdone_since + patience) {
-            self.held_until = now + HOLD;
+        } else if now >= outdone_since + patience && (is_drain || now >= self.held_until) {
+            self.held_until = if is_drain { now } else { now + HOLD };
             Some(nearest)
         } else {
             self.outdone_since = Some(outdone_since);
