@@ -10,5 +10,5 @@
 
 **Test.** `a_new_daemon_waits_a_second_for_the_node_that_new_connections_went_to`, which failed before. The tester's script passed twice.
 
-**Cost.** If that node dies or restarts during the sender's restart, all packets for the address wait a second.
-A new tester, a Claude model, showed that on a running flow to a healthy node: it waited 1.04 to 1.09 s, and lost nothing. Holding only new flows needs a state of the address that the forwarding plane does not have, and was not built. `a_new_daemon_holds_no_running_connection_to_a_node_that_it_has_heard_of` is expected to fail.
+**Cost.** If that node dies or restarts during the sender's restart, new flows wait a second. At first all packets for the address did.
+A new tester, a Claude model, showed that on a running flow to a healthy node: it waited 1.04 to 1.09 s, and lost nothing. So the address is now only marked as undecided, and the packets of a known connection pass if its node keeps it. `a_new_daemon_holds_no_running_connection_to_a_node_that_it_has_heard_of` failed before.

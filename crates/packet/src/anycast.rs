@@ -40,6 +40,8 @@ pub(crate) struct Anycast {
     pub restarted_until: Time,
     /// Until then any flow may be an old one, as the last run did not list them all.
     pub lacks_flows: bool,
+    /// This node has only just started, and awaits a node before it chooses. Only known connections may go on meanwhile.
+    pub is_undecided: bool,
     /// The nodes that keep their connections, in order, and until when.
     keepers: SmallVec<[(NodeId, Time); 2]>,
 }
@@ -56,6 +58,7 @@ impl Anycast {
             inherits_until: Time(0),
             restarted_until: Time(0),
             lacks_flows: false,
+            is_undecided: false,
             keepers,
         }
     }

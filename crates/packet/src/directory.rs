@@ -486,10 +486,15 @@ impl Directory {
                 self.table.note_returning(prefix);
             }
             let is_awaited = state == Change::Unreachable && self.recall.awaited.contains(&prefix);
-            let service = if is_vacant || is_awaited || is_lost_address {
-                Service::Held
-            } else {
-                chosen.map_or(Service::Lost, Service::By)
+            // Running connections to an anycast address need no choice. Any node lets their packets get as far as their own.
+            let is_anycast = || prefix == prefix.addr().into() && self.table.anycast(prefix.addr()).is_some();
+            let stand_in = (is_waiting && !is_vacant && is_anycast())
+                .then(|| entry.eligible().find(|&node| metric(node) < RESTARTING))
+                .flatten();
+            let service = match stand_in {
+                Some(node) => Service::By(node),
+                None if is_vacant || is_awaited || is_lost_address => Service::Held,
+                None => chosen.map_or(Service::Lost, Service::By),
             };
             let speakers = entry.speakers().filter(|&node| node != self.me).collect();
             let is_inherited = || entry.orphaned && self.recall.inherited.contains(&prefix);
@@ -508,6 +513,7 @@ impl Directory {
             }
             if prefix.prefix_len() == prefix.max_prefix_len() {
                 changed |= self.review_anycast(now, prefix.addr(), before.or(chosen), metric);
+                changed |= self.table.set_undecided(prefix.addr(), stand_in.is_some());
             }
         }
         for address in std::mem::take(&mut self.restored) {

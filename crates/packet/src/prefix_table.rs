@@ -216,6 +216,13 @@ impl PrefixTable {
         true
     }
 
+    /// See [`Anycast::is_undecided`]. Says whether that is a change.
+    pub(crate) fn set_undecided(&mut self, address: IpAddr, is_undecided: bool) -> bool {
+        let mut anycast = self.anycast(address).cloned();
+        anycast.iter_mut().for_each(|it| it.is_undecided = is_undecided);
+        self.set_anycast(address, anycast)
+    }
+
     pub(crate) fn set_filter(&mut self, filter: &Filter) {
         self.outside = filter.attached.iter().chain(&filter.protect).copied().collect();
         self.broadcasts = filter.broadcasts.iter().copied().collect();

@@ -220,6 +220,9 @@ impl Switch {
             // What this node serves itself must not start a new trail to another.
             Server { node, is_anycast: true } if node != view.table.me() => {
                 let anycast = view.prefixes.anycast(packet.destination());
+                if anycast.is_some_and(|it| it.is_undecided && !self.recorder.is_running(now, it, packet)) {
+                    return Err(Fate::NoRoute);
+                }
                 anycast.map_or(node, |anycast| self.recorder.anycast_node(now, anycast, node, packet))
             }
             server => server.node,

@@ -33,7 +33,7 @@ use crate::anycast::Anycast;
 use crate::blocks::{Blocks, Tally};
 use crate::class::Classifier;
 use crate::fragments::Fragments;
-use crate::ip::{FIN, RST, Turned};
+use crate::ip::{FIN, RST, SYN, Turned};
 use crate::streams::{Counter, Ends};
 use crate::tenant::{Checker, Lookout, Outlook, Tenancy, Tenants};
 use crate::{ClassId, Classes, Dissection, FlowHeaders, IpPacket, Sessions, View, icmp};
@@ -339,6 +339,13 @@ impl Recorder {
             _ => Sent::NotInThisRun,
         };
         connections.node_of(now, (key(packet), packet), (anycast, best), sent_to)
+    }
+
+    /// Whether the packet is of a known connection, whose node still keeps it.
+    pub(crate) fn is_running(&self, now: Time, anycast: &Anycast, packet: &IpPacket<'_>) -> bool {
+        let node = self.traffic.connections.peek(self.traffic.connection_key(packet));
+        packet.tcp_flags().is_none_or(|flags| flags & SYN == 0)
+            && node.is_some_and(|it| anycast.keeps(now, it))
     }
 
     /// Notes a packet for the host that may end an anycast connection. Says whether it is a reset by a node that was

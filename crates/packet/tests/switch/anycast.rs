@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use neap_core::{LinkId, Metric, NodeId, Record, Roles, Span, Time};
 use neap_packet::{
-    DataPacket, Directory, Fate, RESTARTING, Recollection, SavedAnycast, Switch, Traffic, View,
+    DataPacket, Directory, Fate, IpPacket, RESTARTING, Recollection, SavedAnycast, Switch, Traffic, View,
 };
 
 use crate::datagram;
@@ -442,7 +442,7 @@ fn connections_leave_a_node_whose_path_drops_all_data_unless_that_is_brief_or_no
     }
 }
 
-/// A new daemon that has heard of node 3 but not yet of node 2, and the nodes that it has for the addresses.
+/// A new daemon that has heard of node 3 but not yet of node 2, and the nodes that it has for new flows.
 fn hearing_of_the_far_node_first(old: &Ingress) -> (Ingress, [Option<NodeId>; 2]) {
     let addresses = ["10.53.0.1/32", "fd53::1/128"].map(|it| it.parse().unwrap());
     let mut new = Ingress::restored(&old.traffic.connections.save(old.directory.table(), true));
@@ -453,19 +453,24 @@ fn hearing_of_the_far_node_first(old: &Ingress) -> (Ingress, [Option<NodeId>; 2]
         new.directory.recall(NodeId(node), known, |_| Ok(()));
     }
     new.announce(3, false);
-    let nodes = addresses.map(|it| new.directory.table().lookup(it.addr()));
+    let nodes = ADDRESSES.map(|[from, to]| {
+        let (view, mut first) = (
+            View { prefixes: new.directory.table(), ..RING.view(1) },
+            packet(from, to, 17, &[9, 9, 0, 53, 0, 8, 0, 0]),
+        );
+        new.switch.destination(new.now, view, &IpPacket::parse(&mut first).unwrap()).ok()
+    });
     (new, nodes)
 }
 
 #[test]
-#[should_panic(expected = "known issue: running connections wait with the new ones")]
 fn a_new_daemon_holds_no_running_connection_to_a_node_that_it_has_heard_of() {
     let mut old = Ingress::new(&[2, 3]);
     old.announce(2, true);
     assert_eq!(old.udp(1), 3);
     old.announce(2, false);
     let (mut new, nodes) = hearing_of_the_far_node_first(&old);
-    assert_ne!(nodes, [None; 2], "known issue: running connections wait with the new ones");
+    assert_eq!(nodes, [None; 2]);
     assert_eq!(new.udp(1), 3);
 }
 
