@@ -14,4 +14,4 @@
 
 **Cost.** If the line itself shrinks under the marked rate, marks can starve the hellos and fail the tunnel once. It then shows no mark for a minute, and starts anew. A call that begins when the pace is already low is still held to that.
 
-**Open.** A tester of the fixes, a Claude model, found that the call still loses 3% beside 1 Mbit/s of unmarked UDP, which probably takes a part of the rate that the pace leaves. It has no test, as the wires in virtual time serve no mark first. [Bug 1017](bug-1017-marked-bulk-defeats-pacing.md) has narrowed the fix.
+**Beside unmarked traffic.** A tester of the fixes, a Claude model, found that the call still lost 3% beside 1 Mbit/s of unmarked UDP. The tunnel's queue assures high priority of only half its pace, so the least pace is now up to twice the marked rate, and never more than all firm traffic. `unmarked_traffic_takes_no_part_of_that_rate` also failed a first version, which made room only for light unmarked traffic. [Bug 1017](bug-1017-marked-bulk-defeats-pacing.md) has narrowed the fix.

@@ -8,7 +8,7 @@
 //! the line, and that is when the marks are needed. A call's datagrams may also pass the queue that the hellos wait in,
 //! so the tunnel's pace does not fall under the rate that they had before, for as long as they arrive.
 
-use neap_core::{Rate, Span, Time, Usage};
+use neap_core::{HIGH_SHARE, Rate, Span, Time, Usage};
 
 /// The share of the tunnel's capacity that marked datagrams may take.
 const SHARE: f64 = 0.5;
@@ -84,7 +84,9 @@ impl DscpAllowance {
             let kept = if tunnel.lost.saturating_sub(before.lost) > tolerated { 0.5 } else { 1.0 };
             let has_room = tunnel.pace.is_none_or(|pace| pace >= HEADROOM * tunnel.firm);
             let most = if has_room { Rate::INFINITY } else { kept * self.least_pace };
-            (self.least_pace, self.counted_since) = ((HEADROOM * rate.min(tunnel.firm)).min(most), now);
+            // Beside other firm traffic, the tunnel's queue leaves a call only its share of the pace.
+            let needed = (rate / HIGH_SHARE).min(tunnel.firm);
+            (self.least_pace, self.counted_since) = ((HEADROOM * needed).min(most), now);
         }
         self.least_pace.min(self.allowance)
     }
@@ -120,6 +122,9 @@ impl DscpAllowance {
 #[cfg(test)]
 mod tests {
     use std::ops::Range;
+
+    use neap_core::ByPriority;
+    use neap_packet::{Demand, allot};
 
     use super::*;
 
@@ -178,6 +183,25 @@ mod tests {
             [least(0, 0, None), least(1, 100, None), least(2, 100, Some(1e3)), least(3, 200, Some(1e3))],
             [0.0, 110.0, 110.0, 110.0]
         );
+    }
+
+    #[test]
+    fn unmarked_traffic_takes_no_part_of_that_rate() {
+        for (unmarked, pace) in
+            (0..30).flat_map(|it| (0..40).map(move |pace| (10e3 * it as Rate, 10e3 * pace as Rate)))
+        {
+            let (marks, firm) = (&mut DscpAllowance::default(), 100e3 + unmarked);
+            let [_, _, least] = [(0, None), (1, None), (2, Some(pace))].map(|(second, pace)| {
+                play(marks, second..second + 1, MEGABYTE, [100 * usize::from(second > 0)]);
+                marks.least_pace(
+                    Time(0) + Span::secs(second + 1),
+                    Carriage { pace, firm, ..Carriage::default() },
+                )
+            });
+            let [high, normal, low] = [100e3, unmarked, 0.0].map(|firm| Demand { firm, bulk: 0.0 });
+            let call = allot(least.max(pace), ByPriority { high, normal, low }).0.high.rate;
+            assert!(call >= 100e3, "{call} beside {unmarked} at a pace of {pace}");
+        }
     }
 
     #[test]
