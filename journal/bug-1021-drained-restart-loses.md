@@ -14,4 +14,4 @@
 
 **Cost.** A drained node that is gone for good keeps its unshared prefixes 3 s longer.
 
-**Open.** That tester also found that a cut of a protected flow's last tunnel to a drained node costs a second, as in 0.4.0. The core keeps the detour, as for a restart. Going by the new flag would drop the detours to a drained node of 0.4.0 at each restart, and was not tried. `so_is_a_cut_of_the_last_tunnel` is expected to fail.
+**A cut of the last tunnel.** That tester also found that a cut of a protected flow's last tunnel to a drained node cost a second, as in 0.4.0. The first guess was the detour, which the core keeps as for a restart. But the sender ended its sessions, and so its copies, as soon as a drained node had no route for a moment. It now does so only if the node has just said that it may stop. `so_is_a_cut_of_the_last_tunnel` failed before.

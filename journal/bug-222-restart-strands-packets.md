@@ -12,5 +12,7 @@
 
 **Test.** `packets_take_no_other_neighbours_longer_route_to_a_node_that_has_left_until_it_is_heard_of_again`. The tester's script failed before, and passed four times after, with the node down for 0 to 1 s.
 
-**Cost.** Packets wait up to 0.5 s, where it was 0.1, if their path fails within 12 s of their destination's drain. A stale route that lasts longer than that, or is within a quarter of the old one, can still strand some.
-`packets_take_no_stale_route_however_short_it_is_or_long_it_lasts` is expected to fail. Closing either gap makes every restart slower for senders with two sound ways.
+**Cost.** Packets wait up to 0.5 s, where it was 0.1, if their path fails within 12 s of their destination's drain.
+
+**A second fix.** A stale route that lasted longer, or was within a quarter of the old one, could still strand packets. But a route names the edition of its destination's record. One that names the edition which says "stopping" is surely from the last run, so it is not taken for 2 s, whatever its length. A route from the new run names another, and costs no further round trip.
+`packets_take_no_stale_route_however_short_it_is_or_long_it_lasts` failed before. If a path fails just as its destination stops, packets now wait up to 2 s. A drained node of 0.4.0 does not say that it stops.

@@ -441,8 +441,10 @@ impl Node {
             let awaited = awaited.unwrap_or_else(|| old.awaited.clone());
             let mut table = cx.router.table().clone();
             awaited.back.iter().for_each(|&link| table.lead_to_neighbour(link));
-            // The daemon that comes back may be of a version that knows no sessions.
-            let is_away = |node: &&NodeId| awaited.held.contains(node) || table.next_hop(**node).is_none();
+            // The daemon that comes back has none of our sessions. One that is only drained keeps them through a cut.
+            let is_away = |&&node: &&NodeId| {
+                awaited.held.contains(&node) || table.next_hop(node).is_none() && restarts.is_restarting(node)
+            };
             awaited.nodes.iter().filter(is_away).for_each(|&node| cx.plane.traffic.sessions.end_with(node));
             cx.plane.snapshot.store(Arc::new(Snapshot {
                 table,

@@ -85,6 +85,11 @@ impl Restarts {
         restarting.map(|(node, _)| node.0).collect()
     }
 
+    /// Whether the node's word that it may stop is fresh.
+    pub fn is_restarting(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|remote| remote.restarting_until.is_some())
+    }
+
     /// Whether the node has said that it may stop, and has not been given up since.
     pub fn awaits(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|remote| remote.stage != Stage::NotAwaited)
@@ -189,7 +194,8 @@ impl Restarts {
             return;
         }
         let (view, used) = (cx.router.link_view(now, link), route(&cx.router, node));
-        let direct = Route { link, metric: view.distance + view.price, is_direct: true };
+        let direct =
+            Route { link, metric: view.distance + view.price, is_direct: true, is_of_last_run: false };
         let is_good = used.is_none_or(|used| !direct.is_clearly_worse_than(used));
         self.pauses.begin(now, link, node, is_good, call_ahead().unwrap_or_default());
         let remote = self.nodes.entry(node).or_default();

@@ -21,6 +21,8 @@ const SLACK: Span = Span::millis(100);
 pub const LONGEST_WAIT: Span = Span::millis(500);
 /// The old route can take up to 0.6 s to come back, even over short tunnels. A packet is stale after a second.
 const LAST_RESORT_WAIT: Span = Span::millis(750);
+/// A route that is surely from the last run is taken after this long, as the node may only be slow to stop.
+const LAST_RUN_WAIT: Span = Span::secs(2);
 
 struct Former {
     route: Route,
@@ -28,6 +30,8 @@ struct Former {
     left: Option<Time>,
     /// When the wait for a better route ends, while there is a worse one.
     patience: Option<Time>,
+    /// That one is surely from the last run.
+    has_stale_route: bool,
     /// The node has been heard of again, by a way that packets took at once.
     is_back: bool,
 }
@@ -46,7 +50,10 @@ impl Returns {
 
     /// The node itself says that it is about to stop.
     pub fn stops(&mut self, node: NodeId, route: Route) {
-        self.0.insert(node, Former { route, left: None, patience: None, is_back: false });
+        self.0.insert(
+            node,
+            Former { route, left: None, patience: None, has_stale_route: false, is_back: false },
+        );
     }
 
     pub fn left(&mut self, now: Time, node: NodeId) {
@@ -77,19 +84,25 @@ impl Returns {
             // A relay on the old way may have begun to stop too. What is on its way there at its goodbye is lost.
             let has_stopping_relay =
                 |new: Route| new.is_last_resort() && !old.is_last_resort() && !former.is_back;
+            let is_stale = |new: Route| may_be_stale(new) && new.is_of_last_run && new.link != old.link;
             let present = route(node);
             let worse = present.filter(|&new| {
                 (may_be_stale(new) || new.may_do_harm()) && new.is_clearly_worse_than(old)
+                    || is_stale(new)
                     || has_stopping_relay(new)
             });
             former.is_back |= present.is_some() && worse.is_none() && !is_away(node);
             let usual = (Span(TRIPS * u64::from(former.route.delay().0)) + SLACK).min(LONGEST_WAIT);
             // After much news a link gathers its messages, and the old route takes longer. A last resort is worth that wait.
-            let wait = |new: Route| {
-                let wait = if may_be_stale(new) { LONGEST_WAIT } else { usual };
-                if new.is_last_resort() { LAST_RESORT_WAIT } else { wait }
+            let wait = |new: Route| match () {
+                () if is_stale(new) => LAST_RUN_WAIT,
+                () if new.is_last_resort() => LAST_RESORT_WAIT,
+                () if may_be_stale(new) => LONGEST_WAIT,
+                () => usual,
             };
-            former.patience = worse.map(|new| former.patience.unwrap_or(now + wait(new)));
+            let was_stale = std::mem::replace(&mut former.has_stale_route, worse.is_some_and(is_stale));
+            let patience = former.patience.filter(|_| was_stale == former.has_stale_route);
+            former.patience = worse.map(|new| patience.unwrap_or(now + wait(new)));
             former.patience.is_some_and(|until| now < until).then_some(node)
         };
         gone.filter_map(waits).collect()
@@ -114,6 +127,7 @@ mod tests {
             link: LinkId(link),
             metric: Metric([20_000, 40_000, 20_500][usize::from(link)]),
             is_direct: false,
+            is_of_last_run: false,
         });
         let mut returns = Returns::default();
         returns.may_stop(node, by(0));
@@ -128,27 +142,32 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a stale route passes for the way back")]
     fn packets_take_no_stale_route_however_short_it_is_or_long_it_lasts() {
-        let (node, old) = (NodeId(7), Route { link: LinkId(0), metric: Metric(20_000), is_direct: false });
+        let (node, old) = (
+            NodeId(7),
+            Route { link: LinkId(0), metric: Metric(20_000), is_direct: false, is_of_last_run: false },
+        );
         let waits = |(metric, ms)| {
-            let (mut returns, stale) =
-                (Returns::default(), Route { link: LinkId(1), metric: Metric(metric), ..old });
+            let (mut returns, stale) = (
+                Returns::default(),
+                Route { link: LinkId(1), metric: Metric(metric), is_of_last_run: true, ..old },
+            );
             returns.may_stop(node, old);
             returns.left(Time(0), node);
             [0, ms].map(|ms| returns.review(Time(0) + Span::millis(ms), |_| Some(stale), |_| true))
                 == [[node]; 2]
         };
-        assert!(waits((40_000, 400)));
         assert!(
-            [(24_000, 10), (40_000, 600)].into_iter().all(waits),
-            "known issue: a stale route passes for the way back"
+            [(40_000, 400), (24_000, 10), (20_000, 10), (40_000, 600), (40_000, 1900)].into_iter().all(waits)
         );
     }
 
     #[test]
     fn packets_do_not_follow_the_old_way_through_a_relay_that_has_begun_to_stop_meanwhile() {
-        let (node, old) = (NodeId(7), Route { link: LinkId(0), metric: Metric(38_000), is_direct: false });
+        let (node, old) = (
+            NodeId(7),
+            Route { link: LinkId(0), metric: Metric(38_000), is_direct: false, is_of_last_run: false },
+        );
         let by_relay = Route { metric: Metric(30_038_000), ..old };
         let mut returns = Returns::default();
         returns.may_stop(node, old);
@@ -162,8 +181,12 @@ mod tests {
 
     #[test]
     fn packets_take_no_last_resort_while_the_old_way_may_still_be_on_its_way() {
-        let (node, old) = (NodeId(7), Route { link: LinkId(0), metric: Metric(15_000), is_direct: false });
-        let drained = Route { link: LinkId(1), metric: Metric(30_000_050), is_direct: true };
+        let (node, old) = (
+            NodeId(7),
+            Route { link: LinkId(0), metric: Metric(15_000), is_direct: false, is_of_last_run: false },
+        );
+        let drained =
+            Route { link: LinkId(1), metric: Metric(30_000_050), is_direct: true, is_of_last_run: false };
         let mut returns = Returns::default();
         returns.stops(node, old);
         returns.left(Time(0), node);

@@ -11,6 +11,8 @@ pub struct Route {
     pub metric: Metric,
     /// The link ends at the node.
     pub is_direct: bool,
+    /// The next hop names the edition of the node's record that says that it stops. So the route is not from its next run.
+    pub is_of_last_run: bool,
 }
 
 impl Route {
@@ -40,6 +42,8 @@ pub fn route(router: &Router, node: NodeId) -> Option<Route> {
         link,
         metric: (metric - router.drain_penalty()).without_shunning(),
         is_direct: neighbour == node,
+        is_of_last_run: router.has_current_record(node)
+            && router.record(node).and_then(|it| it.roles).is_some_and(|it| it.stopping),
     })
 }
 

@@ -275,10 +275,9 @@ fn a_relays_death_is_hidden_though_the_destination_is_drained() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a cut passes for a drained node's restart")]
 fn so_is_a_cut_of_the_last_tunnel() {
     let (lost, wait) = fault_before_a_drained_node(|it| cut(it, 2, 4, true));
-    assert!(lost == 0 && wait < Span::millis(150), "known issue: a cut passes for a drained node's restart");
+    assert!(lost == 0 && wait < Span::millis(150), "{lost}, {wait:?}");
 }
 
 /// Node 1 has a second way to the relay 3, by node 2. The relay's gate waits for node 5.
