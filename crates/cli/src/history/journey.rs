@@ -8,10 +8,12 @@ use jiff::Timestamp;
 use neap_api::control::errand::{Errand, Recall, Recalled, Traffic};
 use neap_api::control::history::{Direction, Entry, Event, Named, Query};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Explanation, Request, Route, Status};
+use neap_packet::is_default;
 use serde::{Deserialize, Serialize};
 
 /// Enough for the longest path each way. A long time may have seen more paths than that.
 const MOST_QUESTIONS: usize = 256;
+const MOST_GATEWAYS: usize = 8;
 const KEEPS_NO_READINGS: &str = "runs 0.3.0, which keeps no readings, and so misses brief delays, slight loss and tunnels that bulk fills";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -53,7 +55,7 @@ struct Walk<'a> {
     socket: &'a Path,
     query: &'a Query,
     /// This one first.
-    nodes: Vec<Named>,
+    nodes: &'a [Named],
     /// The names of the nodes at which the traffic entered and left the overlay.
     ends: Vec<String>,
     visited: BTreeSet<Visit>,
@@ -72,11 +74,11 @@ pub fn follow(
     let dest = today.map_or(dest, |it| &it.name);
     let prefix = today.and_then(|it| IpNet::new(it.address?, it.prefix?.prefix_len()).ok());
     let me: Status = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
-    let others: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
-    let others = others.into_iter().map(|it| Named { id: it.id, name: it.name });
-    let nodes = [Named { id: me.id, name: me.name.clone() }].into_iter().chain(others).collect();
-    let (visited, pending, journey) = Default::default();
-    let mut walk = Walk { socket, query, nodes, ends: vec![me.name.clone()], visited, pending, journey };
+    let routes: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
+    let others = routes.iter().map(|it| Named { id: it.id, name: it.name.clone() });
+    let nodes = Vec::from_iter([Named { id: me.id, name: me.name.clone() }].into_iter().chain(others));
+    let mut walk = Walk::new(socket, query, &nodes);
+    walk.ends.push(me.name.clone());
     let first = prefix.map_or(Traffic::Leaving, Traffic::ToPrefix);
     let first = Visit { node: me.name.clone(), way: Direction::Out, traffic: first, former: false };
     let recalled = walk.ask(&first, me.id)?;
@@ -84,25 +86,23 @@ pub fn follow(
     let mut servers = Some(recalled.servers).filter(|it| !it.is_empty()).unwrap_or_else(|| vec![dest.into()]);
     // A connection stays with its node for as long as that announces the address.
     servers.extend(recalled.earlier_servers);
-    walk.ends.extend_from_slice(&servers);
-    for server in &servers {
-        for id in walk.called(server).into_iter().map(|it| it.id) {
-            walk.plan(Visit { traffic: Traffic::Entering(id), ..first.clone() }, &[]);
+    let near = [me.name.clone()];
+    let mut journey = walk.between(&near, &servers);
+    // A network's machines may send by any of its gateways, and get their answers by any.
+    if journey.along.iter().all(|it| !it.trouble) {
+        let ends = [&near[..], &servers].concat();
+        let far_fellows = other_gateways(&routes, prefix.map(|it| it.trunc()).as_slice(), &ends);
+        let all_far = [&servers[..], &far_fellows].concat();
+        let near_ways = other_gateways(&routes, &me.prefixes, &ends).into_iter().map(|it| (it, &all_far[..]));
+        let mut ways = far_fellows.into_iter().map(|it| (it, &near[..])).chain(near_ways);
+        for (gateway, ends) in ways.by_ref().take(MOST_GATEWAYS) {
+            let other = Walk::new(socket, query, &nodes).between(std::slice::from_ref(&gateway), ends);
+            journey.gaps.extend(doubt_about(&gateway, &other));
         }
-        let back = Visit {
-            node: server.clone(),
-            way: Direction::Back,
-            traffic: Traffic::Entering(me.id),
-            former: false,
-        };
-        walk.plan(back, &[]);
+        journey.gaps.extend(
+            ways.next().map(|_| "The two ends' networks have too many gateways to ask them all.".into()),
+        );
     }
-    while !walk.pending.is_empty() {
-        walk.advance();
-    }
-    let mut journey = walk.journey;
-    journey.along.extend(journey.worst.iter().filter(|it| it.trouble).cloned());
-    journey.along.sort_by_key(|it| it.entry.time);
     if let Some(since) = query.since.filter(|&since| since > Timestamp::now()) {
         journey.gaps =
             vec![format!("{} has not come yet; check the date and the zone.", since.strftime("%F %T UTC"))];
@@ -112,7 +112,52 @@ pub fn follow(
     Ok(journey)
 }
 
-impl Walk<'_> {
+/// The names of the nodes, besides the `ends`, that have one of these networks. An anycast node or an exit answers by the
+/// way that it was asked, so those do not count.
+fn other_gateways(routes: &[Route], prefixes: &[IpNet], ends: &[String]) -> Vec<String> {
+    let networks = BTreeSet::from_iter(
+        prefixes.iter().filter(|&&it| !is_default(it) && it.prefix_len() < it.max_prefix_len()),
+    );
+    let shares = |it: &&Route| {
+        [&it.prefixes, &it.refused, &it.suspended].into_iter().flatten().any(|it| networks.contains(it))
+    };
+    routes.iter().filter(shares).map(|it| it.name.clone()).filter(|it| !ends.contains(it)).collect()
+}
+
+/// The words for the way by another gateway, unless that is clear too.
+fn doubt_about(gateway: &str, way: &Journey) -> Option<String> {
+    let finding = match way.along.iter().find(|it| it.trouble) {
+        Some(first) => format!("{} recorded trouble on that way; ask on {gateway}.", first.at.name),
+        None => way.gaps.first()?.clone(),
+    };
+    Some(format!("The traffic may have passed {gateway}, another gateway of its network. {finding}"))
+}
+
+impl<'a> Walk<'a> {
+    fn new(socket: &'a Path, query: &'a Query, nodes: &'a [Named]) -> Self {
+        let (ends, visited, pending, journey) = Default::default();
+        Self { socket, query, nodes, ends, visited, pending, journey }
+    }
+
+    /// Follows the traffic from each of the `near` nodes to each of the `far` ones, and back.
+    fn between(mut self, near: &[String], far: &[String]) -> Journey {
+        self.ends = [near, far].concat();
+        for (way, senders, receivers) in [(Direction::Out, near, far), (Direction::Back, far, near)] {
+            for id in Vec::from_iter(receivers.iter().flat_map(|it| self.called(it)).map(|it| it.id)) {
+                for node in senders.iter().cloned() {
+                    self.plan(Visit { node, way, traffic: Traffic::Entering(id), former: false }, &[]);
+                }
+            }
+        }
+        while !self.pending.is_empty() {
+            self.advance();
+        }
+        let mut journey = self.journey;
+        journey.along.extend(journey.worst.iter().filter(|it| it.trouble).cloned());
+        journey.along.sort_by_key(|it| it.entry.time);
+        journey
+    }
+
     fn called(&self, name: &str) -> Vec<Named> {
         self.nodes.iter().filter(|it| it.name == name).cloned().collect()
     }
@@ -234,9 +279,8 @@ mod tests {
     #[test]
     fn a_node_that_keeps_no_readings_gives_no_all_clear() {
         let gaps = |answer: &str| {
-            let (nodes, visited, pending, journey) = Default::default();
-            let (socket, query) = (Path::new(""), &Query::default());
-            let mut walk = Walk { socket, query, nodes, ends: Vec::new(), visited, pending, journey };
+            let query = Query::default();
+            let mut walk = Walk::new(Path::new(""), &query, &[]);
             let visit =
                 Visit { node: "b".into(), way: Direction::Out, traffic: Traffic::Leaving, former: false };
             walk.note(&visit, Named { id: 2, name: "b".into() }, &serde_json::from_str(answer).unwrap());

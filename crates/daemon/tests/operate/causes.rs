@@ -391,3 +391,33 @@ fn the_ingress_stalls_and_its_device_overflows() {
     let is_told = |it: &Event| matches!(it, Event::HostReading { reading, .. } if reading.dropped >= 90);
     game.blames((1, None), None, "packets dropped: ", is_told);
 }
+
+#[test]
+fn loss_by_another_gateway_of_either_network_is_no_all_clear() {
+    let _together = together();
+    let mut world = World::new(3, &[(1, 2), (1, 3)]);
+    for gateway in [2, 3] {
+        world.plug(1, gateway);
+        world.run(
+            gateway,
+            "ip link add lan type veth peer name machine; ip link set machine up; ip link set lan up",
+        );
+        world.run(gateway, &format!("ip address add 10.7.0.{gateway}/24 dev lan"));
+        world.configure(gateway, "announce = ['10.7.0.0/24']");
+    }
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    world.neap(3, "drain --force --wait 0");
+    world.until("node 2 serves the network", || world.attempt(1, "ping -c1 -W1 10.7.0.2").is_ok());
+    let since = Timestamp::now();
+    let _replies = world.spawn(3, "exec ping -q -i 0.004 -I 10.7.0.3 10.9.0.1");
+    world.firewall(1, "input", "iifname to3 numgen random mod 100 < 8 drop");
+    for (node, destination) in [(1, "10.7.0.9"), (2, "10.9.0.1")] {
+        world.until("the other gateway is named", || {
+            let answer = world.neap(node, &format!("history {destination} --json --since {since}"));
+            let Journey { along, gaps, .. } = serde_json::from_str(&answer).unwrap();
+            // A busy machine may give the usual way a trouble, which is no all-clear either.
+            along.iter().any(|it| it.trouble) || gaps.iter().any(|it| it.ends_with("ask on node3."))
+        });
+    }
+}
