@@ -17,7 +17,7 @@ use crate::policy::confirm::Confirmations;
 pub use crate::policy::confirm::{Reason, Unconfirmed};
 use crate::policy::conflicts::cut_off_by_conflict;
 use crate::policy::hazards::Survey;
-use crate::policy::{changes, tenants, trust, underlay};
+use crate::policy::{changes, gateways, tenants, trust, underlay};
 
 /// A node that is running has a route within this time of a start or a failure, as Repair promises.
 const HEARD_WITHIN: Duration = Duration::from_secs(10);
@@ -92,6 +92,7 @@ fn carry_out(
         report.hazards = survey.hazards(&policy, &BTreeSet::new());
         report.hazards.extend(doubts);
         report.hazards.extend(underlay::hazards(daemon, &survey, &policy));
+        report.hazards.extend(gateways::hazards(daemon, &survey, &policy));
         report.hazards.extend(tenants::taken_vnis(daemon, &survey, &policy));
         // A forced revocation is urgent, and asking a large fleet takes a while.
         report.hazards.extend((!args.force).then(|| trust::hazard(daemon, &survey, &policy)).flatten());

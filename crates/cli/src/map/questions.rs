@@ -18,7 +18,7 @@ pub(super) const MOST_LISTED: usize = 10;
 /// A tunnel's sender and link.
 pub(super) type Key = (u16, Option<u16>);
 
-pub(super) fn name(map: &FleetMap, id: u16) -> String {
+pub(crate) fn name(map: &FleetMap, id: u16) -> String {
     let node = map.nodes.iter().find(|it| it.id == id);
     node.map_or_else(|| format!("node {id}"), |it| Plain(&it.name).to_string())
 }

@@ -52,7 +52,7 @@ impl Survey {
         }
         let mut announced = self.announced(new, |id| !revoked.contains(&id) && !stranded.contains(&id));
         announced.extend(self.presumed(new, presumed));
-        let kept: BTreeSet<_> = announced.iter().filter(|it| it.is_kept).map(|it| it.prefix).collect();
+        let kept = kept_prefixes(&announced);
         let lost = announced.iter().filter(|it| !kept.contains(&it.prefix));
         lines.extend(
             lost.map(|it| format!("{} is live at {}, and would be cut off", it.prefix, Plain(it.name))),
@@ -73,6 +73,20 @@ impl Survey {
             lines.push("it lists no exit, so clients may send their Internet traffic unencrypted".into());
         }
         lines
+    }
+
+    /// By live node, the prefixes that it would no longer announce, while another still does.
+    pub fn left_to_others(&self, new: &Policy) -> BTreeMap<u16, BTreeSet<IpNet>> {
+        let revoked = self.revoked(new);
+        let announced = self.announced(new, |id| !revoked.contains(&id));
+        let (kept, mut left) = (kept_prefixes(&announced), BTreeMap::<_, BTreeSet<_>>::new());
+        let was_allowed = |it: &Announced<'_>| {
+            self.held.as_ref().is_none_or(|held| held.origins.allow(NodeId(it.id), it.prefix))
+        };
+        for it in announced.iter().filter(|it| !it.is_kept && kept.contains(&it.prefix) && was_allowed(it)) {
+            left.entry(it.id).or_default().insert(it.prefix);
+        }
+        left
     }
 
     /// A first policy parts nothing if the daemon has those tenants already, from its former file, or carries no
@@ -233,6 +247,10 @@ impl Survey {
             .map(|held| may_refuse(&unseen, &format!("another policy of version {}", held.version)));
         holders.into_iter().map(describe).chain(conflict).collect()
     }
+}
+
+fn kept_prefixes(announced: &[Announced<'_>]) -> BTreeSet<IpNet> {
+    announced.iter().filter(|it| it.is_kept).map(|it| it.prefix).collect()
 }
 
 /// A node withdraws a network in `announce` if only its default route leads there.

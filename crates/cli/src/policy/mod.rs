@@ -3,6 +3,7 @@
 pub mod changes;
 pub mod confirm;
 pub mod conflicts;
+pub mod gateways;
 pub mod hazards;
 pub mod tenants;
 pub mod trust;

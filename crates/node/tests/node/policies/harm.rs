@@ -206,3 +206,21 @@ fn a_node_that_has_just_stopped_is_not_said_to_refuse_a_revocation() {
     fleet.set(3, "revoked = true");
     assert_eq!(fleet.lacking("--force --wait 1"), [(2, Reason::Unreachable)]);
 }
+
+#[test]
+fn a_network_is_taken_from_one_of_its_gateways_unforced_only_if_it_does_not_send_through_that() {
+    for router in [2, 3] {
+        let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], true);
+        fleet.set(2, LAN);
+        let without_the_third = fleet.inventory.clone();
+        fleet.set(3, LAN);
+        fleet.applied("");
+        let stream = fleet.network.stream(router, 1, 100);
+        (fleet.network[stream].source, fleet.network[stream].every) = ([10, 1, 0, 9].into(), Span::secs(3));
+        fleet.network.run_for(Span::secs(5));
+        fleet.inventory = without_the_third;
+        let report = fleet.apply_on(1, "");
+        assert_eq!(report.applied, router == 2);
+        assert!(report.hazards.iter().all(|it| it.starts_with("10.1.0.0/24 sends through node3")));
+    }
+}
