@@ -586,12 +586,9 @@ impl Node {
                 .peers
                 .links_called(&self.cx.router, peer.trim())
                 .map_or_else(Answer::refused, Answer::Links),
-            Errand::Losses { since_ms, unchanged } => Answer::Losses(self.sla.losses.within(
-                &self.cx,
-                now,
-                Span::millis(since_ms.into()),
-                &unchanged,
-            )),
+            Errand::Losses { since_ms } => {
+                Answer::Losses(self.sla.losses.within(&self.cx, now, Span::millis(since_ms.into())))
+            }
             Errand::Senders { link, limit } => Answer::Senders(self.view().senders(now, link, limit)),
             Errand::Heirs { node } => Answer::Heirs(self.view().heirs(now, NodeId(node))),
             Errand::AddressPairs { node } => {

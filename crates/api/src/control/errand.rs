@@ -17,6 +17,9 @@ pub const MOST_ADDRESS_PAIRS: usize = 100;
 /// A node's refusal of an errand that its release does not have. Every release uses these words.
 pub const UNKNOWN: &str = "it does not know this errand";
 
+/// All that a node judges a flow by: its source and destination, and its VNI.
+pub type FlowEnds = ([IpAddr; 2], Option<u32>);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case")]
 pub enum Errand {
@@ -31,14 +34,13 @@ pub enum Errand {
     /// Whose traffic this link carries, or with none given, whose the node relays. Answered with [`Senders`].
     Senders { link: Option<u16>, limit: usize },
     /// How the node's own traffic has fared in so many of the last milliseconds. Answered with [`Losses`], but refused by 0.4.0.
-    /// What the nodes that are `unchanged` refuse is left out, as they would refuse it by any path.
-    Losses { since_ms: u32, unchanged: Vec<u16> },
+    Losses { since_ms: u32 },
     /// Who would get the traffic for the prefixes that this node gives up when it is drained. Answered with [`Heir`]s.
     Heirs { node: u16 },
-    /// Answered with some sources and destinations of the node's flows to that one, but refused by 0.4.0.
+    /// Answered with some [`FlowEnds`] of the node's flows to that one, but refused by 0.4.0.
     AddressPairs { node: u16 },
     /// Answered with those of the pairs that the node would refuse from that sender, but refused by 0.4.0.
-    Refusals { from: u16, pairs: Vec<[IpAddr; 2]> },
+    Refusals { from: u16, pairs: Vec<FlowEnds> },
     /// Answered with a [`Distrust`], but refused by 0.4.0.
     Distrust,
     /// What the node sends from each of its prefixes. Answered with [`Replies`].
@@ -184,15 +186,24 @@ pub struct Senders {
     pub mbit: f64,
 }
 
-/// The shares of one class's packets to another node that were not delivered, before a change and after it.
+/// What one class has lost of its packets to another node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Losses {
     pub to: u16,
-    pub before: f64,
-    /// In each of the last [`Self::REPORTS`] blocks after it, the latest first.
-    pub latest: Vec<f64>,
+    pub class: String,
+    pub all: LostShares,
+    /// The same without what the far end has refused.
+    pub on_the_way: LostShares,
     /// The class is still sending, so more blocks will be reported.
     pub is_awaited: bool,
+}
+
+/// The shares that were not delivered, before a change and after it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LostShares {
+    pub before: f64,
+    /// In each of the last [`Losses::REPORTS`] blocks after it, the latest first.
+    pub latest: Vec<f64>,
 }
 
 impl Losses {

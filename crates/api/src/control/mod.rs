@@ -414,7 +414,7 @@ pub enum Answer {
     Underlay(errand::Underlay),
     Wrapped(Vec<errand::Wrapped>),
     Tenants(errand::TextPart),
-    AddressPairs(Vec<[std::net::IpAddr; 2]>),
+    AddressPairs(Vec<errand::FlowEnds>),
     Turn(String),
     Policy(Option<policy::Packed>),
     PolicyStatus(Option<policy::PolicyStatus>),

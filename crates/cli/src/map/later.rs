@@ -12,6 +12,7 @@ use neap_api::map::{FleetMap, NodeState, Tunnel};
 use neap_packet::is_default;
 
 use super::fit::{Demand, Drain, Fit, Shortage, TAKEN, fit};
+use super::refusals::{self, Refusals, Succession};
 use super::shared::{Choice, MOST_ASKED, passing, replies};
 
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub(super) struct Later {
     demands: Vec<Demand>,
     /// Some of that is clients who leave an exit that is not drained.
     pub changes_exit: bool,
+    /// Of the traffic that only this drain sends to another node.
+    pub refusals: Refusals,
 }
 
 /// The nodes that have a prefix in common with another. `own` are the id and the prefixes of this one.
@@ -72,9 +75,11 @@ impl Later {
         let replies = BTreeMap::from_iter(replies);
         let ask =
             |&(far, node): &_| control::ask_node::<Vec<Heir>>(daemon, Some(far), Errand::Heirs { node });
-        let mut later = Self::default();
+        let (mut later, mut successions) = (Self::default(), Vec::new());
         for (&(far, node), heirs) in pairs.iter().zip(control::for_each(daemon, &pairs, ask)) {
+            let mut servers = BTreeMap::new();
             for Heir { prefix, node: next, mbit: there, others, .. } in heirs.unwrap_or_default() {
+                servers.insert(prefix, node);
                 let mbit = [there, replies[&node].get(&(prefix, far)).copied().unwrap_or(0.0)];
                 if next == node || mbit == [0.0; 2] {
                     continue;
@@ -86,10 +91,12 @@ impl Later {
                 if let Some(heir) = heir.filter(|&heir| is_drained || choice.would_change(far, node, heir)) {
                     later.demands.extend(passing(far, [node, heir], mbit));
                     later.changes_exit |= !is_drained && is_default(prefix);
+                    servers.extend((!is_drained).then_some((prefix, heir)));
                 }
             }
+            successions.push(Succession { from: far, gateway: node, receiver: node, servers });
         }
-        Ok(later)
+        Ok(Self { refusals: refusals::by_heirs(daemon, map, &successions), ..later })
     }
 
     pub fn is_empty(&self) -> bool {

@@ -10,7 +10,7 @@ use neap_packet::is_default;
 
 use super::fit::{Demand, Distances, Drain, NOISE_MS};
 use super::questions::{MOST_LISTED, census, name};
-use super::refusals;
+use super::refusals::{self, Succession};
 use crate::columns::mbit;
 
 /// So many of the nodes with the most traffic to and from the drained one are asked.
@@ -35,6 +35,8 @@ pub struct Shared {
     nodes: BTreeSet<u16>,
     /// An exit keeps no note of the default routes that it does not accept, so only its clients know of lost fellows.
     is_exit: bool,
+    /// The node was drained before this command, so no check has seen the traffic that has left it.
+    was_drained: bool,
 }
 
 impl Shared {
@@ -47,6 +49,7 @@ impl Shared {
             me: own.id,
             prefixes: heirs.iter().filter(|it| !it.lost.is_empty()).map(|it| it.prefix).collect(),
             nodes: BTreeSet::new(),
+            was_drained: own.drained,
             is_exit: own.prefixes.iter().copied().any(is_default),
         };
         let own = BTreeSet::from_iter(&own.prefixes);
@@ -59,12 +62,28 @@ impl Shared {
         Ok(shared)
     }
 
-    /// Gives in words the traffic that has no node but this one, as after its standby has failed.
+    /// Gives in words the traffic that has no node but this one, as its standby has failed or refuses it.
     pub fn stranded(&self, daemon: &dyn Daemon) -> Result<Vec<String>, Error> {
         if self.is_empty() {
             return Ok(Vec::new());
         }
-        Ok(handover(daemon, &census(daemon, true)?, self).stranded)
+        let map = census(daemon, true)?;
+        let moved = map
+            .flows
+            .iter()
+            .filter(|it| self.was_drained && it.from_id != self.me && self.nodes.contains(&it.to_id));
+        let succession = |(from, receiver)| {
+            let servers = self.prefixes.iter().map(|&prefix| (prefix, receiver)).collect();
+            Succession { from, gateway: self.me, receiver, servers }
+        };
+        let moved = Vec::from_iter(
+            BTreeSet::from_iter(moved.map(|it| (it.from_id, it.to_id))).into_iter().map(succession),
+        );
+        let mut stranded =
+            [handover(daemon, &map, self).stranded, refusals::by_heirs(daemon, &map, &moved).certain]
+                .concat();
+        stranded.dedup();
+        Ok(stranded)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -172,10 +191,15 @@ pub(super) fn handover(daemon: &dyn Daemon, map: &FleetMap, shared: &Shared) -> 
                 ));
             }
         }
-        senders.extend((!by_heir.is_empty()).then_some((far, servers)));
+        senders.extend((!by_heir.is_empty()).then_some(Succession {
+            from: far,
+            gateway: me,
+            receiver: me,
+            servers,
+        }));
         handover.demands.extend(by_heir.into_iter().flat_map(|(heir, mbit)| passing(far, [me, heir], mbit)));
     }
-    let refusals = refusals::by_heirs(daemon, map, me, &senders);
+    let refusals = refusals::by_heirs(daemon, map, &senders);
     handover.stranded.extend(refusals.certain);
     Handover { possible_refusals: refusals.possible, ..handover }
 }

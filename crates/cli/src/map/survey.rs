@@ -186,13 +186,13 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
             let refusals = Vec::from_iter(stricter_relays(&map, me, &fit));
             let mut obstacles = obstacles(&map, &Fit { shortages, ..fit });
             obstacles.extend((!obstacles.is_empty() && !later.is_empty()).then(|| LATER.into()));
-            obstacles.extend(refusals);
+            obstacles.extend(refusals.into_iter().chain(later.refusals.certain.clone()));
             return Ok(Verdict {
                 moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
                 unknown_mbit: *unknown_mbit,
                 obstacles,
                 doubts,
-                possible_refusals: possible_refusals.clone(),
+                possible_refusals: [&possible_refusals[..], &later.refusals.possible].concat(),
                 watch: (has_begun || !demands.is_empty()).then(|| {
                     Watch::new(map, drain, &demands, has_begun).awaiting_clients(later.changes_exit)
                 }),

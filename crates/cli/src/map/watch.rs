@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use ipnet::IpNet;
-use neap_api::control::errand::{Errand, Losses, Senders};
+use neap_api::control::errand::{Errand, Losses, LostShares, Senders};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
 use neap_api::map::{FleetMap, Tunnel};
 
@@ -29,8 +29,6 @@ const LEFT: f64 = 0.1;
 const EXIT_IS_LEFT: Duration = Duration::from_secs(13);
 /// Two blocks that began after the drain have had their losses reported by then.
 const REPORTED_WITHIN: Duration = Duration::from_secs(14);
-/// So many ids fit a request.
-const MOST_UNCHANGED: usize = 150;
 
 pub struct Watch {
     before: FleetMap,
@@ -152,22 +150,22 @@ impl Watch {
         let mut senders = Vec::from_iter(self.moving.iter().map(|&[from, _]| from));
         senders.dedup();
         senders.truncate(MOST_ASKED);
+        let mut answers = BTreeMap::new();
         loop {
             let ask = |&from: &u16| {
-                let since_ms = (daemon.now() - began).as_millis() as u32;
-                let errand = Errand::Losses { since_ms, unchanged: self.unchanged(&prefixes, from) };
-                let mut all: Vec<Losses> = control::ask_node(daemon, Some(from), errand).unwrap_or_default();
-                all.retain(|it| {
-                    it.latest.first().is_none_or(|&lost| lost > it.before + HARM)
-                        && self.has_moved(&prefixes, [from, it.to])
-                });
-                all.into_iter().map(move |it| (from, it))
+                let errand = Errand::Losses { since_ms: (daemon.now() - began).as_millis() as u32 };
+                (from, control::ask_node::<Vec<Losses>>(daemon, Some(from), errand).unwrap_or_default())
             };
-            let doubtful = Vec::from_iter(control::for_each(daemon, &senders, ask).into_iter().flatten());
-            let words = |(from, it): &(u16, Losses)| {
-                let least = it.latest.iter().copied().fold(1.0, f64::min);
+            answers.extend(control::for_each(daemon, &senders, ask));
+            let all = senders.iter().flat_map(|&from| answers[&from].iter().map(move |it| (from, it)));
+            let mut doubtful = Vec::from_iter(
+                all.filter_map(|(from, it)| Some((from, it, self.blamed(&prefixes, &answers, from, it)?))),
+            );
+            doubtful.retain(|(.., it)| it.latest.first().is_none_or(|&lost| lost > it.before + HARM));
+            let words = |(from, it, LostShares { before, latest }): &(u16, &Losses, LostShares)| {
+                let least = latest.iter().copied().fold(1.0, f64::min);
                 let [from, to] = [*from, it.to].map(|node| name(&self.before, node));
-                (it.latest.len() >= Losses::REPORTS && least > it.before + HARM).then(|| {
+                (latest.len() >= Losses::REPORTS && least > before + HARM).then(|| {
                     format!(
                         "{:.0}% of the packets from {from} to {to} are no longer delivered",
                         least * 100.0
@@ -175,7 +173,7 @@ impl Watch {
                 })
             };
             let harm: Vec<_> = doubtful.iter().filter_map(words).take(MOST_LISTED).collect();
-            senders.retain(|sender| doubtful.iter().any(|(from, it)| from == sender && it.is_awaited));
+            senders.retain(|sender| doubtful.iter().any(|(from, it, _)| from == sender && it.is_awaited));
             if !harm.is_empty() || senders.is_empty() || daemon.now() - began >= REPORTED_WITHIN {
                 return Ok(harm);
             }
@@ -187,11 +185,25 @@ impl Watch {
         self.former_ends(prefixes, ends).next().is_some()
     }
 
-    /// The nodes that get the same traffic from this sender as before the drain, if by another path.
-    fn unchanged(&self, prefixes: &Prefixes, from: u16) -> Vec<u16> {
-        let own = self.moving.range([from, 0]..=[from, u16::MAX]);
-        let kept = own.filter(|&ends| self.former_ends(prefixes, *ends).all(|it| it == ends));
-        kept.map(|&[_, to]| to).take(MOST_UNCHANGED).collect()
+    /// The losses that the drain may be to blame for, unless it has not moved this traffic. `answers` has all senders'.
+    fn blamed(
+        &self,
+        prefixes: &Prefixes,
+        answers: &BTreeMap<u16, Vec<Losses>>,
+        from: u16,
+        losses: &Losses,
+    ) -> Option<LostShares> {
+        let ends = [from, losses.to];
+        let former = Vec::from_iter(self.former_ends(prefixes, ends).copied());
+        // A far end refuses the same by any path.
+        let mut shares = if former == [ends] { &losses.on_the_way } else { &losses.all }.clone();
+        // What was lost between other ends has come along.
+        for &[from, to] in former.iter().filter(|&&it| it != ends) {
+            let theirs =
+                answers.get(&from).into_iter().flatten().filter(|it| it.to == to && it.class == losses.class);
+            shares.before = theirs.map(|it| it.all.before).fold(shares.before, f64::max);
+        }
+        (!former.is_empty()).then_some(shares)
     }
 
     /// Where the moved traffic may have entered and left that now runs between these two.

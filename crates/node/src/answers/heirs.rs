@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_api::control::errand::{Heir, Replies, Suspect};
+use neap_api::control::errand::{FlowEnds, Heir, Replies, Suspect};
 use neap_api::units::MBIT;
 use neap_core::{Flow, NodeId, Span, Time};
 use neap_packet::is_default;
 
+use super::tenants::flow_ends;
 use super::view::View;
 
 /// So many fit a reply to another node.
@@ -92,7 +93,7 @@ impl View<'_> {
         &self,
         now: Time,
         wanted: impl Fn(NodeId) -> bool,
-    ) -> Vec<(NodeId, [IpAddr; 2], f64)> {
+    ) -> Vec<(NodeId, FlowEnds, f64)> {
         let traffic = &self.cx.plane.traffic;
         let flows = traffic.remembered_flows(now, |dest, _| wanted(dest));
         let is_steady = |flow: &Flow| now - flow.began >= STEADY_AFTER;
@@ -108,10 +109,7 @@ impl View<'_> {
             rate if is_steady(flow) || rate == 0.0 => rate,
             rate => rest[&flow.dest].max(0.0) * rate / short[&flow.dest],
         };
-        flows
-            .iter()
-            .map(|(flow, headers, _)| (flow.dest, headers.outer_addresses(), rate(flow) / MBIT))
-            .collect()
+        flows.iter().map(|(flow, headers, _)| (flow.dest, flow_ends(headers), rate(flow) / MBIT)).collect()
     }
 
     /// The heaviest first. A prefix that no other node would take has the node itself for its heir. Its traffic includes
@@ -121,7 +119,8 @@ impl View<'_> {
         let (mut prefix_of, mut rates) = (BTreeMap::new(), BTreeMap::<_, f64>::new());
         let drained =
             BTreeSet::from_iter(self.cx.routed.iter().copied().filter(|&it| self.cx.is_known_drained(it)));
-        for (dest, [_, to], mbit) in self.flow_rates(now, |dest| dest == node || drained.contains(&dest)) {
+        for (dest, ([_, to], _), mbit) in self.flow_rates(now, |dest| dest == node || drained.contains(&dest))
+        {
             let prefix = prefix_of
                 .entry(dest)
                 .or_insert_with(|| longest_match(self.prefixes.directory().prefixes(dest)))(
@@ -156,7 +155,7 @@ impl View<'_> {
     pub fn replies(&self, now: Time) -> Vec<Replies> {
         let (prefix_of, mut rates) =
             (longest_match(self.prefixes.directory().prefixes(self.cx.config.id)), BTreeMap::<_, f64>::new());
-        for (dest, [from, _], mbit) in self.flow_rates(now, |_| true) {
+        for (dest, ([from, _], _), mbit) in self.flow_rates(now, |_| true) {
             if let Some(prefix) = prefix_of(from) {
                 *rates.entry((prefix, dest.0)).or_default() += mbit;
             }

@@ -1,10 +1,9 @@
 //! Tells a drain's check whether another gateway would take a sender's traffic.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_api::control::errand::{Distrust, MOST_ADDRESS_PAIRS};
+use neap_api::control::errand::{Distrust, FlowEnds, MOST_ADDRESS_PAIRS};
 use neap_core::{NodeId, Time};
 
 use super::heirs::longest_match;
@@ -12,7 +11,7 @@ use super::view::View;
 
 impl View<'_> {
     /// The sources and destinations of the flows to the node. The heaviest between each two prefixes come first.
-    pub fn address_pairs(&self, now: Time, node: NodeId) -> Vec<[IpAddr; 2]> {
+    pub fn address_pairs(&self, now: Time, node: NodeId) -> Vec<FlowEnds> {
         let [ours, theirs] =
             [self.cx.config.id, node].map(|it| longest_match(self.prefixes.directory().prefixes(it)));
         let (mut flows, mut seen) = (self.flow_rates(now, |dest| dest == node), BTreeSet::new());
@@ -21,7 +20,7 @@ impl View<'_> {
         let mut covered = BTreeSet::new();
         let (first, rest): (Vec<_>, _) = pairs
             .filter(|&it| seen.insert(it))
-            .partition(|&[from, to]| covered.insert((ours(from), theirs(to))));
+            .partition(|&([from, to], vni)| covered.insert((ours(from), theirs(to), vni)));
         first.into_iter().chain(rest).take(MOST_ADDRESS_PAIRS).collect()
     }
 
@@ -45,15 +44,11 @@ impl View<'_> {
     }
 
     /// Those of the pairs that this node would refuse from that one, for their source or its tenants.
-    pub fn refusals(
-        &self,
-        from: NodeId,
-        mut pairs: Vec<[IpAddr; 2]>,
-    ) -> Result<Vec<[IpAddr; 2]>, &'static str> {
+    pub fn refusals(&self, from: NodeId, mut pairs: Vec<FlowEnds>) -> Result<Vec<FlowEnds>, &'static str> {
         self.cx.router.record(from).ok_or("it does not know that node yet")?;
         let (table, tenants) = (self.prefixes.directory().table(), self.cx.plane.traffic.tenants.rules());
-        pairs.retain(|&it| {
-            !table.accepts(self.cx.config.id, from, it[0]) || tenants.between(it, None).is_err()
+        pairs.retain(|&(it, vni)| {
+            !table.accepts(self.cx.config.id, from, it[0]) || tenants.between(it, vni).is_err()
         });
         Ok(pairs)
     }

@@ -2,16 +2,21 @@
 
 use std::net::IpAddr;
 
+use neap_api::control::errand::FlowEnds;
 use neap_api::control::tenants::{Tenant, Tenants, digest_text};
 use neap_api::text::Plain;
 use neap_packet::{Denial, FlowHeaders, TenantRules};
 
 use super::view::View;
 
+pub fn flow_ends(flow: &FlowHeaders) -> FlowEnds {
+    (flow.outer_addresses(), flow.wrapper.map(|it| it.vni))
+}
+
 /// The position of a flow's tenant.
 pub fn tenant_of(rules: &TenantRules, flow: &FlowHeaders) -> Option<usize> {
-    let verdict = rules.between(flow.outer_addresses(), flow.wrapper.map(|it| it.vni));
-    verdict.unwrap_or_else(|denial| Some(denial.tenant()))
+    let (addresses, vni) = flow_ends(flow);
+    rules.between(addresses, vni).unwrap_or_else(|denial| Some(denial.tenant()))
 }
 
 pub fn tenant_called(rules: &TenantRules, name: &str) -> Result<usize, String> {

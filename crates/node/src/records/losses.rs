@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use neap_api::control::errand::Losses;
+use neap_api::control::errand::{Losses, LostShares};
 use neap_core::{NodeId, Span, Time};
 use neap_packet::blocks::Outcome;
 
@@ -13,7 +13,7 @@ const KEPT_FOR: Span = Span::secs(60);
 /// A few packets of a thin flow would be a large share.
 const LEAST_LOST: u64 = 2;
 /// So many fit a reply to another node.
-const MOST_LISTED: usize = 200;
+const MOST_LISTED: usize = 100;
 
 struct Block {
     period: Range<Time>,
@@ -47,9 +47,9 @@ impl RecentLosses {
         });
     }
 
-    /// Compares the traffic `since` a change with that before it. The worst comes first, and what has no loss in its
-    /// latest report is left out. So are the refusals of the far ends that are `unchanged`.
-    pub fn within(&self, cx: &Context, now: Time, since: Span, unchanged: &[u16]) -> Vec<Losses> {
+    /// Compares the traffic `since` a change with that before it. The worst comes first, and what has no loss before it
+    /// or in its latest report is left out.
+    pub fn within(&self, cx: &Context, now: Time, since: Span) -> Vec<Losses> {
         let at = Time(now.0.saturating_sub(since.0));
         let flows = cx.plane.traffic.remembered_flows(now, |_, _| true);
         // A flow that a relay refuses seems to have paused.
@@ -58,26 +58,32 @@ impl RecentLosses {
             flow.rate > 0.0 || ahead.refuse(flow.dest, headers.outer_addresses())
         });
         let sending = BTreeSet::from_iter(running.map(|(flow, _, class)| (flow.dest, class.number())));
-        let losses = |key: &(NodeId, u16)| {
+        let shares = |key: &(NodeId, u16), lost: fn(&Block) -> u64| {
             let blocks = self.0.get(key).map_or(&[][..], Vec::as_slice).iter().rev();
-            let lost = |it: &Block| it.lost - if unchanged.contains(&key.0.0) { it.refused } else { 0 };
             let before = blocks.clone().filter(|it| it.period.end <= at);
             let latest = blocks.filter(|it| it.period.start >= at).take(Losses::REPORTS);
             // Loss that began shortly before the change hardly shows in the mean.
             let lasting =
                 before.clone().take(Losses::REPORTS).map(|it| share(it.packets, lost(it))).reduce(f64::min);
             let mean = share(before.clone().map(|it| it.packets).sum(), before.map(lost).sum());
-            Losses {
-                to: key.0.0,
+            LostShares {
                 before: mean.max(lasting.unwrap_or(0.0)),
                 latest: latest.map(|it| share(it.packets, lost(it))).collect(),
-                is_awaited: sending.contains(key),
             }
         };
-        let is_of_note = |it: &Losses| it.latest.first().map_or(it.is_awaited, |&lost| lost > 0.0);
+        let losses = |key: &(NodeId, u16)| Losses {
+            to: key.0.0,
+            class: cx.plane.traffic.classes.name_by_number(key.1).unwrap_or_default(),
+            all: shares(key, |it| it.lost),
+            on_the_way: shares(key, |it| it.lost - it.refused),
+            is_awaited: sending.contains(key),
+        };
+        let is_of_note = |it: &Losses| {
+            it.all.before > 0.0 || it.all.latest.first().map_or(it.is_awaited, |&lost| lost > 0.0)
+        };
         let keys = BTreeSet::from_iter(self.0.keys().chain(&sending));
         let mut all: Vec<_> = keys.into_iter().map(losses).filter(is_of_note).collect();
-        let rise = |it: &Losses| it.latest.first().map_or(0.0, |lost| lost - it.before);
+        let rise = |it: &Losses| it.all.latest.first().map_or(0.0, |lost| lost - it.all.before);
         all.sort_by(|a, b| rise(b).total_cmp(&rise(a)));
         all.truncate(MOST_LISTED);
         all

@@ -6,14 +6,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use neap_api::control::errand::FlowEnds;
 use neap_api::control::tenants::digest_text;
 use neap_core::{Span, Time};
 use neap_packet::{FlowHeaders, TenantRules};
 
 use super::networks::{IDLE_AFTER, MISSED_FOR, MOST_SAVED};
 use super::sla::duration;
+use crate::answers::flow_ends;
 use crate::context::Context;
-use crate::saved::{FlowEnds, SavedTenantUse};
+use crate::saved::SavedTenantUse;
 
 const MOST_FORMER: usize = 4;
 
@@ -50,7 +52,7 @@ impl TenantEdits {
 
     /// Takes a flow that has been sent. Says whether what is saved has changed.
     pub fn note(&mut self, now: Time, flow: &FlowHeaders) -> bool {
-        let ends = (flow.outer_addresses(), flow.wrapper.map(|it| it.vni));
+        let ends = flow_ends(flow);
         if self.in_use.len() < MOST_SAVED || self.in_use.contains_key(&ends) {
             self.in_use.insert(ends, now).is_none()
         } else {

@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use jiff::Timestamp;
+use neap_api::control::errand::FlowEnds;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,9 +26,6 @@ pub struct SavedFarEnds {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tenant_use: Option<SavedTenantUse>,
 }
-
-/// All that tenants judge a flow by: its source and destination, and its VNI.
-pub type FlowEnds = ([IpAddr; 2], Option<u32>);
 
 /// What tells the next run whether its tenants cut traffic off.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

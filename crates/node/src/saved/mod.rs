@@ -13,7 +13,7 @@ use neap_core::NodeId;
 use neap_packet::{Guards, Holding, Owner, SavedAnycast};
 use serde::{Deserialize, Serialize};
 
-pub use self::far_ends::{FarPlace, FarUse, FlowEnds, SavedFarEnds, SavedTenantUse};
+pub use self::far_ends::{FarPlace, FarUse, SavedFarEnds, SavedTenantUse};
 pub use self::peers::{KnownPath, KnownPeer, SavedPeers};
 pub(crate) use self::peers::{TunnelFaults, identities};
 

@@ -1,6 +1,7 @@
 //! A drain finds out first whether its traffic fits elsewhere. It counts all that it moves and nothing else, by what the
 //! lines carry now.
 
+use etherparse::PacketBuilder;
 use neap_api::control::errand::Errand;
 use neap_api::control::{Answer, Request};
 use neap_cli::map::turn::Turn;
@@ -290,6 +291,64 @@ fn a_drain_is_undone_if_another_gateway_refuses_the_traffic() {
     assert!(doubt.starts_with("it is not known"), "{doubt}");
     network.refused(2, "drain", "100% of the packets from node1 to node3 are no longer delivered");
     network.until_nothing_is_lost(&[stream]);
+}
+
+#[test]
+fn a_repeated_drain_fails_while_the_other_gateway_refuses_the_traffic() {
+    let (mut network, _) = beside_a_stricter_gateway();
+    network.neap(2, "drain --force --wait 0");
+    network.run_for(Span::secs(20));
+    network.refused(2, "drain", "node3 would refuse what node1 sends from 10.1.0.1");
+}
+
+#[test]
+fn a_check_finds_that_another_gateway_would_refuse_a_vni() {
+    let (mut network, _) = beside_a_stricter_gateway();
+    network[3].config = network[3].config.replace("'10.1.0.0/24'", "")
+        + ACME
+        + "may_reach = '10.7.0.0/24'\n[[tenant]]\nname = 'bolt'\nvni = 5\n";
+    network.reload(3);
+    let udp = |to: [u8; 4], port, payload: &[u8]| {
+        let mut packet = vec![0; 28 + payload.len()];
+        PacketBuilder::ipv4([10, 1, 0, 1], to, 64).udp(1, port).write_to_slice(&mut packet, payload).unwrap();
+        packet
+    };
+    let frame = [&[8, 0, 0, 0, 0, 0, 5, 0][..], &[2; 12], &[8, 0], &udp([192, 168, 0, 1], 2, &[])].concat();
+    network.run_for(Span::secs(5));
+    network.neap(2, "drain --check");
+    for _ in 0..100 {
+        network[1].io.send_from_host(udp([10, 7, 0, 1], 4789, &frame));
+        network.run_for(Span::millis(20));
+    }
+    network.refused(2, "drain --check", "with VNI 5");
+}
+
+#[test]
+fn a_relays_drain_asks_the_gateway_that_it_would_send_the_traffic_to() {
+    let mut network = Network::new(4, &[(1, 4), (4, 2)]);
+    network.plug_delayed(&[(1, 3, 5), (3, 2, 20)]);
+    [2, 3].into_iter().for_each(|node| network.configure(node, "announce = ['10.7.0.0/24']"));
+    network.configure(3, "protect = ['10.1.0.0/24']");
+    network.add_address(1, "10.1.0.1");
+    network.start_all();
+    network.run_for(Span::secs(70));
+    let stream = network.stream_to(1, 2, "10.7.0.1");
+    network[stream].source = [10, 1, 0, 1].into();
+    network.run_for(Span::secs(10));
+    for command in ["drain --check", "drain", "drain to2"] {
+        network.refused(4, command, "node3 would refuse what node1 sends from 10.1.0.1");
+    }
+    assert_eq!(network.lost(&[stream]), 0);
+}
+
+#[test]
+fn a_gateways_drain_is_not_undone_for_what_both_gateways_refuse() {
+    let (mut network, allowed) = beside_a_stricter_gateway();
+    network[allowed].source = [10, 9, 0, 1].into();
+    let refused = network.stream_to(1, 2, "10.7.0.1");
+    (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(40));
+    network.run_for(Span::secs(70));
+    network.neap(2, "drain");
 }
 
 const ACME: &str = "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";

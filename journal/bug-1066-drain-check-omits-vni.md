@@ -1,0 +1,13 @@
+# Bug 1066: a drain's question to the other gateway left out the VNI
+
+**Found by** the tester of the operator's tools, a Claude model that had not written the code, on real daemons. 0.4.0 asks nothing at all.
+
+**How it showed.** The other gateway's tenants refused a flow for its VNI, and `--check` passed.
+
+**Cause.** The question had only the two addresses.
+
+**Fix.** It has the VNI too.
+
+**Test.** `a_check_finds_that_another_gateway_would_refuse_a_vni`, which failed before.
+
+**Cost.** Nine flows fit a question, where ten did.
