@@ -12,4 +12,6 @@
 
 **Test.** `a_peer_that_calls_from_inside_a_listed_network_joins`.
 
-**Cost.** Such a hub has two more rules, and a route for each such network. A first call in the 4 s after the hub's start waits until they are over. As without a policy, the network around a peer's address is not routed.
+**Cost.** Such a hub has two more rules, and a route for each such network. A first call in the 4 s after the hub's start waits until they are over.
+
+**Since then** the branch's network is routed too, by [the fix of bug 1043](bug-1043-reached-peer-lifts-guard.md).

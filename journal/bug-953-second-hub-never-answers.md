@@ -6,6 +6,8 @@
 
 **Cause.** No tunnel is answered at an address that the overlay routes, since it might then run inside the overlay.
 
-**Fix.** None was tried. Answering would make that address a peer's, and the hub would then refuse the whole LAN. A real fix must route a network and keep a tunnel inside it at once.
+**Fix.** Since [bug 1043](bug-1043-reached-peer-lifts-guard.md) a network can be routed around a tunnel. An authentic call that came outside the overlay opens the bypass for its address, and the next call is answered there. That is not done if the hub lies in that network too, as it would lose the network.
 
-**Test.** `a_second_hub_answers_a_caller_whose_network_it_has_from_the_first`, expected to fail.
+**Test.** `a_second_hub_answers_a_caller_whose_network_it_has_from_the_first`.
+
+**Cost.** The first call goes unanswered. A strict reverse-path filter drops every call before the daemon sees it, so there the bug stays: `a_hub_with_a_strict_filter_hears_a_caller_from_a_network_that_it_routes` is expected to fail.

@@ -3,10 +3,10 @@
 //! Such a network stays in use, or guarded. No rule can skip one route of a table, so another table has a copy of the host's
 //! own way there. Only the tunnels' packets look in that.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
 use neap_config::MAIN_TABLE;
@@ -17,11 +17,12 @@ use netlink_packet_route::route::{RouteAttribute, RouteFlags, RouteMessage, Rout
 
 use super::mirror::{Mirror, Route};
 use super::netlink::Netlink;
-use super::route_message::{FAMILIES, PROTOCOL, ours, place, route_to};
+use super::route_message::{FAMILIES, PROTOCOL, metric, ours, place, route_to};
 use crate::prefix::{outwards, within};
 
-/// No other route of ours has it, so their audit passes these by.
-const METRIC: u32 = 1;
+/// The metrics of the ways to one network, of which a tunnel with `bind` may need any. No other route of ours has them, so
+/// their audit passes these by.
+const METRICS: RangeInclusive<u32> = 1..=16;
 /// The host's routes are read this often, or less often if that would take over a fiftieth of the time.
 const READ_EVERY: Span = Span::secs(5);
 const REST_FACTOR: u64 = 50;
@@ -75,29 +76,32 @@ impl Bypass {
         if !self.networks.is_empty() {
             host.read(netlink, &[MAIN_TABLE].into(), |it| self.overlaps(it.prefix))?;
         }
-        let mut alive: Vec<_> = host.routes().filter(|it| it.1).map(|(it, _)| (it.prefix, it)).collect();
-        // Of the routes to one prefix, the last is kept.
-        alive.sort_by_key(|(_, it)| Reverse((it.metric, host.position(it))));
-        let best = BTreeMap::from_iter(alive);
-        let way = |network: IpNet| {
-            let way = outwards(network).find_map(|it| best.get(&it))?;
+        let mut alive: Vec<_> = host.routes().filter(|it| it.1).map(|it| it.0).collect();
+        alive.sort_by_key(|it| (it.prefix, it.metric, host.position(it)));
+        let best =
+            BTreeMap::from_iter(alive.chunk_by(|a, b| a.prefix == b.prefix).map(|it| (it[0].prefix, it)));
+        let table = self.table;
+        let ways = |network: IpNet| {
             let is_hidden =
-                self.wins_from.get(&network).is_none_or(|&length| way.prefix.prefix_len() < length);
-            Some((network, copy(self.table, way, network).filter(|_| is_hidden)?))
+                |way: &&&Route| self.wins_from.get(&network).is_none_or(|&it| way.prefix.prefix_len() < it);
+            let ways = outwards(network).find_map(|it| best.get(&it).copied()).unwrap_or_default();
+            let ways = ways.iter().filter(is_hidden).zip(METRICS.map(|metric| (network, metric)));
+            Vec::from_iter(ways.filter_map(|(way, place)| Some((place, copy(table, way, place)?))))
         };
         let parts = best.keys().filter(|&&it| self.holds(it) && !self.networks.contains(&it));
         let (wanted, copies): (BTreeSet<_>, Vec<_>) =
-            self.networks.iter().chain(parts).copied().filter_map(way).unzip();
+            self.networks.iter().chain(parts).copied().flat_map(ways).unzip();
         let mut changes = Vec::from_iter(copies.into_iter().map(Message::NewRoute));
         for family in FAMILIES {
             let mut request = ours(family);
             request.attributes.push(RouteAttribute::Table(self.table));
             netlink.dump(Message::GetRoute(request), |message| {
                 if let Message::NewRoute(route) = message
+                    && let Some(metric) = metric(&route)
                     && let Some((_, prefix)) =
-                        place(&route).filter(|it| it.0 == self.table && !wanted.contains(&it.1))
+                        place(&route).filter(|it| it.0 == self.table && !wanted.contains(&(it.1, metric)))
                 {
-                    changes.push(Message::DelRoute(route_to(self.table, prefix, RouteType::Unicast, METRIC)));
+                    changes.push(Message::DelRoute(route_to(self.table, prefix, RouteType::Unicast, metric)));
                 }
             })?;
         }
@@ -108,8 +112,8 @@ impl Bypass {
     }
 }
 
-fn copy(table: u32, way: &Route, network: IpNet) -> Option<RouteMessage> {
-    let mut route = route_to(table, network, RouteType::Unicast, METRIC);
+fn copy(table: u32, way: &Route, (network, metric): (IpNet, u32)) -> Option<RouteMessage> {
+    let mut route = route_to(table, network, RouteType::Unicast, metric);
     route.attributes.push(RouteAttribute::Oif(way.interface?));
     route.attributes.extend(way.gateway.map(|gateway| match gateway {
         IpAddr::V6(gateway) if network.addr().is_ipv4() => RouteAttribute::Via(RouteVia::Inet6(gateway)),

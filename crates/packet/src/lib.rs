@@ -31,6 +31,7 @@ mod prefix_table;
 mod protection;
 mod queue;
 mod ranges;
+mod reached;
 pub mod sizing;
 mod streams;
 mod switch;
@@ -56,6 +57,7 @@ pub use options::{Options, OptionsBuffer, Sequence, Stamp};
 pub use prefix_table::PrefixTable;
 pub use protection::{COPY_DELAY, RepairCounts, RepairTotal, SavedWindows, Sessions, Window};
 pub use queue::{Allotment, Demand, FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER, allot};
+pub use reached::TunnelEnds;
 pub use switch::{Outgoing, Output, Switch};
 pub use tenant::{
     Denial, RelayRules, RelayTenants, Tenancy, Tenant, TenantRules, TenantTotal, Tenants, TenantsAhead,

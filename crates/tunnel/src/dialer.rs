@@ -44,6 +44,12 @@ pub struct Step {
 }
 
 impl Step {
+    /// Once it has run, the path of the peer's message that it has answered.
+    pub fn answered(&self) -> Option<Path> {
+        let (message, _) = self.received.as_ref()?;
+        (self.has_agreed.is_ok() && !self.to_send.is_empty()).then_some(message.path)
+    }
+
     /// Does the costly part. Call it once, and then [`Dialer::finish`].
     pub fn run(&mut self) {
         let Self { now, handshaker, locator, to_send, .. } = self;

@@ -23,6 +23,7 @@ mod measuring;
 mod moving;
 mod naming;
 mod owners;
+mod peers_inside;
 mod policy;
 mod purging;
 mod random_leaks;

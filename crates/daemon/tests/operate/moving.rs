@@ -69,6 +69,10 @@ fn is_found_at(lines: &str, address: &str) {
     world.until("the desktop answers", || {
         is_up(&world) && world.attempt(1, "ping -c1 -W0.3 10.9.0.2").is_ok()
     });
+    world.until("the office stays in use", || world.attempt(1, "ping -c1 -W0.3 10.70.0.7").is_ok());
+    assert_eq!(world.way(1, &format!("{address} ipproto udp dport 53")), "overlay");
+    world.reload(1, &world.read(1, "toml").replace("desktop.test", "30.0.0.2")).unwrap();
+    world.run(2, &format!("ip address flush dev lo to {address}"));
     world.until("the bypass is gone", || {
         !world.run(1, "ip rule; ip -6 rule; ip route show table all").contains("632900000")
     });

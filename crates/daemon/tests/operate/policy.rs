@@ -290,7 +290,10 @@ fn a_peer_that_calls_from_inside_a_listed_network_joins() {
         world.until("the branch has joined", || world.status(1).unwrap().reachable == 1);
         world.converge();
         world.ping(2, 1);
-        world.attempt(1, &format!("ping -c1 -W1 {branch}")).unwrap_err();
+        world.firewall(3, "forward", "icmp type echo-request counter; icmpv6 type echo-request counter");
+        let is_answered = || world.attempt(1, &format!("ping -c1 -W1 {branch}")).is_ok();
+        world.until("only a network that is served answers", || is_answered() == (owner == 2));
+        assert_eq!(world.counted(3), [0, 0]);
     }
 }
 

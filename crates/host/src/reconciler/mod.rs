@@ -15,7 +15,7 @@ use std::sync::Arc;
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
 use neap_core::{Span, Time};
-use neap_packet::{Filter, is_default};
+use neap_packet::{Filter, TunnelEnds, is_default};
 use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
@@ -46,6 +46,8 @@ const AUDIT_EVERY: Span = Span::secs(60);
 const LOOK_EVERY: Span = Span::millis(750);
 /// A turn's writes can show that more is needed. Three turns see to that, unless another program is busy too.
 const TURNS_TO_SETTLE: usize = 4;
+/// Each takes rules, and the kernel tries those in turn: see [`Reconciler::review_bypass`].
+const MAX_CALLING_NETWORKS: usize = 32;
 
 /// What must be worked out again, though no timer says so.
 #[derive(Default)]
@@ -74,6 +76,8 @@ pub struct Reconciler {
     stale: Stale,
 
     peers: Peers,
+    /// See [`Intent::bypassed`].
+    bypassed: BTreeSet<IpNet>,
     /// Where the last run had its peers, and until when that counts. A name takes a moment to look up.
     last_endpoints: (BTreeSet<IpAddr>, Time),
 
@@ -264,8 +268,7 @@ impl Reconciler {
             self.peers = peers;
         }
         if let Some(networks) = bypassed {
-            self.steering.rules.set_bypassed(&networks);
-            self.bypass.set(networks);
+            self.bypassed = networks;
         }
         if let Some((addresses, prefixes)) = shared {
             let (device, setting) = self.device();
@@ -378,8 +381,7 @@ impl Reconciler {
         // The host's own routes are known to lead to a peer while the host is still where it reached that from.
         let is_ours =
             |address| self.interfaces.indices().any(|index| self.interfaces.can_use(index, address));
-        self.routes
-            .set_reached(self.peers.reached.iter().filter(|it| is_ours(it.1)).map(|it| it.0).collect());
+        self.routes.set_reached(TunnelEnds(self.peers.reached.iter().copied().collect()), is_ours);
         self.routes.set_filter(&self.host.filter, &endpoints);
         self.routes.set_addresses(&self.config.addresses, &self.device.unfit(now));
         if self.stale.fence {
@@ -393,6 +395,7 @@ impl Reconciler {
             self.facts.tunnel_ends = Some(self.outer.read(&self.config, &self.interfaces));
             (self.stale.fence, self.stale.memory) = (true, true);
         }
+        self.review_bypass();
         if let Some(outer) = self.outer.review(&self.routes, &self.host.filter) {
             self.stale.rules |= outer != self.steering.rules.intent.outer;
             self.steering.rules.intent.outer = outer;
@@ -428,6 +431,24 @@ impl Reconciler {
             self.seal.invalidate();
         }
         Ok(())
+    }
+
+    /// A network that a tunnel leads into can call the host's end of that tunnel too, as for SSH. If the node announces that
+    /// address, the overlay carries such calls.
+    fn review_bypass(&mut self) {
+        let passed = self.routes.passed();
+        let networks = BTreeSet::from_iter(passed.keys().chain(&self.bypassed).copied());
+        let is_served = |own: IpAddr| {
+            outwards(own.into()).any(|it| !is_default(it) && self.routes.served().contains(&it))
+        };
+        let callers = passed.iter().flat_map(|(&network, ends)| ends.iter().map(move |&own| (network, own)));
+        let callers = Vec::from_iter(callers.filter(|it| !is_served(it.1)).take(MAX_CALLING_NETWORKS));
+        let intent = &mut self.steering.rules.intent;
+        if (&networks, &callers) != (&intent.bypassed, &intent.callers) {
+            (intent.bypassed, intent.callers) = (networks.clone(), callers);
+            self.bypass.set(networks);
+            self.stale.rules = true;
+        }
     }
 
     /// The order of writes. Whatever refuses traffic or leads it past a route comes before that route, and what is no
@@ -546,6 +567,7 @@ impl Reconciler {
             let outer = &self.steering.rules.intent.outer;
             let overlay = || Overlay {
                 outer: outer.clone(),
+                callers: self.steering.rules.intent.callers.clone(),
                 // A LAN that a boot only expects makes no other route to its network a way.
                 attached: self
                     .interfaces

@@ -164,6 +164,7 @@ impl Reconciler {
             backoff: Default::default(),
             stale: Stale::ALL,
             peers: inheritance.peers.clone(),
+            bypassed: Default::default(),
             last_endpoints: (inheritance.peers.endpoints.clone(), now + KNOWN_AFTER),
             on_link: Default::default(),
             subnets: Subnets::recall(now, &inheritance.memory, inheritance.token),

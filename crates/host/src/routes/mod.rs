@@ -23,7 +23,7 @@ use std::ops::Bound::{Excluded, Included};
 use ipnet::IpNet;
 use neap_config::MAIN_TABLE;
 use neap_core::{Span, Time};
-use neap_packet::{AWAIT, Change, Filter, RateLimit, Refusal, is_default, longest_default};
+use neap_packet::{AWAIT, Change, Filter, RateLimit, Refusal, TunnelEnds, is_default, longest_default};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use self::message::Kind;
@@ -83,7 +83,9 @@ pub struct Routes {
     /// The host's filter, and the same with the peers' addresses.
     filters: (Filter, Filter),
     /// Those of the addresses that the host's own routes are known to lead to.
-    reached: BTreeSet<IpAddr>,
+    reached: TunnelEnds,
+    /// The host's ends of those tunnels that it still has.
+    own_ends: BTreeSet<IpAddr>,
     /// The prefixes that have a peer's address in them and are not routed, or lately were not.
     sieved: BTreeSet<IpNet>,
     /// The routes in a table that an earlier run used. They stay until this run has its own.
@@ -118,7 +120,8 @@ impl Routes {
             awaited: BTreeMap::new(),
             next_release: Time::NEVER,
             filters: Default::default(),
-            reached: BTreeSet::new(),
+            reached: TunnelEnds::default(),
+            own_ends: BTreeSet::new(),
             sieved: BTreeSet::new(),
             strays: Vec::new(),
             outdated: BTreeSet::new(),
@@ -202,18 +205,40 @@ impl Routes {
     /// Why a prefix that is not routed would be refused now. The control thread decides on those that are.
     fn refusal(&self, prefix: IpNet) -> Option<Refusal> {
         self.wanted.get(&prefix).filter(|&&want| want != Want::Routed)?;
-        let is_reached = || self.reached.range(prefix.network()..=prefix.broadcast()).next().is_some();
         match self.filters.1.check(prefix).err()? {
-            Refusal::Endpoint if is_reached() => Some(Refusal::Attached),
+            Refusal::Endpoint if self.reached.pass(prefix) => None,
+            Refusal::Endpoint if self.reached.lie_in(prefix, |it| self.own_ends.contains(&it)) => {
+                Some(Refusal::Attached)
+            }
             why => Some(why),
         }
     }
 
-    /// The host is as good as attached to a prefix with one of these peers' addresses in it.
-    pub fn set_reached(&mut self, reached: BTreeSet<IpAddr>) {
-        let before = std::mem::replace(&mut self.reached, reached);
-        for prefix in (&before ^ &self.reached).into_iter().flat_map(|address| outwards(address.into())) {
-            if self.has(prefix) {
+    /// The host is as good as attached to a prefix that holds both ends of one of these tunnels, while `is_own` holds for its end.
+    pub fn set_reached(&mut self, reached: TunnelEnds, is_own: impl Fn(IpAddr) -> bool) {
+        let mut own_ends = BTreeSet::from_iter(reached.0.iter().map(|it| it.1));
+        own_ends.retain(|&it| is_own(it));
+        if (&reached, &own_ends) != (&self.reached, &self.own_ends) {
+            self.change_refusals(|it| (it.reached, it.own_ends) = (reached, own_ends));
+        }
+    }
+
+    /// The prefixes that tunnels must pass by, each with the host's ends of those tunnels.
+    pub fn passed(&self) -> BTreeMap<IpNet, BTreeSet<IpAddr>> {
+        let far_ends = self.reached.0.iter().map(|it| it.0);
+        let around = far_ends.flat_map(|it| self.known_outwards(it.into()).map(move |around| (around, it)));
+        let around =
+            around.filter(|&(it, end)| !is_default(it) && self.has(it) && !self.filters.0.is_attached(end));
+        let passed =
+            BTreeSet::from_iter(around.map(|it| it.0)).into_iter().filter(|&it| self.reached.pass(it));
+        passed.map(|it| (it, self.reached.sources(it).collect())).collect()
+    }
+
+    fn change_refusals(&mut self, change: impl FnOnce(&mut Self)) {
+        let before: Vec<_> = self.wanted.keys().map(|&prefix| (prefix, self.refusal(prefix))).collect();
+        change(self);
+        for (prefix, refusal) in before {
+            if refusal != self.refusal(prefix) {
                 self.touch(prefix);
             }
         }
@@ -222,13 +247,8 @@ impl Routes {
     /// `endpoints` are the addresses of encrypted peers.
     pub fn set_filter(&mut self, filter: &Filter, endpoints: &BTreeSet<IpAddr>) {
         if (filter, endpoints) != (&self.filters.0, self.endpoints()) {
-            let before: Vec<_> = self.wanted.keys().map(|&prefix| (prefix, self.refusal(prefix))).collect();
-            self.filters = (filter.clone(), Filter { endpoints: endpoints.clone(), ..filter.clone() });
-            for (prefix, refusal) in before {
-                if refusal != self.refusal(prefix) {
-                    self.touch(prefix);
-                }
-            }
+            let with_peers = Filter { endpoints: endpoints.clone(), ..filter.clone() };
+            self.change_refusals(|it| it.filters = (filter.clone(), with_peers));
         }
     }
 

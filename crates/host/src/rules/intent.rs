@@ -34,6 +34,8 @@ pub struct Intent {
     pub fenced: BTreeSet<u32>,
     /// The networks in which encrypted peers are reached by the [bypass](crate::bypass).
     pub bypassed: BTreeSet<IpNet>,
+    /// Those whose callers are answered that way over TCP, each with the host's address that they may call.
+    pub callers: Vec<(IpNet, IpAddr)>,
     /// The kernel's tunnels that take it.
     pub outer: BTreeSet<Outer>,
     /// The networks that this node has lost its way to.

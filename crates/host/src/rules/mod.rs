@@ -144,11 +144,6 @@ impl Rules {
         std::mem::replace(&mut self.intent.lost, lost) != self.intent.lost
     }
 
-    pub fn set_bypassed(&mut self, networks: &BTreeSet<IpNet>) {
-        self.intent.bypassed.clone_from(networks);
-        self.invalidate();
-    }
-
     /// The destinations for which the host looks in the configured table, or has done so.
     pub fn in_use(&self, config: &Config) -> BTreeSet<IpNet> {
         let everything = [IpNet::V4(Default::default()), IpNet::V6(Default::default())];

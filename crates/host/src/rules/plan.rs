@@ -30,6 +30,15 @@ impl Intent {
         let to_exit = self.exit.serves(family).then(|| ToExit::new(self, config, family));
         let has_bypass = self.bypassed.iter().any(of_family);
         let mut bypass = if has_bypass { to_bypass(config, family) } else { Vec::new() };
+        for &(network, own) in self.callers.iter().filter(|it| of_family(&it.0)) {
+            let answer = Rule { from: Some(own.into()), to: Some(network), ..Rule::lookup(tables::BYPASS) };
+            let from = |&ports| Rule {
+                protocol: Some(IpProtocol::Tcp),
+                source_ports: Some(ports),
+                ..answer.clone()
+            };
+            bypass.extend(self.named.server_ports.iter().map(from));
+        }
         bypass.extend(to_far_ends(&self.outer, family));
         let mut rules = Vec::new();
         if let Some(early) = Early::find(config, found) {

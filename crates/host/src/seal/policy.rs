@@ -36,6 +36,8 @@ pub struct Overlay {
     pub tunnels: BTreeSet<String>,
     /// Their outer packets that go to a sealed address.
     pub outer: BTreeSet<Outer>,
+    /// The sealed networks that may call the host outside the overlay over TCP, each with the address that it may call.
+    pub callers: Vec<(IpNet, IpAddr)>,
 }
 
 /// One next hop of a route of the host's own.

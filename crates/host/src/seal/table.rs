@@ -67,6 +67,11 @@ pub fn table(device: &str, overlay: &Overlay, ways: &OwnWays, has_ipsec: bool) -
     ];
     let mut far_ends = Vec::new();
     outer_packets(overlay, &mut entry, &mut far_ends);
+    for &(network, own) in &overlay.callers {
+        let version = Version::of(own);
+        let from_host = Rule::new().is(Field::Iif, 0u32).version(version).is(Field::Saddr(version), own);
+        entry.push(from_host.in_prefix(Field::Daddr(version), network).opens_tcp().negated().accept());
+    }
     let classes = [
         ("sealed", &overlay.sealed, Rule::new()),
         ("around_peers", &overlay.around_peers, Rule::new().differs(Field::Iif, 0u32)),

@@ -182,13 +182,16 @@ impl View<'_> {
                 }
                 None => format!("no node announces {address}"),
             },
-            Some((node, name, prefix)) => match self.prefixes.filter().check_from(node, prefix) {
-                Err(why) => format!("{name} announces {prefix}, which is refused here: {why}"),
-                Ok(()) => format!("{name} has lost its way to {prefix}"),
+            Some((node, name, prefix)) => match self.prefixes.refusal(node, prefix) {
+                Some(why) => format!("{name} announces {prefix}, which is refused here: {why}"),
+                None => format!("{name} has lost its way to {prefix}"),
             },
         };
-        let is_guarded = self.prefixes.directory().table().awaits(address)
-            || self.host.guards.iter().chain(&self.cx.config.addresses).any(|guard| guard.contains(&address));
+        let guards =
+            self.host.guards.iter().chain(&self.cx.config.addresses).filter(|it| it.contains(&address));
+        let (lifted, kept): (Vec<IpNet>, Vec<_>) = guards.partition(|&&it| self.prefixes.is_left_to_host(it));
+        let is_guarded =
+            !kept.is_empty() || lifted.is_empty() && self.prefixes.directory().table().awaits(address);
         match is_guarded && !self.prefixes.filter().is_attached(address) {
             true => format!("{cause}; its traffic is refused, so that it takes no default route"),
             false => format!("{cause}, so the host's own routes apply"),

@@ -110,6 +110,7 @@ impl Peers {
             drained,
             serial: self.serial,
             way,
+            call_from_inside: None,
             downs: 0,
             siblings: Arc::default(),
             sizing: Sizing::default(),

@@ -26,7 +26,7 @@ impl Peers {
         let ip = path.remote.ip().to_canonical();
         let came_outside = path.device.is_some_and(|it| it.get() != self.device);
         let may_have_moved = came_outside && overlay.is_bypassed(&self.get(link).name, ip);
-        let (is_nested, peer) = (overlay.would_nest(ip), self.get_mut(link));
+        let (is_nested, peer) = (self.note_call(now, overlay, link, path), self.get_mut(link));
         if let Some(dialer) = peer.dialer_mut().filter(|_| is_nested && may_have_moved) {
             return dialer.locator.follow_unless_heard(now, path);
         }
@@ -43,6 +43,24 @@ impl Peers {
                 self.moved(link);
             }
         }
+    }
+
+    /// Says whether an answer by this path would go into the overlay. If the host could lead it past, that is asked for.
+    pub(super) fn note_call(&mut self, now: Time, overlay: &impl Overlay, link: LinkId, path: &Path) -> bool {
+        let ip = path.remote.ip().to_canonical();
+        if !overlay.would_nest(ip) {
+            return false;
+        }
+        let can_pass = path.device.is_some_and(|it| it.get() != self.device)
+            && path.local.is_some_and(|it| overlay.could_bypass(ip, it.to_canonical()));
+        let peer = self.get_mut(link);
+        if can_pass && overlay.has_reached(&peer.name, ip) {
+            return false;
+        }
+        if can_pass {
+            peer.call_from_inside = Some((now, ip));
+        }
+        true
     }
 
     /// The peer's path or addresses have changed, or it has come or gone.

@@ -50,6 +50,10 @@ pub trait Overlay {
     fn would_nest(&self, address: IpAddr) -> bool;
     /// Whether the peer of this name is being called at the address, past the overlay's route to it.
     fn is_bypassed(&self, peer: &str, address: IpAddr) -> bool;
+    /// Whether its tunnel has last worked at the address.
+    fn has_reached(&self, peer: &str, address: IpAddr) -> bool;
+    /// Whether a tunnel from the host's `source` to the address would leave the networks around that in the overlay.
+    fn could_bypass(&self, address: IpAddr, source: IpAddr) -> bool;
     /// The host's own addresses outside the overlay.
     fn host_addresses(&self) -> impl Iterator<Item = IpAddr>;
 }

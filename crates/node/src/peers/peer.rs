@@ -44,6 +44,8 @@ pub struct Peer {
     pub downs: u64,
     pub serial: u64,
     pub way: Way,
+    /// When it last called outside the overlay from an address that the overlay routes, and that address.
+    pub call_from_inside: Option<(Time, std::net::IpAddr)>,
     /// All the tunnels to the same encrypted peer, in order.
     pub siblings: Arc<[LinkId]>,
     pub sizing: Sizing,

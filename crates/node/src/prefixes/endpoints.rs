@@ -1,7 +1,8 @@
 //! Which of the encrypted peers' addresses keep a prefix out of the overlay.
 //!
 //! The address at which a peer was last heard may be outdated, and so may an old answer for its name, or an address on a
-//! network that the host has left. None of them may cost the overlay a network that it has had.
+//! network that the host has left. None of them may cost the overlay a network that it has had. Nor does an address at which
+//! a tunnel works from outside that network, as the host leads the tunnel past it.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -9,8 +10,8 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use neap_api::text::Plain;
 use neap_config::PeerKind;
-use neap_core::{NodeId, Time};
-use neap_packet::{AWAIT, Directory, Filter, is_default};
+use neap_core::{NodeId, Span, Time};
+use neap_packet::{AWAIT, Directory, Filter, TunnelEnds, is_default};
 use neap_tunnel::Locator;
 
 use crate::context::Context;
@@ -18,14 +19,17 @@ use crate::interface::HostRequest;
 use crate::peers::Peers;
 use crate::saved::{Reached, Update};
 
+/// A peer that has called from inside a live node's network can be answered there for this long. It calls again much sooner.
+const CALLER_AWAITED_FOR: Span = Span::secs(60);
+
 #[derive(Default, PartialEq)]
 struct Addresses {
     /// Those that the configuration or a present lookup gives for a peer beyond a router, and those at which a tunnel works.
     certain: BTreeSet<IpAddr>,
     /// The others of the peers that are lost.
     possible: BTreeSet<IpAddr>,
-    /// Those that a lookup gives for a lost peer now, but that lie in a live node's network, with their peers' names. They are called
-    /// outside the overlay, and the network stays in use unless the peer answers there.
+    /// Those that a lookup gives for a lost peer now, or that a peer has just called from, but that lie in a live node's
+    /// network, with their peers' names. They are called outside the overlay, and the network stays in use.
     rivals: BTreeSet<(String, IpAddr)>,
 }
 
@@ -37,6 +41,8 @@ pub struct Endpoints {
     /// The nodes that announce a prefix around any address of a peer.
     contested: BTreeSet<NodeId>,
     reached: Reached,
+    /// The same without the names.
+    ends: TunnelEnds,
     /// See [`Self::expect_callers`].
     open_to_callers: Vec<IpNet>,
     /// Where the host lets the tunnels' datagrams pass the overlay's routes and guards.
@@ -53,9 +59,25 @@ fn is_rival_answer(cx: &Context, locator: &Locator, ip: IpAddr) -> bool {
         && live.any(|(_, record)| record.prefixes.iter().any(|&it| !is_default(it) && it.contains(&ip)))
 }
 
+/// The overlay's networks around the address.
+fn networks_around(ip: IpAddr, directory: &Directory) -> impl Iterator<Item = IpNet> {
+    std::iter::successors(Some(ip.into()), IpNet::supernet)
+        .filter(|&it| !is_default(it) && directory.remembers(it))
+}
+
+/// Whether the overlay has networks around the peer's address, and a tunnel from the host's would pass them all by.
+pub fn enters_from_outside((peer, own): (IpAddr, IpAddr), directory: &Directory) -> bool {
+    networks_around(peer, directory).last().is_some_and(|widest| !widest.contains(&own))
+}
+
 impl Endpoints {
     pub fn new(reached: Reached, of_last_run: BTreeSet<IpAddr>) -> Self {
-        Self { reached, of_last_run, ..Self::default() }
+        Self {
+            ends: TunnelEnds(reached.values().copied().collect()),
+            reached,
+            of_last_run,
+            ..Self::default()
+        }
     }
 
     /// Whether the last run had a peer in the prefix. Its name may have no answer yet, and the name server be there too.
@@ -71,21 +93,33 @@ impl Endpoints {
         self.contested.contains(&node)
     }
 
-    /// Whether a tunnel needs an address in the prefix.
+    /// Whether the host leaves the prefix to its own routes, although the overlay has had it.
+    pub fn is_hosts_own(&self, prefix: IpNet, filter: &Filter) -> bool {
+        self.ends.lie_in(prefix, |it| filter.is_attached(it))
+    }
+
+    /// Whether a tunnel needs the prefix to stay out of the overlay.
     pub fn is_needed_outside(&self, prefix: IpNet, filter: &Filter, directory: &Directory) -> bool {
         let Addresses { certain, possible, .. } = &self.addresses;
         let has = |addresses: &BTreeSet<IpAddr>| {
             addresses.range(prefix.network()..=prefix.broadcast()).any(|&ip| !filter.is_attached(ip))
         };
-        has(certain) || has(possible) && !directory.remembers(prefix)
+        // A network that replaces one of another length must not be left unguarded.
+        let is_known = || {
+            let mut ends = self.ends.0.iter().filter(|it| prefix.contains(&it.0));
+            ends.any(|it| networks_around(it.0, directory).any(|around| !around.contains(&it.1)))
+        };
+        (has(certain) || has(possible) && !directory.remembers(prefix))
+            && !(self.ends.pass(prefix) && is_known())
     }
 
     /// A tunnel that works at its configured address shows that the host's own routes lead to the network around it. The
-    /// kernel thread leaves that network to them, until the peer or the host moves.
-    fn remember_reached(&mut self, cx: &mut Context, peers: &Peers) {
+    /// kernel thread leads the tunnel past that network. If the host lies in it too, it leaves all of it to those routes,
+    /// until the peer or the host moves. No caller may bring that about. Returns whether anything has changed.
+    fn remember_reached(&mut self, cx: &mut Context, peers: &Peers, directory: &Directory) -> bool {
         let before = &self.reached;
         if before.is_empty() && self.contested.is_empty() {
-            return;
+            return false;
         }
         let reached = peers.iter().filter_map(|(link, peer)| {
             let (locator, known) = (&peer.dialer()?.locator, before.get(&peer.name).copied());
@@ -97,18 +131,30 @@ impl Endpoints {
                 remote.is_none_or(|remote| remote == ip)
                     && (is_up || locator.configured.is_empty() || is_configured(ip))
             });
-            let is_meant =
-                |&ip: &IpAddr| known.is_some() || is_configured(ip) && !self.once_attached.contains(&ip);
-            let working = remote.filter(is_meant).filter(|_| is_up);
-            Some((peer.name.clone(), working.zip(locator.source().map(|it| it.to_canonical())).or(known)?))
+            let has_endpoint = matches!(peer.kind, PeerKind::Encrypted { endpoint: Some(_), .. });
+            let is_meant = |&(ip, own): &(IpAddr, IpAddr)| {
+                known.is_some() && has_endpoint
+                    || is_configured(ip) && !self.once_attached.contains(&ip)
+                    || known == Some((ip, own))
+                    || enters_from_outside((ip, own), directory)
+            };
+            let working = remote.filter(|_| is_up).zip(locator.source().map(|it| it.to_canonical()));
+            Some((peer.name.clone(), working.filter(is_meant).or(known)?))
         });
         let reached: Reached = reached.collect();
-        if reached != self.reached {
+        let has_changed = reached != self.reached;
+        if has_changed {
+            self.ends = TunnelEnds(reached.values().copied().collect());
             cx.out.ask_host(HostRequest::Reached(reached.values().copied().collect()));
             cx.out.update(Update::Reached(reached.clone()));
             cx.out.save();
             self.reached = reached;
         }
+        has_changed
+    }
+
+    pub fn has_reached(&self, peer: &str, ip: IpAddr) -> bool {
+        self.reached.get(peer).is_some_and(|it| it.0 == ip)
     }
 
     pub fn is_bypassed(&self, peer: &str, ip: IpAddr) -> bool {
@@ -151,6 +197,7 @@ impl Endpoints {
         now: Time,
         peers: &Peers,
         filter: &Filter,
+        directory: &Directory,
         lost_networks: &[IpNet],
     ) -> BTreeSet<NodeId> {
         let mut addresses = Addresses::default();
@@ -166,14 +213,21 @@ impl Endpoints {
             for ip in locator.configured.iter().map(|it| it.ip().to_canonical()) {
                 let was_attached = before.contains(&ip)
                     || lost_networks.iter().any(|it| !is_default(*it) && it.contains(&ip));
+                // The peer may have answered there, a moment before its link is up.
+                let is_rival = || {
+                    is_rival_answer(cx, locator, ip)
+                        || self.addresses.rivals.contains(&(peer.name.clone(), ip))
+                };
                 if was_attached || filter.is_attached(ip) {
                     self.once_attached.insert(ip);
-                } else if is_current && !is_literal && is_rival_answer(cx, locator, ip) {
+                } else if is_current && !is_literal && is_rival() {
                     addresses.rivals.insert((peer.name.clone(), ip));
                 } else if is_current {
                     addresses.certain.insert(ip);
                 }
             }
+            let call = peer.call_from_inside.filter(|it| now - it.0 < CALLER_AWAITED_FOR);
+            addresses.rivals.extend(call.map(|it| (peer.name.clone(), it.1)));
             match locator.path().filter(|_| is_up) {
                 Some(path) => _ = addresses.certain.insert(path.remote.ip().to_canonical()),
                 None => addresses.possible.extend(locator.ips()),
@@ -189,9 +243,9 @@ impl Endpoints {
                 ),
             );
         }
-        self.remember_reached(cx, peers);
+        let has_reached_others = self.remember_reached(cx, peers, directory);
         self.ask_for_bypass(cx, &addresses);
-        if addresses == self.addresses {
+        if addresses == self.addresses && !has_reached_others {
             return BTreeSet::new();
         }
         self.addresses = addresses;

@@ -188,8 +188,22 @@ impl Prefixes {
         })
     }
 
+    /// Whether the host has lifted this guard, as the prefix holds both ends of a tunnel.
+    pub fn is_left_to_host(&self, guard: IpNet) -> bool {
+        self.filter.check(guard) == Err(Refusal::Endpoint) && self.endpoints.is_hosts_own(guard, &self.filter)
+    }
+
     pub fn is_revoked(&self, node: NodeId) -> bool {
         self.filter.origins.as_ref().is_some_and(|it| it.revoked.contains(&node))
+    }
+
+    /// Why this node refuses the prefix from that one, if it does.
+    pub fn refusal(&self, node: NodeId, prefix: IpNet) -> Option<Refusal> {
+        let is_needed = || self.endpoints.is_needed_outside(prefix, &self.filter, &self.directory);
+        match self.filter.check_from(node, prefix).err()? {
+            Refusal::Endpoint if !is_needed() => self.filter.check_origin(node, prefix).err(),
+            why => Some(why),
+        }
     }
 
     /// The name of a revoked node that has a guard for the address.
@@ -249,7 +263,9 @@ impl Prefixes {
     }
 
     fn review_endpoints(&mut self, cx: &mut Context, now: Time, peers: &Peers, host: &HostView) {
-        for node in self.endpoints.review(cx, now, peers, &self.filter, &host.faults.suspended) {
+        for node in
+            self.endpoints.review(cx, now, peers, &self.filter, &self.directory, &host.faults.suspended)
+        {
             self.read_record(cx, now, node);
         }
     }
@@ -304,7 +320,7 @@ impl Prefixes {
             .collect();
         self.endpoints.set_contested(node, !contested.is_empty());
         // The tunnel that has just brought this record may end in such a prefix.
-        if contested.values().any(|&is_needed| !is_needed) && record.is_some() {
+        if !contested.is_empty() && record.is_some() {
             self.next_review = self.next_review.min(now);
         }
         let check = |prefix| match contested.get(&prefix) {
@@ -460,6 +476,14 @@ impl Overlay for Prefixes {
 
     fn is_bypassed(&self, peer: &str, address: IpAddr) -> bool {
         self.endpoints.is_bypassed(peer, address)
+    }
+
+    fn has_reached(&self, peer: &str, address: IpAddr) -> bool {
+        self.endpoints.has_reached(peer, address)
+    }
+
+    fn could_bypass(&self, address: IpAddr, source: IpAddr) -> bool {
+        endpoints::enters_from_outside((address, source), &self.directory)
     }
 
     fn host_addresses(&self) -> impl Iterator<Item = IpAddr> {

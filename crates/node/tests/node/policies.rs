@@ -1006,7 +1006,6 @@ fn a_revocation_during_a_brief_crash_holds() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a caller inside a routed network")]
 fn a_second_hub_answers_a_caller_whose_network_it_has_from_the_first() {
     let state_with = |announce: &str| {
         let mut network = Network::new(3, &[]);
@@ -1020,9 +1019,5 @@ fn a_second_hub_answers_a_caller_whose_network_it_has_from_the_first() {
         network.peer(2, "to3").state
     };
     assert_eq!(state_with(""), PeerState::Up);
-    assert_eq!(
-        state_with("announce = ['192.0.2.3/32']"),
-        PeerState::Up,
-        "known issue: a caller inside a routed network"
-    );
+    assert_eq!(state_with("announce = ['192.0.2.3/32']"), PeerState::Up);
 }
