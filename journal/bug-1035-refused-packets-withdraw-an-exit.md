@@ -15,3 +15,5 @@ The first fix let any 20 packets decide, and a second tester got there with seve
 **Cost.** That left an exit announced whose marked way was down at its first start, as a third tester showed. So 64 refused packets now withdraw one that has never passed any, for ten minutes at a time, even if they are refused on purpose.
 
 The same tester moved the clients to another mark by a map, and the old mark's loss withdrew the exit. The other marks' counts now halve at each look at which one with a way leads. The last two tests of `exits.rs` show both.
+
+**Since then** the exit [asks its firewall with probes](an-exits-way-out.md). Refused packets no longer withdraw a new exit through which its clients could browse.

@@ -9,3 +9,5 @@
 **Fix.** It also asks about HTTPS, and counts marks that meet two rules. A lookup knows nothing of translation, so the proxy stays open. Trusting the host's own route there would keep an exit with a dead VPN announced.
 
 **Test.** `an_exit_that_lets_out_only_tcp_stays` and the two behind it, of which the last is expected to fail.
+
+**Since then** the exit [asks its firewall with probes](an-exits-way-out.md). A probe that is translated stands for a proxy, and `so_does_one_that_redirects_its_clients_to_a_proxy` passes.

@@ -11,3 +11,5 @@
 **Test.** `it_does_not_return_for_each_unrelated_change_of_its_firewall`.
 
 **Cost.** Each trial still loses some seconds of traffic, and a real failover can wait for the next trial.
+
+**Since then** the exit [asks its firewall with probes](an-exits-way-out.md). There are no trials, so a dead exit stays away and a mended one returns within 5 s. Both tests pass.

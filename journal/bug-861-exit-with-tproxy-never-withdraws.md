@@ -11,3 +11,5 @@
 **Test.** `an_exit_is_announced_only_while_its_clients_packets_have_a_way_out`.
 
 **Cost.** Before its first client packet, an exit counts the ways of all marks, and so may draw traffic for some 5 s. A change of marks by legacy iptables or by a set's elements needs `neap reload` on an exit that has withdrawn.
+
+**Since then** the exit [asks its firewall with probes](an-exits-way-out.md). No change of marks needs a reload.

@@ -71,7 +71,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let (kernel_thread, take_over) = KernelThread::new(
         file,
         settings,
-        device.index()?,
+        kernel::Tun { index: device.index()?, file: Arc::new(device.as_fd().try_clone_to_owned()?.into()) },
         inbox.clone(),
         store.clone(),
         &state,

@@ -46,7 +46,7 @@ mod tables;
 mod ways;
 
 pub use egress::{Egress, Egresses};
-pub use intent::{Facts, Faults, Host, Inheritance, Intent, Occasion, Peers, Shared};
+pub use intent::{Facts, Faults, Host, Inheritance, Intent, Occasion, Peers, Shared, Tun};
 pub use interfaces::{Interface, rename_former_device};
 pub use lookup::diversion;
 pub use memory::Memory;

@@ -23,7 +23,7 @@ pub struct Memory {
     pub screened: BTreeMap<String, Screened>,
     /// The networks that the host has had a route to while it translated addresses.
     pub once_routed: Vec<IpNet>,
-    /// The marks with which most packets of an exit's clients have last found a way out, each with whether that was for IPv4.
+    /// The marks with which the packets of an exit's clients have found a way out, each with whether that was for IPv4.
     pub served_marks: BTreeSet<(u32, bool)>,
     /// The destinations for which the host's rules have looked in a `table` of the operator's.
     pub in_use: BTreeSet<IpNet>,

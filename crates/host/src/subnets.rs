@@ -6,6 +6,8 @@
 mod client_marks;
 mod full_table;
 mod listing;
+mod probes;
+mod usage;
 mod ways_out;
 mod withdrawals;
 
@@ -27,7 +29,7 @@ use self::withdrawals::Withdrawals;
 use super::interfaces::Interfaces;
 use super::mirror::{GONE_AFTER_DUMPS, LOCAL_TABLE, Mirror, Route};
 use super::netlink::{Netlink, family};
-use super::nftables::Version;
+use super::nftables::Writer;
 use super::prefix::outwards;
 use super::routes::Routes;
 use super::rules::{self, Lookups};
@@ -160,7 +162,7 @@ impl Subnets {
     pub fn remember(&self, memory: &mut Memory) {
         self.ways.remember(memory);
         memory.machine = self.machine;
-        memory.served_marks.clone_from(&self.client_marks.served);
+        self.client_marks.remember(memory);
         self.listing.remember(memory);
         self.withdrawals.remember(memory);
     }
@@ -230,7 +232,7 @@ impl Subnets {
     pub fn refresh(
         &mut self,
         now: Time,
-        netlink: &mut Netlink,
+        (netlink, nftables): (&mut Netlink, &mut Writer),
         config: &Config,
         interfaces: &Interfaces,
         device: u32,
@@ -265,7 +267,7 @@ impl Subnets {
         (self.changed, self.next_review) = (false, now + REVIEW_EVERY);
 
         let networks = Vec::from_iter(self.networks());
-        self.client_marks.follow(&config.device, &lookups.marks, &networks);
+        self.client_marks.follow(&config.device, !self.scope.exits.is_empty(), &lookups.marks, &networks);
 
         // Another daemon may copy our routes into a table, and announcing those would draw traffic into a hole.
         let place = |route: &Route| (route.table, route.prefix, route.metric);
@@ -277,9 +279,7 @@ impl Subnets {
             Asker { netlink, device: (device, &config.device), lookups: &lookups, routes: overlay };
         let mut taken = [None, None];
         for &exit in &self.scope.exits {
-            if let Some(tables) =
-                self.client_marks.tables(now, Version::of(exit.addr()), |mark| asker.tables(exit, mark))
-            {
+            if let Some(tables) = self.client_marks.tables(now, exit, &mut asker, nftables) {
                 taken[usize::from(exit.addr().is_ipv6())].get_or_insert_with(BTreeSet::new).extend(tables);
             }
         }
@@ -302,7 +302,7 @@ impl Subnets {
         };
         let by_full_table: Vec<_> = self.scope.exits.iter().copied().filter(has_full_table).collect();
         // No notice tells of the end of such a table, so it is looked for at every chance.
-        self.changed = !by_full_table.is_empty();
+        self.changed = !by_full_table.is_empty() || self.client_marks.is_waiting();
         self.review_announce(&routes, &by_full_table, interfaces);
         self.review_table(now, &routes, config, interfaces);
         let trimmed = self.listing.trim();

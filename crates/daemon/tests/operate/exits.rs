@@ -283,11 +283,11 @@ fn packets_that_an_exit_refuses_by_their_mark_do_not_withdraw_it() {
     world.run(3, "for it in 1 2; do ip rule add priority 10 fwmark $it prohibit; done");
     world.firewall(3, "prerouting", "udp dport 25 meta mark set 1; udp dport 26 meta mark set 2");
     world.neap(3, "reload");
-    (0..3).for_each(|_| world.browses_by_the_exit());
+    world.until("it is routed", || world.way(1, SERVERS[0]) == "overlay");
     world.run(3, "ip route flush table 101");
     let socket = world.within(1, || std::net::UdpSocket::bind("0.0.0.0:0").unwrap());
-    // The first mark has lost its way, and the second has never had one.
-    for (port, packets) in [(26, 1), (26, 200), (25, 200)] {
+    // Port 26 has lost its way, and 25 has never had one. At first the exit has passed no packet at all.
+    for (port, packets) in [(25, 200), (26, 1), (26, 200), (25, 200)] {
         world.neap(3, "reload");
         let before = world.counters(3).delivered;
         (0..packets).for_each(|_| _ = socket.send_to(b"mail", (SERVERS[0], port)).unwrap());
@@ -319,15 +319,13 @@ fn withdrawn_for_a_mark() -> World {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no packet shows the new mark")]
 fn an_exit_that_has_withdrawn_returns_when_a_map_gives_its_clients_another_mark() {
     let _together = together();
     let world = withdrawn_for_a_mark();
     world.run(3, "nft 'delete element ip m by { 10.9.0.1 }; add element ip m by { 10.9.0.1 : 0 }'; sleep 7");
-    let way = world.way(1, SERVERS[0]);
-    world.neap(3, "reload");
+    assert_eq!(world.way(1, SERVERS[0]), "overlay");
     world.browses_by_the_exit();
-    assert_eq!(way, "overlay", "known issue: no packet shows the new mark");
+    world.run(3, "{ echo flush ruleset; nft list ruleset; } | nft -c -f -");
 }
 
 #[test]
@@ -337,9 +335,13 @@ fn it_does_not_return_for_each_unrelated_change_of_its_firewall() {
     let _changes = world.spawn(3, "while nft add rule ip m c ip saddr 192.0.2.66 drop; do sleep 0.2; done");
     let _pings =
         world.spawn(1, "while :; do ping -c9 -i0.05 -W0.1 20.0.0.1; sleep 0.1; done >/dev/null 2>&1");
-    world.until("it has tried once", || world.read(3, "log").matches("withdrawing 0.0.0.0/0").count() > 1);
-    world.run(3, "sleep 6");
+    world.firewall(2, "prerouting", "tcp dport { 80, 443 } counter");
+    world.run(3, "sleep 7");
     assert_eq!(world.way(1, SERVERS[0]), "refused");
+    assert_eq!(world.read(3, "log").matches("withdrawing 0.0.0.0/0").count(), 1);
+    world.run(3, "nft flush chain ip m c; sleep 7");
+    assert_eq!(world.way(1, SERVERS[0]), "overlay", "the change that mends it must not wait");
+    assert_eq!(world.counted(2), [0], "a probe has left the host");
 }
 
 /// Whether a client calls the Internet over TCP by an exit that refuses all that this script does not let out.
@@ -371,10 +373,9 @@ fn so_does_one_whose_way_out_is_the_second_rule_that_a_mark_meets() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lookup knows nothing of translation")]
 fn so_does_one_that_redirects_its_clients_to_a_proxy() {
     let redirect = "nft 'table ip m { chain c { type nat hook prerouting priority -100; iifname neap0 tcp dport 443 redirect; }; }'";
-    assert!(serves_before_a_refusal(redirect), "known issue: a lookup knows nothing of translation");
+    assert!(serves_before_a_refusal(redirect));
 }
 
 /// The exit marks its client's large packets with 2 and the others with 1. Each mark has a table, and no other way.

@@ -8,7 +8,7 @@ use netfilter_core::{
 };
 use netlink_packet_netfilter::nftables::{
     ChainMessage, GenMessage, NfTablesMessage as Request, RuleAttribute, RuleMessage, SetAttribute,
-    SetMessage,
+    SetElementList, SetElementMessage, SetMessage,
 };
 use netlink_packet_netfilter::none::ControlMessage;
 use netlink_packet_netfilter::{
@@ -34,8 +34,6 @@ pub struct Firewall {
     written: Option<Table>,
     /// Whether any table has a chain that translates addresses, if that is known.
     has_nat: Option<bool>,
-    /// A rule of another table has changed.
-    pub has_foreign_change: bool,
 }
 
 /// What the notices say that other programs have done to the table.
@@ -58,15 +56,8 @@ impl Firewall {
         setsockopt(&requests, sockopt::SndBufForce, &SEND_BUFFER)
             .or_else(|_| setsockopt(&requests, sockopt::SndBuf, &SEND_BUFFER))?;
         notices.bind(&SocketAddr::new(0, 1 << (libc::NFNLGRP_NFTABLES - 1)))?;
-        let mut firewall = Self {
-            requests,
-            notices,
-            buffer: vec![0; 1 << 16],
-            port,
-            written: None,
-            has_nat: None,
-            has_foreign_change: false,
-        };
+        let mut firewall =
+            Self { requests, notices, buffer: vec![0; 1 << 16], port, written: None, has_nat: None };
         firewall.read_generation()?;
         Ok(firewall)
     }
@@ -115,10 +106,6 @@ impl Firewall {
         loop {
             match self.notices.recv(&mut self.buffer, libc::MSG_DONTWAIT) {
                 Ok(size) => {
-                    self.has_foreign_change |= frames(&self.buffer[..size]).any(|it| {
-                        (it.is(libc::NFT_MSG_NEWRULE) || it.is(libc::NFT_MSG_DELRULE))
-                            && !it.is_about_our_table()
-                    });
                     // The notice of a deleted chain does not give its type.
                     if frames(&self.buffer[..size])
                         .any(|it| it.is_nat_chain() || it.is(libc::NFT_MSG_DELCHAIN))
@@ -162,6 +149,17 @@ impl Firewall {
         let rules = Request::GetRule(RuleMessage { attributes: vec![RuleAttribute::Table(NAME.into())] });
         self.ask(encode(rules, NLM_F_DUMP), |rule| counts.extend(rule.text(2).zip(rule.count())))?;
         Ok(counts)
+    }
+
+    /// The keys of a set's members.
+    pub(super) fn members(&mut self, set: &str) -> io::Result<Vec<Vec<u8>>> {
+        let attributes = vec![SetElementList::Table(NAME.into()), SetElementList::Set(set.into())];
+        let (request, mut keys) = (Request::GetSetElement(SetElementMessage { attributes }), Vec::new());
+        self.ask(encode(request, NLM_F_DUMP), |it| {
+            let members = NlasIterator::new(it.attribute(3).unwrap_or_default()).map_while(Result::ok);
+            keys.extend(members.filter_map(|it| Some(attribute(attribute(it.value(), 1)?, 1)?.to_vec())));
+        })?;
+        Ok(keys)
     }
 
     fn read_generation(&mut self) -> io::Result<u32> {

@@ -16,7 +16,7 @@ mod writer;
 pub use self::firewall::inherited_sets;
 pub use self::rule::{
     Field, ORIGINAL, REPLY, Rule, STATUS_CONFIRMED, STATUS_DNAT, STATUS_EXPECTED, STATUS_SEEN_REPLY,
-    STATUS_SNAT, Version,
+    STATUS_SNAT, Value, Version,
 };
 pub use self::set::Set;
 pub use self::table::{Chain, Hook, Table};

@@ -22,6 +22,7 @@ enum Part {
     Address(Version),
     Interface,
     Port,
+    Mark,
 }
 
 impl Part {
@@ -31,11 +32,12 @@ impl Part {
             Self::Address(version) => version.pick(7, 8),
             Self::Interface => 41,
             Self::Port => 13,
+            Self::Mark => 19,
         }
     }
 
     fn length(self) -> u32 {
-        if matches!(self, Self::Address(Version::V4) | Self::Port) { 4 } else { 16 }
+        if matches!(self, Self::Address(Version::V4) | Self::Port | Self::Mark) { 4 } else { 16 }
     }
 }
 
@@ -106,6 +108,14 @@ impl Set {
     pub fn flows(name: &str, version: Version, lifetime: Duration, limit: u32) -> Self {
         Self {
             key: vec![Part::Port, Part::Port, Part::Address(version)],
+            ..Self::recent(name, version, lifetime, limit)
+        }
+    }
+
+    /// The same with a key of a port, a mark and an address.
+    pub fn marks(name: &str, version: Version, lifetime: Duration, limit: u32) -> Self {
+        Self {
+            key: vec![Part::Port, Part::Mark, Part::Address(version)],
             ..Self::recent(name, version, lifetime, limit)
         }
     }

@@ -59,15 +59,12 @@ impl Writer {
     /// Whether the host may translate addresses, and so tracks connections already. Only root may list the tables of the
     /// legacy iptables, so for others its module stands for them.
     pub fn host_translates(&mut self) -> bool {
-        if self.parts.is_empty() && self.firewall.is_none() {
-            self.firewall = Firewall::open().ok();
-        }
         let has_legacy_nat = |ip: &str| match fs::read_to_string(format!("/proc/self/net/{ip}_tables_names"))
         {
             Ok(tables) => tables.contains("nat"),
             Err(_) => Path::new(&format!("/sys/module/{ip}table_nat")).exists(),
         };
-        self.firewall.as_mut().is_some_and(|it| it.has_nat().unwrap_or(true))
+        self.opened().is_some_and(|it| it.has_nat().unwrap_or(true))
             || ["ip", "ip6"].into_iter().any(has_legacy_nat)
     }
 
@@ -76,14 +73,22 @@ impl Writer {
         self.firewall.as_mut().is_some_and(Firewall::has_flowtable)
     }
 
-    /// Whether a rule of another table has changed since the last call.
-    pub fn take_foreign_change(&mut self) -> bool {
-        self.firewall.as_mut().is_some_and(|it| std::mem::take(&mut it.has_foreign_change))
+    /// The keys of a set's members, or none if it cannot be read.
+    pub fn members(&mut self, set: &str) -> Vec<Vec<u8>> {
+        self.opened().and_then(|it| it.members(set).ok()).unwrap_or_default()
+    }
+
+    /// After the first write, only a retry opens it.
+    fn opened(&mut self) -> Option<&mut Firewall> {
+        if self.parts.is_empty() && self.firewall.is_none() {
+            self.firewall = Firewall::open().ok();
+        }
+        self.firewall.as_mut()
     }
 
     /// The packets that these chains have counted.
     pub fn packets(&mut self, chains: &[&str]) -> Option<u64> {
-        let counts = self.firewall.as_mut()?.counts().ok()?;
+        let counts = self.opened()?.counts().ok()?;
         Some(chains.iter().filter_map(|&it| counts.get(it)).map(|it| it[0]).sum())
     }
 

@@ -170,6 +170,7 @@ impl Reconciler {
             self.device.await_addresses(now);
         }
         (self.config, self.stale, self.next_sweep) = (new, Stale::ALL, now);
+        self.subnets.client_marks.forget();
         // The rules and the seal must fit the host when a reload returns.
         self.steering.rules.end_rest();
         self.seal.end_rest();
@@ -287,16 +288,12 @@ impl Reconciler {
             self.stale.host = true;
         }
         if self.stale.subnets || now >= self.subnets.due(&self.interfaces) {
-            self.subnets.client_marks.read(|chain| self.nftables.packets(&[chain]));
-            self.subnets.client_marks.follow_firewall(now, self.nftables.take_foreign_change());
-            if std::mem::take(&mut self.stale.subnets) {
-                self.subnets.client_marks.forget();
-            }
+            self.stale.subnets = false;
             // What is about to be withdrawn was needed until now.
             self.fence.add(now, self.subnets.networks());
             self.subnets.refresh(
                 now,
-                &mut self.requests,
+                (&mut self.requests, &mut self.nftables),
                 &self.config,
                 &self.interfaces,
                 self.device.index,

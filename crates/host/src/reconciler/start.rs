@@ -15,7 +15,7 @@ use crate::backing::Backing;
 use crate::bypass::Bypass;
 use crate::device::{Device, KNOWN_AFTER};
 use crate::fence::Fence;
-use crate::intent::{Facts, Faults, Host, Inheritance, Occasion};
+use crate::intent::{Facts, Faults, Host, Inheritance, Occasion, Tun};
 use crate::interfaces::{self, Interfaces};
 use crate::memory::Memory;
 use crate::netlink::Netlink;
@@ -31,17 +31,18 @@ use crate::tables;
 const SEALED_AT_ONCE: usize = 1000;
 
 impl Reconciler {
-    /// Sets the TUN device with this index up, and takes over the last run's routes and rules. If that run had another
+    /// Sets the TUN device up, and takes over the last run's routes and rules. If that run had another
     /// device, `empty_former` is called between the move of the routes and its deletion.
     ///
     /// Also returns the last run's prefixes, each with whether it led into the device, and the first facts.
     pub fn take_over(
         config: Arc<Config>,
-        device: u32,
+        tun: &Tun,
         inheritance: Inheritance,
         empty_former: impl FnOnce(),
     ) -> anyhow::Result<(Self, BTreeMap<IpNet, bool>, Facts)> {
         let (mut requests, mut interfaces) = (Netlink::open(0)?, Interfaces::default());
+        let device = tun.index;
         settings::apply(&config.device);
         let mut notices = open_notices()?;
         let is_whole = interfaces.reload(&mut requests)?;
@@ -49,6 +50,7 @@ impl Reconciler {
         interfaces::readdress(&mut requests, device, &former, &config)?;
         let now = sys::now();
         let mut it = Self::adopt(now, config, requests, interfaces, Device::new(Some(device)), &inheritance)?;
+        it.subnets.client_marks.probes.device = Some(tun.file.clone());
         if it.interfaces.has_former_device(device) {
             it.routes.renew(&mut it.requests)?;
             empty_former();
@@ -73,7 +75,8 @@ impl Reconciler {
     /// and forward while [`Self::take_over`] runs. The last run's routes, rules and seal all stay in force until then.
     ///
     /// Gives nothing if they would not do, as the device or its addresses are new.
-    pub fn glance(config: Arc<Config>, device: u32, inheritance: &Inheritance) -> io::Result<Option<Facts>> {
+    pub fn glance(config: Arc<Config>, tun: &Tun, inheritance: &Inheritance) -> io::Result<Option<Facts>> {
+        let device = tun.index;
         let (now, mut requests, mut interfaces) = (sys::now(), Netlink::open(0)?, Interfaces::default());
         let is_whole = interfaces.reload(&mut requests)?;
         let present = interfaces.addresses(device);
@@ -85,6 +88,7 @@ impl Reconciler {
         }
         let mut it =
             Self::without_routes(now, config, requests, interfaces, Device::new(Some(device)), inheritance)?;
+        it.subnets.client_marks.probes.device = Some(tun.file.clone());
         it.read_host(now)?;
         Ok(Some(Facts { host: Some(it.host), faults: it.faults, ..Facts::default() }))
     }

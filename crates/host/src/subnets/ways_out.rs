@@ -10,6 +10,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteFlags, RouteType};
 use netlink_packet_route::{IpProtocol, RouteNetlinkMessage as Message};
 
 use super::full_table;
+use super::probes::Fate;
 use crate::lookup::question;
 use crate::netlink::{Netlink, family};
 use crate::route_message::place;
@@ -20,6 +21,8 @@ use crate::settings;
 /// So many of the overlay's prefixes are compared with the rules, and so many addresses stand for the Internet.
 const MAX_PREFIXES: usize = 4096;
 const DESTINATIONS: usize = 3;
+/// So many clients get [probes](super::probes).
+const MAX_PROBED: usize = 64;
 /// Where rules look at ports, this one stands for most of the traffic.
 const HTTPS: u16 = 443;
 
@@ -31,22 +34,43 @@ pub struct Asker<'a> {
     pub routes: &'a Routes,
 }
 
+/// The addresses that stand for the Internet.
+pub fn destinations(exit: IpNet) -> impl Iterator<Item = IpAddr> {
+    full_table::sample(exit.addr().is_ipv4())
+        .into_iter()
+        .filter(move |it| exit.contains(it))
+        .take(DESTINATIONS)
+}
+
 impl Asker<'_> {
+    /// An address in each of the overlay's prefixes, or in so many of them as may be probed.
+    pub fn some_clients(&self, exit: IpNet) -> Vec<IpAddr> {
+        let prefixes = self.prefixes(exit);
+        let step = prefixes.len().div_ceil(MAX_PROBED).max(1);
+        prefixes.iter().step_by(step).filter_map(|it| it.hosts().next()).collect()
+    }
+
+    fn prefixes(&self, exit: IpNet) -> Vec<IpNet> {
+        let is_client = |it: &IpNet| family(*it) == family(exit) && !neap_packet::is_default(*it);
+        self.routes.guards().filter(is_client).take(MAX_PREFIXES).collect()
+    }
+
     /// `None` if the kernel cannot say, as there is no client yet or the host forwards nothing.
-    /// `mark` is one that the firewall may give the packets.
-    pub fn tables(&mut self, exit: IpNet, mark: u32) -> Option<BTreeSet<u32>> {
+    /// `fate` is what the firewall may make of the packets.
+    pub fn tables(&mut self, exit: IpNet, fate: Fate) -> Option<BTreeSet<u32>> {
         let clients = self.clients(exit);
         if clients.is_empty() || !settings::forwards(self.device.1, exit.addr().is_ipv4()) {
             return None;
         }
         let mut tables = BTreeSet::new();
-        let destinations =
-            full_table::sample(exit.addr().is_ipv4()).into_iter().filter(|it| exit.contains(it));
-        let mut destinations = destinations.take(DESTINATIONS).peekable();
+        let mut destinations = destinations(exit).peekable();
         destinations.peek()?;
         for (to, &from) in destinations.flat_map(|to| clients.iter().map(move |from| (to, from))) {
             for protocol in [None, Some(IpProtocol::Tcp)] {
-                tables.extend(self.table(Some(from), to, mark, protocol)?);
+                tables.extend(match fate {
+                    Fate::Marked(mark) => self.table(Some(from), to, mark, protocol)?,
+                    Fate::Redirected => self.table(None, to, 0, protocol)?,
+                });
             }
         }
         Some(tables)
@@ -54,8 +78,7 @@ impl Asker<'_> {
 
     /// One address for each way in which the rules treat sources, of a reachable node if there is one.
     fn clients(&self, exit: IpNet) -> Vec<IpAddr> {
-        let is_client = |it: &IpNet| family(*it) == family(exit) && !neap_packet::is_default(*it);
-        let mut prefixes = Vec::from_iter(self.routes.guards().filter(is_client).take(MAX_PREFIXES));
+        let mut prefixes = self.prefixes(exit);
         prefixes.sort_by_key(|&it| self.routes.wants_routed(it));
         let sources = &self.lookups.sources;
         let parts = prefixes

@@ -1,0 +1,99 @@
+//! Asks an exit's firewall what it does with a client's call, by showing it one.
+//!
+//! Only a packet shows what sets, maps and the legacy iptables do, and an exit that has withdrawn gets none from its clients.
+//! A probe enters by the TUN device, and our chain notes and drops it just before it would be routed. Should that chain be
+//! missing, its hop limit of 1 keeps it on the host.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use etherparse::PacketBuilder;
+use neap_packet::offload::FRAME_HEADER;
+
+use crate::nftables::{Field, Rule, Set, Value, Version, Writer};
+
+/// The clients' web traffic stands for all of it.
+const PORTS: [u16; 2] = [443, 80];
+/// With the hop limit, this sequence number tells a probe from a client's packet.
+const SEQUENCE: [u8; 4] = *b"neap";
+/// How long the kernel keeps what it has seen of probes, and of how many. Their numbers come round much later.
+const NOTES: (Duration, u32) = (Duration::from_secs(12), 16_384);
+
+/// What the firewall has made of a probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fate {
+    Marked(u32),
+    /// It has another destination, such as a proxy's.
+    Redirected,
+}
+
+/// A client, and the port that it calls.
+pub type Probe = (IpAddr, u16);
+pub type Fates = BTreeMap<Probe, Fate>;
+
+#[derive(Default)]
+pub struct Probes {
+    pub device: Option<Arc<File>>,
+    /// The source port with which each was last sent.
+    numbers: BTreeMap<Probe, u16>,
+    last_number: Option<u16>,
+}
+
+fn set_name(version: Version) -> &'static str {
+    version.pick("probes4", "probes6")
+}
+
+/// The set of notes, and the rules that take the probes out of what comes by the TUN device.
+pub fn trap(version: Version) -> (Set, [Rule; 2]) {
+    let probe = Rule::new().version(version).is(Field::HopLimit(version), 1_u8);
+    let probe = probe.is(Field::L4Proto, libc::IPPROTO_TCP as u8).is(Field::TcpSequence, SEQUENCE);
+    let note = probe.clone().remember(&[Field::Sport, Field::Mark, Field::Daddr(version)], set_name(version));
+    (Set::marks(set_name(version), version, NOTES.0, NOTES.1), [note, probe.drop()])
+}
+
+impl Probes {
+    /// Sends each client's probes for the address `to`. One that has not been seen keeps the fate that it has in `known`.
+    pub fn send(&mut self, nftables: &mut Writer, clients: &[IpAddr], to: IpAddr, known: &Fates) -> Fates {
+        let Some(mut device) = self.device.as_deref() else { return Fates::new() };
+        let before = BTreeMap::from_iter(self.numbers.extract_if(.., |it, _| it.0.is_ipv4() == to.is_ipv4()));
+        let probes = Vec::from_iter(clients.iter().flat_map(|&client| PORTS.map(|port| (client, port))));
+        for &probe in &probes {
+            // The kernel may still have notes of the last run's probes.
+            let number = self.last_number.get_or_insert_with(|| getrandom::u32().unwrap_or(0) as u16);
+            *number = number.wrapping_add(1) | 0x8000;
+            self.numbers.insert(probe, *number);
+            let _ = device.write(&frame(probe, *number, to));
+        }
+        let read = |key: Vec<u8>| {
+            let (port, rest) = key.split_first_chunk::<4>()?;
+            let (mark, destination) = rest.split_first_chunk()?;
+            let is_intact = destination == to.encoded();
+            let fate = if is_intact { Fate::Marked(u32::from_ne_bytes(*mark)) } else { Fate::Redirected };
+            Some((u16::from_be_bytes(*port.first_chunk()?), fate))
+        };
+        let notes =
+            BTreeMap::from_iter(nftables.members(set_name(Version::of(to))).into_iter().filter_map(read));
+        // A host that hands packets to other processors may not have seen the newest yet.
+        let fate = |probe| {
+            let noted = [&self.numbers, &before].into_iter().find_map(|it| notes.get(it.get(&probe)?));
+            Some((probe, *noted.or(known.get(&probe))?))
+        };
+        probes.into_iter().filter_map(fate).collect()
+    }
+}
+
+fn frame((client, port): Probe, number: u16, to: IpAddr) -> Vec<u8> {
+    let ip = match (client, to) {
+        (IpAddr::V4(from), IpAddr::V4(to)) => PacketBuilder::ipv4(from.octets(), to.octets(), 1),
+        (IpAddr::V6(from), IpAddr::V6(to)) => PacketBuilder::ipv6(from.octets(), to.octets(), 1),
+        _ => unreachable!("a client calls an address of its own IP version"),
+    };
+    let call = ip.tcp(number, port, u32::from_be_bytes(SEQUENCE), u16::MAX).syn();
+    let mut frame = vec![0; FRAME_HEADER + call.size(0)];
+    call.write_to_slice(&mut frame[FRAME_HEADER..], &[]).expect("the frame has its size");
+    frame
+}
