@@ -294,17 +294,33 @@ fn a_caller_by_a_lans_port_is_not_answered_by_the_default_route_though_it_never_
 }
 
 #[test]
-#[should_panic(expected = "known issue: only tracking shows what is an answer")]
 fn a_caller_from_the_internet_whom_the_host_translates_without_tracking_is_answered() {
     let _together = together();
-    let world = gateways(2, ROLES[0]);
-    let wire = Wire::tap(&world, 2);
-    let rule = "ip daddr 10.99.0.9 ip daddr set 20.0.0.1";
-    // Only the first user namespace may change a packet.
-    let _ = world.attempt(
-        2,
-        &format!("nft 'table ip n {{ chain c {{ type filter hook prerouting priority raw; {rule}; }}; }}'"),
-    );
-    let seen = carried(&world, &wire, 1, || send_from_1(&world, &MAPPED[..1]));
-    assert_eq!(seen, ABROAD[..1], "known issue: only tracking shows what is an answer");
+    for tracks_others in [false, true] {
+        let mut world = gateways(2, ROLES[0]);
+        let (wire, _guest) = (Wire::tap(&world, 2), guest(&world, 2));
+        world.run(2, "ip route add 20.0.7.0/24 via 10.61.0.9; ip route add 2a00:7::/32 via fd61::9");
+        if tracks_others {
+            world.run(2, "nft 'table inet t { chain c { type nat hook postrouting priority 100; udp dport 7 masquerade; }; }'");
+        }
+        world.neap(2, "reload");
+        world.run(2, "ip link delete inner");
+        world.stop(2);
+        world.start(2);
+        world.converge();
+        for (target, is_carried) in [(ABROAD, true), (GUEST, false), (["20.0.7.9", "2a00:7::9"], false)] {
+            let ([from4, from6], [to4, to6]) = (MAPPED, target);
+            let rewrite = format!(
+                "nft 'table inet n; delete table inet n; table inet n {{ chain c {{ type filter hook prerouting priority raw
+                ip daddr {from4} ip daddr set {to4}; ip6 daddr {from6} ip6 daddr set {to6}; }}; }}'"
+            );
+            // Only the first user namespace may change a packet.
+            if !world.run(2, "cat /proc/self/uid_map").contains("4294967295") {
+                return;
+            }
+            world.run(2, &rewrite);
+            let seen = carried(&world, &wire, 2, || send_from_1(&world, &MAPPED));
+            assert_eq!(seen, target[..if is_carried { 2 } else { 0 }], "{tracks_others}");
+        }
+    }
 }

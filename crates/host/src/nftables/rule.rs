@@ -342,6 +342,11 @@ impl Rule {
         self.bits_not(Field::CtState, 1 << 6, 0)
     }
 
+    /// The same, or tracking can make nothing of the packet, as of an answer whose call it has seen with other addresses.
+    pub fn without_connection(self) -> Self {
+        self.bits_not(Field::CtState, 1 << 6 | 1, 0)
+    }
+
     /// The packet's connection has this label.
     pub fn labelled(self, label: u8) -> Self {
         self.then(Field::CtLabels.load(0)).masked(1_u128 << label, 0).compare(Operator::NotEqual, 0_u128)

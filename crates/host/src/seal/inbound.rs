@@ -53,7 +53,7 @@ pub struct Inbound<'a> {
     pub has_ipsec: bool,
 }
 
-/// Adds to the networks that the host has had a route to since it began to translate. Any other address has always been behind
+/// Adds to the networks that the host has had a route to since it began to forward. Any other address has always been behind
 /// a default route. Where not all routes are known, or they grow too many, no address is known to have been.
 pub fn add_routed(once_routed: &mut Vec<IpNet>, routes: Option<impl Iterator<Item = IpNet>>) {
     let all = routes.map(|it| IpNet::aggregate(&it.chain(once_routed.iter().copied()).collect()));
@@ -88,6 +88,19 @@ impl Inbound<'_> {
         entry.push(Rule::new().goto(WAYS));
         rules.push(Rule::new().is(Field::FibSaddrType, LOCAL).accept());
         rules.extend(self.has_ipsec.then(|| Rule::new().is(Field::ForIpsec, 1_u8).accept()));
+        for version in Version::BOTH.into_iter().filter(|_| self.translates || !self.once_routed.is_empty()) {
+            sets.push(Set::prefixes(
+                &set_name(ONCE_ROUTED, version),
+                version,
+                self.once_routed.iter().copied(),
+            ));
+            sets.push(Set::prefixes(
+                &set_name("private", version),
+                version,
+                PRIVATE.into_iter().filter(is_for_lans),
+            ));
+            rules.extend(self.rewritten_for_afar(version).into_iter().map(Rule::accept));
+        }
         if self.translates {
             let answer = || Rule::new().is(Field::CtDirection, REPLY).unlabelled(FROM_LAN);
             let expected = || Rule::new().bits_not(Field::CtStatus, STATUS_EXPECTED, 0);
@@ -98,7 +111,6 @@ impl Inbound<'_> {
             );
             for version in Version::BOTH {
                 let routed = set_name(ONCE_ROUTED, version);
-                sets.push(Set::prefixes(&routed, version, self.once_routed.iter().copied()));
                 // Nor has an older masqueraded connection, or one that a helper has expected, as for FTP.
                 let older = self.knows_history.then(|| answer().bits_not(Field::CtStatus, STATUS_SNAT, 0));
                 let helped = expected().unlabelled(FROM_LAN).bits_not(Field::CtStatus, STATUS_DNAT, 0);
@@ -144,6 +156,22 @@ impl Inbound<'_> {
             Chain::new(STOP, [Rule::new().count().drop()]),
         ];
         Table { chains, sets }
+    }
+
+    /// The conditions of what may be an answer that the host has translated without tracking. Nothing else gives a packet
+    /// out of the overlay a public destination that the host has never had a route to, and no lost network is there.
+    fn rewritten_for_afar(&self, version: Version) -> Vec<Rule> {
+        let to = [Field::Daddr(version)];
+        let afar = Rule::new().version(version).outside(&to, &set_name("private", version));
+        let afar = afar.outside(&to, &set_name(ONCE_ROUTED, version));
+        match self.translates {
+            _ if !self.knows_history => Vec::new(),
+            true => vec![
+                afar.clone().without_connection(),
+                afar.bits(Field::CtStatus, STATUS_SNAT | STATUS_DNAT, 0),
+            ],
+            false => vec![afar],
+        }
     }
 
     /// The host's routes to any network, and its default gateways.
@@ -204,7 +232,6 @@ impl Inbound<'_> {
             let [near, private, routed] = ["near", "private", ONCE_ROUTED].map(|it| set_name(it, version));
             let routes = ways.routes.iter().filter(|it| ways.uplinks.contains(&it.interface));
             sets.push(Set::prefixes(&near, version, routes.map(|it| it.network)));
-            sets.push(Set::prefixes(&private, version, PRIVATE.into_iter().filter(is_for_lans)));
             let by_port = Rule::new().outside(&[Field::IifName], &uplinks);
             for (rule, sources) in [(Rule::new(), near), (by_port, routed), (by_lan(), private)] {
                 conditions.push(rule.version(version).within(&[Field::Saddr(version)], &sources));

@@ -38,6 +38,7 @@ use super::routes::{Routes, Standing};
 use crate::memory::{Memory, OwnWays, Way};
 use crate::rules::Barrier;
 use crate::screen::{self, Screen};
+use crate::settings;
 
 /// The chains that count what the seal drops.
 pub const STOPS: [&str; 3] = [table::STOP, exit::STOP, inbound::STOP];
@@ -193,7 +194,10 @@ impl Seal {
         let exits = BTreeSet::from_iter(exits.copied().filter(|&it| is_default(it)));
         // An exit must masquerade, and would leak in the moment before the daemon has heard that it does.
         let translates = self.translates || !exits.is_empty();
-        self.host_routes.want_all(translates);
+        // A host that forwards may rewrite addresses without tracking, and nothing shows whether it does.
+        let may_rewrite =
+            translates || [true, false].into_iter().any(|it| settings::forwards(&config.device, it));
+        self.host_routes.want_all(may_rewrite || !self.once_routed.is_empty());
         self.host_routes.refresh(now, netlink, overlay.prefixes().chain(internet), tables)?;
         began = sys::thread_time();
         self.host_routes.look_up(
@@ -226,13 +230,14 @@ impl Seal {
         let has_all_routes = self.host_routes.has_all();
         self.once_uplinks.retain(|name| interfaces.indices().any(|it| interfaces.name(it) == Some(name)));
         self.once_uplinks.extend(self.ways.uplinks.iter().cloned());
-        if translates {
+        if may_rewrite || !self.once_routed.is_empty() {
             let networks = routes.iter().map(|it| it.prefix).filter(|&it| !is_default(it));
             let networks = networks
                 .chain(self.ways.lans.iter().map(|it| it.0))
                 .chain(interfaces.local_addresses().map(IpNet::from));
             inbound::add_routed(&mut self.once_routed, has_all_routes.then_some(networks));
         }
+        let has_all_routes = has_all_routes && translates;
         routes.retain(|it| has_all_routes || translates && self.ways.uplinks.contains(it.interface));
         routes.truncate(host_routes::MAX_ALL);
         let addresses = interfaces.local_addresses().chain(config.addresses.iter().map(IpNet::addr));
