@@ -15,3 +15,5 @@ Routing again forgets the user, so nothing is confirmed beside a rule for users,
 **Test.** `nor_does_a_proof_that_has_outlasted_the_gate`, in which a rule stands in for the cache, so that it needs no race. The racing test passes too. `nor_does_such_a_proof_beside_a_rule_for_users` is expected to fail.
 
 **Cost.** Two more lookups for each call from an outside address. Such calls are refused while `neap-sink` is deleted and no daemon runs, as they were for IPv6.
+
+**Since then** that lock-out is gone. The gate's answer has a second route, by `lo`, which outlasts the device: `an_exempt_call_passes_while_the_sink_is_gone`. It has Neap's protocol, so that the known ways to remove Neap take it too. Only a flush of the routes together with the loss of the device still refuses such calls.

@@ -177,6 +177,20 @@ fn ways_with_a_stale_proof(rules: &str) -> [&'static str; 2] {
 }
 
 #[test]
+fn an_exempt_call_passes_while_the_sink_is_gone() {
+    let _together = together();
+    let world = client("");
+    world.neap(1, "reload");
+    world.pause(1);
+    for change in ["ip link set neap-sink down", "ip link delete neap-sink"] {
+        world.run(1, change);
+        let ways =
+            [Type::DGRAM, Type::STREAM].map(|it| world.connects(it, Some((OUTSIDE[0], 0)), SERVERS[0]));
+        assert_eq!(ways, ["default"; 2], "{change}");
+    }
+}
+
+#[test]
 fn a_protected_network_is_reached_without_the_gate() {
     let _together = together();
     let world = network("protect = ['20.0.0.2']", "30.0.3.9");

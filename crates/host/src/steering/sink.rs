@@ -33,6 +33,9 @@ pub const SOURCES: [IpAddr; 2] =
 /// Each of these drops what it is given and has a carrier. The first that the kernel has will do.
 const KINDS: [&str; 3] = ["dummy", "ifb", "bridge"];
 
+/// The index of `lo` in every namespace.
+const LOOPBACK: u32 = 1;
+
 /// Tables and prefixes.
 pub type Places = BTreeSet<(u32, IpNet)>;
 
@@ -44,7 +47,7 @@ pub struct Sink {
     /// Those of them that the kernel took.
     present: Places,
     own: Option<IpAddr>,
-    /// The kernel has taken the [`probe_route`].
+    /// The kernel has taken the [`probe_routes`].
     pub has_probe_route: bool,
     has_failed: bool,
 }
@@ -118,7 +121,7 @@ impl Sink {
             }
         }
         self.has_probe_route = self.present.iter().any(|it| it.0 == tables::EXIT && it.1.addr().is_ipv4())
-            && netlink.change_one(Message::NewRoute(probe_route(index))).is_ok();
+            && probe_routes(index).into_iter().all(|it| netlink.change_one(Message::NewRoute(it)).is_ok());
         let others = &read(netlink, index)? - wanted;
         netlink.change_all(others.into_iter().map(|place| Message::DelRoute(route(index, place))))?;
         let mut former = Vec::new();
@@ -136,8 +139,13 @@ impl Sink {
 
     /// Deletes the device with its routes. Call it once no rule relies on them.
     pub fn remove(&mut self, netlink: &mut Netlink) -> io::Result<()> {
+        let may_exist = self.wanted.replace(Places::new()).is_none_or(|it| !it.is_empty());
+        if may_exist && has_lasting_route(netlink)? {
+            let [_, lasting] = probe_routes(0);
+            netlink.change_all([Message::DelRoute(lasting)])?;
+        }
         // Asking by name takes no lock, unlike asking for the link.
-        if self.wanted.replace(Places::new()).is_none_or(|it| !it.is_empty())
+        if may_exist
             && nix::net::if_::if_nametoindex(NAME).is_ok()
             && let Ok(index) = find(netlink)
         {
@@ -214,11 +222,22 @@ fn route(index: u32, (table, prefix): (u32, IpNet)) -> RouteMessage {
     route
 }
 
-/// No packet takes it. It has another protocol than our other routes, so that a flush of those refuses no bound socket's call.
-fn probe_route(index: u32) -> RouteMessage {
-    let mut route = route(index, (tables::PROBE, IpNet::V4(Default::default())));
-    route.header.protocol = libc::RTPROT_STATIC.into();
-    route
+/// No packet takes these, and either will do. The first has another protocol than our other routes, and so outlasts a flush
+/// of those. The second outlasts the device.
+fn probe_routes(index: u32) -> [RouteMessage; 2] {
+    let all = IpNet::V4(Default::default());
+    let (mut first, mut second) =
+        (route(index, (tables::PROBE, all)), route_to(tables::PROBE, all, RouteType::Unicast, METRIC + 1));
+    first.header.protocol = libc::RTPROT_STATIC.into();
+    second.attributes.push(RouteAttribute::Oif(LOOPBACK));
+    [first, second]
+}
+
+fn has_lasting_route(netlink: &mut Netlink) -> io::Result<bool> {
+    let (mut request, mut is_found) = (ours(FAMILIES[0]), false);
+    request.attributes.push(RouteAttribute::Table(tables::PROBE));
+    netlink.dump(Message::GetRoute(request), |it| is_found |= matches!(it, Message::NewRoute(_)))?;
+    Ok(is_found)
 }
 
 /// The kernel gives every interface this route. At a boot ours would come first, and take the host's IPv6 multicast.
