@@ -191,6 +191,18 @@ fn an_exempt_call_passes_while_the_sink_is_gone() {
 }
 
 #[test]
+fn a_reload_returns_only_when_flushed_routes_are_back() {
+    let _together = together();
+    let world = client("");
+    let reload = format!("NEAP_SOCKET={:?} {NEAP} reload", world.path(1, "sock"));
+    let delete = "ip route delete 10.9.0.3 dev neap0";
+    world.run(
+        1,
+        &format!("for it in $(seq 15); do {delete} && {reload} && ip route get 10.9.0.3 || exit; done"),
+    );
+}
+
+#[test]
 fn a_protected_network_is_reached_without_the_gate() {
     let _together = together();
     let world = network("protect = ['20.0.0.2']", "30.0.3.9");

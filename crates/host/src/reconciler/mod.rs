@@ -20,7 +20,7 @@ use neap_sys as sys;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use crate::backing::Backing;
-use crate::backoff::Backoff;
+use crate::backoff::{self, Backoff};
 use crate::bypass::Bypass;
 use crate::device::{Device, Setting};
 use crate::fence::{Fence, Needs};
@@ -57,10 +57,13 @@ struct Stale {
     fence: bool,
     rules: bool,
     memory: bool,
+    /// A repair of the routes that is waiting its turn.
+    repair: bool,
 }
 
 impl Stale {
-    const ALL: Self = Self { subnets: true, host: true, fence: true, rules: true, memory: true };
+    const ALL: Self =
+        Self { subnets: true, host: true, fence: true, rules: true, memory: true, repair: true };
 }
 
 pub struct Reconciler {
@@ -171,7 +174,7 @@ impl Reconciler {
         }
         (self.config, self.stale, self.next_sweep) = (new, Stale::ALL, now);
         self.subnets.client_marks.forget();
-        // The rules and the seal must fit the host when a reload returns.
+        // The routes, the rules and the seal must fit the host when a reload returns.
         self.steering.rules.end_rest();
         self.seal.end_rest();
         self.nftables.end_rest();
@@ -318,7 +321,8 @@ impl Reconciler {
         self.read_host(now)?;
         let (device, setting) = self.device();
         device.check(now, setting)?;
-        if self.device.take_need_of_audit() || now >= self.next_audit {
+        let ahead = if std::mem::take(&mut self.stale.repair) { backoff::LONGEST } else { Span::default() };
+        if self.device.take_need_of_audit() || now + ahead >= self.next_audit {
             self.next_audit = now + AUDIT_EVERY;
             self.seal_gaps(now)?;
             self.routes.audit(now, &mut self.requests, false)?;
