@@ -8,6 +8,6 @@
 
 **Fix.** They have four times the room. That moves the limit to where tracking has its own.
 
-**Test.** Only the tester's script, as it takes minutes to fill.
+**Test.** `a_wildcard_server_answers_more_callers_than_tracking_has_room_for`. Any table has a bound, so `and_over_a_million` is expected to fail. 0.4.0 answered no such caller at all.
 
 **Cost.** Up to four times the memory.

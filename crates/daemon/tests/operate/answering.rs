@@ -216,20 +216,68 @@ fn they_answer_on_a_port_that_the_kernel_might_choose() {
     check_servers(&world, OUTSIDE, 50061);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a decoy goes with its interface")]
-fn an_ipv6_server_on_such_a_port_answers_by_an_uplink_that_has_been_down() {
+/// Whether an IPv6 server on such a port answers, once its uplink has been down while no daemon ran.
+fn answers_without_a_decoy(rules: &str) -> bool {
     let _together = together();
     let world = client("");
+    world.run(1, rules);
+    world.neap(1, "reload");
     world.pause(1);
     world.run(1, FLAP);
-    let answers = [53, 50051].map(|port| {
-        let (server, caller) = (bind(&world, 1, OUTSIDE[1], port), bind(&world, 2, SERVERS[1], 0));
+    let answers = [(OUTSIDE[1], 53), (OUTSIDE[1], 50051), (ANY[1], 50052)].map(|(address, port)| {
+        let (server, caller) = (bind(&world, 1, address, port), bind(&world, 2, SERVERS[1], 0));
         name_uplink(&SockRef::from(&server));
-        (0..9).any(|_| is_answered(&caller, (OUTSIDE[1], port), &server))
+        (0..5).any(|_| is_answered(&caller, (OUTSIDE[1], port), &server))
     });
     assert!(answers[0]);
-    assert!(answers[1], "known issue: a decoy goes with its interface");
+    assert_eq!(crate::naming::leaks(&world, &["0", "50053"]), 0);
+    answers == [true; 3]
+}
+
+#[test]
+fn an_ipv6_server_on_such_a_port_answers_by_an_uplink_that_has_been_down() {
+    assert!(answers_without_a_decoy("true"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a decoy goes with its interface")]
+fn so_does_one_beside_a_rule_of_the_operators() {
+    assert!(
+        answers_without_a_decoy(crate::exit_seal::SOURCE_RULES),
+        "known issue: a decoy goes with its interface"
+    );
+}
+
+/// Whether a wildcard server answers a new caller after so many others.
+fn answers_after(callers: u32) -> Option<bool> {
+    let _together = together();
+    let world = client("");
+    world.run(2, &format!("{NO_PROXY_ARP}; ip route add local 21.0.0.0/8 dev lo"));
+    // The crowd must not fill the machine's table of connections.
+    world.run(1, "nft 'table ip r { chain c { type filter hook prerouting priority raw; ip saddr 21.0.0.0/8 notrack; }; }'");
+    let (ports, server) = (2000..2256, bind(&world, 1, ANY[0], 53));
+    let _others = Vec::from_iter(ports.clone().map(|port| bind(&world, 1, ANY[0], port)));
+    let answers = || is_answered(&bind(&world, 2, SERVERS[0], 0), (OUTSIDE[0], 53), &server);
+    can_rewrite(&world).then(|| world.until("it answers at first", answers))?;
+    world.within(2, || {
+        for host in 1..=callers / ports.len() as u32 {
+            let caller = UdpSocket::bind((std::net::Ipv4Addr::from(21 << 24 | host), 0)).unwrap();
+            ports.clone().for_each(|port| _ = caller.send_to(b"call", (OUTSIDE[0], port)));
+        }
+    });
+    Some((0..5).any(|_| answers()))
+}
+
+#[test]
+fn a_wildcard_server_answers_more_callers_than_tracking_has_room_for() {
+    assert_ne!(answers_after(300_000), Some(false));
+}
+
+#[test]
+#[ignore = "it takes over 100 MB of the kernel's memory"]
+#[should_panic(expected = "known issue: the notes of callers are full")]
+fn and_over_a_million() {
+    assert_eq!(answers_after(1_200_000), Some(true), "known issue: the notes of callers are full");
 }
 
 #[test]

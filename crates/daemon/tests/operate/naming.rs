@@ -33,7 +33,7 @@ fn way(world: &World, kind: Type, port: Option<u16>, to: (&str, u16)) -> &'stati
 }
 
 /// Calls the Internet in each way that names the uplink, and gives the number of packets that have come in the clear.
-fn leaks(world: &World, ports: &[&str]) -> u64 {
+pub fn leaks(world: &World, ports: &[&str]) -> u64 {
     let index: u32 = world.run(1, "ip -o link show to2 | cut -d: -f1").trim().parse().unwrap();
     let mut script = String::new();
     for (server, any, option) in [("20.0.0.1", "0.0.0.0", "0:50"), ("[2a00::1]", "[::]", "41:76")] {

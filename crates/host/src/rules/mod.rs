@@ -60,6 +60,8 @@ struct Family {
     consulted: Option<bool>,
     /// How many rules of ours there should be.
     installed: usize,
+    /// There is a rule that is neither ours nor the kernel's.
+    has_others: bool,
     /// A rule that is not ours looks at the source.
     by_source: bool,
     /// One looks at the user, the interface or the ports, which a kernel may forget when nftables has a packet routed again.
@@ -116,6 +118,8 @@ pub struct Rules {
     pub awaited_for: BTreeSet<IpNet>,
     /// Another rule without a fixed priority may lead to a default route, and would take what a hole in `table` lets by.
     has_rival: [bool; 2],
+    /// nftables marks the calls that the rules take for answers.
+    pub has_marks: bool,
     has_read: bool,
     stale: bool,
     next_mend: Time,
@@ -172,6 +176,12 @@ impl Rules {
         !ipv4.by_socket && ipv4.marks.iter().all(|it| meets(it, Marks::GATE_PROBE.value) == meets(it, 0))
     }
 
+    /// Whether an IPv6 call that is routed again surely takes the exit, unless it has a route of its own.
+    pub fn can_route_ipv6_again(&self) -> bool {
+        let [_, ipv6] = &self.families;
+        !ipv6.has_others && self.intent.outer.iter().all(|it| it.remote.is_ipv4())
+    }
+
     /// What the next boot is to have as [`Self::awaited`].
     pub fn to_await(&self) -> [Option<u32>; 2] {
         [0, 1].map(|version| {
@@ -201,6 +211,7 @@ impl Rules {
         for ((family, state), found) in FAMILIES.into_iter().zip(&mut self.families).zip(&found) {
             state.follow(family, config.table, found);
         }
+        self.intent.named.spares_any_port = self.has_marks && self.can_route_ipv6_again();
         // The last run's stay until the seal has been worked out.
         if !std::mem::replace(&mut self.has_read, true) {
             self.intent.barriers = found.iter().flat_map(|it| Barrier::read(it)).collect();
@@ -296,6 +307,8 @@ impl Family {
         let theirs = || found.iter().filter(|it| !it.ours).map(|it| &it.rule);
         let version = if family == AddressFamily::Inet { Version::V4 } else { Version::V6 };
         self.selectors = selectors::read(version, table, found);
+        self.has_others =
+            found.iter().any(|it| !it.ours && ![0, PRIORITY + 1, PRIORITY + 2].contains(&it.priority));
         self.by_source = theirs().any(|it| it.from.is_some());
         self.by_socket = theirs().any(|it| {
             !it.more.is_empty() || it.source_ports.or(it.destination_ports).is_some() || it.protocol.is_some()

@@ -32,6 +32,8 @@ pub struct Named {
     pub interfaces: BTreeSet<String>,
     /// The ranges of the ports that the kernel gives to no socket unasked.
     pub server_ports: Vec<(u16, u16)>,
+    /// nftables has an IPv6 call over UDP routed again whatever its port, so any port may be a server's.
+    pub spares_any_port: bool,
 }
 
 /// The condition of what a DHCP client sends to renew its lease.
@@ -72,7 +74,10 @@ impl Named {
             destination_ports: ANY_PORT,
             ..Rule::lookup(tables::DECOYS).only(Marks::NONE)
         };
-        with_source.chain([decoy]).chain(answers()).map(Rule::local)
+        // An uplink without neighbours has no decoy, and nor has one that has come up since a daemon last ran.
+        let spared = self.interfaces.iter().filter(|_| self.spares_any_port);
+        let spared = Vec::from_iter(spared.map(|name| on(name, Rule { table: MAIN_TABLE, ..decoy.clone() })));
+        with_source.chain([decoy]).chain(answers()).chain(spared).map(Rule::local)
     }
 
     /// The rules that lead to the second copy. They stand first behind the gate.

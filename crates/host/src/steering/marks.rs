@@ -47,6 +47,8 @@ pub struct Marking<'a> {
     pub loosened: Vec<(&'a str, Option<[u8; 6]>)>,
     /// The ranges of the ports that the kernel gives to no socket unasked.
     pub server_ports: &'a [(u16, u16)],
+    /// An IPv6 datagram from any other port may have been taken for an answer too.
+    pub doubts_any_port: bool,
     /// The exit is in no table of the operator's.
     pub has_gate: bool,
     /// The networks on the host's interfaces, and those that the exit leaves to the host.
@@ -240,9 +242,10 @@ impl Marking<'_> {
     fn calls_like_answers(&self) -> impl Iterator<Item = Rule> {
         let far = |it| Rule::new().version(it).outside(&[Field::Daddr(it)], near_set(it));
         let datagram = far(Version::V6).is(Field::L4Proto, UDP);
+        let any_port = self.doubts_any_port.then(|| datagram.clone());
         let calls = [far(Version::V4).opens_tcp(), datagram].into_iter();
         let calls = calls.flat_map(|it| self.on_server_ports().map(move |ports| it.clone().and(ports)));
-        calls.chain([far(Version::V6).opens_tcp()])
+        calls.chain([far(Version::V6).opens_tcp()]).chain(any_port)
     }
 
     fn on_server_ports(&self) -> impl Iterator<Item = Rule> {

@@ -85,6 +85,8 @@ pub struct Steering {
     /// `None` if the kernel may have any.
     decoys: Option<Decoys>,
     is_tracking: bool,
+    /// The kernel has refused [`Self::table`].
+    lacks_table: bool,
     /// Otherwise this is `neap guard`, which mends only once.
     is_daemon: bool,
     /// The exit's default routes at the last [`Self::mend`]. Before the first, any exit is the last run's.
@@ -331,6 +333,9 @@ impl Steering {
     ) -> io::Result<()> {
         let all = IpNet::V6(Default::default());
         let is_needed = written[0] && config.table == MAIN_TABLE && self.exit().covers(all.addr());
+        if std::mem::replace(&mut self.lacks_table, !written[0]) != self.lacks_table {
+            self.rules.invalidate();
+        }
         // A link without neighbours would carry the packet whatever its router.
         let is_uplink =
             |&it: &u32| interfaces.is_lan(it) && interfaces.name(it).is_some_and(|it| uplinks.contains(it));
@@ -362,6 +367,7 @@ impl Steering {
     /// Only tracking tells all answers from calls, so an exit turns it on.
     fn follow_host(&mut self) {
         self.is_tracking = self.rules.intent.exit.routes().next().is_some();
+        self.rules.has_marks = !self.lacks_table;
         self.rules.intent.named.server_ports = services::server_ports();
     }
 
@@ -442,6 +448,7 @@ impl Steering {
             foreign: self.rules.foreign_marks().into_iter().flatten().collect(),
             loosened,
             server_ports: &intent.named.server_ports,
+            doubts_any_port: self.rules.can_route_ipv6_again(),
             has_gate: config.table == MAIN_TABLE,
             near: facts.routes.attached().iter().copied().chain(config.filter.holes()).collect(),
         }
