@@ -8,6 +8,6 @@
 
 **Fix.** Since [bug 1043](bug-1043-reached-peer-lifts-guard.md) a network can be routed around a tunnel. An authentic call that came outside the overlay opens the bypass for its address, and the next call is answered there. That is not done if the hub lies in that network too, as it would lose the network.
 
-**Test.** `a_second_hub_answers_a_caller_whose_network_it_has_from_the_first`.
+**Test.** `a_second_hub_answers_a_caller_whose_network_it_has_from_the_first`, now on real daemons, as the virtual hosts have no interfaces.
 
 **Cost.** The first call goes unanswered. A strict reverse-path filter drops every call before the daemon sees it, so there the bug stays: `a_hub_with_a_strict_filter_hears_a_caller_from_a_network_that_it_routes` is expected to fail.

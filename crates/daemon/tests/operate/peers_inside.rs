@@ -90,9 +90,8 @@ fn why_says_that_the_hosts_routes_apply_to_a_network_that_holds_both_ends() {
     assert!(why.contains("the host's own routes apply"), "{why}");
 }
 
-#[test]
-#[should_panic(expected = "known issue: the filter drops the call")]
-fn a_hub_with_a_strict_filter_hears_a_caller_from_a_network_that_it_routes() {
+/// Whether a hub (1) with this reverse-path filter soon answers a caller (2), whose network it has from another hub (3).
+fn answers_a_caller(filter: u8) -> bool {
     let _together = together();
     let mut world = World::new(3, &[(1, 3)]);
     [2, 3].into_iter().for_each(|node| world.plug(1, node));
@@ -109,16 +108,29 @@ fn a_hub_with_a_strict_filter_hears_a_caller_from_a_network_that_it_routes() {
     }
     world.run(2, "ip address add 30.0.0.2/24 dev to1; ip route replace 30.0.0.1 dev to1 src 10.70.0.2");
     world.run(2, "sysctl -qw net.ipv4.conf.all.arp_announce=2");
-    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=1 net.ipv4.conf.to2.rp_filter=1");
+    world.run(1, &format!("sysctl -qw net.ipv4.conf.all.rp_filter={filter} net.ipv4.conf.to2.rp_filter=0"));
     world.configure(3, "announce_via_default = ['10.70.0.0/24']");
     [1, 3].into_iter().for_each(|node| world.start(node));
     world.until("the network is routed", || world.way(1, "10.70.0.2") == "overlay");
     world.start(2);
-    world.run(1, "sleep 5");
+    world.firewall(1, "prerouting", "iifname to2 udp dport 6328 counter");
     let has_joined = || world.status(1).is_some_and(|it| it.reachable == 2);
-    let was_heard = has_joined();
+    world.until("it has called often", || has_joined() || world.counted(1)[0] >= 4);
+    let was_heard = world.read(1, "log").contains("calling it at 10.70.0.2 outside");
     world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
     world.until("a loose filter lets it join", has_joined);
+    world.until("it is reached", || world.attempt(1, "ping -c1 -W1 10.9.0.2").is_ok());
     assert_eq!(world.way(1, "10.70.0.2"), "overlay");
-    assert!(was_heard, "known issue: the filter drops the call");
+    was_heard
+}
+
+#[test]
+fn a_second_hub_answers_a_caller_whose_network_it_has_from_the_first() {
+    assert!(answers_a_caller(2));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the filter drops the call")]
+fn a_hub_with_a_strict_filter_hears_a_caller_from_a_network_that_it_routes() {
+    assert!(answers_a_caller(1), "known issue: the filter drops the call");
 }

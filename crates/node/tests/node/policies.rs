@@ -1004,20 +1004,3 @@ fn a_revocation_during_a_brief_crash_holds() {
     fleet.network.crash(4);
     assert_revocation_holds_on_return(&mut fleet);
 }
-
-#[test]
-fn a_second_hub_answers_a_caller_whose_network_it_has_from_the_first() {
-    let state_with = |announce: &str| {
-        let mut network = Network::new(3, &[]);
-        network.plug_delayed(&[(3, 1, 10), (3, 2, 10), (1, 2, 10)]);
-        network.configure(3, announce);
-        network.wire(3, 2).drop_if(|_| true);
-        (1..=3).for_each(|node| network.start(node));
-        network.run_for(Span::secs(10));
-        network.wire(3, 2).drop_if(|_| false);
-        network.run_for(Span::secs(45));
-        network.peer(2, "to3").state
-    };
-    assert_eq!(state_with(""), PeerState::Up);
-    assert_eq!(state_with("announce = ['192.0.2.3/32']"), PeerState::Up);
-}
