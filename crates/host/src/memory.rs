@@ -21,7 +21,7 @@ pub struct Memory {
     pub sharing_tables: BTreeSet<u32>,
     /// The uplinks that had a screen.
     pub screened: BTreeMap<String, Screened>,
-    /// The networks that the host has had a route to since it began to forward.
+    /// The networks that the host has had a route to.
     pub once_routed: Vec<IpNet>,
     /// The marks with which the packets of an exit's clients have found a way out, each with whether that was for IPv4.
     pub served_marks: BTreeSet<(u32, bool)>,

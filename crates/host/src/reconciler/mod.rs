@@ -279,7 +279,7 @@ impl Reconciler {
             device.set_shared(addresses, setting)?;
             self.backing.shared = prefixes;
             self.surroundings.invalidate();
-            self.seal.invalidate();
+            self.seal.doubt_overlay();
         }
         Ok(())
     }
@@ -429,7 +429,7 @@ impl Reconciler {
                 self.stale.rules = true;
             }
             self.stale.fence = true;
-            self.seal.invalidate();
+            self.seal.doubt_overlay();
         }
         Ok(())
     }
@@ -489,7 +489,7 @@ impl Reconciler {
             let is_unused = self.config.table != MAIN_TABLE && !self.steering.rules.consult_table();
             self.faults.unused_table = is_unused.then_some(self.config.table);
             self.stale.fence = true;
-            self.seal.invalidate();
+            self.seal.doubt_overlay();
         }
         // 4. The seal and the marks.
         if !self.keeps_old_table {

@@ -77,12 +77,17 @@ impl HostRoutes {
         self.mirror.routes().map(|(route, _)| route).chain(&self.looked_up)
     }
 
-    /// Says whether the routes to any network are wanted.
-    pub fn want_all(&mut self, is_wanted: bool) {
-        if self.scope.is_all != (is_wanted && !self.is_crowded) {
+    /// Asks for the routes to any network, unless they have been too many.
+    pub fn want_all(&mut self) {
+        if self.scope.is_all == self.is_crowded {
             self.scope.is_all ^= true;
             (self.is_stale, self.next_read) = (true, Time(0));
         }
+    }
+
+    /// Whether no read is due.
+    pub fn is_settled(&self) -> bool {
+        !self.is_stale
     }
 
     pub fn has_all(&self) -> bool {

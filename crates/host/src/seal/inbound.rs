@@ -53,7 +53,7 @@ pub struct Inbound<'a> {
     pub has_ipsec: bool,
 }
 
-/// Adds to the networks that the host has had a route to since it began to forward. Any other address has always been behind
+/// Adds to the networks that the host has had a route to. Any other address has always been behind
 /// a default route. Where not all routes are known, or they grow too many, no address is known to have been.
 pub fn add_routed(once_routed: &mut Vec<IpNet>, routes: Option<impl Iterator<Item = IpNet>>) {
     let all = routes.map(|it| IpNet::aggregate(&it.chain(once_routed.iter().copied()).collect()));
@@ -88,7 +88,7 @@ impl Inbound<'_> {
         entry.push(Rule::new().goto(WAYS));
         rules.push(Rule::new().is(Field::FibSaddrType, LOCAL).accept());
         rules.extend(self.has_ipsec.then(|| Rule::new().is(Field::ForIpsec, 1_u8).accept()));
-        for version in Version::BOTH.into_iter().filter(|_| self.translates || !self.once_routed.is_empty()) {
+        for version in Version::BOTH {
             sets.push(Set::prefixes(
                 &set_name(ONCE_ROUTED, version),
                 version,

@@ -16,6 +16,8 @@ mod tests;
 use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
+use std::path::Path;
+use std::sync::LazyLock;
 
 use ipnet::IpNet;
 use neap_config::{Config, MAIN_TABLE};
@@ -38,7 +40,6 @@ use super::routes::{Routes, Standing};
 use crate::memory::{Memory, OwnWays, Way};
 use crate::rules::Barrier;
 use crate::screen::{self, Screen};
-use crate::settings;
 
 /// The chains that count what the seal drops.
 pub const STOPS: [&str; 3] = [table::STOP, exit::STOP, inbound::STOP];
@@ -46,6 +47,9 @@ pub const STOPS: [&str; 3] = [table::STOP, exit::STOP, inbound::STOP];
 const REST_PER_REVIEW: u64 = 20;
 /// While only the overlay's routes are changing, the rest is this long at least, and so many times the processor time.
 const BUSY_REST: (Span, u64) = (Span::millis(250), 50);
+
+/// A lookup under `/proc/sys/net` takes time in proportion to the machine's namespaces.
+static HAS_IPSEC: LazyLock<bool> = LazyLock::new(|| Path::new("/proc/sys/net/ipv4/xfrm4_gc_thresh").exists());
 
 #[derive(Default)]
 pub struct Seal {
@@ -67,6 +71,8 @@ pub struct Seal {
     knows_history: bool,
     once_uplinks: BTreeSet<String>,
     is_current: bool,
+    /// The overlay at the last review, unless anything else may have changed since.
+    reviewed: Option<Overlay>,
     next_review: Time,
     next_busy_review: Time,
 }
@@ -134,22 +140,29 @@ impl Seal {
         if tables.len() > 1 { tables } else { BTreeSet::new() }
     }
 
-    /// Says that the overlay or the host's interfaces may have changed.
+    /// Says that the host's interfaces may have changed.
     pub fn invalidate(&mut self) {
+        (self.is_current, self.reviewed) = (false, None);
+    }
+
+    /// Says that the overlay may have changed.
+    pub fn doubt_overlay(&mut self) {
         self.is_current = false;
     }
 
     /// A change is due at once, as it goes with a change of the rules.
     pub fn set_exit(&mut self, exit: ExitTraffic) {
         if std::mem::replace(&mut self.exit, exit) != self.exit {
-            (self.is_current, self.next_review, self.next_busy_review) = (false, Time(0), Time(0));
+            (self.next_review, self.next_busy_review) = (Time(0), Time(0));
+            self.invalidate();
         }
     }
 
     /// Says whether the host may translate addresses.
     pub fn set_translates(&mut self, translates: bool) {
         if std::mem::replace(&mut self.translates, translates) != translates {
-            (self.is_current, self.next_busy_review) = (false, Time(0));
+            self.next_busy_review = Time(0);
+            self.invalidate();
         }
     }
 
@@ -173,6 +186,7 @@ impl Seal {
     /// Lets the next review and its read come at once, however recent the last.
     pub fn end_rest(&mut self) {
         (self.next_review, self.next_busy_review) = (Time(0), Time(0));
+        self.reviewed = None;
         self.host_routes.end_rest();
     }
 
@@ -187,17 +201,20 @@ impl Seal {
         overlay: impl FnOnce() -> Overlay,
     ) -> io::Result<()> {
         let (mut began, overlay) = (sys::thread_time(), overlay());
-        let mut spent = sys::thread_time() - began;
+        let spent = sys::thread_time() - began;
+        // A prefix that goes between its route and its guard stays sealed.
+        if self.reviewed.as_ref() == Some(&overlay) && self.host_routes.is_settled() {
+            self.rest(now, spent);
+            return Ok(());
+        }
         let tables = [MAIN_TABLE, config.table].into_iter().chain(config.announce_table).collect();
         let internet = self.exit.destinations.iter().filter_map(|&it| outwards(it).last());
         let exits = config.announce.iter().chain(&config.announce_via_default);
         let exits = BTreeSet::from_iter(exits.copied().filter(|&it| is_default(it)));
         // An exit must masquerade, and would leak in the moment before the daemon has heard that it does.
         let translates = self.translates || !exits.is_empty();
-        // A host that forwards may rewrite addresses without tracking, and nothing shows whether it does.
-        let may_rewrite =
-            translates || [true, false].into_iter().any(|it| settings::forwards(&config.device, it));
-        self.host_routes.want_all(may_rewrite || !self.once_routed.is_empty());
+        // Any host may rewrite addresses without tracking, and nothing shows whether it does.
+        self.host_routes.want_all();
         self.host_routes.refresh(now, netlink, overlay.prefixes().chain(internet), tables)?;
         began = sys::thread_time();
         self.host_routes.look_up(
@@ -225,18 +242,16 @@ impl Seal {
         let routed = self.ways.routes.iter().filter(|it| it.gateway.is_some());
         self.barriers = overlay.barriers(routed.map(|it| it.network));
         self.has_room_for_lans = overlay.sealed.iter().any(|it| it.addr().is_ipv4() && it.prefix_len() < 32);
-        let has_ipsec = std::path::Path::new("/proc/sys/net/ipv4/xfrm4_gc_thresh").exists();
+        let has_ipsec = *HAS_IPSEC;
         self.table = table::table(&config.device, &overlay, &self.ways, has_ipsec);
         let has_all_routes = self.host_routes.has_all();
         self.once_uplinks.retain(|name| interfaces.indices().any(|it| interfaces.name(it) == Some(name)));
         self.once_uplinks.extend(self.ways.uplinks.iter().cloned());
-        if may_rewrite || !self.once_routed.is_empty() {
-            let networks = routes.iter().map(|it| it.prefix).filter(|&it| !is_default(it));
-            let networks = networks
-                .chain(self.ways.lans.iter().map(|it| it.0))
-                .chain(interfaces.local_addresses().map(IpNet::from));
-            inbound::add_routed(&mut self.once_routed, has_all_routes.then_some(networks));
-        }
+        let networks = routes.iter().map(|it| it.prefix).filter(|&it| !is_default(it));
+        let networks = networks
+            .chain(self.ways.lans.iter().map(|it| it.0))
+            .chain(interfaces.local_addresses().map(IpNet::from));
+        inbound::add_routed(&mut self.once_routed, has_all_routes.then_some(networks));
         let has_all_routes = has_all_routes && translates;
         routes.retain(|it| has_all_routes || translates && self.ways.uplinks.contains(it.interface));
         routes.truncate(host_routes::MAX_ALL);
@@ -266,16 +281,25 @@ impl Seal {
         self.screen.plan(screen::Needs {
             sealed: without(&overlay.sealed, &overlay.via_default),
             exit,
-            own: config.addresses.iter().map(|it| it.addr().into()).chain(overlay.announced).collect(),
+            own: config
+                .addresses
+                .iter()
+                .map(|it| it.addr().into())
+                .chain(overlay.announced.iter().copied())
+                .collect(),
             ways: &self.ways,
             past_exit: routes.iter().filter(|it| !is_default(it.1)).map(|it| (it.1, it.2)).collect(),
             interfaces,
             expected: &expected.screened,
         });
-        spent = spent + (sys::thread_time() - began);
+        self.reviewed = Some(overlay);
+        self.rest(now, spent + (sys::thread_time() - began));
+        Ok(())
+    }
+
+    fn rest(&mut self, now: Time, spent: Span) {
         self.is_current = true;
         (self.next_review, self.next_busy_review) =
             (now + spent * REST_PER_REVIEW, now + BUSY_REST.0.max(spent * BUSY_REST.1));
-        Ok(())
     }
 }
