@@ -1,9 +1,17 @@
-# Bug 1054: a flow is moved onto a line that its bursts overflow
+# Bug 1054: a flow was moved onto a line that its bursts overflow
 
-Found on real daemons by a tester of the fixes to routing, a Claude model. 0.4.0 has it too. **Open, and no fix has been tried.**
+**Found** on real daemons by a tester of the fixes to routing, a Claude model. 0.4.0 has it too.
 
-**How it shows.** A flow sends 120 kB at 5.8 Mbit/s every 5.3 s. It is moved to a shortcut of 2 Mbit/s, loses 44%, and stays.
+**How it showed.** A flow sends 120 kB at 5.8 Mbit/s every 5.3 s. It was moved to a shortcut of 2 Mbit/s, lost 44%, and stayed.
 
-**Cause,** from reading. Room is claimed for the rate that the meter shows, which between bursts is little or none. No overflow lasts long enough to shed the flow.
+**Cause.** Room was claimed for the rate that the meter showed, which between bursts is little or none. A route with only such a flow passed for idle, and changed its next hop with no claim at all. No overflow lasted long enough for the owner to shed the flow.
 
-**Test.** `no_flow_is_moved_onto_a_line_that_its_bursts_overflow` is expected to fail.
+**Fix.** The meter of each flow and sender keeps the peaks of a rate that is smoothed over 50 ms, for three periods of 10 s. Shortcuts and changes of the next hop claim the highest, at relays too. A flow whose peak is well over a tunnel's capacity in two of the periods leaves that tunnel by itself. That also covers one which began there.
+
+**Not chosen.** Using the peak as the flow's rate everywhere would make relief move far too little of a crowd of bursty flows.
+
+**Cost.** Each entry of the flow table has 20 more bytes, which change at most every 8 ms. The peaks of flows that move together are added up, so a crowd of bursty flows may need more than one hold to fill a narrow shortcut. Traffic that has fallen still claims its old rate for up to 30 s. A route with a bursty flow probes its path every 6 s.
+
+**What is left.** Relief from an overload still claims the mean rate, and a repair claims nothing. Either can put such a flow on a narrow line until its hold ends. An owner does not add up the bursts of different ingresses.
+
+**Tests.** Those in `crates/node/tests/node/paused_flows.rs`. `no_flow_is_moved_onto_a_line_that_its_bursts_overflow` failed before. The tester's case lost nothing in three runs, nor did its control.

@@ -17,6 +17,10 @@ In the finder's script 0 of 82 late calls were slow in two runs, against 99 of 1
 
 ## Flows that send in bursts
 
-A flow that keeps its ports, and sends only a burst every few seconds, is moved only when a review happens to see it running. `flows_that_send_in_bursts_take_a_far_shorter_path` is expected to fail.
+A flow that keeps its ports, and sends only a burst every few seconds, was moved only when a review happened to see it running.
 
-**Tried, and undone.** The meter named each stopped flow that had paused before, and those took part in the search for shortcuts. That passed the test, but brought on [bug 1054](bug-1054-bursts-overflow-a-shortcut.md) at once, and loss is worse than delay.
+**Fix.** The meter names each stopped flow that has paused before, within its last 8 s. If its path is urgently slow, it takes part in the search for shortcuts. A route's next change also no longer forgets where such a flow was moved to.
+
+**Test.** `flows_that_send_in_bursts_take_a_far_shorter_path`, of whole nodes, which failed before.
+
+**Cost.** Such a flow that has really ended may be moved in vain for 10 s more, which spends a hold.

@@ -52,8 +52,8 @@ pub use law::Law;
 pub use link::{BULK_SHARE, FAILED, Observed, REHEARSED_FOR, Rehearsed, Shown, UNHINDERED, UplinkId, Usage};
 pub use map::{DARK, MapSnapshot, OnwardPaths};
 pub use meter::{
-    Arrival, Count, Ended, Flow, HIGH_SHARE, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender, Unyielding,
-    Waited,
+    Arrival, Bursts, Count, Ended, Flow, HIGH_SHARE, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender,
+    Unyielding, Waited,
 };
 pub use record::{
     Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, MAX_WITHDRAWN, PrefixDigest, Record, Roles,

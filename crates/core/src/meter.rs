@@ -68,11 +68,36 @@ pub struct Flow {
     pub protected: bool,
     /// Its largest packet, sized as in [`Count`].
     pub largest: u16,
+    /// Set if `rate` tells too little of what it needs. An elastic flow has none, since it adapts its bursts to the line.
+    pub bursts: Option<Bursts>,
 }
 
 impl Flow {
     /// A flow's first packets are spread over this long, so a younger flow's rate may be far too low.
     pub const LEAST_METERED: Span = Span::millis(100);
+
+    /// The room that it needs, its bursts included.
+    pub fn peak(&self) -> Rate {
+        self.bursts.map_or(self.rate, |it| it.highest.max(self.rate))
+    }
+
+    /// The rate that a line needs for the bursts that it sends again and again, or zero.
+    pub fn recurring_peak(&self) -> Rate {
+        self.bursts.map_or(0.0, |it| it.recurring)
+    }
+}
+
+/// The rates that a line needs to pass a flow's bursts of the last 20 to 30 s.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Bursts {
+    pub highest: Rate,
+    /// What it has needed more than once, as a rule seconds apart.
+    pub recurring: Rate,
+}
+
+impl Bursts {
+    /// A line passes a burst if it has to queue it for no longer than this.
+    pub const QUEUED_FOR: Span = Span::millis(50);
 }
 
 /// The flows that entered the overlay at this node, took one path, and have ended in the last ten seconds or so.
@@ -85,6 +110,8 @@ pub struct Ended {
     pub rate: Rate,
     /// When the last of them ended.
     pub at: Time,
+    /// A flow that has paused before has probably only paused again. It is given here, and is counted with no other.
+    pub paused: Option<Flow>,
 }
 
 /// The traffic that one ingress, which may be this node, offers to a link for one destination at one priority.
@@ -168,6 +195,11 @@ pub trait Meter {
 
     /// The senders whose traffic is offered to the link, in any order. Some light ones may be missing.
     fn senders(&self, _: LinkId) -> Vec<Sender> {
+        Vec::new()
+    }
+
+    /// Each link's senders that send in bursts or have just stopped, with their [`Bursts::highest`] as the rate.
+    fn bursty_senders(&self) -> Vec<(LinkId, Sender)> {
         Vec::new()
     }
 

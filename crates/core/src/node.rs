@@ -55,6 +55,7 @@ pub(crate) struct Scratch {
     /// The [`typical_rate`] of `flows`.
     typical: Rate,
     senders: BTreeMap<LinkId, Arc<[Sender]>>,
+    bursty_senders: Option<BTreeMap<LinkId, Arc<[Sender]>>>,
     /// This node's flows that have ended, sorted by destination, and when they were read.
     ended: Option<(Arc<[Ended]>, Time)>,
     /// For each link that has ever sent repair packets, their load.
@@ -106,7 +107,7 @@ impl Node<'_> {
 
     fn age_readings(&mut self) {
         if self.now - self.scratch.read > READING_KEEPS {
-            (self.scratch.read, self.scratch.flows) = (self.now, None);
+            (self.scratch.read, self.scratch.flows, self.scratch.bursty_senders) = (self.now, None, None);
             self.scratch.senders.clear();
         }
     }
@@ -125,6 +126,19 @@ impl Node<'_> {
     pub fn senders(&mut self, link: LinkId) -> Arc<[Sender]> {
         self.age_readings();
         Arc::clone(self.scratch.senders.entry(link).or_insert_with(|| self.meter.senders(link).into()))
+    }
+
+    /// The link's [`Meter::bursty_senders`].
+    pub fn bursty_senders(&mut self, link: LinkId) -> Arc<[Sender]> {
+        self.age_readings();
+        let by_link = self.scratch.bursty_senders.get_or_insert_with(|| {
+            let mut all = self.meter.bursty_senders();
+            all.sort_by_key(|it| it.0);
+            all.chunk_by(|a, b| a.0 == b.0)
+                .map(|run| (run[0].0, run.iter().map(|it| it.1).collect()))
+                .collect()
+        });
+        by_link.get(&link).cloned().unwrap_or_default()
     }
 
     /// All our running flows, in order of destination.

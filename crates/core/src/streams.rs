@@ -45,6 +45,12 @@ impl FlowSent {
         time.0 >> 17
     }
 
+    /// Whether it has lately sent again after two ticks or more without a packet.
+    pub fn has_paused(&self) -> bool {
+        let ticks = self.ticks | self.ticks << 1;
+        (ticks & !(ticks << 1)).count_ones() > 1
+    }
+
     /// How many times it has sent after `time`, with at least a tick's pause between them.
     pub fn bursts_after(&self, time: Time) -> u32 {
         let later = Self::tick(self.last_packet).saturating_sub(Self::tick(time)).min(63);

@@ -53,6 +53,7 @@ fn main() {
             priority: neap_core::Priority::Normal,
             protected: false,
             largest: 500,
+            bursts: None,
         };
         net.nodes[flow.from].plane.flows.push(flow_seen);
     }

@@ -461,7 +461,7 @@ fn flows_that_have_ended_are_summed_by_path_until_they_are_forgotten() {
     ingress.stream(2, 1000, MS * 10, 50);
     let at = ingress.now;
     ingress.stream(3, 1000, MS * 10, 100);
-    let ended = neap_core::Ended { dest: DEST, path: PathId(1), flows: 2, rate: 100_100.0, at };
+    let ended = neap_core::Ended { dest: DEST, path: PathId(1), flows: 2, rate: 100_100.0, at, paused: None };
     assert_eq!(ingress.traffic.ended(ingress.now), [ended]);
     ingress.wait(Span::secs(11));
     assert_eq!(ingress.traffic.ended(ingress.now), []);

@@ -194,6 +194,10 @@ impl Meter for Meters<'_> {
         self.traffic.senders(self.now, link)
     }
 
+    fn bursty_senders(&self) -> Vec<(LinkId, Sender)> {
+        self.traffic.bursty_senders(self.now)
+    }
+
     fn streams(&self) -> Option<&dyn StreamMeter> {
         Some(self)
     }

@@ -67,7 +67,7 @@ impl Meters {
         let flow = |((dest, id), (path, elastic, priority, largest, protected), rate)| {
             let age = now - flows.places[node][&(dest, id)].0.began;
             let began = Time(local.0.saturating_sub(age / 1000));
-            Flow { dest, id, path, rate, began, elastic, priority, protected, largest }
+            Flow { dest, id, path, rate, began, elastic, priority, protected, largest, bursts: None }
         };
         flows.rates(now, node).map(flow).collect()
     }

@@ -77,7 +77,7 @@ struct Trace {
     hops: Option<Vec<Hop>>,
 }
 
-/// A route with its timers. Only a route that has detours, dark paths or protected flows, is negotiating or is on hold has an entry.
+/// A route with its timers. Only a route that has detours, dark paths, or protected or bursty flows, is negotiating or is on hold has an entry.
 #[derive(Clone)]
 struct Entry {
     route: Route,
@@ -206,8 +206,9 @@ impl Entry {
             let slowest = flows.iter().map(|flow| route.length_of(node, flow.path)).max().unwrap_or_default();
             let shortest = cx.map.graph(node, RECENT_MAP).distance(route.dest);
             let (held, urgent) = (route.hold_left(node), is_longer(slowest, URGENT, shortest));
-            let review =
-                shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
+            let may_gain =
+                shortest < worth_taking(slowest) || flows.iter().any(|flow| route.is_outrun_by(flow));
+            let review = may_gain && slowest.is_finite() && self.negotiation.is_none();
             let hurries = urgent || route.excused_for(node) > Span::ZERO;
             let rested = now - self.reviewed >= if hurries { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
             if review
@@ -242,7 +243,10 @@ impl Entry {
                 let rate = flows.iter().filter(is_urgent).map(|flow| flow.rate).sum();
                 cx.probes.send(node, (route.dest, None), links(&way), Purpose::Query(rate));
             }
-            if route.has_detours() || urgent && slowest > FAILED && held > Span::ZERO {
+            if route.has_detours()
+                || route.has_bursts(node)
+                || urgent && slowest > FAILED && held > Span::ZERO
+            {
                 route.refresh(node, &mut cx.probes, period);
             } else if self.negotiation.is_none()
                 && held == Span::ZERO
@@ -333,7 +337,7 @@ impl Ingress {
     }
 
     /// Looks for flows that the vector keeps on a path half as long again as the map's shortest, as happens
-    /// while a relay's route is on hold. Call it with every round of hellos.
+    /// while a relay's route is on hold, and for flows whose bursts their path may not pass. Call it with every round of hellos.
     pub fn tick(&mut self, node: &mut Node<'_>) {
         let now = node.now;
         self.cx.probes.expire(now);
@@ -349,13 +353,16 @@ impl Ingress {
         self.next_comparison = now + COMPARE_EVERY;
         let mut dests: BTreeSet<_> = node.all_flows().iter().map(|flow| flow.dest).collect();
         dests.extend(node.all_ended().iter().map(|ended| ended.dest));
+        let (running, ended) = (node.all_flows(), node.all_ended());
+        let living = running.iter().chain(ended.iter().filter_map(|ended| ended.paused.as_ref()));
+        let bursty: BTreeSet<_> = living.filter(|it| it.recurring_peak() > 0.0).map(|it| it.dest).collect();
         for dest in dests {
             let metric = node.routes.metric(dest);
             let slow = metric.is_finite()
                 && is_longer(metric, 1.5, self.cx.map.graph(node, RECENT_MAP).distance(dest));
             // The vector may yet find the shorter path by itself, but not a hole that only some flows pass.
             let may_follow = node.routes.may_settle(now, dest) && metric < NEARLY_FAILED;
-            if slow && !self.entries.contains_key(&dest) && !may_follow {
+            if (slow || bursty.contains(&dest)) && !self.entries.contains_key(&dest) && !may_follow {
                 self.with(node, dest, |entry, _, _| entry.next_refresh = now);
             } else if !may_follow && self.cx.map.may_hide_length(node, dest) {
                 self.with(node, dest, |entry, node, cx| {

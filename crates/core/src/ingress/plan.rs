@@ -27,6 +27,8 @@ const FAR_BETTER: f64 = 8.0;
 const PROTECTED_HARM: f64 = 8.0;
 /// The most bulk flows that one plan searches for. Each needs up to three searches and a claim of its own.
 const MOST_BULK_MOVES: usize = 16;
+/// A flow leaves a line once its bursts need this many times the capacity. Smaller ones fit into a paced tunnel's queue.
+const OUTRUNS: f64 = 1.3;
 
 /// The length that a path must be under to be worth leaving one of length `present` for. A gain of less than
 /// 150 µs plus 2% may be noise.
@@ -107,6 +109,11 @@ pub(super) fn elasticity(flow: &Flow) -> Elasticity {
 /// it would itself be the first to be shed.
 fn bid(flow: &Flow, gain: f64) -> f64 {
     if flow.priority == Priority::Low { 0.0 } else { gain }
+}
+
+/// Whether the flow's own bursts overflow a line of this capacity again and again.
+pub(super) fn outruns(flow: &Flow, capacity: Rate) -> bool {
+    flow.recurring_peak() > OUTRUNS * capacity
 }
 
 /// Whether the tunnel counts the flow among its bulk, and not in its firm load.
@@ -402,29 +409,42 @@ impl<'a> Planner<'a> {
         });
     }
 
+    /// Whether the flow's own bursts overflow the tunnel again and again.
+    fn is_outrun_by(&self, flow: &Flow, tunnel: Tunnel) -> bool {
+        self.hop(tunnel).is_some_and(|hop| outruns(flow, hop.capacity))
+    }
+
     /// Plans shortcuts: moves to shorter paths with room. The highest priority goes first, and within it the
     /// lightest flows, so that as many as possible fit.
+    ///
+    /// A flow needs room for its bursts. They are over before an owner could shed them, so it also leaves a tunnel that
+    /// they overflow, as it would one that drops its packets for their size.
     pub fn shorten(&mut self) {
         let (mut stuck, is_changing) = (BTreeSet::new(), !self.moves.is_empty());
-        self.flows.sort_by_key(|flow| flow.priority);
+        self.flows.iter_mut().for_each(|flow| flow.rate = flow.peak());
+        self.flows.sort_by(|a, b| a.priority.cmp(&b.priority).then(b.rate.total_cmp(&a.rate)));
         self.flows.reverse();
         self.place_each(|this, flow| {
-            if stuck.contains(&this.kind(&flow)) || flow.protected && Some(flow.path) == this.settled {
+            let path = &this.paths[&flow.path];
+            let overflows = |flow: &Flow| path.iter().any(|step| this.is_outrun_by(flow, step.tunnel));
+            let kind = (this.kind(&flow), overflows(&flow));
+            if stuck.contains(&kind) || flow.protected && Some(flow.path) == this.settled {
                 return None;
             }
-            let path = &this.paths[&flow.path];
-            let is_lost = path.iter().any(|step| !this.passes(&flow, step.tunnel));
+            let is_lost = kind.1 || path.iter().any(|step| !this.passes(&flow, step.tunnel));
             let present = this.length_now(path) + if is_lost { FAILED } else { Metric::ZERO };
             let gain = |shorter: Metric| f64::from((present - shorter).0) * 1e6 / flow.rate;
             let within_bid = |bid: f64| {
                 let to = this.search(worth_taking(present), false, |tunnel| {
-                    this.has_room(&flow, (false, bid), tunnel)
+                    this.has_room(&flow, (false, bid), tunnel) && !this.is_outrun_by(&flow, tunnel)
                 })?;
                 to.iter()
                     .all(|step| this.has_room(&flow, (false, gain(length(&to))), step.tunnel))
                     .then_some(to)
             };
-            let same = this.last_move_for(&flow).filter(|last| last.relieves.is_empty());
+            let same = this
+                .last_move_for(&flow)
+                .filter(|last| last.relieves.is_empty() && !kind.1 && !overflows(&last.flow));
             // The first search bids what the map's shortest path would gain. The path that it finds may gain
             // less, so `within_bid` checks it again with its real gain. The second search bids nothing.
             let found = same.map(|last| Arc::clone(&last.to));
@@ -433,7 +453,7 @@ impl<'a> Planner<'a> {
                 .or_else(|| within_bid(0.0))
                 .filter(|to| is_changing || !this.refusals.is_worth_waiting(present, length(to)))
             else {
-                stuck.insert(this.kind(&flow));
+                stuck.insert(kind);
                 return None;
             };
             let (elasticity, relieves, value) = (elasticity(&flow), Vec::new(), gain(length(&to)));

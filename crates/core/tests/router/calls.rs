@@ -19,6 +19,7 @@ fn stream_beside_a_narrow_shortcut() -> Net {
         priority: Priority::Normal,
         protected: false,
         largest: 1000,
+        bursts: None,
     };
     net.nodes[0].plane.flows = vec![stream];
     net.nodes[0].plane.senders =
@@ -34,7 +35,7 @@ fn stream_beside_a_narrow_shortcut() -> Net {
 fn call(net: &mut Net, gap_s: u64) -> PathId {
     let (dest, at) = (id(1), net.now);
     let path = net.nodes[0].router.table().detours(dest).map_or(PathId::VECTOR, |it| it.newborn);
-    net.nodes[0].plane.ended = vec![Ended { dest, path, flows: 1, rate: 100.0, at }];
+    net.nodes[0].plane.ended = vec![Ended { dest, path, flows: 1, rate: 100.0, at, paused: None }];
     net.run(gap_s.min(10) * 1000);
     net.nodes[0].plane.ended.clear();
     net.run(gap_s.saturating_sub(10) * 1000);

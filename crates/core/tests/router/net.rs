@@ -286,6 +286,7 @@ impl Net {
                     priority: Priority::Normal,
                     protected: false,
                     largest: 500,
+                    bursts: None,
                 };
                 plane.flows.extend((0..3).map(flow));
                 plane.senders.push(Sender {

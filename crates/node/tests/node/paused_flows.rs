@@ -7,7 +7,6 @@ use crate::restarts::narrow;
 
 /// The way by node 2 becomes far shorter, but has no room for the load that keeps the vector on the direct tunnel.
 #[test]
-#[should_panic(expected = "known issue: a flow is moved only while it sends")]
 fn flows_that_send_in_bursts_take_a_far_shorter_path() {
     let slow_flows = |pause: Span| {
         let mut network = Network::new(3, &[(2, 3)]);
@@ -31,33 +30,94 @@ fn flows_that_send_in_bursts_take_a_far_shorter_path() {
             .count()
     };
     assert_eq!(slow_flows(Span::ZERO), 0);
-    assert_eq!(slow_flows(Span::millis(3550)), 0, "known issue: a flow is moved only while it sends");
+    assert_eq!(slow_flows(Span::millis(3550)), 0);
 }
 
-/// Each burst has 120 kB at 6 Mbit/s, and the way by node 2 becomes far shorter after the second.
-#[test]
-#[should_panic(expected = "known issue: room is claimed for a flow's mean rate")]
-fn no_flow_is_moved_onto_a_line_that_its_bursts_overflow() {
-    let lost = |mbit: f64, pause_ms: u64| {
-        let mut network = Network::new(3, &[(2, 3)]);
-        network.plug_delayed(&[(1, 3, 30), (1, 2, 50)]);
-        narrow(&mut network, 1, 2, mbit, 50);
+/// A flow's bursts: how many packets of 1,200 bytes each has, the gap between those, and the pause before the next.
+#[derive(Clone, Copy, Debug)]
+struct Pattern(u64, Span, Span);
+
+/// The first is 120 kB at 6 Mbit/s every 5.3 s. All overflow a line of 2 Mbit/s, and none fills it on average.
+const PATTERNS: [Pattern; 6] = [
+    Pattern(100, Span(1600), Span::millis(5140)),
+    Pattern(100, Span(1600), Span::millis(1540)),
+    Pattern(100, Span(1600), Span::millis(9100)),
+    Pattern(60, Span(1000), Span::millis(3240)),
+    Pattern(40, Span(250), Span::millis(260)),
+    Pattern(400, Span(2500), Span::millis(3700)),
+];
+
+/// Node 1 reaches node 3 directly in 30 ms, or by node 2 over a line of `mbit`. Node 4 lies behind node 1.
+struct Case {
+    from: usize,
+    mbit: f64,
+    /// When the way by node 2 becomes far shorter, or zero if it always was.
+    shortens_s: u64,
+    /// A steady load that is too much for the line, and so keeps the vector off it.
+    has_load: bool,
+}
+
+impl Case {
+    const SHORTCUT: Self = Self { from: 1, mbit: 2.0, shortens_s: 12, has_load: false };
+
+    /// The packets lost between these two seconds, and the delay of the last one.
+    fn play(&self, Pattern(packets, every, pause): Pattern, [from_s, until_s]: [u64; 2]) -> (usize, Span) {
+        let mut network = Network::new(4, &[(2, 3), (4, 1)]);
+        network.plug_delayed(&[(1, 3, 30), (1, 2, if self.shortens_s == 0 { 1 } else { 50 })]);
+        narrow(&mut network, 1, 2, self.mbit, 50);
         network.start_all();
         network.converge();
-        let flow = network.stream(1, 3, 1200);
-        network[flow].every = Span(1600);
-        for burst in 0..30 {
-            if burst == 2 {
+        if self.has_load {
+            network.load(1, 3, "10.9.0.3", 1, 3.0);
+        }
+        let (flow, began, mut excused) = (network.stream(self.from, 3, 1200), network.now, 0);
+        network[flow].every = every;
+        let lost = |network: &Network| network[flow].sent.len() - network[flow].arrived_since(0).count();
+        while network.now - began < Span::secs(until_s) {
+            if network.now - began >= Span::secs(self.shortens_s) {
                 [(1, 2), (2, 1)].into_iter().for_each(|(a, b)| network.wire(a, b).delay = Span::millis(1));
             }
-            network[flow].next = network.now + Span::millis(pause_ms);
-            network.run_for(Span::millis(pause_ms + 160));
+            network.run_for(every * packets);
+            network[flow].next = network.now + pause + every;
+            network.run_for(pause);
+            if network.now - began < Span::secs(from_s) {
+                excused = lost(&network);
+            }
         }
-        network.lost(&[flow])
-    };
-    assert_eq!(lost(100.0, 5140), 0);
-    assert!(
-        [5140, 1540].iter().all(|&it| lost(2.0, it) < 200),
-        "known issue: room is claimed for a flow's mean rate"
-    );
+        (lost(&network) - excused, network[flow].arrived.values().last().unwrap().delay)
+    }
+
+    fn loses_nothing(&self, during_s: [u64; 2]) {
+        assert_eq!(PATTERNS.map(|pattern| self.play(pattern, during_s).0), [0; PATTERNS.len()]);
+    }
+}
+
+#[test]
+fn no_flow_is_moved_onto_a_line_that_its_bursts_overflow() {
+    Case::SHORTCUT.loses_nothing([0, 100]);
+}
+
+#[test]
+fn nor_does_a_relay_move_it_there() {
+    Case { from: 4, ..Case::SHORTCUT }.loses_nothing([0, 100]);
+}
+
+#[test]
+fn nor_does_it_get_a_detour_there() {
+    Case { has_load: true, ..Case::SHORTCUT }.loses_nothing([0, 60]);
+}
+
+#[test]
+fn a_flow_takes_a_shortcut_that_has_room_for_its_bursts() {
+    for pattern in PATTERNS {
+        let (lost, delay) = Case { mbit: 20.0, ..Case::SHORTCUT }.play(pattern, [0, 50]);
+        assert!(lost == 0 && delay < Span::millis(20), "{pattern:?}: {lost} lost, {delay:?}");
+    }
+}
+
+#[test]
+fn a_flow_leaves_the_shortest_path_for_good_if_its_bursts_overflow_that() {
+    [1, 4]
+        .into_iter()
+        .for_each(|from| Case { from, shortens_s: 0, ..Case::SHORTCUT }.loses_nothing([30, 170]));
 }

@@ -8,6 +8,7 @@ mod carried;
 mod connections;
 mod ends;
 mod mirror;
+mod peaks;
 mod quotas;
 mod rate;
 mod table;
@@ -102,6 +103,7 @@ fn flow((dest, id): FlowKey, entry: &Entry<FlowHeaders>, rate: Rate) -> Flow {
         priority: entry.class().priority(),
         protected: entry.class().is_protected(),
         largest: entry.largest(),
+        bursts: entry.bursts(rate).filter(|_| !entry.is_elastic()),
     }
 }
 
@@ -185,11 +187,14 @@ impl Traffic {
     /// For [`Meter::ended`](neap_core::Meter::ended).
     pub fn ended(&self, now: Time) -> Vec<Ended> {
         let mut sums = BTreeMap::new();
-        self.flows.stopped(now, |key @ (dest, _), path, at, rate| {
+        self.flows.stopped(now, |key @ (dest, _), entry, rate| {
             if key.is_bucket() {
                 return;
             }
-            let sum = sums.entry((dest, path)).or_insert(Ended { dest, path, flows: 0, rate: 0.0, at });
+            let (path, at) = (entry.path(), entry.sent().last_packet);
+            let paused = entry.sent().has_paused().then(|| flow(key, entry, rate));
+            let sum = sums.entry((dest, path, paused.map(|it| it.id)));
+            let sum = sum.or_insert(Ended { dest, path, flows: 0, rate: 0.0, at, paused });
             (sum.flows, sum.rate, sum.at) = (sum.flows + 1, sum.rate + rate, sum.at.max(at));
         });
         sums.into_values().collect()
@@ -233,6 +238,20 @@ impl Traffic {
             |key| key.0 == link,
             |(_, ingress, dest, (priority, repair)), _, rate| {
                 senders.push(Sender { ingress, dest, priority, repair, rate });
+            },
+        );
+        senders
+    }
+
+    /// For [`Meter::bursty_senders`](neap_core::Meter::bursty_senders).
+    pub fn bursty_senders(&self, now: Time) -> Vec<(LinkId, Sender)> {
+        let mut senders = Vec::new();
+        self.senders.remembered(
+            now,
+            |_, ()| true,
+            |(link, ingress, dest, (priority, repair)), entry, rate| {
+                let peak = entry.bursts(rate.unwrap_or(0.0)).map(|it| it.highest);
+                senders.extend(peak.map(|rate| (link, Sender { ingress, dest, priority, repair, rate })));
             },
         );
         senders

@@ -7,7 +7,9 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Count, Flow, FlowSent, Rate, Span, Time};
+use neap_core::{Bursts, Count, Flow, FlowSent, Rate, Span, Time};
+
+use super::peaks::Peaks;
 
 /// A rate is taken over at least this long once the flow is that old, and over little more than twice as long.
 const WINDOW: Span = Span::millis(500);
@@ -21,6 +23,8 @@ const OPENING: (u64, Span) = (8, Span::millis(40));
 /// A flow has stopped when it has been silent for this long, and for this many of its usual gaps.
 const SILENCE: Span = Span::millis(300);
 const GAPS: u64 = 4;
+/// A flow that never pauses has bursts only above this many times its rate. Chance and a host's brief stalls make less.
+const BURSTY: f64 = 1.5;
 
 /// The counts as of a packet.
 #[derive(Clone, Copy)]
@@ -62,6 +66,7 @@ pub struct RateMeter {
     next: SharedMark,
     /// As in [`FlowSent::ticks`].
     ticks: AtomicU64,
+    peaks: Peaks,
 }
 
 impl RateMeter {
@@ -73,6 +78,7 @@ impl RateMeter {
             start: SharedMark::new(first),
             next: SharedMark::new(first),
             ticks: 1.into(),
+            peaks: Peaks::default(),
         }
     }
 
@@ -88,7 +94,14 @@ impl RateMeter {
             self.last.at.store(now.0, Relaxed);
             let passed = (FlowSent::tick(now) - FlowSent::tick(last)).min(64) as u32;
             self.ticks.store(self.ticks.load(Relaxed).unbounded_shl(passed) | 1, Relaxed);
+            self.peaks.advance(last, now, bytes);
         }
+    }
+
+    pub fn bursts(&self, rate: Rate) -> Option<Bursts> {
+        let Mark { at, count } = self.last.get();
+        let least = if self.sent().has_paused() { 0.0 } else { BURSTY * rate };
+        Some(self.peaks.read(at, count)).filter(|it| it.highest > least)
     }
 
     pub fn sent(&self) -> FlowSent {

@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 
 use foldhash::fast::RandomState;
-use neap_core::{Count, FlowSent, PathId, Rate, Span, Time};
+use neap_core::{Bursts, Count, FlowSent, PathId, Rate, Span, Time};
 use parking_lot::Mutex;
 
 use super::rate::{RateMeter, Reader};
@@ -66,6 +66,15 @@ pub struct Entry<L> {
 }
 
 impl<L> Entry<L> {
+    pub fn sent(&self) -> FlowSent {
+        self.meter.sent()
+    }
+
+    /// Its bursts, if they are well above this `rate` of its own.
+    pub fn bursts(&self, rate: Rate) -> Option<Bursts> {
+        self.meter.bursts(rate)
+    }
+
     pub fn path(&self) -> PathId {
         PathId(self.path.load(Relaxed))
     }
@@ -207,15 +216,15 @@ impl<K: Key, L: Copy> RateTable<K, L> {
         }
     }
 
-    /// Gives `visit` each key that has stopped, with the path and time of its last packet and the rate that it had then.
-    pub fn stopped(&self, now: Time, mut visit: impl FnMut(K, PathId, Time, Rate)) {
+    /// Gives `visit` each key that has stopped, with the rate that it had at its last packet.
+    pub fn stopped(&self, now: Time, mut visit: impl FnMut(K, &Entry<L>, Rate)) {
         let mut reader = self.reader.lock();
         for (&key, entry) in self.entries.pin().iter() {
             let last = entry.meter.last_packet();
             if entry.meter.rate(now, &mut reader).is_none()
                 && let Some(rate) = entry.meter.rate(last, &mut reader)
             {
-                visit(key, entry.path(), last, rate);
+                visit(key, entry, rate);
             }
         }
     }

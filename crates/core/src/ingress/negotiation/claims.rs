@@ -141,10 +141,11 @@ impl Claims {
         flows.iter().copied().filter(|flow| !placed.contains(&flow.id)).collect()
     }
 
-    /// What the secured moves take off a tunnel.
+    /// What the secured moves take off a tunnel. A shortcut that has claimed room for bursts takes off far less than that.
     pub fn relief(&self, survey: &Survey, tunnel: Tunnel) -> Rate {
         let relieves = |it: &&Move| crosses(&survey.paths[&it.flow.path], tunnel) && !crosses(&it.to, tunnel);
-        self.secured.iter().map(|(it, _)| it).filter(relieves).map(|it| it.flow.rate).sum()
+        let is_steady = |it: &&Move| it.flow.bursts.is_none() || !it.relieves.is_empty();
+        self.secured.iter().map(|(it, _)| it).filter(relieves).filter(is_steady).map(|it| it.flow.rate).sum()
     }
 
     /// Sends a round of claims for the moves, leaving out those that would give the route too many detours.
@@ -322,6 +323,7 @@ mod tests {
                 priority: crate::Priority::Normal,
                 protected: false,
                 largest: 500,
+                bursts: None,
             },
             to: steps(ME, &path(number)).into(),
             elasticity: Elasticity::Steady,

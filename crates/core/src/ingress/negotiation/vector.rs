@@ -14,14 +14,18 @@ use crate::{LinkId, NodeId, PathId, Rate, Time};
 
 /// The traffic that a change of the next hop for `dest` would move, both this node's own and what it relays. There
 /// is a rate for each destination that has any, since the leaves whose routes follow one group's all move together.
+/// A sender counts with its bursts, even between two of them.
 pub(in crate::ingress) fn vector_rates(node: &mut Node<'_>, dest: NodeId) -> BTreeMap<NodeId, Rate> {
     let mut rates = BTreeMap::new();
     let Some(link) = node.routes.table.next_hop(dest) else { return rates };
-    for sender in node.senders(link).iter() {
+    let (bursty, mut peaks) = (node.bursty_senders(link), BTreeMap::<_, Rate>::new());
+    for sender in node.senders(link).iter().chain(bursty.iter()) {
         if !sender.repair && sender.rate > 0.0 && node.routes.share_route(dest, sender.dest) {
-            *rates.entry(sender.dest).or_default() += sender.rate;
+            let peak = peaks.entry((sender.dest, sender.ingress, sender.priority)).or_default();
+            *peak = peak.max(sender.rate);
         }
     }
+    peaks.into_iter().for_each(|((dest, ..), peak)| *rates.entry(dest).or_default() += peak);
     rates
 }
 

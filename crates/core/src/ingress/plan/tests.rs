@@ -52,6 +52,7 @@ fn moves(
         priority: Priority::Normal,
         protected: false,
         largest: 500,
+        bursts: None,
     };
     let refusals = Refusals::default();
     let mut planner = Planner::new((&graph, &reports, &refusals), DEST, &paths, (0..).zip(rates).map(flow));

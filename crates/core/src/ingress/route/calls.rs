@@ -3,11 +3,14 @@
 //! A call is over before it can be moved, so only the path on which it starts matters. The flows that have ended
 //! tell what the next one will be like, and a stand-in for that one takes part in the search for shorter paths.
 
+use std::collections::BTreeSet;
+
 use super::{Calls, KEPT_UNUSED, Path, Route};
 use crate::ingress::context::{Context, URGENT};
+use crate::ingress::plan::outruns;
 use crate::map::{RECENT_MAP, is_longer, length};
 use crate::node::Node;
-use crate::{Flow, FlowId, Priority, Rate, Span, Time};
+use crate::{Flow, FlowId, PathId, Priority, Rate, Span, Time};
 
 /// The id of the stand-in for a route's next call.
 pub(in crate::ingress) const NEXT_CALL: FlowId = FlowId(u32::MAX);
@@ -60,17 +63,53 @@ impl Route {
         if self.calls.is_some() && is_vital { KEPT_FOR_CALLS } else { KEPT_UNUSED }
     }
 
-    /// The running flows, heaviest first. If a call is expected and would start on an urgently slow path, its
-    /// stand-in is among them.
+    /// The flows that are between two of their bursts, each with the path that its next packet will take.
+    fn paused_flows(&self, node: &mut Node<'_>) -> Vec<Flow> {
+        let paused = node.ended_to(self.dest).into_iter().filter_map(|ended| ended.paused);
+        let path = |flow: &Flow| {
+            let id = self.moved.get(&flow.id).map_or(flow.path, |it| it.0);
+            if self.paths.contains_key(&id) { id } else { PathId::VECTOR }
+        };
+        paused.map(|flow| Flow { path: path(&flow), ..flow }).collect()
+    }
+
+    /// Whether a flow sends bursts again and again. The route then has to know the capacities of its paths.
+    pub fn has_bursts(&self, node: &mut Node<'_>) -> bool {
+        self.living_flows(node).any(|flow| flow.recurring_peak() > 0.0)
+    }
+
+    /// Whether the flow's bursts overflow its path.
+    pub fn is_outrun_by(&self, flow: &Flow) -> bool {
+        self.paths.get(&flow.path).and_then(|path| path.narrowest).is_some_and(|it| outruns(flow, it))
+    }
+
+    fn living_flows(&self, node: &mut Node<'_>) -> impl Iterator<Item = Flow> + use<> {
+        node.flows(self.dest).into_iter().chain(self.paused_flows(node))
+    }
+
+    /// Forgets where the flows that have ended were moved to.
+    pub(super) fn forget_ended(&mut self, node: &mut Node<'_>) {
+        let living: BTreeSet<_> = self.living_flows(node).map(|flow| flow.id).collect();
+        self.moved.retain(|flow, _| living.contains(flow));
+    }
+
+    /// The running flows and the paused ones that are urgently slow or overflow their path, heaviest first. If a call is
+    /// expected and would start on an urgently slow path, its stand-in is among them.
     pub fn flows_and_next_call(&self, node: &mut Node<'_>, cx: &mut Context) -> Vec<Flow> {
         let mut flows = node.flows(self.dest);
+        let mut is_slow = |node: &Node<'_>, path| {
+            is_longer(self.length_of(node, path), URGENT, cx.map.graph(node, RECENT_MAP).distance(self.dest))
+        };
+        let mut paused = self.paused_flows(node);
+        paused.retain(|flow| is_slow(node, flow.path) || self.is_outrun_by(flow));
+        if !paused.is_empty() {
+            let running: BTreeSet<_> = flows.iter().map(|flow| flow.id).collect();
+            flows.extend(paused.into_iter().filter(|flow| !running.contains(&flow.id)));
+            flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
+        }
         if self.calls.is_some_and(|calls| node.now - calls.ended < FADING)
             && let Some(rate) = self.call_rate()
-            && is_longer(
-                self.length_of(node, self.newborn),
-                URGENT,
-                cx.map.graph(node, RECENT_MAP).distance(self.dest),
-            )
+            && is_slow(node, self.newborn)
         {
             let (dest, path) = (self.dest, self.newborn);
             let call = Flow {
@@ -83,6 +122,7 @@ impl Route {
                 priority: Priority::Normal,
                 protected: false,
                 largest: u16::MAX,
+                bursts: None,
             };
             flows.insert(flows.partition_point(|flow| flow.rate > rate), call);
         }

@@ -240,17 +240,20 @@ impl Route {
 
     /// Sends the regular probes that keep the paths confirmed. Call it once in each `period`.
     pub fn refresh(&self, node: &mut Node<'_>, probes: &mut Probes, period: Span) {
-        let hurried = period < LEISURELY;
+        let (hurried, has_bursts) = (period < LEISURELY, self.has_bursts(node));
         let heaviest = node.flows(self.dest).first().map_or(0.0, |flow| flow.rate);
         for (&id, path) in &self.paths {
             // The vector's path needs no confirming. It is probed only for the loads that place new flows,
             // and so less often.
             if id != PathId::VECTOR || hurried || node.now - path.confirmed > period * 3 / 2 {
                 // Only a survey brings the loads of tunnels that are under half full. They matter if two new
-                // flows could fill the other half.
+                // flows could fill the other half, and so do their capacities if a flow has bursts.
                 let is_narrow = path.narrowest.is_some_and(|capacity| capacity / 2.0 < 2.0 * heaviest);
-                let whole =
-                    hurried || is_narrow || path.has_old_quota() || length(&path.steps).plain() > LONG;
+                let whole = hurried
+                    || has_bursts
+                    || is_narrow
+                    || path.has_old_quota()
+                    || length(&path.steps).plain() > LONG;
                 self.probe(node, probes, id, if whole { Purpose::Survey } else { Purpose::Refresh });
             }
         }
@@ -432,9 +435,8 @@ impl Route {
 
     /// Carries out all these moves as one change. Each move comes with the reports in the probe that claimed its room.
     pub fn change(&mut self, node: &mut Node<'_>, moves: &[(Move, Vec<Hop>)], next_id: &mut u16) {
-        let (now, before) = (node.now, node.flows(self.dest));
-        let running: BTreeSet<_> = before.iter().map(|flow| flow.id).collect();
-        self.moved.retain(|flow, _| running.contains(flow));
+        let now = node.now;
+        self.forget_ended(node);
         let (mut left, mut joined) = (BTreeSet::new(), BTreeSet::new());
         for (it, hops) in moves {
             let pins = self.must_pin(node, it) || self.faults.has_fled(&it.flow);

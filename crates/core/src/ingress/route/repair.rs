@@ -7,8 +7,6 @@
 //! Adding a path is a change, but starting copies on one that the route has is none. So a route that is on hold and sends
 //! no copies keeps a *standby* path for them.
 
-use std::collections::BTreeSet;
-
 use super::restart::may_stop;
 use super::{CONFIRMED_WITHIN, DOUBTED_AFTER, LONG, MOST_DETOURS, Path, Route, carried, narrowest, view};
 use crate::admission::has_jumped;
@@ -367,8 +365,7 @@ impl Route {
         self.paths
             .entry(id)
             .or_insert_with(|| Path { reported: carried(flows, flows[0].path), ..first.into_path(now) });
-        let running: BTreeSet<_> = node.flows(self.dest).iter().map(|flow| flow.id).collect();
-        self.moved.retain(|flow, _| running.contains(flow));
+        self.forget_ended(node);
         for flow in flows {
             let (path, stays_until) = self.moved.entry(flow.id).or_insert((id, now));
             (*path, *stays_until) = (id, (now + stays_for).max(*stays_until));
