@@ -124,6 +124,8 @@ pub struct Sender {
     pub repair: bool,
     /// Measured in the same way as [`Flow::rate`].
     pub rate: Rate,
+    /// When its first packet was offered to the link.
+    pub began: Time,
 }
 
 /// The number of packets read from tunnels, control included, and the total time that they lay in the socket

@@ -2,7 +2,7 @@
 //!
 //! A rate is the mean of about the last second, or since the first packet if that is less long ago, so it lags a
 //! change. The daemon measures from one packet to another, so a light flow's rate is as exact as a heavy one's. What
-//! has fallen silent is soon forgotten.
+//! has fallen silent soon has no rate, but as in the daemon it is new only after a far longer pause.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -18,7 +18,8 @@ const SLOT: Nanos = 250 * MILLISECOND;
 const SLOTS: Nanos = 4;
 /// The first packets are spread over this long at the least.
 const SHORTEST: Nanos = 100 * MILLISECOND;
-const FORGOTTEN_AFTER: Nanos = 300 * MILLISECOND;
+const STOPPED_AFTER: Nanos = 300 * MILLISECOND;
+const FORGOTTEN_AFTER: Nanos = 10_000 * MILLISECOND;
 
 /// Nodes read it during a window and flows write it between windows, so nobody ever waits for the lock.
 pub struct Meters(RwLock<Gauges>);
@@ -65,17 +66,23 @@ impl Meters {
     pub fn flows(&self, (now, local): (Nanos, Time), node: NodeIx) -> Vec<Flow> {
         let flows = &self.read().flows;
         let flow = |((dest, id), (path, elastic, priority, largest, protected), rate)| {
-            let age = now - flows.places[node][&(dest, id)].0.began;
-            let began = Time(local.0.saturating_sub(age / 1000));
+            let began = flows.first_seen((now, local), node, (dest, id));
             Flow { dest, id, path, rate, began, elastic, priority, protected, largest, bursts: None }
         };
         flows.rates(now, node).map(flow).collect()
     }
 
-    pub fn senders(&self, now: Nanos, dir: DirIx) -> Vec<Sender> {
-        let sender =
-            |((ingress, dest, priority, repair), (), rate)| Sender { ingress, dest, priority, repair, rate };
-        self.read().senders.rates(now, dir).map(sender).collect()
+    pub fn senders(&self, (now, local): (Nanos, Time), dir: DirIx) -> Vec<Sender> {
+        let senders = &self.read().senders;
+        let sender = |(key @ (ingress, dest, priority, repair), (), rate)| Sender {
+            ingress,
+            dest,
+            priority,
+            repair,
+            rate,
+            began: senders.first_seen((now, local), dir, key),
+        };
+        senders.rates(now, dir).map(sender).collect()
     }
 
     pub fn read(&self) -> RwLockReadGuard<'_, Gauges> {
@@ -99,16 +106,24 @@ impl<Key: Copy + Ord, Label: Copy> GaugeTable<Key, Label> {
     /// One of the flows under `key` goes from the first rate to the second.
     pub fn change(&mut self, now: Nanos, place: usize, key: Key, label: Label, bps: [u64; 2]) {
         while let Some((_, place, key)) = self.silent.pop_front_if(|first| first.0 + FORGOTTEN_AFTER <= now) {
-            if self.places[place].get(&key).is_some_and(|entry| entry.0.is_forgotten(now)) {
+            if self.places[place].get(&key).is_some_and(|entry| entry.0.is_silent(now, FORGOTTEN_AFTER)) {
                 self.places[place].remove(&key);
             }
         }
         let entry = self.places[place].entry(key).or_insert_with(|| (Gauge::new(now), label));
+        if entry.0.is_silent(now, STOPPED_AFTER) {
+            entry.0 = Gauge { first_seen: entry.0.first_seen, ..Gauge::new(now) };
+        }
         entry.0.set_rate(now, entry.0.bps - bps[0] + bps[1]);
         entry.1 = label;
         if entry.0.bps == 0 {
             self.silent.push_back((now, place, key));
         }
+    }
+
+    /// By the clock that reads `local` at `now`.
+    fn first_seen(&self, (now, local): (Nanos, Time), place: usize, key: Key) -> Time {
+        Time(local.0.saturating_sub((now - self.places[place][&key].0.first_seen) / 1000))
     }
 
     fn rates(&self, now: Nanos, place: usize) -> impl Iterator<Item = (Key, Label, Rate)> {
@@ -120,6 +135,8 @@ impl<Key: Copy + Ord, Label: Copy> GaugeTable<Key, Label> {
 
 #[derive(Clone)]
 struct Gauge {
+    first_seen: Nanos,
+    /// When it last began to send after having stopped.
     began: Nanos,
     bps: u64,
     bits: Ramp,
@@ -130,7 +147,7 @@ struct Gauge {
 impl Gauge {
     fn new(now: Nanos) -> Self {
         let bits = Ramp { since: now, ..Ramp::default() };
-        Self { began: now, bps: 0, bits, marks: [0.0; SLOTS as usize] }
+        Self { first_seen: now, began: now, bps: 0, bits, marks: [0.0; SLOTS as usize] }
     }
 
     fn set_rate(&mut self, now: Nanos, bps: u64) {
@@ -141,8 +158,8 @@ impl Gauge {
         self.bps = bps;
     }
 
-    fn is_forgotten(&self, now: Nanos) -> bool {
-        self.bps == 0 && self.bits.since + FORGOTTEN_AFTER <= now
+    fn is_silent(&self, now: Nanos, span: Nanos) -> bool {
+        self.bps == 0 && self.bits.since + span <= now
     }
 
     /// `None` if there was nothing to count.
@@ -154,7 +171,8 @@ impl Gauge {
             from => (from, self.bits.bits_at(from)),
         };
         let bytes = (self.bits.bits_at(now) - bits_then) / 8.0;
-        (bytes > 0.0 && !self.is_forgotten(now)).then(|| bytes / to_seconds((now - from).max(SHORTEST)))
+        (bytes > 0.0 && !self.is_silent(now, STOPPED_AFTER))
+            .then(|| bytes / to_seconds((now - from).max(SHORTEST)))
     }
 }
 
@@ -192,7 +210,7 @@ mod tests {
         assert_eq!(rate(&table, 1000), Some(1e6));
         (0..2).for_each(|_| table.change(SECOND + 1, 0, 'a', (), [4_000_000, 0]));
         assert_eq!([1250, 1300].map(|ms| rate(&table, ms)), [Some(666_667.0), None]);
-        table.change(2 * SECOND, 0, 'b', (), [0, 1]);
+        table.change(12 * SECOND, 0, 'b', (), [0, 1]);
         assert_eq!(table.places[0].len(), 1);
     }
 }

@@ -67,7 +67,7 @@ impl Meter for Readings<'_> {
     }
 
     fn senders(&self, link: LinkId) -> Vec<Sender> {
-        self.meters.senders(self.now, self.links[link.index()].dir as DirIx)
+        self.meters.senders((self.now, self.local), self.links[link.index()].dir as DirIx)
     }
 
     fn streams(&self) -> Option<&dyn StreamMeter> {

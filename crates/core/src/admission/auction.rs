@@ -1,16 +1,20 @@
 //! Picks which of the offered flows must leave a tunnel: just enough to clear its excess, the lowest priority first
 //! and then least harm first. A flow's *harm* is the delay that its detour adds, divided by its rate.
 
-use super::room::{BULK_GAIN, FAR_GAIN, FILL};
+use super::room::{BULK_GAIN, FAR_GAIN};
 use crate::wire::{Growth, Hop, Lot, Offer};
 use crate::{ByPriority, Priority, Rate};
 
 /// A route on hold may leave an overflow if its own new flows have added this share of the line's rate. The
 /// promise of bounded flapping allows that from 5%, and the rest is a margin for error.
 const GROWTH_THAT_EXCUSES: f64 = 0.06;
+/// So may one that has clearly grown, if all routes together have added this share. That is known less exactly.
+const JOINT_GROWTH_THAT_EXCUSES: f64 = 0.08;
+/// A route has clearly grown if this share of what it sends is new. Less may be the noise of its meter.
+const CLEARLY_NEW: f64 = 0.2;
 
-/// A sender of under this share of the capacity loses nothing by staying in an overflow, because senders take
-/// equal turns in the queue.
+/// A sender on hold with under this share of the capacity is released last. It loses least by staying in an overflow,
+/// because senders take equal turns in the queue.
 const SLIGHT: f64 = 0.05;
 
 #[derive(Debug, PartialEq)]
@@ -42,19 +46,27 @@ fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
         .collect()
 }
 
-/// Releases firm load to clear `share` of the `excess`. Routes that are on hold come last, and only if their
-/// own new flows have caused an overflow.
+/// Whether new flows excuse a route from its hold. Its `own` growth is part of what it is `sending`, and of what `all`
+/// routes have added.
 ///
-/// That growth is measured against the whole `line_rate`, even if other people's traffic takes most of the line.
+/// Growth is measured against the whole `line_rate`, even if other people's traffic takes most of the line.
+pub(super) fn has_grown((own, sending): (Growth, Rate), all: Rate, line_rate: Rate) -> bool {
+    own.rate >= GROWTH_THAT_EXCUSES * line_rate
+        || own.rate > CLEARLY_NEW * sending && all >= JOINT_GROWTH_THAT_EXCUSES * line_rate
+}
+
+/// Releases firm load to clear `share` of the `excess`. Routes that are on hold come last, and only from an overflow
+/// that `has_grown` puts down to new flows.
 pub(super) fn shed(
     hop: &Hop,
     (mut excess, share): (Rate, f64),
-    line_rate: Rate,
+    has_grown: impl Fn((Growth, Rate)) -> bool,
     offers: &[Offer],
     precedence: Precedence,
 ) -> Outcome {
-    let excused = |it: Growth| hop.is_overflowing() && it.rate >= GROWTH_THAT_EXCUSES * line_rate;
-    let mut lots = lots(offers, |offer| !offer.bulk && offer.growth.is_none_or(excused));
+    let excused = |it| hop.is_overflowing() && has_grown(it);
+    let mut lots =
+        lots(offers, |offer| !offer.bulk && offer.growth.is_none_or(|it| excused((it, offer.sending))));
     let held = |at: usize| offers[at].growth.is_some();
     let slight = |at: usize| held(at) && offers[at].sending < SLIGHT * hop.capacity;
     let rank = |at: usize| (held(at), slight(at));
@@ -67,11 +79,6 @@ pub(super) fn shed(
         // offers tell of both.
         let sum = |part: fn(&Offer) -> Rate| offers.iter().map(part).sum::<Rate>();
         excess += sum(|offer| offer.hidden).max(sum(|offer| offer.sending) - hop.firm);
-    }
-    // If even all the offers together would leave the queue overflowing, slight senders on hold stay where they are.
-    let offered: Rate = lots.iter().map(|(_, lot)| lot.rate).sum();
-    if excess - offered > (1.0 - FILL) * hop.capacity {
-        lots.retain(|&(at, _)| !slight(at));
     }
     let (mut released, mut last, mut staying) = (vec![(0.0, 0); offers.len()], Priority::Low, *hop);
     let (mut sum, mut weight) = (0.0, 0.0);
@@ -133,7 +140,7 @@ mod tests {
     }
 
     fn shed(hop: &Hop, excess: (Rate, f64), line_rate: Rate, offers: &[Offer]) -> Outcome {
-        super::shed(hop, excess, line_rate, offers, Precedence::default())
+        super::shed(hop, excess, |own| has_grown(own, 0.0, line_rate), offers, Precedence::default())
     }
 
     /// What leaves of three offers of 10 each, whose priority rises as their harm falls.
@@ -144,7 +151,7 @@ mod tests {
                 ..offer(0.0, 0, 0.0)
             },
         );
-        rates(&super::shed(&hop(firm, 0), (firm - 87.0, 1.0), 100.0, &offers, precedence))
+        rates(&super::shed(&hop(firm, 0), (firm - 87.0, 1.0), |_| false, &offers, precedence))
     }
 
     #[test]

@@ -15,12 +15,13 @@
 //! | `admission/account.rs` | the owner finds that the load is over the mark in `room.rs` |
 //! | `admission/shedding.rs` | it solicits offers from its heaviest senders |
 //! | `ingress/negotiation/offers.rs`, with `ingress/plan.rs` | each ingress finds detours, and offers its flows at their harm |
-//! | `admission/auction.rs` | the owner releases the excess, lowest priority and least harm first |
+//! | `admission/auction.rs` | the owner releases the excess, lowest priority and least harm first. `growth.rs` finds whether routes on hold may go |
 //! | `ingress/negotiation/claims.rs`, `admission/relay.rs` | the ingress claims room, and the owners along each detour grant it |
 //! | `ingress/route/` | the ingress moves the flows, and starts its hold |
 
 mod account;
 mod auction;
+mod growth;
 mod ledger;
 mod queues;
 mod relay;
@@ -31,6 +32,7 @@ mod shedding;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::account::Account;
+use self::growth::PastLoads;
 pub(crate) use self::ledger::GRANT_LASTS;
 use self::queues::{Queue, queues, read_repair_loads, repair_rate};
 pub(crate) use self::relay::{granted, has_jumped};
@@ -53,6 +55,7 @@ struct Watchers {
 pub(crate) struct Admission {
     accounts: BTreeMap<Queue, Account>,
     rounds: BTreeMap<Queue, Shedding>,
+    past: PastLoads,
     watchers: BTreeMap<LinkId, Watchers>,
     /// Claims that wait for their link's capacity to be measured, each with the time at which it stops waiting.
     waiting: Vec<(Time, LinkId, Probe)>,
@@ -109,6 +112,9 @@ impl Admission {
         let (now, mut busy) = (node.now, BTreeSet::new());
         read_repair_loads(node);
         for (queue, usage, unyielding) in node.link_ids().flat_map(|link| queues(node, link)) {
+            if let Queue::Link(link) = queue {
+                self.past.note(now, link, usage.offered);
+            }
             let repair = repair_rate(node, queue);
             let is_busy = Account::is_needed_for(&Usage { offered: usage.offered + repair, ..usage });
             if (is_busy || self.accounts.contains_key(&queue)) && busy.insert(queue) {
@@ -138,15 +144,18 @@ impl Admission {
         if !shedding.is_due(node.now, &state, prompted) {
             return;
         }
-        let mut senders = Vec::new();
+        let (mut links, mut senders) = (Vec::new(), Vec::new());
         for link in node.link_ids() {
             if queues(node, link).iter().any(|&(passed, ..)| passed == queue) {
                 let hop = self.describe(node, link);
+                links.push(link);
                 senders
                     .extend(node.senders(link).iter().filter(|it| !it.repair).map(|&sender| (sender, hop)));
             }
         }
-        self.rounds.entry(queue).or_default().solicit(node, &state, excess, senders);
+        let shedding = self.rounds.entry(queue).or_default();
+        shedding.crowd.count(node.now, &self.past, &links, senders.iter().map(|it| it.0));
+        shedding.solicit(node, &state, excess, senders);
     }
 
     pub fn hold_auctions(&mut self, node: &mut Node<'_>) {

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use super::account::Account;
 use super::auction::{self, Precedence};
+use super::growth::Crowd;
 use crate::link::BULK_SHARE;
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Release};
@@ -53,7 +54,7 @@ const LONGEST_BULK_BACKOFF: Span = Span::secs(12);
 const PATIENCE: Span = Span::secs(1);
 
 /// An ingress and a destination.
-type Route = (NodeId, NodeId);
+pub(super) type Route = (NodeId, NodeId);
 
 #[derive(Clone, Debug)]
 struct Round {
@@ -107,6 +108,7 @@ pub(super) struct Shedding {
     full_since: Option<Time>,
     /// The number of releases since then. It is halved by each round that has none.
     released: usize,
+    pub crowd: Crowd,
 }
 
 impl Shedding {
@@ -118,6 +120,9 @@ impl Shedding {
 
     pub fn observe(&mut self, now: Time, hop: &Hop) {
         self.released *= usize::from(hop.full);
+        if !hop.full && self.round.is_none() && now - self.closed > LEAVES_WITHIN {
+            self.crowd = Crowd::default();
+        }
         self.full_since = hop.full.then(|| self.full_since.unwrap_or(now));
     }
 
@@ -193,6 +198,7 @@ impl Shedding {
         let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < MOST_OFFERS) else {
             return Err(offer);
         };
+        self.crowd.hear((ingress, offer.dest), offer.growth);
         round.answered +=
             round.awaited.remove(&(ingress, offer.dest)).map_or(offer.sending, |it| it.values().sum());
         round.offers.insert((ingress, offer.dest), offer);
@@ -230,8 +236,9 @@ impl Shedding {
         let is_patient = self.full_since.is_some_and(|since| now - since < PATIENCE);
         let precedence = round.precedence(account, hop, is_patient, last);
         let (routes, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
-        let mut outcome =
-            auction::shed(hop, (account.excess(), share), account.line_rate(), &offers, precedence);
+        let has_grown =
+            |it @ (own, _)| auction::has_grown(it, self.crowd.added_since(now, own), account.line_rate());
+        let mut outcome = auction::shed(hop, (account.excess(), share), has_grown, &offers, precedence);
         if last {
             // What a tunnel is worth to bulk includes the part that its unyielding bulk has.
             auction::spread(
@@ -249,6 +256,7 @@ impl Shedding {
         {
             if rate > 0.0 && account.can_agree() {
                 account.release(now, (ingress, dest.0), released);
+                self.crowd.release(now, route);
                 (round.relieved, self.released) = (true, self.released + 1);
                 if round.has_crowd {
                     self.passed_over.insert(route, now + LEAVES_WITHIN);

@@ -22,8 +22,14 @@ fn stream_beside_a_narrow_shortcut() -> Net {
         bursts: None,
     };
     net.nodes[0].plane.flows = vec![stream];
-    net.nodes[0].plane.senders =
-        vec![Sender { ingress: id(0), dest, priority: Priority::Normal, repair: false, rate }];
+    net.nodes[0].plane.senders = vec![Sender {
+        ingress: id(0),
+        dest,
+        priority: Priority::Normal,
+        repair: false,
+        began: Time(0),
+        rate,
+    }];
     net.nodes[0].router.set_capacity(net.now, LinkId(1), Some(2.5e7));
     for end in [net.end(0, 2), net.end(2, 0)] {
         net.tunnel(end).delay = Span::millis(1);

@@ -23,8 +23,14 @@ fn a_detour_whose_failure_is_never_reported_is_dropped_within_seven_seconds() {
             bursts: None,
         };
         net.nodes[0].plane.flows = (0..4).map(flow).collect();
-        net.nodes[0].plane.senders =
-            vec![Sender { ingress: id(0), dest, priority: Priority::Normal, repair: false, rate: 1e6 }];
+        net.nodes[0].plane.senders = vec![Sender {
+            ingress: id(0),
+            dest,
+            priority: Priority::Normal,
+            repair: false,
+            began: Time(0),
+            rate: 1e6,
+        }];
         net.nodes[0].router.set_capacity(net.now, LinkId(0), Some(1e6));
         let has_detour = |net: &Net| net.nodes[0].router.table().detours(dest).is_some();
         net.run_until(10_000, has_detour);

@@ -294,6 +294,7 @@ impl Net {
                     dest,
                     priority: Priority::Normal,
                     repair: false,
+                    began: Time(0),
                     rate: 3.0 * rate,
                 });
             }

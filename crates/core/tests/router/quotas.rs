@@ -23,8 +23,14 @@ fn a_route_with_a_detour_has_a_quota_on_its_narrow_path() {
         bursts: None,
     };
     net.nodes[0].plane.flows = (0..20).map(flow).collect();
-    net.nodes[0].plane.senders =
-        vec![Sender { ingress: id(0), dest, priority: Priority::Normal, repair: false, rate: 1e6 }];
+    net.nodes[0].plane.senders = vec![Sender {
+        ingress: id(0),
+        dest,
+        priority: Priority::Normal,
+        repair: false,
+        began: Time(0),
+        rate: 1e6,
+    }];
     net.nodes[0].router.set_capacity(net.now, LinkId(0), Some(1e6));
     net.run_until(10_000, |net| net.nodes[0].router.table().detours(dest).is_some());
 

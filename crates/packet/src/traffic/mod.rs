@@ -107,6 +107,10 @@ fn flow((dest, id): FlowKey, entry: &Entry<FlowHeaders>, rate: Rate) -> Flow {
     }
 }
 
+fn sender((_, ingress, dest, (priority, repair)): SenderKey, entry: &Entry<()>, rate: Rate) -> Sender {
+    Sender { ingress, dest, priority, repair, rate, began: entry.began }
+}
+
 #[inline]
 fn flow_of(fragments: &Fragments, packet: &Dissection<'_>) -> FlowId {
     FlowId(fragments.share(packet.fragments(), packet.hash() as u32))
@@ -223,9 +227,7 @@ impl Traffic {
         self.senders.running(
             now,
             |_| true,
-            |(link, ingress, dest, (priority, repair)), _, rate| {
-                senders.push((link, Sender { ingress, dest, priority, repair, rate }))
-            },
+            |key @ (link, ..), entry, rate| senders.push((link, sender(key, entry, rate))),
         );
         senders
     }
@@ -236,8 +238,8 @@ impl Traffic {
         self.senders.running(
             now,
             |key| key.0 == link,
-            |(_, ingress, dest, (priority, repair)), _, rate| {
-                senders.push(Sender { ingress, dest, priority, repair, rate });
+            |key, entry, rate| {
+                senders.push(sender(key, entry, rate));
             },
         );
         senders
@@ -249,9 +251,9 @@ impl Traffic {
         self.senders.remembered(
             now,
             |_, ()| true,
-            |(link, ingress, dest, (priority, repair)), entry, rate| {
+            |key @ (link, ..), entry, rate| {
                 let peak = entry.bursts(rate.unwrap_or(0.0)).map(|it| it.highest);
-                senders.extend(peak.map(|rate| (link, Sender { ingress, dest, priority, repair, rate })));
+                senders.extend(peak.map(|rate| (link, sender(key, entry, rate))));
             },
         );
         senders

@@ -141,17 +141,9 @@ fn no_crowd_on_trunks_in_a_row_is_stuck() {
 
 /// In this network over a thousand idle routes change their next hop, some seconds before their flows begin.
 #[test]
-#[should_panic(expected = "known issue: many small new flows wait out their routes' holds")]
 fn a_crowd_of_new_flows_leaves_an_overflow_though_their_idle_routes_have_just_changed() {
-    let last_loss = |latest_start_s: f64| {
-        let mut file = Family::Crowds.scenario(182);
-        file.duration_s = 22.0;
-        file.flows.iter_mut().for_each(|it| it.start_s = it.start_s.map(|at| at.min(latest_start_s)));
-        simulate(&file.resolve().unwrap(), Options::default(), |_| {}).series.loss[21].unwrap()
-    };
-    assert!(last_loss(0.0) < 0.01);
-    assert!(
-        last_loss(f64::INFINITY) < 0.01,
-        "known issue: many small new flows wait out their routes' holds"
-    );
+    let mut file = Family::Crowds.scenario(182);
+    file.duration_s = 22.0;
+    let report = simulate(&file.resolve().unwrap(), Options::default(), |_| {});
+    assert!(report.series.loss[21].unwrap() < 0.01 && report.exit_code() == 0, "{report}");
 }

@@ -39,9 +39,6 @@ pub(in crate::ingress) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
 /// that rounding neither costs a flow its path nor moves one flow too many.
 pub(in crate::ingress) const ROUNDING: f64 = 0.99;
 
-/// A claim for fewer packets a second than this tells no age. So sparse a flow seems to begin anew after each pause.
-const TRICKLE: f64 = 40.0;
-
 #[derive(Clone, Debug, Default)]
 pub(super) struct Claims {
     /// When the first claims were sent.
@@ -253,10 +250,8 @@ impl Claims {
 fn reserve(now: Time, batch: &[Move], survey: &Survey, hasty: bool) -> Purpose {
     let Move { elasticity, relieves, .. } = &batch[0];
     let hasty = hasty && !relieves.is_empty() && *elasticity != Elasticity::Bulk;
-    let packets: f64 = batch.iter().map(|it| it.flow.rate / f64::from(it.flow.largest.max(1))).sum();
     // One step makes up for the rounding, and one for a claim that travels more slowly than the flows did.
-    let oldest = Age::new(now - first_began(batch) + Age::STEP * 2)
-        .filter(|_| !relieves.is_empty() && packets >= TRICKLE);
+    let oldest = Age::new(now - first_began(batch) + Age::STEP * 2).filter(|_| !relieves.is_empty());
     Purpose::Reserve(Claim { hasty, oldest, ..claim_for(batch, asked(&batch[0], survey)) })
 }
 
