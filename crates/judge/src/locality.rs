@@ -102,9 +102,11 @@ impl Mean {
         twice_as_fast(mode, self.delay_ns as Nanos)
     }
 
-    fn beside(&self, other: Nanos) -> String {
+    /// `own` is the delay of the flow's path when empty, which tells a wrong path from a wait on the right one.
+    fn beside(&self, own: Option<Nanos>, other: Nanos) -> String {
+        let path = own.map(|own| format!(" on a path of {:.2} ms", own as f64 / 1e6)).unwrap_or_default();
         let fate = match self.delay_ns.is_finite() {
-            true => format!("took {:.2} ms", self.delay_ns / 1e6),
+            true => format!("took {:.2} ms{path}", self.delay_ns / 1e6),
             false => "delivered nothing".into(),
         };
         format!("{fate} beside a path with room that takes {:.2} ms", other as f64 / 1e6)
@@ -260,7 +262,12 @@ impl Locality {
             slow_since = Some(since..stay.during.end);
             if stay.during.end - since >= patience && too_long.is_none() {
                 let (name, since) = (flow_name(timeline.scenario, flow), to_seconds(since));
-                let example = format!("{name} had been slow since {since:.0} s, and {}", mean.beside(other));
+                let (at, bytes) = (stay.during.start, timeline.bytes(flow));
+                let own = paths
+                    .at(at)
+                    .and_then(|it| it.dirs().map(|dir| timeline.empty_delay(dir, bytes, at)).sum());
+                let example =
+                    format!("{name} had been slow since {since:.0} s, and {}", mean.beside(own, other));
                 too_long = Some((stay.during.end, example));
             }
         }
