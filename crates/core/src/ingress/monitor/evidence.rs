@@ -20,6 +20,8 @@ const FEW_PACKETS: f64 = 4.0;
 const LEAST_LOSS: f64 = 0.01;
 /// A run of losses in one flow must be less likely than this. Many flows are watched, all the time.
 const BEYOND_CHANCE: f64 = 1e-7;
+/// A run that is less likely than this is worth a closer look.
+const UNLIKELY: f64 = 1e-2;
 /// Packets that are closer together than this may be lost to one burst, and count as one.
 const ONE_BURST: Span = Span::millis(100);
 /// The weight that the usual loss keeps at each interval.
@@ -155,6 +157,21 @@ impl Account {
                 && it.lost - it.sent / 2.0 > 1.5 * it.sent.sqrt()
                 && (!only_wholly || self.is_losing_all())
         })
+    }
+
+    /// The chance that a path with this `loss` drops as many packets in a row as the stream has lost.
+    fn chance_of_run(&self, loss: f64) -> f64 {
+        self.streak.filter(|it| it.lost == it.sent).map_or(1.0, |it| loss.powf(it.sent))
+    }
+
+    /// Whether the stream has just lost more than a path with this `loss` would drop.
+    pub fn seems_worse_than(&self, loss: f64) -> bool {
+        let Interval { sent, lost, .. } = self.latest;
+        lost - loss * sent > 1.5 * sent.sqrt() || self.chance_of_run(loss) < UNLIKELY
+    }
+
+    pub fn is_surely_worse_than(&self, loss: f64) -> bool {
+        self.chance_of_run(loss) < BEYOND_CHANCE
     }
 
     /// Whether nothing has arrived in two intervals, which is too little for a verdict.

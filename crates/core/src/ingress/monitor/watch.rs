@@ -2,19 +2,20 @@
 //!
 //! While a path is suspected, polls are frequent and the path is traced beside each. It is found dark only if it has
 //! stayed the same, and none of its tunnels owns up to the loss. Such a tunnel is left to the vector or to admission.
+//! One that overflows owns up only to what its excess load can have dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::evidence::{Account, Silence};
 use crate::ingress::faults::Victims;
 use crate::ingress::probes::{Probes, is_same, steps};
-use crate::link::{NEARLY_FAILED, SHUNNED};
+use crate::link::NEARLY_FAILED;
 use crate::map::Step;
 use crate::node::Node;
 use crate::wire::{Body, Hop, PathSkew, Poll, Probe, Purpose, Receipt};
 use crate::{
-    FlowId, FlowSent, InStep, NodeId, PathId, PathLabel, PathTest, Priority, Span, StreamCount, StreamId,
-    StreamMeter, Time,
+    FlowId, FlowSent, InStep, Metric, NodeId, PathId, PathLabel, PathTest, Priority, Span, StreamCount,
+    StreamId, StreamMeter, Time,
 };
 
 /// The time between routine polls. With a poll's journey and the time that a verdict takes, Repair has 2 s to spare.
@@ -30,6 +31,11 @@ const SAME_PATH_FOR: Span = Span::millis(1200);
 const STRAINED: Span = Span::millis(10);
 /// The loss that a strained path is taken to have by chance.
 const STRAINED_LOSS: f64 = 0.5;
+/// Loss that makes a tunnel a last resort also adds more than this to its cost.
+const HEAVY_LOSS: Metric = Metric(800_000);
+/// The share of a full tunnel that each priority is sure of, with a margin for a capacity that is overrated.
+const LOW_KEEPS: f64 = 0.03;
+const OTHERS_KEEP: f64 = 0.33;
 
 /// A path on which packets do not arrive.
 pub(in crate::ingress) struct DarkPath {
@@ -66,6 +72,8 @@ struct Traced {
     unexplained: Option<(Time, Time)>,
     /// Some tunnel may explain a part of it.
     strained: bool,
+    /// The greatest fullness of a tunnel that overflows.
+    overflow: Option<f64>,
 }
 
 /// The time from a verdict on whole streams until their packets arrive again.
@@ -99,11 +107,25 @@ pub(in crate::ingress) struct Watch {
 }
 
 fn explains_loss(hop: &Hop) -> bool {
-    hop.is_overflowing() || hop.cost >= NEARLY_FAILED || hop.fits.is_some()
+    hop.cost >= NEARLY_FAILED || hop.fits.is_some()
 }
 
+/// A tunnel that is a last resort only for a drain loses nothing.
 fn is_strained(hop: &Hop) -> bool {
-    hop.full || hop.cost >= SHUNNED || hop.detail.is_some_and(|it| it.queue.max(it.relay_delay) >= STRAINED)
+    hop.full
+        || hop.is_overflowing()
+        || hop.cost != hop.cost.without_shunning()
+        || hop.cost.plain() >= HEAVY_LOSS
+        || hop.detail.is_some_and(|it| it.queue.max(it.relay_delay) >= STRAINED)
+}
+
+impl Traced {
+    /// The most that its overflow can drop of a priority, if it has one. That is when the other priorities fill the
+    /// line, and all the excess is this one's.
+    fn overflow_loss(&self, priority: Priority) -> Option<f64> {
+        let kept = if priority == Priority::Low { LOW_KEEPS } else { OTHERS_KEEP };
+        self.overflow.map(|fullness| (1.0 - kept / (kept + (fullness - 1.0).max(0.0))).max(STRAINED_LOSS))
+    }
 }
 
 impl Watch {
@@ -138,7 +160,14 @@ impl Watch {
     fn is_urgent(&self, now: Time) -> bool {
         let is_explained = |label| {
             let mut traces = self.traces.iter().filter(|(id, _)| id.label() == label);
-            traces.any(|(_, it)| !it.steps.is_empty() && it.unexplained.is_none())
+            traces.any(|(_, it)| {
+                let mut accounts = self.accounts.iter().filter(|(id, _)| id.path == label);
+                let is_overflows = |(id, account): (&StreamId, &Account)| {
+                    it.overflow_loss(id.priority).is_some_and(|loss| !account.seems_worse_than(loss))
+                };
+                !it.steps.is_empty() && it.unexplained.is_none()
+                    || it.overflow.is_some() && accounts.all(is_overflows)
+            })
         };
         self.aftermath.as_ref().is_some_and(|it| now - it.since < URGENT_FOR)
             || self.suspicions().any(|(label, since)| now - since < URGENT_FOR && !is_explained(label))
@@ -252,6 +281,8 @@ impl Watch {
         let is_unexplained = probe.is_whole() && !probe.hops.iter().any(explains_loss);
         traced.unexplained = is_unexplained.then_some((before.map_or(sent, |it| it.0), sent));
         traced.strained = before.is_some() && traced.strained || probe.hops.iter().any(is_strained);
+        let overflows = probe.hops.iter().filter(|hop| hop.is_overflowing()).map(Hop::fullness);
+        traced.overflow = overflows.chain(before.and(traced.overflow)).reduce(f64::max);
         traced.steps = seen;
     }
 
@@ -318,16 +349,20 @@ impl Watch {
                 .filter(|&(first, last)| last - first >= SAME_PATH_FOR && last == self.answered)?;
             let accounts = || self.accounts.iter().filter(move |it| it.0.path == id.label()).map(|it| it.1);
             let least = if traced.strained { STRAINED_LOSS } else { 0.0 };
+            let priorities = self.accounts.keys().filter(|it| it.path == id.label()).map(|it| it.priority);
+            let least = priorities.filter_map(|it| traced.overflow_loss(it)).fold(least, f64::max);
             let loss = |silence| accounts().map(|it| it.usual_loss_beside(silence)).fold(least, f64::max);
             let silent = || self.silences.iter().filter(move |(key, _)| key.0 == id);
             let flows: BTreeSet<_> =
                 silent().filter(|(_, it)| it.is_dark(loss(it))).map(|(key, _)| key.1).collect();
             // Loss from before the traces may have had a cause that has since passed.
-            let is_dark = |it: &Account| {
+            let is_dark = |priority, it: &Account| {
                 it.has_sent_since(first + SAME_PATH_FOR)
+                    && traced.overflow_loss(priority).is_none_or(|loss| it.is_surely_worse_than(loss))
                     && (it.is_dark(traced.strained) || !flows.is_empty() && it.is_losing_all())
             };
-            let dark = self.accounts.iter().filter(|it| it.0.path == id.label() && is_dark(it.1));
+            let dark =
+                self.accounts.iter().filter(|it| it.0.path == id.label() && is_dark(it.0.priority, it.1));
             let mut victims = Victims {
                 priorities: dark.clone().map(|it| it.0.priority).collect(),
                 flows: flows.clone(),
