@@ -59,6 +59,8 @@ impl Protection {
 pub struct PathTest {
     pub links: Vec<LinkId>,
     pub flow: FlowId,
+    /// Any flow of this priority serves as well. Short flows end before a test does.
+    pub or_any: Option<Priority>,
 }
 
 impl PathTest {
@@ -66,6 +68,10 @@ impl PathTest {
     pub const EVERY: Span = Span::millis(200);
     /// What each of them counts for against the node's allowance of test traffic.
     pub(crate) const COUNTED_BYTES: usize = 1500;
+
+    pub fn follows(&self, flow: FlowId, priority: Priority) -> bool {
+        self.flow == flow || self.or_any == Some(priority)
+    }
 }
 
 impl Detours {

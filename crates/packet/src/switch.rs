@@ -173,8 +173,9 @@ impl Switch {
                 if placed.class.is_protected() {
                     self.follow_with_copy(now, view, &placed, (&packet, size), output);
                 }
-                if let Some(test) =
-                    detours.and_then(|it| it.test.as_ref()).filter(|it| it.flow == placed.flow)
+                if let Some(test) = detours
+                    .and_then(|it| it.test.as_ref())
+                    .filter(|it| it.follows(placed.flow, packet.priority))
                 {
                     self.test_path(now, view, &test.links, &packet, output);
                 }

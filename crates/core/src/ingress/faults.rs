@@ -67,6 +67,11 @@ impl Fault {
         silent.or_else(|| flows.iter().find(|flow| self.hits(flow))).copied()
     }
 
+    /// Whether any flow of the witness's priority would test the path as well as it does.
+    pub(super) fn is_one_of_many(&self, witness: &Flow) -> bool {
+        !self.victims.flows.contains(&witness.id) && self.victims.spared.is_empty()
+    }
+
     pub(super) fn lies_on(&self, path: &[Step]) -> bool {
         self.suspects.iter().all(|&tunnel| crosses(path, tunnel))
     }
@@ -91,6 +96,8 @@ impl Fault {
 pub(super) struct Test {
     pub(super) steps: Vec<Step>,
     pub(super) flow: Flow,
+    /// Other flows of its priority take part, and go on when it has ended.
+    pub(super) is_shared: bool,
     /// The packets sent and lost. `None` until the first receipt, which may count those of the test before.
     pub(super) tally: Option<(u32, u32)>,
 }
@@ -151,7 +158,11 @@ impl Faults {
     }
 
     pub(super) fn test(&self) -> Option<PathTest> {
-        self.test.as_ref().map(|test| PathTest { links: links(&test.steps), flow: test.flow.id })
+        self.test.as_ref().map(|test| PathTest {
+            links: links(&test.steps),
+            flow: test.flow.id,
+            or_any: test.is_shared.then_some(test.flow.priority),
+        })
     }
 
     /// Each dark path, as the nodes after this one.

@@ -337,3 +337,66 @@ fn new_flows_of_a_dark_priority_do_not_all_start_on_a_narrow_way_round() {
     network.run_for(REPAIR);
     assert!(network.lost(&calls) - before < 20, "{}", network[1].change_log);
 }
+
+#[test]
+fn short_flows_return_to_a_mended_path_too() {
+    for call_length in [1, 10] {
+        let (mut network, stream) = with_a_thin_stream(TWO_WAYS);
+        network[stream].call_length = call_length;
+        darken(&mut network);
+        assert!(share_lost(&mut network, stream, REPAIR) < 0.05, "{}", network[1].change_log);
+        network.wire(1, 2).drop_if(|_| false);
+        network.run_for(REPAIR * 7);
+        let delay = network[stream].arrived.last_key_value().unwrap().1.delay;
+        assert!(delay < Span::millis(6), "calls of {call_length} take {delay:?}");
+    }
+}
+
+#[test]
+fn a_drained_sender_leaves_a_path_that_drops_most_of_its_packets() {
+    let (mut network, stream) = with_a_thin_stream(TWO_WAYS);
+    network.drain(1, None);
+    darken_second_tunnel(&mut network);
+    let mut count = 0;
+    network.wire(2, 3).drop_if(move |it| {
+        count += u32::from(ingress(it) == Some(1));
+        ingress(it) == Some(1) && count % 5 != 0
+    });
+    network[stream].every = Span::millis(125);
+    network.run_for(REPAIR);
+    assert!(share_lost(&mut network, stream, REPAIR) < 0.05, "{}", network[1].change_log);
+}
+
+/// Node 1's only tunnel leads to node 5, and is offered so many `percent` of its rate at low priority.
+fn behind_an_overload(percent: u64) -> (Network, StreamId) {
+    let (mut network, stream) =
+        with_a_stream(&[(1, 5, 2), (5, 2, 2), (2, 3, 2), (5, 4, 30), (4, 3, 30)], 100);
+    network[stream].tos = 46 << 2;
+    narrow(&mut network, 1, 5, 2.0, 50);
+    let flood = network.stream(1, 5, 1000);
+    (network[flood].every, network[flood].tos) = (Span(420_000 / percent), 8 << 2);
+    network.run_for(REPAIR * 2);
+    (network, stream)
+}
+
+#[test]
+fn a_dark_path_is_left_behind_an_overload_that_no_path_avoids() {
+    for percent in [110, 200] {
+        let (mut network, stream) = behind_an_overload(percent);
+        darken_second_tunnel(&mut network);
+        network.run_for(REPAIR);
+        let lost = share_lost(&mut network, stream, REPAIR);
+        assert!(lost < 0.05, "{lost} at {percent}%\n{}", network[1].change_log);
+    }
+}
+
+#[test]
+fn thin_flows_that_share_a_floods_losses_find_no_path_dark() {
+    let (mut network, _) = behind_an_overload(1000);
+    for (dscp, every_ms) in [(8, 20), (8, 100), (8, 400), (0, 100)] {
+        let stream = network.stream(1, 3, 1000);
+        (network[stream].every, network[stream].tos) = (Span::millis(every_ms), dscp << 2);
+    }
+    network.run_for(REPAIR * 4);
+    assert_eq!(network[1].change_log.matches("detour 3").count(), 0, "{}", network[1].change_log);
+}

@@ -16,7 +16,7 @@ use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::spans_last_resort;
-use crate::{Cause, Event, Flow, Metric, PathId, Span, Time};
+use crate::{Cause, Event, Flow, FlowId, Metric, PathId, Span, Time};
 
 /// A route leaves at most this many dark paths within one hold. If all are dark, the fault is hardly theirs.
 const MOST_FAULTS: usize = 4;
@@ -198,6 +198,7 @@ impl Route {
         let (now, flows, graph) = (node.now, node.flows(self.dest), cx.map.graph(node, RECENT_MAP));
         self.faults.reviewed = now;
         let (before, Faults { known, test, .. }) = (self.faults.test(), &mut self.faults);
+        let is_running = |id: &FlowId| flows.iter().any(|flow| flow.id == *id);
         known.retain_mut(|fault| {
             fault.needed = fault.witness(&flows).map_or(fault.needed, |_| now);
             // A tunnel whose owner has found the fault is avoided by everyone, and is used again when it has mended.
@@ -210,7 +211,14 @@ impl Route {
             let kept = if fault.mended { node.routes.law.hold } else { KEPT_AT_MOST };
             now - fault.needed < KEPT_IDLE && now - fault.found < kept && !is_known
         });
-        test.take_if(|test| known.is_empty() || flows.iter().all(|flow| flow.id != test.flow.id));
+        test.take_if(|test| {
+            if !test.is_shared {
+                return known.is_empty() || !is_running(&test.flow.id);
+            }
+            let heir = flows.iter().find(|flow| flow.priority == test.flow.priority);
+            test.flow = *heir.filter(|_| !is_running(&test.flow.id)).unwrap_or(&test.flow);
+            !known.iter().any(|fault| fault.hits(&test.flow) && fault.victims.spared.is_empty())
+        });
         cx.testing.remove(&self.dest);
         if test.is_none() && cx.testing.len() < MOST_TESTS && !node.runs_late {
             let next = known
@@ -220,6 +228,7 @@ impl Route {
             *test = next.map(|(flow, fault)| Test {
                 steps: fault.next_test(&graph, self.dest),
                 flow,
+                is_shared: fault.is_one_of_many(&flow),
                 tally: None,
             });
         }
