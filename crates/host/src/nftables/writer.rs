@@ -13,6 +13,8 @@ use super::table::{NAME, Table};
 /// Two programs that undo each other's changes must not take a core for it.
 const REST_PER_REPAIR: u64 = 10;
 const RETRY_AFTER: Span = Span::secs(30);
+/// A storm of route changes brings hundreds of turns a second.
+const LEGACY_READ_EVERY: Span = Span::secs(1);
 
 /// A part of the table, and what to tell the operator if it cannot be written.
 pub type Part<'a> = (&'a Table, &'static str);
@@ -25,6 +27,8 @@ pub struct Writer {
     parts: Vec<(Table, Option<String>)>,
     next_repair: Time,
     next_retry: Time,
+    /// Whether the legacy iptables translate, and until when that is not read again.
+    legacy_nat: (bool, Time),
 }
 
 impl Writer {
@@ -48,7 +52,7 @@ impl Writer {
 
     /// Lets the next repair come at once, however recent the last.
     pub fn end_rest(&mut self) {
-        self.next_repair = Time(0);
+        (self.next_repair, self.legacy_nat.1) = (Time(0), Time(0));
     }
 
     /// Why the part at this position is not in the kernel.
@@ -58,14 +62,16 @@ impl Writer {
 
     /// Whether the host may translate addresses, and so tracks connections already. Only root may list the tables of the
     /// legacy iptables, so for others its module stands for them.
-    pub fn host_translates(&mut self) -> bool {
+    pub fn host_translates(&mut self, now: Time) -> bool {
         let has_legacy_nat = |ip: &str| match fs::read_to_string(format!("/proc/self/net/{ip}_tables_names"))
         {
             Ok(tables) => tables.contains("nat"),
             Err(_) => Path::new(&format!("/sys/module/{ip}table_nat")).exists(),
         };
-        self.opened().is_some_and(|it| it.has_nat().unwrap_or(true))
-            || ["ip", "ip6"].into_iter().any(has_legacy_nat)
+        if now >= self.legacy_nat.1 {
+            self.legacy_nat = (["ip", "ip6"].into_iter().any(has_legacy_nat), now + LEGACY_READ_EVERY);
+        }
+        self.opened().is_some_and(|it| it.has_nat().unwrap_or(true)) || self.legacy_nat.0
     }
 
     /// Whether some of the packets that the host forwards may skip its firewall.

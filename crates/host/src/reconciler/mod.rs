@@ -559,7 +559,7 @@ impl Reconciler {
     fn write_nftables(&mut self, now: Time, at_once: bool) -> io::Result<()> {
         let had_marks = self.nftables.fault(1).is_none();
         self.seal.set_exit(self.steering.exit_traffic(&self.config, &self.expected.in_use, had_marks));
-        self.seal.set_translates(self.nftables.host_translates());
+        self.seal.set_translates(self.nftables.host_translates(now));
         if at_once || now >= self.seal.due() {
             let in_use = self.in_use();
             let Self { config, routes, backing, subnets, .. } = self;

@@ -368,7 +368,9 @@ impl Steering {
     fn follow_host(&mut self) {
         self.is_tracking = self.rules.intent.exit.routes().next().is_some();
         self.rules.has_marks = !self.lacks_table;
-        self.rules.intent.named.server_ports = services::server_ports();
+        if self.is_tracking || !self.rules.intent.callers.is_empty() {
+            self.rules.intent.named.server_ports = services::server_ports();
+        }
     }
 
     fn plan_marks(&mut self, facts: Facts) {
