@@ -20,3 +20,5 @@
 **Cost.** 33 bytes in each part of such a record.
 
 **Later.** [A guard goes only on its owner's word](guards-owners-word.md) closes this.
+
+**More than 256 at once.** A record names 256 withdrawals at most, and 0.4.0 drops a longer one. So they now take turns of 10 s, and every running node hears of all: `many_withdrawals_are_named_in_turn_and_then_the_record_rests`. That costs one edition for each turn. Going round for ever would flood the fleet for ever, so `a_node_that_was_away_meanwhile_hears_of_them_all` is expected to fail.

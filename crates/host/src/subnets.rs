@@ -307,7 +307,7 @@ impl Subnets {
         self.review_table(now, &routes, config, interfaces);
         let trimmed = self.listing.trim();
         let listed = self.listing.announced.keys().chain(self.listing.lost.keys()).copied();
-        self.withdrawals.review(config.record().prefixes.into_iter().chain(listed).collect(), &trimmed);
+        self.withdrawals.review(now, config.record().prefixes.into_iter().chain(listed).collect(), &trimmed);
         self.find_stranded(&routes);
         if self.reads_due == 0 {
             self.stripped.clear();
