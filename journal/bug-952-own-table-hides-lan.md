@@ -10,6 +10,6 @@
 
 **Test.** `a_network_around_the_uplink_leaves_it_to_the_host`, expected to fail.
 
-**Fixed since.** The hole is back, but only where a rule looks in `table` by destination alone, so that the seal covers it. A pair of rules refuses the LAN's addresses once its route is gone, also without nftables. A rule that selects by source still leads the LAN into the overlay.
+**Fixed since.** The hole is back, but only where a rule looks in `table` by destination alone, so that the seal covers it. A pair of rules refuses the LAN's addresses once its route is gone, also without nftables. A rule that selects by source still leads the LAN into the overlay, as in 0.4.0: `a_wider_network_hides_no_lan_from_a_source_that_looks_in_the_operators_table` is expected to fail.
 
 The test above passes, as does `a_lan_inside_a_prefix_in_the_operators_table_is_reached_and_leaks_nothing_once_it_is_lost`. It costs two rules for each such LAN.

@@ -1097,3 +1097,19 @@ fn a_rule_for_an_ipv6_source_that_comes_after_the_boots_guards_does_not_pass_the
     );
     assert_eq!(wire.carries(&world, 1, &["fd00:9::2", "2a00::1"]), [false, true]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: only a rule by destination gets a hole")]
+fn a_wider_network_hides_no_lan_from_a_source_that_looks_in_the_operators_table() {
+    let _together = together();
+    let world = star(["table = 78", "announce_via_default = ['10.8.0.0/16']", ""]);
+    world.run(1, "ip address add 10.8.0.1/24 dev uplink && ip rule add from 10.8.0.1 lookup 78");
+    world.until("the network is routed", || world.way(1, "10.8.1.7 from 10.8.0.1") == "overlay");
+    world.neap(1, "reload");
+    assert_eq!(world.way(1, "10.8.0.7"), "default");
+    assert_eq!(
+        world.way(1, "10.8.0.7 from 10.8.0.1"),
+        "default",
+        "known issue: only a rule by destination gets a hole"
+    );
+}

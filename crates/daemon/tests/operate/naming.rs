@@ -32,14 +32,21 @@ fn way(world: &World, kind: Type, port: Option<u16>, to: (&str, u16)) -> &'stati
     })
 }
 
+/// The options of `socat` for `IP_UNICAST_IF` and `IPV6_UNICAST_IF`.
+pub fn preferring(world: &World, interface: &str) -> [String; 2] {
+    let index: u32 =
+        world.run(1, &format!("ip -o link show {interface} | cut -d: -f1")).trim().parse().unwrap();
+    ["0:50", "41:76"].map(|option| format!("setsockopt-listen={option}:x{index:08x}"))
+}
+
 /// Calls the Internet in each way that names the uplink, and gives the number of packets that have come in the clear.
 pub fn leaks(world: &World, ports: &[&str]) -> u64 {
-    let index: u32 = world.run(1, "ip -o link show to2 | cut -d: -f1").trim().parse().unwrap();
     let mut script = String::new();
-    for (server, any, option) in [("20.0.0.1", "0.0.0.0", "0:50"), ("[2a00::1]", "[::]", "41:76")] {
+    for ((server, any), unicast_if) in
+        [("20.0.0.1", "0.0.0.0"), ("[2a00::1]", "[::]")].into_iter().zip(preferring(world, "to2"))
+    {
         let binds = ports.iter().map(|port| format!(",reuseaddr,bind={any}:{port}")).chain([String::new()]);
         for bind in binds {
-            let unicast_if = format!("setsockopt-listen={option}:x{index:08x}");
             for (kind, name) in [
                 ("TCP", "if=to2"),
                 ("UDP", "if=to2"),
@@ -145,8 +152,8 @@ fn an_exempt_call_leaves_by_the_uplink_that_it_prefers() {
         "prerouting",
         "iifname to1 udp dport 9 counter; iifname \"second\" udp dport 9 counter",
     );
-    let index: u32 = world.run(1, "ip -o link show second | cut -d: -f1").trim().parse().unwrap();
-    world.run(1, &format!("echo | socat -u - UDP-SENDTO:20.0.0.2:9,setsockopt-listen=0:50:x{index:08x}"));
+    let [unicast_if, _] = preferring(&world, "second");
+    world.run(1, &format!("echo | socat -u - UDP-SENDTO:20.0.0.2:9,{unicast_if}"));
     world.until("it arrives", || world.counted(2) != [0, 0]);
     assert_eq!(world.counted(2), [0, 1]);
 }

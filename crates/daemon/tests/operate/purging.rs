@@ -128,3 +128,35 @@ fn the_units_reload_finds_a_control_socket_that_has_been_moved() {
         "nothing changed\n"
     );
 }
+
+/// A script stands in for `systemctl`, and runs the command of the guard's unit.
+#[test]
+fn a_start_of_nftables_is_followed_by_the_guard_unless_the_host_is_booting_or_a_daemon_runs() {
+    let _together = together();
+    let mut world = crate::leaks::gateways(2, "");
+    world.stop(1);
+    let value = |unit: &'static str, key| unit.lines().find_map(|it| it.strip_prefix(key)).unwrap();
+    let reseal = include_str!("../../../../packaging/neap-reseal.service");
+    assert_eq!(value(reseal, "WantedBy="), "nftables.service");
+    assert!(value(reseal, "After=").contains("nftables.service"));
+    assert_eq!(value(include_str!("../../../../packaging/neap.service"), "Also="), "neap-reseal.service");
+    let guard = value(include_str!("../../../../packaging/neap-guard.service"), "ExecReload=/usr/bin/neap ");
+    let (config, systemctl) = (world.path(1, "toml"), world.path(1, "systemctl"));
+    let script = format!(
+        "case \"$2 $3\" in is-active*) echo $ACTIVE | grep -qw $3;;
+        'reload-or-restart neap-guard.service') {} {} --config {config:?};; *) false;; esac",
+        crate::NEAP,
+        guard.split(" --config").next().unwrap()
+    );
+    fs::write(&systemctl, script).unwrap();
+    let unit = ["ExecCondition=", "ExecStart="].map(|it| value(reseal, it)).join(" && ");
+    let unit = unit
+        .replace("/bin/systemctl", "systemctl")
+        .replace("systemctl", &format!("sh {}", systemctl.display()));
+    for (active, is_sealed) in
+        [("", false), ("multi-user.target neap.service", false), ("multi-user.target", true)]
+    {
+        let _ = world.attempt(1, &format!("nft flush ruleset; export ACTIVE='{active}'; {unit}"));
+        assert_eq!(world.run(1, "nft list tables").contains("neap_daemon"), is_sealed, "{active}");
+    }
+}

@@ -50,6 +50,7 @@ struct Host {
     world: World,
     guest: Namespace,
     random: ChaCha8Rng,
+    preferences: ChaCha8Rng,
     is_running: bool,
     has_lan: bool,
     /// The guest's socket and the exit's, whose connections last through the test.
@@ -84,7 +85,16 @@ impl Host {
         let ends = [guest.within(|| Ok(bind())).unwrap(), world.within(3, bind)];
         ends.iter().for_each(|it| it.set_read_timeout(Some(Duration::from_millis(20))).unwrap());
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { world, guest, random, is_running: true, has_lan: true, ends, sockets: Vec::new() }
+        Self {
+            world,
+            guest,
+            preferences: random.clone(),
+            random,
+            is_running: true,
+            has_lan: true,
+            ends,
+            sockets: Vec::new(),
+        }
     }
 
     fn play(&mut self, step: Step) {
@@ -137,6 +147,27 @@ impl Host {
             let _ = socket.connect(&to.into());
         }
         self.sockets.push((socket, to));
+    }
+
+    /// Sends from sockets that only prefer an interface, connected or not.
+    fn send_by_preference(&mut self) {
+        // A rule for the source that no daemon has seen lets such an IPv6 call out, which `naming.rs` expects.
+        let has_ipv6 = self.is_running || !self.world.run(1, "ip -6 rule show table 9").contains("from 2b00");
+        if self.is_running {
+            self.world.neap(1, "reload");
+        }
+        for _ in 0..6 {
+            let random = &mut self.preferences;
+            let version = random.random_range(0..=usize::from(has_ipv6));
+            let options = crate::naming::preferring(&self.world, ["to2", "second"].choose(random).unwrap());
+            let to = SocketAddr::new(address([SERVERS, EXIT].choose(random).unwrap()[version]), PORT);
+            let from = SocketAddr::new(address(ANY[version]), *[0, 4999, 50_999].choose(random).unwrap());
+            let kind = ["UDP", "UDP-SENDTO"].choose(random).unwrap();
+            let _ = self.world.attempt(
+                1,
+                &format!("echo secret | socat -u - {kind}:{to},bind={from},{}", options[version]),
+            );
+        }
     }
 
     fn send_secrets(&mut self, step: u16) {
@@ -200,6 +231,7 @@ fn no_kind_of_socket_leaks_and_all_that_must_work_does() {
         host.send_secrets(number);
         assert_eq!(host.world.counted(2), [0; 4]);
         host.check_what_must_work(number);
+        host.send_by_preference();
     }
     assert_eq!(host.world.counted(2), [0; 4]);
     host.world.run(1, "for to in 20.0.0.1 2a00::1; do ping -c1 -W0.2 -m 78 $to; done; true");
