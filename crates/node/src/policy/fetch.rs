@@ -79,6 +79,11 @@ impl Fetch {
         self.ask_at = if index == self.last_asked { now } else { now + ASK_AGAIN_AFTER };
     }
 
+    /// A request for nothing, which tells how far this fetch has come.
+    pub fn progress(&self) -> PolicyFrame<'static> {
+        PolicyFrame::Want { digest: self.offer.digest, first: self.first_missing, pieces: 0 }
+    }
+
     /// The request that is due, if one is.
     pub fn poll(&mut self, now: Time) -> Option<PolicyFrame<'static>> {
         if now < self.deadline() {

@@ -47,6 +47,7 @@ const FAILURES_AWAITED: u32 = 2;
 const GREETING_LIFE: Span = Span::secs(1);
 /// A node that has heard no peer for this long catches up as after a crash. A sole peer's orderly restart is shorter.
 const CUT_OFF_AFTER: Span = Span::secs(4);
+const PROGRESS_EVERY: Span = Span::secs(2);
 const ROLL_CALL_EVERY: Span = Span::secs(1);
 
 pub struct Policies {
@@ -66,6 +67,7 @@ pub struct Policies {
     long_silent: BTreeSet<String>,
     next_roll_call: Time,
     fetches: BTreeMap<LinkId, Fetch>,
+    next_progress: Time,
     /// The fetched policy that the caller is checking, and the link that it came by.
     checking: Option<(LinkId, PolicySummary)>,
     sending: Sending,
@@ -125,6 +127,7 @@ impl Policies {
             long_silent,
             next_roll_call: now,
             fetches: BTreeMap::new(),
+            next_progress: now,
             checking: None,
             sending: Sending::default(),
             refused: None,
@@ -435,7 +438,7 @@ impl Policies {
                 }
             }
             PolicyFrame::Want { digest, first, pieces } if digest == own.digest && own.version > 0 => {
-                self.neighbours.entry(link).and_modify(|it| it.note_fetching(now));
+                self.neighbours.entry(link).and_modify(|it| it.note_fetching(now, digest, first));
                 self.sending.want(link, first, pieces);
             }
             PolicyFrame::Want { .. } => send(cx, peers, link, PolicyFrame::Have(own)),
@@ -458,6 +461,9 @@ impl Policies {
         let Some(own) = self.own else { return };
         if now >= self.next_roll_call {
             self.call_the_roll(cx, now, peers);
+        }
+        if now >= self.next_progress {
+            self.tell_progress(cx, now, peers);
         }
         if now >= self.next_review {
             self.next_review = Time::NEVER;
@@ -482,6 +488,18 @@ impl Policies {
             if let Some(bytes) = policy.packed.chunks(PolicyFrame::PIECE_BYTES).nth(index.into()) {
                 send(cx, peers, link, PolicyFrame::Piece { digest: policy.digest, index, bytes });
             }
+        }
+    }
+
+    /// The neighbours that are not asked for the policy would otherwise take this node for one that refuses it.
+    fn tell_progress(&mut self, cx: &mut Context, now: Time, peers: &Peers) {
+        self.next_progress = now + PROGRESS_EVERY;
+        for fetch in self.fetches.values() {
+            let unasked = self
+                .neighbours
+                .iter()
+                .filter(|(link, it)| it.offer == Some(fetch.offer) && !self.fetches.contains_key(link));
+            unasked.for_each(|(&link, _)| send(cx, peers, link, fetch.progress()));
         }
     }
 

@@ -16,7 +16,7 @@ const FIRST_REST: Span = Span::secs(1);
 const LONGEST_REST: Span = Span::secs(60);
 /// A running neighbour greets more often than this while its tunnel is down.
 const GREETS_WITHIN: Span = Span::secs(5);
-/// A neighbour that lacks a revocation keeps its epoch for this long after it last asked for a piece of the policy. A busy
+/// A neighbour that lacks a revocation keeps its epoch for this long after it last got further with the policy. A busy
 /// host checks the largest policy in that time.
 const TO_TAKE_A_REVOCATION: Span = Span::secs(10);
 
@@ -44,6 +44,8 @@ pub struct Neighbour {
     failed_at: Time,
     /// When its epoch ends, if it goes on lacking a revocation.
     tolerated_until: Option<Time>,
+    /// The digest of the policy that it last asked for, and the most pieces that it has had of that.
+    fetched: Option<(u64, u16)>,
 }
 
 impl Neighbour {
@@ -90,8 +92,12 @@ impl Neighbour {
         self.tolerated_until.unwrap_or(Time::NEVER)
     }
 
-    pub fn note_fetching(&mut self, now: Time) {
-        self.tolerated_until = self.tolerated_until.map(|_| now + TO_TAKE_A_REVOCATION);
+    /// It has so many `pieces` of the policy. One that begins again has refused it, and gains no time by that.
+    pub fn note_fetching(&mut self, now: Time, digest: u64, pieces: u16) {
+        if self.fetched.is_none_or(|it| it.0 != digest || it.1 < pieces) {
+            self.fetched = Some((digest, pieces));
+            self.tolerated_until = self.tolerated_until.map(|_| now + TO_TAKE_A_REVOCATION);
+        }
     }
 
     /// Its id, if it has just said that it holds other revocations than this node, and is not revoked itself.

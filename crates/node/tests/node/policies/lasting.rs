@@ -223,6 +223,36 @@ fn a_revocation_that_takes_long_to_cross_a_tunnel_does_not_end_it() {
 }
 
 #[test]
+fn nor_does_it_end_the_tunnel_to_a_second_hub_that_is_not_asked_for_it() {
+    let mut fleet = Fleet::running(3, &[(1, 3), (2, 3)], false);
+    fleet.network.wire(1, 3).delay = Span::millis(600);
+    fleet.network.run_for(Span::secs(20));
+    fleet.inflate(25_000);
+    let policy = fleet.write();
+    fleet.hand_over(1, &policy).unwrap();
+    fleet.network.run_for(Span::secs(1));
+    fleet.hand_over(2, &policy).unwrap();
+    fleet.network.run_for(Span::secs(11));
+    assert_eq!(fleet.version(3), 1);
+    fleet.until_version(3, 2);
+    assert_eq!(fleet.network.peer(2, "to3").downs, 0);
+}
+
+/// A node of 0.4.0 that refuses a policy asks for it again and again.
+#[test]
+fn a_node_that_only_repeats_its_requests_gains_no_time() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], false);
+    fleet
+        .network
+        .wire(1, 2)
+        .drop_if(|it| matches!(PolicyFrame::decode(&it.bytes), Some(PolicyFrame::Piece { .. })));
+    fleet.set(3, "revoked = true");
+    fleet.hand_over(1, &fleet.write()).unwrap();
+    fleet.network.run_for(Span::secs(11));
+    assert_eq!(fleet.network.status(1).peers_up, 0);
+}
+
+#[test]
 fn a_fresh_key_is_told_to_name_the_one_that_it_replaces() {
     let mut fleet = Fleet::running(2, &[(1, 2)], false);
     ["fleet.toml.ids", "out/fleet.policy"].iter().for_each(|it| fs::remove_file(fleet.path(it)).unwrap());
