@@ -6,7 +6,7 @@
 
 **Cause.** The question had only the two addresses.
 
-**Fix.** It has the VNI too.
+**Fix.** It has the VNI too. A sender notes none for frames without IP packets, such as ARP. Beside those, and a gateway that may be stricter, the check says that it does not know.
 
 **Test.** `a_check_finds_that_another_gateway_would_refuse_a_vni`, which failed before.
 

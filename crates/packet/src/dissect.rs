@@ -42,6 +42,11 @@ impl FlowHeaders {
     pub fn outer_addresses(&self) -> [IpAddr; 2] {
         self.wrapper.map_or(self.tuple.addresses, |it| it.addresses)
     }
+
+    /// Whether it may have a VNI although it has no `wrapper`, as its frames hold no IP packets.
+    pub fn may_hide_vni(&self) -> bool {
+        self.wrapper.is_none() && self.tuple.protocol == UDP && WRAPPER_PORTS.contains(&self.tuple.ports[1])
+    }
 }
 
 /// The VXLAN or Geneve datagram around a packet.

@@ -19,6 +19,8 @@ pub const UNKNOWN: &str = "it does not know this errand";
 
 /// All that a node judges a flow by: its source and destination, and its VNI.
 pub type FlowEnds = ([IpAddr; 2], Option<u32>);
+/// Stands there for a VNI that the sender has not noted. No tenant has it.
+pub const UNKNOWN_VNI: u32 = u32::MAX;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "do", rename_all = "snake_case")]

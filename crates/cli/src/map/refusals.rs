@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ipnet::IpNet;
-use neap_api::control::errand::{Distrust, Errand, FlowEnds, MOST_ADDRESS_PAIRS};
+use neap_api::control::errand::{Distrust, Errand, FlowEnds, MOST_ADDRESS_PAIRS, UNKNOWN_VNI};
 use neap_api::control::{self, Daemon};
 use neap_api::map::FleetMap;
 
@@ -77,7 +77,7 @@ fn examine(daemon: &dyn Daemon, suspect: &Suspect<'_>, questions: usize) -> Resu
     let &Suspect { heir, traffic: &Succession { from, gateway, receiver, ref servers } } = suspect;
     let ask = |node, errand| control::ask_node::<Vec<FlowEnds>>(daemon, Some(node), errand);
     let mut pairs = ask(from, Errand::AddressPairs { node: receiver })?;
-    let has_all = pairs.len() < MOST_ADDRESS_PAIRS;
+    let has_all = pairs.len() < MOST_ADDRESS_PAIRS && pairs.iter().all(|it| it.1 != Some(UNKNOWN_VNI));
     pairs.retain(|([_, destination], _)| {
         let longest =
             servers.iter().filter(|it| it.0.contains(destination)).max_by_key(|it| it.0.prefix_len());

@@ -19,6 +19,8 @@ const HEIRS_WITH_OTHERS: usize = 10;
 const MOST_OTHERS: usize = 64;
 /// The rate of a flow of this age is taken as it is.
 const STEADY_AFTER: Span = Span::secs(5);
+/// A short flow counts for so many bytes a second even if the meters leave it nothing, so that it is not overlooked.
+const LEAST_RATE: f64 = 1.0;
 
 /// Finds the longest of some prefixes that has an address.
 pub(super) fn longest_match(prefixes: &[IpNet]) -> impl Fn(IpAddr) -> Option<IpNet> {
@@ -106,8 +108,9 @@ impl View<'_> {
             *short.entry(flow.dest).or_default() += if is_steady(flow) { 0.0 } else { flow.rate };
         }
         let rate = |flow: &Flow| match flow.rate {
-            rate if is_steady(flow) || rate == 0.0 => rate,
-            rate => rest[&flow.dest].max(0.0) * rate / short[&flow.dest],
+            rate if is_steady(flow) => rate,
+            0.0 => LEAST_RATE,
+            rate => LEAST_RATE.max(rest[&flow.dest] * rate / short[&flow.dest]),
         };
         flows.iter().map(|(flow, headers, _)| (flow.dest, flow_ends(headers), rate(flow) / MBIT)).collect()
     }

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use neap_api::control::errand::FlowEnds;
+use neap_api::control::errand::{FlowEnds, UNKNOWN_VNI};
 use neap_api::control::tenants::{Tenant, Tenants, digest_text};
 use neap_api::text::Plain;
 use neap_packet::{Denial, FlowHeaders, TenantRules};
@@ -10,7 +10,7 @@ use neap_packet::{Denial, FlowHeaders, TenantRules};
 use super::view::View;
 
 pub fn flow_ends(flow: &FlowHeaders) -> FlowEnds {
-    (flow.outer_addresses(), flow.wrapper.map(|it| it.vni))
+    (flow.outer_addresses(), flow.wrapper.map(|it| it.vni).or(flow.may_hide_vni().then_some(UNKNOWN_VNI)))
 }
 
 /// The position of a flow's tenant.

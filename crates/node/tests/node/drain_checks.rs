@@ -313,14 +313,17 @@ fn a_check_finds_that_another_gateway_would_refuse_a_vni() {
         PacketBuilder::ipv4([10, 1, 0, 1], to, 64).udp(1, port).write_to_slice(&mut packet, payload).unwrap();
         packet
     };
-    let frame = [&[8, 0, 0, 0, 0, 0, 5, 0][..], &[2; 12], &[8, 0], &udp([192, 168, 0, 1], 2, &[])].concat();
     network.run_for(Span::secs(5));
     network.neap(2, "drain --check");
-    for _ in 0..100 {
-        network[1].io.send_from_host(udp([10, 7, 0, 1], 4789, &frame));
-        network.run_for(Span::millis(20));
+    // The sender notes the VNI of a frame with an IP packet, but not that of one with ARP.
+    for (kind, words) in [([8, 6], "node3 may refuse"), ([8, 0], "with VNI 5")] {
+        let frame = [&[8, 0, 0, 0, 0, 0, 5, 0][..], &[2; 12], &kind, &udp([192, 168, 0, 1], 2, &[])].concat();
+        for _ in 0..100 {
+            network[1].io.send_from_host(udp([10, 7, 0, 1], 4789, &frame));
+            network.run_for(Span::millis(20));
+        }
+        network.refused(2, "drain --check", words);
     }
-    network.refused(2, "drain --check", "with VNI 5");
 }
 
 #[test]
@@ -349,6 +352,19 @@ fn a_gateways_drain_is_not_undone_for_what_both_gateways_refuse() {
     (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(40));
     network.run_for(Span::secs(70));
     network.neap(2, "drain");
+}
+
+#[test]
+fn a_check_overlooks_no_short_flows_beside_a_varying_load() {
+    let (mut network, queries) = beside_a_stricter_gateway();
+    (network[queries].call_length, network[queries].every) = (1, Span::millis(100));
+    let load = network.load(1, 2, "10.7.0.2", 20, 0.3);
+    network.run_for(Span::secs(12));
+    for every_ms in [20, 45, 25, 60, 30, 90] {
+        load.iter().for_each(|&it| network[it].every = Span::millis(every_ms));
+        network.run_for(Span::millis(1100));
+        network.refused(2, "drain --check", "node3 would refuse what node1 sends from 10.1.0.1");
+    }
 }
 
 const ACME: &str = "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";
