@@ -11,3 +11,5 @@
 **Test.** `a_revoked_node_that_was_in_use_counts_as_lost_until_it_is_replaced_or_forgotten`, which failed before.
 
 **Cost.** None. Traffic that goes on to a rebuilt node's former address is not counted.
+
+The host refuses that traffic, so the daemon sees the same whether or not it has ended. Calling every such minute lacking is [bug 877](bug-877-rebuilt-node-stays-lost.md) again. Only a counter on each guard could tell them apart, and that was not built. `it_counts_as_lost_for_as_long_as_traffic_goes_to_its_former_address` is expected to fail.

@@ -19,3 +19,5 @@
 **Left.** In one of the first 96 runs, with the cores far overloaded, the link took the longer path for its own overload and set a limit for 10 s. The history repeated that.
 
 **A wrong turn.** The first fix let a rise turn with up to half of its queue still standing, which would have hidden more real queues. It now allows an eighth.
+
+**A later search** in virtual time did not repeat what is left. It lengthened a tunnel by 40 ms under three loads, while either end stood still for 5 to 150 ms at a time. None of its 90 runs recorded an overload, so no test shows it.

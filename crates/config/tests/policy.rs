@@ -232,3 +232,15 @@ fn the_policy_that_the_last_release_stored_verifies_and_stays_in_force() {
         assert_eq!(config.announce, ["10.1.1.0/24".parse().unwrap()]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a policy refuses a class for a wrapper's port")]
+fn a_policy_takes_a_class_for_vxlans_port_before_or_after_one_for_all_udp() {
+    let udp = "[[class]]\nname = 'udp'\nmatch = { protocol = 'udp' }\n";
+    let vxlan = "[[class]]\nname = 'vxlan'\nmatch = { protocol = 'udp', ports = 4789 }\n";
+    Desk::new().write(&(chain(1) + vxlan + udp)).unwrap();
+    assert!(
+        Desk::new().write(&(chain(1) + udp + vxlan)).is_ok(),
+        "known issue: a policy refuses a class for a wrapper's port"
+    );
+}

@@ -238,13 +238,17 @@ impl FarEnds {
                 }
             }
         }
+        let mut left = Vec::new();
         for (&node, used) in &mut self.used {
             self.is_saved &= !used.networks.follow(now, node, prefixes.directory());
+            let networks = std::mem::take(&mut used.networks.dropped);
+            left.extend((!networks.is_empty()).then(|| FarPlace { networks, ..used.place(cx, now, node) }));
             if used.lost_at().is_some() {
                 used.is_replaced = used.networks.are_served();
             }
             used.follow_refusal(now);
         }
+        left.into_iter().for_each(|place| self.remember(place));
     }
 
     /// For each node whose packets the host may have refused since this time: its site, its classes, and how long it had

@@ -21,7 +21,7 @@ const BUSY_FOR: Span = Span::secs(3);
 /// A shorter wait harmed nobody if no tunnel carried anything. A longer one may be why none did.
 const LONG_WAIT: Span = Span::secs(1);
 /// The device keeps no times. If datagrams have waited this long to be read, so may the packets there.
-const LATE: Span = Span::millis(100);
+pub(super) const LATE: Span = Span::millis(100);
 
 /// The running counts at the last reading.
 pub struct Gauges {

@@ -4,6 +4,7 @@ mod addresses;
 mod event_log;
 mod far_ends;
 mod gauges;
+mod late_turns;
 mod losses;
 mod networks;
 mod observed;

@@ -1,6 +1,6 @@
 //! The prefixes of one far node that this one has sent traffic to, and when no node has served them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::ops::Range;
 
@@ -29,6 +29,8 @@ struct Network {
 #[derive(Default)]
 pub(super) struct Networks {
     used: BTreeMap<IpNet, Network>,
+    /// Those that are no longer followed, until the caller takes them. Their figures must still be found.
+    pub dropped: BTreeSet<IpNet>,
     /// The last time in which the host refused one of them whether or not its node had a route. That ends at
     /// [`Time::NEVER`] while it lasts.
     pub stranded: Option<Range<Time>>,
@@ -66,6 +68,7 @@ impl Networks {
                 true => now - it.last < IDLE_AFTER,
                 false => directory.remembers(prefix) || now - it.last < MISSED_FOR,
             };
+            self.dropped.extend((!is_kept).then_some(prefix));
             is_stranded |= is_kept && is_withdrawn;
             is_kept
         });
@@ -88,7 +91,7 @@ impl Networks {
     }
 
     pub fn forget(&mut self, prefix: IpNet) -> bool {
-        self.used.remove(&prefix).is_some()
+        self.used.remove(&prefix).inspect(|_| _ = self.dropped.insert(prefix)).is_some()
     }
 
     pub fn prefixes(&self) -> impl Iterator<Item = IpNet> {

@@ -11,6 +11,7 @@ use neap_history::sla::{Figures, Update};
 use neap_packet::blocks::{Outcome, Unknown};
 
 use super::far_ends::FarEnds;
+use super::late_turns::LateTurns;
 use super::losses::RecentLosses;
 use crate::context::Context;
 use crate::interface::Output;
@@ -47,6 +48,7 @@ pub struct Sla {
     pub losses: RecentLosses,
     /// For `neap why`, by destination, stream and the class's name.
     pub latest: BTreeMap<(NodeId, StreamId, String), Latest>,
+    late_turns: LateTurns,
     /// Both clocks at the last update.
     updated: (Time, Timestamp),
     /// How long any outage may have lasted by the last update, and by the end of the last run.
@@ -124,6 +126,7 @@ impl Sla {
             far_ends: FarEnds::new(cx, now, saved, follows_a_run),
             losses: RecentLosses::default(),
             latest: BTreeMap::new(),
+            late_turns: LateTurns::new(now),
             updated: (now, cx.wall),
             open_gap: Span::ZERO,
             inherited_gap: handover
@@ -132,8 +135,9 @@ impl Sla {
         }
     }
 
-    /// Gives the forwarding plane the clocks, and says whether an [update](Self::update) is due.
-    pub fn tend(&self, cx: &Context, now: Time) -> bool {
+    /// Call it in every turn. It gives the forwarding plane the clocks, and says whether an [update](Self::update) is due.
+    pub fn tend(&mut self, cx: &Context, now: Time) -> bool {
+        self.late_turns.note(now, cx.router.deadline());
         cx.plane.traffic.blocks.clock.set(now, cx.router.clock_shift(), cx.wall.as_microsecond());
         now - self.updated.0 >= UPDATE_EVERY
     }
@@ -169,10 +173,16 @@ impl Sla {
             }
         }
         self.losses.update(now, &outcomes);
-        for (dest, outcome) in outcomes {
+        for (dest, mut outcome) in outcomes {
+            let stall = self.late_turns.possible_gap(&outcome);
+            outcome.possible_gap = outcome.possible_gap.max(stall.unwrap_or_default());
             let (sent, site, class, figures) = self.label(cx, now, dest, &outcome);
             self.note_latest(now, (dest, &class), &outcome);
-            update.lacking.extend(reasons(&outcome).map(|reason| (sent, Some(site.clone()), reason)));
+            update.lacking.extend(
+                reasons(&outcome)
+                    .chain(stall.map(|_| Reason::HostLate))
+                    .map(|reason| (sent, Some(site.clone()), reason)),
+            );
             update.figures.push((sent, site, class, figures));
         }
         update.unreported = awaited.iter().map(|(dest, it)| self.label(cx, now, *dest, it)).collect();

@@ -89,6 +89,21 @@ impl Operator {
         serde_json::to_string(&forgotten).unwrap()
     }
 
+    fn rebuild_node_3(&mut self) {
+        self.fleet.network.crash(3);
+        self.list(3);
+        let (fleet, key) = (&mut self.fleet, PrivateKey::new([99; 32]));
+        let stolen = std::mem::replace(&mut fleet.network[3].key, key.clone()).public.to_string();
+        (fleet.network[3].disk.file, fleet.network[3].disk.policy) = (None, None);
+        fleet.inventory = fleet.inventory.replace(&stolen, &key.public.to_string());
+        if self.has_policy {
+            fleet.inventory = fleet.inventory.replace("id = 3", "id = 9");
+            fleet.signing += &format!("\nrevoked_ids = [3]\nrevoked_keys = ['{stolen}']");
+        }
+        self.roll_out("");
+        self.fleet.network.start(3);
+    }
+
     /// Sends from node 1 to node 3 and its network for a while.
     fn use_node_3(&mut self) {
         let network = &mut self.fleet.network;
@@ -159,18 +174,7 @@ fn a_stolen_key() {
         it.fleet.network.run_for(Span::secs(15));
         assert_eq!(it.fleet.network.status(3).peers_up, 0);
 
-        it.fleet.network.crash(3);
-        it.list(3);
-        let (fleet, key) = (&mut it.fleet, PrivateKey::new([99; 32]));
-        let stolen = std::mem::replace(&mut fleet.network[3].key, key.clone()).public.to_string();
-        (fleet.network[3].disk.file, fleet.network[3].disk.policy) = (None, None);
-        fleet.inventory = fleet.inventory.replace(&stolen, &key.public.to_string());
-        if has_policy {
-            fleet.inventory = fleet.inventory.replace("id = 3", "id = 9");
-            fleet.signing += &format!("\nrevoked_ids = [3]\nrevoked_keys = ['{stolen}']");
-        }
-        it.roll_out("");
-        it.fleet.network.start(3);
+        it.rebuild_node_3();
         it.assert_no_alert(3);
         assert!(it.fleet.network.why(1, "node3").is_some());
         it.fleet.network.neap(3, "drain");
@@ -209,4 +213,23 @@ fn a_revoked_node_that_was_in_use_counts_as_lost_until_it_is_replaced_or_forgott
     it.forget(1, "node3");
     it.fleet.network.run_for(Span::secs(5));
     assert_eq!(it.fleet.network.status(1).lost_destinations, 0);
+}
+
+/// The host refuses those packets, so the daemon sees the same as if they had ended.
+#[test]
+#[should_panic(expected = "known issue: traffic to a rebuilt node's former address")]
+fn it_counts_as_lost_for_as_long_as_traffic_goes_to_its_former_address() {
+    let mut it = Operator::new(true, 3);
+    let stream = it.fleet.network.stream(1, 3, 100);
+    it.use_node_3();
+    it.fleet.set(3, "revoked = true");
+    it.roll_out("--force");
+    it.rebuild_node_3();
+    it.fleet.network.run_for(Span::secs(30));
+    assert!(it.fleet.network[stream].errors > 1000);
+    assert_eq!(
+        it.fleet.network.status(1).lost_destinations,
+        1,
+        "known issue: traffic to a rebuilt node's former address"
+    );
 }

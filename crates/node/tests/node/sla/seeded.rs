@@ -5,6 +5,7 @@ use neap_api::control::reading::TROUBLING_LOSS;
 use neap_cli::history::figures;
 use rand::seq::IndexedRandom;
 
+use super::flows::remove_lanes;
 use super::unseen::{NOT_ALLOWED, OTHER_TENANT, UNANNOUNCED, slip};
 use super::*;
 
@@ -126,10 +127,30 @@ fn judge_use(
 
 #[test]
 fn every_answer_agrees_with_the_clients_through_random_faults() {
+    compare_answers(|_| {});
+}
+
+/// Such a relay numbers no twins, and passes no lanes on.
+#[test]
+fn so_it_does_through_a_relay_that_acts_like_the_last_release() {
+    compare_answers(|network| {
+        for (from, to) in [(1, 2), (2, 1), (2, 3), (3, 2)] {
+            network.wire(from, to).alter(|datagram| {
+                lack(Capabilities::NUMBERED_TWINS, datagram);
+                remove_lanes(datagram);
+            });
+        }
+    });
+}
+
+fn compare_answers(prepare: fn(&mut Network)) {
     let (seed, mut failures) = (std::env::var("NEAP_SEED").map_or(0, |it| it.parse().unwrap()), Vec::new());
     for run in seed * RUNS..(seed + 1) * RUNS {
         let mut rng = ChaCha8Rng::seed_from_u64(run);
-        let (mut network, game) = line_with(|network| network.configure(3, UNANNOUNCED[0]));
+        let (mut network, game) = line_with(|network| {
+            network.configure(3, UNANNOUNCED[0]);
+            prepare(network);
+        });
         let every_ms = *[5, 20, 20, 100, 700, 3000].choose(&mut rng).unwrap();
         (network[game].address, network[game].every) = ("10.5.0.1".parse().unwrap(), Span::millis(every_ms));
         network.run_for(Span::millis(rng.random_range(10_000..70_000)));

@@ -53,6 +53,28 @@ fn a_stall_of_the_sender_gives_no_figure_that_is_too_low() {
 }
 
 #[test]
+fn nor_does_a_stall_of_all_nodes_at_once() {
+    for stall_ms in [300, 700, 1500] {
+        let (mut network, game) = line_with(|network| {
+            [(1, 2), (2, 1), (2, 3), (3, 2)]
+                .into_iter()
+                .for_each(|(from, to)| network.wire(from, to).delay = Span(30));
+        });
+        network.run_for(network[game].next - network.now + Span::millis(1));
+        [2, 3].into_iter().for_each(|node| network[node].is_stalled = true);
+        // What is under way would tell when the stall began.
+        network[game].next = network.now + Span::millis(20);
+        network.run_for(Span::millis(15));
+        network.stall(1, Span::millis(stall_ms));
+        [2, 3].into_iter().for_each(|node| network[node].is_stalled = false);
+        network.run_for(Span::secs(20));
+        let (row, lacking) = finish(&mut network, game);
+        assert_right_or_unknown(&network, game, &row);
+        assert!(lacking.contains(&Reason::HostLate), "{lacking:?}");
+    }
+}
+
+#[test]
 fn the_wait_for_a_stalled_sender_is_part_of_the_delay() {
     let (mut network, game) = line();
     network.stall(1, Span::millis(300));
@@ -327,4 +349,24 @@ fn a_dead_node_is_still_known_after_a_restart_until_it_is_forgotten() {
     assert_eq!((network.status(1).reachable, network.status(1).known), (1, 2));
     network.ask(1, Request::Forget { node: "node3".into() });
     assert_eq!(network.status(1).known, 1);
+}
+
+#[test]
+fn an_address_keeps_its_figures_when_its_network_is_forgotten_or_has_long_been_gone() {
+    for is_forgotten in [true, false] {
+        let (mut network, game) = settled_line();
+        finish(&mut network, game);
+        if is_forgotten {
+            network.stop(3);
+            network.run_for(Span::secs(30));
+            network.ask(1, Request::Forget { node: "node3".into() });
+            network.run_for(Span::secs(5));
+        } else {
+            network[3].config = network[3].config.replace(UNANNOUNCED[0], "");
+            network.reload(3);
+            network.run_for(Span::secs(3700));
+        }
+        let told: u64 = ask(&network, "10.5.0.1").rows.iter().map(|it| it.lost).sum();
+        assert!(told > 0 && told == lost(&network, game), "{told} are told");
+    }
 }
