@@ -51,7 +51,10 @@ impl Usage {
         let count: u64 = packets.values().sum();
         if self.served.is_empty() && count > 0 {
             self.refused.0 += count;
-            self.refused.1 = now + (RETRY.0 * self.refused.0.min(1000)).clamp(RETRY.1, RETRY.2);
+            // A firewall that marks all web traffic has a way in mind for it, and that is down.
+            let is_all_marked = self.fates.values().all(|&it| it != Fate::Marked(0));
+            let least = if is_all_marked { RETRY.2 } else { RETRY.1 };
+            self.refused.1 = now + (RETRY.0 * self.refused.0.min(1000)).clamp(least, RETRY.2);
         }
         if self.fates.is_empty() || self.served.is_empty() && now >= self.refused.1 {
             return self.open.clone();
@@ -132,6 +135,14 @@ mod tests {
         assert!(stays(usage, 10, &[0, 2], &[(9, 500)], &[9, 0]));
         assert!(!stays(usage, 15, &[0], &[], &[2, 0]));
         assert!(stays(usage, 20, &[0], &[], &[0, 0]));
+    }
+
+    #[test]
+    fn an_exit_whose_marked_way_is_down_from_its_start_stays_away_until_that_is_up() {
+        let usage = &mut Usage::default();
+        assert!(!stays(usage, 0, &[0], &[(2, 1)], &[2]));
+        assert!(!stays(usage, 500, &[0], &[], &[2]));
+        assert!(stays(usage, 505, &[0, 2], &[], &[2]));
     }
 
     #[test]
