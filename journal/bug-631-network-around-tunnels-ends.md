@@ -15,3 +15,5 @@
 **Test.** `a_tunnels_outer_packets_pass_an_announced_network`. It used to ask for the far end's route without a port, which only a leak would have satisfied. It now checks that the tunnel lives, also after a boot, and that other packets for that address do not leave. `a_tunnel_whose_far_end_is_unknown_outlasts_an_announced_network` is expected to fail.
 
 **Cost.** Up to three rules while a far end is covered. WireGuard's endpoints are now read every 5 s without a policy too.
+
+**VXLAN without a `remote`** now has the static entries of its `bridge fdb` read too. `a_tunnel_whose_far_end_is_only_in_its_table_outlasts_an_announced_network` failed before. A host with such a peer dumps its bridges' tables at each reading, so no other host does.

@@ -3,6 +3,7 @@
 //! No guard may be lifted for them, since WireGuard's follows whatever its peer last sent from, which can be an address in
 //! the overlay. So only the outer packets themselves pass the overlay's routes and the seal.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
 use std::io;
 use std::net::IpAddr;
@@ -14,8 +15,12 @@ use netlink_packet_core::NlasIterator;
 use netlink_packet_generic::ctrl::nlas::GenlCtrlAttrs;
 use netlink_packet_generic::ctrl::{GenlCtrl, GenlCtrlCmd};
 use netlink_packet_generic::{GenlFamily, GenlHeader, GenlMessage};
+use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage};
 use netlink_packet_wireguard::{WireguardAttribute, WireguardCmd, WireguardMessage, WireguardPeerAttribute};
 use netlink_sys::Socket;
+
+use crate::netlink::Netlink;
 
 /// What tells a tunnel's outer packets from the host's others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +43,8 @@ pub enum Remote {
     Fixed(Outer),
     /// It moves without notice, and must be asked for.
     WireGuard,
+    /// It is VXLAN to this port, and its far ends are in its `bridge fdb`.
+    Listed(u16),
 }
 
 fn attribute(attributes: &[u8], kind: u16) -> Option<&[u8]> {
@@ -48,12 +55,14 @@ impl Remote {
     /// Takes the value of an interface's `IFLA_LINKINFO`.
     pub fn of(link_info: &[u8]) -> Option<Self> {
         let data = |kind| attribute(attribute(link_info, libc::IFLA_INFO_DATA)?, kind);
-        let port = |kind| Some(Wrapping::ToPort(u16::from_be_bytes(data(kind)?.try_into().ok()?)));
+        let number = |kind| Some(u16::from_be_bytes(data(kind)?.try_into().ok()?));
+        let port = |kind| number(kind).map(Wrapping::ToPort);
         let protocol = |number| Wrapping::Protocol(number as u8);
         // The numbers are each kind's `IFLA_*_REMOTE` attributes, which VXLAN calls `GROUP`, and its `IFLA_*_PORT`.
         let (kinds, wrapping): (&[u16], _) =
             match attribute(link_info, libc::IFLA_INFO_KIND)?.strip_suffix(&[0])? {
                 b"wireguard" => return Some(Self::WireGuard),
+                b"vxlan" if data(2).or(data(16)).is_none() => return number(15).map(Self::Listed),
                 b"vxlan" => (&[2, 16], port(15)?),
                 b"geneve" => (&[2, 7], port(5)?),
                 b"gre" | b"gretap" | b"ip6gre" | b"ip6gretap" => (&[7], protocol(libc::IPPROTO_GRE)),
@@ -70,16 +79,49 @@ impl Remote {
 
 /// Takes tunnels, each with its interface's index. One that cannot be read is left out.
 pub fn read(tunnels: impl Iterator<Item = (u32, Remote)>) -> Vec<Outer> {
-    let mut family = None;
+    let (mut family, mut ports) = (None, BTreeMap::new());
     let addresses = |(index, remote)| match remote {
         Remote::Fixed(outer) => Some(vec![outer]),
+        Remote::Listed(port) => {
+            ports.insert(index, port);
+            None
+        }
         Remote::WireGuard => {
             let family = (*family.get_or_insert_with(|| family_id(WireguardMessage::family_name())))?;
             let attributes = vec![WireguardAttribute::IfIndex(index)];
             dump(family, WireguardMessage { cmd: WireguardCmd::GetDevice, attributes }).ok().map(endpoints)
         }
     };
-    tunnels.filter_map(addresses).flatten().collect()
+    let mut all = Vec::from_iter(tunnels.filter_map(addresses).flatten());
+    if !ports.is_empty() {
+        all.extend(listed(&ports).unwrap_or_default());
+    }
+    all
+}
+
+/// Takes the ports of VXLAN interfaces, by index. The entries that those have learned are left out, as any sender adds them.
+fn listed(ports: &BTreeMap<u32, u16>) -> io::Result<BTreeSet<Outer>> {
+    let (mut request, mut found) = (NeighbourMessage::default(), BTreeSet::new());
+    request.header.family = AddressFamily::Bridge;
+    let outer = |message| {
+        let RouteNetlinkMessage::NewNeighbour(NeighbourMessage { header, attributes, .. }) = message else {
+            return None;
+        };
+        let is_static = u16::from(header.state) & (libc::NUD_PERMANENT | libc::NUD_NOARP) != 0;
+        let (mut port, mut remote) = (*ports.get(&header.ifindex).filter(|_| is_static)?, None);
+        for attribute in attributes {
+            match attribute {
+                NeighbourAttribute::Destination(NeighbourAddress::Inet(it)) => remote = Some(it.into()),
+                NeighbourAttribute::Destination(NeighbourAddress::Inet6(it)) => remote = Some(it.into()),
+                NeighbourAttribute::Port(own) => port = own,
+                _ => {}
+            }
+        }
+        Some(Outer { wrapping: Wrapping::ToPort(port), remote: remote? })
+    };
+    Netlink::open(0)?
+        .dump(RouteNetlinkMessage::GetNeighbour(request), |message| found.extend(outer(message)))?;
+    Ok(found)
 }
 
 fn endpoints(device: Vec<WireguardMessage>) -> Vec<Outer> {

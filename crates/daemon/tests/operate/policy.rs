@@ -444,18 +444,28 @@ fn the_runbook_for_a_lag_ticket_finds_the_tunnel_and_the_heavy_flow() {
     }
 }
 
-/// As with a tunnel in user space, the daemon cannot read the far end: only the bridge's table has it.
-#[test]
-#[should_panic(expected = "known issue: a tunnel's far end is unknown")]
-fn a_tunnel_whose_far_end_is_unknown_outlasts_an_announced_network() {
+/// Whether a VXLAN tunnel with this `remote` outlasts an announced network, if only its `bridge fdb` has the true far end.
+fn outlasts_an_announced_network(remote: &str) -> bool {
     let _turn = together();
     let (world, apply) = about_to_announce_the_underlay();
-    world.run(1, "ip link set to2 type vxlan remote 198.51.100.1; bridge fdb append 00:00:00:00:00:00 dev to2 dst 172.16.2.1");
+    world.run(1, &format!("ip link set to2 type vxlan remote {remote}"));
+    world.run(1, "bridge fdb append 00:00:00:00:00:00 dev to2 dst 172.16.2.1");
     world.neap(1, "reload");
     let is_answered = || world.attempt(1, "ping -c3 -i0.2 -w2 10.9.0.2").is_ok();
     world.until("the tunnel works", is_answered);
     let _ = world.try_neap(1, &format!("{apply} --force"));
     world.until("the network is the overlay's", || world.way(1, "172.16.9.9") != "default");
-    assert_ne!(world.way(1, "172.16.2.1"), "default");
-    assert!(is_answered(), "known issue: a tunnel's far end is unknown");
+    is_answered()
+}
+
+#[test]
+fn a_tunnel_whose_far_end_is_only_in_its_table_outlasts_an_announced_network() {
+    assert!(outlasts_an_announced_network("0.0.0.0"));
+}
+
+/// As with a tunnel in user space, the daemon does not learn the far end.
+#[test]
+#[should_panic(expected = "known issue: a tunnel's far end is unknown")]
+fn a_tunnel_whose_far_end_is_unknown_outlasts_an_announced_network() {
+    assert!(outlasts_an_announced_network("198.51.100.1"), "known issue: a tunnel's far end is unknown");
 }
