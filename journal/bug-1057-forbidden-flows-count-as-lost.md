@@ -6,7 +6,7 @@
 
 **Cause.** Every packet that the sender's tenants refused counted as lost, so that a slip in them would show.
 
-**Fix.** A refused packet counts only if the tenants of the last hour allowed it, and the edit since has refused some flow that was in use. The state keeps the tenants' digest and 64 flows, so a slip that comes with a restart counts too. A node with more flows takes every edit to have refused one.
+**Fix.** A refused packet counts only if the tenants of the last hour allowed it, and the edit since has refused some flow that was in use. The state keeps the tenants and 64 flows, so a slip that comes with a restart counts too. A node with more flows takes every edit to have refused one.
 
 | option, on paper | why not |
 |---|---|
@@ -16,4 +16,6 @@
 
 **Tests.** `node/tests/node/sla/forbidden.rs`. Three of its four failed before.
 
-**Cost.** Only the operator knows whether an edit was meant. So one that was meant counts for an hour, and a slip counts for no longer. `tenant_drops` and the history show it throughout. After a restart with edited tenants, a node with over 64 flows counts all refusals for that hour. What only a relay or the far end refuses is a loss, as in 0.4.0.
+**Cost.** Only the operator knows whether an edit was meant. So one that was meant counts for an hour, and a slip counts for no longer. `tenant_drops` and the history show it throughout. An edit that comes with the upgrade from 0.4.0, or with an empty disk, is not known to be one. What only a relay or the far end refuses is a loss, as in 0.4.0.
+
+**The tester of this fix,** a Claude model, showed that a busy node counted all refusals after an edit and a restart, as the state had only the tenants' digest. That now takes tenants with over 2,048 entries.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use neap_api::control::errand::FlowEnds;
 use neap_api::control::tenants::digest_text;
 use neap_core::{Span, Time};
-use neap_packet::{FlowHeaders, TenantRules};
+use neap_packet::{FlowHeaders, Tenant, TenantRules};
 
 use super::networks::{IDLE_AFTER, MISSED_FOR, MOST_SAVED};
 use super::sla::duration;
@@ -18,6 +18,8 @@ use crate::context::Context;
 use crate::saved::SavedTenantUse;
 
 const MOST_FORMER: usize = 4;
+/// The state has tenants only if their lists have no more entries than this in all.
+const MOST_SAVED_ENTRIES: usize = 2048;
 
 #[derive(Default)]
 pub(super) struct TenantEdits {
@@ -25,8 +27,7 @@ pub(super) struct TenantEdits {
     in_use: BTreeMap<FlowEnds, Time>,
     /// When some last found no room there.
     crowded: Option<Time>,
-    /// The tenants in force, and their digest. Of the last run's tenants only the digest is known, so they are taken to
-    /// have allowed everything.
+    /// The tenants in force, and their digest.
     present: Arc<TenantRules>,
     digest: Option<String>,
     /// The tenants before the latest edits, the oldest first, each with the time until which it counts.
@@ -35,17 +36,29 @@ pub(super) struct TenantEdits {
     is_uninstructed: bool,
 }
 
+fn if_few(rules: &TenantRules) -> Vec<Tenant> {
+    let entries = rules.tenants().iter().map(|it| 1 + it.prefixes.len() + it.vnis.len() + it.may_reach.len());
+    if entries.sum::<usize>() <= MOST_SAVED_ENTRIES { rules.tenants().to_vec() } else { Vec::new() }
+}
+
 impl TenantEdits {
     pub fn new(cx: &Context, now: Time, saved: Option<SavedTenantUse>) -> Self {
-        let Some(SavedTenantUse { digest, flows, has_more_flows, missed_until }) = saved else {
+        let Some(SavedTenantUse { digest, tenants, former_tenants, flows, has_more_flows, missed_until }) =
+            saved
+        else {
             return Self::default();
         };
         let left = missed_until.and_then(|it| it.duration_since(cx.wall).as_secs().try_into().ok());
         Self {
             in_use: flows.into_iter().map(|it| (it, now)).collect(),
             crowded: has_more_flows.then_some(now),
+            present: TenantRules::new(&tenants).into(),
             digest: Some(digest),
-            former: Vec::from_iter(left.map(|it| (Arc::default(), now + Span::secs(it).min(MISSED_FOR)))),
+            former: Vec::from_iter(
+                left.map(|it| {
+                    (TenantRules::new(&former_tenants).into(), now + Span::secs(it).min(MISSED_FOR))
+                }),
+            ),
             ..Self::default()
         }
     }
@@ -94,6 +107,8 @@ impl TenantEdits {
     pub fn to_save(&self, cx: &Context, now: Time) -> Option<SavedTenantUse> {
         Some(SavedTenantUse {
             digest: self.digest.clone().filter(|_| !self.in_use.is_empty() || self.crowded.is_some())?,
+            tenants: if_few(&self.present),
+            former_tenants: self.former.first().map(|it| if_few(&it.0)).unwrap_or_default(),
             flows: self.in_use.keys().copied().collect(),
             has_more_flows: self.crowded.is_some(),
             missed_until: self.former.last().and_then(|it| cx.wall.checked_add(duration(it.1 - now)).ok()),

@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use jiff::Timestamp;
 use neap_api::control::errand::FlowEnds;
+use neap_packet::Tenant;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +34,9 @@ pub struct SavedFarEnds {
 pub struct SavedTenantUse {
     /// That of the tenants in force. It is empty if there are none.
     pub digest: String,
+    /// Those tenants, and the ones before the latest edits. Too many are left out, and so seem to have allowed everything.
+    pub tenants: Vec<Tenant>,
+    pub former_tenants: Vec<Tenant>,
     /// Some of those that have been in use lately.
     pub flows: Vec<FlowEnds>,
     pub has_more_flows: bool,

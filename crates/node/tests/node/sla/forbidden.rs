@@ -68,6 +68,9 @@ fn nor_is_one_on_a_busy_node_whose_tenants_are_edited() {
     network.run_for(Span::secs(20));
     network[1].config = network[1].config.replace("name = 'bolt'", "name = 'bolt', weight = 2");
     network.reload(1);
+    network.run_for(Span::secs(10));
+    network[1].config = network[1].config.replace("weight = 2", "weight = 3");
+    network.restart(1);
     assert_no_loss_beside(&mut network, game, forbidden);
 }
 
