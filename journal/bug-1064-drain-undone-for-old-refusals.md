@@ -6,8 +6,10 @@
 
 **Cause.** The loss to the heir was compared with the earlier loss to the heir, which had had no traffic.
 
-**Fix.** It is compared with that class's earlier loss between any ends that the traffic may have had.
+**Fix.** The packets that the class was losing between any of the traffic's former ends, and no longer loses there, are not the drain's.
+
+A first fix took the worst share of those ends in the last minute. Its tester, a Claude model, showed that a burst of refusals then excused a real loss, and that a refused trickle which stayed behind still read as 100%. `refusals_that_have_ended_…` and `nor_for_a_refused_trickle_…` have those cases.
 
 **Test.** `a_gateways_drain_is_not_undone_for_what_both_gateways_refuse`, which failed before.
 
-**Cost.** A sender lists 100 lossy classes, where it listed 200.
+**Cost.** A sender lists 80 lossy classes, where it listed 200.

@@ -19,3 +19,5 @@
 **Tests.** `a_drain_is_refused_if_another_relays_tenants_may_refuse_the_traffic` and `a_drain_is_undone_if_another_gateway_refuses_the_traffic`, which both failed before. `a_check_finds_that_another_gateway_would_refuse_the_traffic` failed until the gateway was asked.
 
 **Cost.** A drain waits for one block's report, which may add a second or two. While tenants differ, a drain may need `--force` though nothing would be refused.
+
+A gateway first judged each prefix by its first address, which may be another node's. A Claude model found that in its test of the fix, and `a_senders_network_is_not_judged_by_another_nodes_part_of_it` has the case.

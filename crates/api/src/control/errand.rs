@@ -206,6 +206,9 @@ pub struct LostShares {
     pub before: f64,
     /// In each of the last [`Losses::REPORTS`] blocks after it, the latest first.
     pub latest: Vec<f64>,
+    /// How many packets each block was losing as the change came, and how many the latest block had.
+    pub lost_before: u64,
+    pub packets: u64,
 }
 
 impl Losses {

@@ -162,7 +162,7 @@ impl Watch {
                 all.filter_map(|(from, it)| Some((from, it, self.blamed(&prefixes, &answers, from, it)?))),
             );
             doubtful.retain(|(.., it)| it.latest.first().is_none_or(|&lost| lost > it.before + HARM));
-            let words = |(from, it, LostShares { before, latest }): &(u16, &Losses, LostShares)| {
+            let words = |(from, it, LostShares { before, latest, .. }): &(u16, &Losses, LostShares)| {
                 let least = latest.iter().copied().fold(1.0, f64::min);
                 let [from, to] = [*from, it.to].map(|node| name(&self.before, node));
                 (latest.len() >= Losses::REPORTS && least > before + HARM).then(|| {
@@ -197,12 +197,17 @@ impl Watch {
         let former = Vec::from_iter(self.former_ends(prefixes, ends).copied());
         // A far end refuses the same by any path.
         let mut shares = if former == [ends] { &losses.on_the_way } else { &losses.all }.clone();
-        // What was lost between other ends has come along.
-        for &[from, to] in former.iter().filter(|&&it| it != ends) {
-            let theirs =
-                answers.get(&from).into_iter().flatten().filter(|it| it.to == to && it.class == losses.class);
-            shares.before = theirs.map(|it| it.all.before).fold(shares.before, f64::max);
-        }
+        // The packets that were being lost are a greater share once the others have left, or have come from other ends.
+        let others = former.iter().filter(|&&it| it != ends).flat_map(|&[from, to]| {
+            answers.get(&from).into_iter().flatten().filter(move |it| it.to == to && it.class == losses.class)
+        });
+        let no_longer_lost = |Losses { all, .. }: &Losses| {
+            (all.lost_before as f64 - all.latest.first().map_or(0.0, |share| share * all.packets as f64))
+                .max(0.0)
+        };
+        let expected = shares.lost_before as f64 + others.map(no_longer_lost).sum::<f64>();
+        // The count varies by chance from block to block.
+        shares.before = shares.before.max((expected + 2.0 * expected.sqrt()) / shares.packets.max(1) as f64);
         (!former.is_empty()).then_some(shares)
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use ipnet::IpNet;
 use neap_api::control::errand::{Distrust, FlowEnds, MOST_ADDRESS_PAIRS};
 use neap_core::{NodeId, Time};
+use neap_packet::is_default;
 
 use super::heirs::longest_match;
 use super::view::View;
@@ -36,8 +37,17 @@ impl View<'_> {
                     .range((prefix.network(), prefix)..)
                     .map(|it| it.1)
                     .take_while(|it| prefix.contains(it));
-                let is_refused = |part: &IpNet| !directory.table().accepts(me, node, part.network());
-                refused.extend(inside.chain([prefix]).filter(is_refused).map(|part| (node.0, part)));
+                let is_around = |it: IpNet| outside.contains(&(it.network(), it));
+                // As in `PrefixTable::accepts`, these are taken even from outside the overlay.
+                let is_exempt = prefix.prefix_len() == prefix.max_prefix_len()
+                    || directory.may_serve(me, prefix) && !is_default(prefix);
+                if !directory.may_serve(node, prefix)
+                    || !is_exempt && std::iter::successors(Some(prefix), IpNet::supernet).any(is_around)
+                {
+                    refused.insert((node.0, prefix));
+                } else if !is_exempt {
+                    refused.extend(inside.map(|part| (node.0, part)));
+                }
             }
         }
         Distrust { refused, unchecked: filter.accept_sources.iter().copied().collect() }

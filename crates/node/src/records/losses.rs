@@ -10,10 +10,12 @@ use neap_packet::blocks::Outcome;
 use crate::context::Context;
 
 const KEPT_FOR: Span = Span::secs(60);
+/// Traffic that had sent nothing for this long before a change had ended.
+const RUNNING_WITHIN: Span = Span::secs(6);
 /// A few packets of a thin flow would be a large share.
 const LEAST_LOST: u64 = 2;
 /// So many fit a reply to another node.
-const MOST_LISTED: usize = 100;
+const MOST_LISTED: usize = 80;
 
 struct Block {
     period: Range<Time>,
@@ -65,9 +67,14 @@ impl RecentLosses {
             // Loss that began shortly before the change hardly shows in the mean.
             let lasting =
                 before.clone().take(Losses::REPORTS).map(|it| share(it.packets, lost(it))).reduce(f64::min);
+            let recent =
+                before.clone().take(Losses::REPORTS).filter(|it| at - it.period.end < RUNNING_WITHIN);
+            let lost_before = recent.map(lost).min().unwrap_or(0);
             let mean = share(before.clone().map(|it| it.packets).sum(), before.map(lost).sum());
             LostShares {
                 before: mean.max(lasting.unwrap_or(0.0)),
+                lost_before,
+                packets: latest.clone().next().map_or(0, |it| it.packets),
                 latest: latest.map(|it| share(it.packets, lost(it))).collect(),
             }
         };

@@ -367,6 +367,44 @@ fn a_check_overlooks_no_short_flows_beside_a_varying_load() {
     }
 }
 
+#[test]
+fn nor_for_a_refused_trickle_that_stays_with_it() {
+    let (mut network, allowed) = beside_a_stricter_gateway();
+    network[allowed].source = [10, 9, 0, 1].into();
+    let refused = network.stream(1, 2, 100);
+    (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(450));
+    network.run_for(Span::secs(70));
+    network.neap(2, "drain");
+}
+
+#[test]
+fn refusals_that_have_ended_excuse_no_loss_at_the_other_gateway() {
+    let (mut network, stream) = beside_a_stricter_gateway();
+    network.wire(2, 1).alter(|datagram| crate::tenants::relays::garble(&mut datagram.bytes, "refusals"));
+    network[stream].every = Span::millis(10);
+    network.stream_to(1, 2, "10.7.0.1");
+    let burst = network.stream(1, 2, 100);
+    (network[burst].source, network[burst].every) = ([172, 16, 0, 1].into(), Span(200));
+    network.run_for(Span::secs(3));
+    network[burst].next = neap_core::Time::NEVER;
+    network.run_for(Span::secs(20));
+    network.refused(2, "drain", "from node1 to node3 are no longer delivered");
+}
+
+#[test]
+fn a_senders_network_is_not_judged_by_another_nodes_part_of_it() {
+    let (mut network, stream) = beside_a_stricter_gateway();
+    network.configure(1, "announce = ['10.4.0.0/16']");
+    network[2].config = network[2].config.replace("announce = [", "announce = ['10.4.0.0/24', ");
+    network[3].config = network[3]
+        .config
+        .replace("protect = ['10.1.0.0/24']", "accept = ['10.9.0.0/24', '10.1.0.0/24', 'fd00::/8']");
+    (1..=3).for_each(|node| network.reload(node));
+    network[stream].source = [10, 4, 5, 1].into();
+    network.run_for(Span::secs(15));
+    network.refused(2, "drain --check", "node3 would refuse what node1 sends from 10.4.5.1");
+}
+
 const ACME: &str = "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";
 
 #[test]
