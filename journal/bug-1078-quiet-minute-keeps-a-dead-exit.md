@@ -6,8 +6,6 @@
 
 **Cause.** A monitor's unmarked trickle had displaced the VPN's mark from the exit's memory.
 
-**Fix.** A mark that has served the clients [is kept](an-exits-way-out.md). Once most packets are lost with it, a way for special packets no longer counts.
+**Fix.** A mark that has served the clients [is kept](an-exits-way-out.md). A way for special packets counts only if it has carried a tenth of all, and only until most packets are being lost. The first fix had only the second condition, so returning traffic was lost for seconds: 78 to 92 of the 1,000 pings.
 
-**Test.** `nor_does_such_a_way_keep_an_exit_that_loses_most_packets`.
-
-**Cost.** While only the trickle flows, the exit stays, as clients that have moved to another mark look the same. So returning traffic is lost for up to 5 s. The tester's script loses 78 to 92 of its 1,000 pings, and still calls that wrong.
+**Test.** `nor_does_such_a_way_keep_an_exit_that_loses_most_packets` and the one behind it.

@@ -11,6 +11,8 @@ use super::probes::{Fate, Fates};
 
 /// So many packets between two looks show that a mark is in use, though no probe gets it.
 const ENOUGH: u64 = 20;
+/// Such a mark makes up for the loss of the others only if it has carried one in so many of all packets.
+const LEAST_SHARE: u64 = 10;
 /// An exit that has passed neither a packet nor a probe may yet have a way for other packets. It is tried again after the
 /// first span for each packet that it has refused, but within the bounds of the other two.
 const RETRY: (Span, Span, Span) = (Span::secs(10), Span::secs(30), Span::secs(600));
@@ -20,6 +22,8 @@ const RETRY: (Span, Span, Span) = (Span::secs(10), Span::secs(30), Span::secs(60
 pub struct Usage {
     /// The marks with which the clients' packets have found a way out.
     pub served: BTreeSet<u32>,
+    /// How many have done so in this run, by their marks.
+    carried: BTreeMap<u32, u64>,
     /// The probes' fates at the last look, and the fates that had a way out then.
     fates: Fates,
     open: BTreeSet<Fate>,
@@ -33,7 +37,7 @@ impl Usage {
     }
 
     pub fn forget(&mut self) {
-        (self.served, self.refused) = Default::default();
+        (self.served, self.carried, self.refused) = Default::default();
     }
 
     /// Gives those of the `open` fates, which have a way out, that are the clients'. `packets` have come since the last look.
@@ -64,10 +68,22 @@ impl Usage {
         let clients =
             BTreeSet::from_iter(self.fates.iter().filter(|it| served.contains(it.1)).map(|it| it.0.0));
         let theirs = self.fates.iter().filter(|it| clients.is_empty() || clients.contains(&it.0.0));
-        theirs.map(|it| *it.1).chain(served).filter(|it| self.open.contains(it)).collect()
+        let all: u64 = self.carried.values().sum();
+        let is_major = |mark: &u32| self.carried.get(mark).unwrap_or(&0) * LEAST_SHARE >= all;
+        let major = self.served.iter().copied().filter(is_major).map(Fate::Marked);
+        let ways =
+            BTreeSet::from_iter(theirs.map(|it| *it.1).chain(major).filter(|it| self.open.contains(it)));
+        if ways.is_empty() {
+            // The next run will not know how little these have carried.
+            self.served.retain(|&it| !self.open.contains(&Fate::Marked(it)));
+        }
+        ways
     }
 
     fn count(&mut self, packets: &BTreeMap<u32, u64>, had_way: &BTreeSet<Fate>) {
+        for (&mark, count) in packets.iter().filter(|it| had_way.contains(&Fate::Marked(*it.0))) {
+            *self.carried.entry(mark).or_default() += count;
+        }
         // Any other mark is refused on purpose.
         let counts = |mark: &u32| had_way.contains(&Fate::Marked(*mark)) || self.served.contains(mark);
         let most = packets.iter().filter(|it| *it.1 > 0 && counts(it.0)).max_by_key(|it| it.1);
@@ -125,6 +141,16 @@ mod tests {
         assert!([0, 2].into_iter().all(|mark| stays(usage, 0, &[0, 2], &[(mark, 50)], &[0])));
         stays(usage, 1, &[2], &[], &[0]);
         assert!(!stays(usage, 5, &[2], &[(0, 50), (2, 30)], &[0]));
+    }
+
+    #[test]
+    fn nor_does_a_trickle_that_has_had_a_quiet_minute_to_itself() {
+        let usage = &mut Usage::default();
+        assert!(stays(usage, 0, &[0, 2], &[(2, 20_000)], &[2]));
+        assert!((1..13).all(|look| stays(usage, 5 * look, &[0, 2], &[(0, 50)], &[2])));
+        assert!(!stays(usage, 65, &[0], &[(0, 50)], &[2]));
+        let restarted = &mut Usage { served: usage.served.clone(), ..Usage::default() };
+        assert!(!stays(restarted, 70, &[0], &[], &[2]));
     }
 
     #[test]
