@@ -12,4 +12,4 @@
 
 **Cost.** Each trial still loses some seconds of traffic, and a real failover can wait for the next trial.
 
-**Since then** the exit [asks its firewall with probes](an-exits-way-out.md). There are no trials, so a dead exit stays away and a mended one returns within 5 s. Both tests pass.
+**Since then** the exit [asks its firewall with probes](an-exits-way-out.md). There are no trials, so a dead exit stays away and a mended one returns in a second or two. Both tests pass.

@@ -28,6 +28,8 @@ pub struct ClientMarks {
     usage: BTreeMap<Version, Usage>,
     /// How many looks in a row have learned the fate of no probe.
     blind_looks: BTreeMap<Version, u8>,
+    /// The last look has found a way out that is not the clients'. No notice tells if the firewall moves them there.
+    has_idle_way: bool,
 }
 
 fn chain(version: Version, marks: Marks) -> String {
@@ -57,7 +59,7 @@ impl ClientMarks {
         let both = both.map(|(a, b)| Marks { value: a.value | b.value, mask: a.mask | b.mask });
         let both = BTreeSet::from_iter(both.take(MAX_MARKS.saturating_sub(marks.len() + 1)));
         self.marks = both.difference(marks).chain(marks).copied().chain([Marks::default()]).collect();
-        self.table = Table::default();
+        (self.table, self.has_idle_way) = (Table::default(), false);
         if !is_exit {
             return self.blind_looks.clear();
         }
@@ -93,7 +95,7 @@ impl ClientMarks {
 
     /// Whether the next look should come soon.
     pub fn is_waiting(&self) -> bool {
-        self.blind_looks.values().any(|it| (1..=PATIENCE).contains(it))
+        self.has_idle_way || self.blind_looks.values().any(|it| (1..=PATIENCE).contains(it))
     }
 
     /// Forgets which marks the clients use.
@@ -130,6 +132,7 @@ impl ClientMarks {
         *blind_looks = if fates.is_empty() { blind_looks.saturating_add(1) } else { 0 };
         let open = ways.iter().filter(|it| !it.1.is_empty()).map(|it| *it.0).collect();
         let in_use = usage.review(now, open, &packets, fates);
+        self.has_idle_way |= in_use.is_empty() && ways.values().any(|it| !it.is_empty());
         ways.retain(|fate, _| in_use.contains(fate));
         (!(1..=PATIENCE).contains(blind_looks)).then(|| ways.into_values().flatten().collect())
     }
