@@ -12,4 +12,4 @@
 
 **Cost.** A host follows up to 4,096 of its routes, and saves their networks. A public network that was lost before Neap first ran is not known, so what is rewritten to it leaks as in 0.4.0.
 
-A private caller behind the default route still needs a route. Its answer and a packet for a LAN that has yet to come are the same packet on the same host, and the test demands that the second is dropped.
+The first fix left private callers out, as their answers look like packets for a LAN that has yet to come. But they have called, so the forward hook now notes them. One whose source is rewritten before routing is missed there: `so_is_a_private_one_whose_source_is_rewritten_before_routing` is expected to fail. Noting sources any earlier would cost every datagram of every tunnel a lookup.

@@ -352,3 +352,16 @@ fn a_host_with_such_a_rule_answers_from_a_boot() {
     let answer = booted_beside_a_rule_for_the_source().attempt(2, "ping -c1 -w2 -I 20.0.0.1 30.0.1.9");
     assert!(answer.is_ok(), "known issue: no rule of ours comes before the operator's");
 }
+
+#[test]
+#[ignore = "it depends on the version of nft"]
+#[should_panic(expected = "known issue: nft 1.0.6 cannot read its JSON for the update of a map")]
+fn a_clients_firewall_can_be_saved_as_json() {
+    let _together = together();
+    let (world, reload) = (client(""), "nft -j list ruleset | unshare -n nft -j -f /dev/stdin");
+    world.run(3, reload);
+    assert!(
+        world.attempt(1, reload).is_ok(),
+        "known issue: nft 1.0.6 cannot read its JSON for the update of a map"
+    );
+}

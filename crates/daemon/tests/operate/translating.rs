@@ -308,7 +308,24 @@ fn a_caller_from_the_internet_whom_the_host_translates_without_tracking_is_answe
         world.stop(2);
         world.start(2);
         world.converge();
-        for (target, is_carried) in [(ABROAD, true), (GUEST, false), (["20.0.7.9", "2a00:7::9"], false)] {
+        let (private, silent) = (["10.200.0.9", "fd20::9"], ["10.200.0.8", "fd20::8"]);
+        sh(&wire.far_end, "ip route add default via 192.0.2.1; ip route add default via 2001:db8::1");
+        for (from, to) in private.into_iter().zip(NODE_1) {
+            world.until("it is routed", || world.way(2, to) == "overlay");
+            sh(
+                &wire.far_end,
+                &format!(
+                    "ip address add {from} dev world nodad; ping -c2 -i0.2 -W0.2 -I {from} {to} || true"
+                ),
+            );
+        }
+        for (target, is_carried) in [
+            (ABROAD, true),
+            (private, true),
+            (silent, false),
+            (GUEST, false),
+            (["20.0.7.9", "2a00:7::9"], false),
+        ] {
             let ([from4, from6], [to4, to6]) = (MAPPED, target);
             let rewrite = format!(
                 "nft 'table inet n; delete table inet n; table inet n {{ chain c {{ type filter hook prerouting priority raw
@@ -323,4 +340,27 @@ fn a_caller_from_the_internet_whom_the_host_translates_without_tracking_is_answe
             assert_eq!(seen, target[..if is_carried { 2 } else { 0 }], "{tracks_others}");
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the caller is not seen")]
+fn so_is_a_private_one_whose_source_is_rewritten_before_routing() {
+    let _together = together();
+    let world = gateways(2, ROLES[0]);
+    let wire = Wire::tap(&world, 2);
+    sh(&wire.far_end, "ip route add default via 192.0.2.1");
+    let is_answered = |hook: &str, caller: &str| {
+        let rewrite = format!(
+            "nft 'table ip n; delete table ip n; table ip n {{
+            chain in {{ type filter hook {hook} priority raw; ip saddr {caller} ip saddr set 10.99.0.9; }};
+            chain out {{ type filter hook prerouting priority raw; ip daddr 10.99.0.9 ip daddr set {caller}; }}; }}'"
+        );
+        // Only the first user namespace may change a packet.
+        world.attempt(2, &rewrite).ok()?;
+        let call = format!("ip address add {caller} dev world; ping -c1 -w3 -I {caller} 10.9.0.1 || true");
+        Some(sh(&wire.far_end, &call).contains("bytes from"))
+    };
+    world.until("it is routed", || world.way(1, MAPPED[0]) == "overlay");
+    assert_ne!(is_answered("postrouting", "10.200.0.8"), Some(false));
+    assert_eq!(is_answered("prerouting", "10.200.0.9"), Some(true), "known issue: the caller is not seen");
 }

@@ -4,6 +4,7 @@
 //! that this node announces through that route, or if it answers a caller from there whom the host has translated into the overlay.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ipnet::IpNet;
 use neap_packet::{PRIVATE, is_default};
@@ -21,6 +22,9 @@ pub const STOP: &str = "inbound_stop";
 const WAYS: &str = "inbound_ways";
 const CALLERS: &str = "inbound_callers";
 const ONCE_ROUTED: &str = "once_routed";
+const HEARD: &str = "heard";
+/// For how long after its last packet an untracked caller is answered, and how many may be at once.
+const CALLERS_KEPT: (Duration, u32) = (Duration::from_secs(3600), 1 << 18);
 const SCOPE: &str = "inbound_";
 /// Before masquerading, so that only the packets that the host has made or wrapped have its own source.
 const PRIORITY: i32 = libc::NF_IP_PRI_RAW - 10;
@@ -150,6 +154,7 @@ impl Inbound<'_> {
         let arrival = Rule::new().is(Field::IifName, self.device).goto("inbound");
         let chains = vec![
             Chain::base("seal_inbound", Hook::Postrouting, PRIORITY, callers.into_iter().chain([arrival])),
+            self.hearing(&mut sets),
             Chain::new("inbound", entry),
             Chain::new(CALLERS, labels),
             Chain::new(WAYS, rules),
@@ -158,20 +163,39 @@ impl Inbound<'_> {
         Table { chains, sets }
     }
 
-    /// The conditions of what may be an answer that the host has translated without tracking. Nothing else gives a packet
-    /// out of the overlay a public destination that the host has never had a route to, and no lost network is there.
+    /// The conditions of what may be an answer that the host has translated without tracking. Its destination has never had
+    /// a route here, and so is no lost network, unless it is private or the past is unknown. Then it must have called.
     fn rewritten_for_afar(&self, version: Version) -> Vec<Rule> {
-        let to = [Field::Daddr(version)];
-        let afar = Rule::new().version(version).outside(&to, &set_name("private", version));
-        let afar = afar.outside(&to, &set_name(ONCE_ROUTED, version));
-        match self.translates {
-            _ if !self.knows_history => Vec::new(),
+        let to = Field::Daddr(version);
+        let afar = || Rule::new().version(version).outside(&[to], &set_name(ONCE_ROUTED, version));
+        let public = self.knows_history.then(|| afar().outside(&[to], &set_name("private", version)));
+        let untranslated = match self.translates {
             true => vec![
-                afar.clone().without_connection(),
-                afar.bits(Field::CtStatus, STATUS_SNAT | STATUS_DNAT, 0),
+                Rule::new().without_connection(),
+                Rule::new().bits(Field::CtStatus, STATUS_SNAT | STATUS_DNAT, 0),
             ],
-            false => vec![afar],
-        }
+            false => vec![Rule::new()],
+        };
+        let callers =
+            public.into_iter().chain([afar().within(&[to, Field::OifName], &set_name(HEARD, version))]);
+        callers.flat_map(|rule| untranslated.iter().map(move |it| rule.clone().and(it.clone()))).collect()
+    }
+
+    /// Notes such callers as they go from an uplink into the overlay.
+    fn hearing(&self, sets: &mut Vec<Set>) -> Chain {
+        let uplinks = format!("{SCOPE}uplinks");
+        sets.push(Set::interfaces(&uplinks, self.ways.uplinks.iter().map(String::as_str)));
+        let notes = Version::BOTH.map(|version| {
+            let (from, heard) = (Field::Saddr(version), set_name(HEARD, version));
+            sets.push(Set::recent(&heard, version, CALLERS_KEPT.0, CALLERS_KEPT.1));
+            let mut call = Rule::new().is(Field::OifName, self.device).within(&[Field::IifName], &uplinks);
+            call = call.version(version).outside(&[from], &set_name(ONCE_ROUTED, version));
+            if self.knows_history {
+                call = call.within(&[from], &set_name("private", version));
+            }
+            call.remember(&[from, Field::IifName], &heard)
+        });
+        Chain::base("inbound_hearing", Hook::Forward, i32::MAX - 1, notes)
     }
 
     /// The host's routes to any network, and its default gateways.
@@ -223,7 +247,6 @@ impl Inbound<'_> {
     /// has lost its default route, or if it calls a published port from a public address.
     fn sent_from_lan(&self, ways: &OwnWays, sets: &mut Vec<Set>) -> Vec<Rule> {
         let [uplinks, once_uplinks] = ["uplinks", "once_uplinks"].map(|it| format!("{SCOPE}{it}"));
-        sets.push(Set::interfaces(&uplinks, ways.uplinks.iter().map(String::as_str)));
         sets.push(Set::interfaces(&once_uplinks, self.once_uplinks.iter().map(String::as_str)));
         let by_lan = || Rule::new().outside(&[Field::IifName], &once_uplinks);
         let mut conditions = vec![by_lan().bits(Field::CtStatus, STATUS_DNAT, 0)];
