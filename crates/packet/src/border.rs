@@ -20,6 +20,8 @@ pub(crate) struct Server {
     pub node: NodeId,
     /// The address is anycast, so a running connection may be at another node.
     pub is_anycast: bool,
+    /// The packet's source is an anycast address that this node serves.
+    pub is_from_anycast: bool,
 }
 
 type Answer = Result<Server, Fate>;
@@ -54,7 +56,7 @@ impl Border {
         }
         match self.recall(view, Some(ingress), packet) {
             Err(Fate::ForeignSource) if icmp::is_error(packet) => {
-                Ok(Server { node: view.table.me(), is_anycast: false })
+                Ok(Server { node: view.table.me(), is_anycast: false, is_from_anycast: false })
             }
             answer => answer,
         }
@@ -82,12 +84,21 @@ impl Border {
         let known = last_lookup.filter(|(last, _)| *last == key);
         let search = || {
             let is_anycast = view.prefixes.anycast(destination).is_some();
-            (key, view.prefixes.lookup(destination).map(|node| Server { node, is_anycast }))
+            (
+                key,
+                view.prefixes.lookup(destination).map(|node| Server {
+                    node,
+                    is_anycast,
+                    is_from_anycast: false,
+                }),
+            )
         };
         let server = last_lookup.insert(known.unwrap_or_else(search)).1;
         let Some(ingress) = ingress else {
             view.prefixes.note_entering(source, destination);
-            return server.ok_or(Fate::NoRoute);
+            let is_from_anycast =
+                view.prefixes.anycast(source).is_some() && view.prefixes.lookup(source) == Some(me);
+            return server.map(|it| Server { is_from_anycast, ..it }).ok_or(Fate::NoRoute);
         };
         if view.prefixes.is_broadcast(destination) {
             return Err(Fate::LinkLocal);

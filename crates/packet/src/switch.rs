@@ -217,9 +217,11 @@ impl Switch {
     /// The node that a packet from the host is for. With an anycast address, that is the node which has its connection.
     #[inline]
     pub fn destination(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>) -> Result<NodeId, Fate> {
-        Ok(match self.border.enter(view, packet)? {
+        let server = self.border.enter(view, packet)?;
+        self.recorder.note_anycast(now, server.is_from_anycast, packet);
+        Ok(match server {
             // What this node serves itself must not start a new trail to another.
-            Server { node, is_anycast: true } if node != view.table.me() => {
+            Server { node, is_anycast: true, .. } if node != view.table.me() => {
                 let anycast = view.prefixes.anycast(packet.destination());
                 if anycast.is_some_and(|it| it.is_undecided && !self.recorder.is_running(now, it, packet)) {
                     return Err(Fate::NoRoute);

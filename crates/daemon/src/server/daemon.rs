@@ -145,10 +145,14 @@ impl Daemon {
                     why.diverted = why.address.and_then(diversion);
                     Answer::Explained(why)
                 }
-                Answer::Connections(connections) => connections.count_sockets().map_or_else(
-                    |error| Answer::refused(format_args!("cannot read the host's sockets: {error}")),
-                    Answer::Connections,
-                ),
+                Answer::Connections(connections) => {
+                    // A host without connection tracking redirects nothing.
+                    let redirected = neap_host::redirects(&connections.addresses).unwrap_or_default();
+                    connections.count_sockets(&redirected).map_or_else(
+                        |error| Answer::refused(format_args!("cannot read the host's sockets: {error}")),
+                        Answer::Connections,
+                    )
+                }
                 answer => answer,
             },
         }

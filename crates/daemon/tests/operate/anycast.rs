@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{TcpStream, UdpSocket};
+use std::net::{Shutdown, TcpListener, TcpStream, UdpSocket};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
@@ -165,6 +165,28 @@ fn a_drain_can_wait_for_idle_connections_and_for_datagrams() {
     assert!(drain(7).unwrap_err().contains("packets still come"));
     drop(stream);
     assert!(drain(30).unwrap().contains("have ended"));
+}
+
+#[test]
+fn it_also_waits_for_redirected_and_half_closed_connections_and_for_a_servers_stream() {
+    let _together = crate::together();
+    let (world, _servers) = world();
+    drop(connect(&world, 2));
+    world.run(2, "nft 'add table inet n; add chain inet n p { type nat hook prerouting priority -100; }'");
+    world.run(2, "nft add rule inet n p tcp dport 82 dnat ip to 10.9.0.2:81");
+    let listener = world.within(2, || TcpListener::bind("0.0.0.0:81").unwrap());
+    let pairs = [81, 82].map(|port| {
+        (world.within(1, || TcpStream::connect((ADDRESSES[0], port)).unwrap()), listener.accept().unwrap().0)
+    });
+    pairs[0].1.shutdown(Shutdown::Write).unwrap();
+    add_third(&world);
+    let drain = |seconds| world.try_neap(2, &format!("drain --force --wait 0 --connections {seconds}"));
+    world.until("both are counted", || drain(0).is_err_and(|it| it.contains("2 TCP connections")));
+    drop(pairs);
+    world.firewall(1, "input", "udp dport 9 counter drop");
+    let _stream =
+        world.spawn(2, "exec socat -u 'SYSTEM:while echo; do sleep 0.1; done' UDP:10.9.0.1:9,bind=10.53.0.1");
+    assert!(drain(7).unwrap_err().contains("packets still come"));
 }
 
 #[test]
