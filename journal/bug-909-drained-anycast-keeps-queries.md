@@ -18,3 +18,5 @@ A crowd passes through that pattern as its first keepalives come. The verdict is
 **Left.** Over 14,000 sparse sessions from one address fill a host's range of ports, and look just like queries: `so_do_as_many_as_a_host_has_ports` is expected to fail. A drain in the second in which a new crowd sends its first keepalives moves those.
 
 **Cost.** Queries to other services than DNS and NTP take room in the table for five minutes, as in 0.4.0. They give way first when it is full.
+
+**Few ports.** Two testers, both Claude models, found that queries stay if they come from a resolver's pool or a NAT's block of a few thousand ports. Those recur just as sessions' ports do, and a session's node ranks higher, as 0.4.0 promised it. `queries_from_a_small_block_of_ports_leave_a_drained_node` is expected to fail. A DNS query is now known by its header, and is always new: `each_dns_query_goes_to_the_best_node_even_from_one_port`.

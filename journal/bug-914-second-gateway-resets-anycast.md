@@ -20,3 +20,5 @@ The second search moved on at each retransmission, and remembered the node that 
 **Tests.** `packet/tests/switch/anycast/guesses.rs`. Its first two failed before, as did those of three nodes and of an idle connection.
 
 **Cost.** 128 KiB on a node that sends. Each delivered TCP segment has its flags looked at, and one with FIN or RST costs a lookup. Each wrong node costs the connection a retransmission, or two if it is silent, and each doubles the wait: the last of five silent nodes takes 27 s. Two real losses in a row in its first 10 s cost one more.
+
+**Keepalives (open).** The tester of clients and connectors, a Claude model, found that an idle connection's keepalives all go to a silent wrong node. Nothing was built. A client's answers to its server's probes look the same whether they arrive or not, so a search by them would also send sound connections to a node that resets them. `an_idle_connection_finds_its_node_before_its_keepalives_run_out` is expected to fail.

@@ -223,6 +223,9 @@ impl Connections {
         (anycast, best): (&Anycast, NodeId),
         sent_to: impl Fn(NodeId) -> Sent,
     ) -> NodeId {
+        if queries::is_dns_query(packet) {
+            return best;
+        }
         let flags = packet.tcp_flags();
         let is_syn = flags.is_some_and(|flags| flags & SYN != 0);
         let is_reset = flags.is_some_and(|flags| flags & RST != 0);
@@ -382,7 +385,7 @@ impl Connections {
         }
     }
 
-    /// For a while, also notes the packets to these addresses, which are anycast only in other nodes' tables. Until they
+    /// For a while, also notes the packets of these addresses, which are anycast only in other nodes' tables. Until they
     /// are watched, any may have come.
     pub fn watch(&self, now: Time, addresses: Vec<IpAddr>) {
         let until = if addresses.is_empty() { Time(0) } else { now + WATCHED_FOR };
@@ -397,7 +400,9 @@ impl Connections {
     #[inline]
     pub(super) fn watches(&self, now: Time, packet: &IpPacket<'_>) -> bool {
         now.0 < self.watched_until.load(Relaxed)
-            && self.watched.read().binary_search(&packet.destination()).is_ok()
+            && [packet.destination(), packet.source()]
+                .iter()
+                .any(|it| self.watched.read().binary_search(it).is_ok())
     }
 
     /// The time of the last such packet, or up to a second less.

@@ -32,6 +32,14 @@ const LATELY: Span = Span::secs(5);
 /// One in so many of those may have returned beyond their share of the ports, since they can be few.
 const NOISE: usize = 8;
 
+/// Whether it is for DNS's port, and begins as a plain query with one question does (RFC 1035, 4.1.1). Any server can
+/// answer that, however the client draws its ports.
+pub(super) fn is_dns_query(packet: &IpPacket<'_>) -> bool {
+    matches!(packet.transport().bytes, [_, _, 0, 53, _, _, _, _, _, _, 0..=1, _, 0, 1, 0, 0, 0, 0, 0, ..])
+        && packet.five_tuple().protocol == UDP
+        && packet.known_flow().is_some()
+}
+
 #[derive(Default)]
 pub(super) struct Habit {
     /// A hash of a UDP flow's addresses and the server's port, or zero.

@@ -147,3 +147,13 @@ fn a_restart_keeps_the_node_that_has_answered_a_try() {
     [2, 3].into_iter().for_each(|node| next.announce(node, false));
     assert_eq!(byte(&mut next, 2), 3);
 }
+
+#[test]
+#[should_panic(expected = "known issue: keepalives start no search")]
+fn an_idle_connection_finds_its_node_before_its_keepalives_run_out() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    assert!(
+        (0..9).any(|_| segment(&mut ingress, 1, &[], &[]) == 3),
+        "known issue: keepalives start no search"
+    );
+}

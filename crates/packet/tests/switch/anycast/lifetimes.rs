@@ -187,3 +187,29 @@ fn a_start_takes_hardly_longer_with_many_connections() {
         "known issue: connections are taken up before the first packet: {many:?}, {few:?}"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: queries from few ports pass for sessions")]
+fn queries_from_a_small_block_of_ports_leave_a_drained_node() {
+    let mut ingress = Ingress::with_limit(Traffic::LIMIT, &[2, 3]);
+    for node in [2, 3] {
+        ingress.wait(60);
+        assert!(
+            (0..1000).all(|port| ingress.stun(port) == node),
+            "known issue: queries from few ports pass for sessions"
+        );
+        ingress.announce(2, true);
+    }
+}
+
+#[test]
+fn each_dns_query_goes_to_the_best_node_even_from_one_port() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    let query = [0, 1, 0, 53, 0, 25, 0, 0, 7, 7, 1, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 2, 0, 1];
+    for node in [2, 3] {
+        ingress.wait(1);
+        assert_eq!(ingress.both(|from, to| packet(from, to, 17, &query)), node);
+        assert_eq!(ingress.udp(2), 2, "something else on that port may be a session");
+        ingress.announce(2, true);
+    }
+}
