@@ -1,11 +1,11 @@
 //! Keeps the peers as the configuration has them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use neap_api::text::Plain;
 use neap_api::units::MBIT;
-use neap_config::{PeerConfig, PeerKind};
+use neap_config::{MAX_PEERS, PeerConfig, PeerKind};
 use neap_core::{LinkId, LocalNames, Router, Time};
 use neap_packet::sizing::Sizing;
 use neap_plane::{LinkMeter, MarkTests};
@@ -70,13 +70,44 @@ impl Peers {
     }
 
     pub fn add_all(&mut self, cx: &mut Context, now: Time, overlay: &impl Overlay, new: &[PeerConfig]) {
-        new.iter().for_each(|peer| self.add(now, &mut cx.router, peer));
+        if self.peers.is_empty() {
+            self.add_with_former_numbers(now, &mut cx.router, new);
+        } else {
+            new.iter().for_each(|peer| self.add(now, &mut cx.router, peer));
+        }
+        for (name, link) in Vec::from_iter(self.iter().map(|(link, peer)| (peer.name.clone(), link))) {
+            self.saved.peers.entry(name).and_modify(|known| known.link = Some(link.0));
+        }
+        cx.out.update(Update::Peers(self.saved.clone()));
         self.group_parallels();
         self.share_out_addresses(cx, now, overlay);
         self.addresses.have_changed = true;
         self.next_tend = now;
         let peers = self.iter().map(|(link, peer)| (link, peer.name.clone())).collect();
         cx.router.set_local_names(LocalNames { site: cx.config.site.clone(), peers });
+    }
+
+    /// Other nodes' detours outlast this node's restart, so each link gets the number that it had in the last run.
+    fn add_with_former_numbers(&mut self, now: Time, router: &mut Router, peers: &[PeerConfig]) {
+        let (mut numbered, mut others) = (BTreeMap::new(), VecDeque::new());
+        for peer in peers {
+            let former = self.saved.peers.get(&peer.name).and_then(|it| it.link);
+            others.extend(match former.filter(|&it| usize::from(it) < MAX_PEERS) {
+                Some(number) => numbered.insert(LinkId(number), peer),
+                None => Some(peer),
+            });
+        }
+        // The router gives out the lowest number that is free, so each gap has a peer until the end.
+        let filler =
+            PeerConfig { name: String::new(), kind: PeerKind::Interface(String::new()), bandwidth: None };
+        let mut gaps = Vec::new();
+        while !numbered.is_empty() || !others.is_empty() {
+            let link = LinkId(self.peers.len() as u16);
+            let peer = numbered.remove(&link).or_else(|| others.pop_front());
+            gaps.extend(peer.is_none().then_some(link));
+            self.add(now, router, peer.unwrap_or(&filler));
+        }
+        gaps.into_iter().for_each(|link| self.remove(now, router, link));
     }
 
     /// An interface's link has no carrier until the interface is seen.

@@ -34,6 +34,9 @@ pub struct KnownPeer {
     pub identities: Vec<String>,
     /// The name of the node that was last at its far end.
     pub neighbour: Option<String>,
+    /// Its link's number, by which other nodes' detours name the tunnel.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub link: Option<u16>,
     /// It was undrained while its neighbour's id was not known, so the change log has yet to say that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub unlogged_undrain: bool,

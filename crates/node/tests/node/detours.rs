@@ -91,3 +91,23 @@ fn a_detour_outlasts_a_restart_of_its_destination_while_its_ingress_is_still_mea
     let lost = lost_by_restart_of(&mut network, 2, &streams);
     assert!(lost < 10, "{lost}");
 }
+
+#[test]
+fn detours_outlast_the_restart_of_a_relay_that_all_of_them_pass() {
+    for (from, relay, to) in [(4, 1, 2), (1, 2, 4)] {
+        let mut network = Network::new(5, &[(5, relay), (5, 3), (1, 2), (2, 3), (4, relay)]);
+        network.plug_delayed(&[(1, 3, 5)]);
+        narrow(&mut network, 1, 2, 6.0, DEEP_QUEUE_MS);
+        network.keep_state(relay);
+        network.start_all();
+        // This leaves a gap in the numbers of its links.
+        network[relay].config = network[relay].config.replace("[[peer]]\ninterface = 'to5'\n", "");
+        network.reload(relay);
+        let streams = [(); 4].map(|()| network.stream(from, to, 1100));
+        for _ in 0..2 {
+            network.run_for(Span::secs(12));
+            let lost = lost_by_restart_of(&mut network, relay, &streams);
+            assert_eq!(lost, 0, "{}", network[from].change_log);
+        }
+    }
+}

@@ -1,4 +1,4 @@
-//! Keeps a route's detours through an orderly restart of either of its ends.
+//! Keeps a route's detours through an orderly restart of either of its ends, or of a relay that all its paths pass.
 //!
 //! Without them, all flows would crowd onto the vector's path until the detours had been negotiated again. The relays
 //! between the ends have not changed, and the room that the flows had on them is still theirs. A detour that is kept is
@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{Path, Route, Second};
 use crate::ingress::faults::{Fault, Victims};
 use crate::ingress::probes::{Probes, steps};
-use crate::ingress::steps::nodes;
+use crate::ingress::steps::{crosses, nodes};
+use crate::link::LAST_RESORT;
 use crate::map::{Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::Routes;
@@ -89,6 +90,10 @@ pub(super) fn may_stop(routes: &Routes, node: NodeId) -> bool {
     routes.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained)
 }
 
+fn is_stopping(routes: &Routes, node: NodeId) -> bool {
+    routes.record(node).and_then(|it| it.roles).is_some_and(|it| it.stopping)
+}
+
 impl Route {
     /// Call it before the destination's record is replaced. A quick restart is over before a far relay has reported it.
     pub fn note_record(&mut self, now: Time, routes: &Routes) {
@@ -97,19 +102,36 @@ impl Route {
         }
     }
 
-    /// Takes a report that the destination's restart explains, and says whether this is one.
+    /// Takes a report that the restart of the destination or a sole relay explains, and says whether this is one.
     pub(super) fn awaits_destination(&mut self, node: &Node<'_>, tunnel: Tunnel, hop: &Hop) -> bool {
-        let is_last = |path: &Path| path.steps.last().is_some_and(|step| step.tunnel == tunnel);
-        let ending: Vec<_> = self.detours().filter(|(_, path)| is_last(path)).map(|(id, _)| id).collect();
-        if hop.cost.is_finite() || ending.is_empty() {
+        if hop.cost.is_finite() {
             return false;
         }
-        let is_excused = may_stop(node.routes, self.dest) || node.now < self.absence.news_lags_until;
+        let step = self.detours().flat_map(|(_, path)| &path.steps).find(|step| step.tunnel == tunnel);
+        let Some(ends) = step.map(|step| [step.to, tunnel.owner]) else { return false };
+        // The vector has left a relay that stops by now, unless there is no way round.
+        let vector = node.routes.metric(self.dest);
+        let is_sole_relay = |&end: &NodeId| {
+            ![node.me(), self.dest].contains(&end) && vector >= LAST_RESORT && is_stopping(node.routes, end)
+        };
+        let ending: Vec<_> =
+            self.detours().filter(|(_, path)| crosses(&path.steps, tunnel)).map(|(id, _)| id).collect();
+        let is_relays = ends.iter().any(is_sole_relay);
+        // The relay's next run has a new record before all its tunnels are back.
+        if ends[0] != self.dest && !is_relays && !ending.iter().all(|id| self.absence.paths.contains(id)) {
+            return false;
+        }
+        let is_excused =
+            is_relays || may_stop(node.routes, self.dest) || node.now < self.absence.news_lags_until;
         if is_excused && self.absence.paths.is_empty() {
             self.absence.until = node.now + LAGS_BY;
         }
         let awaits = node.now < self.absence.until;
-        self.absence.paths.extend(ending.into_iter().filter(|_| awaits));
+        for id in ending.into_iter().filter(|_| awaits) {
+            // The relay's drain has ended with its run.
+            self.paths.entry(id).and_modify(|path| path.drained = None);
+            self.absence.paths.insert(id);
+        }
         awaits
     }
 
