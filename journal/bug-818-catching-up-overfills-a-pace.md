@@ -13,3 +13,5 @@
 **Cost.** Up to 250 ms more delay for such a flow. Only the route's first tunnel is watched, and not a detour's or a later one.
 
 **A regression.** A tester of the fix, a Claude model, found a `high` flow yielding to a queue of `low` traffic, for 0.3 s more delay. A line now yields only to a queue with one priority, and not once that has stood for 80 ms. `a_high_flow_that_catches_up_does_not_wait_for_a_flood_of_low_priority` failed before. The script then passed once, and failed narrowly once on crowded cores: after the sender's own restart the flow was still up to 0.2 s late.
+
+**A thin flow of another priority.** The tester of the core, a Claude model, found that one such flow turned the yielding off, and the heavy one lost 40 to 60 packets. A line that takes half the pace now yields whatever else is queued. `a_thin_flow_of_another_priority_does_not_make_catching_up_overfill_a_tunnel` was written with the fix.

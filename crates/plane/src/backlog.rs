@@ -16,6 +16,8 @@ use crate::totals::Totals;
 /// A queue that has not been empty for this long is offered more than its pace. If it stands for longer, though
 /// packets have made way for it, those are not the cause.
 const STANDS_FOR: Range<Span> = Span::millis(20)..Span::millis(80);
+const HEAVY: f64 = 0.05;
+const HEAVY_AMONG_PRIORITIES: f64 = 0.5;
 
 #[derive(Default)]
 pub struct Backlog {
@@ -36,11 +38,12 @@ impl Backlog {
         self.uses.load(Acquire) > 0
     }
 
-    /// Whether it is growing towards drops. Bulk and lower priorities keep a queue standing too, but make way.
-    pub(crate) fn is_backed_up(&self, now: Time) -> bool {
-        self.is_in_use()
-            && STANDS_FOR.contains(&(now - Time(self.filled.load(Relaxed))))
-            && matches!(self.totals(), Queued { bulk_flows: 0.0, is_mixed: false, .. })
+    /// If it is growing towards drops, the share of its pace from which a flow is to blame for that. Bulk and lower
+    /// priorities keep a queue standing too, but make way.
+    pub(crate) fn blamed_share(&self, now: Time) -> Option<f64> {
+        let stands = self.is_in_use() && STANDS_FOR.contains(&(now - Time(self.filled.load(Relaxed))));
+        let queued = stands.then(|| self.totals()).filter(|it| it.bulk_flows == 0.0)?;
+        Some(if queued.is_mixed { HEAVY_AMONG_PRIORITIES } else { HEAVY })
     }
 
     pub fn totals(&self) -> Queued {

@@ -24,8 +24,7 @@ const CATCH_UP: Span = Span::millis(3500);
 const SHOWS_AFTER: Span = Span::millis(1500);
 /// A longer gap is cut to this. Traffic that has such gaps fills no tunnel.
 const LONGEST_GAP: Span = Span::millis(50);
-/// A line that takes this share of its own node's tunnel stops while that is full, and for so long in all.
-const HEAVY: f64 = 0.05;
+/// A heavy line stops while its own node's tunnel is full, and for so long in all.
 const MOST_YIELDED: Span = Span::secs(1);
 /// One that falls this much further behind is in an overload, which its tunnel's owner must get to see.
 const MOST_SETBACK: Span = Span::millis(250);
@@ -162,19 +161,17 @@ impl Line {
         }
     }
 
-    /// Puts the next packet off if it is due, and the queue of its tunnel would come to drop it. `exceeded_pace` gives the pace
-    /// of such a tunnel.
-    pub fn yield_to_queue(&mut self, now: Time, by: Span, exceeded_pace: impl Fn(NodeId) -> Option<Rate>) {
+    /// Puts the next packet off if it is due, and the queue of its tunnel would come to drop it. `blamed_rate` gives the rate
+    /// from which a line is heavy for such a tunnel.
+    pub fn yield_to_queue(&mut self, now: Time, by: Span, blamed_rate: impl Fn(NodeId) -> Option<Rate>) {
         let Some((first, last)) = self.leaving.front().zip(self.leaving.back()) else { return };
         let (bytes, time) = (self.leaving.len() * last.bytes.len(), last.since - first.since);
-        let is_heavy = |pace| bytes as f64 >= HEAVY * pace * time.as_secs() && time > Span::ZERO;
+        let is_heavy = |rate| bytes as f64 >= rate * time.as_secs() && time > Span::ZERO;
         if now - first.since > self.first_lag + MOST_SETBACK {
             self.yielded = MOST_YIELDED;
         }
         let due = self.due(first.since);
-        if due <= now
-            && self.yielded < MOST_YIELDED
-            && last.dest.and_then(exceeded_pace).is_some_and(is_heavy)
+        if due <= now && self.yielded < MOST_YIELDED && last.dest.and_then(blamed_rate).is_some_and(is_heavy)
         {
             let later = now + by - due;
             (self.last.1, self.yielded) = (self.last.1 + later, self.yielded + later);

@@ -35,11 +35,11 @@ impl Snapshot {
         }
     }
 
-    /// The pace of the route's first tunnel, if that is offered more.
-    pub(crate) fn exceeded_pace(&self, now: Time, dest: NodeId) -> Option<Rate> {
+    /// If the route's first tunnel is offered more than its pace, the rate from which a flow is to blame.
+    pub(crate) fn blamed_rate(&self, now: Time, dest: NodeId) -> Option<Rate> {
         let link = self.table.next_hop(dest)?;
         let pace = self.table.pace(link)?;
-        self.tunnels.get(link)?.meter.backlog.is_backed_up(now).then_some(pace)
+        Some(pace * self.tunnels.get(link)?.meter.backlog.blamed_share(now)?)
     }
 
     pub(crate) fn view(&self) -> View<'_> {

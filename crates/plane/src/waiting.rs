@@ -245,7 +245,7 @@ impl Serving<'_> {
         *due = Time::NEVER;
         moving.retain(|key| {
             let Some(line) = lines.get_mut(key) else { return false };
-            line.yield_to_queue(now, SLICE, |dest| snapshot.exceeded_pace(now, dest));
+            line.yield_to_queue(now, SLICE, |dest| snapshot.blamed_rate(now, dest));
             let next = line.release(now, sizes, &mut place);
             if line.is_empty() {
                 lines.remove(key);

@@ -514,3 +514,17 @@ fn a_high_flow_that_catches_up_does_not_wait_for_a_flood_of_low_priority() {
     let longest = network[video].arrived_since(first).map(|it| it.delay).max().unwrap();
     assert!(longest < Span::millis(200), "{longest:?}");
 }
+
+#[test]
+fn a_thin_flow_of_another_priority_does_not_make_catching_up_overfill_a_tunnel() {
+    for tos in [8 << 2, 46 << 2] {
+        let mut network = Network::new(2, &[]);
+        network.plug_delayed(&[(1, 2, 25)]);
+        narrow(&mut network, 2, 1, 5.15, 100);
+        network.start_all();
+        let streams = [1100, 60].map(|size| network.stream(2, 1, size));
+        (network[streams[1]].tos, network[streams[1]].every) = (tos, Span::millis(25));
+        network.run_for(Span::secs(20));
+        assert_eq!((0..12).position(|_| lost_by_restart_of(&mut network, 1, &streams) > 0), None);
+    }
+}
