@@ -14,5 +14,5 @@
 
 **Cost.** Packets wait up to 0.5 s, where it was 0.1, if their path fails within 12 s of their destination's drain.
 
-**A second fix.** A stale route that lasted longer, or was within a quarter of the old one, could still strand packets. But a route names the edition of its destination's record. One that names the edition which says "stopping" is surely from the last run, so it is not taken for 2 s, whatever its length. A route from the new run names another, and costs no further round trip.
-`packets_take_no_stale_route_however_short_it_is_or_long_it_lasts` failed before. If a path fails just as its destination stops, packets now wait up to 2 s. A drained node of 0.4.0 does not say that it stops.
+**A second fix.** A stale route that lasted longer, or was within a quarter of the old one, could still strand packets. But a route names the edition of its destination's record. One that names the edition which says "stopping" is surely from the last run, so it is not taken for 0.75 s, whatever its length. A route from the new run names another, and costs no further round trip.
+`packets_take_no_stale_route_however_short_it_is_or_long_it_lasts` failed before. If a path fails just as its destination stops, packets now wait up to 0.75 s. A longer wait, and then a restart of 3 s, would outlast them. A drained node of 0.4.0 does not say that it stops.

@@ -9,7 +9,7 @@ use neap_plane::{Awaited, RESTART_WAIT};
 
 use super::pauses::{LOOK_EVERY, Pauses};
 use super::returns::Returns;
-use super::route::{Route, route};
+use super::route::{Route, is_stopping, route};
 use super::shutdown::STOP_WITHIN;
 use super::startup::LEARNING;
 use crate::context::Context;
@@ -275,9 +275,23 @@ impl Restarts {
             }
         }
         let (back, led): (BTreeSet<_>, BTreeSet<_>) = self.pauses.back().unzip();
-        let present = |node| route(&cx.router, node).filter(|_| !led.contains(&node));
-        let is_away = |node| self.nodes.get(&node).is_some_and(|remote| remote.restarting_until.is_some());
-        awaited.held.extend(self.returns.review(now, present, is_away));
+        // A route that is still a last resort while its sole relay says that it stops is from that relay's last run.
+        let is_relay_stopping =
+            self.nodes.keys().any(|&node| self.is_restarting(node) && is_stopping(&cx.router, node));
+        let is_cut_off = |node| is_relay_stopping && self.beyond.contains(&node);
+        let present = |node| {
+            let mut route = route(&cx.router, node).filter(|_| !led.contains(&node))?;
+            // The relay itself asks for a pause before it stops.
+            let is_by_relay = is_stopping(&cx.router, cx.router.table().port(route.link)?.neighbour);
+            route.is_of_last_run |= is_cut_off(node) && route.is_last_resort() && !is_by_relay;
+            Some(route)
+        };
+        let is_away =
+            |node| is_cut_off(node) || self.nodes.get(&node).is_some_and(|it| it.restarting_until.is_some());
+        for node in self.returns.review(now, present, is_away) {
+            awaited.held.insert(node);
+            awaited.restarting.extend(is_cut_off(node).then_some((node, Time::NEVER)));
+        }
         awaited.held.extend(self.pauses.held());
         // Waypoints would lead to the relay as soon as its link is back, which is before it may relay.
         awaited.held.extend(self.beyond.difference(&cx.routed).filter(|&&node| self.returns.expects(node)));
@@ -288,6 +302,9 @@ impl Restarts {
             for &node in cx.routed.iter().filter(is_paused) {
                 awaited.held.insert(node);
                 awaited.restarting.insert(node, Time::NEVER);
+                if self.beyond.contains(&node) {
+                    self.returns.left(now, node);
+                }
             }
         }
         awaited.nodes.extend(&awaited.held);

@@ -21,8 +21,6 @@ const SLACK: Span = Span::millis(100);
 pub const LONGEST_WAIT: Span = Span::millis(500);
 /// The old route can take up to 0.6 s to come back, even over short tunnels. A packet is stale after a second.
 const LAST_RESORT_WAIT: Span = Span::millis(750);
-/// A route that is surely from the last run is taken after this long, as the node may only be slow to stop.
-const LAST_RUN_WAIT: Span = Span::secs(2);
 
 struct Former {
     route: Route,
@@ -95,8 +93,7 @@ impl Returns {
             let usual = (Span(TRIPS * u64::from(former.route.delay().0)) + SLACK).min(LONGEST_WAIT);
             // After much news a link gathers its messages, and the old route takes longer. A last resort is worth that wait.
             let wait = |new: Route| match () {
-                () if is_stale(new) => LAST_RUN_WAIT,
-                () if new.is_last_resort() => LAST_RESORT_WAIT,
+                () if is_stale(new) || new.is_last_resort() => LAST_RESORT_WAIT,
                 () if may_be_stale(new) => LONGEST_WAIT,
                 () => usual,
             };
@@ -157,9 +154,7 @@ mod tests {
             [0, ms].map(|ms| returns.review(Time(0) + Span::millis(ms), |_| Some(stale), |_| true))
                 == [[node]; 2]
         };
-        assert!(
-            [(40_000, 400), (24_000, 10), (20_000, 10), (40_000, 600), (40_000, 1900)].into_iter().all(waits)
-        );
+        assert!([(40_000, 400), (24_000, 10), (20_000, 10), (40_000, 600)].into_iter().all(waits));
     }
 
     #[test]

@@ -34,6 +34,10 @@ impl Route {
     }
 }
 
+pub fn is_stopping(router: &Router, node: NodeId) -> bool {
+    router.record(node).and_then(|it| it.roles).is_some_and(|it| it.stopping)
+}
+
 pub fn route(router: &Router, node: NodeId) -> Option<Route> {
     let NextHopView { link, neighbour, metric, .. } = router.next_hop_view(node)?;
     // A tunnel that was in use is on probation if the node did not ask for a pause, and that tells no way from another.
@@ -42,8 +46,7 @@ pub fn route(router: &Router, node: NodeId) -> Option<Route> {
         link,
         metric: (metric - router.drain_penalty()).without_shunning(),
         is_direct: neighbour == node,
-        is_of_last_run: router.has_current_record(node)
-            && router.record(node).and_then(|it| it.roles).is_some_and(|it| it.stopping),
+        is_of_last_run: router.has_current_record(node) && is_stopping(router, node),
     })
 }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ipnet::IpNet;
 use neap_api::text::Plain;
 use neap_core::wire::Pause;
-use neap_core::{Condition, LinkId, SavedPath, Span, Time};
+use neap_core::{LinkId, SavedPath, Span, Time};
 use neap_packet::STALE_AFTER;
 use neap_plane::Envelope;
 
@@ -40,12 +40,10 @@ enum Stage {
     Saving {
         until: Time,
     },
-    /// The neighbours are asked to pause. Whatever one sent before its answer has arrived by then. `live` has the
-    /// links that could answer when first `asked`, and `answered` those
-    /// that have answered in their present epoch, each with its call to the next daemon.
+    /// The neighbours are asked to pause. Whatever one sent before its answer has arrived by then. `answered` has
+    /// the links that have answered in their present epoch, each with its call to the next daemon.
     Pausing {
         asked: Time,
-        live: Vec<LinkId>,
         next_ask: Time,
         answered: BTreeMap<LinkId, Option<Call>>,
     },
@@ -77,13 +75,6 @@ pub struct Shutdown {
     stage: Stage,
     /// Each stage adds what only it can know.
     handover: Handover,
-}
-
-/// The links whose neighbours can answer.
-fn live_links(cx: &Context, now: Time, peers: &Peers) -> Vec<LinkId> {
-    let is_live =
-        |&link: &LinkId| cx.is_up(link) && cx.router.link_view(now, link).condition != Condition::Suspended;
-    peers.iter().map(|(link, _)| link).filter(is_live).collect()
 }
 
 /// Another link to the same neighbour, if the route to that neighbour takes it.
@@ -150,20 +141,12 @@ impl Shutdown {
                 }
                 Stage::Saving { until } if !cx.out.is_saving || now >= *until => {
                     cx.out.push(Output::AvoidSlowWrites);
-                    Stage::Pausing {
-                        asked: now,
-                        live: live_links(cx, now, peers),
-                        next_ask: now,
-                        answered: BTreeMap::new(),
-                    }
+                    Stage::Pausing { asked: now, next_ask: now, answered: BTreeMap::new() }
                 }
-                Stage::Pausing { asked, live, next_ask, answered } => {
+                Stage::Pausing { asked, next_ask, answered } => {
                     let read_by = (*asked + READS_FOR).max(now + QUEUE_EMPTIES);
-                    let mut unanswered = live_links(cx, now, peers);
-                    unanswered.extend(live.iter().filter(|&&link| cx.is_up(link)));
-                    unanswered.sort_unstable();
-                    unanswered.dedup();
-                    unanswered.retain(|link| !answered.contains_key(link));
+                    let mut unanswered = Vec::from_iter(peers.iter().map(|(link, _)| link));
+                    unanswered.retain(|link| cx.is_up(*link) && !answered.contains_key(link));
                     if now < *asked + ANSWER_WITHIN && !unanswered.is_empty() {
                         if now >= *next_ask {
                             *next_ask = now + ASK_EVERY;

@@ -5,6 +5,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::network::{Network, StreamId};
+use crate::restarts::narrow;
+
+const NARROW_MBIT: f64 = 10.0;
 
 #[derive(Clone, Copy, Debug)]
 enum Work {
@@ -21,8 +24,9 @@ const WORK: [Work; 7] = {
     [Restart, Restart, SlowRestart, Drain, DrainedRestart, DrainTunnel, Reload]
 };
 
-/// The first two streams are protected.
-fn fleet(rng: &mut ChaCha8Rng, nodes: usize) -> (Network, Vec<StreamId>) {
+/// The first two streams are protected. With a `fill`, all tunnels are narrow, and the streams together would take that share
+/// of one.
+fn fleet(rng: &mut ChaCha8Rng, nodes: usize, fill: Option<f64>) -> (Network, Vec<StreamId>) {
     let ring = (1..=nodes).map(|node| (node, node % nodes + 1));
     let chords = (2..=nodes).flat_map(|a| (a + 2..=nodes).map(move |b| (a, b)));
     let tunnels = Vec::from_iter(ring.chain(chords.filter(|_| rng.random_bool(0.25))));
@@ -35,6 +39,9 @@ fn fleet(rng: &mut ChaCha8Rng, nodes: usize) -> (Network, Vec<StreamId>) {
         } else {
             network.plug((a, &format!("to{b}")), (b, &format!("to{a}")));
             [(a, b), (b, a)].into_iter().for_each(|(a, b)| network.wire(a, b).delay = Span::millis(delay_ms));
+        }
+        if fill.is_some() {
+            [(a, b), (b, a)].into_iter().for_each(|(a, b)| narrow(&mut network, a, b, NARROW_MBIT, 100));
         }
     }
     for node in 1..=nodes {
@@ -50,7 +57,19 @@ fn fleet(rng: &mut ChaCha8Rng, nodes: usize) -> (Network, Vec<StreamId>) {
         network[stream].every = Span::millis(5);
         stream
     };
-    let streams = (0..10).map(stream).collect();
+    let mut streams = Vec::from_iter((0..if fill.is_some() { 3 } else { 10 }).map(stream));
+    if let Some(fill) = fill {
+        streams.iter().for_each(|&stream| network[stream].every = Span::millis(50));
+        let (from, to, count) = (network[streams[2]].from, network[streams[2]].to, rng.random_range(1..8));
+        streams.extend(network.load(
+            from,
+            to,
+            &format!("10.9.0.{to}"),
+            count,
+            fill * NARROW_MBIT / count as f64,
+        ));
+        network.run_for(Span::secs(10));
+    }
     network.run_for(Span::secs(5));
     (network, streams)
 }
@@ -81,10 +100,11 @@ fn carry_out(network: &mut Network, rng: &mut ChaCha8Rng, work: Work, node: usiz
     network.converge();
 }
 
-fn loses_nothing(seed: u64) {
+fn first_loss(seed: u64, fill: Option<f64>) -> Option<String> {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed);
     let nodes = rng.random_range(4..=8);
-    let (mut network, streams) = fleet(rng, nodes);
+    let (mut network, streams) = fleet(rng, nodes, fill);
+    assert_eq!(network.losses(&streams), "", "seed {seed}, before any work");
     for _ in 0..6 {
         let (work, node) = (WORK[rng.random_range(0..WORK.len())], rng.random_range(1..=nodes));
         println!("{:?}: {work:?} of {node}", network.now);
@@ -95,22 +115,47 @@ fn loses_nothing(seed: u64) {
             network.run_for(neap_plane::RESTART_WAIT);
         }
         let lost = network.lost(&streams);
-        assert!(lost == 0, "seed {seed}: {work:?} of {node} lost {lost}: {}", network.losses(&streams));
+        if lost > 0 {
+            return Some(format!(
+                "seed {seed}: {work:?} of {node} lost {lost}: {}",
+                network.losses(&streams)
+            ));
+        }
     }
+    None
+}
+
+fn play(seeds: u64, fill: Option<f64>) {
+    let seeds =
+        std::env::var("NEAP_SEED").map(|seed| seed.parse().unwrap()).map_or(0..seeds, |it| it..it + 1);
+    seeds.for_each(|seed| assert_eq!(first_loss(seed, fill), None));
 }
 
 #[test]
 fn restarts_drains_and_reloads_lose_nothing() {
-    match std::env::var("NEAP_SEED") {
-        Ok(seed) => loses_nothing(seed.parse().unwrap()),
-        Err(_) => (0..12).for_each(loses_nothing),
-    }
+    play(12, None);
+}
+
+#[test]
+fn nor_do_they_on_tunnels_that_are_well_used() {
+    play(4, Some(0.75));
+}
+
+/// With their headers, the streams take about 95%.
+#[test]
+#[should_panic(expected = "known issue: catching up needs room")]
+fn nor_on_tunnels_that_are_nearly_full() {
+    assert_eq!(
+        (0..60).find_map(|seed| first_loss(seed, Some(0.87))),
+        None,
+        "known issue: catching up needs room"
+    );
 }
 
 /// Many prefixes or a busy host make turns long. Gives what node 1's restart loses if the `busy` node has such a turn, for
-/// each moment from just before the pause until the routes are back.
+/// each moment from a little before the pause until the routes are back.
 fn losses_by_a_long_turn(busy: usize, turn: Span, is_encrypted: bool) -> impl Iterator<Item = String> {
-    (2480..2720).step_by(7).filter_map(move |after_ms| {
+    (2480..2720).step_by(7).chain((2100..2480).step_by(60)).filter_map(move |after_ms| {
         let mut network = Network::new(3, if is_encrypted { &[(2, 3)] } else { &[(1, 2), (2, 3)] });
         if is_encrypted {
             network.plug_delayed(&[(1, 2, 5)]);
