@@ -15,3 +15,5 @@
 **Cost.** If the line itself shrinks under the marked rate, marks can starve the hellos and fail the tunnel once. It then shows no mark for a minute, and starts anew. A call that begins when the pace is already low is still held to that.
 
 **Beside unmarked traffic.** A tester of the fixes, a Claude model, found that the call still lost 3% beside 1 Mbit/s of unmarked UDP. The tunnel's queue assures high priority of only half its pace, so the least pace is now up to twice the marked rate, and never more than all firm traffic. `unmarked_traffic_takes_no_part_of_that_rate` also failed a first version, which made room only for light unmarked traffic. [Bug 1017](bug-1017-marked-bulk-defeats-pacing.md) has narrowed the fix.
+
+That script with its unmarked flow then passed three runs of five, on crowded cores. Two that were read lost 0.5 and 0.7%, all to the pace as it fell. So the loss is smaller, and not gone.

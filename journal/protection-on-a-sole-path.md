@@ -49,3 +49,7 @@ Spreading a block's parity over time was expected to close most of the gap to th
 ## On real daemons
 
 One run of `neap-lab run`, 40 s at 500 packets a second over a tunnel that loses 2% at random: the protected flow lost 0.065% for 1.00 times its bytes, with a p99 excess of 21.2 ms. A plain flow beside it lost 2.08%.
+
+## Two paths that share a tunnel
+
+Both packets crossed a shared tunnel at the same moment, so a burst there cost more than on a sole path. Such a copy is now delayed too, if its path is under 10 ms slower. A slower one is not, since the gap after a failure would pass 50 ms. `two_paths_that_share_a_bursty_tunnel_lose_no_more_than_one_would` failed before.

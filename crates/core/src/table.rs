@@ -42,6 +42,8 @@ pub struct Protection {
     pub second: (PathId, Vec<LinkId>),
     /// The originals take that path too, so each copy follows its original after a delay.
     pub is_sole: bool,
+    /// Original and copy would cross some tunnel together, so the copy has that delay too.
+    pub is_staggered: bool,
     /// The path only stands by. Copies have no room on it yet, or it is drained, and none is sent.
     pub is_standby: bool,
 }

@@ -84,6 +84,9 @@ pub struct ProtectionView {
     /// Repair packets are being sent. Without a `second` path they take each flow's own.
     pub is_repaired: bool,
     pub second: Result<DetourView, NoSecondPath>,
+    /// Nearly none of the copies on it arrive.
+    #[serde(default)]
+    pub is_dark: bool,
     /// The relays that both paths pass.
     pub shared_relays: Vec<NodeId>,
 }

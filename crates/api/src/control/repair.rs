@@ -30,6 +30,9 @@ pub struct RouteRepair {
     /// The nodes after this one, or none and the reason for that.
     pub second_path: Vec<String>,
     pub no_second_path: Option<NoSecondPath>,
+    /// The second path drops nearly all copies.
+    #[serde(default)]
+    pub loses_copies: bool,
     /// The relays that both paths pass.
     pub shared_relays: Vec<String>,
     #[serde(flatten)]

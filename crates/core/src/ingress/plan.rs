@@ -7,13 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::context::URGENT;
 use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
 use super::route::Faults;
 use super::steps::crosses;
 use crate::admission::room::{BULK_GAIN, FAR_GAIN};
 use crate::link::{BULK_SHARE, FAILED, LAST_RESORT, SHUNNED};
-use crate::map::{Graph, Step, Tunnel, last_resort_limit, length};
+use crate::map::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
 use crate::wire::{Elasticity, Hop};
 use crate::{Flow, FlowId, Metric, NodeId, PathId, Priority, Rate};
 
@@ -424,6 +425,8 @@ impl<'a> Planner<'a> {
         self.flows.iter_mut().for_each(|flow| flow.rate = flow.peak());
         self.flows.sort_by(|a, b| a.priority.cmp(&b.priority).then(b.rate.total_cmp(&a.rate)));
         self.flows.reverse();
+        let is_split =
+            BTreeSet::from_iter(self.flows.iter().filter(|it| it.protected).map(|it| it.path)).len() > 1;
         self.place_each(|this, flow| {
             let path = &this.paths[&flow.path];
             let overflows = |flow: &Flow| path.iter().any(|step| this.is_outrun_by(flow, step.tunnel));
@@ -434,9 +437,14 @@ impl<'a> Planner<'a> {
             let is_lost = kind.1 || path.iter().any(|step| !this.passes(&flow, step.tunnel));
             let present = this.length_now(path) + if is_lost { FAILED } else { Metric::ZERO };
             let gain = |shorter: Metric| f64::from((present - shorter).0) * 1e6 / flow.rate;
+            // Copies make way only for the path that most of their originals take.
+            let keeps_apart = flow.protected && is_split && !is_longer(present, URGENT, length(this.copies));
+            let is_barred = |tunnel| keeps_apart && crosses(this.copies, tunnel) && !crosses(path, tunnel);
             let within_bid = |bid: f64| {
                 let to = this.search(worth_taking(present), false, |tunnel| {
-                    this.has_room(&flow, (false, bid), tunnel) && !this.is_outrun_by(&flow, tunnel)
+                    this.has_room(&flow, (false, bid), tunnel)
+                        && !this.is_outrun_by(&flow, tunnel)
+                        && !is_barred(tunnel)
                 })?;
                 to.iter()
                     .all(|step| this.has_room(&flow, (false, gain(length(&to))), step.tunnel))

@@ -34,6 +34,7 @@ impl View<'_> {
             sends_copies: has_session && view.as_ref().is_some_and(|it| it.is_repaired),
             second_path: names(second.map_or(&[], |it| &it.nodes)),
             no_second_path: view.as_ref().and_then(|it| it.second.as_ref().err().copied()),
+            loses_copies: view.as_ref().is_some_and(|it| it.is_dark),
             shared_relays: names(view.as_ref().map_or(&[], |it| &it.shared_relays)),
             repair: repair(counts),
         }

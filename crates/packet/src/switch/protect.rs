@@ -105,8 +105,10 @@ impl Switch {
     ) {
         let copy_size = original.header.options.for_copy().and_then(|options| {
             let header = Header { options: options.as_options(), ..original.header };
-            let Protection { second: (path, links), is_sole, .. } = protection(view, placed.dest)?;
-            if *is_sole {
+            let Protection { second: (path, links), is_sole, is_staggered, .. } =
+                protection(view, placed.dest)?;
+            let header = Header { path: if *is_sole { header.path } else { path.label() }, ..header };
+            if *is_sole || *is_staggered {
                 let (&link, rest) = links.split_first().filter(|(_, rest)| rest.len() <= Waypoints::MOST)?;
                 let waypoints = Waypoints::Chosen(rest);
                 let (copy, mut datagram) =
@@ -115,7 +117,7 @@ impl Switch {
                 let is_kept = self.recorder.sessions().delayed.add(now, DelayedCopy { link, datagram });
                 return is_kept.then(|| size + copy.size() - original.size());
             }
-            self.send_copy(now, view, Header { path: path.label(), ..header }, links, original.inner, output)
+            self.send_copy(now, view, header, links, original.inner, output)
         });
         self.recorder.sessions().outbound.count((placed.dest, placed.class), size, copy_size);
     }

@@ -62,7 +62,8 @@ impl Fluid<'_> {
             }
             Role::Copy { of } => {
                 let protection = protection();
-                self.repairs.of(index).is_apart = protection.is_some_and(|it| it.apart().is_some());
+                self.repairs.of(index).is_apart =
+                    protection.is_some_and(|it| !it.is_sole && !it.is_staggered);
                 self.set_running(index, self.flows[of as usize].running && protection.is_some());
             }
         }

@@ -86,6 +86,8 @@ impl Ingress {
 
     pub fn protection(&self, dest: NodeId) -> Option<ProtectionView> {
         let entry = self.entries.get(&dest)?;
-        entry.protector.as_ref().map(|it| entry.route.protection_view(&it.first, it.lack))
+        entry.protector.as_ref().map(|it| {
+            entry.route.protection_view(&[&it.first[..], &it.overflow].concat(), it.lack, it.evidence.is_dark)
+        })
     }
 }

@@ -74,6 +74,8 @@ pub(super) struct Protector {
     needed: Time,
     /// The path that most of them took then, if it is known.
     first: Vec<Step>,
+    /// See [`Present::overflow`].
+    overflow: Vec<Step>,
     first_id: Option<PathId>,
     on_vector_since: Time,
     /// Until when they stay on it, having moved there. A failure ends the route's hold, but is no reason to go back soon.
@@ -125,6 +127,7 @@ impl Protector {
             self.next_choice = now;
         }
         self.note_paths(node, route, first);
+        self.overflow = overflow(route, &flows, &self.first);
         if now >= self.next_poll {
             self.next_poll = now + SLOWEST_REFRESH;
             route.probe_second(node, &mut cx.probes, true);
@@ -232,7 +235,7 @@ impl Protector {
         }
 
         let graph = cx.map.graph(node, if has_news { SETTLING_MAP } else { RECENT_MAP });
-        let present = Present { first: &self.first, second: working.as_deref() };
+        let present = Present { first: &self.first, second: working.as_deref(), overflow: &self.overflow };
         let (reports, shared, faults) = (&cx.probes.reports, &cx.protection, &route.faults);
         let chooser = Chooser { node, graph: &graph, reports, shared, faults, dest, flows, present };
         let may_move = self.refusals < REFUSALS_OF_FIRST && (has_news || now >= self.stays_until);
@@ -299,6 +302,14 @@ impl Protector {
             Ok(pair) => pair,
             Err(mut one) => return route.start_repair(node, one.remove(0), &self.first, &mut cx.next_path),
         };
+        // Some originals have just been moved to the path that was meant for the copies. The standby keeps off it if it can.
+        if route.second().is_none()
+            && route.hold_left(node) == node.routes.law.hold
+            && pair[1].steps.iter().any(|step| crosses(&self.overflow, step.tunnel))
+        {
+            self.next_choice = now + SETTLES_IN;
+            return;
+        }
         let is_back = |it: &Granted| {
             is_mended(now, cx, &it.steps) && it.hops.iter().any(|hop| hop.window > MOVE_WITHIN)
         };
@@ -310,7 +321,9 @@ impl Protector {
             }
             route.change_repair(node, flows, pair, &mut cx.next_path);
             // A count that is read any sooner may be of packets that took the old paths.
-            (self.evidence, self.next_poll) = (Evidence::default(), now + SETTLES_IN);
+            self.evidence.begin_again();
+            self.evidence.is_dark &= is_kept;
+            self.next_poll = now + SETTLES_IN;
         }
     }
 
@@ -368,7 +381,10 @@ impl Protector {
     fn hear_count(&mut self, node: &Node<'_>, cx: &mut Context, route: &mut Route, count: CopyCount) {
         let (now, Some(second)) = (node.now, route.second().filter(|it| it.failed.is_none())) else { return };
         let (second, Some(finding)) = (&second.path.steps, self.evidence.hear(count)) else { return };
-        self.evidence = Evidence::default();
+        self.evidence.begin_again();
+        if finding == Finding::CopiesDark {
+            cx.protection.dark.add(now, &self.first, second);
+        }
         // A tunnel that both paths cross explains any loss that they have together.
         if finding == Finding::CopiesDark || second.iter().all(|step| !crosses(&self.first, step.tunnel)) {
             cx.protection.suspects.add(now, &self.first, second);
@@ -393,16 +409,24 @@ pub(super) fn keep_standby(node: &mut Node<'_>, cx: &mut Context, route: &mut Ro
         return;
     }
     let graph = cx.map.graph(node, RECENT_MAP);
-    let known = Some(route.newborn_path(node).to_vec()).filter(|path| !path.is_empty());
+    let flows = route.protected_flows(node);
+    let busiest = route.follow_protected(node, &flows).map(|id| &route.paths[&id].steps[..]);
+    let known = Some(busiest.unwrap_or(route.newborn_path(node)).to_vec()).filter(|path| !path.is_empty());
     let Some(first) = known.or_else(|| graph.shortest(dest, Metric::INFINITE, |step| Some(step.cost))) else {
         return;
     };
-    let present = Present { first: &first, second: None };
+    let present = Present { first: &first, second: None, overflow: &overflow(route, &flows, &first) };
     let (reports, shared, faults) = (&cx.probes.reports, &cx.protection, &route.faults);
     let chooser = Chooser { node, graph: &graph, reports, shared, faults, dest, flows: &[], present };
     if let Some(steps) = chooser.second() {
         route.add_standby(node, steps, &mut cx.next_path);
     }
+}
+
+/// The steps that some of these flows take, and the `first` path does not.
+fn overflow(route: &Route, flows: &[Flow], first: &[Step]) -> Vec<Step> {
+    let used = route.paths.iter().filter(|&(&id, _)| flows.iter().any(|flow| flow.path == id));
+    used.flat_map(|(_, path)| &path.steps).filter(|step| !crosses(first, step.tunnel)).copied().collect()
 }
 
 fn ago(now: Time, span: Span) -> Time {

@@ -24,6 +24,10 @@ const TUNNEL: Metric = LATEST;
 const RELAY: Metric = LATEST;
 /// A tunnel that has lost packets together with one of the first path's.
 const SUSPECT: Metric = Metric(40_000);
+/// A tunnel of a path that has dropped nearly all copies. Any other path that is timely is better.
+const DARK: Metric = LATEST;
+/// All the tunnels that only some of the protected flows take, as the first path has no room for them.
+const OVERFLOW: Metric = Metric(120_000);
 const UPLINK: Metric = Metric(30_000);
 /// This one counts for each relay in a site that the first path passes, other than those of the two ends.
 const SITE: Metric = Metric(40_000);
@@ -43,6 +47,8 @@ pub(super) struct Pair {
 pub(super) struct Present<'a> {
     pub first: &'a [Step],
     pub second: Option<&'a [Step]>,
+    /// The further steps of those flows that are not on the first.
+    pub overflow: &'a [Step],
 }
 
 pub(super) struct Chooser<'a> {
@@ -63,18 +69,23 @@ struct Fate<'a> {
     path: &'a [Step],
     sites: Vec<&'a str>,
     suspects: BTreeSet<Tunnel>,
+    dark: BTreeSet<Tunnel>,
 }
 
 impl Fate<'_> {
     /// What another path's step is charged for having in common with this path.
     fn charge(&self, step: &Step) -> Metric {
-        let Chooser { graph, dest, .. } = *self.chooser;
+        let Chooser { graph, dest, present: Present { overflow, .. }, .. } = *self.chooser;
         let uplink = |tunnel| graph.traits(tunnel).uplink;
         let beside = self.path.iter().map(|it| it.tunnel).find(|it| it.owner == step.tunnel.owner);
         let charges = [
             (TUNNEL, beside == Some(step.tunnel)),
+            // Sharing with most of the flows must stay so much worse than sharing with a few.
+            (OVERFLOW, beside == Some(step.tunnel) && !overflow.is_empty()),
             (RELAY, step.to != dest && self.path.iter().any(|it| it.to == step.to)),
             (SUSPECT, self.suspects.contains(&step.tunnel)),
+            (DARK, self.dark.contains(&step.tunnel)),
+            (Metric(OVERFLOW.0 / overflow.len().max(1) as u32), crosses(overflow, step.tunnel)),
             (UPLINK, beside.and_then(uplink).is_some_and(|it| Some(it) == uplink(step.tunnel))),
             (
                 SITE,
@@ -108,7 +119,8 @@ impl<'a> Chooser<'a> {
         let ends = [self.node.me(), self.dest].map(|end| self.site(end));
         let sites = path.iter().map(|step| self.site(step.to)).filter(|site| !ends.contains(site));
         let suspects = self.shared.suspects.beside(self.node.now, path).collect();
-        Fate { chooser: self, path, sites: sites.flatten().collect(), suspects }
+        let dark = self.shared.dark.beside(self.node.now, path).filter(|&it| !crosses(path, it)).collect();
+        Fate { chooser: self, path, sites: sites.flatten().collect(), suspects, dark }
     }
 
     /// Returns a test of whether this kind of traffic, which now takes the `present` path, may take a step.

@@ -16,6 +16,8 @@ pub(super) const CHOICES_AHEAD: Span = Span::millis(320);
 #[derive(Clone, Default)]
 pub(in crate::ingress) struct Shared {
     pub(super) suspects: Suspects,
+    /// The tunnels of the paths that have dropped nearly all copies, by those that their originals took.
+    pub(super) dark: Suspects,
     /// For each tunnel and kind of traffic, the rate that has lately been refused, and until when that counts.
     refusals: BTreeMap<(Tunnel, Elasticity), (Rate, Time)>,
     /// When the choices made so far will have had their [time](CHOICE_TAKES).

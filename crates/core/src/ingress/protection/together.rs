@@ -36,9 +36,16 @@ pub(super) struct Evidence {
     /// The counts at the start of the present interval.
     start: Option<CopyCount>,
     winnings: f64,
+    /// The last interval has shown [`Finding::CopiesDark`].
+    pub is_dark: bool,
 }
 
 impl Evidence {
+    /// Begins a new interval and a new bet on the same paths.
+    pub fn begin_again(&mut self) {
+        (self.start, self.winnings) = (None, 0.0);
+    }
+
     pub fn hear(&mut self, count: CopyCount) -> Option<Finding> {
         let start = *self.start.get_or_insert(count);
         let since = |field: fn(CopyCount) -> u32| field(count).wrapping_sub(field(start));
@@ -59,8 +66,9 @@ impl Evidence {
             let ratio = both.min(first).min(second) / (first * second);
             self.winnings = self.winnings.max(1.0) * (1.0 - STAKE + STAKE * ratio).min(MOST_GAIN);
         }
+        self.is_dark = second > 0.75 && first < 0.25;
         match () {
-            () if second > 0.75 && first < 0.25 => Some(Finding::CopiesDark),
+            () if self.is_dark => Some(Finding::CopiesDark),
             () => (self.winnings >= PROOF).then_some(Finding::LoseTogether),
         }
     }

@@ -23,6 +23,19 @@ use crate::{Cause, Event, Flow, Metric, NoSecondPath, PathId, Protection, Protec
 
 /// The time in which a second path may be replaced in spite of the hold, if no tunnel's owner has reported its failure.
 const REPLACED_WITHIN: Span = Span::millis(2500);
+/// Packets that enter a tunnel less than this apart are lost in the same bursts.
+const TOGETHER: Metric = Metric(10_000);
+
+/// Whether an original and its copy would enter a tunnel that both paths have at about the same time. A copy that takes
+/// a much slower path is late enough already.
+fn cross_together(first: &[Step], second: &[Step]) -> bool {
+    length(second).plain() < length(first).plain() + TOGETHER
+        && first.iter().enumerate().any(|(index, step)| {
+            second.iter().position(|it| it.tunnel == step.tunnel).is_some_and(|other| {
+                length(&first[..index]).plain().0.abs_diff(length(&second[..other]).plain().0) < TOGETHER.0
+            })
+        })
+}
 
 /// The path of a route's copies.
 #[derive(Clone, Debug)]
@@ -96,17 +109,19 @@ impl Route {
         let takes_more = |hop: &Hop| !hop.full && hop.fits.is_none();
         let is_open = |id: &PathId| self.paths.get(id).is_some_and(|path| path.hops.iter().all(takes_more));
         let &Second { id, ref path, is_sole, is_last_resort, lossy_first, .. } = self.second()?;
+        let first = self.first.and_then(|id| self.paths.get(&id));
         Some(Protection {
             first: self.first.filter(is_open),
             // All packets then lack a copy, and they need a grant to leave together.
             lossy: lossy_first.filter(|_| !is_last_resort),
             second: (id, links(&path.steps)),
             is_sole,
+            is_staggered: first.is_some_and(|first| cross_together(&first.steps, &path.steps)),
             is_standby: is_last_resort,
         })
     }
 
-    pub fn protection_view(&self, first: &[Step], lack: NoSecondPath) -> ProtectionView {
+    pub fn protection_view(&self, first: &[Step], lack: NoSecondPath, is_dark: bool) -> ProtectionView {
         let second = self
             .second()
             .filter(|it| !it.is_sole && !it.is_last_resort)
@@ -117,6 +132,7 @@ impl Route {
             .retain(|it| *it != self.dest && second.as_ref().is_ok_and(|path| path.nodes.contains(it)));
         ProtectionView {
             is_repaired: self.second().is_some_and(|it| !it.is_last_resort),
+            is_dark: is_dark && second.is_ok(),
             second,
             shared_relays,
         }

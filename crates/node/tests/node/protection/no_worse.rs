@@ -1,8 +1,12 @@
 //! Protection never leaves a flow, or an operator, worse off than they would be without it.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use neap_core::{Span, Time};
 use neap_io::memory::Datagram;
-use neap_packet::DataPacket;
+use neap_packet::{DataPacket, Sequence};
 
 use super::{DIAMOND, Event, build, cut, make_old, sequence, start, until_protected};
 use crate::network::{Network, StreamId};
@@ -306,7 +310,6 @@ fn packets_take_no_stale_route_to_a_node_beyond_a_sole_relay() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: both packets cross a shared tunnel together")]
 fn two_paths_that_share_a_bursty_tunnel_lose_no_more_than_one_would() {
     let lost = |tunnels: &[_]| {
         let (mut network, stream) = start(build(4, tunnels), 4, 100);
@@ -317,5 +320,74 @@ fn two_paths_that_share_a_bursty_tunnel_lose_no_more_than_one_would() {
     };
     let tunnels = [(1, 2, 5), (2, 4, 5), (2, 3, 5), (3, 4, 5)];
     assert_eq!(lost(&tunnels[..3]), 0);
-    assert_eq!(lost(&tunnels), 0, "known issue: both packets cross a shared tunnel together");
+    assert_eq!(lost(&tunnels), 0);
+}
+
+/// The way by node 3 drops all copies, among much other traffic. That by node 5 takes twice `half_ms`.
+fn with_dark_copies(half_ms: u64) -> (Network, StreamId) {
+    let tunnels = [(1, 2, 5), (2, 4, 5), (1, 3, 8), (3, 4, 8), (1, 5, half_ms), (5, 4, half_ms)];
+    let (mut network, stream) = start(build(5, &tunnels), 4, 100);
+    network[stream].every = Span::millis(50);
+    network[3].config = network[3].config.replace("protect = true", "protect = false");
+    network.reload(3);
+    let cover = network.stream(3, 4, 20);
+    network[cover].every = Span(450);
+    network.run_for(Span::secs(10));
+    network.wire(3, 4).drop_if(is_of_first_stream);
+    network.run_for(Span::secs(20));
+    (network, stream)
+}
+
+#[test]
+fn copies_leave_a_path_that_drops_them_for_any_other_that_is_timely() {
+    let (mut network, stream) = with_dark_copies(70);
+    network.crash(2);
+    network.run_for(Span::secs(4));
+    assert_eq!(network.lost(&[stream]), 0);
+}
+
+#[test]
+fn without_such_a_path_the_operator_is_told_that_they_are_lost() {
+    let is_told = |half_ms| {
+        serde_json::to_string(&with_dark_copies(half_ms).0.why(1, "node4"))
+            .unwrap()
+            .contains("\"loses_copies\":true")
+    };
+    assert_eq!([70, 100].map(is_told), [false, true]);
+}
+
+#[test]
+fn flows_that_overflow_the_first_path_stay_apart_from_their_copies() {
+    for gap_ms in [2, 300, 1000] {
+        let mut network = build(5, &[(1, 2, 5), (2, 4, 5), (1, 3, 8), (3, 4, 8), (1, 5, 12), (5, 4, 12)]);
+        network[1].config += "[[class]]\nname = 'all'\nmatch = [{ protocol = 'udp' }]\nprotect = true\n";
+        narrow(&mut network, 2, 4, 2.0, 100);
+        network.start_all();
+        network.run_for(Span::secs(8));
+        for _ in 0..10 {
+            let stream = network.stream(1, 4, 450);
+            network[stream].every = Span::millis(20);
+            network.run_for(Span::millis(gap_ms));
+        }
+        network.run_for(Span::secs(10));
+        let seen = Rc::<RefCell<BTreeSet<_>>>::default();
+        for relay in [2, 3, 5] {
+            let seen = seen.clone();
+            network.wire(relay, 4).alter(move |it| {
+                let Some(Sequence { is_copy, .. }) = sequence(it) else { return };
+                seen.borrow_mut().insert((
+                    relay,
+                    DataPacket::parse(&mut it.bytes).unwrap().inner[23],
+                    is_copy,
+                ));
+            });
+        }
+        let is_shared = |_: &u32| {
+            network.run_for(Span::secs(1));
+            let seen = seen.take();
+            seen.iter().any(|&(relay, port, is_copy)| seen.contains(&(relay, port, !is_copy)))
+        };
+        let seconds = (0..130).filter(is_shared).count();
+        assert!(seconds <= 3, "{seconds} s with gaps of {gap_ms} ms\n{}", network[1].change_log);
+    }
 }
