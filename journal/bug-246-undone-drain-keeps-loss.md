@@ -15,3 +15,5 @@
 **Tests.** `a_sender_goes_back_to_its_gateway_when_a_relays_drain_is_undone`, which failed before, and `a_path_that_is_shunned_lossy_or_perhaps_dark_does_not_pass_for_a_drained_one`.
 
 **Cost.** A relay's restart can move a sender to another gateway and back within seconds, where it came back after a minute. An exit's client returns only after 12 s, and no sender returns if both gateways are about equally near.
+
+**A way round.** The fix's tester, a Claude model, found that the sender still stayed for 54 s if the route went round the relay, and so showed no penalty. The end of a node's drain now also ends the holds that began during it: `a_sender_returns_to_its_gateway_when_the_drain_of_a_relay_with_a_way_round_ends`. No record tells of a tunnel's drain, so with a way round that is still held.

@@ -66,6 +66,8 @@ pub struct Directory {
     drained: BTreeSet<NodeId>,
     /// Those of them that are only stopping.
     stopping: BTreeSet<NodeId>,
+    /// When each drain that is no mere stop was first seen.
+    drained_since: BTreeMap<NodeId, Time>,
     entries: HashMap<IpNet, Box<Entry>>,
     /// The prefixes with more than one announcer.
     shared: BTreeSet<IpNet>,
@@ -106,6 +108,7 @@ impl Directory {
             claims: 0,
             drained: BTreeSet::new(),
             stopping: BTreeSet::new(),
+            drained_since: BTreeMap::new(),
             entries: HashMap::default(),
             shared: BTreeSet::new(),
             vacant: BTreeMap::new(),
@@ -415,6 +418,20 @@ impl Directory {
         self.dirty.len()
     }
 
+    /// The way round a drained relay may have made another node the nearest. So the end of a drain ends the holds that
+    /// began during it.
+    fn follow_drains(&mut self, now: Time) {
+        let ended = self.drained_since.extract_if(.., |node, _| !self.drained.contains(node));
+        if let Some(since) = ended.map(|it| it.1).min() {
+            for &prefix in &self.shared {
+                self.entries.entry(prefix).and_modify(|entry| entry.end_hold_begun_since(since));
+            }
+        }
+        for &node in self.drained.difference(&self.stopping) {
+            self.drained_since.entry(node).or_insert(now);
+        }
+    }
+
     /// Brings the table up to date, and returns whether it changed.
     pub fn refresh(
         &mut self,
@@ -424,6 +441,7 @@ impl Directory {
     ) -> bool {
         let mut changed = std::mem::take(&mut self.refiltered);
         self.dirty.extend(self.vacant.keys());
+        self.follow_drains(now);
         let unheard = std::mem::take(&mut self.recall.unheard);
         let metric = |node| if unheard.contains_key(&node) { Metric::INFINITE } else { metric(node) };
         self.recall.lost.retain(|&node, _| metric(node) >= RESTARTING);

@@ -91,3 +91,19 @@ fn the_state_has_a_new_network_at_once_and_loses_a_withdrawn_one_with_the_next_w
         assert_eq!(stored, ["10.9.0.2/32", &prefix, "fd00:9::2/128"].map(|it| it.parse().unwrap()));
     }
 }
+
+#[test]
+fn a_sender_returns_to_its_gateway_when_the_drain_of_a_relay_with_a_way_round_ends() {
+    let mut network = Network::new(4, &[]);
+    network.plug_delayed(&[(1, 2, 2), (2, 3, 2), (1, 4, 15), (4, 3, 15)]);
+    [3, 4].into_iter().for_each(|node| network.configure(node, "announce = ['10.77.0.0/24']"));
+    network.start_all();
+    network.run_for(Span::secs(20));
+    assert_eq!(network.server_of(1, "10.77.0.1"), 3);
+    network.drain(2, None);
+    network.run_for(Span::secs(10));
+    assert_eq!(network.server_of(1, "10.77.0.1"), 4);
+    network.neap(2, "undrain");
+    network.run_for(Span::secs(5));
+    assert_eq!(network.server_of(1, "10.77.0.1"), 3);
+}

@@ -203,6 +203,13 @@ impl Entry {
         self.displaced = self.chosen.filter(is_drained).map(|node| (node, now + HOLD)).or(self.displaced);
     }
 
+    /// A drain's metrics can come a moment before its record.
+    pub fn end_hold_begun_since(&mut self, since: Time) {
+        if self.held_until + Span::secs(1) >= since + HOLD {
+            self.held_until = Time(0);
+        }
+    }
+
     /// The chosen node, if it has no route and may only be restarting. Its absences add up, and each takes ten times its
     /// length to be forgotten, so one that keeps failing is given up. An outage that took all the nodes is held against none.
     pub fn awaited(&mut self, now: Time, metric: impl Fn(NodeId) -> Metric) -> Option<NodeId> {
