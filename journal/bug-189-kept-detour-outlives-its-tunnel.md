@@ -6,7 +6,7 @@ Open. A cost of the fix of bug 48. Found by the test of the day's fixes to resta
 
 **Cause.** A detour is kept for a second after its destination has a route again, since tunnels come back one by one. Until then the ingress cannot tell a tunnel that is gone from one that is slow, and nor can the relay.
 
-**Why it is left.** No fix was built. A shorter wait would drop detours in plain restarts on long or busy paths, which is bug 48 again, and that lost more at every restart. The restarted node would have to say which tunnels it no longer has, which needs a new message, and does not cover a tunnel that is cut.
+**Why it is left.** A shorter wait was tried. With 0.35 s the test still failed. With 0.2 s it passed, but plain restarts then lost 766 to 1,350 packets where they lose none, if the last tunnel was encrypted and 20 to 140 ms long. That is bug 48 again. The restarted node would have to say which tunnels it no longer has, which needs a new message, and does not cover a tunnel that is cut.
 
 **Test.** `a_detour_whose_tunnel_does_not_come_back_from_a_restart_is_left_at_once`, which is expected to fail.
 

@@ -17,3 +17,4 @@
 **Beside unmarked traffic.** A tester of the fixes, a Claude model, found that the call still lost 3% beside 1 Mbit/s of unmarked UDP. The tunnel's queue assures high priority of only half its pace, so the least pace is now up to twice the marked rate, and never more than all firm traffic. `unmarked_traffic_takes_no_part_of_that_rate` also failed a first version, which made room only for light unmarked traffic. [Bug 1017](bug-1017-marked-bulk-defeats-pacing.md) has narrowed the fix.
 
 That script with its unmarked flow then passed three runs of five, on crowded cores. Two that were read lost 0.5 and 0.7%, all to the pace as it fell. So the loss is smaller, and not gone.
+The likely cause is that the unmarked flow's losses on the line halve the least pace, since the far end does not say which datagrams it missed. `nor_does_the_loss_of_a_tenth_of_that_traffic` is expected to fail.

@@ -205,6 +205,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: unmarked losses count against a call")]
+    fn nor_does_the_loss_of_a_tenth_of_that_traffic() {
+        let is_kept = |lost_each_second: u64| {
+            let marks = &mut DscpAllowance::default();
+            let least = |second: u64| {
+                play(marks, second..second + 1, MEGABYTE, [100]);
+                let (pace, sent, lost) =
+                    ((second > 1).then_some(1e3), 160 * second, lost_each_second * second);
+                marks.least_pace(Time(0) + Span::secs(second + 1), Carriage { pace, firm: 160e3, sent, lost })
+            };
+            (0..5).map(least).all(|it| it >= 100e3)
+        };
+        assert!(is_kept(0));
+        assert!(is_kept(6), "known issue: unmarked losses count against a call");
+    }
+
+    #[test]
     fn many_dscps_together_take_no_more_than_one_may() {
         let marked: usize = play(&mut DscpAllowance::default(), 1..101, MEGABYTE, [100; 10]).iter().sum();
         assert!((30_000_000..50_100_000).contains(&marked), "{marked}");
