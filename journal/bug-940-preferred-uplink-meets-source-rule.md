@@ -19,3 +19,4 @@ Two ways were dropped on paper. Routing every datagram again forgets the interfa
 **Test.** `naming_the_uplink_leads_no_call_past_the_exit`. A decoy goes with its interface, and a link without neighbours gets none, so `an_ipv6_call_that_prefers_an_uplink_which_has_been_down_meets_no_rule_for_a_source` is expected to fail. A socket that binds the uplink's address still meets the operator's rule for it.
 
 **Cost.** An IPv6 UDP server that names the uplink and no address is silent while the firewall is flushed, as for IPv4. Its calls no longer leak then.
+Without state the two are the same packet, so `an_ipv6_server_that_names_only_the_uplink_answers_while_the_firewall_is_flushed` is expected to fail.

@@ -365,3 +365,21 @@ fn a_clients_firewall_can_be_saved_as_json() {
         "known issue: nft 1.0.6 cannot read its JSON for the update of a map"
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: only nftables tells its answer from a call")]
+fn an_ipv6_server_that_names_only_the_uplink_answers_while_the_firewall_is_flushed() {
+    let _together = together();
+    let world = client("");
+    let (server, caller) = (bind(&world, 1, ANY[1], 53), bind(&world, 2, SERVERS[1], 0));
+    name_uplink(&SockRef::from(&server));
+    let answers = || is_answered(&caller, (OUTSIDE[1], 53), &server);
+    world.neap(1, "reload");
+    world.until("it answers", answers);
+    world.pause(1);
+    world.run(1, "nft flush ruleset");
+    assert!(
+        (0..3).any(|_| answers()) && can_rewrite(&world),
+        "known issue: only nftables tells its answer from a call"
+    );
+}

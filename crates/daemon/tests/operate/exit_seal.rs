@@ -191,6 +191,21 @@ fn an_exempt_call_passes_while_the_sink_is_gone() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: no route is left to confirm the gate")]
+fn and_while_the_routes_are_flushed_as_well() {
+    let _together = together();
+    let world = client("");
+    world.neap(1, "reload");
+    world.pause(1);
+    let ways = [FLUSH_ROUTES, "ip link delete neap-sink"].map(|change| {
+        world.run(1, change);
+        world.connects(Type::DGRAM, Some((OUTSIDE[0], 0)), SERVERS[0])
+    });
+    assert_eq!(ways[0], "default");
+    assert_eq!(ways[1], "default", "known issue: no route is left to confirm the gate");
+}
+
+#[test]
 fn a_reload_returns_only_when_flushed_routes_are_back() {
     let _together = together();
     let world = client("");

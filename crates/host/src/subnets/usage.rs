@@ -172,6 +172,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: an exit is announced to all clients or to none")]
+    fn an_exit_withdraws_when_most_of_its_clients_have_lost_their_way() {
+        let usage = &mut Usage::default();
+        assert!([1, 2].into_iter().all(|mark| stays(usage, 0, &[1, 2], &[(mark, 50)], &[1, 2, 2])));
+        let has_stayed = stays(usage, 5, &[1], &[(2, 500)], &[1, 2, 2]);
+        assert!(!has_stayed, "known issue: an exit is announced to all clients or to none");
+    }
+
+    #[test]
     fn an_exit_that_lets_no_web_traffic_out_stays_once_it_has_passed_a_packet() {
         let usage = &mut Usage::default();
         assert!(stays(usage, 0, &[2], &[(0, 500), (2, 1)], &[0]));
