@@ -88,7 +88,32 @@ impl Fault {
         let round = suspect.filter(|_| self.suspects.len() > 1).and_then(|&suspect| {
             graph.shortest(dest, Metric::INFINITE, |step| (step.tunnel != suspect).then_some(step.cost))
         });
-        round.unwrap_or_else(|| self.steps.clone())
+        round.or_else(|| self.way_through(graph, dest)).unwrap_or_else(|| self.steps.clone())
+    }
+
+    /// A path of today's map that crosses all the suspects. It keeps to the dark path, but goes round any other tunnel
+    /// of it that has since gone, been drained or got a hole.
+    fn way_through(&self, graph: &Graph, dest: NodeId) -> Option<Vec<Step>> {
+        let suspects: Vec<_> = self.steps.iter().filter(|it| self.suspects.contains(&it.tunnel)).collect();
+        let weight = |step: &Step| {
+            let former = self.steps.iter().find(|it| it.tunnel == step.tunnel);
+            step.cost - former.map_or(Metric::ZERO, |it| it.cost) + Metric(1)
+        };
+        // Each search follows the way so far, and leads on to the next suspect without meeting the ends of a later one.
+        let mut way: Vec<Step> = Vec::new();
+        for done in 0..=suspects.len() {
+            let ahead = &suspects[done..];
+            let goal = ahead.first().map_or(dest, |it| it.tunnel.owner);
+            let is_ahead =
+                |node| node == dest || ahead.iter().any(|it| [it.tunnel.owner, it.to].contains(&node));
+            let is_open = |step: &Step| match way.iter().find(|it| it.tunnel.owner == step.tunnel.owner) {
+                Some(taken) => taken.tunnel == step.tunnel,
+                None => !graph.holes.contains_key(&step.tunnel) && (step.to == goal || !is_ahead(step.to)),
+            };
+            way = graph.lightest(goal, |step| is_open(step).then(|| weight(step)))?;
+            way.extend(ahead.first().copied());
+        }
+        Some(way)
     }
 }
 
