@@ -459,8 +459,8 @@ impl Recorder {
         let (path, links) = detours.path_of(
             id,
             last.or_else(first)
-                .or_else(|| detours.refuge(class.priority()))
-                .or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)),
+                .or_else(|| self.traffic.quotas.path_with_room(now, (dest, class.priority()), detours))
+                .or_else(|| detours.refuge(class.priority())),
         );
         let quota = detours.quotas.iter().find(|it| it.0 == path).and_then(|it| it.1);
         Placement {

@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Detours, NodeId, PathId, Span, Time};
+use neap_core::{Detours, NodeId, PathId, Priority, Span, Time};
 
 /// Paths share this many loads. Two that fall on the same one only turn new flows away sooner.
 const LOADS: usize = 4096;
@@ -69,10 +69,18 @@ impl Quotas {
         &self.0[(usize::from(dest.0) + usize::from(path.0) * 2_531) % LOADS]
     }
 
-    /// The first of the listed paths that is within its quota.
-    pub fn path_with_room(&self, now: Time, dest: NodeId, detours: &Detours) -> Option<PathId> {
+    /// The first of the listed paths that is within its quota, and does not drop the priority.
+    pub fn path_with_room(
+        &self,
+        now: Time,
+        (dest, priority): (NodeId, Priority),
+        detours: &Detours,
+    ) -> Option<PathId> {
+        let is_open =
+            |path| detours.refuge(priority).is_none() || detours.refuges.contains(&(priority, path));
         let is_within = |path| self.load(dest, path).at(now) < 1.0;
-        detours.quotas.iter().find(|&&(path, quota)| quota.is_none() || is_within(path)).map(|it| it.0)
+        let mut open = detours.quotas.iter().filter(|it| is_open(it.0));
+        open.find(|&&(path, quota)| quota.is_none() || is_within(path)).map(|it| it.0)
     }
 
     /// Counts a packet. The first of a flow comes with that flow's `expected` rate.

@@ -74,18 +74,18 @@ impl Route {
         // A quota keeps some room free. That is no reason to start a flow on a path that it would overflow.
         let fitting = ranked.iter().filter(|&&(_, overflows)| !overflows);
         let mut quotas: Vec<_> = fitting.map(|&(id, _)| (id, self.paths[&id].quota)).collect();
-        if let Some(unlimited) = quotas.iter().position(|(_, quota)| quota.is_none()) {
-            quotas.truncate(unlimited + 1);
-        }
-        if quotas.first().is_some_and(|(_, quota)| quota.is_none()) {
-            quotas.clear();
-        }
         let (newborn, _) = ranked[0];
-        let refuge = |priority| {
+        let mut refuges = Vec::new();
+        for priority in self.faults.singled_out() {
             let is_open = |id: &PathId| !self.faults.closes_to(priority, *id, &self.paths[id].steps);
-            Some((priority, ranked.iter().map(|it| it.0).find(is_open)?))
-        };
-        let refuges: Vec<_> = self.faults.singled_out().into_iter().filter_map(refuge).collect();
+            refuges.extend(ranked.iter().map(|it| it.0).filter(is_open).map(|id| (priority, id)));
+        }
+        // No flow gets past a path without a quota, unless that path drops its priority.
+        if let Some(unlimited) = quotas.iter().position(|(_, quota)| quota.is_none())
+            && refuges.is_empty()
+        {
+            quotas.truncate(if unlimited == 0 { 0 } else { unlimited + 1 });
+        }
         let misjudged = !quotas.is_empty() && self.expected.abs_diff(typical as u64) > self.expected / 4;
         let changed =
             misjudged || (self.newborn, &self.quotas, &self.refuges) != (newborn, &quotas, &refuges);
