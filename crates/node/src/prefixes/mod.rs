@@ -35,7 +35,8 @@ const REFRESH_EVERY: Span = Span::millis(20);
 const REFRESH_PER_NODE: Span = Span(25);
 /// How often the nearest of a prefix's announcers is looked for.
 const REVIEW_EVERY: Span = Span::secs(1);
-/// A node keeps its prefixes for this long without a route, if protected flows have a second path to it.
+/// A node keeps its prefixes for this long without a route, if protected flows have a second path to it, or flows
+/// are on a detour round a dark path.
 const BRIDGED_FOR: Span = Span::secs(3);
 /// After a restart, records are taken in for so many prefixes at a time, which is some 10 ms of work.
 const PREFIXES_AT_ONCE: usize = 8192;
@@ -55,7 +56,7 @@ pub struct Prefixes {
     unguarded: BTreeSet<(u16, IpNet)>,
     /// The policy or the filter has changed since the directory was told what the policy lists.
     must_list: bool,
-    /// The nodes that may still be reached by the second path of protected flows, and when each is given up.
+    /// The nodes that may still be reached by a path that needs no route, and when each is given up.
     bridged: BTreeMap<NodeId, Time>,
     known: KnownNodes,
     /// The nodes whose first record of this run has yet to be read, each after its number of prefixes.
@@ -280,7 +281,8 @@ impl Prefixes {
         }
         let table = cx.router.table();
         let second = table.detours(node).and_then(|it| it.copies()?.apart());
-        if second.is_some() && table.next_hop(node).is_none() {
+        let has_own_path = second.is_some() || !cx.router.dark_paths(node).is_empty();
+        if has_own_path && table.next_hop(node).is_none() {
             self.bridged.insert(node, now + BRIDGED_FOR);
         }
         self.known.invalidate_reach();
