@@ -1,6 +1,6 @@
 //! A path that delivers beats one that does not, even if it is drained or lossy.
 
-use neap_core::{PathLabel, Priority, Span};
+use neap_core::{PathLabel, Priority, Span, Time};
 use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
 
@@ -23,7 +23,8 @@ fn with_a_stream(tunnels: &Tunnels, every_ms: u64) -> (Network, StreamId) {
 }
 
 fn configured(tunnels: &Tunnels, every_ms: u64, sender: &str) -> (Network, StreamId) {
-    let mut network = Network::new(5, &Vec::from_iter(tunnels.iter().map(|&(a, b, _)| (a, b))));
+    let nodes = tunnels.iter().map(|&(a, b, _)| a.max(b)).max().unwrap();
+    let mut network = Network::new(nodes, &Vec::from_iter(tunnels.iter().map(|&(a, b, _)| (a, b))));
     for &(a, b, delay_ms) in tunnels {
         network.wire(a, b).delay = Span::millis(delay_ms);
         network.wire(b, a).delay = Span::millis(delay_ms);
@@ -335,7 +336,8 @@ fn new_flows_of_a_dark_priority_do_not_all_start_on_a_narrow_way_round() {
     network.run_for(REPAIR * 2);
     let before = network.lost(&calls);
     network.run_for(REPAIR);
-    assert!(network.lost(&calls) - before < 20, "{}", network[1].change_log);
+    let lost = network.lost(&calls) - before;
+    assert!(lost < 20, "{lost}\n{}", network[1].change_log);
 }
 
 #[test]
@@ -350,6 +352,45 @@ fn short_flows_return_to_a_mended_path_too() {
         let delay = network[stream].arrived.last_key_value().unwrap().1.delay;
         assert!(delay < Span::millis(6), "calls of {call_length} take {delay:?}");
     }
+}
+
+/// The dark path begins with the tunnel from node 1 to node 5, which has a bypass by node 6.
+#[test]
+fn a_mended_path_is_opened_though_a_sound_tunnel_of_it_is_drained_or_cut() {
+    let tunnels = [(1, 5, 1), (1, 6, 1), (6, 5, 1), (5, 2, 2), (2, 3, 2), (5, 4, 30), (4, 3, 30)];
+    for is_cut in [false, true] {
+        let (mut network, stream) = with_a_stream(&tunnels, 200);
+        darken_second_tunnel(&mut network);
+        network.run_for(REPAIR * 4);
+        match is_cut {
+            true => [(1, 5), (5, 1)].into_iter().for_each(|(a, b)| network.wire(a, b).drop_if(|_| true)),
+            false => network.drain(1, Some("to5")),
+        }
+        network.run_for(REPAIR);
+        assert!(share_lost(&mut network, stream, REPAIR * 7) < 0.005, "{}", network[1].change_log);
+        network.wire(2, 3).drop_if(|_| false);
+        network.run_for(REPAIR * 7);
+        let delay = network[stream].arrived.last_key_value().unwrap().1.delay;
+        assert!(delay < Span::millis(10), "cut: {is_cut}, {delay:?}\n{}", network[1].change_log);
+    }
+}
+
+#[test]
+fn a_queue_that_has_ended_explains_no_loss() {
+    let (mut network, stream) =
+        with_a_stream(&[(1, 5, 2), (5, 2, 2), (2, 3, 2), (5, 4, 30), (4, 3, 30)], 125);
+    network[stream].tos = 46 << 2;
+    narrow(&mut network, 1, 5, 2.0, 50);
+    let flood = network.stream(1, 5, 1000);
+    (network[flood].every, network[flood].tos) = (Span(3800), 8 << 2);
+    network.run_for(REPAIR);
+    darken_second_tunnel(&mut network);
+    let mut turns = (0..5).cycle();
+    network.wire(2, 3).drop_if(move |it| ingress(it) == Some(1) && turns.next() != Some(0));
+    network.run_for(REPAIR);
+    network[flood].next = Time::NEVER;
+    network.run_for(REPAIR);
+    assert!(share_lost(&mut network, stream, REPAIR) < 0.05, "{}", network[1].change_log);
 }
 
 #[test]

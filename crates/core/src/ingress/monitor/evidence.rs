@@ -149,14 +149,16 @@ impl Account {
         (lost - own).max(0.0) / sent.max(1.0)
     }
 
-    /// Whether the stream loses over half, by three standard deviations. If `only_wholly`, it must lose nearly all.
+    /// Whether the stream loses over half, by three standard deviations.
+    pub fn is_losing_most(&self) -> bool {
+        self.streak.is_some_and(|it| it.intervals >= 3 && it.lost - it.sent / 2.0 > 1.5 * it.sent.sqrt())
+    }
+
+    /// Whether that has lasted. If `only_wholly`, it must lose nearly all.
     pub fn is_dark(&self, only_wholly: bool) -> bool {
-        self.streak.zip(self.last).is_some_and(|(it, last)| {
-            it.intervals >= 3
-                && last.at - it.since >= CONFIRMED_AFTER
-                && it.lost - it.sent / 2.0 > 1.5 * it.sent.sqrt()
-                && (!only_wholly || self.is_losing_all())
-        })
+        self.is_losing_most()
+            && self.streak.zip(self.last).is_some_and(|(it, last)| last.at - it.since >= CONFIRMED_AFTER)
+            && (!only_wholly || self.is_losing_all())
     }
 
     /// The chance that a path with this `loss` drops as many packets in a row as the stream has lost.

@@ -29,6 +29,8 @@ const ANSWERED_WITHIN: Span = Span::millis(3500);
 const SAME_PATH_FOR: Span = Span::millis(1200);
 /// A queue or a relay's delay of this length may come with loss that is the load's doing.
 const STRAINED: Span = Span::millis(10);
+/// Loss that goes on for so long after a strain has another cause.
+const STRAIN_COUNTS_FOR: Span = Span::secs(4);
 /// The loss that a strained path is taken to have by chance.
 const STRAINED_LOSS: f64 = 0.5;
 /// Loss that makes a tunnel a last resort also adds more than this to its cost.
@@ -70,9 +72,9 @@ struct Traced {
     steps: Vec<Step>,
     /// When the first and the last were sent that showed these steps, with no tunnel that explains the loss.
     unexplained: Option<(Time, Time)>,
-    /// Some tunnel may explain a part of it.
-    strained: bool,
-    /// The greatest fullness of a tunnel that overflows.
+    /// When a tunnel last showed a strain that may explain a part of it.
+    strained: Option<Time>,
+    /// The greatest fullness of a tunnel that has overflowed in that strain.
     overflow: Option<f64>,
 }
 
@@ -277,10 +279,13 @@ impl Watch {
     pub fn hear_trace(&mut self, sent: Time, probe: &Probe) {
         let Some(traced) = self.traces.values_mut().find(|it| it.ticket == probe.ticket) else { return };
         let seen = steps(probe.ingress, &probe.hops);
-        let before = traced.unexplained.filter(|_| is_same(&traced.steps, &seen));
+        // Once a strain is over, only the loss from then on is unexplained.
+        let has_eased = traced.strained.is_some_and(|last| sent - last >= STRAIN_COUNTS_FOR)
+            && !probe.hops.iter().any(is_strained);
+        let before = traced.unexplained.filter(|_| is_same(&traced.steps, &seen) && !has_eased);
         let is_unexplained = probe.is_whole() && !probe.hops.iter().any(explains_loss);
         traced.unexplained = is_unexplained.then_some((before.map_or(sent, |it| it.0), sent));
-        traced.strained = before.is_some() && traced.strained || probe.hops.iter().any(is_strained);
+        traced.strained = probe.hops.iter().any(is_strained).then_some(sent).or(before.and(traced.strained));
         let overflows = probe.hops.iter().filter(|hop| hop.is_overflowing()).map(Hop::fullness);
         traced.overflow = overflows.chain(before.and(traced.overflow)).reduce(f64::max);
         traced.steps = seen;
@@ -348,18 +353,21 @@ impl Watch {
                 .unexplained
                 .filter(|&(first, last)| last - first >= SAME_PATH_FOR && last == self.answered)?;
             let accounts = || self.accounts.iter().filter(move |it| it.0.path == id.label()).map(|it| it.1);
-            let least = if traced.strained { STRAINED_LOSS } else { 0.0 };
+            let is_strained = traced.strained.is_some();
+            let least = if is_strained { STRAINED_LOSS } else { 0.0 };
             let priorities = self.accounts.keys().filter(|it| it.path == id.label()).map(|it| it.priority);
             let least = priorities.filter_map(|it| traced.overflow_loss(it)).fold(least, f64::max);
             let loss = |silence| accounts().map(|it| it.usual_loss_beside(silence)).fold(least, f64::max);
             let silent = || self.silences.iter().filter(move |(key, _)| key.0 == id);
             let flows: BTreeSet<_> =
                 silent().filter(|(_, it)| it.is_dark(loss(it))).map(|(key, _)| key.1).collect();
+            // A dark flow shows that the fault has lasted, and its leaving wipes the evidence against its stream.
+            let goes_along = |it: &Account| it.is_losing_all() || !is_strained && it.is_losing_most();
             // Loss from before the traces may have had a cause that has since passed.
             let is_dark = |priority, it: &Account| {
                 it.has_sent_since(first + SAME_PATH_FOR)
                     && traced.overflow_loss(priority).is_none_or(|loss| it.is_surely_worse_than(loss))
-                    && (it.is_dark(traced.strained) || !flows.is_empty() && it.is_losing_all())
+                    && (it.is_dark(is_strained) || !flows.is_empty() && goes_along(it))
             };
             let dark =
                 self.accounts.iter().filter(|it| it.0.path == id.label() && is_dark(it.0.priority, it.1));
