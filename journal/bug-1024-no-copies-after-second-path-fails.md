@@ -10,4 +10,16 @@
 
 **Cost.** A second path that soon comes back must be claimed again.
 
-**Open.** The tester of the fixes to restarts, a Claude model, found that with 8% loss the copies may not come back for minutes. Its script still fails in about half of the runs. A trace in virtual time showed the claim refused: its measurement gave a tunnel of 10 Gbit/s a capacity of 10 Mbit/s, presumably for the loss. Claiming at the map's costs, in case the loss price passed for a surprise, changed nothing. `copies_then_follow_their_originals_on_a_wide_path_that_loses_much` is expected to fail.
+## No room on a path that loses 8%
+
+The tester of the fixes to restarts, a Claude model, found that with 8% loss the copies might not come back for minutes.
+
+**Wrong guesses.** That the loss spoiled the measurement, and that its price passed for a surprise.
+
+**Cause.** A tunnel that loses from 5% grants only a sixteenth of its line's known rate. But its trains stopped as soon as the whole of that rate would have held the claim.
+
+**Fix.** Such a tunnel is measured on, step by step, until it has shown sixteen times the rate or its line's own.
+
+**Test.** `copies_then_follow_their_originals_on_a_wide_path_that_loses_much` failed before.
+
+**Cost.** A few more trains on a lossy tunnel that is asked for room.

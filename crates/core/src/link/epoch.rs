@@ -20,6 +20,8 @@ const DEPARTURES: usize = 256;
 /// A longer round trip than this is discarded, as in RFC 9616, 3.3, but with a bound that suits five hellos a
 /// second.
 const LONGEST_RTT: Span = Span::secs(20);
+/// Overdue hellos are repeated in every tick. Even a loss of three quarters hardly ever takes all those of this time.
+const UNECHOED_FOR: Span = Span::millis(600);
 
 #[derive(Clone)]
 pub(crate) struct Epoch {
@@ -56,6 +58,8 @@ pub(crate) struct Epoch {
     pub data_rate: f64,
     /// For each hello that has yet to be echoed: when it left, and what had been sent by then.
     departures: VecDeque<(Time, Sent)>,
+    /// When one of them was last echoed.
+    echoed: Time,
     sampler: Sampler,
     /// The outbound queue that the last timed hello met. Hellos that feel for a train are left out.
     pub queue: Span,
@@ -108,6 +112,7 @@ impl Epoch {
             receiving: false,
             data_rate: 0.0,
             departures: VecDeque::new(),
+            echoed: now,
             sampler: Sampler::default(),
             queue: Span::ZERO,
             counted: None,
@@ -142,6 +147,12 @@ impl Epoch {
         overdue && !self.rest.is_resting() && now - self.liveness.last_heard() < HELLO_INTERVAL
     }
 
+    /// Whether that has gone on for so long that something must be keeping all our hellos out.
+    pub fn is_unechoed(&self, now: Time) -> bool {
+        let late = Time(now.0.saturating_sub(UNECHOED_FOR.0));
+        self.echoed < late && self.echoes_are_overdue(now) && self.echoes_are_overdue(late)
+    }
+
     pub fn hello_leaves(&mut self, now: Time, data: Count, capacity: &Capacity) {
         if self.departures.len() == DEPARTURES {
             self.departures.pop_front();
@@ -173,6 +184,7 @@ impl Epoch {
         let outage = self.liveness.suspended_at();
         self.liveness.hear_whether_heard(now, hello.deaf, echoed.map(|((left, _), _)| left));
         let ((left, sent), echo) = echoed?;
+        self.echoed = now;
         let held = Span(hello.stamp.wrapping_sub(echo.arrived).into());
         let shortest = self.delay.base() - (band(self.delay.base() / 2) + self.delay.jitter() * 2);
         let trip = round_trip(hello, now)

@@ -69,6 +69,8 @@ const DEEP_QUEUE: Span = Span::millis(150);
 const ONE_OUTAGE: Span = Span::secs(2);
 /// A tunnel with a shorter round trip than this stays inside its site, and shares no underlay with those that leave it.
 const WITHIN_SITE: Span = Span::millis(2);
+/// A line that must be shown to be far faster is asked for this many times what it is known to carry.
+const NEXT_STEP: f64 = 1.25;
 
 #[derive(Clone)]
 pub(crate) struct Link {
@@ -354,8 +356,8 @@ impl Link {
             let bytes = out.len() + OUTER_HEADERS;
             // Heavy loss lowers the budget for long after it has ended, which must not slow the tests that show its end.
             let is_mending = self.health.is_lossy() && self.health.is_recovering();
-            self.health
-                .padding_left(now, if is_mending { bytes } else { epoch.sender.budget.weigh(now, bytes) });
+            let weight = if is_mending { bytes } else { epoch.sender.budget.weigh(now, bytes) };
+            self.health.padding_left(now, bytes, weight);
             allowances.troubled.spend(now, bytes);
             epoch.padding_sent = epoch.padding_sent.wrapping_add(1);
             epoch.control_sent += 1;
@@ -576,6 +578,7 @@ impl Link {
         // Heavy loss also makes a tunnel seem slow, and for long after it has ended.
         let is_slow = self.capacity.slow && !self.health.is_recovering();
         self.health.is_full = self.capacity.is_holding_back() || is_slow || is_choked;
+        (self.health.is_unechoed, self.health.noise) = (epoch.is_unechoed(now), epoch.delay.jitter() * 2);
         self.capacity.burst = self.health.bursts.excuse();
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
@@ -663,9 +666,14 @@ impl Link {
     /// Asks whether the link could carry a total of `rate`. This is cheap to repeat, because a measurement
     /// starts only if one is due.
     pub fn measure(&mut self, now: Time, rate: Rate) {
-        if !self.capacity.is_flooded() {
-            self.capacity.measure(now, rate);
+        if self.capacity.is_flooded() {
+            return;
         }
+        // A tunnel that has failed has room only for a light load, so its line must be shown to be that much faster.
+        // That is done step by step, as the line may be narrow.
+        let usage = self.capacity.usage(now);
+        let is_wary = self.health.has_failed() && !usage.measured && usage.line_rate < LIGHT * rate;
+        self.capacity.measure(now, if is_wary { rate.max(NEXT_STEP * usage.line_rate) } else { rate });
     }
 
     pub fn view(&self, now: Time) -> LinkView {

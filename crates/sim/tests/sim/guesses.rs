@@ -219,15 +219,23 @@ fn an_outage_that_may_be_a_burst_sends_no_flow_a_far_worse_way() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: tests of loss overload a narrow line")]
 fn the_tests_of_a_spell_of_loss_do_not_keep_a_narrow_line_overloaded() {
-    let network = |is_narrow| {
-        let mbit = if is_narrow { 0.256 } else { 10.0 };
-        let line = json!({"a": "a", "b": "z", "delay_ms": 10, "rate_mbit": mbit, "buffer_ms": 80});
-        let flows = json!([{"from": "a", "to": "z", "rate_mbit": 0.12, "packet_bytes": 1000}]);
-        let events = json!([set(15.0, ("a", "z"), "loss", 0.3), set(21.0, ("a", "z"), "loss", 0.0)]);
-        scenario(120, json!([line]), flows, events)
-    };
-    let goes_on_losing = is_caused(network, |report| report.last_minute.loss > 0.001);
-    assert!(!goes_on_losing, "known issue: tests of loss overload a narrow line");
+    let buffers = [(25, false), (80, false), (250, false), (1500, false), (200, true), (1000, true)];
+    for (mbit, flow_mbit) in [(0.128, 0.06), (0.256, 0.04), (0.256, 0.12), (0.256, 0.2), (0.512, 0.4)] {
+        for ((buffer_ms, policed), loss) in buffers.into_iter().flat_map(|it| [(it, 0.3), (it, 0.8)]) {
+            let line = json!([
+                {"a": "a", "b": "z", "delay_ms": 10, "rate_mbit": mbit, "buffer_ms": buffer_ms, "policed": policed}
+            ]);
+            let flows = json!([{"from": "a", "to": "z", "rate_mbit": flow_mbit, "packet_bytes": 1000}]);
+            let events = json!([set(15.0, ("a", "z"), "loss", loss), set(21.0, ("a", "z"), "loss", 0.0)]);
+            let scenario = scenario(120, line.clone(), flows, events);
+            for seed in 0..8 {
+                let run = Run::unjudged(seed, &scenario);
+                let last = |words: &[&str]| run.times(0.0, words).pop();
+                let is_sound = last(&["condition a > z"]) == last(&["condition a > z Sound"]);
+                let lost = run.report.last_minute.loss;
+                assert!(lost <= 0.001 && is_sound, "{line}, {flow_mbit}, {loss}, seed {seed}: lost {lost}");
+            }
+        }
+    }
 }

@@ -24,7 +24,7 @@
 //!    Neither our load nor a host that sheds ever explains a lasting loss of over half.
 //! 2. Neither time, nor hellos, nor a new epoch clear a link of a loss of data.
 //! 3. Padding is sent only after data or padding was lost, on a lossy link, once in an epoch, or after a
-//!    failure near by, and never faster than [`BUDGET`].
+//!    failure near by, and never faster than its [`Ration`].
 
 mod bar;
 mod bursts;
@@ -34,6 +34,7 @@ mod evidence;
 mod levels;
 mod onset;
 mod penalty;
+mod ration;
 mod shape;
 
 pub use self::penalty::FAILED;
@@ -46,6 +47,7 @@ use self::estimate::Estimate;
 use self::evidence::{Evidence, SURE};
 use self::levels::{ALARMING, FAILURE, TOLERATED, VERY_LOSSY};
 use self::onset::{Finding, Onset};
+use self::ration::Ration;
 use self::shape::Shape;
 use super::liveness::{HELLO_INTERVAL, TICK, TIMES_BURST};
 use super::sample::{Diagnosis, Sample, Tally, USUAL_LENGTH};
@@ -58,12 +60,8 @@ const PROBATION: Span = Span::secs(3);
 const FIRST_SHAPE: usize = 1280;
 /// Chance seldom takes a loss of over half under this share, and no load that needs no pace loses as much.
 const ABOUT_HALF: f64 = 0.44;
-/// The most padding that one link is sent, in bytes a second.
-const BUDGET: u64 = 32_000;
 /// The least time between two packets of padding, which bounds the number of small ones.
 const LEAST_GAP: Span = Span::millis(6);
-/// The number of small packets sent in each tick while loss is likely but not yet sure. They come to 11 kB/s.
-const MOST_BEATS: u8 = 5;
 /// The time between packets of padding on a link that loses data but passes the padding. It is short enough
 /// that a thin flow is still repaired within 10 s.
 const BETWEEN_TESTS: Span = Span::secs(3);
@@ -84,6 +82,10 @@ pub(crate) struct Health {
     pub is_paced: bool,
     /// Traffic or control packets fill the link. They measure it, and more tests would only overfill it.
     pub is_full: bool,
+    /// No hello gets through, so nothing would show that the tests are what keeps them out.
+    pub is_unechoed: bool,
+    /// The longest queue that may be mere jitter.
+    pub noise: Span,
     /// All packets of the last whole period of [`RECENT`] and of the present one, but none from before a step
     /// down.
     recent: [Tally; 2],
@@ -109,8 +111,9 @@ pub(crate) struct Health {
     alarmed: bool,
     /// When padding last left.
     padding_sent: Time,
-    /// The time that [`BUDGET`] needs to pay for that packet.
+    /// The time that the ration needs to pay for that packet.
     padding_cost: Span,
+    ration: Ration,
     /// The sum of the latest samples, while it is too short to judge by, and the diagnosis among them that says
     /// least for the loss being the path's own.
     gathered: Option<(Sample, Diagnosis)>,
@@ -148,6 +151,9 @@ impl Health {
         let join = |(sum, worst): (Sample, Diagnosis)| (sum.join(sample), worst.max(diagnosis));
         self.gathered = Some(self.gathered.map_or((sample, diagnosis), join));
         let (sum, diagnosis) = self.gathered.take_if(|(sum, _)| sum.length >= USUAL_LENGTH)?;
+        let is_hurried =
+            self.beats_are_hurried() || self.padding_gap().is_some_and(|gap| gap < HELLO_INTERVAL);
+        self.ration.sample(now, &sum, is_hurried, self.noise);
         self.sample(now, &sum, diagnosis)
     }
 
@@ -371,7 +377,13 @@ impl Health {
 
     /// When the next packet of padding should leave.
     pub fn padding_due(&self) -> Time {
-        let gap = match () {
+        let least = if self.is_unechoed { LONGEST_GAP } else { Span::ZERO }.max(self.padding_cost);
+        self.padding_gap().map_or(Time::NEVER, |gap| self.padding_sent + gap.max(least))
+    }
+
+    /// The time that is wanted between two packets of padding, if any are wanted.
+    fn padding_gap(&self) -> Option<Span> {
+        Some(match () {
             () if self.padding.is_suspect() => Span::ZERO,
             () if self.is_lossy() && self.is_full => LONGEST_GAP,
             () if self.of_data.is_in_doubt(self.bursts.feared()) => Span::ZERO,
@@ -386,9 +398,8 @@ impl Health {
             // An overload may have excused that loss, and the traffic would come back to find out that it was the tunnel's.
             () if self.is_idle && self.retests > 0.0 => HELLO_INTERVAL,
             () if self.untested => BETWEEN_TESTS,
-            () => return Time::NEVER,
-        };
-        self.padding_sent + gap.max(self.padding_cost)
+            () => return None,
+        })
     }
 
     /// The size that padding should have, where zero means the smallest. It may be too large, because of
@@ -400,9 +411,10 @@ impl Health {
         self.shape.size().min(self.fits.map_or(usize::MAX, usize::from))
     }
 
-    pub fn padding_left(&mut self, now: Time, bytes: usize) {
-        (self.padding_sent, self.padding_cost) = (now, LEAST_GAP.max(Span::secs(bytes as u64) / BUDGET));
-        self.untested = false;
+    /// Notes padding of so many `bytes`, which count as `weight` on a tunnel that is too slow for its messages.
+    pub fn padding_left(&mut self, now: Time, bytes: usize, weight: usize) {
+        (self.padding_sent, self.padding_cost) = (now, LEAST_GAP.max(self.ration.time_for(bytes, weight)));
+        (self.untested, self.ration.padding_bytes) = (false, bytes);
     }
 
     pub fn is_lossy(&self) -> bool {
@@ -426,11 +438,18 @@ impl Health {
 
     /// How many small packets to send in each tick that has no data, to measure how much the link loses.
     pub fn beats_wanted(&self) -> u8 {
+        if self.beats_are_hurried() && !self.is_unechoed {
+            self.ration.beats()
+        } else {
+            (self.is_lossy() || self.all.is_suspect()).into()
+        }
+    }
+
+    fn beats_are_hurried(&self) -> bool {
         let (burst, is_lossy) = (self.bursts.feared(), self.is_lossy());
         let is_open = self.of_all.is_in_doubt(burst) || !is_lossy && self.all.is_likely(TOLERATED, burst);
         // More packets in a tick say no more of a link whose bursts are longer than that.
-        let hurries = is_open && !(is_lossy && self.is_full) && self.bursts.seen() < TICK / 2;
-        if hurries { MOST_BEATS } else { (is_lossy || self.all.is_suspect()).into() }
+        is_open && !(is_lossy && self.is_full) && self.bursts.seen() < TICK / 2
     }
 
     /// The share that is lost of the packets that fare worst. It is zero while the link is sound, and ignores

@@ -46,7 +46,7 @@ impl Tunnel {
         }
         while self.health.padding_due() < until {
             let size = self.health.shape();
-            self.health.padding_left(self.health.padding_due().max(since), size);
+            self.health.padding_left(self.health.padding_due().max(since), size, size);
             self.padding_bytes += size;
             shapes.push(Shape::Padding(size));
         }
@@ -193,7 +193,7 @@ fn padding_finds_the_size_of_small_packets_that_are_lost_among_large_ones() {
         let now = Time(0) + STEP * step;
         let (pads, size) = (health.padding_due() <= now, health.shape());
         if pads {
-            health.padding_left(now, size);
+            health.padding_left(now, size, size);
         }
         let padding = Tally { packets: pads.into(), lost: (pads && (250..350).contains(&size)).into() };
         let mut sample = Sample { began: now, all: padding, padding, ..Sample::default() };

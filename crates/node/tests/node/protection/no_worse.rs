@@ -234,13 +234,9 @@ fn a_drain_of_the_copies_relay_sends_no_originals_where_they_have_no_room() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lossy tunnel seems to have no room for copies")]
 fn copies_then_follow_their_originals_on_a_wide_path_that_loses_much() {
     let lost = losses_after_a_drain_of_the_copies_relay();
-    assert!(
-        lost[10..].iter().all(|&it| it < 15),
-        "known issue: a lossy tunnel seems to have no room for copies"
-    );
+    assert!(lost[10..].iter().all(|&it| it < 15), "{lost:?}");
 }
 
 #[test]
