@@ -18,6 +18,9 @@ pub const HEADER_BYTES: usize = 48;
 /// The far end is told anew once its count would be off by this many packets.
 const TALLY_TOLERANCE: f64 = 0.01;
 
+/// Counts are of whole packets, so the overflow may run this far ahead of the packets that were sent.
+const MOST_OWED: f64 = 2.0;
+
 #[derive(Clone)]
 pub struct Wire {
     /// All the data ever given to the wire: what fits its size limit, and what does not.
@@ -229,7 +232,8 @@ impl Wire {
             self.owed_packets += self.fitting.stream.pps * 1e-9 * spilt_ns;
         }
         let overflow = new.packets.min(self.owed_packets as u64);
-        self.owed_packets -= overflow as f64;
+        // Data cannot lose more than was sent, and later data must not pay for the rest.
+        self.owed_packets = (self.owed_packets - overflow as f64).min(MOST_OWED);
         let mut packets = new.packets - overflow;
         if spared < 1.0 && packets > 0 {
             packets = Binomial::new(packets, spared).expect("it is a share").sample(&mut self.rng);
@@ -268,6 +272,14 @@ mod tests {
             (0..20).filter_map(|_| Some(wire.send(2 * SECOND, 500, Payload::Control)?.0)).collect();
         assert!(arrivals.len() > 10);
         assert!(arrivals.array_windows().all(|[first, next]| next - first >= MILLISECOND));
+    }
+
+    #[test]
+    fn later_data_loses_nothing_for_an_overflow_that_is_over() {
+        let mut wire = wire(PLAIN, 1e5);
+        wire.owed_packets = 500.0;
+        let [early, late] = [1, 5].map(|s| wire.send(s * SECOND, 0, Payload::Control).unwrap().1.packets);
+        assert!(late - early >= 98, "{early} and {late}");
     }
 
     #[test]
