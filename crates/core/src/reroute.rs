@@ -16,7 +16,8 @@ use crate::node::Node;
 use crate::routes::{Urgency, margin, spans_last_resort};
 use crate::{LinkId, NodeId, Span, Time};
 
-/// How soon a route is looked at again if it waits for a neighbour to become feasible and no answer comes.
+/// How soon a route is looked at again if it waits for a neighbour to become feasible and no answer comes, or could
+/// not yet claim room.
 const ASK_AGAIN: Span = Span::millis(500);
 /// How long a route whose new path was refused room waits before it claims that room again.
 const CLAIM_AGAIN: Span = Span::secs(6);
@@ -162,8 +163,10 @@ impl Prospect {
             return None;
         }
         if self.claimed.is_none_or(|claimed| now - claimed >= CLAIM_AGAIN) {
+            if !ingress.reroute(node, dest, best.link) {
+                return Some(now + ASK_AGAIN);
+            }
             self.claimed = Some(now);
-            ingress.reroute(node, dest, best.link);
         }
         self.claimed.map(|claimed| claimed + CLAIM_AGAIN)
     }

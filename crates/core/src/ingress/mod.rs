@@ -215,6 +215,7 @@ impl Entry {
                 && rested
                 && (held == Span::ZERO || route.drops_any(node))
                 && !is_worth_waiting(node, cx, route.dest)
+                && !node.routes.is_about_to_return(now, route.dest)
             {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }

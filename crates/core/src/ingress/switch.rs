@@ -26,13 +26,14 @@ impl Ingress {
         carried.chain(node.routes.sharing_route(dest).filter(|&it| self.has_detours(it))).collect()
     }
 
-    /// Starts the negotiations that make `link` the next hop for `dest`, unless a passenger is busy or on hold.
-    pub fn reroute(&mut self, node: &mut Node<'_>, dest: NodeId, link: LinkId) {
+    /// Starts the negotiations that make `link` the next hop for `dest`, unless a passenger is busy or on hold. Returns
+    /// whether it did.
+    pub fn reroute(&mut self, node: &mut Node<'_>, dest: NodeId, link: LinkId) -> bool {
         let switch = Arc::new(Switch { link, passengers: self.passengers(node, dest) });
         for &dest in &switch.passengers {
             let is_busy = |it: &Entry| it.negotiation.is_some() || it.route.hold_left(node) > Span::ZERO;
             if self.entries.get(&dest).is_some_and(is_busy) || is_worth_waiting(node, &mut self.cx, dest) {
-                return;
+                return false;
             }
         }
         for &dest in &switch.passengers {
@@ -41,6 +42,7 @@ impl Ingress {
             });
         }
         self.switches.extend(switch.passengers.iter().map(|&dest| (dest, Arc::clone(&switch))));
+        true
     }
 
     /// Carries out or calls off the change that `dest` is a passenger of, if the time for that has come.
@@ -54,7 +56,10 @@ impl Ingress {
             Some(_) => return,
             None => false,
         };
+        // The present path may have become the better one again while the new one was asked for room.
+        let metric = node.routes.metric(dest);
         let has_switched = is_agreed
+            && node.routes.candidates(dest).any(|it| it.link == switch.link && it.metric < metric)
             && switch.passengers.iter().all(|&it| node.routes.share_route(dest, it))
             && node.routes.switch(node.now, dest, switch.link);
         for &dest in &switch.passengers {

@@ -116,6 +116,13 @@ impl Routes {
             && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
     }
 
+    /// Whether the best next hop is one that the route has left, and that will be open to its flows again in a moment.
+    pub fn is_about_to_return(&self, now: Time, dest: NodeId) -> bool {
+        self.better(dest).is_some_and(|(best, _)| {
+            self.has_left(now, dest, best.link, false) && !self.has_left(now, dest, best.link, true)
+        })
+    }
+
     /// For how much longer the hold forbids another next hop. It is zero while the hold yields.
     pub fn held_for(&self, now: Time, dest: NodeId) -> Span {
         self.way(dest).map_or(Span::ZERO, |slot| self.held_at(now, slot))

@@ -27,15 +27,15 @@ use self::offers::Offers;
 use self::survey::Survey;
 use self::vector::Reroute;
 pub(super) use self::vector::vector_rates;
-use super::context::Context;
+use super::context::{Context, URGENT};
 use super::holes;
-use super::plan::Planner;
+use super::plan::{Move, Planner};
 use super::probes::is_same;
 use super::refusals::Refusals;
 use super::route::{NEXT_CALL, Route};
 use super::steps::links;
 use crate::admission::room::FILL;
-use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel};
+use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel, is_longer, length};
 use crate::node::Node;
 use crate::wire::{Hop, Probe, Purpose, Release};
 use crate::{Flow, LinkId, Metric, PathId, Rate, Span, Time};
@@ -98,6 +98,8 @@ pub(super) struct Negotiation {
     /// Set if the route is on hold. It may then take a shortcut only over a tunnel that came back within this time.
     mended: Option<Range<Time>>,
     survey: Survey,
+    /// The vector's metric when the survey began.
+    surveyed_metric: Metric,
     reroute: Option<Reroute>,
     offers: Offers,
     claims: Claims,
@@ -110,7 +112,7 @@ impl Negotiation {
         let paths = route.survey(node, &mut cx.probes, |_, age| age > SURVEY_KEEPS);
         let reroute = next_hop.map(|link| Reroute::explore(node, &mut cx.probes, route.dest, link));
         let awaited = reroute.iter().map(|it| it.ticket).collect();
-        Self { reroute, awaited, ..Self::awaiting(node, paths) }
+        Self { reroute, awaited, ..Self::awaiting(node, route, paths) }
     }
 
     /// Starts a negotiation because a tunnel, which `hop` describes, has asked for an offer.
@@ -128,7 +130,7 @@ impl Negotiation {
         let is_known =
             hop.is_overflowing() && node.now - route.paths[&PathId::VECTOR].confirmed < ANSWERED_WITHIN;
         if (hasty || is_known) && route.guess_vector(&cx.map.graph(node, FRESH_MAP), tunnel) {
-            let mut negotiation = Self { hasty, ..Self::awaiting(node, BTreeSet::new()) };
+            let mut negotiation = Self { hasty, ..Self::awaiting(node, route, BTreeSet::new()) };
             negotiation.offers.asked_by.insert(tunnel);
             negotiation
         } else {
@@ -142,7 +144,7 @@ impl Negotiation {
         let on_vector = route.flows_and_next_call(node, cx).iter().any(|flow| flow.path == PathId::VECTOR);
         let paths = route
             .survey(node, &mut cx.probes, |id, age| id == PathId::VECTOR && on_vector && age > SURVEY_KEEPS);
-        Self::awaiting(node, paths)
+        Self::awaiting(node, route, paths)
     }
 
     /// Starts a negotiation that looks for shorter paths although the route is on hold. Only a tunnel that
@@ -151,7 +153,7 @@ impl Negotiation {
         Self { mended: Some(during), ..Self::begin(node, cx, route, None) }
     }
 
-    fn awaiting(node: &Node<'_>, unsurveyed: BTreeSet<PathId>) -> Self {
+    fn awaiting(node: &Node<'_>, route: &Route, unsurveyed: BTreeSet<PathId>) -> Self {
         Self {
             stage: Stage::Surveying,
             timeout: node.now + ANSWERED_WITHIN,
@@ -161,6 +163,7 @@ impl Negotiation {
             hasty: false,
             mended: None,
             survey: Survey::default(),
+            surveyed_metric: node.routes.metric(route.dest),
             reroute: None,
             offers: Offers::default(),
             claims: Claims::default(),
@@ -452,6 +455,12 @@ impl Negotiation {
         // A claim leaves out the tunnels that the flow already crosses. If the flow's detour has failed
         // since, it has left those tunnels and has no grant for them.
         self.claims.secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
+        // The vector may have found a far shorter path since the survey. A shortcut from its old one is then none.
+        let metric = node.routes.metric(route.dest);
+        if is_longer(self.surveyed_metric, URGENT, metric) && !has_switched {
+            let is_outdone = |it: &Move| it.flow.path == PathId::VECTOR && length(&it.to) >= metric;
+            self.claims.secured.retain(|(it, _)| !it.relieves.is_empty() || !is_outdone(it));
+        }
         let mended = self.mended.is_some() && self.claims.window() > MOVE_WITHIN;
         let grown = self.offers.has_grown(node, route);
         let secured = &mut self.claims.secured;
