@@ -25,6 +25,9 @@ const CONFIRMATIONS: u8 = 4;
 /// neighbours' delays.
 const SLOW: Span = Span::millis(4);
 const TIMES_NEIGHBOURS: u64 = 4;
+/// A smaller excess can still double the delay inside a site. It counts from [`ORDINARY`] up, but only once this many
+/// medians in a row have shown it, which no storm of news outlasts.
+const SLIGHT_CONFIRMATIONS: u8 = 15;
 /// An ordinary host takes up to this long to wake a thread. Such a delay is reported as zero.
 const ORDINARY: Span = Span::millis(1);
 
@@ -41,6 +44,8 @@ pub(crate) struct HostDelay {
     is_not_bulk: bool,
     /// How many medians in a row have called for a higher charge.
     rising: u8,
+    /// The same, counting those that were only slightly slow.
+    rising_slightly: u8,
     host: Host,
     overruns: u64,
     overrun_until: Time,
@@ -103,9 +108,12 @@ impl HostDelay {
         // The charge follows only a doubling or a halving, since each change is news to the whole network.
         // It waits before it rises: when all hosts become busy, the neighbours take seconds to say so.
         self.rising = if delay > slow.max(old * 2) { self.rising + 1 } else { 0 };
-        if self.rising >= CONFIRMATIONS || delay < old / 2 {
-            self.rising = 0;
-            self.host.charge = if delay > slow / 2 { delay } else { Span::ZERO };
+        let slightly_slow = slow - SLOW + ORDINARY;
+        self.rising_slightly = if delay > slightly_slow.max(old * 2) { self.rising_slightly + 1 } else { 0 };
+        let has_risen = self.rising >= CONFIRMATIONS || self.rising_slightly >= SLIGHT_CONFIRMATIONS;
+        if has_risen || delay < old / 2 {
+            (self.rising, self.rising_slightly) = (0, 0);
+            self.host.charge = if has_risen || delay > slow / 2 { delay } else { Span::ZERO };
         }
         self.host.charge != old
     }
@@ -118,7 +126,7 @@ impl HostDelay {
         }
         let Some(limit) = &mut self.bulk_limit else { return };
         if let Some(wait) = wait {
-            (self.rising, self.is_not_bulk) = (0, !limit.cut(now, bulk, wait));
+            (self.rising, self.rising_slightly, self.is_not_bulk) = (0, 0, !limit.cut(now, bulk, wait));
         } else {
             limit.relax(bulk);
         }

@@ -135,7 +135,8 @@ fn tag(receiver: u64, sender: u64) -> EpochTag {
 
 /// The usage of a shared uplink as a whole. It is `None` once its links have been found not to share it.
 pub(crate) fn uplink_usage(links: &[Option<Link>], now: Time, uplink: UplinkId) -> Option<Usage> {
-    let members = links.iter().flatten().filter_map(|link| link.wary(link.capacity.bottleneck_usage(now)));
+    let members =
+        links.iter().flatten().filter_map(|link| link.wary(now, link.capacity.bottleneck_usage(now)));
     members.filter(|usage| usage.uplink == Some(uplink)).reduce(|sum, usage| Usage {
         offered: sum.offered + usage.offered,
         bulk: sum.bulk + usage.bulk,
@@ -452,11 +453,15 @@ impl Link {
     }
 
     /// Tells the link that this node has traffic, which may come its way. The link then tests itself with
-    /// padding, once in each epoch.
+    /// padding: once in each epoch, and now and then while it is idle.
     pub fn expect_data(&mut self, now: Time) {
         // A tunnel that is down now may take that traffic as soon as it is up, so it is tested first.
         self.may_carry_data |= self.epoch.is_none() && now >= self.new_until;
         self.health.test_once(self.is_sending());
+        // A host that runs late has no time for precautions.
+        if self.epoch.is_some() && !self.is_sending() && self.host.lateness < TICK {
+            self.health.test_idle(now);
+        }
     }
 
     /// The size of the data on which this link has just gone dark, if it has. It is given only once.
@@ -579,7 +584,9 @@ impl Link {
         let is_slow = self.capacity.slow && !self.health.is_recovering();
         self.health.is_full = self.capacity.is_holding_back() || is_slow || is_choked;
         (self.health.is_unechoed, self.health.noise) = (epoch.is_unechoed(now), epoch.delay.jitter() * 2);
+        self.health.ration.line_rate = self.capacity.line_rate();
         self.capacity.burst = self.health.bursts.excuse();
+        self.capacity.has_lost_before = self.health.bursts.are_possible(now);
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
             (false, true) => {
@@ -651,16 +658,16 @@ impl Link {
 
     /// The link's capacity and load. It is `None` outside an epoch.
     pub fn usage(&self, now: Time) -> Option<Usage> {
-        self.wary(self.capacity.usage(now))
+        self.wary(now, self.capacity.usage(now))
     }
 
     /// Lowers the room of a link that has failed. It is `None` outside an epoch.
-    fn wary(&self, usage: Usage) -> Option<Usage> {
-        self.epoch.as_ref()?;
+    fn wary(&self, now: Time, usage: Usage) -> Option<Usage> {
+        let is_unechoed = self.epoch.as_ref()?.is_unechoed(now);
         // An overload by other people looks just like loss, so a tunnel that loses much has room only for a
         // light load.
         let light = self.health.has_failed().then(|| usage.room().min(usage.line_rate / LIGHT));
-        Some(Usage { left: light.or(usage.left), ..usage })
+        Some(Usage { left: light.or(usage.left), is_unechoed, ..usage })
     }
 
     /// Asks whether the link could carry a total of `rate`. This is cheap to repeat, because a measurement

@@ -75,7 +75,7 @@ fn a_policer_with_a_deep_bucket_lifts_the_hold_only_once() {
 /// hasty move, and the policer's window on a second.
 #[test]
 fn a_route_that_is_not_on_hold_retreats_from_a_policer_in_one_move() {
-    seldom_flaps(&neap_sim::search::scenario(7_701_778).resolve().unwrap(), 0.005);
+    assert_eq!(draws_that_flap(&neap_sim::search::scenario(7_701_778).resolve().unwrap()), 0);
 }
 
 /// Once the bucket is empty the tunnel loses over half of a load that it had been carrying, as if it had failed.

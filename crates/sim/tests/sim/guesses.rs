@@ -191,7 +191,6 @@ fn no_thin_flow_stays_twice_as_slow_in_the_queue_of_a_line_that_is_nearly_full()
 }
 
 #[test]
-#[should_panic(expected = "known issue: a relay's short waits cost nothing")]
 fn no_flow_stays_twice_as_slow_behind_a_relay_in_which_it_waits_for_two_milliseconds() {
     let network = |is_slow| {
         let tunnels =
@@ -199,10 +198,7 @@ fn no_flow_stays_twice_as_slow_behind_a_relay_in_which_it_waits_for_two_millisec
         let throttle = json!({"at_s": 10, "do": "throttle", "node": "f", "run_ms": if is_slow { 2 } else { 8 }, "period_ms": 8});
         scenario(100, tunnels, json!([flow("a", "z", 1.0)]), json!([throttle]))
     };
-    assert!(
-        !is_caused(network, |report| report.slow_flows > 0),
-        "known issue: a relay's short waits cost nothing"
-    );
+    assert!(!is_caused(network, |report| report.slow_flows > 0), "a relay's short waits cost nothing");
 }
 
 fn short(a: &str, b: &str, delay_ms: f64) -> Value {
@@ -237,5 +233,58 @@ fn the_tests_of_a_spell_of_loss_do_not_keep_a_narrow_line_overloaded() {
                 assert!(lost <= 0.001 && is_sound, "{line}, {flow_mbit}, {loss}, seed {seed}: lost {lost}");
             }
         }
+    }
+}
+
+#[test]
+fn no_flow_is_moved_onto_an_idle_tunnel_that_has_begun_to_drop_data() {
+    let tunnels = json!([tunnel("a", "z", 50), tunnel("a", "b", 15), tunnel("b", "z", 15)]);
+    let events = json!([set(15.0, ("a", "z"), "data_loss", 1.0), new_delay(35.0, "a", "z", 5)]);
+    for seed in 0..8 {
+        let run = Run::new(seed, 50, Some(tunnels.clone()), json!([flow("a", "z", 1.0)]), events.clone());
+        assert_eq!(run.times(0.0, &["flow 0", "dark"]), [0.0; 0], "seed {seed}");
+    }
+}
+
+/// The way by `s` is so long that the spell of delay ends while it is being asked for room. The cost takes up to
+/// 2 s to show that.
+#[test]
+fn no_flow_leaves_a_path_that_has_become_the_best_again_since_the_move_was_planned() {
+    let tunnels =
+        json!([tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 300), tunnel("s", "z", 10)]);
+    for seed in 0..40 {
+        let ends_s = 22.0 + 0.1 * seed as f64;
+        let rise = (1..=8).map(|step| new_delay(19.0 + 0.25 * f64::from(step), "f", "z", 50 * step));
+        let events = rise.chain([new_delay(ends_s, "f", "z", 5)]).collect();
+        let run = Run::new(seed, 35, Some(tunnels.clone()), json!([flow("a", "z", 0.1)]), events);
+        assert_eq!(run.takes(ends_s + 2.0, "s"), [0.0; 0], "seed {seed}");
+    }
+}
+
+/// A route's hold ends a second before its flows may return to the tunnel that it has left.
+#[test]
+fn a_route_does_not_spend_its_move_just_before_the_best_path_reopens() {
+    let scenario =
+        Scenario { duration: 90 * SECOND, ..neap_sim::search::scenario(27_550).resolve().unwrap() };
+    for seed in 0..10 {
+        let report = Run::unjudged(seed, &scenario).report;
+        assert_eq!(report.slow_flows, 0, "{report}");
+    }
+}
+
+#[test]
+fn a_run_of_bursts_under_a_new_load_is_not_taken_for_a_policer() {
+    let far = ["w", "x", "y", "z"];
+    let bursty =
+        |to| json!({"a": "a", "b": to, "delay_ms": 20, "rate_mbit": 100, "loss": 0.03, "loss_burst_ms": 30});
+    let flows = far.into_iter().flat_map(|to| {
+        let call = move |at| json!({"from": "a", "to": to, "rate_mbit": 8, "start_s": at, "stop_s": at + 2});
+        [flow("a", to, 0.5)].into_iter().chain((10..235).step_by(8).map(call))
+    });
+    let scenario = scenario(240, json!(far.map(bursty)), flows.collect(), json!([]));
+    for seed in 0..32 {
+        let run = Run::unjudged(seed, &scenario);
+        let [all, unlimited] = [&[" link "][..], &[" link ", "M/? "]].map(|it| run.times(0.0, it).len());
+        assert_eq!(all, unlimited, "seed {seed}");
     }
 }

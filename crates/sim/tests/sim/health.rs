@@ -4,6 +4,7 @@ use neap_judge::Report;
 use neap_scenario::file::Verb;
 use neap_scenario::{SECOND, Scenario};
 use neap_sim::{Options, Trace, simulate};
+use rayon::prelude::*;
 use serde_json::{Value, json};
 
 use crate::{flow, scenario, tunnel};
@@ -246,7 +247,7 @@ fn a_black_hole_is_found_again_after_a_restart_before_traffic_meets_it() {
         json!([flow("f", "a", 1.0)]),
         json!([set(10.0, "data_loss", json!(1)), kill, start]),
     );
-    assert!(matches!(run.times(0.0, &["f > z Lossy"])[..], [at] if (21.0..24.0).contains(&at)));
+    assert!(matches!(run.times(20.0, &["f > z Lossy"])[..], [at] if (21.0..24.0).contains(&at)));
 }
 
 /// Two ways from `a` to `z` that both leave `a` for a node that is nearer, and busy flows both ways.
@@ -481,7 +482,6 @@ fn two_brief_outages_do_not_put_off_the_repair_of_a_cut_soon_after() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a sound second passes for a recovery")]
 fn traffic_stays_off_a_tunnel_that_drops_its_data_every_other_second() {
     let returns = |seed, period_s: u32| {
         let tunnels =
@@ -492,9 +492,9 @@ fn traffic_stays_off_a_tunnel_that_drops_its_data_every_other_second() {
     };
     assert!(!(0..8).any(|seed| returns(seed, 1)));
     assert_eq!(
-        (0..1000).find(|&seed| returns(seed, 2)),
+        (0..1600).into_par_iter().find_any(|&seed| returns(seed, 2)),
         None,
-        "known issue: a sound second passes for a recovery"
+        "a sound second passes for a recovery"
     );
 }
 

@@ -24,6 +24,8 @@ const MOST_OVERLOAD: f64 = 1.6;
 const LINGER: Span = Span::millis(400);
 /// A trial that has lasted this long beyond a round trip is given up.
 const LONGEST_TRIAL: Span = Span::secs(2);
+/// A policer's loss comes back and has had its second trial within this time of the first.
+const RETRIED_WITHIN: Span = Span::secs(5);
 /// A ramp that has lasted this long is given up. Even the deepest policer's bucket is spent sooner.
 const LONGEST_RAMP: Span = Span::secs(15);
 /// The wait between two tests of a limit is the limit's age divided by this. So a line that has just changed
@@ -88,6 +90,8 @@ pub(super) struct Bottleneck {
     backoff: f64,
     congested_until: Time,
     next_trial: Time,
+    /// Until this time, a trial may confirm an earlier one that bursts of loss could explain.
+    retried_until: Time,
     /// Until this time the limit rests on a single trial, and is worth a test.
     unconfirmed_until: Time,
     /// When traffic first ran into a policer, which no train could have revealed. A deep bucket lets
@@ -489,7 +493,13 @@ impl Bottleneck {
     fn conclude(&mut self, now: Time, finding: Finding, trial: &Trial, detector: &mut Detector) {
         (self.phase, self.acted_at) = (Phase::Steady, now);
         let jammed = detector.is_jammed();
+        let may_be_bursts =
+            detector.has_lost_before && !trial.queued && self.limit.is_none() && self.policed_at.is_none();
         match finding {
+            // A run of bursts may have ended by chance. A policer's loss comes back as soon as the load does.
+            Finding::Ours(_) if may_be_bursts && now >= self.retried_until => {
+                (self.retried_until, self.congested_until) = (now + RETRIED_WITHIN, now + self.rtt + LINGER);
+            }
             Finding::Ours(limit) => {
                 // Loss without a queue points to a policer, provided that jitter hides no queue and that no
                 // hello has met one. A shallow buffer on a line whose rate swings is empty much of the time.

@@ -71,6 +71,8 @@ pub(super) struct Detector {
     pub trusts_growth: bool,
     /// The mean length of the tunnel's bursts of loss.
     pub burst: Span,
+    /// The tunnel loses packets now and then, so even a loss that seems steady may be a run of bursts.
+    pub has_lost_before: bool,
     /// Even the loss of over half of a usual load may be that load's doing.
     pub doubts_failure: bool,
     /// The usual change of the queue between two hellos, in microseconds.

@@ -116,6 +116,8 @@ pub(crate) struct Capacity {
     pub has_hole: bool,
     /// The mean length of the tunnel's bursts of loss. A few of them say nothing of its rate.
     pub burst: Span,
+    /// The tunnel loses packets now and then, so even a loss that seems steady may be a run of bursts.
+    pub has_lost_before: bool,
     /// The tunnel has lost packets under a load that it had been carrying, and stopped when that left. A policer
     /// with a deep bucket does so. The next such loss gets a trial however heavy it is, and is no news.
     pub failed_under_load: bool,
@@ -289,6 +291,7 @@ impl Capacity {
                 || self.beside_test && (self.membership.is_some() || self.bottleneck.left.is_some()),
             policed: !self.failed_under_load
                 && self.bottleneck.policed_at.is_some_and(|at| now - at < TROUBLED_FOR),
+            is_unechoed: false,
             offered: self.meter.load.offered(),
             bulk,
             bulk_flows,
@@ -324,6 +327,10 @@ impl Capacity {
         self.bottleneck.sizes.wanted = bytes;
         self.bottleneck.sizes.traffic =
             (packets > 0.0).then(|| bytes / packets).or(self.bottleneck.sizes.traffic);
+    }
+
+    pub fn line_rate(&self) -> Rate {
+        self.bottleneck.rate()
     }
 
     /// The capacity, if sustained traffic or a hint has set it.
@@ -564,7 +571,7 @@ impl Capacity {
             (self.bottleneck.is_ramping(), self.bottleneck.acted_at);
         self.detector.trip_jitter = self.trip_jitter;
         if !self.bottleneck.is_on_trial() {
-            self.detector.burst = self.burst;
+            (self.detector.burst, self.detector.has_lost_before) = (self.burst, self.has_lost_before);
         }
         self.detector.doubts_failure = self.failed_under_load;
         self.detector.trusts_growth = !self.is_load_light() && !self.bottleneck.leaves_alone(now);

@@ -32,6 +32,8 @@ pub struct Usage {
     pub measuring: bool,
     /// Traffic has just run into a policer that was not known. Routes may retreat from it in spite of their hold.
     pub policed: bool,
+    /// The neighbour is heard, but none of our hellos has reached it for about a second.
+    pub is_unechoed: bool,
     /// All the traffic that is offered, including any that our own queue then drops.
     pub offered: Rate,
     /// The part of `offered` that is bulk, which takes whatever it is given.

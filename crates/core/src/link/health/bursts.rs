@@ -29,6 +29,8 @@ const HALVED_BY: f64 = 3.0;
 const WATCH: f64 = 30.0;
 /// Loss whose bursts have a longer mean than this is clearly not independent.
 const NOTABLE: Span = Span::millis(4);
+/// Losses within this time may all have one cause that has only just begun.
+const ONE_SPELL: Span = Span::secs(2);
 /// A spell of bursts is over once the chance of so long a pause in it is under this.
 const UNLIKELY: f64 = 0.05;
 /// The share of the time that every tunnel is taken to lose without bursts, so that a lone burst is forgotten.
@@ -103,6 +105,11 @@ impl Bursts {
         self.lost_at
             .filter(|_| !self.is_over)
             .filter(|_| self.seen() > NOTABLE || self.lost_when_idle && self.record < 2.0 * HALVED_BY)
+    }
+
+    /// Whether the tunnel had lost packets well before now, or others beside it have bursts.
+    pub fn are_possible(&self, now: Time) -> bool {
+        self.are_common || self.lost_at.is_some_and(|[first, _]| now - first > ONE_SPELL)
     }
 
     /// The mean lengths of burst to allow for before a silence makes the link suspect, and before it suspends it.

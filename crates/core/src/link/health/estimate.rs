@@ -25,6 +25,8 @@ const FIRST_LOSSES: f64 = 8.0;
 const PROOF: f64 = 300.0;
 /// Once this many of those have passed, their size has, and padding may be small. More of it then fits the budget.
 const SIZE_PROVEN: f64 = 20.0;
+/// After a relapse, the next improvement must last for this long. A fault that comes and goes then draws no traffic back.
+const AFTER_RELAPSE: Span = Span::millis(2500);
 /// The least change of the announced loss's root. Every change is news to the whole network.
 const LEAST_CHANGE: f64 = 0.015;
 
@@ -41,6 +43,10 @@ pub(super) struct Estimate {
     pub is_falling: bool,
     /// The last step was down. The bursts before it say little about those since.
     has_stepped_down: bool,
+    /// A heavy loss has come back after a step down, before the link was sound again.
+    has_relapsed: bool,
+    /// The time that `better` covers.
+    better_for: Span,
     /// The announced loss.
     pub loss: f64,
 }
@@ -65,7 +71,9 @@ impl Estimate {
     /// Starts again from packets that have surely lost more than those before them. After a failure there is no time
     /// to be sure how much, so their own share is announced.
     pub fn step_up(&mut self, seen: Evidence, is_failure: bool, burst: Span) {
-        *self = Self::of(seen.share());
+        let is_relapse = self.has_stepped_down && seen.share() >= VERY_LOSSY;
+        let has_relapsed = self.loss > TOLERATED && (self.has_relapsed || is_relapse);
+        *self = Self { has_relapsed, ..Self::of(seen.share()) };
         if !is_failure && seen.share() < VERY_LOSSY {
             (self.mean, self.loss) = (seen, 0.0);
             self.revise(burst);
@@ -84,7 +92,9 @@ impl Estimate {
         if !is_better {
             (self.better, self.before) = (Evidence::default(), self.loss.max(self.mean.share()));
         }
-        if self.improvement(burst) >= SURE {
+        self.better_for = if is_better { self.better_for + length } else { Span::ZERO };
+        self.has_relapsed &= self.loss > TOLERATED;
+        if self.improvement(burst) >= SURE && (!self.has_relapsed || self.better_for >= AFTER_RELAPSE) {
             (self.mean, self.is_falling, self.before) = (std::mem::take(&mut self.better), true, 0.0);
             self.has_stepped_down = true;
             self.loss = self.loss.min(self.at_most(burst));
@@ -158,11 +168,16 @@ impl Estimate {
         self.is_falling && self.mean.tally.packets >= SIZE_PROVEN && self.mean.share() < FAILURE
     }
 
-    /// Whether more packets may soon change the announced loss, or show on which side of one half it lies.
-    pub fn is_in_doubt(&self, burst: Span) -> bool {
-        let is_rough = self.loss >= VERY_LOSSY
+    /// Whether more packets are needed to show on which side of one half a heavy loss lies.
+    pub fn is_rough(&self, burst: Span) -> bool {
+        self.loss >= VERY_LOSSY
             && self.mean.weight(0.5, burst) < SURE
-            && self.mean.tally.lost < 0.9 * LOSSES_KEPT;
-        self.loss > TOLERATED && (is_rough || self.is_falling || self.improvement(burst) >= SURE / 3.0)
+            && self.mean.tally.lost < 0.9 * LOSSES_KEPT
+    }
+
+    /// Whether more packets may soon change the announced loss.
+    pub fn is_in_doubt(&self, burst: Span) -> bool {
+        self.loss > TOLERATED
+            && (self.is_rough(burst) || self.is_falling || self.improvement(burst) >= SURE / 3.0)
     }
 }

@@ -23,8 +23,8 @@
 //! 1. A sample that our own load explains makes no link lossy, and cancels the suspicion that led up to it.
 //!    Neither our load nor a host that sheds ever explains a lasting loss of over half.
 //! 2. Neither time, nor hellos, nor a new epoch clear a link of a loss of data.
-//! 3. Padding is sent only after data or padding was lost, on a lossy link, once in an epoch, or after a
-//!    failure near by, and never faster than its [`Ration`].
+//! 3. Padding is sent only after data or padding was lost, on a lossy link, once in an epoch, after a
+//!    failure near by, or now and then on an idle link of a node that has traffic, and never faster than its [`Ration`].
 
 mod bar;
 mod bursts;
@@ -58,6 +58,10 @@ use crate::{Metric, Span, Time};
 const PROBATION: Span = Span::secs(3);
 /// The size of the padding that tests a link once in each epoch. It is the size that every IPv6 path must carry.
 const FIRST_SHAPE: usize = 1280;
+/// The size of the padding that tests an idle link. If it passes, larger packets can at least cross in pieces.
+const IDLE_SHAPE: usize = 500;
+/// The time between those tests. Routes that leave a fault which they find still do so as part of its repair.
+const BETWEEN_IDLE_TESTS: Span = Span::secs(7);
 /// Chance seldom takes a loss of over half under this share, and no load that needs no pace loses as much.
 const ABOUT_HALF: f64 = 0.44;
 /// The least time between two packets of padding, which bounds the number of small ones.
@@ -113,7 +117,7 @@ pub(crate) struct Health {
     padding_sent: Time,
     /// The time that the ration needs to pay for that packet.
     padding_cost: Span,
-    ration: Ration,
+    pub ration: Ration,
     /// The sum of the latest samples, while it is too short to judge by, and the diagnosis among them that says
     /// least for the loss being the path's own.
     gathered: Option<(Sample, Diagnosis)>,
@@ -154,7 +158,12 @@ impl Health {
         let is_hurried =
             self.beats_are_hurried() || self.padding_gap().is_some_and(|gap| gap < HELLO_INTERVAL);
         self.ration.sample(now, &sum, is_hurried, self.noise);
-        self.sample(now, &sum, diagnosis)
+        let began = self.sample(now, &sum, diagnosis);
+        let is_rough = [&self.of_all, &self.of_data]
+            .iter()
+            .any(|it| it.is_rough(self.bursts.feared()) && !it.is_falling);
+        self.ration.awaits_recovery = self.is_lossy() && !is_rough && !self.padding.is_suspect();
+        began
     }
 
     fn sample(&mut self, now: Time, sample: &Sample, diagnosis: Diagnosis) -> Option<Time> {
@@ -325,6 +334,14 @@ impl Health {
     pub fn test_once(&mut self, sending: bool) {
         if std::mem::take(&mut self.owes_test) && !sending && !self.is_lossy() {
             (self.shape, self.untested, self.padding_sent) = (Shape::of(FIRST_SHAPE), true, Time(0));
+        }
+    }
+
+    /// Makes one packet of padding due on a link that has no data, if it has had no test for some seconds. A fault that
+    /// only data meets is then known before a repair or a gain sends traffic there.
+    pub fn test_idle(&mut self, now: Time) {
+        if now - self.padding_sent >= BETWEEN_IDLE_TESTS && self.padding_gap().is_none() {
+            (self.shape, self.untested) = (Shape::of(IDLE_SHAPE), true);
         }
     }
 

@@ -5,6 +5,10 @@
 //! that it can. So once hurried tests have met loss or a new queue for a while, they get a *ration*: half of what the
 //! line delivered meanwhile, beyond its data.
 //!
+//! The end of a loss may let more of the tests reach the bottleneck at once. Data that has stayed on the line would pay
+//! for that, and has nothing to gain by haste. So beside it the tests of a recovery are *gentle* from the start,
+//! unless the line is known to be wide.
+//!
 //! Invariant: the more a line loses, the smaller is its ration.
 
 use crate::link::liveness::TICK;
@@ -24,6 +28,10 @@ const MOST: Rate = MOST_PADDING + MOST_BEATS as f64 * BEAT_BYTES * 1e6 / TICK.0 
 const LEAST: Rate = 2.5e3;
 /// Tests may always take this share of what was delivered. So heavy data on a wide line leaves them their whole rate.
 const NEGLIGIBLE: f64 = 0.03;
+/// Gentle tests add this share to the data.
+const GENTLE: f64 = 0.25;
+/// They are gentle for this long after the last data.
+const GENTLE_FOR: Span = Span::millis(500);
 /// Tests may meet loss for this long before they are rationed. The promise of Repair needs their verdict in that time.
 const LOSING_FOR: Span = Span::secs(8);
 /// They may meet a queue that came with them for this long.
@@ -49,7 +57,7 @@ impl Strain {
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Ration {
+pub(crate) struct Ration {
     losing: Strain,
     queuing: Strain,
     /// When either of those last grew.
@@ -58,6 +66,12 @@ pub(super) struct Ration {
     delivered: Option<Rate>,
     /// The rate of data that has lately been sent.
     data: Rate,
+    /// For how long none has been sent.
+    idle_for: Span,
+    /// The link is lossy, and its tests can only show that it has become better.
+    pub awaits_recovery: bool,
+    /// The rate that the line has been shown to have at least. It may have shrunk since.
+    pub line_rate: Rate,
     /// The queue that the last hello met before the tests were hurried.
     queue_before: Span,
     /// The size of the latest padding.
@@ -73,6 +87,7 @@ impl Ration {
             + BEAT_BYTES * arrived(it.all - it.data - it.padding);
         let seconds = it.length.as_secs();
         self.data += (it.offered() - self.data) * seconds.min(1.0);
+        self.idle_for = if it.data.packets > 0.0 { Span::ZERO } else { self.idle_for + it.length };
         if !is_hurried {
             self.queue_before = it.standing();
             if now - self.strained_at > TERM {
@@ -93,7 +108,12 @@ impl Ration {
     /// The share of their full rate that the tests may have.
     fn share(&self) -> f64 {
         let ration = |delivered: Rate| ((delivered - self.data) / 2.0).max(NEGLIGIBLE * delivered);
-        self.delivered.map_or(MOST, ration).clamp(LEAST, MOST) / MOST
+        let most = if self.awaits_recovery && self.idle_for < GENTLE_FOR {
+            (GENTLE * self.data).max(NEGLIGIBLE * self.line_rate)
+        } else {
+            MOST
+        };
+        self.delivered.map_or(MOST, ration).min(most).clamp(LEAST, MOST) / MOST
     }
 
     /// The time that must pass after a packet of padding of this size, which counts as at least `weight`.
