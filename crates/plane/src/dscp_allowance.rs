@@ -51,6 +51,9 @@ struct Heavy {
 pub struct DscpAllowance {
     allowance: Rate,
     unmarked_until: Time,
+    /// No hello has got through beside marked datagrams, so the line may have shrunk under their rate. Until this time
+    /// only a few calls keep their marks, and the other traffic shows the line's capacity.
+    starving_until: Time,
     /// The bytes that may be marked, as of `credited`.
     credit: f64,
     credited: Time,
@@ -68,10 +71,16 @@ impl DscpAllowance {
         if usage.is_none() && self.allowance > 0.0 {
             self.unmarked_until = now + AFTER_FAILURE;
         }
+        if usage.is_some_and(|it| it.is_unechoed) && now - self.credited < RATE_OVER {
+            self.starving_until = now + AFTER_FAILURE;
+        }
         let allowance = |it: Usage| {
             (SHARE * it.capacity).max(if it.measured { 0.0 } else { UNMEASURED }).max(self.allowance)
         };
         self.allowance = usage.filter(|_| now >= self.unmarked_until).map_or(0.0, allowance);
+        if now < self.starving_until {
+            self.allowance = self.allowance.min(UNMEASURED);
+        }
     }
 
     /// Gives the rate under which the tunnel is not to be held, whatever its pace. That rate rises only while the pace

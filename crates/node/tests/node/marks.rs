@@ -44,29 +44,40 @@ fn so_is_one_that_slows_under_urgent_marks() {
     );
 }
 
-/// The line serves marked datagrams first, so while they overfill it nothing passes between them.
+/// The line serves marked datagrams first, so while they overfill it nothing passes between them. Gives how many of
+/// the next hundred pings arrive, at twenty a second.
+fn pings_after_a_line_shrinks(copy_dscp: bool) -> usize {
+    let mut network = Network::new(2, &[(1, 2)]);
+    network.configure(1, &format!("copy_dscp = {copy_dscp}"));
+    network.start_all();
+    network.run_for(Span::secs(2));
+    let video = network.load(1, 2, "10.9.0.2", 1, 24.0)[0];
+    network.run_for(Span::secs(5));
+    (network[video].every, network[video].tos) = (network[video].every * 4, EF);
+    network.run_for(Span::secs(12));
+    let mut since_marked = usize::MAX;
+    network.wire(1, 2).drop_if(move |it| {
+        since_marked = if it.tos == EF { 0 } else { since_marked.saturating_add(1) };
+        (1..20).contains(&since_marked)
+    });
+    let pings = network.stream(1, 2, 4);
+    network[pings].every = Span::millis(50);
+    network.run_for(Span::secs(5));
+    network[pings].arrived.len()
+}
+
+#[test]
+fn a_line_that_honours_marks_and_shrinks_under_their_rate_starves_the_rest_for_under_two_seconds() {
+    let arrived = pings_after_a_line_shrinks(true);
+    assert!(arrived > 60, "{arrived}");
+}
+
 #[test]
 #[should_panic(expected = "known issue: marks starve the rest on a line that has shrunk")]
 fn a_line_that_honours_marks_and_shrinks_under_their_rate_starves_nothing() {
-    let fails = |copy_dscp: bool| {
-        let mut network = Network::new(2, &[(1, 2)]);
-        network.configure(1, &format!("copy_dscp = {copy_dscp}"));
-        network.start_all();
-        network.run_for(Span::secs(2));
-        let video = network.load(1, 2, "10.9.0.2", 1, 24.0)[0];
-        network.run_for(Span::secs(5));
-        (network[video].every, network[video].tos) = (network[video].every * 4, EF);
-        network.run_for(Span::secs(12));
-        let mut since_marked = usize::MAX;
-        network.wire(1, 2).drop_if(move |it| {
-            since_marked = if it.tos == EF { 0 } else { since_marked.saturating_add(1) };
-            (1..20).contains(&since_marked)
-        });
-        let pings = network.stream(1, 2, 4);
-        network[pings].every = Span::millis(50);
-        network.run_for(Span::secs(5));
-        network[pings].arrived.len() < 90
-    };
-    assert!(!fails(false));
-    assert!(!fails(true), "known issue: marks starve the rest on a line that has shrunk");
+    assert!(pings_after_a_line_shrinks(false) >= 90);
+    assert!(
+        pings_after_a_line_shrinks(true) >= 90,
+        "known issue: marks starve the rest on a line that has shrunk"
+    );
 }
