@@ -156,9 +156,10 @@ fn a_leaf_is_as_soon_rid_of_a_lossy_tunnel_between_its_gateways_as_a_relay_would
     );
 }
 
-/// Gateways 4 and 6 meet only by way of relay 5, so their group is open. Leaf 8 has only gateway 4.
-#[test]
-fn a_group_that_was_open_is_still_open_after_its_gateways_restart() {
+/// Gateways 4 and 6 meet only by way of relay 5, so their group is open. Leaf 8 has only gateway 4. Says whether each
+/// packet that was sent 0.9 s after a start arrived within 0.5 s.
+fn restart_an_open_groups_gateway() -> bool {
+    let mut is_prompt = true;
     let mut network = Network::new(9, &[(1, 2), (4, 5), (5, 6), (6, 7), (4, 8), (6, 9), (4, 9)]);
     network.plug_delayed(&[(1, 3, 56), (3, 4, 43), (4, 1, 17), (5, 2, 15), (1, 6, 13)]);
     [7, 8, 9].into_iter().for_each(|leaf| network.configure(leaf, "transit = false"));
@@ -172,10 +173,27 @@ fn a_group_that_was_open_is_still_open_after_its_gateways_restart() {
         network.start(4);
         network.run_for(Span::millis(900));
         let before = streams.map(|it| network[it].arrived.len());
+        let next = streams.map(|it| (it, network[it].sent.len()));
         network.run_for(Span::millis(500));
+        is_prompt &= next.iter().all(|(stream, nth)| network[*stream].arrived.contains_key(nth));
         for (stream, before) in streams.into_iter().zip(before) {
             assert!(network[stream].arrived.len() >= before + 230, "{} after {away_ms} ms", network[stream]);
         }
         assert_eq!(network.lost(&streams), 0, "{}", network.losses(&streams));
     }
+    is_prompt
+}
+
+#[test]
+fn a_group_that_was_open_is_still_open_after_its_gateways_restart() {
+    restart_an_open_groups_gateway();
+}
+
+#[test]
+#[should_panic(expected = "known issue: new packets wait behind those that a restart held")]
+fn its_leafs_packets_are_prompt_again_within_a_second() {
+    assert!(
+        restart_an_open_groups_gateway(),
+        "known issue: new packets wait behind those that a restart held"
+    );
 }
