@@ -63,7 +63,9 @@ fn error_from(network: &mut Network, router: &str, packet: &[u8]) -> Option<Vec<
     let seen = passed.clone();
     network.wire(2, 1).drop_if(move |datagram| {
         let inner = DataPacket::parse(&mut datagram.bytes.clone()).map(|it| it.inner.to_vec());
-        inner.map(|it| seen.replace(Some(it))).is_ok()
+        // The tunnel's own tests look like UDP.
+        let is_icmp = |it: &Vec<u8>| if it[0] >> 4 == 4 { it[9] == 1 } else { it[6] == 58 };
+        inner.ok().filter(is_icmp).map(|it| seen.replace(Some(it))).is_some()
     });
     network[2].io.send_from_host(error);
     network.run_for(Span::millis(100));
