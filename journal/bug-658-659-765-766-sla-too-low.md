@@ -60,3 +60,5 @@ This is inferred: the logs hold no skews, and a second run that traced them did 
 
 Seed 3 of the check then had all six p50s within 0.45 ms, and all gaps within 1 ms. That is one run, and the fault was not in every run before. Its check of games' queues failed, as in the traced run without these changes.
 Routing never reads the slip. A real standing skew under 5 ms now reads as none, and a clock that is over 5 ms out at a relay's start still passes for an asymmetry, with the note that says so.
+
+**No fix exists for a tunnel that has always been longer one way.** Adding some time to one direction, taking it from the other, and setting the far clock back by as much leaves every timestamp the same. Only a clock that both ends share could tell the two apart.

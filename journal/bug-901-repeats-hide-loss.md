@@ -19,3 +19,5 @@ A first fix had the ingress and the egress keep fingerprints. It left the tunnel
 **Repeats that are missed now make the loss a range,** once a block has had more arrivals than packets. For a minute, four times the greatest surplus of each block's packets count as unknown. The factor is a guess, as the surplus is only the repeats less the losses. Calling the whole minute unknown would cost a day its figure for one stray repeat. With 10% lost and 10% repeated beside 0.4.0, the loss had read as 1.9% for 8.7%. The test is `repeats_that_pass_an_end_of_the_last_release_make_the_loss_a_range`, which failed before.
 
 No more can be done beside 0.4.0. As a receiver it reports one count for both, and as a sender it gives a program's own twins the same bytes as a repeat.
+
+With `NEAP_SEED=42`, `a_tunnel_that_repeats_packets_has_its_loss_measured` fails. When all kinds of datagram are repeated, the tunnel's 10% reads as 2% for 30 s, where another seed took 12 s. Repeats of data alone delay nothing, so repeated filler is the likely cause.

@@ -21,3 +21,5 @@
 **Cost.** A drain waits for one block's report, which may add a second or two. While tenants differ, a drain may need `--force` though nothing would be refused.
 
 A gateway first judged each prefix by its first address, which may be another node's. A Claude model found that in its test of the fix, and `a_senders_network_is_not_judged_by_another_nodes_part_of_it` has the case.
+
+Traffic that an undone drain leaves at an equally near relay which refuses it stays there. Its sender sees just what it sees in [bug 917](bug-917-path-check-leads-round-tenants.md), where leaving that relay is the leak.
