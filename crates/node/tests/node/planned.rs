@@ -146,7 +146,7 @@ fn nor_do_they_on_tunnels_that_are_well_used() {
 #[should_panic(expected = "known issue: catching up needs room")]
 fn nor_on_tunnels_that_are_nearly_full() {
     assert_eq!(
-        (0..60).find_map(|seed| first_loss(seed, Some(0.87))),
+        (0..400).find_map(|seed| first_loss(seed, Some(0.87))),
         None,
         "known issue: catching up needs room"
     );

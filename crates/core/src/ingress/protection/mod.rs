@@ -302,10 +302,14 @@ impl Protector {
             Ok(pair) => pair,
             Err(mut one) => return route.start_repair(node, one.remove(0), &self.first, &mut cx.next_path),
         };
-        // Some originals have just been moved to the path that was meant for the copies. The standby keeps off it if it can.
-        if route.second().is_none()
-            && route.hold_left(node) == node.routes.law.hold
-            && pair[1].steps.iter().any(|step| crosses(&self.overflow, step.tunnel))
+        // Some originals have just been moved to the path that was meant for the copies. Those stay where they are, or
+        // take a standby that keeps off it if it can.
+        let is_shared = |path: &[Step]| path.iter().any(|step| crosses(&self.overflow, step.tunnel));
+        if route.hold_left(node) == node.routes.law.hold
+            && is_shared(&pair[1].steps)
+            && route
+                .second()
+                .is_none_or(|it| !it.is_sole && it.failed.is_none() && !is_shared(&it.path.steps))
         {
             self.next_choice = now + SETTLES_IN;
             return;
