@@ -11,3 +11,5 @@
 **Test.** `a_check_finds_that_another_gateway_would_refuse_a_vni`, which failed before.
 
 **Cost.** Nine flows fit a question, where ten did.
+
+That doubt first fell on traffic that stays, and on gateways without tenants, as a Claude model found in its test of the fix. The test is `an_unnoted_vni_casts_no_doubt_on_a_gateway_without_tenants`.

@@ -38,6 +38,7 @@ pub(super) struct Refusals {
 /// Traffic that would go to an heir which may be stricter.
 struct Suspect<'a> {
     heir: u16,
+    has_tenants: bool,
     traffic: &'a Succession,
 }
 
@@ -48,18 +49,22 @@ enum Finding {
 }
 
 fn suspects<'a>(daemon: &dyn Daemon, map: &FleetMap, senders: &'a [Succession]) -> Vec<Suspect<'a>> {
+    let tenants = BTreeMap::from_iter(map.nodes.iter().filter_map(|it| Some((it.id, it.tenants.as_ref()?))));
     let mut all = Vec::new();
     for traffic in senders {
         let heirs =
             traffic.servers.values().copied().filter(|it| ![traffic.gateway, traffic.from].contains(it));
-        all.extend(BTreeSet::from_iter(heirs).into_iter().map(|heir| Suspect { heir, traffic }));
+        all.extend(BTreeSet::from_iter(heirs).into_iter().map(|heir| Suspect {
+            heir,
+            has_tenants: tenants.contains_key(&heir),
+            traffic,
+        }));
     }
     let nodes = Vec::from_iter(BTreeSet::from_iter(all.iter().flat_map(|it| [it.traffic.gateway, it.heir])));
     let ask = |&node: &u16| Some((node, control::ask_node(daemon, Some(node), Errand::Distrust).ok()?));
     let distrust: BTreeMap<_, Distrust> =
         control::for_each(daemon, &nodes, ask).into_iter().flatten().collect();
-    let tenants = BTreeMap::from_iter(map.nodes.iter().filter_map(|it| Some((it.id, it.tenants.as_ref()?))));
-    all.retain(|&Suspect { heir, traffic: &Succession { from, gateway, .. } }| {
+    all.retain(|&Suspect { heir, traffic: &Succession { from, gateway, .. }, .. }| {
         let has_other_tenants = tenants
             .get(&heir)
             .is_some_and(|its| [gateway, from].iter().all(|node| tenants.get(node) != Some(its)));
@@ -74,15 +79,17 @@ fn suspects<'a>(daemon: &dyn Daemon, map: &FleetMap, senders: &'a [Succession]) 
 
 /// Puts at most so many `questions` to the heir.
 fn examine(daemon: &dyn Daemon, suspect: &Suspect<'_>, questions: usize) -> Result<Finding, control::Error> {
-    let &Suspect { heir, traffic: &Succession { from, gateway, receiver, ref servers } } = suspect;
+    let &Suspect { heir, has_tenants, traffic: &Succession { from, gateway, receiver, ref servers } } =
+        suspect;
     let ask = |node, errand| control::ask_node::<Vec<FlowEnds>>(daemon, Some(node), errand);
     let mut pairs = ask(from, Errand::AddressPairs { node: receiver })?;
-    let has_all = pairs.len() < MOST_ADDRESS_PAIRS && pairs.iter().all(|it| it.1 != Some(UNKNOWN_VNI));
+    let has_all = pairs.len() < MOST_ADDRESS_PAIRS;
     pairs.retain(|([_, destination], _)| {
         let longest =
             servers.iter().filter(|it| it.0.contains(destination)).max_by_key(|it| it.0.prefix_len());
         longest.is_some_and(|it| *it.1 == heir)
     });
+    let has_all = has_all && !(has_tenants && pairs.iter().any(|it| it.1 == Some(UNKNOWN_VNI)));
     for pairs in pairs.chunks(MOST_PAIRS).take(questions) {
         let theirs = ask(heir, Errand::Refusals { from, pairs: pairs.to_vec() })?;
         let ours = ask(gateway, Errand::Refusals { from, pairs: theirs.clone() })?;

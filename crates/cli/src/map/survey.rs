@@ -194,7 +194,9 @@ pub fn drain(daemon: &dyn Daemon, peers: &[String], is_check: bool) -> Result<Ve
                 doubts,
                 possible_refusals: [&possible_refusals[..], &later.refusals.possible].concat(),
                 watch: (has_begun || !demands.is_empty()).then(|| {
-                    Watch::new(map, drain, &demands, has_begun).awaiting_clients(later.changes_exit)
+                    Watch::new(map, drain, &demands, has_begun)
+                        .awaiting_clients(later.changes_exit)
+                        .trusting_heirs(possible_refusals.is_empty() && later.refusals.possible.is_empty())
                 }),
                 shared,
             });

@@ -37,6 +37,8 @@ pub struct Watch {
     moving: BTreeSet<[u16; 2]>,
     /// The drain was in force already, wholly or in part, so `before` may show its harm as well.
     has_begun: bool,
+    /// The other gateways are known to refuse nothing new, so loss that appears at one may be the loss that has left another.
+    trusts_heirs: bool,
     /// Some of the traffic moves only this long after the drain.
     pub moves_until: Duration,
 }
@@ -82,8 +84,13 @@ impl Watch {
             drain,
             moving: demands.iter().flat_map(|it| [[it.from, it.to], it.becomes]).collect(),
             has_begun,
+            trusts_heirs: false,
             moves_until: Duration::ZERO,
         }
+    }
+
+    pub(super) fn trusting_heirs(self, trusts_heirs: bool) -> Self {
+        Self { trusts_heirs, ..self }
     }
 
     pub(super) fn awaiting_clients(self, changes_exit: bool) -> Self {
@@ -198,7 +205,7 @@ impl Watch {
         // A far end refuses the same by any path.
         let mut shares = if former == [ends] { &losses.on_the_way } else { &losses.all }.clone();
         // The packets that were being lost are a greater share once the others have left, or have come from other ends.
-        let others = former.iter().filter(|&&it| it != ends).flat_map(|&[from, to]| {
+        let others = former.iter().filter(|&&it| it != ends && self.trusts_heirs).flat_map(|&[from, to]| {
             answers.get(&from).into_iter().flatten().filter(move |it| it.to == to && it.class == losses.class)
         });
         let no_longer_lost = |Losses { all, .. }: &Losses| {

@@ -405,6 +405,32 @@ fn a_senders_network_is_not_judged_by_another_nodes_part_of_it() {
     network.refused(2, "drain --check", "node3 would refuse what node1 sends from 10.4.5.1");
 }
 
+#[test]
+fn nor_do_those_that_the_drain_mends_if_that_gateway_could_not_be_asked() {
+    let (mut network, _) = beside_a_stricter_gateway();
+    network.wire(2, 1).alter(|datagram| crate::tenants::relays::garble(&mut datagram.bytes, "refusals"));
+    network.configure(3, "accept_sources = ['172.16.0.0/24']");
+    network.reload(3);
+    let stray = network.stream_to(1, 2, "10.7.0.1");
+    (network[stray].source, network[stray].every) = ([172, 16, 0, 1].into(), Span::millis(1));
+    network.run_for(Span::secs(20));
+    network.refused(2, "drain", "from node1 to node3 are no longer delivered");
+}
+
+#[test]
+fn an_unnoted_vni_casts_no_doubt_on_a_gateway_without_tenants() {
+    let (mut network, stream) = beside_a_stricter_gateway();
+    network[stream].source = [10, 9, 0, 1].into();
+    network.run_for(Span::secs(15));
+    let mut packet = vec![0; 28];
+    PacketBuilder::ipv4([10, 9, 0, 1], [10, 7, 0, 1], 64)
+        .udp(1, 4789)
+        .write_to_slice(&mut packet, &[])
+        .unwrap();
+    network[1].io.send_from_host(packet);
+    network.neap(2, "drain --check");
+}
+
 const ACME: &str = "[[tenant]]\nname = 'acme'\nprefixes = ['10.1.0.0/16']\n";
 
 #[test]

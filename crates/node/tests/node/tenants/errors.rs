@@ -14,6 +14,8 @@ use crate::network::Network;
 /// A client at node 1, and a server behind node 2.
 const V4: [&str; 2] = ["10.1.0.1", "10.1.7.1"];
 const V6: [&str; 2] = ["fd01::1", "fd01:0:0:7::1"];
+/// A packet that a test hands to an idle host is read only in its next turn.
+const READ_WITHIN: Span = Span::secs(1);
 
 fn with_gateways(gateways: &[usize]) -> Network {
     let mut network = network(3, &[(1, 2), (2, 3)], &[1, 2, 3]);
@@ -47,7 +49,7 @@ fn datagram(ends: [&str; 2], port: u16, filler: u8) -> Vec<u8> {
 
 fn send(network: &mut Network, packet: &[u8]) {
     network[1].io.send_from_host(packet);
-    network.run_for(Span::millis(100));
+    network.run_for(READ_WITHIN);
 }
 
 /// Has a `router` say that the packet was too big. Gives what node 2 sends on.
@@ -68,7 +70,7 @@ fn error_from(network: &mut Network, router: &str, packet: &[u8]) -> Option<Vec<
         inner.ok().filter(is_icmp).map(|it| seen.replace(Some(it))).is_some()
     });
     network[2].io.send_from_host(error);
-    network.run_for(Span::millis(100));
+    network.run_for(READ_WITHIN);
     passed.take()
 }
 
