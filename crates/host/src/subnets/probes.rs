@@ -16,8 +16,9 @@ use neap_packet::offload::FRAME_HEADER;
 
 use crate::nftables::{Field, Rule, Set, Value, Version, Writer};
 
-/// The clients' web traffic stands for all of it.
-const PORTS: [u16; 2] = [443, 80];
+/// The clients' web traffic stands for all of it. Until a packet has found a way out, so does a call to any other port.
+const PORTS: [u16; 3] = [443, 80, OTHER_PORT];
+pub const OTHER_PORT: u16 = 7878;
 /// With the hop limit, this sequence number tells a probe from a client's packet.
 const SEQUENCE: [u8; 4] = *b"neap";
 /// How long the kernel keeps what it has seen of probes, and of how many. Their numbers come round much later.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use neap_core::{Span, Time};
 
-use super::probes::{Fate, Fates};
+use super::probes::{Fate, Fates, OTHER_PORT};
 
 /// So many packets between two looks show that a mark is in use, though no probe gets it.
 const ENOUGH: u64 = 20;
@@ -55,7 +55,7 @@ impl Usage {
         let count: u64 = packets.values().sum();
         if self.served.is_empty() && count > 0 {
             self.refused.0 += count;
-            // A firewall that marks all web traffic has a way in mind for it, and that is down.
+            // A firewall that marks every probe has a way in mind for the clients, and that is down.
             let is_all_marked = self.fates.values().all(|&it| it != Fate::Marked(0));
             let least = if is_all_marked { RETRY.2 } else { RETRY.1 };
             self.refused.1 = now + (RETRY.0 * self.refused.0.min(1000)).clamp(least, RETRY.2);
@@ -68,12 +68,17 @@ impl Usage {
         let clients =
             BTreeSet::from_iter(self.fates.iter().filter(|it| served.contains(it.1)).map(|it| it.0.0));
         let theirs = self.fates.iter().filter(|it| clients.is_empty() || clients.contains(&it.0.0));
+        let theirs = theirs.filter(|it| it.0.1 != OTHER_PORT || served.is_empty());
         let all: u64 = self.carried.values().sum();
-        let is_major = |mark: &u32| self.carried.get(mark).unwrap_or(&0) * LEAST_SHARE >= all;
+        let is_major =
+            |mark: &u32| clients.is_empty() || self.carried.get(mark).unwrap_or(&0) * LEAST_SHARE >= all;
         let major = self.served.iter().copied().filter(is_major).map(Fate::Marked);
         let ways =
             BTreeSet::from_iter(theirs.map(|it| *it.1).chain(major).filter(|it| self.open.contains(it)));
-        if ways.is_empty() {
+        if ways.is_empty() && clients.is_empty() && !self.served.is_empty() {
+            // No probe could show that these clients have moved to another mark, so the exit must be tried again.
+            (self.served, self.refused) = (BTreeSet::new(), (0, now + RETRY.1));
+        } else if ways.is_empty() {
             // The next run will not know how little these have carried.
             self.served.retain(|&it| !self.open.contains(&Fate::Marked(it)));
         }
@@ -178,6 +183,24 @@ mod tests {
         assert!([1, 2].into_iter().all(|mark| stays(usage, 0, &[1, 2], &[(mark, 50)], &[1, 2, 2])));
         let has_stayed = stays(usage, 5, &[1], &[(2, 500)], &[1, 2, 2]);
         assert!(!has_stayed, "known issue: an exit is announced to all clients or to none");
+    }
+
+    #[test]
+    fn clients_that_no_probe_resembles_can_be_moved_before_or_after_their_way_is_lost() {
+        let usage = &mut Usage::default();
+        assert!(stays(usage, 0, &[1, 2, 3], &[(1, 20_000)], &[0]));
+        assert!(stays(usage, 5, &[1, 2, 3], &[(2, 50)], &[0]));
+        assert!(stays(usage, 10, &[2, 3], &[], &[0]));
+        assert!(!stays(usage, 15, &[3], &[], &[0]));
+        assert!(stays(usage, 45, &[3], &[], &[0]));
+    }
+
+    #[test]
+    fn a_new_exit_stays_if_only_its_web_traffic_has_no_way() {
+        let fates = [(443, 2), (OTHER_PORT, 0)]
+            .map(|(port, mark)| (([10, 9, 0, 1].into(), port), Fate::Marked(mark)));
+        let open = BTreeSet::from([Fate::Marked(0)]);
+        assert_eq!(Usage::default().review(Time(0), open.clone(), &[(2, 1)].into(), fates.into()), open);
     }
 
     #[test]
