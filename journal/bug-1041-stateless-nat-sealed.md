@@ -13,3 +13,5 @@
 **Cost.** A host follows up to 4,096 of its routes, and saves their networks. A public network that was lost before Neap first ran is not known, so what is rewritten to it leaks as in 0.4.0.
 
 The first fix left private callers out, as their answers look like packets for a LAN that has yet to come. But they have called, so the forward hook now notes them. One whose source is rewritten before routing is missed there: `so_is_a_private_one_whose_source_is_rewritten_before_routing` is expected to fail. Noting sources any earlier would cost every datagram of every tunnel a lookup.
+
+A tester, a Claude model, showed that a restart emptied those notes, so that a stream to a silent caller hung. They now outlast it. A flush of the firewall still empties them.

@@ -319,6 +319,9 @@ fn a_caller_from_the_internet_whom_the_host_translates_without_tracking_is_answe
                 ),
             );
         }
+        world.stop(2);
+        world.start(2);
+        world.converge();
         for (target, is_carried) in [
             (ABROAD, true),
             (private, true),

@@ -151,7 +151,7 @@ impl Set {
 
     /// Whether its members tell of running flows, and so should outlast a restart.
     pub(super) fn holds_flows(&self) -> bool {
-        self.key.contains(&Part::Port)
+        matches!(self.kind, Kind::Recent { lifetime, .. } if lifetime.as_secs() > 0)
     }
 
     /// Whether the two differ in their members at most.
