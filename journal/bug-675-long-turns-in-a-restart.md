@@ -26,4 +26,4 @@ The first fits the original loss: only one neighbour's flows, and all alike. **T
 **Left.** A neighbour's turn of over 0.9 s (`nor_does_one_of_over_a_second`, expected to fail), since neighbours of 0.4.0 keep their pause for only a second. A turn of 1.5 s in the old daemon, which ends its epochs, still lost 8 packets.
 
 **A silent neighbour.** The tester of the core, a Claude model, found that a stall of 0.45 s still lost all that a neighbour sent, if it began so early that its link was suspended. The stop now waits for every link that is in an epoch, and the tests' long turns begin up to 0.4 s sooner.
-Packets *to* that neighbour are still lost while its link is suspended, 0.2 s in the tester's case, as the stopping node finds no way round. Having them wait for the next daemon was tried, and did not help.
+Packets *to* that neighbour were still lost while its link was suspended, as the stopping node finds no way round. They now wait too: `packets_for_a_neighbour_that_falls_silent_during_a_stop_wait_for_the_next_daemon`. The tester's script still fails. It loses up to one of those, where it lost 22, and up to 11 that the stalled node sends to a third just as it wakes.

@@ -423,6 +423,8 @@ impl Node {
         restarts.expire(cx, now).into_iter().for_each(|node| prefixes.give_up(node));
         let old = cx.plane.snapshot.load_full();
         let mut awaited = self.startup.awaited(cx, now);
+        // A route that is lost now may come back only to the next run.
+        awaited.own |= self.shutdown.has_begun();
         restarts.extend_awaited(cx, now, &mut awaited);
         let awaited = (awaited != *old.awaited).then(|| Arc::new(awaited));
         let refresh = prefixes.refresh(cx, now, restarts);

@@ -12,7 +12,7 @@ pub const RESTART_WAIT: Span = Span::secs(4);
 /// Whose restart packets may wait for.
 #[derive(Default, PartialEq)]
 pub struct Awaited {
-    /// This node has just restarted, and may not have heard of every route and prefix yet.
+    /// This node has just restarted, and may not have heard of every route and prefix yet. Or it is stopping.
     pub own: bool,
     /// Until then the host's packets wait for any node, as one that began to stop meanwhile could not say so. Packets
     /// for the host wait as long for their link's epoch and their source's record.

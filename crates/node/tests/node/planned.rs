@@ -193,6 +193,26 @@ fn a_long_turn_of_a_neighbour_loses_nothing() {
 }
 
 #[test]
+fn packets_for_a_neighbour_that_falls_silent_during_a_stop_wait_for_the_next_daemon() {
+    let mut network = Network::new(3, &[]);
+    network.plug_delayed(&[(1, 2, 5), (2, 3, 5), (1, 3, 30)]);
+    network.keep_state(2);
+    network.start_all();
+    let streams = [(1, 2), (2, 1), (1, 3)].map(|(from, to)| network.stream(from, to, 100));
+    network.run_for(Span::secs(12));
+    network.begin_stop(2);
+    network.run_for(Span::millis(2300));
+    network[1].is_stalled = true;
+    network.run_for(Span::millis(350));
+    let first = network[streams[1]].sent.len();
+    network.stall(1, Span::millis(150));
+    let last = network[streams[1]].sent.len();
+    network.restart(2);
+    network.run_for(Span::secs(4));
+    assert_eq!(network[streams[1]].arrived.range(first..last).count(), last - first);
+}
+
+#[test]
 #[should_panic(expected = "known issue: a stop waits under a second for a neighbour")]
 fn nor_does_one_of_over_a_second() {
     let loss = losses_by_a_long_turn(2, Span::millis(1200), false).next();
