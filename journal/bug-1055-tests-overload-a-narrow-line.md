@@ -16,9 +16,11 @@ Also letting the data count as evidence in the pauses mended one of three runs o
 
 | 96 simulated lines of 64 kbit/s to 1 Mbit/s, three draws each | before | after |
 |---|---|---|
-| still lose data from 19 s after the spell | 35 | 0 |
+| still lose data from 19 s after the spell | over 30 | 0 |
 
 Three lines of 64 kbit/s with shallow queues still count as lossy a minute later, though they lose nothing.
+
+That passed the tester's case with a kernel shaper, but not the one whose fault drops data before the bottleneck. There the tests first reached the line as the fault ended, and cost 11 packets. So beside data, tests of a recovery now add only a quarter from the start. Both cases pass.
 
 **Test.** `the_tests_of_a_spell_of_loss_do_not_keep_a_narrow_line_overloaded` failed before. It now has 60 kinds of line, with policers and deep queues.
 

@@ -88,3 +88,25 @@ On the fresh seeds 301 to 320, the same nine networks flap before and after, and
 | f7b377cc | 2 | 56 | 124 | 457 |
 
 The two that break Repair, 12110561 and 12115017, are not traced.
+
+## A third pass
+
+By a Claude model, in the simulator, on about 10,800 seeds from 20,000. The causes are model-labelled, most from the routes' changes and the links' beliefs.
+
+| Locality's 57 | networks | now |
+|---|---|---|
+| a false or stale limit on the faster path | 14 | see [bug 82](bug-82-flows-stay-stuck.md) |
+| a relay's wait of under 4 ms | 7 | [bug 1096](bug-1096-a-relays-short-waits.md) |
+| time on the wire, or a short queue | about 6 | open |
+| a bulk flow in its own queue | 6 | open |
+| a move after its gain had gone, or a second too soon | 3 | bugs [1092](bug-1092-a-move-outlives-its-gain.md) and [1093](bug-1093-a-move-just-before-the-best-path-reopens.md) |
+| others, many of them a hold that began while the best path was still priced high | about 21 | open |
+
+Of 24 networks that flapped, five moved onto a fault that nothing had met ([bug 1091](bug-1091-a-fault-on-an-idle-tunnel.md) covers two), and two met [a fault of the simulator](bug-1097-phantom-loss-in-the-simulator.md).
+
+**The two seeds that broke Repair.**
+
+- In 12110561 an uplink falls from 1,000 to 5.4 Mbit/s, and other people offer it 730. The node's other tunnels share it, and the flows are dark until its rate is back. This is [the collapsed uplink](bug-85-shared-uplinks.md).
+- In 12115017 a flow leaves a hole within 1.7 s. Eleven seconds later its way round is suspended for a spike of delay, and it crosses the hole for 0.8 s. The judge counts from the first time.
+
+**A sudden flood that fills a deep queue** cannot be told from a one-way cut until its first packet arrives, 1.5 s later. Only waiting that long on every tunnel would spare it, so that stays.
