@@ -14,7 +14,7 @@ use super::bursts::MEMORY;
 use super::evidence::{Evidence, SURE};
 use super::levels::{DARK, FAILURE, TOLERATED, VERY_LOSSY};
 use crate::Span;
-use crate::link::sample::Tally;
+use crate::link::sample::{Tally, USUAL_LENGTH};
 
 /// The mean covers no more trials than include this many losses. At a loss of one half its error is then 0.02.
 const LOSSES_KEPT: f64 = 250.0;
@@ -92,7 +92,7 @@ impl Estimate {
         if !is_better {
             (self.better, self.before) = (Evidence::default(), self.loss.max(self.mean.share()));
         }
-        self.better_for = if is_better { self.better_for + length } else { Span::ZERO };
+        self.better_for = if is_better { self.better_for + length.max(USUAL_LENGTH) } else { Span::ZERO };
         self.has_relapsed &= self.loss > TOLERATED;
         if self.improvement(burst) >= SURE && (!self.has_relapsed || self.better_for >= AFTER_RELAPSE) {
             (self.mean, self.is_falling, self.before) = (std::mem::take(&mut self.better), true, 0.0);
