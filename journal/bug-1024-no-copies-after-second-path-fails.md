@@ -23,3 +23,6 @@ The tester of the fixes to restarts, a Claude model, found that with 8% loss the
 **Test.** `copies_then_follow_their_originals_on_a_wide_path_that_loses_much` failed before.
 
 **Cost.** A few more trains on a lossy tunnel that is asked for room.
+
+**Open.** The tester's script still fails in three of three runs, with a flow of 1.8 Mbit/s on a line of 100. At half that rate it passed, once. The flow and its copies must still fit in a twentieth of the rate that trains have shown. That is the likely cause there, but was not traced.
+`so_do_they_where_they_need_a_tenth_of_it` is expected to fail.

@@ -240,6 +240,26 @@ fn copies_then_follow_their_originals_on_a_wide_path_that_loses_much() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a lossy tunnel has little room for copies")]
+fn so_do_they_where_they_need_a_tenth_of_it() {
+    let are_copied = |mbit| {
+        let mut network = build(4, &[(1, 2, 5), (2, 4, 5), (1, 3, 8), (3, 4, 8)]);
+        narrow(&mut network, 2, 4, mbit, 50);
+        let (mut network, stream) = start(network, 4, 1000);
+        network.run_for(Span::secs(6));
+        network.lose_at_random(2, 4, 0.08);
+        network.run_for(Span::secs(16));
+        network.drain(3, None);
+        network.run_for(Span::secs(20));
+        let first = network[stream].sent.len();
+        network.run_for(Span::secs(5));
+        network[stream].arrived.range(first..first + 2000).count() > 1940
+    };
+    assert!(are_copied(1000.0));
+    assert!(are_copied(100.0), "known issue: a lossy tunnel has little room for copies");
+}
+
+#[test]
 fn copies_follow_originals_on_a_lossy_path_as_soon_as_their_own_is_gone() {
     let faults: [Event; 3] = [|it| cut(it, 1, 3, true), |it| it.begin_stop(3), |it| it.drain(3, None)];
     for fault in faults {
