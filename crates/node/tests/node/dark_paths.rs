@@ -234,6 +234,35 @@ fn a_flow_does_not_return_to_a_tunnel_that_drops_most_of_it_and_nothing_else() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a slow flow is dark for over 10 s")]
+fn a_flow_of_a_packet_in_four_seconds_leaves_a_dark_path_in_time() {
+    let (mut network, stream) = diamond();
+    network[stream].every = Span::secs(4);
+    network.run_for(REPAIR);
+    network.wire(1, 2).drop_if(is_data_for_3);
+    network.run_for(MINUTE);
+    assert!(darkness(&network, stream) < REPAIR * 3, "{}", network[1].change_log);
+    assert!(darkness(&network, stream) < REPAIR, "known issue: a slow flow is dark for over 10 s");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a crash forgets dark paths")]
+fn a_dark_path_is_still_avoided_after_a_crash_of_the_ingress() {
+    let (mut network, stream) = diamond();
+    network.wire(1, 2).drop_if(is_data_for_3);
+    network.run_for(REPAIR * 2);
+    assert_repaired(&network, stream);
+    network.crash(1);
+    network.start(1);
+    network.run_for(Span::secs(1));
+    let before = darkness(&network, stream);
+    network.run_for(REPAIR * 2);
+    let dark = darkness(&network, stream) - before;
+    assert!(dark < REPAIR, "{}", network[1].change_log);
+    assert!(dark < Span::secs(1), "known issue: a crash forgets dark paths");
+}
+
+#[test]
 fn flows_whose_way_out_fails_do_not_stay_on_the_dark_path() {
     let (mut network, stream) = diamond();
     network.wire(1, 2).drop_if(is_data_for_3);
