@@ -18,11 +18,11 @@ pub struct Detours {
     pub moved: Vec<(FlowId, PathId)>,
     /// The path on which new flows start.
     pub newborn: PathId,
-    /// Where new flows start whose priority some path drops, whatever `newborn` and the quotas say.
+    /// For each priority that some path drops, the only paths on which its new flows may start, the best first.
     pub refuges: Vec<(Priority, PathId)>,
     /// Where new flows start while `newborn` is full. This lists it and then the next best paths, each with its
     /// *quota*: the most bytes a second that the route should send on it. A new flow takes the first that is within
-    /// its quota. The list is empty if `newborn` has none.
+    /// its quota. The list is empty if `newborn` has none, unless there are `refuges`.
     pub quotas: Vec<(PathId, Option<NonZeroU64>)>,
     /// The bytes a second that a new flow counts for against a quota, until its packets show its real rate.
     pub expected: u64,

@@ -22,6 +22,8 @@ pub(crate) struct Server {
     pub is_anycast: bool,
     /// The packet's source is an anycast address that this node serves.
     pub is_from_anycast: bool,
+    /// The node for the traffic that cannot reach that one.
+    pub standby: Option<NodeId>,
 }
 
 type Answer = Result<Server, Fate>;
@@ -56,7 +58,7 @@ impl Border {
         }
         match self.recall(view, Some(ingress), packet) {
             Err(Fate::ForeignSource) if icmp::is_error(packet) => {
-                Ok(Server { node: view.table.me(), is_anycast: false, is_from_anycast: false })
+                Ok(Server { node: view.table.me(), is_anycast: false, is_from_anycast: false, standby: None })
             }
             answer => answer,
         }
@@ -84,14 +86,8 @@ impl Border {
         let known = last_lookup.filter(|(last, _)| *last == key);
         let search = || {
             let is_anycast = view.prefixes.anycast(destination).is_some();
-            (
-                key,
-                view.prefixes.lookup(destination).map(|node| Server {
-                    node,
-                    is_anycast,
-                    is_from_anycast: false,
-                }),
-            )
+            let nodes = view.prefixes.lookup_with_standby(destination);
+            (key, nodes.map(|(node, standby)| Server { node, is_anycast, is_from_anycast: false, standby }))
         };
         let server = last_lookup.insert(known.unwrap_or_else(search)).1;
         let Some(ingress) = ingress else {

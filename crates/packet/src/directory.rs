@@ -80,7 +80,7 @@ pub struct Directory {
     first_heard: Time,
     dirty: HashSet<IpNet>,
     table: PrefixTable,
-    /// The table has a new filter or newly held prefixes, and [`Self::refresh`] has not yet said so.
+    /// The table has a new filter, newly held prefixes or other stranded traffic, and [`Self::refresh`] has not yet said so.
     refiltered: bool,
 }
 
@@ -220,6 +220,11 @@ impl Directory {
             self.dirty.insert(prefix);
         }
         self.listed = listed;
+    }
+
+    /// Says which traffic needs a standby. Call [`Self::touch_shared`] with it.
+    pub fn set_stranded(&mut self, stranded: crate::Stranded) {
+        self.refiltered |= self.table.set_stranded(stranded);
     }
 
     pub fn listed(&self) -> &BTreeSet<IpNet> {
@@ -518,7 +523,9 @@ impl Directory {
             let is_inherited = || entry.orphaned && self.recall.inherited.contains(&prefix);
             let is_kept =
                 is_vacant || entry.is_listed || entry.claimants().next().is_some() || is_inherited();
-            changed |= self.table.set(prefix, is_kept.then_some(Slot { service, speakers }));
+            let is_leaving = |node| self.drained.contains(&node) && !self.stopping.contains(&node);
+            let standby = entry.choose_standby(now, self.me, self.table.stranded(), is_leaving, metric);
+            changed |= self.table.set(prefix, is_kept.then_some(Slot { service, speakers, standby }));
             match entry.announcers() {
                 0 | 1 => self.shared.remove(&prefix),
                 _ => self.shared.insert(prefix),

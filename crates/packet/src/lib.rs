@@ -64,7 +64,7 @@ pub use tenant::{
     UNFORWARDED_HOP_LIMIT,
 };
 pub use traffic::{
-    Arrived, Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals,
+    Arrived, Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Stranded, Traffic, TrafficTotals,
 };
 pub use view::View;
 

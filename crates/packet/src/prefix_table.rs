@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::anycast::Anycast;
 use crate::prefix_map::PrefixMap;
-use crate::{Filter, longest_default};
+use crate::{Filter, Stranded, longest_default};
 
 /// See [`PrefixTable::take_returning`].
 type Returning = BTreeSet<(IpNet, Option<IpAddr>)>;
@@ -39,6 +39,8 @@ pub(crate) struct Slot {
     pub service: Service,
     /// The other nodes that may send from it, in order. They need not be reachable from here.
     pub speakers: SmallVec<[NodeId; 4]>,
+    /// The node for the traffic that is [`Stranded`] on its way to the one that serves it.
+    pub standby: Option<NodeId>,
 }
 
 /// The longest-prefix table of the overlay, this node's own prefixes among them.
@@ -58,6 +60,7 @@ pub struct PrefixTable {
     /// Sources that any node may use.
     unchecked: PrefixMap<()>,
     anycast: BTreeMap<IpAddr, Anycast>,
+    stranded: Arc<Stranded>,
     version: u64,
 }
 
@@ -82,15 +85,19 @@ impl PrefixTable {
 
     /// The node that packets for the address go to.
     pub fn lookup(&self, address: IpAddr) -> Option<NodeId> {
-        let (lost, &Slot { mut service, .. }) =
+        self.lookup_with_standby(address).map(|(node, _)| node)
+    }
+
+    pub(crate) fn lookup_with_standby(&self, address: IpAddr) -> Option<(NodeId, Option<NodeId>)> {
+        let (lost, mut slot) =
             self.slots.longest(address).filter(|&it| !self.is_kept_from_exit(address, it))?;
-        if service == Service::Lost {
+        if slot.service == Service::Lost {
             let stands_in = |&(wider, slot): &(u8, &Slot)| {
                 slot.service != Service::Lost && is_default(address, wider) == is_default(address, lost)
             };
-            service = self.slots.cover(address).rfind(stands_in)?.1.service;
+            slot = self.slots.cover(address).rfind(stands_in)?.1;
         }
-        if let Service::By(node) = service { Some(node) } else { None }
+        if let Service::By(node) = slot.service { Some((node, slot.standby)) } else { None }
     }
 
     /// The longest prefix around the address, whether or not a node serves it.
@@ -184,6 +191,20 @@ impl PrefixTable {
     pub(crate) fn set(&mut self, prefix: IpNet, slot: Option<Slot>) -> bool {
         let is_change = self.slots.set(prefix, slot.clone()) != slot;
         if is_change {
+            self.note_change();
+        }
+        is_change
+    }
+
+    pub(crate) fn stranded(&self) -> &Stranded {
+        &self.stranded
+    }
+
+    /// Says whether that is a change.
+    pub(crate) fn set_stranded(&mut self, stranded: Stranded) -> bool {
+        let is_change = *self.stranded != stranded;
+        if is_change {
+            self.stranded = stranded.into();
             self.note_change();
         }
         is_change

@@ -38,6 +38,7 @@ use std::sync::Arc;
 use self::baselines::Baselines;
 pub(crate) use self::context::URGENT;
 use self::context::{Context, MEND_IS_NEWS, REVIEW_EVERY, SLOWEST_REFRESH};
+use self::faults::Victims;
 use self::monitor::Monitor;
 pub(crate) use self::monitor::answer_poll;
 use self::negotiation::Negotiation;
@@ -438,17 +439,19 @@ impl Ingress {
         }
         // Many paths may share the tunnel at fault, and trying each in turn would take longer than a repair may.
         if let Some(is_over) = self.monitor.watches.get_mut(&dest).and_then(|watch| watch.has_recovered()) {
-            self.strand(node, dest, is_over);
+            self.strand(node, dest, &self.monitor.watches[&dest].followed(), is_over);
         }
         self.leave_dark_paths(node, dest);
     }
 
     /// Makes both ends prefer other gateways, until that `is_over`. The far end is told, since it may be awaiting answers.
-    /// Another gateway may reset the connections that work, so a minority of dark traffic is no reason.
-    fn strand(&mut self, node: &mut Node<'_>, dest: NodeId, is_over: bool) {
+    /// Another gateway may reset the connections that work, so if the `victims` are a minority, only they leave.
+    fn strand(&mut self, node: &mut Node<'_>, dest: NodeId, victims: &Victims, is_over: bool) {
         if is_over || self.monitor.watches[&dest].loses_most() {
             self.stranded.hear(node.now, dest, is_over);
             node.notify(dest, Body::Stranded { is_over });
+        } else {
+            self.stranded.note_victims(node, dest, victims);
         }
     }
 
@@ -456,7 +459,7 @@ impl Ingress {
         for dark in self.monitor.watches[&dest].dark_paths() {
             let is_fault =
                 self.cx.refusals_foreseen.contains(&dest) || !steps::has_stricter_relay(node, &dark.steps);
-            let priorities = if is_fault { dark.victims.priorities.clone() } else { BTreeSet::new() };
+            let victims = if is_fault { dark.victims.clone() } else { Victims::default() };
             let (path, mut has_left, mut keeps_suspect) = (dark.id, false, false);
             self.with(node, dest, |entry, node, cx| {
                 has_left = entry.route.leave_dark_path(node, cx, dark);
@@ -468,14 +471,17 @@ impl Ingress {
             if has_left {
                 self.monitor.watches.entry(dest).and_modify(|watch| watch.acquit(path));
             }
+            let priorities = victims.priorities.clone();
             if !priorities.is_empty() {
                 self.monitor
                     .watches
                     .entry(dest)
                     .and_modify(|watch| watch.follow(priorities, has_left, keeps_suspect));
                 if !has_left {
-                    self.strand(node, dest, false);
+                    self.strand(node, dest, &victims, false);
                 }
+            } else if !has_left {
+                self.stranded.note_victims(node, dest, &victims);
             }
         }
     }

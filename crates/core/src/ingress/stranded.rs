@@ -6,16 +6,52 @@
 //!
 //! Traffic that stays may show that the path has mended, which lifts the verdict. That traffic need not be like the one that
 //! left, so if the path is found dark again, its next recovery only makes the verdict unsure.
+//!
+//! If most of the traffic still arrives, the verdict is only on the priorities and flows that do not. It has the longer term alone.
 
 use std::collections::BTreeMap;
 
-use crate::{NodeId, Span, Time};
+use super::faults::Victims;
+use crate::node::Node;
+use crate::{FlowId, NodeId, Priority, Span, Time};
 
 const FIRST_SURE: Span = Span::secs(10);
 /// After a vain try the verdict is sure for at least a hold, so that the traffic does not swing.
 const SURE_AGAIN: Span = Span::secs(60);
 const FIRST_KEPT: Span = Span::secs(120);
 const LONGEST_KEPT: Span = Span::secs(1920);
+/// The most verdicts on single flows that are kept.
+const MOST_FLOWS: usize = 4096;
+
+/// A verdict on a part of the traffic.
+#[derive(Clone, Copy)]
+struct Partial {
+    /// When its present term began, and when it was last confirmed.
+    since: Time,
+    found: Time,
+    kept_for: Span,
+}
+
+impl Partial {
+    fn new(now: Time) -> Self {
+        Self { since: now, found: now, kept_for: FIRST_KEPT }
+    }
+
+    fn holds(&self, now: Time) -> bool {
+        now - self.found < self.kept_for
+    }
+
+    fn is_remembered(&self, now: Time) -> bool {
+        now - self.found < self.kept_for * 2
+    }
+
+    fn confirm(&mut self, now: Time) {
+        if !self.holds(now) {
+            (self.since, self.kept_for) = (now, (self.kept_for * 2).min(LONGEST_KEPT));
+        }
+        self.found = now;
+    }
+}
 
 #[derive(Clone)]
 struct Verdict {
@@ -31,9 +67,40 @@ struct Verdict {
 #[derive(Clone, Default)]
 pub(crate) struct Stranded {
     verdicts: BTreeMap<NodeId, Verdict>,
+    priorities: BTreeMap<(NodeId, Priority), Partial>,
+    flows: BTreeMap<(NodeId, FlowId), Partial>,
 }
 
 impl Stranded {
+    /// Takes a verdict on the smaller part of the traffic to `dest`.
+    pub(super) fn note_victims(&mut self, node: &mut Node<'_>, dest: NodeId, victims: &Victims) {
+        let now = node.now;
+        // The evidence outlasts the traffic that a verdict on the whole has sent elsewhere.
+        if self.may_be_dark(now, dest) {
+            return;
+        }
+        self.priorities.retain(|_, it| it.is_remembered(now));
+        self.flows.retain(|_, it| it.is_remembered(now));
+        for &priority in &victims.priorities {
+            self.priorities.entry((dest, priority)).or_insert(Partial::new(now)).confirm(now);
+        }
+        for flow in node.flows(dest).iter().filter(|it| victims.flows.contains(&it.id)) {
+            // Beside a dark priority, a flow of another may have lost a packet by chance.
+            let is_hit = victims.priorities.is_empty() || victims.priorities.contains(&flow.priority);
+            if is_hit && (self.flows.len() < MOST_FLOWS || self.flows.contains_key(&(dest, flow.id))) {
+                self.flows.entry((dest, flow.id)).or_insert(Partial::new(now)).confirm(now);
+            }
+        }
+    }
+
+    pub fn priorities(&self, now: Time) -> impl Iterator<Item = (NodeId, Priority)> {
+        self.priorities.iter().filter(move |(_, it)| it.holds(now)).map(|(&key, _)| key)
+    }
+
+    pub fn flows(&self, now: Time) -> impl Iterator<Item = ((NodeId, FlowId), Span)> {
+        self.flows.iter().filter(move |(_, it)| it.holds(now)).map(|(&key, it)| (key, it.found - it.since))
+    }
+
     pub fn hear(&mut self, now: Time, dest: NodeId, is_over: bool) {
         if !is_over {
             self.note(now, dest);

@@ -8,7 +8,9 @@ use crate::link::NEARLY_FAILED;
 use crate::map::{DARK, RECENT_MAP};
 use crate::node::Node;
 use crate::wire::Hop;
-use crate::{FAILED, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, ProtectionView, Span, Time};
+use crate::{
+    FAILED, FlowId, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Priority, ProtectionView, Span, Time,
+};
 
 /// A host whose timers run later than this may hold packets back for long enough to make their path seem dark.
 const RUNS_LATE: Span = Span::millis(300);
@@ -56,6 +58,16 @@ impl Router {
                 () => metric,
             }
         }
+    }
+
+    /// The priorities that no path delivers to a node, though most packets reach it.
+    pub fn stranded_priorities(&self, now: Time) -> impl Iterator<Item = (NodeId, Priority)> {
+        self.traffic.ingress.stranded.priorities(now)
+    }
+
+    /// The same for single flows, each with how long it was seen to stay dark after the verdict.
+    pub fn stranded_flows(&self, now: Time) -> impl Iterator<Item = ((NodeId, FlowId), Span)> {
+        self.traffic.ingress.stranded.flows(now)
     }
 
     /// How this node's protected flows to `dest` are repaired. It is `None` unless there have lately been some.

@@ -15,7 +15,7 @@ use ipnet::IpNet;
 use neap_api::control;
 use neap_config::Config;
 use neap_core::{Metric, NodeId, Record, Span, Time};
-use neap_packet::{AWAIT, Change, Directory, Filter, Recollection, Refusal, is_default};
+use neap_packet::{AWAIT, Change, Directory, Filter, Recollection, Refusal, Stranded, is_default};
 
 use self::anycast::Anycast;
 use self::conflicts::Conflicts;
@@ -428,6 +428,10 @@ impl Prefixes {
             return;
         }
         self.next_review = now + REVIEW_EVERY;
+        self.directory.set_stranded(Stranded {
+            priorities: cx.router.stranded_priorities(now).collect(),
+            flows: cx.router.stranded_flows(now).collect(),
+        });
         self.directory.touch_shared();
         self.remember(cx, now, restarts, is_stopping);
         self.endpoints.expect_callers(cx, now, peers, &self.directory);

@@ -4,7 +4,7 @@ use neap_core::{Priority, Span};
 use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
 
-use crate::network::Network;
+use crate::network::{Network, StreamId};
 
 const HOST: &str = "10.70.0.7";
 const ANYCAST: &str = "10.71.0.1";
@@ -143,13 +143,79 @@ fn a_sender_leaves_a_gateway_whose_only_path_drops_one_priority() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a dark minority keeps its gateway")]
 fn flows_leave_a_gateway_that_drops_their_priority_however_much_else_arrives() {
-    assert_eq!(
-        gateways_beside_a_sound_priority(50),
-        [4; 30],
-        "known issue: a dark minority keeps its gateway"
-    );
+    let mut network = with_a_thin_stream();
+    let [sound, long, queries] = [(10, 46), (200, 0), (200, 0)].map(|(every_ms, dscp)| {
+        let stream = network.stream_to(1, 3, HOST);
+        (network[stream].every, network[stream].tos) = (Span::millis(every_ms), dscp << 2);
+        stream
+    });
+    network[queries].call_length = 1;
+    network.run_for(REPAIR);
+    drop_normal_priority(&mut network);
+    assert_eq!(sole_gateways(&mut network, [sound, long, queries]), [3, 4, 4].map(Some));
+
+    network.wire(2, 3).drop_if(|_| false);
+    network.run_for(REPAIR * 12);
+    assert_eq!(sole_gateways(&mut network, [sound, long, queries]), [Some(3); 3]);
+    assert_eq!(network.lost(&[sound]), 0);
+}
+
+#[test]
+fn a_single_flow_leaves_a_gateway_that_it_cannot_reach() {
+    for (address, within) in [(HOST, REPAIR), (ANYCAST, REPAIR + Span::secs(5))] {
+        let mut network = with_a_thin_stream();
+        let streams = [(10, 200), (200, 700)].map(|(every_ms, size)| {
+            let stream = network.stream_to(1, 3, address);
+            (network[stream].every, network[stream].size) = (Span::millis(every_ms), size);
+            stream
+        });
+        network.run_for(REPAIR);
+        network.wire(2, 3).drop_if(|it| ingress(it) == Some(1) && it.bytes.len() > 700);
+        network.run_for(within);
+        assert_eq!(sole_gateways(&mut network, streams), [3, 4].map(Some), "{address}");
+        assert_eq!(network.lost(&streams[..1]), 0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a minority of dark answers keeps its gateway")]
+fn flows_leave_a_gateway_whose_answers_of_their_priority_are_dropped() {
+    let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+    for (from, every_ms, dscp) in [(2, 1, 0), (3, 50, 0), (3, 200, 46)] {
+        let stream = network.stream(from, 1, 200);
+        (network[stream].every, network[stream].tos) = (Span::millis(every_ms), dscp << 2);
+    }
+    let queries = network.stream_to(1, 4, HOST);
+    (network[queries].every, network[queries].tos, network[queries].call_length) =
+        (Span::millis(200), 46 << 2, 1);
+    network.run_for(REPAIR);
+    network.wire(2, 1).drop_if(|it| {
+        DataPacket::parse(&mut it.bytes.clone()).is_ok_and(|it| it.header.priority == Priority::High)
+    });
+    network.run_for(REPAIR);
+    let [gateway] = sole_gateways(&mut network, [queries]);
+    assert_eq!(gateway.unwrap(), 4, "known issue: a minority of dark answers keeps its gateway");
+}
+
+/// For each stream, the gateway at which all its packets of the next 30 s arrive, if there is one.
+fn sole_gateways<const N: usize>(network: &mut Network, streams: [StreamId; N]) -> [Option<usize>; N] {
+    let firsts = streams.map(|it| (it, network[it].sent.len()));
+    network.run_for(REPAIR * 3);
+    let sent = firsts.map(|(it, first)| (it, first..network[it].sent.len()));
+    network.run_for(Span::secs(1));
+    sent.map(|(stream, numbers)| {
+        let mut nodes = numbers.map(|number| network[stream].arrived.get(&number).map(|it| it.node));
+        nodes.next()?.filter(|&first| nodes.all(|it| it == Some(first)))
+    })
+}
+
+fn drop_normal_priority(network: &mut Network) {
+    network.wire(2, 3).drop_if(|it| {
+        ingress(it) == Some(1)
+            && DataPacket::parse(&mut it.bytes.clone()).is_ok_and(|it| it.header.priority == Priority::Normal)
+    });
+    network.run_for(REPAIR);
 }
 
 /// The gateway in each second after the time for a repair, while only a stream of high priority arrives.
@@ -158,12 +224,7 @@ fn gateways_beside_a_sound_priority(every_ms: u64) -> [usize; 30] {
     let high = network.stream(1, 3, 200);
     (network[high].every, network[high].tos) = (Span::millis(every_ms), 46 << 2);
     network.run_for(REPAIR);
-    network.wire(2, 3).drop_if(|datagram| {
-        ingress(datagram) == Some(1)
-            && DataPacket::parse(&mut datagram.bytes.clone())
-                .is_ok_and(|it| it.header.priority == Priority::Normal)
-    });
-    network.run_for(REPAIR);
+    drop_normal_priority(&mut network);
     std::array::from_fn(|_| {
         let gateway = network.server_of(1, HOST);
         network.run_for(Span::secs(1));

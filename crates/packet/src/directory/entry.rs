@@ -9,6 +9,8 @@ use neap_core::{FAILED, Metric, NodeId, Record, Span, Time};
 use smallvec::SmallVec;
 
 use super::remembered::AWAIT;
+use crate::Stranded;
+use crate::anycast::REMEMBER_OPEN;
 
 /// Announcers that appear together are all heard of within this time.
 pub const SETTLING: Span = Span::secs(8);
@@ -74,6 +76,15 @@ impl Role {
     }
 }
 
+/// The node for the traffic that cannot reach the chosen one.
+#[derive(Debug)]
+struct Standby {
+    node: NodeId,
+    /// When there last was such traffic, and when this node was last fit to take it.
+    needed: Time,
+    fit: Time,
+}
+
 #[derive(Debug, Default)]
 pub struct Entry {
     /// In order of their nodes. Most prefixes have one.
@@ -87,6 +98,7 @@ pub struct Entry {
     /// The exits that have been on offer beside the chosen one, and until when each one's return is no news.
     lately: BTreeMap<NodeId, Time>,
     pub chosen: Option<NodeId>,
+    standby: Option<Box<Standby>>,
     /// The node that had this address in the last run.
     pub former: Option<NodeId>,
     /// The node that was chosen when an operator drained it, and until when it is taken back for being as near as any.
@@ -229,6 +241,32 @@ impl Entry {
             missed > Span::ZERO
         });
         missing.filter(|&node| self.missed.entry(node).or_insert((Span::ZERO, now, true)).0 < AWAIT)
+    }
+
+    /// A standby stays for as long as it may have connections, even through a restart of its own.
+    pub fn choose_standby(
+        &mut self,
+        now: Time,
+        me: NodeId,
+        stranded: &Stranded,
+        is_drained: impl Fn(NodeId) -> bool,
+        metric: impl Fn(NodeId) -> Metric,
+    ) -> Option<NodeId> {
+        let former = self.standby.take().filter(|it| self.may_serve(it.node) && Some(it.node) != self.chosen);
+        let chosen = self.chosen.filter(|&node| node != me)?;
+        let is_needed = stranded.has_any(chosen);
+        let needed = if is_needed { now } else { former.as_ref()?.needed };
+        // A drained node beats one that the traffic cannot reach.
+        let is_wanted = |node| is_needed || !is_drained(node) && now - needed < REMEMBER_OPEN;
+        let is_fit = |node| metric(node) < RESTARTING && !has_failed(metric(node), metric(chosen));
+        let former = former.filter(|it| is_wanted(it.node) && (is_fit(it.node) || now - it.fit < AWAIT));
+        let kept = former.as_ref().map(|it| it.node);
+        let offers = self.eligible().filter(|&node| is_needed && node != chosen && is_fit(node)).chain(kept);
+        let node = offers
+            .min_by_key(|&it| (stranded.has_priorities(it), is_drained(it), Some(it) != kept, metric(it)))?;
+        let fit = former.filter(|_| !is_fit(node)).map_or(now, |it| it.fit);
+        self.standby = Some(Box::new(Standby { node, needed, fit }));
+        Some(node)
     }
 
     /// A mere gain must have lasted for `patience`. So must a standby's absence, for its return to be news.

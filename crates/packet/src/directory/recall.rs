@@ -105,8 +105,14 @@ impl Directory {
                 && self.table.anycast(prefix.addr()).is_none()
                 && self.recall.awaited.contains(&prefix)
             {
-                self.table
-                    .set(prefix, Some(Slot { service: Service::Held, speakers: entry.speakers().collect() }));
+                self.table.set(
+                    prefix,
+                    Some(Slot {
+                        service: Service::Held,
+                        speakers: entry.speakers().collect(),
+                        standby: None,
+                    }),
+                );
             } else {
                 self.dirty.insert(prefix);
             }

@@ -11,6 +11,7 @@ mod mirror;
 mod peaks;
 mod quotas;
 mod rate;
+mod standby;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ use self::connections::Sent;
 pub use self::connections::{Connections, SavedAnycast};
 pub use self::ends::Arrived;
 use self::quotas::Quotas;
+pub use self::standby::Stranded;
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, Key, RateTable, Writer, drain};
 use crate::anycast::Anycast;

@@ -2,6 +2,7 @@
 
 mod guesses;
 mod lifetimes;
+mod standby;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;

@@ -409,6 +409,15 @@ impl Watch {
         self.aftermath = Some(Aftermath { since, priorities, is_untried: has_left && keeps_suspect });
     }
 
+    /// Those priorities, with the flows that are silent now.
+    pub fn followed(&self) -> Victims {
+        self.aftermath.as_ref().map_or_else(Victims::default, |it| Victims {
+            priorities: it.priorities.clone(),
+            flows: self.silences.keys().map(|key| key.1).collect(),
+            spared: BTreeSet::new(),
+        })
+    }
+
     /// Says once that they arrive again, and once before that if their way out loses everything too.
     pub fn has_recovered(&mut self) -> Option<bool> {
         let Aftermath { since, priorities, is_untried } = self.aftermath.as_mut()?;
