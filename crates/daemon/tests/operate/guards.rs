@@ -555,8 +555,10 @@ fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_but_against_the_tu
 /// Node 1's peer announced a network that holds both ends of their tunnel, and has died since. Node 1 has restarted.
 fn with_a_tunnel_that_worked_in_a_guarded_network() -> World {
     let mut world = crate::exits::network("", "30.0.3.9");
+    world.browses_by_the_exit();
     world.reload(3, &world.read(3, "toml").replace("'0.0.0.0/0', '::/0'", "'30.0.0.0/22'")).unwrap();
     world.until("the exit is gone", || world.way(1, "20.0.0.1") == "default");
+    world.neap(1, "reload");
     world.stop(1);
     // The prefix was in use for a moment, as before the peer's name has been looked up.
     world.run(1, "ip route add unreachable 30.0.0.0/22 table 6328 proto 78 metric 2000000000");

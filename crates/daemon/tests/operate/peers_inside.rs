@@ -13,9 +13,13 @@ const VERSIONS: [[&str; 4]; 2] = [
 fn around_the_peer(lines: &str, endpoint: &str, network: &str) -> World {
     let mut world = crate::exits::network(lines, endpoint);
     world.run(1, "ip rule add priority 100 lookup 78 && ip -6 rule add priority 100 lookup 78");
+    world.browses_by_the_exit();
     world.reload(3, &world.read(3, "toml").replace("'0.0.0.0/0', '::/0'", &format!("'{network}'"))).unwrap();
     world.until("the exit is gone", || crate::exits::SERVERS.map(|it| world.way(1, it)) == ["default"; 2]);
+    world.neap(1, "reload");
     world.stop(1);
+    // On a slow disk the state may still have the exit's guard.
+    let _ = std::fs::remove_file(world.path(1, "state/state.json"));
     world.run(1, &format!("ip route add unreachable {network} table 6328 proto 78 metric 2000000000"));
     world.start(1);
     world.converge();
@@ -50,6 +54,12 @@ fn the_network_stays_in_the_overlay_and_only_the_tunnel_and_ssh_pass_it_by() {
             });
             world.run(1, &format!("ping -c1 -w9 {neighbour}"));
             assert_eq!(world.counters(1).nested_drops, 0, "{network} {lines} {when}");
+            world.until("it is saved", || {
+                let state = serde_json::from_str(&world.read(1, "state/state.json"));
+                state.is_ok_and(|it: serde_json::Value| {
+                    it["reached"].to_string().contains(endpoint) && it.to_string().contains(network)
+                })
+            });
             world.stop(1);
             world.start(1);
             world.converge();
