@@ -455,6 +455,7 @@ fn outlasts_an_announced_network(remote: &str) -> bool {
     world.until("the tunnel works", is_answered);
     let _ = world.try_neap(1, &format!("{apply} --force"));
     world.until("the network is the overlay's", || world.way(1, "172.16.9.9") != "default");
+    assert_ne!(world.way(1, "172.16.2.1"), "default");
     is_answered()
 }
 
