@@ -218,6 +218,16 @@ impl Host {
 
 #[test]
 fn no_kind_of_socket_leaks_and_all_that_must_work_does() {
+    play(|_| {});
+}
+
+/// These need a reload after each step, which would hide from the first test what the daemon fails to repair by itself.
+#[test]
+fn nor_does_a_socket_leak_that_only_prefers_an_interface() {
+    play(Host::send_by_preference);
+}
+
+fn play(after_each_step: fn(&mut Host)) {
     let _together = together();
     let seed = std::env::var("NEAP_SEED").map_or(1, |it| it.parse().unwrap());
     let mut host = Host::new(seed);
@@ -231,7 +241,7 @@ fn no_kind_of_socket_leaks_and_all_that_must_work_does() {
         host.send_secrets(number);
         assert_eq!(host.world.counted(2), [0; 4]);
         host.check_what_must_work(number);
-        host.send_by_preference();
+        after_each_step(&mut host);
     }
     assert_eq!(host.world.counted(2), [0; 4]);
     host.world.run(1, "for to in 20.0.0.1 2a00::1; do ping -c1 -W0.2 -m 78 $to; done; true");
