@@ -13,3 +13,5 @@
 **Test.** `detours_outlast_the_restart_of_a_relay_that_all_of_them_pass`, which failed with the first half.
 
 **Cost.** If one of the relay's tunnels does not come back, its detour is left a second later, as in [bug 189](bug-189-kept-detour-outlives-its-tunnel.md).
+
+**Open.** The fix's tester, a Claude model, found that this second is also lost if a relay stops for good and the only other way is drained: 65 packets, where it was 13. That way passes for none. The fix stays, as the old loss was larger and came at every restart.
