@@ -61,7 +61,7 @@ impl Protection {
 pub struct PathTest {
     pub links: Vec<LinkId>,
     pub flow: FlowId,
-    /// Any flow of this priority serves as well. Short flows end before a test does.
+    /// The first packet of any flow of this priority serves as well. Short flows end before a test does.
     pub or_any: Option<Priority>,
 }
 
@@ -71,8 +71,8 @@ impl PathTest {
     /// What each of them counts for against the node's allowance of test traffic.
     pub(crate) const COUNTED_BYTES: usize = 1500;
 
-    pub fn follows(&self, flow: FlowId, priority: Priority) -> bool {
-        self.flow == flow || self.or_any == Some(priority)
+    pub fn follows(&self, flow: FlowId, priority: Priority, is_first: bool) -> bool {
+        self.flow == flow || is_first && self.or_any == Some(priority)
     }
 }
 

@@ -175,7 +175,7 @@ impl Switch {
                 }
                 if let Some(test) = detours
                     .and_then(|it| it.test.as_ref())
-                    .filter(|it| it.follows(placed.flow, packet.priority))
+                    .filter(|it| it.follows(placed.flow, packet.priority, placed.is_first()))
                 {
                     self.test_path(now, view, &test.links, &packet, output);
                 }

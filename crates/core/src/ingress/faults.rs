@@ -62,9 +62,10 @@ impl Fault {
     }
 
     /// The flow to test the path with. One that was seen to suffer is best, since others of its priority may never have been hit.
+    /// Once those have ended, the youngest is the likeliest to be of their kind.
     pub(super) fn witness(&self, flows: &[Flow]) -> Option<Flow> {
         let silent = flows.iter().find(|flow| self.victims.flows.contains(&flow.id));
-        silent.or_else(|| flows.iter().find(|flow| self.hits(flow))).copied()
+        silent.or_else(|| flows.iter().filter(|flow| self.hits(flow)).max_by_key(|flow| flow.began)).copied()
     }
 
     /// Whether any flow of the witness's priority would test the path as well as it does.
@@ -121,7 +122,7 @@ impl Fault {
 pub(super) struct Test {
     pub(super) steps: Vec<Step>,
     pub(super) flow: Flow,
-    /// Other flows of its priority take part, and go on when it has ended.
+    /// New flows of its priority take part, and the youngest soon takes its place.
     pub(super) is_shared: bool,
     /// The packets sent and lost. `None` until the first receipt, which may count those of the test before.
     pub(super) tally: Option<(u32, u32)>,

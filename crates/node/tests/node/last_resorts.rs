@@ -354,6 +354,17 @@ fn short_flows_return_to_a_mended_path_too() {
     }
 }
 
+#[test]
+fn a_long_flow_that_passes_a_dark_path_does_not_open_it_to_short_ones() {
+    let (mut network, calls) = with_a_thin_stream(TWO_WAYS);
+    (network[calls].call_length, network[calls].size) = (10, 700);
+    network.wire(1, 2).drop_if(|it| is_for_3(it) && it.bytes.len() > 700);
+    network.run_for(REPAIR);
+    let sound = network.stream(1, 3, 200);
+    network[sound].every = Span::millis(7);
+    assert!(share_lost(&mut network, calls, REPAIR * 10) < 0.005, "{}", network[1].change_log);
+}
+
 /// The dark path begins with the tunnel from node 1 to node 5, which has a bypass by node 6.
 #[test]
 fn a_mended_path_is_opened_though_a_sound_tunnel_of_it_is_drained_or_cut() {

@@ -318,6 +318,13 @@ pub struct Placement<'a> {
     expected: Option<u64>,
 }
 
+impl Placement<'_> {
+    /// Whether the packet begins its flow. That is known only on a route that has detours.
+    pub(crate) fn is_first(&self) -> bool {
+        self.expected.is_some()
+    }
+}
+
 impl Recorder {
     pub fn new(traffic: Arc<Traffic>) -> Self {
         let (flows, senders) = (Writer::new(traffic.flows.clone()), Writer::new(traffic.senders.clone()));

@@ -215,8 +215,8 @@ impl Route {
             if !test.is_shared {
                 return known.is_empty() || !is_running(&test.flow.id);
             }
-            let heir = flows.iter().find(|flow| flow.priority == test.flow.priority);
-            test.flow = *heir.filter(|_| !is_running(&test.flow.id)).unwrap_or(&test.flow);
+            let heirs = flows.iter().filter(|flow| flow.priority == test.flow.priority);
+            test.flow = *heirs.max_by_key(|flow| flow.began).unwrap_or(&test.flow);
             !known.iter().any(|fault| fault.hits(&test.flow) && fault.victims.spared.is_empty())
         });
         cx.testing.remove(&self.dest);
