@@ -10,4 +10,4 @@
 
 **Cost, and what is left.** Tests with short calls gather their packets more slowly. Sound flows that are short too, and begin far more often than the dark ones, can still pass the test for them. So may a long one in its first seconds. Telling those apart needs a verdict by address and port, which was not tried.
 
-**Test.** `a_long_flow_that_passes_a_dark_path_does_not_open_it_to_short_ones`.
+**Test.** `a_long_flow_that_passes_a_dark_path_does_not_open_it_to_short_ones` failed before. The tester's script passes.

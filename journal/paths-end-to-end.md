@@ -40,3 +40,9 @@ Three threads on the same paths gave 12 to 69. The aim was a few. Each path in a
 - A lock-free map for the streams made an idle flow table too large for its test. A mutex that only a stream's first packet takes is smaller and simpler.
 
 The stamps and the figures in receipts have since been replaced: see [what flows met](sla.md).
+
+## An attempt at one damaged flow among many (bug 298)
+
+The egress verified one packet of each flow in each half second, and took a flow without an intact one for silent. The ingress did the same, and excused flows that the host itself had damaged. In virtual time, a damaged flow among a hundred sound ones then left its path on all of 9 seeds.
+
+It is not in the product yet. It costs two checksums a second for each flow at both ends, which was not measured, and it has not run on real daemons. It does nothing for a flow that is only partly lost, which needs counts by flow in the receipt.
