@@ -19,6 +19,8 @@ These runs of 80 s were all valid, and all broke Locality. Each three shared a m
 | 0.4.0 | 21 | 1.76 | 0 | 6 | 1.7; 7.3 |
 | with the fix of 1072 | 24 | 1.86 | 0 | 21 | 2.0; 8.6 |
 
+Of two runs of 7d5e91f6, the valid one converged in 16 s, and broke only Locality. The invalid one broke Repair too, with 1,489 flaps.
+
 **Earlier runs.** We ran `CASES=site scripts/bench-fleet` to see whether other fixes had made it worse, in turn on machines of 32 cores.
 
 | build | length, s | flaps | lost, % | outage p99, s | broken | seconds that the machine's cores waited for their host |
