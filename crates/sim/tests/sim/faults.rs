@@ -118,6 +118,13 @@ fn a_crowd_of_sessions_in_a_triangle_leaves_its_full_queue() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: no_herding in crowd-in-a-triangle")]
+fn so_does_it_whichever_flows_are_picked() {
+    never_fails("crowd-in-a-triangle", "no_herding");
+    keeps_every_verdict("crowd-in-a-triangle");
+}
+
+#[test]
 fn a_crowd_of_sessions_on_a_ladder_leaves_its_full_queue() {
     replay("crowd-on-a-ladder", &[("flaps", 0.05)]);
 }
