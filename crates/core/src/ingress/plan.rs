@@ -30,6 +30,8 @@ const PROTECTED_HARM: f64 = 8.0;
 const MOST_BULK_MOVES: usize = 16;
 /// A flow leaves a line once its bursts need this many times the capacity. Smaller ones fit into a paced tunnel's queue.
 const OUTRUNS: f64 = 1.3;
+/// Such a line counts as this much longer. The bursts surely wait so long there, but a deep buffer may lose none of them.
+const OUTRUN_COST: Metric = Metric(crate::Bursts::QUEUED_FOR.0 as u32);
 
 /// The length that a path must be under to be worth leaving one of length `present` for. A gain of less than
 /// 150 µs plus 2% may be noise.
@@ -115,6 +117,11 @@ fn bid(flow: &Flow, gain: f64) -> f64 {
 /// Whether the flow's own bursts overflow a line of this capacity again and again.
 pub(super) fn outruns(flow: &Flow, capacity: Rate) -> bool {
     flow.recurring_peak() > OUTRUNS * capacity
+}
+
+/// False if the tunnel is known to be too narrow for the flow's highest burst.
+pub(super) fn holds_bursts(hop: &Hop, flow: &Flow) -> bool {
+    !hop.measured || flow.bursts.is_none_or(|it| it.highest <= hop.capacity)
 }
 
 /// Whether the tunnel counts the flow among its bulk, and not in its firm load.
@@ -419,10 +426,12 @@ impl<'a> Planner<'a> {
     /// lightest flows, so that as many as possible fit.
     ///
     /// A flow needs room for its bursts. They are over before an owner could shed them, so it also leaves a tunnel that
-    /// they overflow, as it would one that drops its packets for their size.
+    /// they overflow, if another way is not much worse.
     pub fn shorten(&mut self) {
         let (mut stuck, is_changing) = (BTreeSet::new(), !self.moves.is_empty());
-        self.flows.iter_mut().for_each(|flow| flow.rate = flow.peak());
+        // Bursts seldom coincide, so the flows share the room for one.
+        let bursty = self.flows.iter().filter(|flow| flow.bursts.is_some()).count().max(1) as f64;
+        self.flows.iter_mut().for_each(|flow| flow.rate += (flow.peak() - flow.rate) / bursty);
         self.flows.sort_by(|a, b| a.priority.cmp(&b.priority).then(b.rate.total_cmp(&a.rate)));
         self.flows.reverse();
         let is_split =
@@ -434,17 +443,20 @@ impl<'a> Planner<'a> {
             if stuck.contains(&kind) || flow.protected && Some(flow.path) == this.settled {
                 return None;
             }
-            let is_lost = kind.1 || path.iter().any(|step| !this.passes(&flow, step.tunnel));
-            let present = this.length_now(path) + if is_lost { FAILED } else { Metric::ZERO };
+            let queued = if kind.1 { OUTRUN_COST } else { Metric::ZERO };
+            let is_lost = path.iter().any(|step| !this.passes(&flow, step.tunnel));
+            let present = this.length_now(path) + if is_lost { FAILED } else { queued };
             let gain = |shorter: Metric| f64::from((present - shorter).0) * 1e6 / flow.rate;
             // Copies make way only for the path that most of their originals take.
             let keeps_apart = flow.protected && is_split && !is_longer(present, URGENT, length(this.copies));
             let is_barred = |tunnel| keeps_apart && crosses(this.copies, tunnel) && !crosses(path, tunnel);
+            let passes_bursts = |tunnel| match crosses(path, tunnel) {
+                true => !this.is_outrun_by(&flow, tunnel),
+                false => this.hop(tunnel).is_none_or(|hop| holds_bursts(&hop, &flow)),
+            };
             let within_bid = |bid: f64| {
                 let to = this.search(worth_taking(present), false, |tunnel| {
-                    this.has_room(&flow, (false, bid), tunnel)
-                        && !this.is_outrun_by(&flow, tunnel)
-                        && !is_barred(tunnel)
+                    this.has_room(&flow, (false, bid), tunnel) && passes_bursts(tunnel) && !is_barred(tunnel)
                 })?;
                 to.iter()
                     .all(|step| this.has_room(&flow, (false, gain(length(&to))), step.tunnel))
@@ -453,6 +465,7 @@ impl<'a> Planner<'a> {
             let same = this
                 .last_move_for(&flow)
                 .filter(|last| last.relieves.is_empty() && !kind.1 && !overflows(&last.flow));
+            let same = same.filter(|last| last.to.iter().all(|step| passes_bursts(step.tunnel)));
             // The first search bids what the map's shortest path would gain. The path that it finds may gain
             // less, so `within_bid` checks it again with its real gain. The second search bids nothing.
             let found = same.map(|last| Arc::clone(&last.to));

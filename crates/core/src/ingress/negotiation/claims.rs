@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::survey::Survey;
 use crate::admission::{self, GRANT_LASTS, has_jumped};
-use crate::ingress::plan::Move;
+use crate::ingress::plan::{Move, holds_bursts};
 use crate::ingress::probes::{Probes, is_same, steps};
 use crate::ingress::refusals::{ALIKE, Refusals};
 use crate::ingress::route::MOST_DETOURS;
@@ -216,7 +216,14 @@ impl Claims {
         if granted < probe.granted() {
             self.void.insert(probe.ticket, moves.clone());
         }
-        for it in moves {
+        // A part of a grant may be enough for a flow's share of the claim, but not for its bursts.
+        let fresh = if let Purpose::Reserve(claim) = probe.purpose { claim.fresh } else { 0 };
+        let passes = |it: &Move| {
+            let mut new =
+                probe.hops.iter().enumerate().filter(|(at, _)| fresh.unbounded_shr(*at as u32) & 1 == 1);
+            !it.relieves.is_empty() || new.all(|(_, hop)| holds_bursts(hop, &it.flow))
+        };
+        for it in moves.into_iter().filter(passes) {
             if granted > 0.0 && (elasticity == Elasticity::Bulk || granted >= ROUNDING * it.flow.rate) {
                 granted -= it.flow.rate;
                 self.tickets.insert(it.flow.id, probe.ticket);

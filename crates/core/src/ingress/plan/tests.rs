@@ -116,3 +116,28 @@ fn bulk_leaves_a_crowded_tunnel_for_a_near_road_and_for_a_far_one_only_if_it_gai
     assert_eq!([beside(0.0, 0.0), beside(95.0, 0.0)], [[(33.0, 1, false)], [(33.0, 2, false)]]);
     assert_eq!([beside(87.0, 0.0), beside(95.0, 87.0)], [vec![(33.0, 1, false)], vec![]]);
 }
+
+/// The roads that so many flows of 1 MB/s take from road `on`, if their bursts need `peak`.
+fn roads_for_bursts(hops: [Hop; 3], on: u16, flows: usize, peak: Rate) -> Vec<u16> {
+    let bursts = Some(crate::Bursts { highest: peak * 1e6, recurring: peak * 1e6 });
+    let moves = moves(hops, (on, &vec![1.0; flows], false), |it| {
+        it.flows.iter_mut().for_each(|flow| flow.bursts = bursts);
+        it.shorten()
+    });
+    moves.into_iter().map(|it| it.1).collect()
+}
+
+#[test]
+fn flows_share_the_room_for_a_burst_on_a_shortcut_that_passes_each_ones() {
+    let with = |peak| roads_for_bursts([0, 1, 2].map(|road| loaded(road, 0.0)), 2, 14, peak);
+    assert_eq!([with(40.0), with(120.0)], [vec![0; 14], vec![]]);
+}
+
+#[test]
+fn bursts_that_may_only_be_queued_leave_for_a_near_road_but_not_for_a_far_or_lossy_one() {
+    let beside = |cost| {
+        let wide = Hop { capacity: 1e9, cost: Metric(cost), ..loaded(1, 0.0) };
+        roads_for_bursts([loaded(0, 1.0), wide, loaded(2, 0.0)], 0, 1, 200.0)
+    };
+    assert_eq!([6_000, 100_000, 660_000].map(beside), [vec![1], vec![], vec![]]);
+}
