@@ -101,6 +101,15 @@ fn a_sender_goes_back_to_its_gateway_when_a_relays_drain_is_undone() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: only a clear gain brings a sender back")]
+fn so_does_one_for_whom_both_gateways_are_about_equally_near() {
+    let mut serves = two_gateways(false);
+    assert_eq!(serves(0, [4_000, 4_500]), Some(0));
+    assert_eq!(serves(100, [DRAIN + 4_000, 4_500]), Some(1));
+    assert_eq!(serves(115, [4_000, 4_500]), Some(0), "known issue: only a clear gain brings a sender back");
+}
+
+#[test]
 fn a_path_that_is_shunned_lossy_or_perhaps_dark_does_not_pass_for_a_drained_one() {
     for penalty in [DRAIN / 2, DRAIN + 700_000, 3 * DRAIN] {
         let mut serves = two_gateways(false);

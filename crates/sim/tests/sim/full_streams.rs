@@ -91,3 +91,12 @@ fn ten_thousand_routes_leave_a_long_trunk_and_keep_their_detours_until_those_fai
     report.series.loss.truncate(39);
     assert_relieved_from(&report, 25);
 }
+
+#[test]
+#[should_panic(expected = "known issue: each route negotiates for itself")]
+fn thousands_of_routes_leave_an_overflow_within_five_seconds() {
+    let report = Sites::new(50, 1, &narrow_beside_wide(140)).all_to_all(50, 4000.0, 2).play(9, json!([]));
+    let loss = |second: usize| report.series.loss[second].unwrap();
+    assert!(loss(7) < 0.9 * loss(2), "relief has not begun: {:.2?}", report.series.loss);
+    assert!(loss(7) < 0.01, "known issue: each route negotiates for itself: {:.2?}", report.series.loss);
+}
