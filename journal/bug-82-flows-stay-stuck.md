@@ -83,3 +83,30 @@ That build lacked the last few refinements.
 Each kind that is left now has a small network of its own in `known_issues.rs`, which must pass without its cause. Those tests used to accept any breach in a list of seeds.
 
 See also [relief without waiting](relief-without-waiting.md).
+
+## A third pass
+
+Seeds 20,000 to 29,999 leave flows stuck in 243 networks, severely in 107. A script by a Claude model sorted 240 of them by what the worst flow's route did in each second that it lost packets beside room, and the model read about 90.
+
+| networks | what the route did | commonest causes |
+|---|---|---|
+| 123 | lost for under 15 s in all | The start and two more faults each cost a few tenths of a second. A tunnel that returns takes 1 to 2 s to reach the map, and one that stops losing takes 3 s to be trusted. |
+| 59 | was on hold | It had moved what little it could, seconds before more room opened. Or it took a shortcut whose room was overrated. |
+| 30 | was never asked to leave | Other people's traffic overflows the line, and the way round costs more than that loss is priced at. |
+| 28 | found no way | A sound tunnel stays a last resort for 40 s or more. A limit of a third or half of a jittery line is beyond the reach of filler. The route has no space for another detour. |
+
+**Built, but not yet merged.** A route may have 15 detours, and kept unused ones for 30 s. With all places taken it made offers, was released, and claimed nothing, as in seed 26814. The fix drops unused detours when it is asked for relief. `idle_detours_make_space_for_the_one_that_an_overflow_needs` lost 22% before.
+
+That first made routes flap in about six more networks. A detour that is dropped took along the load that it had had at the last change, so flows that only replaced its own passed for growth. The same happened whenever an unused detour expired. The fix keeps that load until the next change.
+
+**Tried, and not kept.** These are the 2,974 networks among those seeds that have a heavy steady load and at most 20 nodes.
+
+| attempt | stuck | severely | flapping | Locality |
+|---|---|---|---|---|
+| none | 178 | 84 | 10 | 37 |
+| dropping unused detours, but not keeping their load; a train every 5 s on an overloaded line | 175 | 87 | 13 | 33 |
+| those; no limit from samples that began before the load; a wait of 12 to 15 s before the hold is spent on a slight relief | 166 | 78 | 17 | 37 |
+
+On the 308 seeds that had failed, the rule about samples alone took 241 to 227, but made three more flap. The wait alone gave 240. So the rule about samples is worth another look, once its flaps are understood.
+
+**The rate has not moved.** Half of it is moments of loss after faults, which only room that is reserved in advance would prevent.
