@@ -196,6 +196,27 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a trickle keeps an exit whose traffic no probe resembles")]
+    fn a_trickle_by_another_mark_does_not_keep_such_clients_on_a_dead_exit() {
+        let usage = &mut Usage::default();
+        assert!(stays(usage, 0, &[1, 2], &[(1, 20_000)], &[0]));
+        assert!(stays(usage, 5, &[1, 2], &[(2, 30)], &[0]));
+        let has_stayed = (2..20).all(|look| stays(usage, 5 * look, &[2], &[(1, 500)], &[0]));
+        assert!(!has_stayed, "known issue: a trickle keeps an exit whose traffic no probe resembles");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: such an exit returns only at its next retry")]
+    fn their_exit_returns_as_soon_as_their_way_does() {
+        let usage = &mut Usage::default();
+        assert!(stays(usage, 0, &[1], &[(1, 500)], &[0]));
+        assert!(!stays(usage, 5, &[], &[], &[0]));
+        let is_prompt = stays(usage, 10, &[1], &[], &[0]);
+        assert!(stays(usage, 35, &[1], &[], &[0]));
+        assert!(is_prompt, "known issue: such an exit returns only at its next retry");
+    }
+
+    #[test]
     fn a_new_exit_stays_if_only_its_web_traffic_has_no_way() {
         let fates = [(443, 2), (OTHER_PORT, 0)]
             .map(|(port, mark)| (([10, 9, 0, 1].into(), port), Fate::Marked(mark)));
