@@ -7,6 +7,7 @@ mod client_marks;
 mod full_table;
 mod listing;
 mod probes;
+mod trial;
 mod usage;
 mod ways_out;
 mod withdrawals;
@@ -275,11 +276,19 @@ impl Subnets {
         let copies: BTreeSet<_> = copies.map(|it| place(it.0)).collect();
         let routes = self.mirror.routes().filter(|it| !copies.contains(&place(it.0)));
         let works = |route: &Route| route.interface.is_none_or(|index| interfaces.is_running(index));
+        let routes = Vec::from_iter(routes.map(|(route, alive)| (*route, alive && works(route))));
         let mut asker =
             Asker { netlink, device: (device, &config.device), lookups: &lookups, routes: overlay };
         let mut taken = [None, None];
         for &exit in &self.scope.exits {
-            if let Some(tables) = self.client_marks.tables(now, exit, &mut asker, nftables) {
+            let tables = |is_working: bool| {
+                let routes = routes.iter().filter(|it| it.1 == is_working && is_default(it.0.prefix));
+                BTreeSet::from_iter(
+                    routes.filter(|it| family(it.0.prefix) == family(exit)).map(|it| it.0.table),
+                )
+            };
+            let dead = &tables(false) - &tables(true);
+            if let Some(tables) = self.client_marks.tables(now, exit, &dead, &mut asker, nftables) {
                 taken[usize::from(exit.addr().is_ipv6())].get_or_insert_with(BTreeSet::new).extend(tables);
             }
         }
@@ -288,7 +297,7 @@ impl Subnets {
             !is_default(route.prefix) || tables.is_none_or(|it| it.contains(&route.table))
         };
         let routes: Vec<_> =
-            routes.map(|(route, alive)| (*route, alive && works(route) && is_taken(route))).collect();
+            routes.into_iter().map(|(route, works)| (route, works && is_taken(&route))).collect();
         self.relied_on = routes.iter().filter(|it| it.1).filter_map(|it| it.0.interface).collect();
         self.served = config.announce_via_default.iter().copied().filter(|&it| !is_default(it)).collect();
         let is_way_out = |route: &Route| {

@@ -421,3 +421,40 @@ fn an_exit_whose_clients_have_moved_to_another_mark_outlasts_the_first_ones_way(
     world.run(3, "ip route delete default via 30.0.3.2 table 101; sleep 3");
     world.run(1, "ping -c1 -w5 -s600 20.0.0.1");
 }
+
+/// The exit lets out only two servers, each by a mark and a table of its own. The first has had most packets.
+fn marking_by_destination() -> World {
+    let world = network("", "30.0.3.9");
+    world.firewall(3, "prerouting", "ip daddr 20.0.0.1 meta mark set 1; ip daddr 20.0.0.2 meta mark set 2");
+    world.run(
+        3,
+        "set -e; sysctl -qw net.ipv4.conf.all.rp_filter=0; ip rule add priority 20 iif neap0 prohibit
+        ip link add unplugged up type veth
+        for it in 1 2; do ip route add default via 30.0.3.2 table 10$it; ip rule add priority 9 fwmark $it lookup 10$it; done",
+    );
+    world.neap(3, "reload");
+    world.until("it answers", || world.attempt(1, "ping -c1 -W1 20.0.0.1").is_ok());
+    for (mark, count) in [(1, 1000), (2, 50)] {
+        world.until("the mark has served", || {
+            world.run(1, &format!("ping -qf -c{count} 20.0.0.{mark}"));
+            // This has the exit look at its ways again.
+            world.run(3, "ip rule add priority 30 lookup 30; ip rule delete priority 30; sleep 2");
+            let state: String = world.read(3, "state/state.json").split_whitespace().collect();
+            state.contains(&format!("[{mark},true]"))
+        });
+    }
+    world
+}
+
+#[test]
+fn an_exit_that_marks_by_destination_follows_its_main_way_whatever_a_trickle_has_taken() {
+    let _together = together();
+    let world = marking_by_destination();
+    let socket = world.within(1, || std::net::UdpSocket::bind("0.0.0.0:0").unwrap());
+    for loss in ["ip route flush table 101", "ip route replace default dev unplugged table 101"] {
+        world.run(3, loss);
+        world.until("it withdraws", || (0..10).any(|_| socket.send_to(b"x", (SERVERS[0], 9)).is_err()));
+        world.run(3, "ip route replace default via 30.0.3.2 dev to2 table 101");
+        world.until("it answers", || world.attempt(1, "ping -c1 -W1 20.0.0.1").is_ok());
+    }
+}

@@ -28,7 +28,7 @@ pub struct ClientMarks {
     usage: BTreeMap<Version, Usage>,
     /// How many looks in a row have learned the fate of no probe.
     blind_looks: BTreeMap<Version, u8>,
-    /// The last look has found a way out that is not the clients'. No notice tells if the firewall moves them there.
+    /// The last look has found a way out that may not be the clients'. No notice tells if the firewall moves them there.
     has_idle_way: bool,
 }
 
@@ -103,11 +103,13 @@ impl ClientMarks {
         self.usage.values_mut().for_each(Usage::forget);
     }
 
-    /// The tables by which the clients' packets leave, unless that is unknown.
+    /// The tables by which the clients' packets leave, unless that is unknown. The kernel still uses the `dead` ones,
+    /// whose default routes have no carrier.
     pub fn tables(
         &mut self,
         now: Time,
         exit: IpNet,
+        dead: &BTreeSet<u32>,
         asker: &mut Asker,
         nftables: &mut Writer,
     ) -> Option<BTreeSet<u32>> {
@@ -130,9 +132,10 @@ impl ClientMarks {
         }
         let blind_looks = self.blind_looks.entry(version).or_default();
         *blind_looks = if fates.is_empty() { blind_looks.saturating_add(1) } else { 0 };
-        let open = ways.iter().filter(|it| !it.1.is_empty()).map(|it| *it.0).collect();
+        let open = ways.iter().filter(|it| !it.1.is_subset(dead)).map(|it| *it.0).collect();
         let in_use = usage.review(now, open, &packets, fates);
-        self.has_idle_way |= in_use.is_empty() && ways.values().any(|it| !it.is_empty());
+        self.has_idle_way |=
+            (in_use.is_empty() || usage.trial.is_fresh(now)) && ways.values().any(|it| !it.is_subset(dead));
         ways.retain(|fate, _| in_use.contains(fate));
         (!(1..=PATIENCE).contains(blind_looks)).then(|| ways.into_values().flatten().collect())
     }

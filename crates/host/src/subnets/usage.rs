@@ -2,33 +2,29 @@
 //!
 //! A way is theirs if their packets have taken it, or if their [probes](super::probes) would. So no refused packet can
 //! withdraw an exit through which its clients could browse, and one that has withdrawn needs no packet to return.
+//! Where no probe resembles their traffic, only a [`Trial`] can tell.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use neap_core::{Span, Time};
+use neap_core::Time;
 
 use super::probes::{Fate, Fates, OTHER_PORT};
+use super::trial::{ENOUGH, Trial};
 
-/// So many packets between two looks show that a mark is in use, though no probe gets it.
-const ENOUGH: u64 = 20;
-/// Such a mark makes up for the loss of the others only if it has carried one in so many of all packets.
+/// A mark makes up for the loss of the probes' way only if it has carried one in so many of all packets.
 const LEAST_SHARE: u64 = 10;
-/// An exit that has passed neither a packet nor a probe may yet have a way for other packets. It is tried again after the
-/// first span for each packet that it has refused, but within the bounds of the other two.
-const RETRY: (Span, Span, Span) = (Span::secs(10), Span::secs(30), Span::secs(600));
 
 /// For one IP version.
 #[derive(Default)]
 pub struct Usage {
     /// The marks with which the clients' packets have found a way out.
     pub served: BTreeSet<u32>,
-    /// How many have done so in this run, by their marks.
+    /// How many have done so in this run, for each mark that any packet has had.
     carried: BTreeMap<u32, u64>,
     /// The probes' fates at the last look, and the fates that had a way out then.
     fates: Fates,
     open: BTreeSet<Fate>,
-    /// The packets that have come while no mark was served, and until when they count.
-    refused: (u64, Time),
+    pub trial: Trial,
 }
 
 impl Usage {
@@ -37,7 +33,7 @@ impl Usage {
     }
 
     pub fn forget(&mut self) {
-        (self.served, self.carried, self.refused) = Default::default();
+        (self.served, self.carried, self.trial) = Default::default();
     }
 
     /// Gives those of the `open` fates, which have a way out, that are the clients'. `packets` have come since the last look.
@@ -48,46 +44,68 @@ impl Usage {
         packets: &BTreeMap<u32, u64>,
         fates: Fates,
     ) -> BTreeSet<Fate> {
-        let had_way = &std::mem::replace(&mut self.open, open) | &self.open;
+        let was_open = std::mem::replace(&mut self.open, open);
+        let had_way = &was_open | &self.open;
         let before = std::mem::replace(&mut self.fates, fates);
+        let was_new = self.served.is_empty();
         self.count(packets, &had_way);
         self.follow_moves(&before);
-        let count: u64 = packets.values().sum();
-        if self.served.is_empty() && count > 0 {
-            self.refused.0 += count;
-            // A firewall that marks every probe has a way in mind for the clients, and that is down.
-            let is_all_marked = self.fates.values().all(|&it| it != Fate::Marked(0));
-            let least = if is_all_marked { RETRY.2 } else { RETRY.1 };
-            self.refused.1 = now + (RETRY.0 * self.refused.0.min(1000)).clamp(least, RETRY.2);
-        }
-        if self.fates.is_empty() || self.served.is_empty() && now >= self.refused.1 {
-            return self.open.clone();
-        }
         // Not every node is a client, and the firewall may treat the others differently.
         let served = BTreeSet::from_iter(self.served.iter().copied().map(Fate::Marked));
         let clients =
             BTreeSet::from_iter(self.fates.iter().filter(|it| served.contains(it.1)).map(|it| it.0.0));
+        let tried = self.carried.keys().filter(|_| was_new);
+        let mut known = self.served.iter().chain(tried).copied().map(Fate::Marked);
+        let has_changed = known.any(|it| was_open.contains(&it) != self.open.contains(&it));
+        if has_changed || was_new != served.is_empty() || !clients.is_empty() {
+            self.trial = Trial::default();
+        }
+        let marks = if clients.is_empty() { self.marks_on_trial(now) } else { self.major_marks() };
+        if self.fates.is_empty() {
+            return self.open.clone();
+        }
         let theirs = self.fates.iter().filter(|it| clients.is_empty() || clients.contains(&it.0.0));
-        let theirs = theirs.filter(|it| it.0.1 != OTHER_PORT || served.is_empty());
-        let all: u64 = self.carried.values().sum();
-        let is_major =
-            |mark: &u32| clients.is_empty() || self.carried.get(mark).unwrap_or(&0) * LEAST_SHARE >= all;
-        let major = self.served.iter().copied().filter(is_major).map(Fate::Marked);
-        let ways =
-            BTreeSet::from_iter(theirs.map(|it| *it.1).chain(major).filter(|it| self.open.contains(it)));
-        if ways.is_empty() && clients.is_empty() && !self.served.is_empty() {
-            // No probe could show that these clients have moved to another mark, so the exit must be tried again.
-            (self.served, self.refused) = (BTreeSet::new(), (0, now + RETRY.1));
-        } else if ways.is_empty() {
+        let theirs = theirs.filter(|it| it.0.1 != OTHER_PORT || served.is_empty()).map(|it| *it.1);
+        let ways = &theirs.chain(marks).collect() & &self.open;
+        if ways.is_empty() && !clients.is_empty() {
             // The next run will not know how little these have carried.
             self.served.retain(|&it| !self.open.contains(&Fate::Marked(it)));
         }
         ways
     }
 
+    fn major_marks(&self) -> Vec<Fate> {
+        let all: u64 = self.carried.values().sum();
+        let is_major = |mark: &u32| self.carried.get(mark).unwrap_or(&0) * LEAST_SHARE >= all;
+        self.served.iter().copied().filter(is_major).map(Fate::Marked).collect()
+    }
+
+    /// The served marks that have a way. Without one, the firewall may have moved the clients to any other.
+    fn marks_on_trial(&mut self, now: Time) -> Vec<Fate> {
+        let (left, gone): (Vec<_>, Vec<_>) =
+            self.served.iter().partition(|&&it| self.open.contains(&Fate::Marked(it)));
+        let carried = |marks: &[u32]| marks.iter().filter_map(|it| self.carried.get(it)).sum();
+        if self.served.is_empty() {
+            self.trial.judge_new(now, self.fates.values().all(|&it| it != Fate::Marked(0)));
+        } else {
+            self.trial.judge(now, carried(&gone), (!left.is_empty()).then(|| carried(&left)));
+        }
+        match (self.trial.has_failed(now), left.is_empty()) {
+            (true, _) => Vec::new(),
+            (false, true) => self.open.iter().copied().collect(),
+            (false, false) => left.into_iter().map(Fate::Marked).collect(),
+        }
+    }
+
     fn count(&mut self, packets: &BTreeMap<u32, u64>, had_way: &BTreeSet<Fate>) {
-        for (&mark, count) in packets.iter().filter(|it| had_way.contains(&Fate::Marked(*it.0))) {
-            *self.carried.entry(mark).or_default() += count;
+        for (&mark, &count) in packets.iter().filter(|it| *it.1 > 0) {
+            let carried = self.carried.entry(mark).or_default();
+            if had_way.contains(&Fate::Marked(mark)) {
+                *carried += count;
+                self.trial.passed += count;
+            } else if self.served.is_empty() || self.served.contains(&mark) {
+                self.trial.lost += count;
+            }
         }
         // Any other mark is refused on purpose.
         let counts = |mark: &u32| had_way.contains(&Fate::Marked(*mark)) || self.served.contains(mark);
@@ -98,10 +116,8 @@ impl Usage {
             // Most packets are being lost, and a way for some special ones does not make up for that.
             self.served.retain(|&it| is_probed(it));
         }
-        if count >= ENOUGH
-            || is_probed(mark)
-            || !self.fates.values().any(|it| had_way.contains(it)) && self.served.is_empty()
-        {
+        let mut known = self.fates.values().copied().chain(self.served.iter().copied().map(Fate::Marked));
+        if count >= ENOUGH || is_probed(mark) || !known.any(|it| had_way.contains(&it)) {
             self.served.insert(mark);
         }
     }
@@ -123,6 +139,8 @@ impl Usage {
 
 #[cfg(test)]
 mod tests {
+    use neap_core::Span;
+
     use super::*;
 
     /// Whether the exit is announced after a look at which these marks have a way, and each node's probe gets one of `probes`.
@@ -195,25 +213,83 @@ mod tests {
         assert!(stays(usage, 45, &[3], &[], &[0]));
     }
 
-    #[test]
-    #[should_panic(expected = "known issue: a trickle keeps an exit whose traffic no probe resembles")]
-    fn a_trickle_by_another_mark_does_not_keep_such_clients_on_a_dead_exit() {
-        let usage = &mut Usage::default();
-        assert!(stays(usage, 0, &[1, 2], &[(1, 20_000)], &[0]));
-        assert!(stays(usage, 5, &[1, 2], &[(2, 30)], &[0]));
-        let has_stayed = (2..20).all(|look| stays(usage, 5 * look, &[2], &[(1, 500)], &[0]));
-        assert!(!has_stayed, "known issue: a trickle keeps an exit whose traffic no probe resembles");
+    /// Mark 1 has carried nearly all, and has just lost its way. Mark 2 has carried a trickle.
+    fn bereft() -> Usage {
+        let mut usage = Usage::default();
+        assert!(stays(&mut usage, 0, &[1, 2], &[(1, 2_000_000)], &[0]));
+        assert!(stays(&mut usage, 5, &[1, 2], &[(2, 30_000)], &[0]));
+        assert!(stays(&mut usage, 9, &[2], &[(1, 500)], &[0]));
+        usage
+    }
+
+    /// The seconds from 10 to 999 at which the exit is announced. Only then do the packets of a second come.
+    fn announced(usage: &mut Usage, open: &[u32], packets: impl Fn(u64) -> Vec<(u32, u64)>) -> Vec<u64> {
+        let mut is_there = true;
+        Vec::from_iter((10..1000).filter(|&second| {
+            let packets = if is_there { packets(second) } else { Vec::new() };
+            is_there = stays(usage, second, open, &packets, &[0]);
+            is_there
+        }))
     }
 
     #[test]
-    #[should_panic(expected = "known issue: such an exit returns only at its next retry")]
+    fn a_trickle_by_another_mark_does_not_keep_such_clients_on_a_dead_exit() {
+        let mut restarted = Usage { served: bereft().served, ..Usage::default() };
+        stays(&mut restarted, 9, &[2], &[], &[0]);
+        for mut usage in [bereft(), restarted] {
+            assert_eq!(announced(&mut usage, &[2], |_| vec![(1, 50), (2, 30)]), [40, 161, 642]);
+            assert!(stays(&mut usage, 1000, &[1, 2], &[], &[0]));
+        }
+    }
+
+    #[test]
+    fn nor_does_it_if_they_send_little() {
+        assert!(!announced(&mut bereft(), &[2], |_| vec![(1, 1)]).contains(&30));
+    }
+
+    #[test]
+    fn a_flow_that_a_failover_has_left_behind_withdraws_nothing_in_a_quiet_spell() {
+        let packets = |second| vec![(1, 1), (2, if second < 20 { 500 } else { 0 })];
+        assert_eq!(announced(&mut bereft(), &[2], packets).len(), 990);
+    }
+
+    #[test]
+    fn a_late_failover_is_found_by_the_next_trial_however_little_it_carries() {
+        for (open, mark) in [(&[2, 3][..], 2), (&[2, 3], 3), (&[3], 3)] {
+            let packets = |second| vec![if second < 20 { (1, 50) } else { (mark, 1) }, (9, 50)];
+            assert_eq!(announced(&mut bereft(), open, packets), Vec::from_iter(40..1000));
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: only a trial shows a failover that no probe meets")]
+    fn a_failover_to_an_unused_mark_ends_the_outage_at_once() {
+        assert!(announced(&mut bereft(), &[3], |_| vec![(1, 50)]).len() < 10);
+        let seconds = announced(&mut bereft(), &[3], |second| vec![(if second < 12 { 1 } else { 3 }, 50)]);
+        assert!(seconds.contains(&15), "known issue: only a trial shows a failover that no probe meets");
+    }
+
+    #[test]
+    fn a_restart_is_a_trial_too() {
+        let usage = &mut Usage { served: [1].into(), ..Usage::default() };
+        assert!(stays(usage, 0, &[3], &[], &[0]));
+        assert!(!stays(usage, 5, &[3], &[(1, 1)], &[0]));
+    }
+
+    #[test]
+    fn the_loss_of_the_trickles_way_withdraws_nothing() {
+        assert_eq!(announced(&mut bereft(), &[1], |_| vec![(2, 30)]).len(), 990);
+    }
+
+    #[test]
     fn their_exit_returns_as_soon_as_their_way_does() {
-        let usage = &mut Usage::default();
-        assert!(stays(usage, 0, &[1], &[(1, 500)], &[0]));
-        assert!(!stays(usage, 5, &[], &[], &[0]));
-        let is_prompt = stays(usage, 10, &[1], &[], &[0]);
-        assert!(stays(usage, 35, &[1], &[], &[0]));
-        assert!(is_prompt, "known issue: such an exit returns only at its next retry");
+        for at_first in [&[1][..], &[]] {
+            let usage = &mut Usage::default();
+            stays(usage, 0, at_first, &[(1, 500)], &[0]);
+            assert!(!stays(usage, 5, &[], &[], &[0]));
+            assert!(!stays(usage, 7, &[3], &[], &[0]), "that way is not theirs");
+            assert!(stays(usage, 10, &[1], &[], &[0]));
+        }
     }
 
     #[test]
