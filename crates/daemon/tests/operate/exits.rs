@@ -365,6 +365,11 @@ fn an_exit_that_lets_out_only_tcp_stays() {
 }
 
 #[test]
+fn so_does_one_that_lets_out_only_some_destinations() {
+    assert!(serves_before_a_refusal("ip rule add priority 100 iif neap0 to 20.0.0.0/24 lookup main"));
+}
+
+#[test]
 fn so_does_one_whose_way_out_is_the_second_rule_that_a_mark_meets() {
     assert!(serves_before_a_refusal(
         "nft 'table ip m { chain c { type filter hook prerouting priority 0; iifname neap0 meta mark set 0x1100; }; }'
@@ -457,4 +462,21 @@ fn an_exit_that_marks_by_destination_follows_its_main_way_whatever_a_trickle_has
         world.run(3, "ip route replace default via 30.0.3.2 dev to2 table 101");
         world.until("it answers", || world.attempt(1, "ping -c1 -W1 20.0.0.1").is_ok());
     }
+}
+
+#[test]
+fn the_hosts_own_default_route_keeps_no_exit_whose_clients_may_not_take_it() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    let way = "ip route add default via 30.0.3.2 table 101; ip route add default via 2b00:3::2 table 101";
+    world.run(3, way);
+    world.run(
+        3,
+        "for v in -4 -6; do ip $v rule add priority 9 iif neap0 lookup 101; ip $v rule add priority 10 iif neap0 prohibit; done",
+    );
+    world.browses_by_the_exit();
+    world.run(3, "for v in -4 -6; do ip $v route flush table 101; done");
+    world.until_refused(1, &SERVERS);
+    world.run(3, way);
+    world.browses_by_the_exit();
 }
