@@ -8,6 +8,20 @@
 
 **Fix.** It copies only the youngest flow, and the first packet of each new one. Flows that come and go are thus tested by their own kind.
 
-**Cost, and what is left.** Tests with short calls gather their packets more slowly. Sound flows that are short too, and begin far more often than the dark ones, can still pass the test for them. So may a long one in its first seconds. Telling those apart needs a verdict by address and port, which was not tried.
+**Cost, and what that left.** Tests with short calls gather their packets more slowly. Sound flows that are short too, and begin far more often than the dark ones, could still pass the test for them.
 
 **Test.** `a_long_flow_that_passes_a_dark_path_does_not_open_it_to_short_ones` failed before. The tester's script passes.
+
+## Sound flows that are short too
+
+A developer, a Claude model, staged the rest again. Queries of another service opened the path to the dark calls. Those were then too small a part of their stream for a second verdict, and each was too short for one of its own. 0.4.0 misses such a minority too.
+
+**Fix.** Each flow has four *services*: its two sockets, and its two ports. Polls add up the silent flows of each, a verdict names the silent ones, and their new flows start on the way round or at the standby gateway. Only their flows test the path, until they have been idle for a minute. A port counts only once two of its sockets were silent.
+
+**Dropped on paper.** Guessing the server by its lower port fails behind a NAT. A verdict on a whole address would move all of a client's flows, and let its sound ones test the path.
+
+**What failed.** A test outlived its idle service and sent nothing, so the path stayed closed to all others (`a_service_that_has_paused_keeps_no_path_closed_and_leaves_it_again`).
+
+**Cost.** A poll names up to 32 ended flows again, in case they were only late. After a verdict on one flow, new flows of its socket go round too, unless another was seen to arrive. If a dark service ends, the path opens up to a minute later. One that pauses for over a minute needs a new verdict. Flows with no socket or port in common are still judged one by one.
+
+**Tests.** `short_flows_that_pass_a_dark_path_do_not_open_it_to_those_of_another_service` lost 44% before, and `the_short_flows_of_one_service_leave_a_path_on_which_most_others_arrive` failed too. `queries_that_are_lost_by_chance_make_no_service_dark` guards against false verdicts.

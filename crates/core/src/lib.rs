@@ -33,6 +33,7 @@ mod router;
 mod routes;
 #[cfg(feature = "sabotage")]
 mod sabotage;
+mod services;
 mod stream_meter;
 mod streams;
 mod table;
@@ -66,6 +67,7 @@ pub use router::Router;
 pub use routes::exposed;
 #[cfg(feature = "sabotage")]
 pub use sabotage::Sabotage;
+pub use services::{FlowKind, Service, Services};
 pub use stream_meter::StreamMeter;
 pub use streams::{CopyCount, FlowSent, StreamCount, StreamId};
 pub use table::{Detours, PathTest, Port, Protection, Table, Verdict};

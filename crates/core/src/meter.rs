@@ -2,7 +2,7 @@
 //! [`Waited`], they leave out control packets.
 
 use crate::wire::OUTER_HEADERS;
-use crate::{FlowId, LinkId, NodeId, PathId, Priority, Rate, Span, StreamMeter, Time};
+use crate::{FlowId, LinkId, NodeId, PathId, Priority, Rate, Services, Span, StreamMeter, Time};
 
 /// A node that has dropped data unread says so in its hellos for this long.
 pub const OVERRUN_TOLD_FOR: Span = Span::secs(1);
@@ -70,6 +70,8 @@ pub struct Flow {
     pub largest: u16,
     /// Set if `rate` tells too little of what it needs. An elastic flow has none, since it adapts its bursts to the line.
     pub bursts: Option<Bursts>,
+    /// `None` if it stands for many flows.
+    pub services: Option<Services>,
 }
 
 impl Flow {

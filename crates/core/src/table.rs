@@ -7,7 +7,7 @@
 use std::num::NonZeroU64;
 use std::sync::Arc;
 
-use crate::{Capabilities, EpochTag, FlowId, LinkId, NodeId, PathId, Priority, Rate, Span};
+use crate::{Capabilities, EpochTag, FlowId, FlowKind, LinkId, NodeId, PathId, Rate, Span};
 
 /// The paths that an ingress has to one destination besides the vector's, and which of its flows take them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -18,8 +18,8 @@ pub struct Detours {
     pub moved: Vec<(FlowId, PathId)>,
     /// The path on which new flows start.
     pub newborn: PathId,
-    /// For each priority that some path drops, the only paths on which its new flows may start, the best first.
-    pub refuges: Vec<(Priority, PathId)>,
+    /// For each kind of flow that some path drops, the only paths on which new ones may start, the best first.
+    pub refuges: Vec<(FlowKind, PathId)>,
     /// Where new flows start while `newborn` is full. This lists it and then the next best paths, each with its
     /// *quota*: the most bytes a second that the route should send on it. A new flow takes the first that is within
     /// its quota. The list is empty if `newborn` has none, unless there are `refuges`.
@@ -60,9 +60,9 @@ impl Protection {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PathTest {
     pub links: Vec<LinkId>,
-    pub flow: FlowId,
-    /// The first packet of any flow of this priority serves as well. Short flows end before a test does.
-    pub or_any: Option<Priority>,
+    pub flow: Option<FlowId>,
+    /// The first packet of any flow of these kinds serves as well. Short flows end before a test does.
+    pub or_any: Vec<FlowKind>,
 }
 
 impl PathTest {
@@ -70,10 +70,6 @@ impl PathTest {
     pub const EVERY: Span = Span::millis(200);
     /// What each of them counts for against the node's allowance of test traffic.
     pub(crate) const COUNTED_BYTES: usize = 1500;
-
-    pub fn follows(&self, flow: FlowId, priority: Priority, is_first: bool) -> bool {
-        self.flow == flow || is_first && self.or_any == Some(priority)
-    }
 }
 
 impl Detours {
@@ -82,8 +78,9 @@ impl Detours {
         self.protection.as_ref().filter(|it| !it.is_standby)
     }
 
-    pub fn refuge(&self, priority: Priority) -> Option<PathId> {
-        self.refuges.iter().find(|it| it.0 == priority).map(|it| it.1)
+    /// The first of a new flow's kinds that some path drops, and the best path for it.
+    pub fn refuge(&self, mut kinds: impl Iterator<Item = FlowKind>) -> Option<(FlowKind, PathId)> {
+        kinds.find_map(|kind| self.refuges.iter().copied().find(|it| it.0 == kind))
     }
 
     pub fn has_moved(&self, flow: FlowId) -> bool {

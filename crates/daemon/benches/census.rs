@@ -54,6 +54,7 @@ fn main() {
             protected: false,
             largest: 500,
             bursts: None,
+            services: None,
         };
         net.nodes[flow.from].plane.flows.push(flow_seen);
     }

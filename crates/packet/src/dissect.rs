@@ -5,6 +5,8 @@
 
 use std::net::IpAddr;
 
+use neap_core::{FlowKind, Priority};
+
 use crate::fragments::Fragment;
 use crate::ip::{IpView, TCP, Transport, UDP, mix};
 use crate::{FiveTuple, IpPacket};
@@ -202,6 +204,12 @@ impl<'a> Dissection<'a> {
         let wrapper =
             |(vni, port)| Wrapper { vni, addresses: [self.outer.source(), self.outer.destination()], port };
         FlowHeaders { tuple: self.inner.five_tuple_with(&self.transport), wrapper: self.wrapper.map(wrapper) }
+    }
+
+    /// The kinds of its flow, if that has this priority.
+    #[cold]
+    pub(crate) fn kinds(&self, priority: Priority) -> impl Iterator<Item = FlowKind> + use<> {
+        FlowKind::all_of(priority, Some(self.headers().tuple.services()))
     }
 
     /// The wrapper's if that is marked, and otherwise the inner packet's. Linux leaves a wrapper unmarked by default.

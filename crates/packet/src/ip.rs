@@ -3,6 +3,8 @@
 use std::net::IpAddr;
 use std::ops::Deref;
 
+use neap_core::{Service, Services};
+
 use crate::Malformed;
 
 /// The two parts of IPv4's type of service, or *TOS*. IPv6 has the same byte.
@@ -56,6 +58,21 @@ pub struct FiveTuple {
     pub addresses: [IpAddr; 2],
     /// Zeros if the protocol has none.
     pub ports: [u16; 2],
+}
+
+impl FiveTuple {
+    pub(crate) fn services(&self) -> Services {
+        let ports = self.ports.map(|port| mix(u64::from(self.protocol) << 16, port.into()));
+        let sockets = [0, 1].map(|end| {
+            let address = match self.addresses[end] {
+                IpAddr::V4(v4) => v4.to_ipv6_mapped().to_bits(),
+                IpAddr::V6(v6) => v6.to_bits(),
+            };
+            mix(mix(ports[end], (address >> 64) as u64), address as u64)
+        });
+        let service = |hash| Service(mix(hash, 0) as u32);
+        Services { sockets: sockets.map(service), ports: ports.map(service) }
+    }
 }
 
 /// What follows the IP headers.

@@ -173,9 +173,10 @@ impl Switch {
                 if placed.class.is_protected() {
                     self.follow_with_copy(now, view, &placed, (&packet, size), output);
                 }
-                if let Some(test) = detours
-                    .and_then(|it| it.test.as_ref())
-                    .filter(|it| it.follows(placed.flow, packet.priority, placed.is_first()))
+                if let Some(test) = detours.and_then(|it| it.test.as_ref())
+                    && (test.flow == Some(placed.flow)
+                        || placed.is_first()
+                            && dissection.kinds(priority).any(|it| test.or_any.contains(&it)))
                 {
                     self.test_path(now, view, &test.links, &packet, output);
                 }

@@ -282,7 +282,7 @@ impl<'a> Fluid<'a> {
                 let [from, to] = [old, new].map(|table| self.flows[index as usize].waypoints(table));
                 if after
                     .and_then(|it| it.test.as_ref())
-                    .is_some_and(|it| it.flow == self.flows[index as usize].id)
+                    .is_some_and(|it| it.flow == Some(self.flows[index as usize].id))
                 {
                     self.tested.insert(index);
                 }
@@ -453,7 +453,7 @@ impl<'a> Fluid<'a> {
             let flow = &self.flows[index as usize];
             let test =
                 tables.table(flow.source as NodeIx).and_then(|it| it.detours(flow.ends().1)?.test.as_ref());
-            let test = test.filter(|test| test.flow == flow.id);
+            let test = test.filter(|test| test.flow == Some(flow.id));
             let pps = flow.metered_pps().min(1.0 / PathTest::EVERY.as_secs());
             let both = test.map(|test| [pps, pps * self.share_arriving(flow, &test.links, scenario, tables)]);
             self.tested.extend(test.map(|_| index));

@@ -67,7 +67,19 @@ impl Meters {
         let flows = &self.read().flows;
         let flow = |((dest, id), (path, elastic, priority, largest, protected), rate)| {
             let began = flows.first_seen((now, local), node, (dest, id));
-            Flow { dest, id, path, rate, began, elastic, priority, protected, largest, bursts: None }
+            Flow {
+                dest,
+                id,
+                path,
+                rate,
+                began,
+                elastic,
+                priority,
+                protected,
+                largest,
+                bursts: None,
+                services: None,
+            }
         };
         flows.rates(now, node).map(flow).collect()
     }

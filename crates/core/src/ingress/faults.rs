@@ -6,13 +6,16 @@ use serde::{Deserialize, Serialize};
 
 use super::steps::{crosses, links, nodes};
 use crate::map::{Graph, Step, Tunnel};
-use crate::{Flow, FlowId, Metric, NodeId, PathId, PathTest, Priority, Time};
+use crate::{Flow, FlowId, FlowKind, Metric, NodeId, PathId, PathTest, Priority, Service, Time};
 
 /// The traffic that a path fails.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Victims {
     /// It fails all flows of these, and so the new ones too.
     pub priorities: BTreeSet<Priority>,
+    /// The same holds for these, whose flows were seen to fall silent.
+    #[serde(default)]
+    pub services: BTreeSet<Service>,
     /// These flows were each seen to fall silent, or else rode the dark stream.
     pub flows: BTreeSet<FlowId>,
     /// These arrive, whatever their priority. The next verdict on the path judges them afresh.
@@ -20,16 +23,37 @@ pub(super) struct Victims {
 }
 
 impl Victims {
+    pub const MOST_SERVICES: usize = 64;
+
+    pub fn kinds(&self) -> impl Iterator<Item = FlowKind> {
+        let services = self.services.iter().copied().map(FlowKind::Service);
+        services.chain(self.priorities.iter().copied().map(FlowKind::Priority))
+    }
+
+    fn has_kind(&self, kind: FlowKind) -> bool {
+        match kind {
+            FlowKind::Service(it) => self.services.contains(&it),
+            FlowKind::Priority(it) => self.priorities.contains(&it),
+        }
+    }
+
+    pub fn has_service_of(&self, flow: &Flow) -> bool {
+        flow.services.is_some_and(|all| all.all().any(|it| self.services.contains(&it)))
+    }
+
     pub fn is_all(&self) -> bool {
         self.priorities.len() == Priority::ALL.len()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.priorities.is_empty() && self.flows.is_empty()
+        self.priorities.is_empty() && self.services.is_empty() && self.flows.is_empty()
     }
 
     pub fn extend(&mut self, more: Self) {
         self.priorities.extend(more.priorities);
+        let older: Vec<_> = more.services.difference(&self.services).copied().collect();
+        let room = (4 * Self::MOST_SERVICES).saturating_sub(self.services.len());
+        self.services.extend(older.into_iter().take(room));
         self.flows.extend(more.flows);
     }
 }
@@ -41,7 +65,7 @@ pub(super) struct Fault {
     pub(super) suspects: BTreeSet<Tunnel>,
     pub(super) victims: Victims,
     pub(super) found: Time,
-    /// When one of those flows was last seen running.
+    /// When a flow that would show it was last seen.
     pub(super) needed: Time,
     /// When the map last had all the suspects.
     pub(super) mapped: Time,
@@ -57,20 +81,47 @@ impl Fault {
     }
 
     pub(super) fn hits(&self, flow: &Flow) -> bool {
-        self.victims.priorities.contains(&flow.priority) && !self.victims.spared.contains(&flow.id)
+        (self.victims.priorities.contains(&flow.priority) || self.victims.has_service_of(flow))
+            && !self.victims.spared.contains(&flow.id)
             || self.victims.flows.contains(&flow.id)
     }
 
-    /// The flow to test the path with. One that was seen to suffer is best, since others of its priority may never have been hit.
-    /// Once those have ended, the youngest is the likeliest to be of their kind.
-    pub(super) fn witness(&self, flows: &[Flow]) -> Option<Flow> {
-        let silent = flows.iter().find(|flow| self.victims.flows.contains(&flow.id));
-        silent.or_else(|| flows.iter().filter(|flow| self.hits(flow)).max_by_key(|flow| flow.began)).copied()
+    /// Whether the flow's fate would show if the fault is still there. Others of its priority may never have been hit.
+    fn is_shown_by(&self, flow: &Flow) -> bool {
+        self.hits(flow) && (self.victims.services.is_empty() || self.victims.has_service_of(flow))
     }
 
-    /// Whether any flow of the witness's priority would test the path as well as it does.
-    pub(super) fn is_one_of_many(&self, witness: &Flow) -> bool {
-        !self.victims.flows.contains(&witness.id) && self.victims.spared.is_empty()
+    pub(super) fn note_need(&mut self, now: Time, flows: &[Flow]) {
+        if flows.iter().any(|flow| self.is_shown_by(flow)) {
+            self.needed = now;
+        }
+    }
+
+    /// What to test the path with. A flow that was seen to suffer is best. Once those have ended, it is the new flows of
+    /// their services, or else of a dark priority.
+    pub(super) fn witness(&self, flows: &[Flow]) -> Option<Witness> {
+        let Victims { services, flows: silent, spared, .. } = &self.victims;
+        let fit = flows.iter().copied().filter(|flow| self.is_shown_by(flow));
+        if let flow @ Some(_) = fit.clone().find(|flow| silent.contains(&flow.id)) {
+            return Some(Witness { flow, kinds: Vec::new() });
+        }
+        let flow = fit.max_by_key(|flow| flow.began);
+        let kinds = match services.is_empty() {
+            true => Vec::from_iter(spared.is_empty().then_some(FlowKind::Priority(flow?.priority))),
+            false => services.iter().copied().map(FlowKind::Service).collect(),
+        };
+        Some(Witness { flow, kinds })
+    }
+
+    pub(super) fn is_tested_by(&self, Witness { flow, kinds }: &Witness) -> bool {
+        let is_shown = flow.is_some_and(|it| self.is_shown_by(&it));
+        match kinds[..] {
+            [] => is_shown,
+            [FlowKind::Priority(_)] => {
+                is_shown && self.victims.services.is_empty() && self.victims.spared.is_empty()
+            }
+            _ => kinds.iter().any(|&kind| self.victims.has_kind(kind)),
+        }
     }
 
     pub(super) fn lies_on(&self, path: &[Step]) -> bool {
@@ -118,12 +169,31 @@ impl Fault {
     }
 }
 
+/// The packets that a test copies.
+#[derive(Clone, Debug)]
+pub(super) struct Witness {
+    pub(super) flow: Option<Flow>,
+    /// New flows of these kinds take part, and the youngest soon takes that one's place.
+    pub(super) kinds: Vec<FlowKind>,
+}
+
+impl Witness {
+    /// Takes the flows that are running now. Returns false if no more packets can come.
+    pub(super) fn renew(&mut self, flows: &[Flow]) -> bool {
+        if self.kinds.is_empty() {
+            return self.flow.is_some_and(|own| flows.iter().any(|flow| flow.id == own.id));
+        }
+        let is_heir =
+            |flow: &&Flow| FlowKind::all_of(flow.priority, flow.services).any(|it| self.kinds.contains(&it));
+        self.flow = flows.iter().filter(is_heir).max_by_key(|flow| flow.began).copied().or(self.flow);
+        true
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(super) struct Test {
     pub(super) steps: Vec<Step>,
-    pub(super) flow: Flow,
-    /// New flows of its priority take part, and the youngest soon takes its place.
-    pub(super) is_shared: bool,
+    pub(super) witness: Witness,
     /// The packets sent and lost. `None` until the first receipt, which may count those of the test before.
     pub(super) tally: Option<(u32, u32)>,
 }
@@ -147,7 +217,7 @@ impl Faults {
 
     /// The suspects of the faults that may yet hit a flow.
     pub fn suspects(&self) -> impl Iterator<Item = Tunnel> {
-        let bears = |it: &&Fault| it.needed >= self.reviewed || !it.victims.priorities.is_empty();
+        let bears = |it: &&Fault| it.needed >= self.reviewed || it.victims.kinds().next().is_some();
         self.known.iter().filter(bears).flat_map(|fault| fault.suspects.iter().copied())
     }
 
@@ -161,17 +231,16 @@ impl Faults {
         self.known.iter().any(|fault| fault.victims.is_all() && fault.threatens(id, path))
     }
 
-    /// Whether the path may be dark for a new flow of this priority.
-    pub(super) fn closes_to(&self, priority: Priority, id: PathId, path: &[Step]) -> bool {
-        self.known
-            .iter()
-            .any(|fault| fault.victims.priorities.contains(&priority) && fault.threatens(id, path))
+    /// Whether the path may be dark for a new flow of this kind.
+    pub(super) fn closes_to(&self, kind: FlowKind, id: PathId, path: &[Step]) -> bool {
+        self.closes(id, path)
+            || self.known.iter().any(|fault| fault.victims.has_kind(kind) && fault.threatens(id, path))
     }
 
-    /// The priorities that some path fails while it passes another.
-    pub(super) fn singled_out(&self) -> BTreeSet<Priority> {
+    /// The kinds of flow that some path fails while it passes another.
+    pub(super) fn singled_out(&self) -> BTreeSet<FlowKind> {
         let partial = self.known.iter().filter(|fault| !fault.victims.is_all());
-        partial.flat_map(|fault| fault.victims.priorities.iter().copied()).collect()
+        partial.flat_map(|fault| fault.victims.kinds()).collect()
     }
 
     pub(super) fn darkens(&self, flow: &Flow, id: PathId, path: &[Step]) -> bool {
@@ -186,8 +255,8 @@ impl Faults {
     pub(super) fn test(&self) -> Option<PathTest> {
         self.test.as_ref().map(|test| PathTest {
             links: links(&test.steps),
-            flow: test.flow.id,
-            or_any: test.is_shared.then_some(test.flow.priority),
+            flow: test.witness.flow.map(|it| it.id),
+            or_any: test.witness.kinds.clone(),
         })
     }
 

@@ -7,20 +7,20 @@
 //! Traffic that stays may show that the path has mended, which lifts the verdict. That traffic need not be like the one that
 //! left, so if the path is found dark again, its next recovery only makes the verdict unsure.
 //!
-//! If most of the traffic still arrives, the verdict is only on the priorities and flows that do not. It has the longer term alone.
+//! If most of the traffic still arrives, the verdict is only on the priorities, services and flows that do not. It has the longer term alone.
 
 use std::collections::BTreeMap;
 
 use super::faults::Victims;
 use crate::node::Node;
-use crate::{FlowId, NodeId, Priority, Span, Time};
+use crate::{FlowId, FlowKind, NodeId, Span, Time};
 
 const FIRST_SURE: Span = Span::secs(10);
 /// After a vain try the verdict is sure for at least a hold, so that the traffic does not swing.
 const SURE_AGAIN: Span = Span::secs(60);
 const FIRST_KEPT: Span = Span::secs(120);
 const LONGEST_KEPT: Span = Span::secs(1920);
-/// The most verdicts on single flows that are kept.
+/// The most verdicts on single flows that are kept, and the most on services.
 const MOST_FLOWS: usize = 4096;
 
 /// A verdict on a part of the traffic.
@@ -67,7 +67,7 @@ struct Verdict {
 #[derive(Clone, Default)]
 pub(crate) struct Stranded {
     verdicts: BTreeMap<NodeId, Verdict>,
-    priorities: BTreeMap<(NodeId, Priority), Partial>,
+    kinds: BTreeMap<(NodeId, FlowKind), Partial>,
     flows: BTreeMap<(NodeId, FlowId), Partial>,
 }
 
@@ -79,10 +79,13 @@ impl Stranded {
         if self.may_be_dark(now, dest) {
             return;
         }
-        self.priorities.retain(|_, it| it.is_remembered(now));
+        self.kinds.retain(|_, it| it.is_remembered(now));
         self.flows.retain(|_, it| it.is_remembered(now));
-        for &priority in &victims.priorities {
-            self.priorities.entry((dest, priority)).or_insert(Partial::new(now)).confirm(now);
+        for kind in victims.kinds() {
+            let has_room = self.kinds.len() < MOST_FLOWS || matches!(kind, FlowKind::Priority(_));
+            if has_room || self.kinds.contains_key(&(dest, kind)) {
+                self.kinds.entry((dest, kind)).or_insert(Partial::new(now)).confirm(now);
+            }
         }
         for flow in node.flows(dest).iter().filter(|it| victims.flows.contains(&it.id)) {
             // Beside a dark priority, a flow of another may have lost a packet by chance.
@@ -93,8 +96,8 @@ impl Stranded {
         }
     }
 
-    pub fn priorities(&self, now: Time) -> impl Iterator<Item = (NodeId, Priority)> {
-        self.priorities.iter().filter(move |(_, it)| it.holds(now)).map(|(&key, _)| key)
+    pub fn kinds(&self, now: Time) -> impl Iterator<Item = (NodeId, FlowKind)> {
+        self.kinds.iter().filter(move |(_, it)| it.holds(now)).map(|(&key, _)| key)
     }
 
     pub fn flows(&self, now: Time) -> impl Iterator<Item = ((NodeId, FlowId), Span)> {

@@ -9,7 +9,7 @@ use crate::map::{DARK, RECENT_MAP};
 use crate::node::Node;
 use crate::wire::Hop;
 use crate::{
-    FAILED, FlowId, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Priority, ProtectionView, Span, Time,
+    FAILED, FlowId, FlowKind, LinkId, Meter, Metric, NoTraffic, NodeId, PathId, ProtectionView, Span, Time,
 };
 
 /// A host whose timers run later than this may hold packets back for long enough to make their path seem dark.
@@ -60,9 +60,9 @@ impl Router {
         }
     }
 
-    /// The priorities that no path delivers to a node, though most packets reach it.
-    pub fn stranded_priorities(&self, now: Time) -> impl Iterator<Item = (NodeId, Priority)> {
-        self.traffic.ingress.stranded.priorities(now)
+    /// The kinds of flow that no path delivers to a node, though most packets reach it.
+    pub fn stranded_kinds(&self, now: Time) -> impl Iterator<Item = (NodeId, FlowKind)> {
+        self.traffic.ingress.stranded.kinds(now)
     }
 
     /// The same for single flows, each with how long it was seen to stay dark after the verdict.

@@ -20,6 +20,7 @@ fn stream_beside_a_narrow_shortcut() -> Net {
         protected: false,
         largest: 1000,
         bursts: None,
+        services: None,
     };
     net.nodes[0].plane.flows = vec![stream];
     net.nodes[0].plane.senders = vec![Sender {

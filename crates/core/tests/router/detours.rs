@@ -21,6 +21,7 @@ fn a_detour_whose_failure_is_never_reported_is_dropped_within_seven_seconds() {
             protected: false,
             largest: 1000,
             bursts: None,
+            services: None,
         };
         net.nodes[0].plane.flows = (0..4).map(flow).collect();
         net.nodes[0].plane.senders = vec![Sender {

@@ -287,6 +287,7 @@ impl Net {
                     protected: false,
                     largest: 500,
                     bursts: None,
+                    services: None,
                 };
                 plane.flows.extend((0..3).map(flow));
                 plane.senders.push(Sender {

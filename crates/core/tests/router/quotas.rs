@@ -21,6 +21,7 @@ fn a_route_with_a_detour_has_a_quota_on_its_narrow_path() {
         protected: false,
         largest: 1000,
         bursts: None,
+        services: None,
     };
     net.nodes[0].plane.flows = (0..20).map(flow).collect();
     net.nodes[0].plane.senders = vec![Sender {

@@ -429,7 +429,7 @@ impl Prefixes {
         }
         self.next_review = now + REVIEW_EVERY;
         self.directory.set_stranded(Stranded {
-            priorities: cx.router.stranded_priorities(now).collect(),
+            kinds: cx.router.stranded_kinds(now).collect(),
             flows: cx.router.stranded_flows(now).collect(),
         });
         self.directory.touch_shared();

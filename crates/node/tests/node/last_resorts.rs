@@ -11,7 +11,7 @@ use crate::sick_gateways::ingress;
 const REPAIR: Span = Span::secs(10);
 
 /// From node 1 to node 3 it is 4 ms by node 2, and 9 ms by nodes 4 and 5.
-const TWO_WAYS: &Tunnels = &[(1, 2, 2), (2, 3, 2), (1, 4, 3), (4, 5, 3), (5, 3, 3)];
+pub const TWO_WAYS: &Tunnels = &[(1, 2, 2), (2, 3, 2), (1, 4, 3), (4, 5, 3), (5, 3, 3)];
 /// Here nodes 4 and 5 each have a way of their own.
 const THREE_WAYS: &Tunnels = &[(1, 2, 2), (2, 3, 2), (1, 4, 5), (4, 3, 5), (1, 5, 15), (5, 3, 15)];
 
@@ -39,7 +39,7 @@ fn configured(tunnels: &Tunnels, every_ms: u64, sender: &str) -> (Network, Strea
 }
 
 /// So much else enters the first tunnel that only the check of the whole path can find the stream's loss.
-fn with_a_thin_stream(tunnels: &Tunnels) -> (Network, StreamId) {
+pub fn with_a_thin_stream(tunnels: &Tunnels) -> (Network, StreamId) {
     let (mut network, stream) = with_a_stream(tunnels, 200);
     let other = network.stream(1, 2, 200);
     network[other].every = Span(1250);
@@ -47,7 +47,7 @@ fn with_a_thin_stream(tunnels: &Tunnels) -> (Network, StreamId) {
     (network, stream)
 }
 
-fn is_for_3(datagram: &Datagram) -> bool {
+pub fn is_for_3(datagram: &Datagram) -> bool {
     DataPacket::parse(&mut datagram.bytes.clone()).is_ok_and(|packet| packet.header.dest.0 == 3)
 }
 
@@ -71,7 +71,7 @@ fn drop_normal_priority(network: &mut Network) {
     network.run_for(REPAIR);
 }
 
-fn share_lost(network: &mut Network, stream: StreamId, during: Span) -> f64 {
+pub fn share_lost(network: &mut Network, stream: StreamId, during: Span) -> f64 {
     let first = network[stream].sent.len();
     network.run_for(during);
     1.0 - network[stream].arrived_since(first).count() as f64 / (network[stream].sent.len() - first) as f64

@@ -5,6 +5,7 @@
 mod ciphers;
 mod classes;
 mod dark_paths;
+mod dark_services;
 mod detours;
 mod drain_checks;
 mod drains;

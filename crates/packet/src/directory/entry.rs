@@ -263,7 +263,7 @@ impl Entry {
         let kept = former.as_ref().map(|it| it.node);
         let offers = self.eligible().filter(|&node| is_needed && node != chosen && is_fit(node)).chain(kept);
         let node = offers
-            .min_by_key(|&it| (stranded.has_priorities(it), is_drained(it), Some(it) != kept, metric(it)))?;
+            .min_by_key(|&it| (stranded.has_kinds(it), is_drained(it), Some(it) != kept, metric(it)))?;
         let fit = former.filter(|_| !is_fit(node)).map_or(now, |it| it.fit);
         self.standby = Some(Box::new(Standby { node, needed, fit }));
         Some(node)

@@ -106,6 +106,7 @@ fn flow((dest, id): FlowKey, entry: &Entry<FlowHeaders>, rate: Rate) -> Flow {
         protected: entry.class().is_protected(),
         largest: entry.largest(),
         bursts: entry.bursts(rate).filter(|_| !entry.is_elastic()),
+        services: (!(dest, id).is_bucket()).then(|| entry.label.tuple.services()),
     }
 }
 
@@ -465,12 +466,12 @@ impl Recorder {
             }
         }
         let first = || detours.protection.as_ref().filter(|_| class.is_protected())?.first;
-        let (path, links) = detours.path_of(
-            id,
-            last.or_else(first)
-                .or_else(|| self.traffic.quotas.path_with_room(now, (dest, class.priority()), detours))
-                .or_else(|| detours.refuge(class.priority())),
-        );
+        let open = || {
+            let kinds = (!detours.refuges.is_empty()).then(|| packet.kinds(class.priority()));
+            let (kind, refuge) = kinds.and_then(|kinds| detours.refuge(kinds)).unzip();
+            self.traffic.quotas.path_with_room(now, (dest, kind), detours).or(refuge)
+        };
+        let (path, links) = detours.path_of(id, last.or_else(first).or_else(open));
         let quota = detours.quotas.iter().find(|it| it.0 == path).and_then(|it| it.1);
         Placement {
             dest,

@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Detours, NodeId, PathId, Priority, Span, Time};
+use neap_core::{Detours, FlowKind, NodeId, PathId, Span, Time};
 
 /// Paths share this many loads. Two that fall on the same one only turn new flows away sooner.
 const LOADS: usize = 4096;
@@ -69,15 +69,14 @@ impl Quotas {
         &self.0[(usize::from(dest.0) + usize::from(path.0) * 2_531) % LOADS]
     }
 
-    /// The first of the listed paths that is within its quota, and does not drop the priority.
+    /// The first of the listed paths that is within its quota, and does not drop this kind of flow.
     pub fn path_with_room(
         &self,
         now: Time,
-        (dest, priority): (NodeId, Priority),
+        (dest, kind): (NodeId, Option<FlowKind>),
         detours: &Detours,
     ) -> Option<PathId> {
-        let is_open =
-            |path| detours.refuge(priority).is_none() || detours.refuges.contains(&(priority, path));
+        let is_open = |path| kind.is_none_or(|kind| detours.refuges.contains(&(kind, path)));
         let is_within = |path| self.load(dest, path).at(now) < 1.0;
         let mut open = detours.quotas.iter().filter(|it| is_open(it.0));
         open.find(|&&(path, quota)| quota.is_none() || is_within(path)).map(|it| it.0)

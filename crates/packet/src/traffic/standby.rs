@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use neap_core::{FlowId, NodeId, Priority, Span};
+use neap_core::{FlowId, FlowKind, NodeId, Service, Span};
 
 use super::{Recorder, Traffic, flow_of};
 use crate::anycast::GRACE;
@@ -16,19 +16,19 @@ use crate::{Dissection, IpPacket, View};
 /// The traffic that no path delivers to a node, though most packets reach it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stranded {
-    pub priorities: BTreeSet<(NodeId, Priority)>,
+    pub kinds: BTreeSet<(NodeId, FlowKind)>,
     /// Each comes with how long it was seen to stay dark after the verdict.
     pub flows: BTreeMap<(NodeId, FlowId), Span>,
 }
 
 impl Stranded {
-    pub(crate) fn has_priorities(&self, node: NodeId) -> bool {
-        Priority::ALL.into_iter().any(|it| self.priorities.contains(&(node, it)))
+    pub(crate) fn has_kinds(&self, node: NodeId) -> bool {
+        self.kinds.range((node, FlowKind::Service(Service(0)))..).next().is_some_and(|it| it.0 == node)
     }
 
     pub(crate) fn has_any(&self, node: NodeId) -> bool {
         let mut flows = self.flows.range((node, FlowId(0))..);
-        self.has_priorities(node) || flows.next().is_some_and(|(key, _)| key.0 == node)
+        self.has_kinds(node) || flows.next().is_some_and(|(key, _)| key.0 == node)
     }
 }
 
@@ -46,11 +46,11 @@ impl Recorder {
         let (stranded, dissection) = (view.prefixes.stranded(), Dissection::of(packet));
         let flow = flow_of(fragments, &dissection);
         let (here, there) = ((node, flow), (standby, flow));
-        let mut has_dark_priority = || {
-            stranded.has_priorities(node)
+        let mut is_of_dark_kind = || {
+            stranded.has_kinds(node)
                 && self.checker.whose_loss(tenants, view, packet).is_some_and(|tenancy| {
                     let class = self.classifier.classify(classes, &dissection, tenancy);
-                    stranded.priorities.contains(&(node, class.priority()))
+                    dissection.kinds(class.priority()).any(|it| stranded.kinds.contains(&(node, it)))
                 })
         };
         // No other node has an anycast connection, so that gets as long to recover as if its node were lost.
@@ -58,13 +58,13 @@ impl Recorder {
         let opens = packet.tcp_flags().map(|flags| flags & SYN != 0);
         let leaves = is_silent
             || match opens {
-                Some(true) => has_dark_priority(),
+                Some(true) => is_of_dark_kind(),
                 Some(false) if is_anycast => false,
                 Some(false) => {
                     flows.contains(there)
                         || !flows.contains(here) && !carried.may_have(here) && carried.may_have(there)
                 }
-                None => (flows.contains(there) || !flows.contains(here)) && has_dark_priority(),
+                None => (flows.contains(there) || !flows.contains(here)) && is_of_dark_kind(),
             };
         let node = if leaves { standby } else { node };
         Server { node, is_anycast: is_anycast && (!is_silent || opens == Some(true)), ..server }

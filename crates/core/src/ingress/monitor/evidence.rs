@@ -7,7 +7,7 @@ use crate::{Span, StreamCount, Time};
 
 /// Loss must go on for this long after it was first seen. That outlasts a burst, and gives the tunnels' own
 /// checks the first turn.
-const CONFIRMED_AFTER: Span = Span::millis(2200);
+pub(super) const CONFIRMED_AFTER: Span = Span::millis(2200);
 /// A stream that has stopped stays under suspicion for this long.
 const SUSPECTED_FOR: Span = Span::secs(8);
 /// An interval is bad if it lost over this share. It is under the half that a verdict needs, to allow for chance.
@@ -31,6 +31,11 @@ const MEMORY: f64 = 0.95;
 const RECENT: usize = 16;
 /// A receipt may understate a flow's silence by this much.
 const SILENCE_ERROR: Span = Span::millis(500);
+
+/// Whether a path with this `loss` cannot explain so many losses in a row.
+pub(super) fn is_beyond_chance(loss: f64, in_a_row: u64) -> bool {
+    loss.max(LEAST_LOSS).powf(in_a_row as f64) < BEYOND_CHANCE
+}
 
 /// The packets between two polls.
 #[derive(Clone, Copy, Debug, Default)]
@@ -149,6 +154,11 @@ impl Account {
         (lost - own).max(0.0) / sent.max(1.0)
     }
 
+    /// The usual loss, or that of the last interval if it was higher.
+    pub fn present_loss(&self) -> f64 {
+        (self.usual.1 / self.usual.0.max(1.0)).max(self.latest.lost / self.latest.sent.max(1.0))
+    }
+
     /// Whether the stream loses over half, by three standard deviations.
     pub fn is_losing_most(&self) -> bool {
         self.streak.is_some_and(|it| it.intervals >= 3 && it.lost - it.sent / 2.0 > 1.5 * it.sent.sqrt())
@@ -228,7 +238,7 @@ impl Silence {
     pub fn is_dark(&self, loss: f64) -> bool {
         (self.latest.0 - self.first.0).min(self.last_packet - self.arrived) >= CONFIRMED_AFTER
             && self.latest.1 > self.first.1
-            && loss.max(LEAST_LOSS).powf(self.lost() as f64) < BEYOND_CHANCE
+            && is_beyond_chance(loss, self.lost())
     }
 }
 

@@ -5,6 +5,7 @@
 //! The egress keeps nothing for a poll, and answers each one once.
 
 mod evidence;
+mod services;
 mod watch;
 
 use std::collections::BTreeMap;

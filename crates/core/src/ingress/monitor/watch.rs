@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::evidence::{Account, Silence};
+use super::services::{PolledFlow, SilentServices};
 use crate::ingress::faults::Victims;
 use crate::ingress::probes::{Probes, is_same, steps};
 use crate::link::NEARLY_FAILED;
@@ -14,8 +15,8 @@ use crate::map::Step;
 use crate::node::Node;
 use crate::wire::{Body, Hop, PathSkew, Poll, Probe, Purpose, Receipt};
 use crate::{
-    FlowId, FlowSent, InStep, Metric, NodeId, PathId, PathLabel, PathTest, Priority, Span, StreamCount,
-    StreamId, StreamMeter, Time,
+    FlowId, InStep, Metric, NodeId, PathId, PathLabel, PathTest, Priority, Span, StreamCount, StreamId,
+    StreamMeter, Time,
 };
 
 /// The time between routine polls. With a poll's journey and the time that a verdict takes, Repair has 2 s to spare.
@@ -48,20 +49,14 @@ pub(in crate::ingress) struct DarkPath {
     pub passing: f64,
 }
 
-/// A flow as it was when a poll left.
-#[derive(Clone, Copy)]
-struct PolledFlow {
-    id: FlowId,
-    path: PathId,
-    sent: FlowSent,
-}
-
 /// A poll that awaits its receipt.
 #[derive(Clone)]
 struct Polled {
     at: Time,
     streams: Vec<StreamCount>,
     flows: Vec<PolledFlow>,
+    /// So many of them, from the first, are [missed](Watch::missed) ones that have ended.
+    ended: usize,
 }
 
 /// The traces of a suspected path.
@@ -101,6 +96,9 @@ pub(in crate::ingress) struct Watch {
     aftermath: Option<Aftermath>,
     accounts: BTreeMap<StreamId, Account>,
     silences: BTreeMap<(PathId, FlowId), Silence>,
+    services: SilentServices,
+    /// The flows that the last receipt missed. The next poll names them even if they have ended, as they may only have been late.
+    missed: Vec<PolledFlow>,
     traces: BTreeMap<PathId, Traced>,
     /// Flows take turns if one poll cannot name them all. This one is next.
     next_flow: FlowId,
@@ -145,6 +143,8 @@ impl Watch {
             aftermath: None,
             accounts: BTreeMap::new(),
             silences: BTreeMap::new(),
+            services: SilentServices::default(),
+            missed: Vec::new(),
             traces: BTreeMap::new(),
             next_flow: FlowId(0),
             has_backlog: false,
@@ -155,7 +155,8 @@ impl Watch {
     fn suspicions(&self) -> impl Iterator<Item = (PathLabel, Time)> {
         let streams = self.accounts.iter().filter(|(id, _)| id.path != PathLabel::TEST);
         let flows = self.silences.iter().map(|((path, _), it)| (path.label(), it.first.0));
-        streams.filter_map(|(id, it)| Some((id.path, it.suspected_since()?))).chain(flows)
+        let services = self.services.suspicions().map(|(path, since)| (path.label(), since));
+        streams.filter_map(|(id, it)| Some((id.path, it.suspected_since()?))).chain(flows).chain(services)
     }
 
     /// Loss that a tunnel has owned up to is no reason to hurry.
@@ -194,7 +195,11 @@ impl Watch {
         }
         streams.sort_by_key(|it| self.accounts.get(&it.id).and_then(Account::polled));
         streams.truncate(Poll::MOST_STREAMS);
-        let flows = self.flows_to_poll(node, meter);
+        let running = self.flows_to_poll(node, meter);
+        let mut flows = std::mem::take(&mut self.missed);
+        flows.retain(|missed| running.iter().all(|it| it.id != missed.id));
+        let ended = flows.len();
+        flows.extend(running);
 
         self.number = (self.number + 1) % 64;
         let poll = Poll {
@@ -208,7 +213,7 @@ impl Watch {
         node.allowances.troubled.spend(now, 2 * flows.len());
         node.notify(dest, Body::Poll(poll));
         self.trace_suspects(node, probes);
-        self.polled = Some(Polled { at: now, streams, flows });
+        self.polled = Some(Polled { at: now, streams, flows, ended });
         self.due = now + ANSWERED_WITHIN * (1 << self.unanswered.saturating_sub(2).min(2));
         self.unanswered = self.unanswered.saturating_add(1);
     }
@@ -254,9 +259,11 @@ impl Watch {
         let mut flows = node.flows(self.dest);
         let turn = |id: FlowId| id.0.wrapping_sub(self.next_flow.0);
         flows.sort_by_cached_key(|it| (!self.silences.contains_key(&(it.path, it.id)), turn(it.id)));
-        self.next_flow = flows.get(Poll::MOST_FLOWS).map_or(self.next_flow, |it| it.id);
-        let polled = flows.iter().take(Poll::MOST_FLOWS).filter_map(|it| {
-            Some(PolledFlow { id: it.id, path: it.path, sent: meter.flow_sent(self.dest, it.id)? })
+        let room = Poll::MOST_FLOWS - self.missed.len();
+        self.next_flow = flows.get(room).map_or(self.next_flow, |it| it.id);
+        let polled = flows.iter().take(room).filter_map(|it| {
+            let sent = meter.flow_sent(self.dest, it.id)?;
+            Some(PolledFlow { id: it.id, path: it.path, sent, services: it.services })
         });
         polled.collect()
     }
@@ -325,9 +332,14 @@ impl Watch {
         if tested.0 > 0 {
             node.allowances.troubled.spend(node.now, tested.0 as usize * PathTest::COUNTED_BYTES);
         }
+        let mut missed = BTreeSet::new();
         for &(index, silence) in &receipt.silent {
             let is_missed = |it: &&PolledFlow| silence > node.now - it.sent.last_packet;
             let Some(flow) = polled.flows.get(usize::from(index)).filter(is_missed) else { continue };
+            missed.insert(usize::from(index));
+            if usize::from(index) < polled.ended {
+                continue;
+            }
             let (key, latest) = ((flow.path, flow.id), (polled.at, flow.sent.packets));
             let known = before.get(&key).filter(|it| silence > node.now - it.first.0);
             let arrived = Time(node.now.0.saturating_sub(silence.0));
@@ -340,10 +352,25 @@ impl Watch {
                 Silence { first, latest, early_tries, arrived, last_packet: flow.sent.last_packet },
             );
         }
+        self.hear_of_services(&polled, &missed, receipt);
         if self.is_urgent(node.now) {
             self.due = polled.at + URGENT_EVERY;
         }
         Some(tested)
+    }
+
+    /// `missed` has the indices of the flows whose last packets have not arrived.
+    fn hear_of_services(&mut self, polled: &Polled, missed: &BTreeSet<usize>, receipt: &Receipt) {
+        if self.steady_since > polled.at {
+            self.services = SilentServices::default();
+        }
+        // A full receipt says nothing of the flows after its last.
+        let told = receipt.silent.get(Receipt::MOST_SILENT - 1).map_or(usize::MAX, |it| it.0.into());
+        let arrived = polled.flows.iter().enumerate().take(told).filter(|it| !missed.contains(&it.0));
+        let silent: Vec<_> = missed.iter().map(|&index| polled.flows[index]).collect();
+        self.services.observe(polled.at, &silent, arrived.map(|it| *it.1));
+        let running = missed.range(polled.ended..).map(|&index| polled.flows[index]);
+        self.missed = running.filter(|it| it.services.is_some()).take(Receipt::MOST_SILENT / 2).collect();
     }
 
     /// The paths that the last receipt, and the traces that were sent with its poll, show to be dark.
@@ -374,8 +401,13 @@ impl Watch {
             let mut victims = Victims {
                 priorities: dark.clone().map(|it| it.0.priority).collect(),
                 flows: flows.clone(),
-                spared: BTreeSet::new(),
+                ..Victims::default()
             };
+            let sending = accounts().filter(|it| it.has_sent_since(first));
+            let loss = sending.map(Account::present_loss).fold(least, f64::max);
+            if !victims.is_empty() || self.services.has_dark(id, first + SAME_PATH_FOR, loss) {
+                victims.services = self.services.victims(id, first, Victims::MOST_SERVICES);
+            }
             if !victims.priorities.is_empty() {
                 victims.flows.extend(silent().map(|(key, _)| key.1));
                 // While another priority arrives, a dark stream condemns only its own.
@@ -393,6 +425,8 @@ impl Watch {
     pub fn acquit(&mut self, path: PathId) {
         self.accounts.iter_mut().filter(|it| it.0.path == path.label()).for_each(|it| it.1.start_over());
         self.silences.retain(|key, _| key.0 != path);
+        self.services.acquit(path);
+        self.missed.retain(|it| it.path != path);
         self.traces.remove(&path);
         self.steady_since = self.answered;
     }
@@ -414,7 +448,7 @@ impl Watch {
         self.aftermath.as_ref().map_or_else(Victims::default, |it| Victims {
             priorities: it.priorities.clone(),
             flows: self.silences.keys().map(|key| key.1).collect(),
-            spared: BTreeSet::new(),
+            ..Victims::default()
         })
     }
 

@@ -326,6 +326,7 @@ mod tests {
                 protected: false,
                 largest: 500,
                 bursts: None,
+                services: None,
             },
             to: steps(ME, &path(number)).into(),
             elasticity: Elasticity::Steady,

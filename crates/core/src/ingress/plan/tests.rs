@@ -53,6 +53,7 @@ fn moves(
         protected: false,
         largest: 500,
         bursts: None,
+        services: None,
     };
     let refusals = Refusals::default();
     let mut planner = Planner::new((&graph, &reports, &refusals), DEST, &paths, (0..).zip(rates).map(flow));

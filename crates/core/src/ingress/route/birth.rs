@@ -76,11 +76,11 @@ impl Route {
         let mut quotas: Vec<_> = fitting.map(|&(id, _)| (id, self.paths[&id].quota)).collect();
         let (newborn, _) = ranked[0];
         let mut refuges = Vec::new();
-        for priority in self.faults.singled_out() {
-            let is_open = |id: &PathId| !self.faults.closes_to(priority, *id, &self.paths[id].steps);
-            refuges.extend(ranked.iter().map(|it| it.0).filter(is_open).map(|id| (priority, id)));
+        for kind in self.faults.singled_out() {
+            let is_open = |id: &PathId| !self.faults.closes_to(kind, *id, &self.paths[id].steps);
+            refuges.extend(ranked.iter().map(|it| it.0).filter(is_open).map(|id| (kind, id)));
         }
-        // No flow gets past a path without a quota, unless that path drops its priority.
+        // No flow gets past a path without a quota, unless that path drops its kind.
         if let Some(unlimited) = quotas.iter().position(|(_, quota)| quota.is_none())
             && refuges.is_empty()
         {

@@ -123,6 +123,7 @@ impl Route {
                 protected: false,
                 largest: u16::MAX,
                 bursts: None,
+                services: None,
             };
             flows.insert(flows.partition_point(|flow| flow.rate > rate), call);
         }

@@ -16,7 +16,7 @@ use crate::link::FAILED;
 use crate::map::{FRESH_MAP, RECENT_MAP, Step, Tunnel, length};
 use crate::node::Node;
 use crate::routes::spans_last_resort;
-use crate::{Cause, Event, Flow, FlowId, Metric, PathId, Span, Time};
+use crate::{Cause, Event, Flow, Metric, PathId, Span, Time};
 
 /// A route leaves at most this many dark paths within one hold. If all are dark, the fault is hardly theirs.
 const MOST_FAULTS: usize = 4;
@@ -50,7 +50,7 @@ impl Route {
         if id == PathId::VECTOR && !is_same(&path.steps, &steps) {
             (path.steps, path.hops) = (steps.clone(), Vec::new());
         }
-        if victims.flows.is_empty() {
+        if victims.flows.is_empty() && victims.services.is_empty() {
             let mut riders = node.flows(self.dest).into_iter().filter(|flow| flow.path == id);
             let heaviest = riders.find(|flow| victims.priorities.contains(&flow.priority));
             victims.flows.extend(heaviest.map(|flow| flow.id));
@@ -198,9 +198,13 @@ impl Route {
         let (now, flows, graph) = (node.now, node.flows(self.dest), cx.map.graph(node, RECENT_MAP));
         self.faults.reviewed = now;
         let (before, Faults { known, test, .. }) = (self.faults.test(), &mut self.faults);
-        let is_running = |id: &FlowId| flows.iter().any(|flow| flow.id == *id);
         known.retain_mut(|fault| {
-            fault.needed = fault.witness(&flows).map_or(fault.needed, |_| now);
+            fault.note_need(now, &flows);
+            // Once its services have fallen idle, the other flows that it keeps away may test the path.
+            if now - fault.needed >= KEPT_IDLE {
+                fault.victims.services.clear();
+                fault.note_need(now, &flows);
+            }
             // A tunnel whose owner has found the fault is avoided by everyone, and is used again when it has mended.
             let mut suspects = fault.steps.iter().filter(|step| fault.suspects.contains(&step.tunnel));
             if suspects.clone().all(|step| graph.cost(step).is_some()) {
@@ -211,13 +215,8 @@ impl Route {
             let kept = if fault.mended { node.routes.law.hold } else { KEPT_AT_MOST };
             now - fault.needed < KEPT_IDLE && now - fault.found < kept && !is_known
         });
-        test.take_if(|test| {
-            if !test.is_shared {
-                return known.is_empty() || !is_running(&test.flow.id);
-            }
-            let heirs = flows.iter().filter(|flow| flow.priority == test.flow.priority);
-            test.flow = *heirs.max_by_key(|flow| flow.began).unwrap_or(&test.flow);
-            !known.iter().any(|fault| fault.hits(&test.flow) && fault.victims.spared.is_empty())
+        test.take_if(|Test { witness, .. }| {
+            !witness.renew(&flows) || !known.iter().any(|fault| fault.is_tested_by(witness))
         });
         cx.testing.remove(&self.dest);
         if test.is_none() && cx.testing.len() < MOST_TESTS && !node.runs_late {
@@ -225,10 +224,9 @@ impl Route {
                 .iter_mut()
                 .filter_map(|it| Some((it.witness(&flows)?, it)))
                 .min_by_key(|(_, it)| it.tests);
-            *test = next.map(|(flow, fault)| Test {
+            *test = next.map(|(witness, fault)| Test {
                 steps: fault.next_test(&graph, self.dest),
-                flow,
-                is_shared: fault.is_one_of_many(&flow),
+                witness,
                 tally: None,
             });
         }
@@ -236,8 +234,10 @@ impl Route {
         test.take_if(|test| {
             let cost = |step| graph.cost(step).unwrap_or(Metric::INFINITE);
             let tested = test.steps.iter().fold(Metric::ZERO, |sum, step| sum + cost(step));
-            let rider = flows.iter().find(|flow| flow.id == test.flow.id);
-            let taken = rider.and_then(|flow| self.paths.get(&flow.path)).map(|path| length(&path.steps));
+            let rider = test.witness.flow.and_then(|own| flows.iter().find(|flow| flow.id == own.id));
+            let refuge = || self.refuges.iter().find(|it| test.witness.kinds.contains(&it.0)).map(|it| it.1);
+            let taken = rider.map(|flow| flow.path).or_else(refuge).and_then(|id| self.paths.get(&id));
+            let taken = taken.map(|path| length(&path.steps));
             spans_last_resort(tested - taken.unwrap_or_default())
         });
         cx.testing.extend(test.as_ref().map(|_| self.dest));
@@ -249,12 +249,16 @@ impl Route {
     /// Takes the numbers of test packets that were sent and lost since the last receipt.
     pub fn hear_test(&mut self, node: &mut Node<'_>, cx: &mut Context, (sent, lost): (u32, u32)) {
         let Some(test) = &mut self.faults.test else { return };
+        // Single queries are seldom seen running.
+        for fault in self.faults.known.iter_mut().filter(|it| sent > 0 && it.is_tested_by(&test.witness)) {
+            fault.needed = node.now;
+        }
         let (sent, lost) =
             test.tally.map_or((0, 0), |it| (it.0.saturating_add(sent), it.1.saturating_add(lost)));
         test.tally = Some((sent, lost));
         let Some(test) = self.faults.test.take_if(|_| sent >= TEST_PACKETS) else { return };
         let passed = lost <= sent / 5;
-        for fault in self.faults.known.iter_mut().filter(|fault| fault.hits(&test.flow)) {
+        for fault in self.faults.known.iter_mut().filter(|fault| fault.is_tested_by(&test.witness)) {
             if fault.lies_on(&test.steps) {
                 fault.mended = passed;
             } else if passed {

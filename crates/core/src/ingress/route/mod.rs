@@ -31,7 +31,7 @@ use crate::node::Node;
 use crate::routes::spans_last_resort;
 use crate::wire::{Elasticity, Hop, Purpose};
 use crate::{
-    Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Priority, Rate, Span, Time,
+    Cause, DetourView, Detours, Event, Flow, FlowId, FlowKind, Metric, NodeId, PathId, Rate, Span, Time,
 };
 
 /// The most paths that a route may have besides the vector's. Each one costs regular probes.
@@ -130,7 +130,7 @@ pub(super) struct Route {
     /// The path on which new flows start.
     newborn: PathId,
     /// As in [`Detours::refuges`].
-    refuges: Vec<(Priority, PathId)>,
+    refuges: Vec<(FlowKind, PathId)>,
     /// As in [`Detours::quotas`].
     quotas: Vec<(PathId, Option<NonZeroU64>)>,
     /// As in [`Detours::expected`].

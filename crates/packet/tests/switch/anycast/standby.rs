@@ -1,6 +1,6 @@
 //! Which connections go to another node, when one priority cannot reach the nearest.
 
-use neap_core::{NodeId, Priority};
+use neap_core::{FlowKind, NodeId, Priority};
 use neap_packet::Stranded;
 
 use super::{ACK, Ingress, SYN};
@@ -8,8 +8,8 @@ use crate::sources::packet;
 
 impl Ingress {
     fn strand(&mut self, priority: Option<Priority>) {
-        let priorities = priority.into_iter().map(|it| (NodeId(2), it)).collect();
-        self.directory.set_stranded(Stranded { priorities, ..Stranded::default() });
+        let kinds = priority.into_iter().map(|it| (NodeId(2), FlowKind::Priority(it))).collect();
+        self.directory.set_stranded(Stranded { kinds, ..Stranded::default() });
         self.wait(1);
     }
 

@@ -1,0 +1,37 @@
+//! What flows have in common, so that the fate of some can steer the next.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Priority;
+
+/// A hash of a protocol and a port, with or without an address. It is the same at either end of a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Service(pub u32);
+
+/// Those of a flow's source and destination. Nothing says which of the two is the server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Services {
+    pub sockets: [Service; 2],
+    /// The same ports on any address.
+    pub ports: [Service; 2],
+}
+
+impl Services {
+    pub fn all(self) -> impl Iterator<Item = Service> {
+        self.sockets.into_iter().chain(self.ports)
+    }
+}
+
+/// Flows that a path may single out, including those that have yet to begin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum FlowKind {
+    Service(Service),
+    Priority(Priority),
+}
+
+impl FlowKind {
+    /// All the kinds of one flow, the narrowest first.
+    pub fn all_of(priority: Priority, services: Option<Services>) -> impl Iterator<Item = Self> {
+        services.into_iter().flat_map(Services::all).map(Self::Service).chain([Self::Priority(priority)])
+    }
+}

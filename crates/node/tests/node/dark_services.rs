@@ -1,0 +1,88 @@
+//! A path may drop the flows of one service, each of which is too short for a verdict of its own.
+
+use neap_core::{Span, Time};
+
+use crate::last_resorts::{TWO_WAYS, is_for_3, share_lost, with_a_thin_stream};
+use crate::network::{Network, StreamId};
+
+const REPAIR: Span = Span::secs(10);
+
+/// The service's calls have five large packets a second.
+fn with_calls(call_length: usize) -> (Network, StreamId) {
+    let (mut network, calls) = with_a_thin_stream(TWO_WAYS);
+    (network[calls].call_length, network[calls].size) = (call_length, 700);
+    (network, calls)
+}
+
+fn drop_calls(network: &mut Network) {
+    network.wire(1, 2).drop_if(|it| is_for_3(it) && it.bytes.len() > 700);
+    network.run_for(REPAIR);
+}
+
+fn begin_queries(network: &mut Network) -> StreamId {
+    let queries = network.stream(1, 3, 200);
+    (network[queries].every, network[queries].call_length) = (Span::millis(7), 1);
+    queries
+}
+
+fn is_on_short_path(network: &Network, stream: StreamId) -> bool {
+    network[stream].arrived.last_key_value().unwrap().1.delay < Span::millis(6)
+}
+
+#[test]
+fn short_flows_that_pass_a_dark_path_do_not_open_it_to_those_of_another_service() {
+    for call_length in [1, 10] {
+        let (mut network, calls) = with_calls(call_length);
+        drop_calls(&mut network);
+        begin_queries(&mut network);
+        let lost = share_lost(&mut network, calls, REPAIR * 10);
+        assert!(lost < 0.005, "calls of {call_length} lose {lost}\n{}", network[1].change_log);
+
+        network.wire(1, 2).drop_if(|_| false);
+        network.run_for(REPAIR * 7);
+        assert!(is_on_short_path(&network, calls), "calls of {call_length}");
+    }
+}
+
+#[test]
+fn the_short_flows_of_one_service_leave_a_path_on_which_most_others_arrive() {
+    for call_length in [1, 10, 30] {
+        let (mut network, calls) = with_calls(call_length);
+        let queries = begin_queries(&mut network);
+        network.run_for(REPAIR);
+        drop_calls(&mut network);
+        let lost = share_lost(&mut network, calls, REPAIR * 10);
+        assert!(lost < 0.005, "calls of {call_length} lose {lost}\n{}", network[1].change_log);
+        assert!(network[queries].longest_wait() < Span::millis(1));
+    }
+}
+
+#[test]
+fn a_service_that_has_paused_keeps_no_path_closed_and_leaves_it_again() {
+    let (mut network, calls) = with_calls(10);
+    drop_calls(&mut network);
+    let queries = begin_queries(&mut network);
+    network[calls].next = Time::NEVER;
+    network.run_for(REPAIR * 12);
+    assert!(is_on_short_path(&network, queries), "{}", network[1].change_log);
+    network[calls].next = network.now;
+    network.run_for(REPAIR);
+    assert!(share_lost(&mut network, calls, REPAIR) < 0.03, "{}", network[1].change_log);
+}
+
+#[test]
+fn queries_that_are_lost_by_chance_make_no_service_dark() {
+    for loss in [0.02, 0.1, 0.25] {
+        let (mut network, _) = with_a_thin_stream(&[(1, 2, 2), (2, 3, 2), (2, 4, 30), (4, 3, 30)]);
+        for slowness in 1..40 {
+            let queries = begin_queries(&mut network);
+            network[queries].every = Span::millis(23 * slowness);
+        }
+        network.run_for(REPAIR);
+        network.lose_at_random(1, 2, loss);
+        for _ in 0..12 {
+            network.run_for(REPAIR);
+            assert_eq!(network.why(1, "node3").unwrap().dark_paths.len(), 0, "at a loss of {loss}");
+        }
+    }
+}
