@@ -24,6 +24,6 @@ A third tester, a Claude model, showed that a dark priority which is the smaller
 
 **Cost.** Each packet to a prefix with a standby is hashed a second time, with a few more look-ups, for up to a day after the verdict. That was not measured. New flows of the priority take the longer way for 2 minutes, even if the path mends sooner. A flow other than TCP that has been idle for 10 s counts as new.
 
-**What is left.** The far end is not told of a minority, so dark answers keep their gateway (`flows_leave_a_gateway_whose_answers_of_their_priority_are_dropped`, expected to fail). A running flow that is only partly lost stays. A restart of the ingress forgets the standby, and may so reset the connections that began there. So may an idle spell of a connection there, once the filter of past flows is crowded.
+**What is left.** Dark answers were [bug 1103](bug-1103-dark-answers-keep-their-gateway.md). A running flow that is only partly lost stays. A restart of the ingress forgets the standby, and may so reset the connections that began there. So may an idle spell of a connection there, once the filter of past flows is crowded.
 
 **Tests.** `flows_leave_a_gateway_that_drops_their_priority_however_much_else_arrives` was expected to fail, and asked that the whole prefix move. It now asks that every packet of the dark flows arrives at the other gateway, and that a sound flow to the same host stays and loses nothing. See also `a_single_flow_leaves_a_gateway_that_it_cannot_reach`, and `no_connection_changes_its_gateway_as_a_verdict_on_its_priority_comes_and_goes` with its neighbours.

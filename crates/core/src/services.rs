@@ -20,6 +20,11 @@ impl Services {
     pub fn all(self) -> impl Iterator<Item = Service> {
         self.sockets.into_iter().chain(self.ports)
     }
+
+    /// A number that the flow shares with its answers.
+    pub fn conversation(self) -> u32 {
+        self.sockets[0].0.wrapping_add(self.sockets[1].0)
+    }
 }
 
 /// Flows that a path may single out, including those that have yet to begin.

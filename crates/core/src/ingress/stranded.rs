@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 
 use super::faults::Victims;
 use crate::node::Node;
-use crate::{FlowId, FlowKind, NodeId, Span, Time};
+use crate::wire::{Body, MAX_HOPS, StrandedPart};
+use crate::{Flow, FlowId, FlowKind, NodeId, Services, Span, Time};
 
 const FIRST_SURE: Span = Span::secs(10);
 /// After a vain try the verdict is sure for at least a hold, so that the traffic does not swing.
@@ -72,13 +73,45 @@ pub(crate) struct Stranded {
 }
 
 impl Stranded {
-    /// Takes a verdict on the smaller part of the traffic to `dest`.
+    /// Takes a verdict on the smaller part of the traffic to `dest`, and tells that node, which may be awaiting answers.
     pub(super) fn note_victims(&mut self, node: &mut Node<'_>, dest: NodeId, victims: &Victims) {
-        let now = node.now;
         // The evidence outlasts the traffic that a verdict on the whole has sent elsewhere.
-        if self.may_be_dark(now, dest) {
+        if self.may_be_dark(node.now, dest) {
             return;
         }
+        let mut flows = node.flows(dest);
+        // Beside a dark priority, a flow of another may have lost a packet by chance.
+        flows.retain(|it| {
+            victims.flows.contains(&it.id)
+                && (victims.priorities.is_empty() || victims.priorities.contains(&it.priority))
+        });
+        self.note_part(node.now, dest, victims, &flows);
+        let conversations = flows.iter().filter_map(|it| it.services).map(Services::conversation);
+        let part = StrandedPart {
+            priorities: victims.priorities.iter().copied().collect(),
+            services: victims.services.iter().copied().take(MAX_HOPS).collect(),
+            conversations: conversations.take(MAX_HOPS).collect(),
+        };
+        if part != StrandedPart::default() {
+            node.allowances.troubled.spend(node.now, 4 * (part.services.len() + part.conversations.len()));
+            node.notify(dest, Body::PartStranded(part));
+        }
+    }
+
+    /// Takes the verdict of `dest` on the way back as one on the flows that it answers.
+    pub fn hear_part(&mut self, node: &mut Node<'_>, dest: NodeId, part: StrandedPart) {
+        if self.may_be_dark(node.now, dest) {
+            return;
+        }
+        let StrandedPart { priorities, services, conversations } = part;
+        let mut flows = node.flows(dest);
+        flows.extend(node.ended_to(dest).into_iter().filter_map(|ended| ended.paused));
+        flows.retain(|flow| flow.services.is_some_and(|it| conversations.contains(&it.conversation())));
+        let (priorities, services) = (priorities.into_iter().collect(), services.into_iter().collect());
+        self.note_part(node.now, dest, &Victims { priorities, services, ..Victims::default() }, &flows);
+    }
+
+    fn note_part(&mut self, now: Time, dest: NodeId, victims: &Victims, flows: &[Flow]) {
         self.kinds.retain(|_, it| it.is_remembered(now));
         self.flows.retain(|_, it| it.is_remembered(now));
         for kind in victims.kinds() {
@@ -87,10 +120,8 @@ impl Stranded {
                 self.kinds.entry((dest, kind)).or_insert(Partial::new(now)).confirm(now);
             }
         }
-        for flow in node.flows(dest).iter().filter(|it| victims.flows.contains(&it.id)) {
-            // Beside a dark priority, a flow of another may have lost a packet by chance.
-            let is_hit = victims.priorities.is_empty() || victims.priorities.contains(&flow.priority);
-            if is_hit && (self.flows.len() < MOST_FLOWS || self.flows.contains_key(&(dest, flow.id))) {
+        for flow in flows {
+            if self.flows.len() < MOST_FLOWS || self.flows.contains_key(&(dest, flow.id)) {
                 self.flows.entry((dest, flow.id)).or_insert(Partial::new(now)).confirm(now);
             }
         }

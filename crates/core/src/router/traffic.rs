@@ -116,6 +116,7 @@ impl Traffic {
             Body::Poll(poll) => answer_poll(node, from, &poll),
             Body::Receipt(receipt) => self.ingress.hear_receipt(node, from, &receipt),
             Body::Stranded { is_over } => self.ingress.stranded.hear(node.now, from, is_over),
+            Body::PartStranded(part) => self.ingress.stranded.hear_part(node, from, part),
             Body::Evict { link, dest } => {
                 self.ingress.hear_eviction(node, Tunnel { owner: from, link }, dest)
             }

@@ -43,7 +43,8 @@ impl Lane {
                 Body::Solicit { .. } | Body::Offer(_) | Body::Release(_) | Body::Amend { .. } => Negotiation,
                 Body::Poll(Poll { urgent: true, .. })
                 | Body::Receipt(Receipt { urgent: true, .. })
-                | Body::Stranded { .. } => Suspicion,
+                | Body::Stranded { .. }
+                | Body::PartStranded(_) => Suspicion,
                 Body::Poll(_) | Body::Receipt(_) | Body::CopyPoll | Body::CopyCount(_) => Routine,
             },
             Message::Map(_) | Message::Subscribe { .. } => Map,

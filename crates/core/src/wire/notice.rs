@@ -5,7 +5,7 @@ use super::codec::{Decoded, Reader, Writer};
 use super::fields::{MAX_HOPS, link, list, put_list, put_rate, rate};
 use super::probe::Hop;
 use super::receipt::{Poll, Receipt};
-use crate::{CopyCount, LinkId, NodeId, Priority, Rate};
+use crate::{CopyCount, LinkId, NodeId, Priority, Rate, Service};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Notice {
@@ -36,12 +36,23 @@ pub enum Body {
     Receipt(Receipt),
     /// To an egress: what the ingress sends it does not arrive, and there is no other path. Or that `is_over`.
     Stranded { is_over: bool },
+    /// The same for a smaller part of it.
+    PartStranded(StrandedPart),
     /// To an ingress: this tunnel has no more room for its repair packets to `dest`.
     Evict { link: LinkId, dest: NodeId },
     /// To an egress: what has arrived of the protected packets?
     CopyPoll,
     /// To an ingress: this has.
     CopyCount(CopyCount),
+}
+
+/// The traffic that no path delivers to an egress, in terms that also fit what is sent the other way.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StrandedPart {
+    pub priorities: Vec<Priority>,
+    pub services: Vec<Service>,
+    /// The [conversation](crate::Services::conversation) of each single flow.
+    pub conversations: Vec<u32>,
 }
 
 /// Flows that an ingress could move off a tunnel. With no lots, it declines.
@@ -162,6 +173,12 @@ impl Notice {
                 put_list(out, back, |link, out| out.varint(link.0));
             }
             Body::Stranded { is_over } => out.extend([20, u8::from(*is_over)]),
+            Body::PartStranded(part) => {
+                out.push(21);
+                put_list(out, &part.priorities, |it, out| out.push(it.bits()));
+                put_list(out, &part.services, |it, out| out.u32(it.0));
+                put_list(out, &part.conversations, |&it, out| out.u32(it));
+            }
             Body::CopyPoll => out.push(13),
             Body::CopyCount(it) => {
                 out.push(14);
@@ -230,6 +247,11 @@ impl Notice {
             }),
             15 => Body::TurnedBack { ticket: reader.varint()?, back: list(reader, link)? },
             20 => Body::Stranded { is_over: reader.u8()? != 0 },
+            21 => Body::PartStranded(StrandedPart {
+                priorities: list(reader, |it| it.u8().map(Priority::from_bits))?,
+                services: list(reader, |it| it.u32().map(Service))?,
+                conversations: list(reader, |it| it.u32())?,
+            }),
             _ => return Ok(None),
         };
         Ok(Some(Self { from, to, hops_left, body }))

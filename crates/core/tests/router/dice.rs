@@ -7,12 +7,12 @@ use neap_core::wire::{
     Ack, Adjacency, Age, Annex, Attachment, Body, Car, Census, CensusBody, Claim, ClockState, Detail, Echo,
     Elasticity, Era, FarClock, FlowGroup, GroupState, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Members,
     Message, NodeFacts, Notice, Offer, Packet, Parallel, PathSkew, Poll, Probe, Purpose, Reach, Receipt,
-    RecordPart, Release, Request, Scope, Traits, TunnelFacts, TunnelReading, TunnelState, Update,
-    WantMembers,
+    RecordPart, Release, Request, Scope, StrandedPart, Traits, TunnelFacts, TunnelReading, TunnelState,
+    Update, WantMembers,
 };
 use neap_core::{
     BlockId, BlockQuery, BlockReport, BlockReports, Condition, CopyCount, Edition, Histogram, Label, LinkId,
-    MAX_NAME, Metric, NodeId, Priority, Rate, Roles, Span, StreamCount, StreamId, Survivors, Ticks,
+    MAX_NAME, Metric, NodeId, Priority, Rate, Roles, Service, Span, StreamCount, StreamId, Survivors, Ticks,
     Uncounted,
 };
 use rand::{RngExt, SeedableRng};
@@ -227,7 +227,7 @@ impl Dice {
     }
 
     fn notice(&mut self) -> Notice {
-        let body = match self.below(11) {
+        let body = match self.below(12) {
             0 => Body::Report { hop: self.hop(), back: self.list(MAX_HOPS, |it| LinkId(it.up_to(3) as u16)) },
             1 => Body::Solicit { dest: self.node(), hop: self.hop() },
             2 => Body::Offer(self.offer()),
@@ -248,6 +248,11 @@ impl Dice {
             6 => Body::Evict { link: self.link(), dest: self.node() },
             7 => Body::CopyPoll,
             10 => Body::Stranded { is_over: self.flag() },
+            11 => Body::PartStranded(StrandedPart {
+                priorities: self.list(3, |it| Priority::from_bits(it.up_to(2) as u8)),
+                services: self.list(MAX_HOPS, |it| Service(it.u32())),
+                conversations: self.list(MAX_HOPS, Self::u32),
+            }),
             8 => Body::CopyCount(CopyCount {
                 numbered: self.u32(),
                 originals: self.u32(),

@@ -179,7 +179,6 @@ fn a_single_flow_leaves_a_gateway_that_it_cannot_reach() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a minority of dark answers keeps its gateway")]
 fn flows_leave_a_gateway_whose_answers_of_their_priority_are_dropped() {
     let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
     for (from, every_ms, dscp) in [(2, 1, 0), (3, 50, 0), (3, 200, 46)] {
@@ -195,7 +194,28 @@ fn flows_leave_a_gateway_whose_answers_of_their_priority_are_dropped() {
     });
     network.run_for(REPAIR);
     let [gateway] = sole_gateways(&mut network, [queries]);
-    assert_eq!(gateway.unwrap(), 4, "known issue: a minority of dark answers keeps its gateway");
+    assert_eq!(gateway.unwrap(), 4);
+}
+
+#[test]
+fn so_do_a_flow_and_a_service_whose_answers_alone_are_dropped() {
+    for call_length in [1, 10, usize::MAX] {
+        let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+        let others = network.stream(2, 1, 200);
+        network[others].every = Span::millis(1);
+        let streams @ [sound, dark] = [(20, 200), (200, 700)].map(|(every_ms, size)| {
+            let stream = network.stream_to(1, 3, HOST);
+            (network[stream].every, network[stream].size) = (Span::millis(every_ms), size);
+            network[stream].is_answered = true;
+            stream
+        });
+        network[dark].call_length = call_length;
+        network.run_for(REPAIR);
+        network.wire(2, 1).drop_if(|it| ingress(it) == Some(3) && it.bytes.len() > 700);
+        network.run_for(REPAIR);
+        assert_eq!(sole_gateways(&mut network, streams), [3, 4].map(Some), "calls of {call_length}");
+        assert_eq!(network.lost(&[sound]), 0);
+    }
 }
 
 /// For each stream, the gateway at which all its packets of the next 30 s arrive, if there is one.

@@ -192,6 +192,9 @@ impl Network {
             }
             for packet in machine.io.take_delivered() {
                 Stream::receive(&mut self.streams, now, node, &packet);
+                if let Some(answer) = Stream::answer(&self.streams, packet) {
+                    machine.io.send_from_host(answer);
+                }
             }
         }
     }

@@ -12,6 +12,7 @@ const ROUTING_HEADER: u16 = 24;
 const FIRST_TTL: u8 = 64;
 /// Each stream's destination port is this plus its index.
 const FIRST_PORT: u16 = 5000;
+const FIRST_SOURCE_PORT: u16 = 30_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct StreamId(pub usize);
@@ -40,6 +41,8 @@ pub struct Stream {
     pub ttl: u8,
     /// After so many datagrams it takes a new source port.
     pub call_length: usize,
+    /// Each of its IPv4 datagrams that arrives is sent back. Nothing counts those answers.
+    pub is_answered: bool,
     pub next: Time,
     /// When each datagram was sent.
     pub sent: Vec<Time>,
@@ -76,6 +79,7 @@ impl Stream {
             tos: 0,
             ttl: FIRST_TTL,
             call_length: usize::MAX,
+            is_answered: false,
             next: first,
             sent: Vec::new(),
             errors: 0,
@@ -105,7 +109,7 @@ impl Stream {
             _ => unreachable!("both ends have one IP version"),
         };
         let end = packet.len() + usize::from(length);
-        let source_port = 30_000 + (number / self.call_length % 30_000) as u16;
+        let source_port = FIRST_SOURCE_PORT + (number / self.call_length % 30_000) as u16;
         packet.extend([source_port, FIRST_PORT + self.id.0 as u16, length, 0].map(u16::to_be_bytes).concat());
         packet.extend((number as u32).to_be_bytes());
         packet.resize(end, 0);
@@ -140,7 +144,9 @@ impl Stream {
         };
         let (protocol, ttl, payload) = split(packet);
         // No stream has such a port.
-        if protocol == UDP && u16::from_be_bytes([payload[2], payload[3]]) < FIRST_PORT {
+        if protocol == UDP
+            && !(FIRST_PORT..FIRST_SOURCE_PORT).contains(&u16::from_be_bytes([payload[2], payload[3]]))
+        {
             return;
         }
         let udp = if protocol == UDP { payload } else { split(&payload[8..]).2 };
@@ -159,6 +165,15 @@ impl Stream {
             stream.arrived.insert(number, arrival).is_none() || stream.may_arrive_twice,
             "{stream}: {number} arrived twice"
         );
+    }
+
+    pub fn answer(streams: &[Self], mut packet: Vec<u8>) -> Option<Vec<u8>> {
+        let index = u16::from_be_bytes([packet[22], packet[23]]).checked_sub(FIRST_PORT)?;
+        let is_answered =
+            (packet[0], packet[9]) == (0x45, UDP) && streams.get(usize::from(index))?.is_answered;
+        packet[12..20].rotate_left(4);
+        packet[20..24].rotate_left(2);
+        is_answered.then_some(packet)
     }
 
     /// The datagrams from this number on that have reached the right node.
