@@ -25,3 +25,7 @@ A developer, a Claude model, staged the rest again. Queries of another service o
 **Cost.** A poll names up to 32 ended flows again, in case they were only late. After a verdict on one flow, new flows of its socket go round too, unless another was seen to arrive. If a dark service ends, the path opens up to a minute later. One that pauses for over a minute needs a new verdict. Flows with no socket or port in common are still judged one by one.
 
 **Tests.** `short_flows_that_pass_a_dark_path_do_not_open_it_to_those_of_another_service` lost 44% before, and `the_short_flows_of_one_service_leave_a_path_on_which_most_others_arrive` failed too. `queries_that_are_lost_by_chance_make_no_service_dark` guards against false verdicts.
+
+On four real daemons, with a filter on one port, the calls were lost for good from 63 s on before the fix, and now lose nothing after the first 5 s. Five queries a second among a hundred leave in 5 s, and one a second in 11 s. All returned within 30 s of the mend. The simulator's flows have no ports, and 400 of its seeds gave the same figures as before.
+
+**What is left.** A poll meets a single query only in the 0.3 s after it was sent, so sparser ones take minutes, or are never found (`a_service_with_a_query_in_three_seconds_leaves_a_dark_path_in_time`, expected to fail).

@@ -46,3 +46,11 @@ The stamps and the figures in receipts have since been replaced: see [what flows
 The egress verified one packet of each flow in each half second, and took a flow without an intact one for silent. The ingress did the same, and excused flows that the host itself had damaged. In virtual time, a damaged flow among a hundred sound ones then left its path on all of 9 seeds.
 
 It is not in the product yet. It costs two checksums a second for each flow at both ends, which was not measured, and it has not run on real daemons. It does nothing for a flow that is only partly lost, which needs counts by flow in the receipt.
+
+## Counting single flows: an attempt at bug 298, not kept
+
+A flow that is damaged or partly lost goes unnoticed while most of its stream arrives. A developer, a Claude model, built two more notices for that. When a stream had lost a tenth of some flow's packets, the ingress asked for that flow's count, and judged it as it does a stream. The egress counted flows only for 14 s after such a question.
+
+On four real daemons, a flow that lost 80% beside a sound one left after 11 s, and returned once the path had mended. Without the change it stayed. In whole nodes a damaged flow among a hundred had left within 20 s, but one that lost three in four had not within 10 s.
+
+However, `allowed_flows_leave_a_dark_path_whose_relay_has_tenants_and_refused_ones_do_not` then failed on 4 seeds of 12, beside none of 40 without it. In the run that was read, 64 refused packets arrived. A leak is worse than the bug, so the change was dropped.

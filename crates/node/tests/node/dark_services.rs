@@ -86,3 +86,15 @@ fn queries_that_are_lost_by_chance_make_no_service_dark() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: polls seldom meet a sparse service's queries")]
+fn a_service_with_a_query_in_three_seconds_leaves_a_dark_path_in_time() {
+    let (mut network, calls) = with_calls(1);
+    network[calls].every = Span::millis(3100);
+    begin_queries(&mut network);
+    network.run_for(REPAIR);
+    drop_calls(&mut network);
+    let lost = share_lost(&mut network, calls, Span::secs(4));
+    assert!(lost < 0.01, "known issue: polls seldom meet a sparse service's queries");
+}

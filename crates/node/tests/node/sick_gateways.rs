@@ -1,9 +1,11 @@
 //! Which node gets a shared prefix's traffic, when the way to one of them or back drops data.
 
+use neap_core::wire::{Body, Message};
 use neap_core::{Priority, Span};
 use neap_io::memory::Datagram;
 use neap_packet::DataPacket;
 
+use crate::dark_paths::edit_messages;
 use crate::network::{Network, StreamId};
 
 const HOST: &str = "10.70.0.7";
@@ -216,6 +218,62 @@ fn so_do_a_flow_and_a_service_whose_answers_alone_are_dropped() {
         assert_eq!(sole_gateways(&mut network, streams), [3, 4].map(Some), "calls of {call_length}");
         assert_eq!(network.lost(&[sound]), 0);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a partly lost flow keeps its gateway")]
+fn a_flow_leaves_a_gateway_that_most_of_its_packets_cannot_reach() {
+    let gateway = |passing_of_five: u32| {
+        let mut network = with_a_thin_stream();
+        let streams = [(10, 200), (100, 700)].map(|(every_ms, size)| {
+            let stream = network.stream_to(1, 3, HOST);
+            (network[stream].every, network[stream].size) = (Span::millis(every_ms), size);
+            stream
+        });
+        network.run_for(REPAIR);
+        let mut turns = (0..5).cycle();
+        network.wire(2, 3).drop_if(move |it| {
+            ingress(it) == Some(1) && it.bytes.len() > 700 && turns.next() >= Some(passing_of_five)
+        });
+        network.run_for(REPAIR * 2);
+        let [sound, dark] = sole_gateways(&mut network, streams);
+        assert_eq!(sound, Some(3));
+        dark
+    };
+    assert_eq!(gateway(0), Some(4));
+    assert_eq!(gateway(1), Some(4), "known issue: a partly lost flow keeps its gateway");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a relay of 0.4.0 hides a dark way back")]
+fn a_sender_learns_of_a_dark_way_back_across_a_relay_that_drops_unknown_notices() {
+    let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
+    let [others, calls] = [network.stream(2, 1, 200), network.stream_to(1, 3, HOST)];
+    (network[others].every, network[calls].every) = (Span::millis(1), Span::millis(200));
+    network[calls].is_answered = true;
+    network.run_for(Span::secs(5));
+    let is_unknown = |it: &Message| matches!(it, Message::Notice(it) if matches!(it.body, Body::Stranded { .. } | Body::PartStranded(_)));
+    network.wire(3, 2).alter(move |datagram| edit_messages(datagram, |all| all.retain(|it| !is_unknown(it))));
+    network.wire(2, 1).drop_if(|datagram| ingress(datagram) == Some(3));
+    network.run_for(REPAIR);
+    assert_eq!(
+        sole_gateways(&mut network, [calls]),
+        [Some(4)],
+        "known issue: a relay of 0.4.0 hides a dark way back"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: only traffic can test a dark gateway")]
+fn a_sender_does_not_return_to_a_gateway_that_is_still_dark() {
+    let mut network = with_a_thin_stream();
+    let stream = network.stream_to(1, 4, HOST);
+    network[stream].every = Span::millis(200);
+    network.wire(2, 3).drop_if(|datagram| ingress(datagram) == Some(1));
+    network.run_for(REPAIR);
+    assert_eq!(sole_gateways(&mut network, [stream]), [Some(4)]);
+    let later = [(); 4].map(|()| sole_gateways(&mut network, [stream]));
+    assert_eq!(later, [[Some(4)]; 4], "known issue: only traffic can test a dark gateway");
 }
 
 /// For each stream, the gateway at which all its packets of the next 30 s arrive, if there is one.
