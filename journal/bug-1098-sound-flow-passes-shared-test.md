@@ -21,6 +21,7 @@ A developer, a Claude model, staged the rest again. Queries of another service o
 **Dropped on paper.** Guessing the server by its lower port fails behind a NAT. A verdict on a whole address would move all of a client's flows, and let its sound ones test the path.
 
 **What failed.** A test outlived its idle service and sent nothing, so the path stayed closed to all others (`a_service_that_has_paused_keeps_no_path_closed_and_leaves_it_again`).
+The evidence against a service also renewed its verdict for a minute after its flows had gone to another gateway, so they returned late. `flows_leave_a_gateway_that_drops_their_priority_however_much_else_arrives` showed that on seeds 39, 43 and 79. A verdict now needs a loss in the last 2.8 s.
 
 **Cost.** A poll names up to 32 ended flows again, in case they were only late. After a verdict on one flow, new flows of its socket go round too, unless another was seen to arrive. If a dark service ends, the path opens up to a minute later. One that pauses for over a minute needs a new verdict. Flows with no socket or port in common are still judged one by one.
 

@@ -405,7 +405,8 @@ impl Watch {
             };
             let sending = accounts().filter(|it| it.has_sent_since(first));
             let loss = sending.map(Account::present_loss).fold(least, f64::max);
-            if !victims.is_empty() || self.services.has_dark(id, first + SAME_PATH_FOR, loss) {
+            let lately = Time(self.answered.0.saturating_sub(POLL_EVERY.0)).max(first + SAME_PATH_FOR);
+            if !victims.is_empty() || self.services.has_dark(id, lately, loss) {
                 victims.services = self.services.victims(id, first, Victims::MOST_SERVICES);
             }
             if !victims.priorities.is_empty() {
