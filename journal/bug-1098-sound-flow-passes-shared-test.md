@@ -27,6 +27,6 @@ The evidence against a service also renewed its verdict for a minute after its f
 
 **Tests.** `short_flows_that_pass_a_dark_path_do_not_open_it_to_those_of_another_service` lost 44% before, and `the_short_flows_of_one_service_leave_a_path_on_which_most_others_arrive` failed too. `queries_that_are_lost_by_chance_make_no_service_dark` guards against false verdicts.
 
-On four real daemons, with a filter on one port, the calls were lost for good from 63 s on before the fix, and now lose nothing after the first 5 s. Five queries a second among a hundred leave in 5 s, and one a second in 11 s. All returned within 30 s of the mend. The simulator's flows have no ports, and 400 of its seeds gave the same figures as before.
+On four real daemons, with a filter on one port, the calls were lost for good from 63 s on before the fix, and now lose nothing after the first 5 s. Five queries a second among a hundred leave in 5 s, and one a second in 11 to 17 s. They returned within 30 s of the mend, except that the sparsest once had not after 40 s. The simulator's flows have no ports, and 400 of its seeds gave the same figures as before.
 
 **What is left.** A poll meets a single query only in the 0.3 s after it was sent, so sparser ones take minutes, or are never found (`a_service_with_a_query_in_three_seconds_leaves_a_dark_path_in_time`, expected to fail).

@@ -17,3 +17,5 @@ Found by the tester of the core, a Claude model, on real daemons.
 **Test.** `no_restart_puts_a_flow_back_on_a_dark_path` failed before. `nor_on_a_tunnel_that_was_priced_for_its_loss` is expected to fail. Mending that needs a verdict on a path that the flow has already left.
 
 **An attempt at that, not kept.** A suspected path without strain was found dark as soon as a trace showed that the vector had left it, or that a tunnel had owned up. That test then kept its flow on 5 of seeds 1 to 8, beside none without it. Bug 806's test still failed on all 8. Probably the vector often leaves before any poll has raised a suspicion. The rule would also give detours to routes that meet an ordinary spell of loss, which was not measured at scale.
+
+**Returns within the hold.** A later tester of the core, a Claude model, saw a flow drawn back after 4.6 s and again after 12 s, on real daemons. The tunnel dropped one destination's data, which was a tenth of its packets. That is bug 806 too, and is still open. Staged on four daemons for 45 s, the flow returned once in two runs of four. With 0.4.0 it returned in all four, up to three times.

@@ -136,6 +136,20 @@ fn a_barred_tunnel_draws_no_traffic_from_drained_relays() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: drains add up to more than a barred tunnel")]
+fn nor_from_five_of_them_in_a_row() {
+    let lost = |drained: usize| {
+        let way = [1, 4, 5, 6, 7, 8, 3].windows(2).map(|ends| (ends[0], ends[1], 3));
+        let (mut network, stream) = with_a_stream(&Vec::from_iter(way.chain([(1, 2, 2), (2, 3, 2)])), 20);
+        (4..4 + drained).for_each(|relay| network.drain(relay, None));
+        darken(&mut network);
+        share_lost(&mut network, stream, REPAIR * 5)
+    };
+    assert!(lost(2) < 0.05);
+    assert!(lost(5) < 0.05, "known issue: drains add up to more than a barred tunnel");
+}
+
 fn lost_in_three_restarts(network: &mut Network, stream: StreamId, node: usize) -> usize {
     let before = network.lost(&[stream]);
     for _ in 0..3 {
