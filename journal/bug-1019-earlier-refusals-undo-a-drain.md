@@ -9,3 +9,5 @@
 **Test.** `a_drain_is_not_undone_for_refusals_that_either_end_would_make_by_any_path`, which failed before. The tester's script passed.
 
 **Refusals that began within two blocks of the drain** were still blamed on it. But a report tells what arrived and was refused from what never arrived, and a far end refuses the same by any path. So its refusals now count only if the drain may have changed either end of the traffic. The test has such cases, which failed before. Between two gateways of one network, a coincidence still undoes the drain.
+
+**A fix for that was built.** It asks both gateways again once refusals show. It passed in virtual time, but was finished too late to be checked, and is not in the product. `a_gateways_drain_is_not_undone_for_refusals_that_only_begin_with_it` is expected to fail.

@@ -19,3 +19,5 @@
 **Cost.** Only the operator knows whether an edit was meant. So one that was meant counts for an hour, and a slip counts for no longer. `tenant_drops` and the history show it throughout. An edit that comes with the upgrade from 0.4.0, or with an empty disk, is not known to be one. What only a relay or the far end refuses is a loss, as in 0.4.0.
 
 **The tester of this fix,** a Claude model, showed that a busy node counted all refusals after an edit and a restart, as the state had only the tenants' digest. That now takes tenants with over 2,048 entries.
+
+**A fix for the rest was built.** It counts for each site the refused packets that are no loss, and names them below the table. It passed in virtual time, but was finished too late to be checked, and is not in the product. `after_an_hour_it_is_still_told` and `so_it_is_if_the_state_does_not_have_the_former_tenants` are expected to fail.

@@ -9,3 +9,5 @@
 **Test.** `a_repeated_drain_fails_while_the_other_gateway_refuses_the_traffic`, which failed before.
 
 **Cost.** It also fails for such traffic that has always gone to the other gateway. The repeated drain of a relay or a tunnel still watches only the tunnels.
+
+**A fix for that was built.** It asks the senders about the traffic that would have an equally short way across what is drained. It passed in virtual time, but was finished too late to be checked, and is not in the product. `a_repeated_drain_fails_while_another_relay_refuses_the_traffic` is expected to fail.

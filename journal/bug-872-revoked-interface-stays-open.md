@@ -15,3 +15,5 @@
 **Test.** `a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels`, `a_revocation_closes_the_nodes_former_tunnels_and_no_others`.
 
 **Cost.** The ids file grows with the tunnels. `revoked_ids` now also revokes that node's keys, unless another node has them.
+
+**A fix for the rest was built.** It guesses at no tunnel, and writes no policy until the inventory lists them. It passed in virtual time, but was finished too late to be checked, and is not in the product.

@@ -224,3 +224,34 @@ fn a_network_is_taken_from_one_of_its_gateways_unforced_only_if_it_does_not_send
         assert!(report.hazards.iter().all(|it| it.starts_with("10.1.0.0/24 sends through node3")));
     }
 }
+
+/// The LAN has the gateways 2 and 3, and sends through one. The inventory no longer gives it to node 3.
+fn with_a_shared_lan(router: usize, every: Span) -> Fleet {
+    let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], true);
+    fleet.set(2, LAN);
+    let without_the_third = fleet.inventory.clone();
+    fleet.set(3, LAN);
+    fleet.applied("");
+    let stream = fleet.network.stream(router, 1, 100);
+    (fleet.network[stream].source, fleet.network[stream].every) = ([10, 1, 0, 9].into(), every);
+    fleet.network.run_for(Span::secs(30));
+    fleet.inventory = without_the_third;
+    fleet
+}
+
+#[test]
+#[should_panic(expected = "known issue: a quiet LAN loses its router")]
+fn nor_is_a_quiet_one_taken_from_its_router() {
+    assert!(
+        !with_a_shared_lan(3, Span::secs(60)).apply_on(1, "").applied,
+        "known issue: a quiet LAN loses its router"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: part of a LAN loses its router")]
+fn nor_is_a_part_of_one_given_to_its_other_gateway() {
+    let mut fleet = with_a_shared_lan(2, Span::millis(100));
+    fleet.set(3, "config.announce = ['10.1.0.0/24', '10.1.0.0/25']");
+    assert!(!fleet.apply_on(1, "").applied, "known issue: part of a LAN loses its router");
+}

@@ -95,3 +95,40 @@ fn traffic_that_an_edit_cuts_off_is_lost_through_restarts_and_so_is_that_of_new_
         "{lost}: {row:?}"
     );
 }
+
+#[track_caller]
+fn assert_all_are_told(network: &mut Network, game: StreamId) {
+    let (row, _) = finish(network, game);
+    assert!(
+        row.lost + row.unknown_packets >= lost(network, game),
+        "known issue: cut-off packets are in no figure"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: cut-off packets are in no figure")]
+fn after_an_hour_it_is_still_told() {
+    let (mut network, game) = line_with_tenants("");
+    network.configure(1, OTHER_TENANT[1]);
+    network.reload(1);
+    network[game].every = Span::secs(1);
+    network.run_for(Span::secs(3800));
+    assert_all_are_told(&mut network, game);
+}
+
+#[test]
+#[should_panic(expected = "known issue: cut-off packets are in no figure")]
+fn so_it_is_if_the_state_does_not_have_the_former_tenants() {
+    let (mut network, game) = line_with_tenants("");
+    network.stop(1);
+    network[1].disk.file = None;
+    network[game].next = Time::NEVER;
+    network.configure(1, OTHER_TENANT[1]);
+    network.start(1);
+    network.run_for(Span::secs(10));
+    let game = network.stream_to(1, 3, "10.5.0.1");
+    network.run_for(Span::secs(20));
+    network.restart(1);
+    network.run_for(Span::secs(5));
+    assert_all_are_told(&mut network, game);
+}
