@@ -15,3 +15,5 @@
 The first fix left private callers out, as their answers look like packets for a LAN that has yet to come. But they have called, so the forward hook now notes them. One whose source is rewritten before routing is missed there: `so_is_a_private_one_whose_source_is_rewritten_before_routing` is expected to fail. Noting sources any earlier would cost every datagram of every tunnel a lookup.
 
 A tester, a Claude model, showed that a restart emptied those notes, so that a stream to a silent caller hung. They now outlast it. A flush of the firewall still empties them.
+
+A further mend was built, too late to go in. The seal noted whom it had refused, and a chain before all rewriting listened for those. The rewritten caller was then answered after a retry, at the cost of a lookup for every packet that the host receives.

@@ -17,3 +17,5 @@
 **Cost.** Up to three rules while a far end is covered. WireGuard's endpoints are now read every 5 s without a policy too.
 
 **VXLAN without a `remote`** now has the static entries of its `bridge fdb` read too. `a_tunnel_whose_far_end_is_only_in_its_table_outlasts_an_announced_network` failed before. A host with such a peer dumps its bridges' tables at each reading, so no other host does.
+
+Reading those entries beside a `remote` too was built, and passed the expected failure, but came too late to go in.

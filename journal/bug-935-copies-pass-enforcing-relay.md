@@ -15,3 +15,4 @@
 **Cost.** Flows through a relay of 0.4.0 with tenants that neither end has get no copies.
 
 **No fix exists for that moment.** Until news of the edit has crossed the path, the ingress is in the same state as if there had been none, and its copies and detours do not meet the relay. Only sending none while any relay might be edited would close it. Give the tenants to either end first, as a policy does.
+`it_closes_that_flow_at_once` is expected to fail.

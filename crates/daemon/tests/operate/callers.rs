@@ -599,3 +599,19 @@ fn the_strict_filter_in_nftables_passes_a_lan_that_a_rule_of_the_operators_sends
     world.run(1, &format!("nsenter -t {} -n ping -c1 -w20 20.0.0.2", world.read(1, "container").trim()));
     world.run(2, "ping -c1 -w20 -I 20.0.0.2 10.60.1.9");
 }
+
+#[test]
+#[should_panic(expected = "known issue: such a caller gets no mark")]
+fn a_port_that_leads_into_the_overlay_answers_behind_a_strict_filter() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    let _server = world.serve(3, 80, "exec socat TCP6-LISTEN:80,fork SYSTEM:'echo welcome'");
+    world.run(1, &PUBLISH.replace("10.60.1.9", "10.9.0.3"));
+    world.run(1, "nft 'table ip n { chain c { type nat hook postrouting priority 100; ct status dnat masquerade; }; }'");
+    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
+    world.browses_by_the_exit();
+    until_answered(&world, &WEB[..1]);
+    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=1 net.ipv4.conf.to2.rp_filter=1");
+    world.neap(1, "reload");
+    assert!((0..3).any(|_| answers_from_afar(&world, WEB[0])), "known issue: such a caller gets no mark");
+}

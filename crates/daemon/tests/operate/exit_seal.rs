@@ -509,3 +509,20 @@ fn a_bound_call_passes_although_another_table_shares_the_main_tables_next_hop() 
         taskset -c $cpu sh -c 'ping -c1 -w5 -m 5 20.0.0.2 && ping -c1 -w5 -I 30.0.1.9 20.0.0.2'";
     world.run(1, script);
 }
+
+#[test]
+#[should_panic(expected = "known issue: no proof counts while the gate moves")]
+fn a_change_of_the_rules_refuses_no_call_from_an_outside_address() {
+    let _together = together();
+    let world = client("");
+    world.neap(1, "reload");
+    let socket = world.within(1, || UdpSocket::bind((OUTSIDE[0], 0)).unwrap());
+    let passes = || socket.send_to(b"x", (SERVERS[0], 9)).is_ok();
+    world.until("the call passes", passes);
+    let script = "for it in $(seq 100); do for verb in add delete; do
+        ip rule $verb priority 50 from 10.77.0.1 lookup 9; sleep 0.2; done; done";
+    let mut changes = world.spawn(1, script);
+    while changes.0.try_wait().unwrap().is_none() {
+        assert!(passes(), "known issue: no proof counts while the gate moves");
+    }
+}

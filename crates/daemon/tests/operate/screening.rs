@@ -56,6 +56,31 @@ fn a_guest_on_a_macvlan_reaches_its_router_from_an_announced_network() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the screen takes that source for the host's")]
+fn a_router_on_a_macvlan_forwards_a_lan_that_the_host_is_on_too() {
+    let _together = together();
+    let (world, guest) = (gateways(2, ""), Namespace::new().unwrap());
+    let wire = Wire::tap(&world, 2);
+    world.run(2, "ip link add shared up type bridge; ip address add 10.5.0.2/24 dev shared");
+    world.run(2, &format!("ip link add eth0 link uplink netns {} type macvlan mode bridge", guest.path()));
+    world.until("it is routed", || world.way(2, "10.9.0.1") == "overlay");
+    world.neap(2, "reload");
+    sh(&wire.far_end, "ip address add 10.6.0.2/24 dev world");
+    sh(&guest, "ip link set eth0 up; ip address add 10.6.0.7/24 dev eth0; ping -c1 -w9 10.6.0.2");
+    for source in ["10.5.0.9", "10.5.0.2"] {
+        sh(
+            &guest,
+            &format!("ip address add {source} dev eth0; ip route replace default via 10.6.0.2 src {source}"),
+        );
+        assert_eq!(
+            wire.carries_from(&world, &["10.9.0.1"], |to| send_from(&guest, to)),
+            [true],
+            "known issue: the screen takes that source for the host's"
+        );
+    }
+}
+
+#[test]
 fn a_boots_guard_leaves_the_qdisc_to_whoever_made_it_last_time() {
     let _together = together();
     let mut world = crate::World::new(2, &[(1, 2)]);

@@ -159,6 +159,26 @@ fn a_reload_of_the_relay_opens_and_closes_a_protected_flow() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: copies pass until their ingress hears of the edit")]
+fn it_closes_that_flow_at_once() {
+    let mut network = two_relays();
+    network[1].config += PROTECTED;
+    let closed = network[2].config.clone();
+    network[2].config = closed.replace("prefixes", "may_reach = '10.0.0.0/8'\nprefixes");
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let [own, across] = own_and_across(&mut network);
+    network[across].every = Span::millis(2);
+    network.run_for(Span::secs(10));
+    network[2].config = closed;
+    network.reload(2);
+    let first = network[across].sent.len();
+    assert_eq!(loss_from_now(&mut network, own), 0);
+    let passed = network[across].arrived_since(first).count();
+    assert_eq!(passed, 0, "known issue: copies pass until their ingress hears of the edit");
+}
+
 /// Node 2 does not understand the question about its tenants, as if it ran 0.4.0.
 fn beside_a_relay_that_does_not_tell() -> (Network, [StreamId; 2]) {
     let mut network = two_relays();
