@@ -220,8 +220,7 @@ impl Switch {
     pub fn destination(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>) -> Result<NodeId, Fate> {
         let server = self.border.enter(view, packet)?;
         self.recorder.note_anycast(now, server.is_from_anycast, packet);
-        let server =
-            server.standby.map_or(server, |it| self.recorder.node_or_standby(view, server, it, packet));
+        let server = self.recorder.node_or_standby(now, view, server, packet);
         Ok(match server {
             // What this node serves itself must not start a new trail to another.
             Server { node, is_anycast: true, .. } if node != view.table.me() => {

@@ -31,16 +31,25 @@ const WATCHED_FOR: Span = Span::secs(30);
 /// How long a silent connection is remembered unless it is open TCP (as by a NAT: RFC 4787, 4.3).
 const REMEMBER_OTHER: Span = Span::secs(300);
 /// Threads would fight over a connection's entry if each packet wrote its time there.
-const NOTE_EVERY: Span = Span::secs(1);
+pub(super) const NOTE_EVERY: Span = Span::secs(1);
 /// A sweep keeps this part of the table free for the connections that start before the next.
-const RESERVE: usize = 8;
+pub(super) const RESERVE: usize = 8;
 /// So many addresses' connections outlast a restart.
 const SAVED_ADDRESSES: usize = 1 << 14;
 
 /// The phases of the client's direction of a TCP connection, in order. Other protocols stay in the first.
 const OPENING: u8 = 0;
-const OPEN: u8 = 1;
+pub(super) const OPEN: u8 = 1;
 const CLOSING: u8 = 2;
+
+/// The phase that a packet with these TCP flags shows.
+pub(super) fn phase_of(flags: Option<u8>) -> u8 {
+    match flags {
+        Some(flags) if flags & (FIN | RST) != 0 => CLOSING,
+        Some(flags) if flags & SYN == 0 => OPEN,
+        _ => OPENING,
+    }
+}
 
 /// What this node knows of having sent a flow to another.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -229,11 +238,7 @@ impl Connections {
         let flags = packet.tcp_flags();
         let is_syn = flags.is_some_and(|flags| flags & SYN != 0);
         let is_reset = flags.is_some_and(|flags| flags & RST != 0);
-        let phase = match flags {
-            Some(flags) if flags & (FIN | RST) != 0 => CLOSING,
-            Some(_) if !is_syn => OPEN,
-            _ => OPENING,
-        };
+        let phase = phase_of(flags);
         let or_best = |node| if anycast.keeps(now, node) { node } else { best };
         let entries = self.entries.pin();
         let goes_on = |it: &&Connection| !is_syn && it.seen() >= anycast.since && !it.habit.is_over();

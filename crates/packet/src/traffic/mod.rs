@@ -6,6 +6,7 @@
 
 mod carried;
 mod connections;
+mod diverted;
 mod ends;
 mod mirror;
 mod peaks;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use self::carried::Carried;
 use self::connections::Sent;
 pub use self::connections::{Connections, SavedAnycast};
+use self::diverted::Diverted;
 pub use self::ends::Arrived;
 use self::quotas::Quotas;
 pub use self::standby::Stranded;
@@ -73,6 +75,7 @@ pub struct Traffic {
     fragments: Fragments,
     connection_fragments: Fragments,
     carried: Carried,
+    diverted: Diverted,
     quotas: Quotas,
     ends: Ends,
     busy: Mutex<BTreeSet<NodeId>>,
@@ -145,6 +148,7 @@ impl Traffic {
             fragments: Fragments::new(),
             connection_fragments: Fragments::new(),
             carried: Carried::new(),
+            diverted: Diverted::new(limit * Self::CONNECTIONS_PER_FLOW),
             quotas: Quotas::new(),
             ends: Ends::default(),
             busy: Mutex::default(),
@@ -158,6 +162,7 @@ impl Traffic {
     pub fn sweep(&self, now: Time) {
         let mut dests = BTreeSet::new();
         self.connections.sweep(now);
+        self.diverted.sweep(now);
         self.sessions.sweep(now);
         self.ends.sent.sweep(now);
         self.ends.arrived.sweep(now);

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use neap_core::{FlowId, FlowKind, NodeId, Service, Span};
+use neap_core::{FlowId, FlowKind, NodeId, Service, Span, Time};
 
 use super::{Recorder, Traffic, flow_of};
 use crate::anycast::GRACE;
@@ -33,16 +33,32 @@ impl Stranded {
 }
 
 impl Recorder {
-    /// The node for a packet whose prefix has a standby.
-    #[cold]
+    /// The node for a packet: that of its prefix, or the prefix's standby if it has one.
+    #[inline]
     pub(crate) fn node_or_standby(
         &mut self,
+        now: Time,
+        view: View<'_>,
+        server: Server,
+        packet: &IpPacket<'_>,
+    ) -> Server {
+        // Each SYN chooses anew, and a standby that has gone may come back.
+        if !self.traffic.diverted.is_empty() && packet.tcp_flags().is_some_and(|flags| flags & SYN != 0) {
+            self.traffic.diverted.remove(self.traffic.connection_key(packet));
+        }
+        server.standby.map_or(server, |standby| self.choose_between(now, view, server, standby, packet))
+    }
+
+    #[cold]
+    fn choose_between(
+        &mut self,
+        now: Time,
         view: View<'_>,
         server @ Server { node, is_anycast, .. }: Server,
         standby: NodeId,
         packet: &IpPacket<'_>,
     ) -> Server {
-        let Traffic { flows, carried, fragments, classes, tenants, .. } = &*self.traffic;
+        let Traffic { flows, diverted, fragments, classes, tenants, .. } = &*self.traffic;
         let (stranded, dissection) = (view.prefixes.stranded(), Dissection::of(packet));
         let flow = flow_of(fragments, &dissection);
         let (here, there) = ((node, flow), (standby, flow));
@@ -56,16 +72,20 @@ impl Recorder {
         // No other node has an anycast connection, so that gets as long to recover as if its node were lost.
         let is_silent = stranded.flows.get(&here).is_some_and(|&lasted| !is_anycast || lasted >= GRACE);
         let opens = packet.tcp_flags().map(|flags| flags & SYN != 0);
-        let leaves = is_silent
+        // Those of an anycast address have their own table.
+        let segment =
+            packet.tcp_flags().filter(|_| !is_anycast).map(|it| (self.traffic.connection_key(packet), it));
+        if segment.is_some_and(|(key, flags)| diverted.follow(now, key, flags, standby)) {
+            return Server { node: standby, ..server };
+        }
+        let is_stranded = is_silent
             || match opens {
                 Some(true) => is_of_dark_kind(),
-                Some(false) if is_anycast => false,
-                Some(false) => {
-                    flows.contains(there)
-                        || !flows.contains(here) && !carried.may_have(here) && carried.may_have(there)
-                }
+                Some(false) => false,
                 None => (flows.contains(there) || !flows.contains(here)) && is_of_dark_kind(),
             };
+        let leaves =
+            is_stranded && segment.is_none_or(|(key, flags)| diverted.insert(now, key, flags, standby));
         let node = if leaves { standby } else { node };
         Server { node, is_anycast: is_anycast && (!is_silent || opens == Some(true)), ..server }
     }

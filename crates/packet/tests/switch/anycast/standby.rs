@@ -3,7 +3,7 @@
 use neap_core::{FlowKind, NodeId, Priority};
 use neap_packet::Stranded;
 
-use super::{ACK, Ingress, SYN};
+use super::{ACK, FIN, Ingress, SYN};
 use crate::sources::packet;
 
 impl Ingress {
@@ -62,4 +62,50 @@ fn only_new_anycast_connections_of_a_dark_priority_go_to_the_standby() {
         ingress.strand(verdict);
         assert_eq!([1, 2].map(|port| ingress.running(port)), [[2, 2], [3, 3]]);
     }
+}
+
+#[test]
+fn a_sparse_connection_stays_at_the_gateway_that_its_last_syn_took() {
+    for (verdicts, expected) in [([None, Some(Priority::Normal)], 3), ([Some(Priority::Normal), None], 2)] {
+        let mut ingress = Ingress::new(&[2, 3]);
+        let tries = verdicts.map(|verdict| {
+            ingress.strand(verdict);
+            ingress.gateway(1, SYN)
+        });
+        assert_eq!(tries, [5 - expected, expected]);
+        ingress.strand(None);
+        for idle_s in [1, 15, 600] {
+            ingress.wait(idle_s);
+            assert_eq!(ingress.gateway(1, ACK), expected, "after {idle_s} s");
+        }
+    }
+}
+
+#[test]
+fn a_standby_that_returns_gets_no_connection_for_having_had_its_ports() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.strand(Some(Priority::Normal));
+    assert_eq!(ingress.gateway(1, SYN), 3);
+    ingress.strand(None);
+    ingress.lose(&[3]);
+    ingress.wait(60);
+    ingress.lose(&[]);
+    assert_eq!(ingress.gateway(1, SYN), 2);
+    ingress.strand(Some(Priority::Normal));
+    assert_eq!(ingress.gateway(1, ACK), 2);
+}
+
+#[test]
+fn a_crowd_of_brief_connections_drives_no_idle_one_off_the_standby() {
+    let mut ingress = Ingress::with_limit(8, &[2, 3]);
+    ingress.strand(Some(Priority::Normal));
+    assert_eq!([SYN, ACK].map(|flags| ingress.gateway(0, flags)), [3, 3]);
+    for port in 1..=255 {
+        for flags in [SYN, ACK, FIN, ACK].into_iter().take(if port % 2 == 0 { 1 } else { 4 }) {
+            assert_eq!(ingress.gateway(port, flags), 3);
+        }
+        ingress.wait(1);
+    }
+    ingress.strand(None);
+    assert_eq!(ingress.gateway(0, ACK), 3);
 }
