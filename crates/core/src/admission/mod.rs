@@ -51,6 +51,15 @@ struct Watchers {
     until: BTreeMap<(NodeId, Box<[LinkId]>), Time>,
 }
 
+/// The traffic for which a link's room is reckoned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Newcomer {
+    Originals,
+    Copies,
+    /// The link carries the originals of these copies already.
+    CopiesBesideOriginals,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Admission {
     accounts: BTreeMap<Queue, Account>,
@@ -75,18 +84,21 @@ impl Admission {
     /// Picks the queue that limits the link: one that is full, or else the one with the least room. Also
     /// returns the link's report with that queue's figures.
     fn tightest(&self, node: &Node<'_>, link: LinkId) -> (Option<Queue>, Hop) {
-        self.tightest_for(node, link, Elasticity::Steady)
+        self.tightest_for(node, link, Newcomer::Originals)
     }
 
     /// The same as traffic of this kind finds it. Only repair packets find other repair packets in their way.
-    fn tightest_for(&self, node: &Node<'_>, link: LinkId, kind: Elasticity) -> (Option<Queue>, Hop) {
+    fn tightest_for(&self, node: &Node<'_>, link: LinkId, kind: Newcomer) -> (Option<Queue>, Hop) {
         let mut hop = Hop { window: node.window(link), ..Hop::dead(node.me(), link) };
         if let Some(port) = node.routes.table.port(link) {
             (hop.to, (hop.cost, hop.fits)) = (port.neighbour, node.routes.cost_if_fitting(link));
         }
         let describe = |queue, account: &Account| {
-            let hop = account.describe(hop);
-            let repair = if kind == Elasticity::Repair {
+            let hop = match kind {
+                Newcomer::CopiesBesideOriginals => account.describe_beside_originals(hop),
+                _ => account.describe(hop),
+            };
+            let repair = if kind != Newcomer::Originals {
                 account.repair_with_grants(repair_rate(node, queue))
             } else {
                 0.0

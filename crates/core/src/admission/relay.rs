@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::account::Account;
 use super::queues::{queues, repair_rate};
 use super::room::{FILL, REPAIR_FILL};
-use super::{Admission, Watchers};
+use super::{Admission, Newcomer, Watchers};
 use crate::node::Node;
 use crate::routes::Lane;
 use crate::wire::{Age, Body, Claim, Detail, Elasticity, Hop, MAX_HOPS, Probe, Purpose};
@@ -71,7 +71,7 @@ impl Admission {
             hop.window = hop.window.max(node.routes.spill_window(node.now, probe.dest));
         }
         match probe.purpose {
-            Purpose::Query(rate) => self.measure(node, link, rate, Elasticity::Steady),
+            Purpose::Query(rate) => self.measure(node, link, rate, Newcomer::Originals),
             Purpose::Survey | Purpose::Refresh => {
                 if !by_vector {
                     self.watch(node, &hop, &probe);
@@ -116,9 +116,9 @@ impl Admission {
     }
 
     /// Asks for the link's capacity to be measured, unless it is known to have room for `rate` more.
-    fn measure(&self, node: &mut Node<'_>, link: LinkId, rate: Rate, kind: Elasticity) {
+    fn measure(&self, node: &mut Node<'_>, link: LinkId, rate: Rate, kind: Newcomer) {
         let (_, hop) = self.tightest_for(node, link, kind);
-        let fill = if kind == Elasticity::Repair { REPAIR_FILL } else { FILL };
+        let fill = if kind == Newcomer::Originals { FILL } else { REPAIR_FILL };
         if let Some(link) = node.links.get_mut(link.index()).and_then(Option::as_mut)
             && hop.room(Elasticity::Elastic, fill) < rate
         {
@@ -142,9 +142,16 @@ impl Admission {
             // No mere hearsay keeps out traffic that is being lost. The link's account learns of that at the next tick.
             return self.wait(latest, link, probe);
         }
-        self.measure(node, link, claim.rate, claim.elasticity);
+        let kind = match claim.elasticity {
+            Elasticity::Repair if carries(node, link, probe.ingress, probe.dest) => {
+                Newcomer::CopiesBesideOriginals
+            }
+            Elasticity::Repair => Newcomer::Copies,
+            _ => Newcomer::Originals,
+        };
+        self.measure(node, link, claim.rate, kind);
         let (now, queues) = (node.now, queues(node, link));
-        let (_, hop) = self.tightest_for(node, link, claim.elasticity);
+        let (_, hop) = self.tightest_for(node, link, kind);
         let in_doubt = !hop.measured || queues.iter().any(|(_, usage, _)| usage.left.is_some());
         let mut grant = granted(&hop, claim);
         // If every ingress could bet on an unmeasured tunnel, they would all move there as a herd.
@@ -254,9 +261,12 @@ impl Admission {
 /// Whether traffic from `ingress` to `dest` leaves by this node's next hop.
 fn follows_vector(node: &mut Node<'_>, ingress: NodeId, dest: NodeId) -> bool {
     let next_hop = node.routes.table.next_hop(dest);
-    next_hop.is_some_and(|link| {
-        node.senders(link).iter().any(|it| (it.ingress, it.dest) == (ingress, dest) && !it.repair)
-    })
+    next_hop.is_some_and(|link| carries(node, link, ingress, dest))
+}
+
+/// Whether traffic from `ingress` to `dest` takes the link, other than copies.
+fn carries(node: &mut Node<'_>, link: LinkId, ingress: NodeId, dest: NodeId) -> bool {
+    node.senders(link).iter().any(|it| (it.ingress, it.dest) == (ingress, dest) && !it.repair)
 }
 
 /// To a probe that looks for room, a capacity that is only hearsay is given as a lower bound. Traffic that is being lost

@@ -667,7 +667,7 @@ impl Link {
         // An overload by other people looks just like loss, so a tunnel that loses much has room only for a
         // light load.
         let light = self.health.has_failed().then(|| usage.room().min(usage.line_rate / LIGHT));
-        Some(Usage { left: light.or(usage.left), is_unechoed, ..usage })
+        Some(Usage { left: light.or(usage.left), left_for_copies: usage.left, is_unechoed, ..usage })
     }
 
     /// Asks whether the link could carry a total of `rate`. This is cheap to repeat, because a measurement

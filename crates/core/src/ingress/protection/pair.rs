@@ -134,7 +134,13 @@ impl<'a> Chooser<'a> {
             }) && !self.graph.holes.contains_key(&tunnel)
                 && flow.is_none_or(|flow| !self.faults.bars(flow, tunnel));
             let fill = if is_repair { REPAIR_FILL } else { FILL };
-            let has_room = report.is_none_or(|hop| !hop.measured || hop.room(kind, fill) >= rate)
+            // A lossy tunnel reports less room than it has for the copies of its own flows, so its owner must be asked.
+            let may_have_more = is_repair
+                && crosses(self.present.first, tunnel)
+                && self.graph.traits(tunnel).loss_price > Metric::ZERO
+                && report.is_some_and(|hop| !hop.full && !hop.is_crowded());
+            let has_room = report
+                .is_none_or(|hop| !hop.measured || may_have_more || hop.room(kind, fill) >= rate)
                 && !self.shared.has_refused(self.node.now, tunnel, kind, rate)
                 && !(is_repair && self.graph.traits(tunnel).drops_repair);
             works && (has_room || crosses(present, tunnel))

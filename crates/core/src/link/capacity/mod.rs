@@ -275,13 +275,15 @@ impl Capacity {
         let Load { bulk, bulk_flows, .. } = self.meter.load;
         // No train starts before an epoch's first tick, but a claim that comes sooner must still wait for one.
         let is_early = !self.is_up() && !self.passive && self.schedule.asked(now) > 0.0;
+        let left = if now < self.closed_until || self.is_flooded() && self.bottleneck.limit.is_none() {
+            Some(0.0)
+        } else {
+            self.bottleneck.left.or(self.bottleneck.packet_room()).map(|_| self.bottleneck.room())
+        };
         Usage {
             capacity: self.bottleneck.capacity(),
-            left: if now < self.closed_until || self.is_flooded() && self.bottleneck.limit.is_none() {
-                Some(0.0)
-            } else {
-                self.bottleneck.left.or(self.bottleneck.packet_room()).map(|_| self.bottleneck.room())
-            },
+            left,
+            left_for_copies: left,
             line_rate: self.bottleneck.rate(),
             measured: self.bottleneck.is_measured(),
             beside_hint: self.bottleneck.beside_hint(),

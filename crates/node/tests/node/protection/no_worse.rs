@@ -240,7 +240,6 @@ fn copies_then_follow_their_originals_on_a_wide_path_that_loses_much() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a lossy tunnel has little room for copies")]
 fn so_do_they_where_they_need_a_tenth_of_it() {
     let are_copied = |mbit| {
         let mut network = build(4, &[(1, 2, 5), (2, 4, 5), (1, 3, 8), (3, 4, 8)]);
@@ -256,7 +255,8 @@ fn so_do_they_where_they_need_a_tenth_of_it() {
         network[stream].arrived.range(first..first + 2000).count() > 1940
     };
     assert!(are_copied(1000.0));
-    assert!(are_copied(100.0), "known issue: a lossy tunnel has little room for copies");
+    assert!(are_copied(100.0));
+    assert!(are_copied(20.0));
 }
 
 #[test]
