@@ -117,6 +117,15 @@ impl PrefixTable {
             .is_some_and(|(length, slot)| is_default(address, length) || !slot.speakers.is_empty())
     }
 
+    /// Whether this node has a network around the address, other than a default route, though a longer prefix leads elsewhere.
+    pub(crate) fn is_wider_gateway(&self, address: IpAddr) -> bool {
+        self.lookup(address) != self.me
+            && self
+                .slots
+                .cover(address)
+                .any(|(length, slot)| self.is_ours(slot) && !is_default(address, length))
+    }
+
     /// Whether the address is in a prefix that a repair may bring back.
     pub fn awaits(&self, address: IpAddr) -> bool {
         self.services(address).any(|it| it == Service::Lost)

@@ -17,16 +17,20 @@ const V6: [&str; 2] = ["fd01::1", "fd01:0:0:7::1"];
 /// A packet that a test hands to an idle host is read only in its next turn.
 const READ_WITHIN: Span = Span::secs(1);
 
+const SERVERS: &str = "announce = ['10.1.7.0/24', 'fd01:0:0:7::/64']";
+
 fn with_gateways(gateways: &[usize]) -> Network {
+    with_settings(gateways.iter().map(|&node| (node, SERVERS)))
+}
+
+fn with_settings<'a>(settings: impl IntoIterator<Item = (usize, &'a str)>) -> Network {
     let mut network = network(3, &[(1, 2), (2, 3)], &[1, 2, 3]);
     network.add_address(1, V6[0]);
     for node in 1..=3 {
         let config = network[node].config.replace("'10.1.0.0/16'", "'10.1.0.0/16', 'fd01::/32'");
         network[node].config = config.replace("'10.2.0.0/16'", "'10.2.0.0/16', 'fd02::/32'");
     }
-    gateways
-        .iter()
-        .for_each(|&node| network.configure(node, "announce = ['10.1.7.0/24', 'fd01:0:0:7::/64']"));
+    settings.into_iter().for_each(|(node, setting)| network.configure(node, setting));
     network.start_all();
     network.run_for(Span::secs(5));
     network
@@ -91,6 +95,18 @@ fn nor_about_a_flow_that_was_never_sent_even_if_it_poses_as_the_gateway() {
         let passes = [1, 3].map(|port| error_from(&mut network, router, &datagram(ends, port, 7)).is_some());
         assert_eq!(passes, [true, false], "from {router}");
     }
+}
+
+#[test]
+fn an_error_passes_a_backup_gateway_that_announces_a_wider_network() {
+    let mut network = with_settings([(3, SERVERS), (2, "announce = ['10.1.4.0/22', 'fd01:0:0:4::/62']")]);
+    for (ends, router) in [(V4, "172.16.0.1"), (V6, "fd77::1")] {
+        let packet = datagram(ends, 1, 7);
+        send(&mut network, &packet);
+        assert!(error_from(&mut network, router, &packet).is_some());
+    }
+    let never_sent = datagram([V4[0], "10.1.5.1"], 1, 7);
+    assert_eq!(error_from(&mut network, "172.16.0.1", &never_sent), None);
 }
 
 #[test]
