@@ -42,6 +42,8 @@ impl Tunnel {
 
     pub fn send_with_tos(&self, plane: &Plane, datagram: &[u8], tos: u8) {
         static REFUSED: Once = Once::new();
+        let numbered = self.repeats().and_then(|it| it.number_beat(datagram));
+        let datagram = numbered.as_deref().unwrap_or(datagram);
         for to in self.far_end.iter().chain(&self.last_far_end) {
             let Err(error) = self.send_by(plane, datagram, tos, to) else { continue };
             bump(&plane.totals.send_drops, 1);

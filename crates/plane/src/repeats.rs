@@ -3,6 +3,7 @@
 //! Unsealed datagrams have no numbers, so the receiver knows a repeat by its being like a recent datagram. But a program
 //! may send one packet several times, and those *twins* must all arrive. The sender therefore looks for them too, and
 //! makes them differ: by a number after the IP packet, or else by sending them as pieces, which have numbers.
+//! Beats are all alike, and a lossy tunnel is measured by them, so each gets a number.
 
 use std::hash::BuildHasher;
 use std::sync::OnceLock;
@@ -56,7 +57,8 @@ pub(crate) struct Repeats {
 fn fingerprint(datagram: &mut [u8]) -> Option<u64> {
     let is_compared = DataPacket::parse(datagram).is_ok_and(|it| it.header.options.stamp().is_some())
         || Padding::tag_of(datagram).is_some()
-        || Packet::begins_with_hello(datagram);
+        || Packet::begins_with_hello(datagram)
+        || Packet::is_numbered_beat(datagram);
     let last = datagram.last_chunk().copied().map(u64::from_ne_bytes);
     let parts = (datagram.len(), last, &datagram[..datagram.len().min(HEAD)]);
     is_compared.then(|| FixedState::default().hash_one(parts))
@@ -85,6 +87,11 @@ impl Repeats {
             self.doubtful.store(NUMBERED_AFTER_TWIN, Relaxed);
         }
         self.number.fetch_add(1, Relaxed).to_be_bytes()
+    }
+
+    /// What to send in place of a control datagram, if it is a beat.
+    pub fn number_beat(&self, datagram: &[u8]) -> Option<Vec<u8>> {
+        Packet::number_beat(datagram, || self.next_number(Likeness::Doubtful))
     }
 
     /// Notes a datagram that has arrived, and says whether the tunnel has repeated it.

@@ -22,6 +22,8 @@ const ACK: u8 = 3;
 const SEGMENT: u8 = 4;
 const TRAIN: u8 = 5;
 const FILLER: u8 = 6;
+/// This frame only makes a beat unlike the others, so it is not decoded.
+const NUMBER: u8 = 7;
 /// The type of the optional item after a hello's fields, which describes the sender's virtual clock.
 const CLOCK: u8 = 1;
 
@@ -143,6 +145,19 @@ impl<'a> Packet<'a> {
     /// Whether a datagram is a control packet with a hello and no greeting. This does not decode it.
     pub fn begins_with_hello(datagram: &[u8]) -> bool {
         matches!(datagram, [first, _, _, _, _, HELLO, ..] if first & VERSION_MASK == VERSION)
+    }
+
+    /// Gives a datagram with this number in it, if it is a beat.
+    pub fn number_beat(datagram: &[u8], number: impl FnOnce() -> [u8; 2]) -> Option<Vec<u8>> {
+        matches!(datagram, [first, _, _, _, _] if first & VERSION_MASK == VERSION).then(|| {
+            let mut numbered = datagram.to_vec();
+            numbered.item(NUMBER, |out| out.extend(number()));
+            numbered
+        })
+    }
+
+    pub fn is_numbered_beat(datagram: &[u8]) -> bool {
+        matches!(datagram, [first, _, _, _, _, NUMBER, ..] if first & VERSION_MASK == VERSION)
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {

@@ -50,6 +50,20 @@ fn a_tunnel_that_repeats_packets_has_its_loss_measured() {
 }
 
 #[test]
+fn a_tunnel_that_repeats_its_beats_has_its_loss_measured() {
+    let (mut network, game) = line();
+    network[game].next = Time::NEVER;
+    network.lose_at_random(1, 2, 0.2);
+    network.wire(1, 2).repeat_if(|it| !is_data(it));
+    network.run_for(Span::secs(30));
+    let losses = [(); 10].map(|()| {
+        network.run_for(Span::secs(8));
+        network.peer(1, "to2").loss
+    });
+    assert!(losses.iter().all(|&it| it > 0.1), "{losses:?}");
+}
+
+#[test]
 fn repeats_hide_no_loss_beside_a_sender_that_repeats_its_own() {
     let (mut network, game) = line();
     spoil(&mut network, 2, 0.25, false);
