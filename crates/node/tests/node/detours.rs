@@ -111,3 +111,24 @@ fn detours_outlast_the_restart_of_a_relay_that_all_of_them_pass() {
         }
     }
 }
+
+#[test]
+fn detours_do_not_wait_for_a_relay_that_has_stopped_if_a_drained_one_leads_round_it() {
+    for (from, to) in [(6, 2), (2, 6)] {
+        let mut network = Network::new(6, &[(1, 2), (2, 3), (4, 1), (6, 4)]);
+        network.plug_delayed(&[(1, 3, 5), (6, 5, 2), (5, 2, 2)]);
+        narrow(&mut network, 1, 2, 6.0, DEEP_QUEUE_MS);
+        narrow(&mut network, 2, 1, 6.0, DEEP_QUEUE_MS);
+        network.start_all();
+        network.drain(5, None);
+        let streams = [(); 4].map(|()| network.stream(from, to, 1100));
+        network.run_for(Span::secs(12));
+        let (before, repaired) = (network.until_nothing_is_lost(&streams), network[from].change_log.len());
+        network.stop(1);
+        network.run_for(Span::millis(400));
+        let is_left = network[from].change_log[repaired..].contains(&format!("detour {to} repair"));
+        network.run_for(Span::secs(10));
+        let lost = network.lost(&streams) - before;
+        assert!(is_left && lost < 200, "{lost} were lost\n{}", network[from].change_log);
+    }
+}

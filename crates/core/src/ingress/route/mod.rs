@@ -59,6 +59,8 @@ const RETIRED_FOR: Span = Span::secs(4);
 struct Absence {
     /// The detours whose last tunnel is down.
     pub paths: BTreeSet<PathId>,
+    /// The relay that they wait for, since there seems to be no way round it.
+    relay: Option<NodeId>,
     until: Time,
     next_probe: Time,
     /// Until when a report may be older than the destination's present record, and so from a restart that is over.
@@ -275,6 +277,7 @@ impl Route {
         if id == PathId::VECTOR {
             (path.steps, path.hops) = if whole { (seen, hops.to_vec()) } else { Default::default() };
             path.confirmed = sent;
+            bore = self.give_up_bypassed_relay(node);
             // While the route has a better next hop, news is spreading that may outdate the probe.
             if node.routes.better(self.dest).is_none() {
                 self.release_pins(node);

@@ -24,6 +24,8 @@ use crate::{Cause, Event, FlowId, LinkId, Metric, NodeId, PathId, Span, Time};
 const LAGS_BY: Span = Span::secs(1);
 /// How often such a detour is probed.
 const PROBE_EVERY: Span = Span::millis(250);
+/// How often a route that waits for a relay looks whether the vector has found a way.
+const ROUTE_SOUGHT_EVERY: Span = Span::millis(25);
 
 /// One of a route's paths and the flows on it, as a daemon leaves it to the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,7 +118,8 @@ impl Route {
         };
         let ending: Vec<_> =
             self.detours().filter(|(_, path)| crosses(&path.steps, tunnel)).map(|(id, _)| id).collect();
-        let is_relays = ends.iter().any(is_sole_relay);
+        let relay = ends.into_iter().find(is_sole_relay);
+        let is_relays = relay.is_some();
         // The relay's next run has a new record before all its tunnels are back.
         if ends[0] != self.dest && !is_relays && !ending.iter().all(|id| self.absence.paths.contains(id)) {
             return false;
@@ -124,7 +127,7 @@ impl Route {
         let is_excused =
             is_relays || may_stop(node.routes, self.dest) || node.now < self.absence.news_lags_until;
         if is_excused && self.absence.paths.is_empty() {
-            self.absence.until = node.now + LAGS_BY;
+            (self.absence.until, self.absence.relay) = (node.now + LAGS_BY, relay);
         }
         let awaits = node.now < self.absence.until;
         for id in ending.into_iter().filter(|_| awaits) {
@@ -133,6 +136,17 @@ impl Route {
             self.absence.paths.insert(id);
         }
         awaits
+    }
+
+    /// Drops the detours that wait for a relay, if a probe has just found the vector to lead round it. The metric cannot
+    /// show that, as a way by a drained node is a last resort too. Says whether they bore flows.
+    pub(super) fn give_up_bypassed_relay(&mut self, node: &mut Node<'_>) -> bool {
+        let Some(relay) = self.absence.relay.filter(|_| self.is_waiting()) else { return false };
+        let passes = |path: &Path| path.steps.iter().any(|step| step.to == relay);
+        let (vector, waiting) = (&self.paths[&PathId::VECTOR], self.absence.paths.clone());
+        !vector.steps.is_empty()
+            && !passes(vector)
+            && self.abandon(node, |id, path| waiting.contains(&id) && passes(path))
     }
 
     /// Whether [`Self::watch_absence`] has work to do.
@@ -156,9 +170,14 @@ impl Route {
             self.abandon(node, |id, _| lost.contains(&id));
             return Time::NEVER;
         }
+        let vector = absence.relay.map(|_| PathId::VECTOR);
+        if vector.is_some() && !is_routed {
+            absence.next_probe = node.now;
+            return node.now + ROUTE_SOUGHT_EVERY;
+        }
         if node.now >= absence.next_probe {
             absence.next_probe = node.now + PROBE_EVERY;
-            for &id in self.absence.paths.iter().filter(|_| is_routed) {
+            for &id in self.absence.paths.iter().chain(&vector).filter(|_| is_routed) {
                 self.probe(node, probes, id, Purpose::Survey);
             }
         }
