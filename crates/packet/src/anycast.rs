@@ -98,6 +98,11 @@ impl Anycast {
         self.keepers.binary_search_by_key(&node, |it| it.0).is_ok_and(|index| now < self.keepers[index].1)
     }
 
+    /// Whether the node is away, and still awaited.
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.keepers.iter().any(|&(keeper, until)| keeper == node && until != Time::NEVER)
+    }
+
     pub fn review(
         &mut self,
         now: Time,

@@ -65,6 +65,10 @@ struct Connection {
     phase: AtomicU8,
     /// The server has closed its direction, or either end has reset both.
     is_server_done: AtomicBool,
+    /// A reset by another node than its own has been withheld.
+    is_denied: AtomicBool,
+    /// The client has sent by this gateway since then, so no other gateway's guess explains such resets.
+    has_client_stayed: AtomicBool,
     habit: Habit,
     search: Option<Box<Mutex<Search>>>,
     seen: AtomicU64,
@@ -78,6 +82,8 @@ impl Connection {
             node: record.node.0.into(),
             phase: record.phase.into(),
             is_server_done: false.into(),
+            is_denied: false.into(),
+            has_client_stayed: false.into(),
             habit: Habit::default(),
             search: None,
             seen: seen.0.into(),
@@ -244,14 +250,16 @@ impl Connections {
         let goes_on = |it: &&Connection| !is_syn && it.seen() >= anycast.since && !it.habit.is_over();
         if let Some(known) = entries.get(&key).filter(goes_on) {
             let keeps = |node| anycast.keeps(now, node);
-            let sought = known
-                .search
-                .as_ref()
-                .map(|it| it.lock())
-                .map(|mut it| (it.node_for(now, packet, keeps), it.likeliest()));
+            let sought = known.search.as_ref().map(|it| it.lock()).map(|mut it| {
+                it.excuse_absence(now, |node| anycast.awaits(node));
+                (it.node_for(now, packet, keeps), it.likeliest())
+            });
             let (tried, likeliest) = sought.unwrap_or_default();
             let node = or_best(likeliest.or(tried).unwrap_or(known.node()));
             known.habit.note(packet, now - known.seen());
+            if known.is_denied.load(Relaxed) {
+                known.has_client_stayed.store(true, Relaxed);
+            }
             let is_news =
                 node != known.node() || phase > known.phase.load(Relaxed) || is_reset && known.is_open();
             if is_news || now - known.seen() >= NOTE_EVERY {
@@ -313,7 +321,8 @@ impl Connections {
                 self.mirror.set(known.place, &known.record(key));
                 return true;
             }
-            if from != known.node() && known.is_open() && is_kept {
+            if from != known.node() && known.is_open() && is_kept && !known.has_client_stayed.load(Relaxed) {
+                known.is_denied.store(true, Relaxed);
                 return true;
             }
         }

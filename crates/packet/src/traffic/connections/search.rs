@@ -8,6 +8,7 @@ use etherparse::{TcpOptionElement, TcpSlice};
 use neap_core::{NodeId, Span, Time};
 
 use crate::IpPacket;
+use crate::anycast::GRACE;
 
 /// A node that does not know a connection shows that within this time, even if some packets are lost.
 const SHOWS_WITHIN: Span = Span::secs(10);
@@ -24,6 +25,8 @@ pub(super) struct Search {
     is_doubted: bool,
     last_sent: Time,
     last_round: Option<Time>,
+    /// Until then a node's absence explains what is sent again.
+    excused_until: Time,
     /// The sequence numbers after the client's last data, and after the last that it has received.
     reached: [Option<u32>; 2],
     /// The present node is the right one, unless it is doubted by this time. That is set by progress.
@@ -77,6 +80,14 @@ impl Search {
         self.nodes.get(usize::from(self.is_trying)).copied()
     }
 
+    /// A node that is away answers nothing, whether or not it has the connection. Segments that have waited for it are
+    /// still passing after its return.
+    pub fn excuse_absence(&mut self, now: Time, is_away: impl Fn(NodeId) -> bool) {
+        if self.nodes.get(usize::from(self.is_trying)).is_some_and(|&node| is_away(node)) {
+            self.excused_until = now + GRACE;
+        }
+    }
+
     /// The node to remember while the search lasts.
     pub fn likeliest(&self) -> Option<NodeId> {
         self.nodes.first().copied()
@@ -106,7 +117,8 @@ impl Search {
             return;
         }
         (self.last_round, self.proved_at) = (Some(now), Time::NEVER);
-        if std::mem::replace(&mut self.is_doubted, true) && self.nodes.len() > 1 {
+        if now >= self.excused_until && std::mem::replace(&mut self.is_doubted, true) && self.nodes.len() > 1
+        {
             self.nodes[1..].rotate_left(self.is_trying.into());
             self.is_trying = !self.is_trying;
         }

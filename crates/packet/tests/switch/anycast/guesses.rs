@@ -103,6 +103,19 @@ fn the_old_gateway_withholds_the_reset_for_the_new_ones_wrong_guess_while_the_ri
 }
 
 #[test]
+fn what_is_sent_again_because_its_node_is_briefly_away_goes_to_no_other() {
+    for is_orderly in [true, false] {
+        let mut ingress = Ingress::new(&[2, 3]);
+        assert_eq!([1, 2].map(|sequence| byte(&mut ingress, sequence)), [2; 2]);
+        if is_orderly { &mut ingress.restarting } else { &mut ingress.lost }.push(2);
+        assert_eq!([3; 3].map(|sequence| byte(&mut ingress, sequence)), [2; 3]);
+        (ingress.restarting, ingress.lost) = Default::default();
+        assert_eq!([3; 3].map(|sequence| byte(&mut ingress, sequence)), [2; 3]);
+        assert!((0..4).any(|_| byte(&mut ingress, 3) == 3), "a node that stays silent is still left");
+    }
+}
+
+#[test]
 fn one_loss_moves_no_connection_and_every_other_try_goes_to_the_likeliest_node() {
     let mut ingress = Ingress::new(&[2, 3, 4]);
     assert_eq!([1, 1, 2, 2].map(|sequence| byte(&mut ingress, sequence)), [2; 4]);
@@ -156,4 +169,13 @@ fn an_idle_connection_finds_its_node_before_its_keepalives_run_out() {
         (0..9).any(|_| segment(&mut ingress, 1, &[], &[]) == 3),
         "known issue: keepalives start no search"
     );
+}
+
+#[test]
+fn a_reset_by_the_servers_other_gateway_reaches_a_client_that_still_sends_by_this_one() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    assert_eq!([(); 3].map(|()| ingress.answer(3, 1, RST)), [false; 3], "the client may have gone over");
+    assert_eq!(ingress.tcp(1, ACK), 2);
+    assert!(ingress.answer(3, 1, RST));
 }
