@@ -24,5 +24,13 @@ The tester of the fixes to restarts, a Claude model, found that with 8% loss the
 
 **Cost.** A few more trains on a lossy tunnel that is asked for room.
 
-**Open.** The tester's script still fails in three of three runs, with a flow of 1.8 Mbit/s on a line of 100. At half that rate it passed, once. The flow and its copies must still fit in a twentieth of the rate that trains have shown. That is the likely cause there, but was not traced.
-`so_do_they_where_they_need_a_tenth_of_it` is expected to fail.
+**That was not enough.** The tester's script still failed in three of three runs, with a flow of 1.8 Mbit/s on a line of 100. At half that rate it passed, once. The flow and its copies still had to fit in a twentieth of the rate that trains have shown. That is the likely cause there, but was not traced.
+`so_do_they_where_they_need_a_tenth_of_it` failed until the following fix.
+
+## The sixteenth itself
+
+On real daemons, a flow of 2.4 Mbit/s on a line of 30 that lost 8% got no copies for the 30 s that were watched.
+
+**Fix.** Copies whose originals take the tunnel are exempt from the sixteenth, and their ingress asks the owner in spite of its report. Copies then came within a second on lines of 100, 30 and 15 Mbit/s, in one run each.
+
+**Cost.** If the loss is an overload by other people that has not been measured, the copies add to it.

@@ -14,4 +14,10 @@
 
 **Cost.** If one of the relay's tunnels does not come back, its detour is left a second later, as in [bug 189](bug-189-kept-detour-outlives-its-tunnel.md).
 
-**Open.** The fix's tester, a Claude model, found that this second is also lost if a relay stops for good and the only other way is drained: 65 packets, where it was 13. That way passes for none. The fix stays, as the old loss was larger and came at every restart.
+**A drained way round.** The fix's tester, a Claude model, found that this second is also lost if a relay stops for good and the only other way is drained: 65 packets, where it was 13. That way passes for none. The fix stays, as the old loss was larger and came at every restart.
+
+**Fix.** A route that waits for a relay also probes the vector, and drops the detours once that is seen to lead round the relay. In virtual time 33 packets of a stop were then lost, where it was 423. It was not run on real daemons.
+
+**Test.** `detours_do_not_wait_for_a_relay_that_has_stopped_if_a_drained_one_leads_round_it` failed before.
+
+**Cost.** One more probe every 250 ms for each route that waits.

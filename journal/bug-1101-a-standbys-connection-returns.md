@@ -1,7 +1,13 @@
-# Bug 1101: a connection by a standby gateway is brought back and reset (open)
+# Bug 1101: a connection by a standby gateway is brought back and reset
 
 **Found by** a tester of the fixes, a Claude model, on real daemons, in one run without a control. It came with the last fix of bug 1004.
 
 **How it showed.** A sparse connection's first SYNs were lost on a dark path, and a later one reached the standby. Two minutes after the path had mended, it went back and was reset.
 
-**Cause,** by reading. The lost SYN makes `node_or_standby` believe that the nearer gateway has carried the connection. No fix is built, and it has no test yet.
+**Cause,** by reading. The lost SYN makes `node_or_standby` believe that the nearer gateway has carried the connection.
+
+**Fix.** A bounded table names the TCP connections that run by a standby, and each SYN chooses anew. It replaces the guess from the tables of flows, which also fails once those are crowded.
+
+**Test.** `a_sparse_connection_stays_at_the_gateway_that_its_last_syn_took` failed before. Three attempts to stage the bug again on real daemons did not show it, so the fix is unproved there.
+
+**Cost.** Up to 262,144 entries while a standby has connections, and a look-up for each segment to its network.

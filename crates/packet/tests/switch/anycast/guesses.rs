@@ -116,6 +116,19 @@ fn what_is_sent_again_because_its_node_is_briefly_away_goes_to_no_other() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a stall passes for a wrong guess")]
+fn nor_does_it_if_a_node_that_has_answered_falls_silent_unnoticed() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    let mut request = |number| {
+        let segment = [0, 1, 0, 80, 0, 0, 0, number, 0, 0, 0, number, 0x50, ACK, 0, 0, 0, 0, 0, 0, b'?'];
+        ingress.wait(1);
+        ingress.both(|from, to| packet(from, to, 6, &segment))
+    };
+    assert_eq!([1, 2, 3, 4].map(&mut request), [2; 4]);
+    assert_eq!([4; 2].map(request), [2; 2], "known issue: a stall passes for a wrong guess");
+}
+
+#[test]
 fn one_loss_moves_no_connection_and_every_other_try_goes_to_the_likeliest_node() {
     let mut ingress = Ingress::new(&[2, 3, 4]);
     assert_eq!([1, 1, 2, 2].map(|sequence| byte(&mut ingress, sequence)), [2; 4]);
