@@ -56,7 +56,6 @@ fn a_guest_on_a_macvlan_reaches_its_router_from_an_announced_network() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the screen takes that source for the host's")]
 fn a_router_on_a_macvlan_forwards_a_lan_that_the_host_is_on_too() {
     let _together = together();
     let (world, guest) = (gateways(2, ""), Namespace::new().unwrap());
@@ -72,11 +71,7 @@ fn a_router_on_a_macvlan_forwards_a_lan_that_the_host_is_on_too() {
             &guest,
             &format!("ip address add {source} dev eth0; ip route replace default via 10.6.0.2 src {source}"),
         );
-        assert_eq!(
-            wire.carries_from(&world, &["10.9.0.1"], |to| send_from(&guest, to)),
-            [true],
-            "known issue: the screen takes that source for the host's"
-        );
+        assert_eq!(wire.carries_from(&world, &["10.9.0.1"], |to| send_from(&guest, to)), [true]);
     }
 }
 

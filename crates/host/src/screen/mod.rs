@@ -125,9 +125,12 @@ impl Screen {
             if stacked.is_empty() && past_exit.len() <= MAX_PREFIXES {
                 self.uplinks.insert(
                     name.into(),
-                    Screened { lans, sources: sources.clone(), past_exit: past_exit.clone() },
+                    Screened { lans: lans.clone(), sources: sources.clone(), past_exit: past_exit.clone() },
                 );
             }
+            let (sources, behind): (Vec<_>, Vec<_>) =
+                sources.iter().partition(|&it| lans.iter().any(|lan| lan.contains(it)));
+            let routed = [behind, routed].concat();
             for version in Version::BOTH {
                 let [sources, routed_sources, closed, past_exit, exit] =
                     [&sources, &routed, &closed, &past_exit, &exit].map(|it| of_version(it, version));

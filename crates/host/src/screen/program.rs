@@ -82,10 +82,10 @@ fn if_within(place: u32, prefixes: &[IpNet], verdict: Instruction) -> Program {
 
 /// The prefixes of one IP version for one uplink.
 pub struct Lists {
-    /// The host's addresses and the networks behind it. A new LAN comes with another source, and so passes.
+    /// The host's addresses on this uplink. A new LAN comes with another source, and so passes.
     pub sources: Vec<IpNet>,
-    /// The networks behind a router on this uplink. A guest on a macvlan may be in one, so they count only in frames from
-    /// the uplink's own MAC address.
+    /// Its other addresses, and the networks behind it. A guest on a macvlan may be in one or forward it, so they count
+    /// only in frames from the uplink's own MAC address.
     pub routed_sources: Vec<IpNet>,
     pub mac: Option<[u8; 6]>,
     /// The overlay's prefixes that the host has no way to by this uplink.
