@@ -38,11 +38,3 @@ pub fn without(prefixes: &BTreeSet<IpNet>, holes: &BTreeSet<IpNet>) -> Vec<IpNet
     }
     pieces
 }
-
-/// The private ranges, but for those that are reserved for documentation, which stand for the Internet.
-pub fn for_lans() -> impl Iterator<Item = IpNet> {
-    neap_packet::PRIVATE.into_iter().filter(|range| match range {
-        IpNet::V4(it) => !it.addr().is_documentation(),
-        IpNet::V6(it) => it.addr().is_unique_local(),
-    })
-}

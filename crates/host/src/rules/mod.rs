@@ -45,7 +45,6 @@ use super::backoff::Backoff;
 use super::mirror::LOCAL_TABLE;
 use super::netlink::Netlink;
 use super::nftables::Version;
-use super::prefix::for_lans;
 use super::route_message::FAMILIES;
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
@@ -359,8 +358,6 @@ pub struct Lookups {
     /// The sources and the marks that they ask for.
     pub sources: BTreeSet<IpNet>,
     pub marks: BTreeSet<Marks>,
-    /// A rule leads on only some of the Internet's addresses or services, which a lookup for others cannot show.
-    pub has_narrow_way: bool,
 }
 
 /// `is_own` tells the host's addresses. A rule for one of those is for none of the overlay's packets.
@@ -378,11 +375,6 @@ pub fn lookups(
                 let is_lookup = rule.longer_than.is_none() && ![0, LOCAL_TABLE].contains(&rule.table);
                 let is_for_all = rule.is_inverted || rule.to.is_none_or(is_default);
                 all.tables.extend(Some(rule.table).filter(|_| is_lookup && is_for_all));
-                let is_for_lan = rule.to.is_some_and(|to| for_lans().any(|it| it.contains(&to)));
-                let by_service =
-                    rule.protocol.is_some() || rule.source_ports.or(rule.destination_ports).is_some();
-                all.has_narrow_way |=
-                    rule.action.is_none() && !is_for_lan && (!is_for_all || by_service || rule.tos != 0);
                 all.sources.extend(rule.from);
                 all.marks.extend(Some(rule.marks).filter(|it| it.value != 0));
             }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use ipnet::IpNet;
-use neap_packet::is_default;
+use neap_packet::{PRIVATE, is_default};
 
 use super::host_routes::MAX_ALL;
 use super::policy::{HostRoute, Overlay};
@@ -16,7 +16,7 @@ use crate::memory::{OwnRoute, OwnWays};
 use crate::nftables::{
     Chain, Field, Hook, ORIGINAL, REPLY, Rule, STATUS_DNAT, STATUS_EXPECTED, STATUS_SNAT, Set, Table, Version,
 };
-use crate::prefix::{EVERYTHING, for_lans, without};
+use crate::prefix::{EVERYTHING, without};
 
 pub const STOP: &str = "inbound_stop";
 const WAYS: &str = "inbound_ways";
@@ -69,6 +69,14 @@ pub fn had_routed_networks() -> bool {
     crate::nftables::inherited_sets().contains(&set_name(ONCE_ROUTED, Version::V4))
 }
 
+/// The ranges that are reserved for documentation are private too, but stand for the Internet.
+fn is_for_lans(range: &IpNet) -> bool {
+    match range {
+        IpNet::V4(it) => !it.addr().is_documentation(),
+        IpNet::V6(it) => it.addr().is_unique_local(),
+    }
+}
+
 fn set_name(set: &str, version: Version) -> String {
     name(&format!("{SCOPE}{set}"), version)
 }
@@ -90,7 +98,11 @@ impl Inbound<'_> {
                 version,
                 self.once_routed.iter().copied(),
             ));
-            sets.push(Set::prefixes(&set_name("private", version), version, for_lans()));
+            sets.push(Set::prefixes(
+                &set_name("private", version),
+                version,
+                PRIVATE.into_iter().filter(is_for_lans),
+            ));
             rules.extend(self.rewritten_for_afar(version).into_iter().map(Rule::accept));
         }
         if self.translates {

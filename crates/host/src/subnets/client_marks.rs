@@ -121,6 +121,7 @@ impl ClientMarks {
             self.blind_looks.remove(&version);
             return ways.into_values().next();
         }
+        ways.insert(Fate::Redirected, asker.tables(exit, Fate::Redirected)?);
         let packets = self.new_packets(version, nftables);
         let (usage, to) = (self.usage.entry(version).or_default(), ways_out::destinations(exit).next()?);
         let mut fates = self.probes.send(nftables, &asker.some_clients(exit), to, usage.fates());
@@ -128,13 +129,6 @@ impl ClientMarks {
             if let Fate::Marked(mark) = fate {
                 *mark = self.marks.iter().find(|it| (*mark ^ it.value) & it.mask == 0)?.value;
             }
-        }
-        // The host's own way is a proxy's, and stands for any that the lookups cannot see.
-        if fates.is_empty()
-            || fates.values().any(|&it| it == Fate::Redirected)
-            || asker.lookups.has_narrow_way
-        {
-            ways.insert(Fate::Redirected, asker.tables(exit, Fate::Redirected)?);
         }
         let blind_looks = self.blind_looks.entry(version).or_default();
         *blind_looks = if fates.is_empty() { blind_looks.saturating_add(1) } else { 0 };
