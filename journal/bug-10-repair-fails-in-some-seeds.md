@@ -108,3 +108,5 @@ Undoing the sweep does not mend that. The test allows no failure in 20 draws, so
 Counting a link's queue as length, so that such a repair asks the destination sooner, mended that draw, but 22 of 400 then failed, against 1. It was dropped. We guess that the new seqno then also goes round the old way first.
 
 The ring test no longer passes by the draw: see [second faults](second-faults.md#a-gate-that-means-something).
+
+**Seed 12110674, traced and not fixed.** A thin flow on a ring waits 10.08 s. One way round drops it. The other passes it, over two tunnels that lose about 44% and one that drops only larger packets. Once the lossy ones are shunned, that way's prices add up to just over the dark tunnel's. So the route returns to the dark one for 4 s.

@@ -95,9 +95,11 @@ Seeds 20,000 to 29,999 leave flows stuck in 243 networks, severely in 107. A scr
 | 30 | was never asked to leave | Other people's traffic overflows the line, and the way round costs more than that loss is priced at. |
 | 28 | found no way | A sound tunnel stays a last resort for 40 s or more. A limit of a third or half of a jittery line is beyond the reach of filler. The route has no space for another detour. |
 
-**Built, but not yet merged.** A route may have 15 detours, and kept unused ones for 30 s. With all places taken it made offers, was released, and claimed nothing, as in seed 26814. The fix drops unused detours when it is asked for relief. `idle_detours_make_space_for_the_one_that_an_overflow_needs` lost 22% before.
+**Built twice, and not merged.** A route may have 15 detours, and kept unused ones for 30 s. With all places taken it made offers, was released, and claimed nothing, as in seed 26814. The fix drops unused detours when it is asked for relief. `idle_detours_make_space_for_the_one_that_an_overflow_needs` loses a third of a minute's traffic, and is expected to fail.
 
 That first made routes flap in about six more networks. A detour that is dropped took along the load that it had had at the last change, so flows that only replaced its own passed for growth. The same happened whenever an unused detour expired. The fix keeps that load until the next change.
+
+The first build was lost. The second passed that test, but was measured only together with [changes that made other verdicts worse](bug-1003-overflows-in-a-row.md#the-rest-traced-but-not-fixed). So both faults are still there.
 
 **Tried, and not kept.** These are the 2,974 networks among those seeds that have a heavy steady load and at most 20 nodes.
 

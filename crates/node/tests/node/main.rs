@@ -24,6 +24,8 @@ mod planned;
 mod policies;
 mod protection;
 mod restarts;
+mod series;
+mod shortcuts;
 mod sick_gateways;
 mod sla;
 mod tenants;

@@ -121,3 +121,59 @@ fn a_flow_leaves_the_shortest_path_for_good_if_its_bursts_overflow_that() {
         .into_iter()
         .for_each(|from| Case { from, shortens_s: 0, ..Case::SHORTCUT }.loses_nothing([30, 170]));
 }
+
+#[test]
+#[should_panic(expected = "known issue: bursts are forgotten after 10 s")]
+fn so_it_does_if_its_bursts_are_rare() {
+    let case = Case { shortens_s: 0, ..Case::SHORTCUT };
+    let lost = |Pattern(packets, every, _)| case.play(Pattern(packets, every, Span::secs(15)), [60, 170]).0;
+    assert_eq!(PATTERNS.map(lost), [0; PATTERNS.len()], "known issue: bursts are forgotten after 10 s");
+}
+
+/// A video flow sends 30 packets a second, and a key frame of so many packets every 2 s. Its way by node 2 is a line of
+/// 4 Mbit/s with a deep queue, which takes `at_first_ms` and from 12 s on 1 ms. Gives the median delay after two minutes.
+fn delay_of_video(key_frame: u64, direct_ms: u64, at_first_ms: u64) -> Span {
+    let mut network = Network::new(3, &[(2, 3)]);
+    network.plug_delayed(&[(1, 3, direct_ms), (1, 2, at_first_ms)]);
+    narrow(&mut network, 1, 2, 4.0, 200);
+    network.start_all();
+    network.run_for(Span::secs(10));
+    let flow = network.stream(1, 3, 1200);
+    for frame in 0..70 {
+        if frame == 6 {
+            [(1, 2), (2, 1)].into_iter().for_each(|(a, b)| network.wire(a, b).delay = Span::millis(1));
+        }
+        for (packets, every) in [(key_frame, Span(20)), (60, Span::millis(33))] {
+            (network[flow].next, network[flow].every) = (network.now + every, every);
+            network.run_for(every * packets);
+        }
+    }
+    let sent = network[flow].sent.len();
+    network.run_for(Span::secs(1));
+    let delay = |number| network[flow].arrived.get(&number).expect("nothing is lost").delay;
+    let mut delays = Vec::from_iter((sent - 500..sent).map(delay));
+    delays.sort();
+    delays[delays.len() / 2]
+}
+
+#[test]
+#[should_panic(expected = "known issue: a shortcut must hold the peak, whatever it gains")]
+fn a_flow_takes_a_far_shorter_path_on_which_its_bursts_only_queue() {
+    assert!(delay_of_video(10, 200, 300) < Span::millis(20));
+    let delay = delay_of_video(38, 200, 300);
+    assert!(
+        delay < Span::millis(20),
+        "known issue: a shortcut must hold the peak, whatever it gains: {delay:?}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: bursts that only queue drive a flow off its line")]
+fn a_flow_stays_on_a_far_shorter_path_on_which_its_bursts_only_queue() {
+    assert!(delay_of_video(10, 45, 1) < Span::millis(20));
+    let delay = delay_of_video(38, 45, 1);
+    assert!(
+        delay < Span::millis(20),
+        "known issue: bursts that only queue drive a flow off its line: {delay:?}"
+    );
+}

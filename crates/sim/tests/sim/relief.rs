@@ -298,3 +298,22 @@ fn small_packets_leave_an_overflow_though_every_way_crosses_a_new_hole() {
     let report = run(&scenario(70, json!(tunnels), flows.into(), json!([hole])));
     assert!(report.lost_gbit < 0.03, "{report}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: idle detours take all of a route's places")]
+fn idle_detours_make_space_for_the_one_that_an_overflow_needs() {
+    // Each early flow fills one of the short ways. The flow that follows them fits only the long one.
+    let loss = |detours: usize| {
+        let mut tunnels =
+            vec![sized("a", "z", 10, 10), sized("a", "long", 9, 100), sized("long", "z", 9, 100)];
+        for relay in (0..detours).map(|it| format!("r{it}")) {
+            tunnels.extend([sized("a", &relay, 6, 10), sized(&relay, "z", 6, 100)]);
+        }
+        let early = json!({"from": "a", "to": "z", "rate_mbit": 7, "start_s": 10, "stop_s": 80});
+        let flows = [vec![early; detours + 1], vec![starting(82.0, 30)]].concat();
+        let scenario = scenario(140, json!(tunnels), json!(flows), json!([]));
+        neap_sim::simulate(&scenario, <_>::default(), |_| {}).last_minute.loss
+    };
+    assert!(loss(14) < 0.03);
+    assert!(loss(15) < 0.03, "known issue: idle detours take all of a route's places");
+}
