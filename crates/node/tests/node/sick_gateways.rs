@@ -276,6 +276,25 @@ fn a_sender_does_not_return_to_a_gateway_that_is_still_dark() {
     assert_eq!(later, [[Some(4)]; 4], "known issue: only traffic can test a dark gateway");
 }
 
+#[test]
+#[should_panic(expected = "known issue: a restart forgets the standby")]
+fn flows_of_a_dark_priority_keep_their_other_gateway_through_a_restart() {
+    let mut network = with_a_thin_stream();
+    let streams = [(10, 46), (200, 0)].map(|(every_ms, dscp)| {
+        let stream = network.stream_to(1, 3, HOST);
+        (network[stream].every, network[stream].tos) = (Span::millis(every_ms), dscp << 2);
+        stream
+    });
+    network.run_for(REPAIR);
+    drop_normal_priority(&mut network);
+    assert_eq!(sole_gateways(&mut network, streams), [3, 4].map(Some));
+    network.stop(1);
+    network.start(1);
+    network.run_for(Span::secs(1));
+    let gateways = sole_gateways(&mut network, streams);
+    assert_eq!(gateways, [3, 4].map(Some), "known issue: a restart forgets the standby");
+}
+
 /// For each stream, the gateway at which all its packets of the next 30 s arrive, if there is one.
 fn sole_gateways<const N: usize>(network: &mut Network, streams: [StreamId; N]) -> [Option<usize>; N] {
     let firsts = streams.map(|it| (it, network[it].sent.len()));

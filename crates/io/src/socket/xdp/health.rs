@@ -274,6 +274,19 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: only data tries a lossy ring")]
+    fn a_ring_that_loses_data_gets_none_after_the_first_seconds() {
+        let (mut sending, mut lost) = (Sending::default(), 0);
+        for second in 1..=60 {
+            let now = Time(0) + Span::secs(second);
+            let takes_ring = sending.may_probe(now);
+            lost += 30 * u64::from(takes_ring);
+            sending.weigh_loss(now, 100 * second, lost, takes_ring);
+            assert!(second <= 3 || !takes_ring, "known issue: only data tries a lossy ring");
+        }
+    }
+
+    #[test]
     fn a_ring_that_loses_data_again_is_left_at_the_first_check() {
         let (mut sending, mut lost) = (Sending::default(), 0);
         let seconds = Vec::from_iter((1..=60).map(|second| {
