@@ -2,6 +2,7 @@
 //!
 //! The tables of flows cannot tell, since a connection whose first tries were lost has been sent to both gateways.
 
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
 
@@ -18,7 +19,8 @@ struct Connection {
 }
 
 pub(super) struct Diverted {
-    entries: papaya::HashMap<u64, Connection, RandomState>,
+    /// Even an empty map takes memory for each core, and most nodes never divert a connection.
+    entries: LazyLock<papaya::HashMap<u64, Connection, RandomState>>,
     len: AtomicUsize,
     limit: usize,
     last_used: AtomicU64,
@@ -26,7 +28,7 @@ pub(super) struct Diverted {
 
 impl Diverted {
     pub fn new(limit: usize) -> Self {
-        Self { entries: papaya::HashMap::default(), len: 0.into(), limit, last_used: 0.into() }
+        Self { entries: LazyLock::default(), len: 0.into(), limit, last_used: 0.into() }
     }
 
     #[inline]
