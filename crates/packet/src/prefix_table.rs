@@ -126,6 +126,14 @@ impl PrefixTable {
                 .any(|(length, slot)| self.is_ours(slot) && !is_default(address, length))
     }
 
+    /// Whether another node has a network around the address, other than a default route, but may not send from it.
+    pub(crate) fn is_only_around(&self, me: NodeId, node: NodeId, address: IpAddr) -> bool {
+        let has_network = |(length, slot): (u8, &Slot)| {
+            !is_default(address, length) && slot.speakers.binary_search(&node).is_ok()
+        };
+        self.slots.cover(address).any(has_network) && !self.accepts(me, node, address)
+    }
+
     /// Whether the address is in a prefix that a repair may bring back.
     pub fn awaits(&self, address: IpAddr) -> bool {
         self.services(address).any(|it| it == Service::Lost)

@@ -285,7 +285,7 @@ impl Switch {
         inner: &mut IpPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
-        let Some(tenancy) = self.recorder.check_tenants(inner) else { return Fate::Forbidden };
+        let Some(tenancy) = self.recorder.check_leaving(view, ingress, inner) else { return Fate::Forbidden };
         match self.border.leave(view, ingress, inner) {
             Ok(server) => {
                 if options.is_protected()

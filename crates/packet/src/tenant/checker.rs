@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use neap_core::NodeId;
+
 use super::definition::Tenancy;
 use super::registry::Tenants;
 use super::rules::{Denial, TenantRules, Verdict};
@@ -52,6 +54,26 @@ impl Checker {
             }
         }
         self.check(tenants, packet)
+    }
+
+    /// The same for a packet for the host, which entered the overlay at `ingress`.
+    #[inline(always)]
+    pub fn check_leaving(
+        &mut self,
+        tenants: &Tenants,
+        view: View<'_>,
+        ingress: NodeId,
+        packet: &IpPacket<'_>,
+    ) -> Option<Tenancy> {
+        let tenancy = self.check(tenants, packet)?;
+        if !tenancy.is_none()
+            && icmp::quote(packet).is_some()
+            && let Err(denial) = stray_errors::check_leaving(&self.rules, view, ingress, packet)
+        {
+            self.count_refused(denial, packet);
+            return None;
+        }
+        Some(tenancy)
     }
 
     /// Whose loss it is if this packet of the host's is dropped, or `None` if it was never to pass. It counts nothing.

@@ -419,6 +419,17 @@ impl Recorder {
         self.checker.check_entering(&self.traffic.tenants, view, packet)
     }
 
+    /// The same for a packet for the host, which entered the overlay at `ingress`.
+    #[inline(always)]
+    pub(crate) fn check_leaving(
+        &mut self,
+        view: View<'_>,
+        ingress: NodeId,
+        packet: &IpPacket<'_>,
+    ) -> Option<Tenancy> {
+        self.checker.check_leaving(&self.traffic.tenants, view, ingress, packet)
+    }
+
     /// Notes a packet that ends its way through the overlay here, so that an ICMP error about it may enter.
     #[inline(always)]
     pub(crate) fn allow_errors(&self, packet: &IpPacket<'_>) {

@@ -143,14 +143,13 @@ impl Stream {
             _ => packet.to_vec(),
         };
         let (protocol, ttl, payload) = split(packet);
+        let udp = if protocol == UDP { payload } else { split(&payload[8..]).2 };
+        let port = u16::from_be_bytes([udp[2], udp[3]]);
         // No stream has such a port.
-        if protocol == UDP
-            && !(FIRST_PORT..FIRST_SOURCE_PORT).contains(&u16::from_be_bytes([payload[2], payload[3]]))
-        {
+        if !(FIRST_PORT..FIRST_SOURCE_PORT).contains(&port) {
             return;
         }
-        let udp = if protocol == UDP { payload } else { split(&payload[8..]).2 };
-        let stream = &mut streams[usize::from(u16::from_be_bytes([udp[2], udp[3]]) - FIRST_PORT)];
+        let stream = &mut streams[usize::from(port - FIRST_PORT)];
         if protocol != UDP {
             stream.errors += 1;
             return;

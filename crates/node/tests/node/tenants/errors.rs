@@ -56,8 +56,7 @@ fn send(network: &mut Network, packet: &[u8]) {
     network.run_for(READ_WITHIN);
 }
 
-/// Has a `router` say that the packet was too big. Gives what node 2 sends on.
-fn error_from(network: &mut Network, router: &str, packet: &[u8]) -> Option<Vec<u8>> {
+fn too_big(router: &str, packet: &[u8]) -> Vec<u8> {
     let (quote, is_v6) = (&packet[..500], router.contains(':'));
     let mut error = vec![0; if is_v6 { 548 } else { 528 }];
     match is_v6 {
@@ -65,6 +64,11 @@ fn error_from(network: &mut Network, router: &str, packet: &[u8]) -> Option<Vec<
         false => builder([router, V4[0]]).icmpv4_raw(3, 4, [0, 0, 3, 0]).write_to_slice(&mut error, quote),
     }
     .unwrap();
+    error
+}
+
+/// Has a `router` say that the packet was too big. Gives what node 2 sends on.
+fn error_from(network: &mut Network, router: &str, packet: &[u8]) -> Option<Vec<u8>> {
     let passed = Rc::new(RefCell::new(None));
     let seen = passed.clone();
     network.wire(2, 1).drop_if(move |datagram| {
@@ -73,9 +77,18 @@ fn error_from(network: &mut Network, router: &str, packet: &[u8]) -> Option<Vec<
         let is_icmp = |it: &Vec<u8>| if it[0] >> 4 == 4 { it[9] == 1 } else { it[6] == 58 };
         inner.ok().filter(is_icmp).map(|it| seen.replace(Some(it))).is_some()
     });
-    network[2].io.send_from_host(error);
+    network[2].io.send_from_host(too_big(router, packet));
     network.run_for(READ_WITHIN);
     passed.take()
+}
+
+/// Whether node 1 gives such an error to its host.
+fn arrives(network: &mut Network, router: &str, packet: &[u8]) -> bool {
+    let delivered = |network: &Network| network.status(1).counters.data.delivered;
+    let before = delivered(network);
+    network[2].io.send_from_host(too_big(router, packet));
+    network.run_for(READ_WITHIN);
+    delivered(network) > before
 }
 
 #[test]
@@ -107,6 +120,28 @@ fn an_error_passes_a_backup_gateway_that_announces_a_wider_network() {
     }
     let never_sent = datagram([V4[0], "10.1.5.1"], 1, 7);
     assert_eq!(error_from(&mut network, "172.16.0.1", &never_sent), None);
+}
+
+const AGGREGATE: &str = "announce = ['10.1.0.0/16', 'fd01::/32']";
+
+#[test]
+fn a_stranger_behind_an_aggregate_sends_no_errors_about_other_sites() {
+    let mut network = with_settings([(3, SERVERS), (2, AGGREGATE)]);
+    let of_node = [V4[0], "10.1.0.3"];
+    for (ends, router) in [(V4, "172.16.0.1"), (of_node, "172.16.0.1"), (V6, "fd77::1"), (V6, "fd00:9::2")] {
+        assert!(!arrives(&mut network, router, &datagram(ends, 1, 7)), "from {router} about {ends:?}");
+    }
+    assert!(!arrives(&mut network, "192.0.0.8", &datagram(V4, 1, 7)));
+    assert!(arrives(&mut network, "10.9.0.2", &datagram(V4, 1, 7)), "the node itself relays such packets");
+}
+
+#[test]
+fn errors_arrive_by_a_wider_network_wherever_answers_would() {
+    let anywhere = "accept_sources = ['10.1.7.0/24', 'fd01:0:0:7::/64']";
+    let mut network = with_settings([(3, SERVERS), (2, AGGREGATE), (1, anywhere)]);
+    for (ends, router) in [(V4, "172.16.0.1"), (V6, "fd77::1")] {
+        assert!(arrives(&mut network, router, &datagram(ends, 1, 7)));
+    }
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# Bug 1115: a stranger behind an aggregate could forge ICMP errors about other sites
+
+**Found by** reading the fix of [bug 1107](bug-1107-too-big-by-a-wider-gateway.md), by a Claude model that had not written it. 0.4.0 passes such errors from anywhere.
+
+**How it showed.** A hub announced a /16. A machine in no tenant behind it sent a tenant "too big" about a flow to another site's /24, or to another node.
+
+**Cause.** That fix took every node with a wider network for a backup gateway.
+
+**Fix.** A true backup's answers are accepted only where `accept_sources` lists their network. So the receiver refuses such an error unless it would accept an answer from that node. It cannot judge an error with a node's address as its source, so the ingress gives those no credit for a wider network.
+
+**What we dropped on paper.** Asking the ingress's own `accept_sources` is simpler, but a backup needs none, and bug 1107 would return.
+
+**Tests.** `a_stranger_behind_an_aggregate_sends_no_errors_about_other_sites` failed before. `errors_arrive_by_a_wider_network_wherever_answers_would` keeps the other side.
+
+**Cost.** With tenants, one more look at each delivered packet's protocol. A receiver that has no tenants, or runs 0.4.0, does not check.
