@@ -11,3 +11,14 @@
 **Test.** `a_reset_by_the_servers_other_gateway_reaches_a_client_that_still_sends_by_this_one` failed before.
 
 **Cost.** The client learns of the reset one retransmission or keepalive later than with 0.4.0.
+
+## Two faults of that fix
+
+**Found by** a new tester of the fixes, a Claude model, on real daemons. The first had also been suspected by reading.
+
+- After one flap of a LAN's gateway, resets passed for good, so its next failover reset the connection. They now pass for 3 s, and only until the client acknowledges something new.
+- A search withheld true resets for good, as it struck out only the node that they came by. A reset by a node that has been out for a second now counts against the one that is being tried.
+
+**Tests.** `a_client_that_once_came_back_is_not_reset_when_it_goes_over_again`, the one after it, and `a_true_reset_ends_a_search_though_it_always_returns_by_one_node` failed before. A first fix with the 3 s alone failed the second.
+
+**Cost.** 16 bytes for each connection. During a search, a true reset is about a second late for each node.

@@ -12,4 +12,16 @@
 
 **Cost.** A wrong node that restarts is left 5 s later.
 
-**Left.** A silence that the sender has not noticed looks like a wrong guess. `nor_does_it_if_a_node_that_has_answered_falls_silent_unnoticed` is expected to fail.
+## A stall that the sender has not noticed
+
+**Cause.** The search took any two retransmissions for a wrong guess, even after dozens of answers.
+
+**Fix.** A client sends its oldest unacknowledged data again. If that is not the first that the node was sent, the node gets 5 s. So does a node that the filter of past flows names, while that is nearly empty.
+
+**What we dropped on paper.** Ending the search there would strand a connection whose first data the old gateway had delivered too. A rising acknowledgement proves nothing, as a server sends a window without hearing any.
+
+**Tests.** `nor_does_it_if_a_node_that_has_answered_falls_silent_unnoticed` was expected to fail. See also `nor_if_a_node_that_this_run_has_sent_it_to_stalls_before_its_first_data`.
+
+**Cost.** Where either sign misleads, a silent wrong node is left 5 s later.
+
+**Left.** A stall before the first data, on a sender that cannot remember the flow, looks just like a wrong guess. `that_holds_on_a_busy_sender_too` is expected to fail.

@@ -4,6 +4,7 @@
 //! It is known by not being new, and goes to the node that the address had then. Nor is one that has come over
 //! from another gateway, which is likeliest at the best node. Either is a guess, which for TCP begins a [search].
 
+mod denial;
 mod queries;
 mod search;
 
@@ -18,6 +19,7 @@ use neap_core::{NodeId, Span, Time};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
+use self::denial::Denial;
 use self::queries::{Crowd, Habit};
 use self::search::Search;
 use super::FORGET_AFTER;
@@ -55,6 +57,7 @@ pub(super) fn phase_of(flags: Option<u8>) -> u8 {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Sent {
     Lately,
+    Likely,
     Perhaps,
     NotInThisRun,
 }
@@ -65,10 +68,7 @@ struct Connection {
     phase: AtomicU8,
     /// The server has closed its direction, or either end has reset both.
     is_server_done: AtomicBool,
-    /// A reset by another node than its own has been withheld.
-    is_denied: AtomicBool,
-    /// The client has sent by this gateway since then, so no other gateway's guess explains such resets.
-    has_client_stayed: AtomicBool,
+    denial: Denial,
     habit: Habit,
     search: Option<Box<Mutex<Search>>>,
     seen: AtomicU64,
@@ -82,8 +82,7 @@ impl Connection {
             node: record.node.0.into(),
             phase: record.phase.into(),
             is_server_done: false.into(),
-            is_denied: false.into(),
-            has_client_stayed: false.into(),
+            denial: Denial::default(),
             habit: Habit::default(),
             search: None,
             seen: seen.0.into(),
@@ -257,9 +256,7 @@ impl Connections {
             let (tried, likeliest) = sought.unwrap_or_default();
             let node = or_best(likeliest.or(tried).unwrap_or(known.node()));
             known.habit.note(packet, now - known.seen());
-            if known.is_denied.load(Relaxed) {
-                known.has_client_stayed.store(true, Relaxed);
-            }
+            known.denial.note_sent(now, packet);
             let is_news =
                 node != known.node() || phase > known.phase.load(Relaxed) || is_reset && known.is_open();
             if is_news || now - known.seen() >= NOTE_EVERY {
@@ -291,7 +288,8 @@ impl Connections {
         };
         let is_guess = flags.is_some() && !is_syn && !is_running;
         let likeliest = [node, best, stray].into_iter().chain(anycast.keepers(now));
-        let search = is_guess.then(|| Search::new(now, likeliest, packet)).flatten();
+        let search =
+            is_guess.then(|| Search::new(now, likeliest, sent_to(node) == Sent::Likely, packet)).flatten();
         let record = Record { address: packet.destination(), key, node, phase };
         let connection = Connection {
             is_server_done: is_reset.into(),
@@ -318,11 +316,12 @@ impl Connections {
                 search.and_then(|mut it| it.outlasts_denial(now, from).then(|| it.likeliest())?)
             {
                 known.node.store(next.0, Relaxed);
+                known.denial.note_withheld();
                 self.mirror.set(known.place, &known.record(key));
                 return true;
             }
-            if from != known.node() && known.is_open() && is_kept && !known.has_client_stayed.load(Relaxed) {
-                known.is_denied.store(true, Relaxed);
+            if from != known.node() && known.is_open() && is_kept && !known.denial.is_confirmed(now) {
+                known.denial.note_withheld();
                 return true;
             }
         }

@@ -371,6 +371,7 @@ impl Recorder {
         }
         let sent_to = |node| match (node, flow_of(fragments, &Dissection::of(packet))) {
             flow if flows.contains(flow) => Sent::Lately,
+            flow if carried.likely_has(flow) => Sent::Likely,
             flow if carried.may_have(flow) => Sent::Perhaps,
             _ => Sent::NotInThisRun,
         };

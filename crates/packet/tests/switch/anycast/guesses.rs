@@ -116,7 +116,6 @@ fn what_is_sent_again_because_its_node_is_briefly_away_goes_to_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a stall passes for a wrong guess")]
 fn nor_does_it_if_a_node_that_has_answered_falls_silent_unnoticed() {
     let mut ingress = Ingress::new(&[2, 3]);
     let mut request = |number| {
@@ -125,7 +124,35 @@ fn nor_does_it_if_a_node_that_has_answered_falls_silent_unnoticed() {
         ingress.both(|from, to| packet(from, to, 6, &segment))
     };
     assert_eq!([1, 2, 3, 4].map(&mut request), [2; 4]);
-    assert_eq!([4; 2].map(request), [2; 2], "known issue: a stall passes for a wrong guess");
+    assert_eq!([4; 5].map(&mut request), [2; 5]);
+    assert_eq!(request(4), 3, "the old gateway may have delivered the first requests too");
+}
+
+/// The nodes of three tries of a connection that was idle when its address got a second node, after so many other flows.
+fn tries_after_a_rest(flows: u16) -> [u16; 3] {
+    let mut ingress = Ingress::with_limit(1 << 16, &[3]);
+    (1..=flows + 1).for_each(|port| _ = ingress.open(port));
+    ingress.wait(60);
+    ingress.announce(2, false);
+    ingress.wait(60);
+    [1; 3].map(|sequence| byte(&mut ingress, sequence))
+}
+
+#[test]
+fn nor_if_a_node_that_this_run_has_sent_it_to_stalls_before_its_first_data() {
+    assert_eq!(tries_after_a_rest(0), [3; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a stall passes for a wrong guess")]
+fn that_holds_on_a_busy_sender_too() {
+    assert_eq!(tries_after_a_rest(10_000), [3; 3], "known issue: a stall passes for a wrong guess");
+}
+
+#[test]
+fn a_probe_with_the_last_segment_delays_no_search() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    assert_eq!([1, 2, 3, 3, 1].map(|sequence| byte(&mut ingress, sequence)), [2, 2, 2, 2, 3]);
 }
 
 #[test]
@@ -191,4 +218,48 @@ fn a_reset_by_the_servers_other_gateway_reaches_a_client_that_still_sends_by_thi
     assert_eq!([(); 3].map(|()| ingress.answer(3, 1, RST)), [false; 3], "the client may have gone over");
     assert_eq!(ingress.tcp(1, ACK), 2);
     assert!(ingress.answer(3, 1, RST));
+}
+
+#[test]
+fn a_client_that_once_came_back_is_not_reset_when_it_goes_over_again() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    for _ in 0..3 {
+        assert!(!ingress.answer(3, 1, RST));
+        assert_eq!(ingress.tcp(1, ACK), 2);
+        ingress.wait(60);
+        assert_eq!(ingress.tcp(1, ACK), 2);
+    }
+}
+
+#[test]
+fn nor_if_it_does_so_at_once_but_has_had_answers_meanwhile() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    assert!(!ingress.answer(3, 1, RST));
+    assert_eq!([ingress.tcp(1, ACK), byte(&mut ingress, 1)], [2, 2]);
+    assert!(!ingress.answer(3, 1, RST));
+}
+
+#[test]
+fn a_true_reset_ends_a_search_though_it_always_returns_by_one_node() {
+    for way_back in [2, 3] {
+        let mut ingress = Ingress::new(&[2, 3]);
+        let passes = [(); 2].map(|()| {
+            byte(&mut ingress, 1);
+            ingress.answer(way_back, 1, RST)
+        });
+        assert_eq!(passes, [false, true], "by node {way_back}");
+    }
+}
+
+#[test]
+fn a_wrong_nodes_late_resets_are_not_held_against_the_next() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    assert_eq!(byte(&mut ingress, 1), 2);
+    assert!(!ingress.answer(2, 1, RST));
+    assert_eq!(ingress.tcp(1, ACK), 3);
+    assert!(!ingress.answer(2, 1, RST));
+    assert_eq!(byte(&mut ingress, 2), 3);
+    assert!(!ingress.answer(2, 1, RST));
 }
