@@ -176,7 +176,8 @@ impl Node {
 
     /// What the daemon would write to its state file.
     pub fn learned_capacities(&self, now: Nanos) -> Vec<Option<Rate>> {
-        let capacity = |link| self.router.as_ref()?.link_view(self.clock.read(now), LinkId(link)).capacity;
+        let capacity =
+            |link| self.router.as_ref()?.link_view(self.clock.read(now), LinkId(link)).capacity_to_keep;
         (0..self.links.len() as u16).map(capacity).collect()
     }
 }

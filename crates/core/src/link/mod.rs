@@ -701,6 +701,7 @@ impl Link {
             load: self.capacity.usage(now).offered,
             pace: self.capacity.paced_at(),
             capacity: self.capacity.limit(),
+            capacity_to_keep: self.capacity.limit_to_keep(),
             host_capacity: self.capacity.host_limit(now),
             shunned_for: self.shun.remaining(now),
             drained: self.drained || epoch.is_some_and(|epoch| epoch.neighbour_drained),

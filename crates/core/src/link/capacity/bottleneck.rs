@@ -66,7 +66,7 @@ pub(super) struct Bottleneck {
     /// When a train or a ramp last had anything to say of other people's traffic.
     left_at: Time,
     /// `left` is only a limit that one train has refuted, and lasts until a later one.
-    awaits_train: bool,
+    pub awaits_train: bool,
     /// The pace is dropping an overload from one priority, and sparing another. Without the limit both would lose
     /// packets, so a train alone does not lift it. A shaper's bucket lets some trains pass too fast.
     pub shields: bool,

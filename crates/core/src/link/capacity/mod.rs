@@ -340,6 +340,11 @@ impl Capacity {
         self.bottleneck.limit.map(Limit::capacity)
     }
 
+    /// The same, or the one that still bounds the room until a second train refutes it.
+    pub fn limit_to_keep(&self) -> Option<Rate> {
+        self.limit().or(self.bottleneck.left.filter(|_| self.bottleneck.awaits_train))
+    }
+
     /// Whether other people's traffic has been found on a tunnel that still loses much. A queue that stays full
     /// soon passes for distance, and its drops for the path's own, so neither its calm nor a test can show that
     /// this traffic has gone. Only the end of the loss does.
