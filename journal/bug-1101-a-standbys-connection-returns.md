@@ -11,3 +11,15 @@
 **Test.** `a_sparse_connection_stays_at_the_gateway_that_its_last_syn_took` failed before. Three attempts to stage the bug again on real daemons did not show it, so the fix is unproved there.
 
 **Cost.** Up to 262,144 entries while a standby has connections, and a look-up for each segment to its network.
+
+## Restarts
+
+**Found by** reading, by a Claude model. A restart of the sender forgot the table and the standby, so those connections went back to the nearer gateway.
+
+**Fix.** They are mirrored like anycast connections, under the address `::`, and the state names each network's standby. A standby also stays while no gateway is chosen, as after a start.
+
+**Test.** `a_connection_stays_at_the_standby_through_its_senders_restart_or_crash` failed before.
+
+**Cost.** A write to the mirror as such a connection opens, closes and is forgotten. 0.4.0 takes those records for an anycast address that nobody announces.
+
+**Left.** Without `state_dir` or the keeper, both are still forgotten. Other flows than TCP depend on the verdict, which a restart forgets.

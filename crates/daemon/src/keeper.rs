@@ -50,7 +50,7 @@ const DISCARD_FOR: Span = Span::millis(20);
 pub struct Notes {
     /// Written as the daemon stops.
     pub handover: File,
-    /// A mirror of the connections to anycast addresses, which is up to date whenever the daemon is killed.
+    /// A mirror of the connections to anycast addresses and by standby gateways. It is up to date at any kill.
     pub connections: File,
 }
 

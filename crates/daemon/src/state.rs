@@ -272,6 +272,7 @@ mod tests {
             reached: [("lon".into(), ([10, 4, 0, 1].into(), [10, 5, 0, 1].into()))].into(),
             nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
             chosen: [("0.0.0.0/0".parse().unwrap(), 7)].into(),
+            standbys: [("0.0.0.0/0".parse().unwrap(), 8)].into(),
             peers: SavedPeers {
                 capacity_mbit: [("wg0".to_owned(), 940.5)].into(),
                 drained_peers: ["wg1".to_owned()].into(),

@@ -46,7 +46,7 @@ pub struct Start<'a> {
     pub inherited: BTreeMap<IpNet, bool>,
     /// What the last run gave in [`Output::Exit`].
     pub handover: Option<&'a [u8]>,
-    /// The last run's mirror of its connections to anycast addresses.
+    /// The last run's mirror of its connections to anycast addresses and by standby gateways.
     pub connections: Option<&'a [u8]>,
 }
 

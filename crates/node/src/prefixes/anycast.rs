@@ -14,17 +14,30 @@ use crate::saved::Update;
 /// Its fields are as the state has them.
 pub struct Anycast {
     chosen: BTreeMap<IpNet, u16>,
+    standbys: BTreeMap<IpNet, u16>,
     connections: BTreeMap<IpAddr, SavedAnycast>,
 }
 
 impl Anycast {
-    pub fn new(chosen: BTreeMap<IpNet, u16>, connections: BTreeMap<IpAddr, SavedAnycast>) -> Self {
-        Self { chosen, connections }
+    pub fn new(
+        chosen: BTreeMap<IpNet, u16>,
+        standbys: BTreeMap<IpNet, u16>,
+        connections: BTreeMap<IpAddr, SavedAnycast>,
+    ) -> Self {
+        Self { chosen, standbys, connections }
     }
 
     pub fn resume_choices(&self, directory: &mut Directory) {
         for (&prefix, &node) in &self.chosen {
             directory.resume_choice(prefix, NodeId(node));
+        }
+    }
+
+    /// Takes up the standbys that still have connections in the last run's mirror.
+    pub fn resume_standbys(&self, cx: &Context, now: Time, directory: &mut Directory, mirror: &[u8]) {
+        let in_use = cx.plane.traffic.resume_diverted(now, mirror);
+        for (&prefix, &node) in self.standbys.iter().filter(|it| in_use.contains(&NodeId(*it.1))) {
+            directory.resume_standby(now, prefix, NodeId(node));
         }
     }
 
@@ -50,14 +63,18 @@ impl Anycast {
 
     /// Says whether any has changed. Unless the daemon `is_steady`, a network without a node keeps the one that it had.
     pub fn remember_choices(&mut self, cx: &mut Context, directory: &Directory, is_steady: bool) -> bool {
-        let mut chosen = if is_steady { BTreeMap::new() } else { self.chosen.clone() };
-        chosen.extend(directory.choices().map(|(prefix, node)| (prefix, node.0)));
-        let has_changed = chosen != self.chosen;
-        if has_changed {
-            cx.out.update(Update::Chosen(chosen.clone()));
-            self.chosen = chosen;
-        }
-        has_changed
+        let mut remember = |saved: &mut BTreeMap<_, _>, present: BTreeMap<_, NodeId>, update: fn(_) -> _| {
+            let mut nodes = if is_steady { BTreeMap::new() } else { saved.clone() };
+            nodes.extend(present.into_iter().map(|(prefix, node)| (prefix, node.0)));
+            let has_changed = nodes != *saved;
+            if has_changed {
+                cx.out.update(update(nodes.clone()));
+                *saved = nodes;
+            }
+            has_changed
+        };
+        remember(&mut self.chosen, directory.choices().collect(), Update::Chosen)
+            | remember(&mut self.standbys, directory.standbys().collect(), Update::Standbys)
     }
 
     pub fn remember_connections(&mut self, cx: &mut Context, directory: &Directory, is_last: bool) {

@@ -102,7 +102,7 @@ impl Prefixes {
             known: KnownNodes::new(saved.nodes),
             unread: BTreeSet::new(),
             slice: FIRST_SLICE,
-            anycast: Anycast::new(saved.chosen, saved.anycast),
+            anycast: Anycast::new(saved.chosen, saved.standbys, saved.anycast),
             conflicts: Conflicts::default(),
             endpoints: Endpoints::new(saved.reached, last_endpoints),
             source_warnings: SourceWarnings::default(),
@@ -146,6 +146,7 @@ impl Prefixes {
             self.anycast.resume_choices(&mut self.directory);
         }
         if let Some(mirror) = connections {
+            self.anycast.resume_standbys(cx, now, &mut self.directory, mirror);
             self.anycast.complete_connections(mirror, |address| self.known.reachable_owner(address));
         }
         self.anycast.resume_connections(cx, now, &mut self.directory, is_restart);

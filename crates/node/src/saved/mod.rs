@@ -37,6 +37,9 @@ pub struct Saved {
     pub silent_peers: BTreeSet<String>,
     /// The node in use for each network that several announce.
     pub chosen: BTreeMap<IpNet, u16>,
+    /// The node for the traffic that cannot reach that one.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub standbys: BTreeMap<IpNet, u16>,
     /// Which node has which of the connections that enter here for each anycast address.
     pub anycast: BTreeMap<IpAddr, SavedAnycast>,
     pub reached: Reached,
@@ -52,6 +55,7 @@ pub enum Update {
     Unguarded(BTreeSet<(u16, IpNet)>),
     SilentPeers(BTreeSet<String>),
     Chosen(BTreeMap<IpNet, u16>),
+    Standbys(BTreeMap<IpNet, u16>),
     Anycast(BTreeMap<IpAddr, SavedAnycast>),
     Reached(Reached),
     FarEnds(SavedFarEnds),
@@ -73,6 +77,7 @@ impl Saved {
             Update::Unguarded(unguarded) => self.unguarded = unguarded,
             Update::SilentPeers(peers) => self.silent_peers = peers,
             Update::Chosen(chosen) => self.chosen = chosen,
+            Update::Standbys(standbys) => self.standbys = standbys,
             Update::Anycast(anycast) => self.anycast = anycast,
             Update::Reached(reached) => self.reached = reached,
             Update::FarEnds(far_ends) => self.far_ends = far_ends,

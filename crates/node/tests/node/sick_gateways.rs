@@ -1,5 +1,9 @@
 //! Which node gets a shared prefix's traffic, when the way to one of them or back drops data.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
+use etherparse::PacketBuilder;
 use neap_core::wire::{Body, Message};
 use neap_core::{Priority, Span};
 use neap_io::memory::Datagram;
@@ -293,6 +297,45 @@ fn flows_of_a_dark_priority_keep_their_other_gateway_through_a_restart() {
     network.run_for(Span::secs(1));
     let gateways = sole_gateways(&mut network, streams);
     assert_eq!(gateways, [3, 4].map(Some), "known issue: a restart forgets the standby");
+}
+
+/// The gateway that node 1 sends a TCP segment from this port to. The segment goes no further.
+fn gateway_of_segment(network: &mut Network, port: u16, is_syn: bool) -> Option<u16> {
+    let builder = PacketBuilder::ipv4([10, 9, 0, 1], [10, 70, 0, 7], 64).tcp(port, 80, 1, 1000);
+    let builder = if is_syn { builder.syn() } else { builder.ack(1) };
+    let mut segment = vec![0; builder.size(0)];
+    builder.write_to_slice(&mut segment, &[]).unwrap();
+    let gateway = Rc::new(Cell::new(None));
+    for neighbour in [2, 4] {
+        let gateway = gateway.clone();
+        network.wire(1, neighbour).drop_if(move |datagram| {
+            let mut bytes = datagram.bytes.clone();
+            let segment = DataPacket::parse(&mut bytes).ok().filter(|it| it.inner[9] == 6);
+            segment.map(|it| gateway.set(Some(it.header.dest.0))).is_some()
+        });
+    }
+    network[1].io.send_from_host(segment);
+    network.run_for(Span::secs(3));
+    gateway.get()
+}
+
+#[test]
+fn a_connection_stays_at_the_standby_through_its_senders_restart_or_crash() {
+    let mut network = with_a_thin_stream();
+    network.keep_state(1);
+    let sound = network.stream_to(1, 3, HOST);
+    (network[sound].every, network[sound].tos) = (Span::millis(10), 46 << 2);
+    network.run_for(REPAIR);
+    assert_eq!(gateway_of_segment(&mut network, 1, true), Some(3));
+    drop_normal_priority(&mut network);
+    assert_eq!(gateway_of_segment(&mut network, 2, true), Some(4));
+    network.wire(2, 3).drop_if(|_| false);
+    for end in [Network::crash, Network::stop, Network::crash] {
+        end(&mut network, 1);
+        network.start(1);
+        let gateways = [2, 1, 2].map(|port| gateway_of_segment(&mut network, port, false));
+        assert_eq!(gateways, [4, 3, 4].map(Some));
+    }
 }
 
 /// For each stream, the gateway at which all its packets of the next 30 s arrive, if there is one.

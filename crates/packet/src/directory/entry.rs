@@ -243,7 +243,16 @@ impl Entry {
         missing.filter(|&node| self.missed.entry(node).or_insert((Span::ZERO, now, true)).0 < AWAIT)
     }
 
-    /// A standby stays for as long as it may have connections, even through a restart of its own.
+    pub fn standby(&self) -> Option<NodeId> {
+        self.standby.as_ref().map(|it| it.node)
+    }
+
+    /// Takes up the last run's standby, which is awaited as if it had just been lost.
+    pub fn resume_standby(&mut self, now: Time, node: NodeId) {
+        self.standby = Some(Box::new(Standby { node, needed: now, fit: now }));
+    }
+
+    /// A standby stays for as long as it may have connections, even through a restart of its own or of this node.
     pub fn choose_standby(
         &mut self,
         now: Time,
@@ -252,8 +261,11 @@ impl Entry {
         is_drained: impl Fn(NodeId) -> bool,
         metric: impl Fn(NodeId) -> Metric,
     ) -> Option<NodeId> {
-        let former = self.standby.take().filter(|it| self.may_serve(it.node) && Some(it.node) != self.chosen);
-        let chosen = self.chosen.filter(|&node| node != me)?;
+        let chosen = self.chosen?;
+        let former = self.standby.take().filter(|it| self.may_serve(it.node) && it.node != chosen);
+        if chosen == me {
+            return None;
+        }
         let is_needed = stranded.has_any(chosen);
         let needed = if is_needed { now } else { former.as_ref()?.needed };
         // A drained node beats one that the traffic cannot reach.

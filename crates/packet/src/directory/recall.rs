@@ -139,4 +139,16 @@ impl Directory {
         let chosen = networks.filter_map(|&prefix| Some((prefix, self.entries.get(&prefix)?.chosen?)));
         chosen.filter(|&(_, node)| node != self.me)
     }
+
+    /// The standby of each network that has one.
+    pub fn standbys(&self) -> impl Iterator<Item = (IpNet, NodeId)> {
+        self.shared.iter().filter_map(|&prefix| Some((prefix, self.entries.get(&prefix)?.standby()?)))
+    }
+
+    /// Gives an inherited network its standby back, for the connections that run by it.
+    pub fn resume_standby(&mut self, now: Time, prefix: IpNet, node: NodeId) {
+        if let Some(entry) = self.entries.get_mut(&prefix) {
+            entry.resume_standby(now, node);
+        }
+    }
 }

@@ -10,6 +10,7 @@ mod search;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64, AtomicUsize};
 
@@ -174,7 +175,7 @@ impl SavedAnycast {
         former: impl Fn(IpAddr) -> Option<NodeId>,
     ) {
         let mut lists = Lists::default();
-        for record in Record::decode_all(mirrored) {
+        for record in Record::decode_all(mirrored).filter(|it| it.address != Record::DIVERTED) {
             lists.add(&record);
             saved.entry(record.address).or_insert_with(|| {
                 let node = former(record.address).unwrap_or(record.node).0;
@@ -215,12 +216,12 @@ pub struct Connections {
     /// Further addresses whose packets are noted, in order, and until when.
     watched: RwLock<Vec<IpAddr>>,
     watched_until: AtomicU64,
-    mirror: Mirror,
+    mirror: Arc<Mirror>,
 }
 
 impl Connections {
-    pub(super) fn new(limit: usize) -> Self {
-        let (entries, watched, watched_until, mirror) = Default::default();
+    pub(super) fn new(limit: usize, mirror: Arc<Mirror>) -> Self {
+        let (entries, watched, watched_until) = Default::default();
         Self { entries, len: 0.into(), limit, last_served: 0.into(), watched, watched_until, mirror }
     }
 

@@ -2,20 +2,23 @@
 //!
 //! The tables of flows cannot tell, since a connection whose first tries were lost has been sent to both gateways.
 
-use std::sync::LazyLock;
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU64, AtomicUsize};
+use std::sync::{Arc, LazyLock};
 
 use foldhash::fast::RandomState;
 use neap_core::{NodeId, Time};
 
 use super::connections::{NOTE_EVERY, OPEN, RESERVE, phase_of};
+use super::mirror::{Mirror, Place, Record};
 use crate::anycast::REMEMBER_OPEN;
 
 struct Connection {
     node: NodeId,
     phase: AtomicU8,
     seen: AtomicU64,
+    place: Place,
 }
 
 pub(super) struct Diverted {
@@ -24,11 +27,12 @@ pub(super) struct Diverted {
     len: AtomicUsize,
     limit: usize,
     last_used: AtomicU64,
+    mirror: Arc<Mirror>,
 }
 
 impl Diverted {
-    pub fn new(limit: usize) -> Self {
-        Self { entries: LazyLock::default(), len: 0.into(), limit, last_used: 0.into() }
+    pub fn new(limit: usize, mirror: Arc<Mirror>) -> Self {
+        Self { entries: LazyLock::default(), len: 0.into(), limit, last_used: 0.into(), mirror }
     }
 
     #[inline]
@@ -42,7 +46,9 @@ impl Diverted {
         let Some(known) = entries.get(&key).filter(|it| it.node == node) else { return false };
         let phase = phase_of(Some(flags));
         if phase > known.phase.load(Relaxed) || now - Time(known.seen.load(Relaxed)) >= NOTE_EVERY {
-            known.phase.fetch_max(phase, Relaxed);
+            if known.phase.fetch_max(phase, Relaxed) < phase {
+                self.mirror.set(known.place, &Record { address: Record::DIVERTED, key, node, phase });
+            }
             known.seen.fetch_max(now.0, Relaxed);
             self.last_used.fetch_max(now.0, Relaxed);
         }
@@ -54,18 +60,38 @@ impl Diverted {
         if self.len.load(Relaxed) >= self.limit {
             return false;
         }
-        // It is counted first, so that another thread's removal cannot take the count below zero.
-        self.len.fetch_add(1, Relaxed);
-        self.last_used.fetch_max(now.0, Relaxed);
-        let connection = Connection { node, phase: phase_of(Some(flags)).into(), seen: now.0.into() };
-        if self.entries.pin().insert(key, connection).is_some() {
-            self.len.fetch_sub(1, Relaxed);
-        }
+        let record = Record { address: Record::DIVERTED, key, node, phase: phase_of(Some(flags)) };
+        let place = self.mirror.take_place();
+        self.mirror.set(place, &record);
+        self.add(now, &record, place);
         true
     }
 
+    /// Takes up the connections in the last run's mirror, and gives their nodes.
+    pub fn restore(&self, now: Time, mirrored: &[u8]) -> BTreeSet<NodeId> {
+        let records =
+            Vec::from_iter(Record::decode_all(mirrored).filter(|it| it.address == Record::DIVERTED));
+        for (record, place) in records.iter().zip(self.mirror.append(&records)) {
+            self.add(now, record, place);
+        }
+        records.iter().map(|it| it.node).collect()
+    }
+
+    fn add(&self, now: Time, &Record { key, node, phase, .. }: &Record, place: Place) {
+        // It is counted first, so that another thread's removal cannot take the count below zero.
+        self.len.fetch_add(1, Relaxed);
+        self.last_used.fetch_max(now.0, Relaxed);
+        let connection = Connection { node, phase: phase.into(), seen: now.0.into(), place };
+        self.release(self.entries.pin().insert(key, connection));
+    }
+
     pub fn remove(&self, key: u64) {
-        if self.entries.pin().remove(&key).is_some() {
+        self.release(self.entries.pin().remove(&key));
+    }
+
+    fn release(&self, gone: Option<&Connection>) {
+        if let Some(gone) = gone {
+            self.mirror.free(gone.place);
             self.len.fetch_sub(1, Relaxed);
         }
     }

@@ -1,4 +1,4 @@
-//! A copy of the table of connections that outlasts a daemon that is killed.
+//! A copy of the tables of connections that outlasts a daemon that is killed.
 //!
 //! It is an array of records, which the host keeps. Each connection has a place in it, and writes there when it starts,
 //! changes its node or phase, and is forgotten. The next daemon may be of a later release, so the layout must stay.
@@ -19,6 +19,9 @@ pub(super) struct Record {
 }
 
 impl Record {
+    /// The address of each connection that runs by a network's standby, and so is not for an anycast address.
+    pub const DIVERTED: IpAddr = IpAddr::V6(Ipv6Addr::UNSPECIFIED);
+
     fn encode(&self) -> [u8; SIZE] {
         let address = match self.address {
             IpAddr::V4(v4) => v4.to_ipv6_mapped(),

@@ -30,6 +30,7 @@ use self::connections::Sent;
 pub use self::connections::{Connections, SavedAnycast};
 use self::diverted::Diverted;
 pub use self::ends::Arrived;
+use self::mirror::Mirror;
 use self::quotas::Quotas;
 pub use self::standby::Stranded;
 pub use self::table::FORGET_AFTER;
@@ -137,18 +138,19 @@ impl Traffic {
     pub const SWEEP_EVERY: Span = Span::millis(200);
 
     pub fn with_limit(limit: usize) -> Self {
+        let mirror = Arc::<Mirror>::default();
         Self {
             blocks: Blocks::default(),
             classes: Classes::default(),
             tenants: Tenants::default(),
-            connections: Connections::new(limit * Self::CONNECTIONS_PER_FLOW),
+            connections: Connections::new(limit * Self::CONNECTIONS_PER_FLOW, mirror.clone()),
             sessions: Sessions::default(),
             flows: RateTable::new(limit).into(),
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
             connection_fragments: Fragments::new(),
             carried: Carried::new(),
-            diverted: Diverted::new(limit * Self::CONNECTIONS_PER_FLOW),
+            diverted: Diverted::new(limit * Self::CONNECTIONS_PER_FLOW, mirror),
             quotas: Quotas::new(),
             ends: Ends::default(),
             busy: Mutex::default(),
@@ -171,6 +173,11 @@ impl Traffic {
         self.flows.sweep(now, |key, _| self.carried.add(key));
         self.senders.sweep(now, |(_, _, dest, _), is_silent| dests.extend((!is_silent).then_some(dest)));
         *self.busy.lock() = dests;
+    }
+
+    /// Takes up the connections that ran by standby gateways, from the last run's mirror. Gives those gateways.
+    pub fn resume_diverted(&self, now: Time, mirrored: &[u8]) -> BTreeSet<NodeId> {
+        self.diverted.restore(now, mirrored)
     }
 
     /// An anycast connection goes by the outer headers, which are all that an ICMP error is sure to quote.
