@@ -23,3 +23,15 @@
 **Cost.** A write to the mirror as such a connection opens, closes and is forgotten. 0.4.0 takes those records for an anycast address that nobody announces.
 
 **Left.** Without `state_dir` or the keeper, both are still forgotten. Other flows than TCP depend on the verdict, which a restart forgets.
+
+## Three more ways to lose a connection at the standby
+
+**Found by** a new tester of the fixes, a Claude model, on real daemons.
+
+| how it showed | fix | test |
+|---|---|---|
+| An anycast session that had fled went back when the verdict ran out. | Its entry moves with it. | `an_anycast_session_that_has_left_its_node_stays_at_the_other` |
+| A connection stayed at a standby that had gone dark for it. | It returns, unless it was silent at the nearer node too. | `a_connection_that_falls_silent_at_the_standby_goes_to_the_nearer_node` |
+| "Too big" went to the nearer gateway, which could not translate it. | An error follows the flow that it quotes. | `an_error_takes_the_gateway_of_the_flow_that_it_quotes` |
+
+**Cost.** Another look-up for each packet to a prefix with a standby.

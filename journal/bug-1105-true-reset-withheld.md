@@ -22,3 +22,11 @@
 **Tests.** `a_client_that_once_came_back_is_not_reset_when_it_goes_over_again`, the one after it, and `a_true_reset_ends_a_search_though_it_always_returns_by_one_node` failed before. A first fix with the 3 s alone failed the second.
 
 **Cost.** 16 bytes for each connection. During a search, a true reset is about a second late for each node.
+
+## A reset that is never repeated
+
+**Found by** the same tester. A server that speaks first restarted during handshakes. Its clients had nothing to send again, and waited for ever.
+
+**Fix.** A connection that was accepted by another node than it was called by has one server behind both, so all its resets pass. `the_only_reset_of_a_server_that_has_accepted_by_its_other_gateway_passes` failed before.
+
+**Cost.** A look-up for each delivered SYN.

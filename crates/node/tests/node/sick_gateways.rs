@@ -185,6 +185,23 @@ fn a_single_flow_leaves_a_gateway_that_it_cannot_reach() {
 }
 
 #[test]
+fn an_anycast_session_that_has_left_its_node_stays_at_the_other() {
+    let mut network = with_a_thin_stream();
+    let streams = [(10, 200), (200, 700)].map(|(every_ms, size)| {
+        let stream = network.stream_to(1, 3, ANYCAST);
+        (network[stream].every, network[stream].size) = (Span::millis(every_ms), size);
+        stream
+    });
+    network.run_for(REPAIR);
+    network.wire(2, 3).drop_if(|it| ingress(it) == Some(1) && it.bytes.len() > 700);
+    network.run_for(REPAIR * 2);
+    network.wire(2, 3).drop_if(|_| false);
+    for _ in 0..6 {
+        assert_eq!(sole_gateways(&mut network, streams), [3, 4].map(Some));
+    }
+}
+
+#[test]
 fn flows_leave_a_gateway_whose_answers_of_their_priority_are_dropped() {
     let mut network = network(&[(1, 2, 5), (2, 3, 5), (1, 4, 30)], [3, 4], &[]);
     for (from, every_ms, dscp) in [(2, 1, 0), (3, 50, 0), (3, 200, 46)] {

@@ -304,11 +304,17 @@ impl Connections {
         node
     }
 
-    /// Takes a server's segment with FIN or RST. Says whether it only shows that a guess was wrong, be it this node's or
+    /// Takes a server's segment with SYN, FIN or RST. Says whether it only shows that a guess was wrong, be it this node's or
     /// that of another gateway, which the client has gone over to.
-    pub(super) fn hear_end(&self, now: Time, table: &PrefixTable, key: u64, from: NodeId, flags: u8) -> bool {
+    pub(super) fn hear(&self, now: Time, table: &PrefixTable, key: u64, from: NodeId, flags: u8) -> bool {
         let entries = self.entries.pin();
         let Some(known) = entries.get(&key) else { return false };
+        if flags & SYN != 0 {
+            if from != known.node() {
+                known.denial.note_one_server();
+            }
+            return false;
+        }
         // A host that aborts a connection sets ACK too, and one that has none does not (RFC 9293, 3.10.7.1).
         if flags & (RST | ACK) == RST {
             let is_kept = table.anycast(known.address).is_some_and(|it| it.keeps(now, known.node()));
@@ -338,6 +344,17 @@ impl Connections {
         match self.entries.pin().insert(key, connection) {
             Some(replaced) => self.mirror.free(replaced.place),
             None => _ = self.len.fetch_add(1, Relaxed),
+        }
+    }
+
+    /// Takes a packet that goes to `node`, as its connection cannot reach its own. The connection then stays there.
+    pub(super) fn relocate(&self, now: Time, key: u64, node: NodeId) {
+        let entries = self.entries.pin();
+        let Some(known) = entries.get(&key) else { return };
+        known.seen.fetch_max(now.0, Relaxed);
+        if known.node.swap(node.0, Relaxed) != node.0 {
+            known.search.iter().for_each(|it| *it.lock() = Search::default());
+            self.mirror.set(known.place, &known.record(key));
         }
     }
 

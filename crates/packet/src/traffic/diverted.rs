@@ -40,6 +40,10 @@ impl Diverted {
         self.len.load(Relaxed) == 0
     }
 
+    pub fn has(&self, key: u64, node: NodeId) -> bool {
+        self.entries.pin().get(&key).is_some_and(|it| it.node == node)
+    }
+
     /// Says whether the connection runs by this node, and if so notes a segment of it.
     pub fn follow(&self, now: Time, key: u64, flags: u8, node: NodeId) -> bool {
         let entries = self.entries.pin();

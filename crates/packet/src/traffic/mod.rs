@@ -392,7 +392,7 @@ impl Recorder {
             && node.is_some_and(|it| anycast.keeps(now, it))
     }
 
-    /// Notes a packet for the host that may end an anycast connection. Says whether it is a reset by a node that was
+    /// Notes a packet for the host that may open or end an anycast connection. Says whether it is a reset by a node that was
     /// only a guess, which the host must not get.
     #[inline]
     pub(crate) fn withholds(
@@ -402,9 +402,11 @@ impl Recorder {
         from: NodeId,
         packet: &IpPacket<'_>,
     ) -> bool {
-        let Some(flags) = packet.tcp_flags().filter(|flags| flags & (FIN | RST) != 0) else { return false };
+        let Some(flags) = packet.tcp_flags().filter(|flags| flags & (SYN | FIN | RST) != 0) else {
+            return false;
+        };
         let key = packet.view().turn(&mut Turned::default()).map(|it| self.traffic.connection_key(&it));
-        key.is_some_and(|key| self.traffic.connections.hear_end(now, table, key, from, flags))
+        key.is_some_and(|key| self.traffic.connections.hear(now, table, key, from, flags))
     }
 
     /// Notes a delivered packet, if it is for one of this node's own anycast addresses.

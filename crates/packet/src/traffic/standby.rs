@@ -1,7 +1,8 @@
 //! Sends what cannot reach a shared prefix's node to another of its nodes, the *standby*, and leaves the rest where it is.
 //!
 //! A gateway may translate or track connections, so moving one that works may reset it. A running flow therefore moves
-//! only once it has been seen to fall silent, and a TCP connection that runs by the standby is never brought back.
+//! only once it has been seen to fall silent, and a TCP connection that runs by the standby is brought back only if it
+//! falls silent there.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,8 +11,8 @@ use neap_core::{FlowId, FlowKind, NodeId, Service, Span, Time};
 use super::{Recorder, Traffic, flow_of};
 use crate::anycast::GRACE;
 use crate::border::Server;
-use crate::ip::SYN;
-use crate::{Dissection, IpPacket, View};
+use crate::ip::{SYN, Turned};
+use crate::{Dissection, IpPacket, View, icmp};
 
 /// The traffic that no path delivers to a node, though most packets reach it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -46,7 +47,22 @@ impl Recorder {
         if !self.traffic.diverted.is_empty() && packet.tcp_flags().is_some_and(|flags| flags & SYN != 0) {
             self.traffic.diverted.remove(self.traffic.connection_key(packet));
         }
-        server.standby.map_or(server, |standby| self.choose_between(now, view, server, standby, packet))
+        match server.standby {
+            None => server,
+            Some(node) if self.quotes_flow_by(node, server, packet) => Server { node, ..server },
+            Some(standby) => self.choose_between(now, view, server, standby, packet),
+        }
+    }
+
+    /// Whether the packet is an ICMP error about a flow that runs by the standby, which alone could translate it.
+    #[cold]
+    fn quotes_flow_by(&self, standby: NodeId, server: Server, packet: &IpPacket<'_>) -> bool {
+        let Traffic { flows, diverted, fragments, .. } = &*self.traffic;
+        icmp::turn_quote(packet, &mut Turned::default()).is_some_and(|quoted| {
+            let flow = flow_of(fragments, &Dissection::of(&quoted));
+            diverted.has(self.traffic.connection_key(&quoted), standby)
+                || flows.contains((standby, flow)) && !flows.contains((server.node, flow))
+        })
     }
 
     #[cold]
@@ -70,7 +86,13 @@ impl Recorder {
                 })
         };
         // No other node has an anycast connection, so that gets as long to recover as if its node were lost.
-        let is_silent = stranded.flows.get(&here).is_some_and(|&lasted| !is_anycast || lasted >= GRACE);
+        let is_silent_at =
+            |flow| stranded.flows.get(&flow).is_some_and(|&lasted| !is_anycast || lasted >= GRACE);
+        let is_silent = is_silent_at(here);
+        let returns = !is_silent && is_silent_at(there);
+        if returns {
+            diverted.remove(self.traffic.connection_key(packet));
+        }
         let opens = packet.tcp_flags().map(|flags| flags & SYN != 0);
         // Those of an anycast address have their own table.
         let segment =
@@ -87,6 +109,10 @@ impl Recorder {
         let leaves =
             is_stranded && segment.is_none_or(|(key, flags)| diverted.insert(now, key, flags, standby));
         let node = if leaves { standby } else { node };
-        Server { node, is_anycast: is_anycast && (!is_silent || opens == Some(true)), ..server }
+        let leaves_its_node = is_anycast && (is_silent || returns) && opens != Some(true);
+        if leaves_its_node {
+            self.traffic.connections.relocate(now, self.traffic.connection_key(packet), node);
+        }
+        Server { node, is_anycast: is_anycast && !leaves_its_node, ..server }
     }
 }

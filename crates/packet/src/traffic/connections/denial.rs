@@ -2,6 +2,7 @@
 //! client's other gateway.
 //!
 //! A reset is true if the client sends by this gateway after it, receives nothing new, and at once draws another.
+//! All are true if the server has accepted the connection by another node than it was called by.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -16,6 +17,8 @@ const ANSWERED_WITHIN: Span = Span::secs(3);
 
 #[derive(Default)]
 pub(super) struct Denial {
+    /// The address's nodes are gateways to one server, so no guess among them is wrong.
+    is_one_server: AtomicBool,
     /// A reset has been withheld since the client's last segment.
     is_pending: AtomicBool,
     /// What the client acknowledged in its first segment after that, and until when a reset may be the answer.
@@ -24,6 +27,10 @@ pub(super) struct Denial {
 }
 
 impl Denial {
+    pub fn note_one_server(&self) {
+        self.is_one_server.store(true, Relaxed);
+    }
+
     pub fn note_withheld(&self) {
         self.is_pending.store(true, Relaxed);
     }
@@ -31,7 +38,7 @@ impl Denial {
     /// Takes a packet of the client's.
     pub fn note_sent(&self, now: Time, packet: &IpPacket<'_>) {
         let is_pending = self.is_pending.load(Relaxed);
-        if (is_pending || self.is_confirmed(now))
+        if (is_pending || now.0 < self.until.load(Relaxed))
             && let Ok(segment) = TcpSlice::from_slice(packet.transport().bytes)
         {
             let number = segment.acknowledgment_number();
@@ -47,6 +54,6 @@ impl Denial {
 
     /// Whether a reset that comes now is true.
     pub fn is_confirmed(&self, now: Time) -> bool {
-        now.0 < self.until.load(Relaxed)
+        self.is_one_server.load(Relaxed) || now.0 < self.until.load(Relaxed)
     }
 }

@@ -263,3 +263,14 @@ fn a_wrong_nodes_late_resets_are_not_held_against_the_next() {
     assert_eq!(byte(&mut ingress, 2), 3);
     assert!(!ingress.answer(2, 1, RST));
 }
+
+#[test]
+fn the_only_reset_of_a_server_that_has_accepted_by_its_other_gateway_passes() {
+    for (accepted_by, passes) in [(3, true), (2, false)] {
+        let mut ingress = Ingress::new(&[2, 3]);
+        assert_eq!(ingress.tcp(1, super::SYN), 2);
+        assert!(ingress.answer(accepted_by, 1, super::SYN | ACK));
+        assert_eq!(ingress.tcp(1, ACK), 2);
+        assert_eq!(ingress.answer(3, 1, RST), passes);
+    }
+}

@@ -1,6 +1,6 @@
 //! Which connections go to another node, when one priority cannot reach the nearest.
 
-use neap_core::{FlowKind, NodeId, Priority};
+use neap_core::{FlowKind, NodeId, Priority, Span};
 use neap_packet::Stranded;
 
 use super::{ACK, FIN, Ingress, SYN};
@@ -15,9 +15,12 @@ impl Ingress {
 
     /// The gateway of a segment for a host in the nodes' common network.
     fn gateway(&mut self, port: u8, flags: u8) -> u16 {
-        let header = [&[1, port, 0, 80][..], &[0; 8], &[0x50, flags], &[0; 6]].concat();
-        self.send(packet("10.0.0.1", "10.60.0.7", 6, &header))
+        self.send(packet("10.0.0.1", "10.60.0.7", 6, &header(port, flags)))
     }
+}
+
+fn header(port: u8, flags: u8) -> Vec<u8> {
+    [&[1, port, 0, 80][..], &[0; 8], &[0x50, flags], &[0; 6]].concat()
 }
 
 #[test]
@@ -108,4 +111,39 @@ fn a_crowd_of_brief_connections_drives_no_idle_one_off_the_standby() {
     }
     ingress.strand(None);
     assert_eq!(ingress.gateway(0, ACK), 3);
+}
+
+#[test]
+fn a_connection_that_falls_silent_at_the_standby_goes_to_the_nearer_node() {
+    for address in ["10.60.0.7", "10.53.0.1"] {
+        let mut ingress = Ingress::new(&[2, 3]);
+        let segment = |flags| packet("10.0.0.1", address, 6, &header(1, flags));
+        ingress.strand(Some(Priority::Normal));
+        assert_eq!([SYN, ACK].map(|flags| ingress.send(segment(flags))), [3, 3]);
+        let (flow, ..) = ingress.traffic.remembered_flows(ingress.now, |_, _| true)[0];
+        for (silent_at, expected) in [(&[2, 3][..], 3), (&[3], 2), (&[], 2)] {
+            let flows = silent_at.iter().map(|&node| ((NodeId(node), flow.id), Span::secs(5))).collect();
+            ingress.directory.set_stranded(Stranded { flows, ..Stranded::default() });
+            ingress.wait(1);
+            assert_eq!(ingress.send(segment(ACK)), expected, "{address}, silent at {silent_at:?}");
+        }
+    }
+}
+
+#[test]
+fn an_error_takes_the_gateway_of_the_flow_that_it_quotes() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    let error_about = |ingress: &mut Ingress, protocol, port| {
+        let quote = packet("10.60.0.7", "10.0.0.1", protocol, &[0, 80, 1, port, 0, 0, 0, 0]);
+        ingress.send(packet("10.0.0.9", "10.60.0.7", 1, &[&[3, 4, 0, 0, 0, 0, 5, 0], &quote[..]].concat()))
+    };
+    assert_eq!(ingress.gateway(1, SYN), 2);
+    ingress.strand(Some(Priority::Normal));
+    assert_eq!(ingress.gateway(2, SYN), 3);
+    assert_eq!(ingress.send(packet("10.0.0.1", "10.60.0.7", 17, &[1, 3, 0, 80, 0, 8, 0, 0])), 3);
+    ingress.strand(None);
+    let flows = [(6, 1), (6, 2), (17, 3)];
+    assert_eq!(flows.map(|(protocol, port)| error_about(&mut ingress, protocol, port)), [2, 3, 3]);
+    ingress.wait(600);
+    assert_eq!([1, 2].map(|port| error_about(&mut ingress, 6, port)), [2, 3]);
 }
