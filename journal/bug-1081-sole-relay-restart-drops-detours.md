@@ -21,3 +21,5 @@
 **Test.** `detours_do_not_wait_for_a_relay_that_has_stopped_if_a_drained_one_leads_round_it` failed before.
 
 **Cost.** One more probe every 250 ms for each route that waits.
+
+**Left.** Those 33 packets, where a way that is not drained loses none. `nor_do_they_lose_anything` is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `detours_outlast_the_restart_of_a_relay_that_all_of_them_pass` removes such a peer first. That part was written with the fix.
 
 **Left.** A node without `state_dir` still numbers afresh. The tester's script failed once in five runs, on crowded cores, with the 1.8 s of [bug 1081](bug-1081-sole-relay-restart-drops-detours.md). That was not traced.
+
+`so_they_do_if_it_keeps_no_state` shows the first, and is expected to fail.

@@ -29,3 +29,5 @@ The first fits the original loss: only one neighbour's flows, and all alike. **T
 Packets *to* that neighbour were still lost while its link was suspended, as the stopping node finds no way round. They now wait too: `packets_for_a_neighbour_that_falls_silent_during_a_stop_wait_for_the_next_daemon`. The tester's script still fails. It loses up to one of those, where it lost 22, and up to 11 that the stalled node sends to a third just as it wakes.
 
 That wait was suspected of slowing a stop under load. With 8,000 packets a second each way, nine restarts of a real daemon lost none and stopped in 2.55 s, as 0.4.0 does, also beside a dead neighbour.
+
+`a_turn_of_two_seconds_in_the_old_daemon_loses_nothing` is expected to fail too.

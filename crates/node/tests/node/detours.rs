@@ -92,43 +92,72 @@ fn a_detour_outlasts_a_restart_of_its_destination_while_its_ingress_is_still_mea
     assert!(lost < 10, "{lost}");
 }
 
+/// What two restarts of the relay lose, after it has lost a peer.
+fn lost_by_restarts_of_a_relay(from: usize, relay: usize, to: usize, has_state: bool) -> [usize; 2] {
+    let mut network = Network::new(5, &[(5, relay), (5, 3), (1, 2), (2, 3), (4, relay)]);
+    network.plug_delayed(&[(1, 3, 5)]);
+    narrow(&mut network, 1, 2, 6.0, DEEP_QUEUE_MS);
+    if has_state {
+        network.keep_state(relay);
+    }
+    network.start_all();
+    // This leaves a gap in the numbers of its links.
+    network[relay].config = network[relay].config.replace("[[peer]]\ninterface = 'to5'\n", "");
+    network.reload(relay);
+    let streams = [(); 4].map(|()| network.stream(from, to, 1100));
+    [(); 2].map(|()| {
+        network.run_for(Span::secs(12));
+        lost_by_restart_of(&mut network, relay, &streams)
+    })
+}
+
 #[test]
 fn detours_outlast_the_restart_of_a_relay_that_all_of_them_pass() {
     for (from, relay, to) in [(4, 1, 2), (1, 2, 4)] {
-        let mut network = Network::new(5, &[(5, relay), (5, 3), (1, 2), (2, 3), (4, relay)]);
-        network.plug_delayed(&[(1, 3, 5)]);
-        narrow(&mut network, 1, 2, 6.0, DEEP_QUEUE_MS);
-        network.keep_state(relay);
-        network.start_all();
-        // This leaves a gap in the numbers of its links.
-        network[relay].config = network[relay].config.replace("[[peer]]\ninterface = 'to5'\n", "");
-        network.reload(relay);
-        let streams = [(); 4].map(|()| network.stream(from, to, 1100));
-        for _ in 0..2 {
-            network.run_for(Span::secs(12));
-            let lost = lost_by_restart_of(&mut network, relay, &streams);
-            assert_eq!(lost, 0, "{}", network[from].change_log);
-        }
+        assert_eq!(lost_by_restarts_of_a_relay(from, relay, to, true), [0, 0]);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a relay without state renumbers its links")]
+fn so_they_do_if_it_keeps_no_state() {
+    let [lost, _] = lost_by_restarts_of_a_relay(4, 1, 2, false);
+    assert_eq!(lost, 0, "known issue: a relay without state renumbers its links");
+}
+
+/// Node 1 relays detoured flows, and stops for good. The other way is by node 5. Gives what they lose, and whether the
+/// detours are left as broken within 0.4 s.
+fn stop_of_a_relay(from: usize, to: usize, is_other_drained: bool) -> (usize, bool) {
+    let mut network = Network::new(6, &[(1, 2), (2, 3), (4, 1), (6, 4)]);
+    network.plug_delayed(&[(1, 3, 5), (6, 5, 2), (5, 2, 2)]);
+    narrow(&mut network, 1, 2, 6.0, DEEP_QUEUE_MS);
+    narrow(&mut network, 2, 1, 6.0, DEEP_QUEUE_MS);
+    network.start_all();
+    if is_other_drained {
+        network.drain(5, None);
+    }
+    let streams = [(); 4].map(|()| network.stream(from, to, 1100));
+    network.run_for(Span::secs(12));
+    let (before, repaired) = (network.until_nothing_is_lost(&streams), network[from].change_log.len());
+    network.stop(1);
+    network.run_for(Span::millis(400));
+    let is_left = network[from].change_log[repaired..].contains(&format!("detour {to} repair"));
+    network.run_for(Span::secs(10));
+    (network.lost(&streams) - before, is_left)
 }
 
 #[test]
 fn detours_do_not_wait_for_a_relay_that_has_stopped_if_a_drained_one_leads_round_it() {
     for (from, to) in [(6, 2), (2, 6)] {
-        let mut network = Network::new(6, &[(1, 2), (2, 3), (4, 1), (6, 4)]);
-        network.plug_delayed(&[(1, 3, 5), (6, 5, 2), (5, 2, 2)]);
-        narrow(&mut network, 1, 2, 6.0, DEEP_QUEUE_MS);
-        narrow(&mut network, 2, 1, 6.0, DEEP_QUEUE_MS);
-        network.start_all();
-        network.drain(5, None);
-        let streams = [(); 4].map(|()| network.stream(from, to, 1100));
-        network.run_for(Span::secs(12));
-        let (before, repaired) = (network.until_nothing_is_lost(&streams), network[from].change_log.len());
-        network.stop(1);
-        network.run_for(Span::millis(400));
-        let is_left = network[from].change_log[repaired..].contains(&format!("detour {to} repair"));
-        network.run_for(Span::secs(10));
-        let lost = network.lost(&streams) - before;
-        assert!(is_left && lost < 200, "{lost} were lost\n{}", network[from].change_log);
+        let (lost, is_left) = stop_of_a_relay(from, to, true);
+        assert!(is_left && lost < 200, "{lost} were lost, left: {is_left}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a drained way round is taken only after the stop")]
+fn nor_do_they_lose_anything() {
+    let lost = |is_drained| [(6, 2), (2, 6)].map(|(from, to)| stop_of_a_relay(from, to, is_drained).0);
+    assert_eq!(lost(false), [0, 0]);
+    assert_eq!(lost(true), [0, 0], "known issue: a drained way round is taken only after the stop");
 }

@@ -236,3 +236,41 @@ fn a_prefix_that_was_learned_before_a_stop_is_stored_however_slow_the_disk() {
     assert!(is_stored(1));
     assert!(is_stored(8), "known issue: a stop does not outwait a very slow disk");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a long turn ends the old daemon's epochs")]
+fn a_turn_of_two_seconds_in_the_old_daemon_loses_nothing() {
+    let loss = losses_by_a_long_turn(1, Span::secs(2), false).next();
+    assert!(loss.is_none(), "known issue: a long turn ends the old daemon's epochs: {loss:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: writes for new prefixes rest")]
+fn a_prefix_that_was_learned_before_a_kill_is_stored() {
+    let is_stored = |wait| {
+        let mut network = Network::new(20, &Vec::from_iter((2..=20).map(|node| (1, node))));
+        network.keep_state(1);
+        network.start_all();
+        network.run_for(Span::secs(30));
+        for address in ["10.7.0.1", "10.7.0.2"] {
+            network.add_address(2, address);
+            network.reload(2);
+            network.until("it is learned", |network| network.server_of(1, address) == 2);
+        }
+        network.run_for(wait);
+        network.crash(1);
+        network[1].disk.file.as_ref().unwrap().contains("10.7.0.2")
+    };
+    assert!(is_stored(Span::secs(5)));
+    assert!(is_stored(Span::millis(10)), "known issue: writes for new prefixes rest");
+}
+
+#[test]
+#[should_panic(expected = "known issue: only the state has a drain")]
+fn a_drain_outlasts_the_restart_of_a_node_without_state() {
+    let mut network = Network::running(3, &[(1, 2), (2, 3), (1, 3)]);
+    network.drain(1, None);
+    assert!(network.status(1).drained);
+    network.restart(1);
+    assert!(network.status(1).drained, "known issue: only the state has a drain");
+}

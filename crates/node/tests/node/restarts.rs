@@ -485,6 +485,16 @@ fn so_does_one_that_is_far_behind() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a stop does not outwait its own reading")]
+fn so_does_one_that_is_over_a_second_behind() {
+    assert_eq!(
+        lost_by_restart_of_a_late_reader(1500),
+        0,
+        "known issue: a stop does not outwait its own reading"
+    );
+}
+
+#[test]
 fn catching_up_drops_nothing_on_a_neighbours_tunnel_that_is_nearly_full() {
     let loses = |mbit| {
         let mut network = Network::new(2, &[]);

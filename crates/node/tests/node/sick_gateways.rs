@@ -336,10 +336,12 @@ fn gateway_of_segment(network: &mut Network, port: u16, is_syn: bool) -> Option<
     gateway.get()
 }
 
-#[test]
-fn a_connection_stays_at_the_standby_through_its_senders_restart_or_crash() {
+/// The connection from port 1 runs by node 3, and that from port 2 by the standby. The fault has mended.
+fn with_a_connection_at_the_standby(has_state: bool) -> Network {
     let mut network = with_a_thin_stream();
-    network.keep_state(1);
+    if has_state {
+        network.keep_state(1);
+    }
     let sound = network.stream_to(1, 3, HOST);
     (network[sound].every, network[sound].tos) = (Span::millis(10), 46 << 2);
     network.run_for(REPAIR);
@@ -347,6 +349,22 @@ fn a_connection_stays_at_the_standby_through_its_senders_restart_or_crash() {
     drop_normal_priority(&mut network);
     assert_eq!(gateway_of_segment(&mut network, 2, true), Some(4));
     network.wire(2, 3).drop_if(|_| false);
+    network
+}
+
+#[test]
+#[should_panic(expected = "known issue: only the state names the standby")]
+fn a_connection_stays_at_the_standby_of_a_sender_without_state() {
+    let mut network = with_a_connection_at_the_standby(false);
+    network.restart(1);
+    assert_eq!(gateway_of_segment(&mut network, 1, false), Some(3));
+    let gateway = gateway_of_segment(&mut network, 2, false).unwrap();
+    assert_eq!(gateway, 4, "known issue: only the state names the standby");
+}
+
+#[test]
+fn a_connection_stays_at_the_standby_through_its_senders_restart_or_crash() {
+    let mut network = with_a_connection_at_the_standby(true);
     for end in [Network::crash, Network::stop, Network::crash] {
         end(&mut network, 1);
         network.start(1);

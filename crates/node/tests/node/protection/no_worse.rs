@@ -9,7 +9,7 @@ use neap_io::memory::Datagram;
 use neap_packet::{DataPacket, Sequence};
 
 use super::{DIAMOND, Event, build, cut, make_old, sequence, start, until_protected};
-use crate::network::{Network, StreamId};
+use crate::network::{Network, Shaper, StreamId};
 use crate::restarts::narrow;
 
 fn is_of_first_stream(datagram: &Datagram) -> bool {
@@ -406,4 +406,33 @@ fn flows_that_overflow_the_first_path_stay_apart_from_their_copies() {
         let seconds = (0..130).filter(is_shared).count();
         assert!(seconds <= 3, "{seconds} s with gaps of {gap_ms} ms\n{}", network[1].change_log);
     }
+}
+
+/// The share that a plain flow loses beside a protected one, on a sole tunnel with this loss and a policer that has no
+/// room for copies.
+fn loss_beside_copies_at_a_policer(loss: f64, start: Span) -> f64 {
+    let mut network = build(2, &[(1, 2, 10)]);
+    network.wire(1, 2).shaper = Shaper::new(4.0, 25_000, Span::ZERO);
+    network.start_all();
+    network.lose_at_random(1, 2, loss);
+    network.run_for(Span::secs(10));
+    let streams = [(); 5].map(|()| network.stream(1, 2, 1000));
+    streams.iter().for_each(|&it| network[it].next = Time::NEVER);
+    let [protected, .., plain] = streams;
+    for (stream, every_ms, wait) in [(plain, 10, start), (protected, 4, Span::secs(30))] {
+        (network[stream].next, network[stream].every) = (network.now, Span::millis(every_ms));
+        network.run_for(wait);
+    }
+    let first = network[plain].sent.len();
+    network.run_for(Span::secs(21));
+    1.0 - network[plain].arrived.range(first..first + 2000).count() as f64 / 2000.0
+}
+
+#[test]
+#[should_panic(expected = "known issue: a policer's loss passes for the line's")]
+fn copies_do_not_overflow_a_policer_on_a_lossy_line() {
+    let loss = |line, start: u64| loss_beside_copies_at_a_policer(line, Span::millis(5000 + 130 * start));
+    assert!(loss(0.0, 0) < 0.1);
+    let worse = (0..60).map(|start| loss(0.08, start)).find(|&it| it > 0.2);
+    assert_eq!(worse, None, "known issue: a policer's loss passes for the line's");
 }
