@@ -25,3 +25,5 @@ On real daemons beside a second exit, the client was dark for 2.5 s after a lost
 **Test.** `a_trickle_by_another_mark_does_not_keep_such_clients_on_a_dead_exit` and those behind it, and `an_exit_that_marks_by_destination_follows_its_main_way_whatever_a_trickle_has_taken`.
 
 **Cost.** Each trial of a dead exit loses a second of traffic, or 20 packets if that is more. A failover that takes seconds, to a mark that has carried less, now withdraws the exit for 30 s. One to an unused mark did so before: `a_failover_to_an_unused_mark_ends_the_outage_at_once` is expected to fail.
+
+**Since then** the counts are saved, and [a few real calls are probed](bug-1114-a-monitor-withdraws-an-exit.md) after all.

@@ -25,6 +25,8 @@ pub struct Memory {
     pub once_routed: Vec<IpNet>,
     /// The marks with which the packets of an exit's clients have found a way out, each with whether that was for IPv4.
     pub served_marks: BTreeSet<(u32, bool)>,
+    /// The same, with about how many packets each has carried.
+    pub carried_by_marks: BTreeSet<(u32, bool, u64)>,
     /// The destinations for which the host's rules have looked in a `table` of the operator's.
     pub in_use: BTreeSet<IpNet>,
     /// The priority of the first such rule, for IPv4 and for IPv6.

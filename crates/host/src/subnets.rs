@@ -11,6 +11,7 @@ mod trial;
 mod usage;
 mod ways_out;
 mod withdrawals;
+mod witnesses;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

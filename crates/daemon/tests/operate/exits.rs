@@ -464,6 +464,66 @@ fn an_exit_that_marks_by_destination_follows_its_main_way_whatever_a_trickle_has
     }
 }
 
+/// Whether the exit withdraws when this table goes, and only a monitor sends, to the second server.
+fn withdraws_for_a_monitor(world: &World, table: u32) -> bool {
+    world.run(3, &format!("ip route flush table {table}"));
+    for _ in 0..3 {
+        world.run(1, "ping -q -c100 -i0.01 -W0.1 20.0.0.2 || true");
+        // This has the exit look at its ways again.
+        world.run(3, "ip rule add priority 30 lookup 30; ip rule delete priority 30; sleep 1.5");
+    }
+    world.read(3, "log").contains("withdrawing 0.0.0.0/0")
+}
+
+#[test]
+fn a_monitor_whose_way_is_lost_does_not_withdraw_it_after_a_reload() {
+    let _together = together();
+    let world = marking_by_destination();
+    world.neap(3, "reload");
+    assert!(!withdraws_for_a_monitor(&world, 102));
+    world.run(1, "ping -c1 -w5 20.0.0.1");
+}
+
+#[test]
+fn nor_after_a_boot() {
+    let _together = together();
+    let mut world = marking_by_destination();
+    world.stop(3);
+    world.run(3, "nft delete table inet neap_daemon");
+    world.start(3);
+    world.until("it answers", || world.attempt(1, "ping -c1 -W1 20.0.0.1").is_ok());
+    assert!(!withdraws_for_a_monitor(&world, 102));
+    world.run(3, "ip route add default via 30.0.3.2 table 102; ip route flush table 101");
+    let socket = world.within(1, || std::net::UdpSocket::bind("0.0.0.0:0").unwrap());
+    world.until("it withdraws", || (0..10).any(|_| socket.send_to(b"x", (SERVERS[0], 9)).is_err()));
+}
+
+#[test]
+fn nor_on_the_way_that_the_clients_have_left() {
+    let _together = together();
+    let world = marking_by_destination();
+    world.firewall(3, "prerouting", "ip daddr 20.0.0.1 meta mark set 2; ip daddr 20.0.0.2 meta mark set 1");
+    assert!(!withdraws_for_a_monitor(&world, 101));
+    world.run(1, "ping -c1 -w5 20.0.0.1");
+    world.run(3, "{ echo flush ruleset; nft list ruleset; } | nft -c -f -");
+}
+
+#[test]
+fn such_an_exit_returns_when_its_firewall_fails_over_to_an_unused_mark() {
+    let _together = together();
+    let world = marking_by_destination();
+    world.run(
+        3,
+        "ip route add default via 30.0.3.2 table 103; ip rule add priority 9 fwmark 3 lookup 103
+        ip route flush table 101; ip route flush table 102",
+    );
+    world.until_refused(1, &SERVERS[..1]);
+    world.firewall(3, "prerouting", "ip daddr 20.0.0.1 meta mark set 3");
+    world.run(3, "sleep 7");
+    assert_eq!(world.way(1, SERVERS[0]), "overlay", "it must not wait for a trial");
+    world.run(1, "ping -c1 -w5 20.0.0.1");
+}
+
 #[test]
 #[should_panic(expected = "known issue: the host's own way may be a proxy's")]
 fn the_hosts_own_default_route_keeps_no_exit_whose_clients_may_not_take_it() {

@@ -23,6 +23,7 @@ enum Part {
     Interface,
     Port,
     Mark,
+    Protocol,
 }
 
 impl Part {
@@ -33,11 +34,12 @@ impl Part {
             Self::Interface => 41,
             Self::Port => 13,
             Self::Mark => 19,
+            Self::Protocol => 12,
         }
     }
 
     fn length(self) -> u32 {
-        if matches!(self, Self::Address(Version::V4) | Self::Port | Self::Mark) { 4 } else { 16 }
+        if matches!(self, Self::Address(Version::V6) | Self::Interface) { 16 } else { 4 }
     }
 }
 
@@ -116,6 +118,14 @@ impl Set {
     pub fn marks(name: &str, version: Version, lifetime: Duration, limit: u32) -> Self {
         Self {
             key: vec![Part::Port, Part::Mark, Part::Address(version)],
+            ..Self::recent(name, version, lifetime, limit)
+        }
+    }
+
+    /// The same with a key of a protocol, a port and two addresses.
+    pub fn calls(name: &str, version: Version, lifetime: Duration, limit: u32) -> Self {
+        Self {
+            key: vec![Part::Protocol, Part::Port, Part::Address(version), Part::Address(version)],
             ..Self::recent(name, version, lifetime, limit)
         }
     }

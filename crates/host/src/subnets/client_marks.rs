@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ipnet::IpNet;
 use neap_core::Time;
 
-use super::probes::{self, Fate, Probes};
+use super::probes::{self, Call, Fate, Fates, Probes};
 use super::usage::Usage;
 use super::ways_out::{self, Asker};
 use crate::Memory;
@@ -25,6 +25,8 @@ pub struct ClientMarks {
     marks: Vec<Marks>,
     /// The last reading of each chain's counter, which a flush resets.
     readings: BTreeMap<String, u64>,
+    /// What those counters held at the start is known from the last run.
+    has_recalled: bool,
     usage: BTreeMap<Version, Usage>,
     /// How many looks in a row have learned the fate of no probe.
     blind_looks: BTreeMap<Version, u8>,
@@ -39,9 +41,12 @@ fn chain(version: Version, marks: Marks) -> String {
 impl ClientMarks {
     pub fn recall(memory: &Memory) -> Self {
         let mut it = Self::default();
-        for &(mark, is_ipv4) in &memory.served_marks {
-            it.usage.entry(if is_ipv4 { Version::V4 } else { Version::V6 }).or_default().served.insert(mark);
+        for (version, is_ipv4) in [(Version::V4, true), (Version::V6, false)] {
+            let served = memory.served_marks.iter().filter(|it| it.1 == is_ipv4).map(|it| it.0);
+            let carried = memory.carried_by_marks.iter().filter(|it| it.1 == is_ipv4).map(|it| (it.0, it.2));
+            it.usage.insert(version, Usage::recall(served.collect(), carried.collect()));
         }
+        it.has_recalled = !memory.carried_by_marks.is_empty();
         it
     }
 
@@ -49,6 +54,10 @@ impl ClientMarks {
         let served =
             self.usage.iter().flat_map(|(&version, it)| it.served.iter().map(move |&mark| (mark, version)));
         memory.served_marks = served.map(|(mark, version)| (mark, version == Version::V4)).collect();
+        let carried = self.usage.iter().flat_map(|(&version, it)| {
+            it.history().map(move |(mark, packets)| (mark, version == Version::V4, packets))
+        });
+        memory.carried_by_marks = carried.collect();
     }
 
     /// Packets for the node's own `networks` are not the exit's.
@@ -82,8 +91,11 @@ impl ClientMarks {
                 } else {
                     rule().bits(Field::Mark, marks.mask, marks.value & marks.mask)
                 };
-                rules.push(has_mark.goto(&chain(version, marks)));
-                self.table.chains.push(Chain::new(&chain(version, marks), [Rule::new().count()]));
+                let name = chain(version, marks);
+                let (samples, sampling) = probes::sampling(&name, version);
+                rules.push(has_mark.goto(&name));
+                self.table.sets.push(samples);
+                self.table.chains.push(Chain::new(&name, [Rule::new().count(), sampling]));
             }
         }
         self.table.chains.push(Chain::base("clients", Hook::Prerouting, i32::MAX - 1, rules));
@@ -98,9 +110,9 @@ impl ClientMarks {
         self.has_idle_way || self.blind_looks.values().any(|it| (1..=PATIENCE).contains(it))
     }
 
-    /// Forgets which marks the clients use.
+    /// Forgets which marks the clients use, if that would keep the exit away at the next look.
     pub fn forget(&mut self) {
-        self.usage.values_mut().for_each(Usage::forget);
+        self.usage.values_mut().for_each(|it| it.may_forget = true);
     }
 
     /// The tables by which the clients' packets leave, unless that is unknown. The kernel still uses the `dead` ones,
@@ -124,15 +136,29 @@ impl ClientMarks {
         ways.insert(Fate::Redirected, asker.tables(exit, Fate::Redirected)?);
         let packets = self.new_packets(version, nftables);
         let (usage, to) = (self.usage.entry(version).or_default(), ways_out::destinations(exit).next()?);
-        let mut fates = self.probes.send(nftables, &asker.some_clients(exit), to, usage.fates());
-        for fate in fates.values_mut() {
+        let open = ways.iter().filter(|it| !it.1.is_subset(dead)).map(|it| *it.0).collect();
+        let samples = |mark| {
+            let marks = self.marks.iter().find(|it| it.value == mark);
+            marks.map(|&it| probes::samples(nftables, &chain(version, it))).unwrap_or_default()
+        };
+        let mut calls = usage.witnesses(&open, &packets, samples);
+        let usual = probes::usual(&asker.some_clients(exit), to);
+        calls.extend(&usual);
+        let mut seen = self.probes.send(nftables, version, &calls);
+        for fate in seen.values_mut() {
             if let Fate::Marked(mark) = fate {
                 *mark = self.marks.iter().find(|it| (*mark ^ it.value) & it.mask == 0)?.value;
             }
         }
+        usage.hear_witnesses(&open, &seen);
+        // A probe that has not been seen keeps its last fate.
+        let fate = |call: &Call| {
+            let probe = (call.from, call.port);
+            Some((probe, *seen.get(call).or(usage.fates().get(&probe))?))
+        };
+        let fates = Fates::from_iter(usual.iter().filter_map(fate));
         let blind_looks = self.blind_looks.entry(version).or_default();
         *blind_looks = if fates.is_empty() { blind_looks.saturating_add(1) } else { 0 };
-        let open = ways.iter().filter(|it| !it.1.is_subset(dead)).map(|it| *it.0).collect();
         let in_use = usage.review(now, open, &packets, fates);
         self.has_idle_way |=
             (in_use.is_empty() || usage.trial.is_fresh(now)) && ways.values().any(|it| !it.is_subset(dead));
@@ -146,7 +172,8 @@ impl ClientMarks {
         for &marks in self.marks.iter().filter(|_| is_counting) {
             let name = chain(version, marks);
             let Some(count) = nftables.packets(&[&name]) else { break };
-            let before = self.readings.insert(name, count).unwrap_or(0);
+            let before =
+                self.readings.insert(name, count).unwrap_or(if self.has_recalled { count } else { 0 });
             *packets.entry(marks.value).or_default() += count.saturating_sub(before);
         }
         packets

@@ -18,12 +18,16 @@ pub struct Trial {
     /// The packets since then, or since the last rest. Those that are refused on purpose are in neither count.
     pub passed: u64,
     pub lost: u64,
-    lost_before: u64,
     rest: Span,
     rest_ends: Option<Time>,
 }
 
 impl Trial {
+    /// The firewall may have changed while no daemon ran, so only a lost packet withdraws the exit.
+    pub fn after_restart() -> Self {
+        Self { rest_ends: Some(Time(0)), ..Self::default() }
+    }
+
     pub fn has_failed(&self, now: Time) -> bool {
         self.rest_ends.is_some_and(|it| now < it)
     }
@@ -33,11 +37,12 @@ impl Trial {
         self.rest_ends.is_some_and(|it| (it..it + SHORTEST_REST).contains(&now))
     }
 
-    /// `gone` and `left` are all that the clients' lost ways have carried in this run, and their other ways if any.
+    /// `gone` and `left` are all that the clients' lost ways have carried, and their other ways if any. Lost packets add
+    /// nothing to that, or a monitor would outweigh any clients in the end.
     pub fn judge(&mut self, now: Time, gone: u64, left: Option<u64>) {
         let loses_most = self.lost > self.passed;
         let fails = match left {
-            Some(left) => loses_most && self.lost >= ENOUGH && gone + self.lost_before + self.lost > left,
+            Some(left) => loses_most && self.lost >= ENOUGH && gone > left,
             None => loses_most || gone > 0 && self.rest_ends.is_none(),
         };
         if self.has_failed(now) {
@@ -58,7 +63,6 @@ impl Trial {
     }
 
     fn fail(&mut self, until: Time) {
-        self.lost_before += self.lost;
         (self.passed, self.lost, self.rest_ends) = (0, 0, Some(until));
     }
 }

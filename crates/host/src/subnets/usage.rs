@@ -2,38 +2,88 @@
 //!
 //! A way is theirs if their packets have taken it, or if their [probes](super::probes) would. So no refused packet can
 //! withdraw an exit through which its clients could browse, and one that has withdrawn needs no packet to return.
-//! Where no probe resembles their traffic, only a [`Trial`] can tell.
+//! Where no probe resembles their traffic, only [`Witnesses`] and a [`Trial`] can tell.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use neap_core::Time;
 
-use super::probes::{Fate, Fates, OTHER_PORT};
+use super::probes::{Call, Fate, Fates, OTHER_PORT};
 use super::trial::{ENOUGH, Trial};
+use super::witnesses::{Move, Witnesses};
 
 /// A mark makes up for the loss of the probes' way only if it has carried one in so many of all packets.
 const LEAST_SHARE: u64 = 10;
+/// Only so many leading bits of a count are saved, so that the state seldom changes.
+const SAVED_BITS: u32 = 4;
 
 /// For one IP version.
 #[derive(Default)]
 pub struct Usage {
     /// The marks with which the clients' packets have found a way out.
     pub served: BTreeSet<u32>,
-    /// How many have done so in this run, for each mark that any packet has had.
+    /// How many have done so, for each mark that any packet has had.
     carried: BTreeMap<u32, u64>,
     /// The probes' fates at the last look, and the fates that had a way out then.
     fates: Fates,
     open: BTreeSet<Fate>,
     pub trial: Trial,
+    witnesses: Witnesses,
+    /// A reload has come since the last look.
+    pub may_forget: bool,
 }
 
 impl Usage {
+    pub fn recall(served: BTreeSet<u32>, carried: BTreeMap<u32, u64>) -> Self {
+        Self { served, carried, trial: Trial::after_restart(), ..Self::default() }
+    }
+
+    /// About how many packets each mark has carried.
+    pub fn history(&self) -> impl Iterator<Item = (u32, u64)> {
+        self.carried.iter().filter_map(|(&mark, &count)| {
+            let dropped = (count.checked_ilog2()? + 1).saturating_sub(SAVED_BITS);
+            Some((mark, count >> dropped << dropped))
+        })
+    }
+
     pub fn fates(&self) -> &Fates {
         &self.fates
     }
 
-    pub fn forget(&mut self) {
-        (self.served, self.carried, self.trial) = Default::default();
+    /// The calls to show the firewall beside the usual probes. `samples` gives some of a mark's `packets`.
+    pub fn witnesses(
+        &mut self,
+        open: &BTreeSet<Fate>,
+        packets: &BTreeMap<u32, u64>,
+        mut samples: impl FnMut(u32) -> Vec<Call>,
+    ) -> BTreeSet<Call> {
+        if self.served.iter().any(|&it| self.is_probed(it)) {
+            self.witnesses = Witnesses::default();
+            return BTreeSet::new();
+        }
+        for (&mark, &count) in packets.iter().filter(|it| open.contains(&Fate::Marked(*it.0))) {
+            self.witnesses.add(mark, count, || samples(mark));
+        }
+        self.witnesses.calls(self.served.iter().any(|&it| !open.contains(&Fate::Marked(it)))).collect()
+    }
+
+    /// Traffic that the firewall has moved takes its share of the old mark's history along.
+    pub fn hear_witnesses(&mut self, open: &BTreeSet<Fate>, fates: &BTreeMap<Call, Fate>) {
+        let (is_open, before) = (|mark| open.contains(&Fate::Marked(mark)), self.carried.clone());
+        let moves = self.witnesses.moves(fates, |mark| is_open(mark) || self.served.contains(&mark));
+        for Move { from, to, of } in moves {
+            let share = before.get(&from).unwrap_or(&0) / of;
+            *self.carried.entry(from).or_default() -= share;
+            *self.carried.entry(to).or_default() += share;
+            if self.served.contains(&from) && is_open(to) {
+                self.served.insert(to);
+                self.trial = Trial::default();
+            }
+        }
+    }
+
+    fn is_probed(&self, mark: u32) -> bool {
+        self.fates.values().any(|&it| it == Fate::Marked(mark))
     }
 
     /// Gives those of the `open` fates, which have a way out, that are the clients'. `packets` have come since the last look.
@@ -44,6 +94,13 @@ impl Usage {
         packets: &BTreeMap<u32, u64>,
         fates: Fates,
     ) -> BTreeSet<Fate> {
+        if std::mem::take(&mut self.may_forget) {
+            let ways = self.review(now, open.clone(), packets, fates.clone());
+            if !ways.is_empty() {
+                return ways;
+            }
+            (self.served, self.carried, self.trial, self.witnesses) = Default::default();
+        }
         let was_open = std::mem::replace(&mut self.open, open);
         let had_way = &was_open | &self.open;
         let before = std::mem::replace(&mut self.fates, fates);
@@ -60,7 +117,7 @@ impl Usage {
         if has_changed || was_new != served.is_empty() || !clients.is_empty() {
             self.trial = Trial::default();
         }
-        let marks = if clients.is_empty() { self.marks_on_trial(now) } else { self.major_marks() };
+        let marks = if clients.is_empty() { self.marks_on_trial(now, packets) } else { self.major_marks() };
         if self.fates.is_empty() {
             return self.open.clone();
         }
@@ -68,7 +125,7 @@ impl Usage {
         let theirs = theirs.filter(|it| it.0.1 != OTHER_PORT || served.is_empty()).map(|it| *it.1);
         let ways = &theirs.chain(marks).collect() & &self.open;
         if ways.is_empty() && !clients.is_empty() {
-            // The next run will not know how little these have carried.
+            // These have carried too little to count.
             self.served.retain(|&it| !self.open.contains(&Fate::Marked(it)));
         }
         ways
@@ -81,9 +138,13 @@ impl Usage {
     }
 
     /// The served marks that have a way. Without one, the firewall may have moved the clients to any other.
-    fn marks_on_trial(&mut self, now: Time) -> Vec<Fate> {
-        let (left, gone): (Vec<_>, Vec<_>) =
+    fn marks_on_trial(&mut self, now: Time, packets: &BTreeMap<u32, u64>) -> Vec<Fate> {
+        let is_in_use = |it: &(&u32, &u64)| *it.1 >= ENOUGH && self.open.contains(&Fate::Marked(*it.0));
+        self.served.extend(self.carried.iter().filter(is_in_use).map(|it| *it.0));
+        let (left, mut gone): (Vec<_>, Vec<_>) =
             self.served.iter().partition(|&&it| self.open.contains(&Fate::Marked(it)));
+        // Beside a way that works, one that no packet misses has no say.
+        gone.retain(|mark| left.is_empty() || packets.get(mark) > Some(&0));
         let carried = |marks: &[u32]| marks.iter().filter_map(|it| self.carried.get(it)).sum();
         if self.served.is_empty() {
             self.trial.judge_new(now, self.fates.values().all(|&it| it != Fate::Marked(0)));
@@ -234,7 +295,7 @@ mod tests {
 
     #[test]
     fn a_trickle_by_another_mark_does_not_keep_such_clients_on_a_dead_exit() {
-        let mut restarted = Usage { served: bereft().served, ..Usage::default() };
+        let mut restarted = Usage::recall(bereft().served, bereft().history().collect());
         stays(&mut restarted, 9, &[2], &[], &[0]);
         for mut usage in [bereft(), restarted] {
             assert_eq!(announced(&mut usage, &[2], |_| vec![(1, 50), (2, 30)]), [40, 161, 642]);
@@ -261,6 +322,7 @@ mod tests {
         }
     }
 
+    /// No witness resembles these packets.
     #[test]
     #[should_panic(expected = "known issue: only a trial shows a failover that no probe meets")]
     fn a_failover_to_an_unused_mark_ends_the_outage_at_once() {
@@ -271,7 +333,7 @@ mod tests {
 
     #[test]
     fn a_restart_is_a_trial_too() {
-        let usage = &mut Usage { served: [1].into(), ..Usage::default() };
+        let usage = &mut Usage::recall([1].into(), [(1, 500)].into());
         assert!(stays(usage, 0, &[3], &[], &[0]));
         assert!(!stays(usage, 5, &[3], &[(1, 1)], &[0]));
     }
@@ -279,6 +341,59 @@ mod tests {
     #[test]
     fn the_loss_of_the_trickles_way_withdraws_nothing() {
         assert_eq!(announced(&mut bereft(), &[1], |_| vec![(2, 30)]).len(), 990);
+    }
+
+    #[test]
+    fn nor_does_a_monitor_that_misses_it_for_ever() {
+        let mut restarted = Usage::recall(bereft().served, bereft().history().collect());
+        assert_eq!(announced(&mut restarted, &[1], |_| vec![(2, 30_000)]).len(), 990);
+    }
+
+    #[test]
+    fn nor_one_that_began_before_clients_who_send_little() {
+        let usage = &mut Usage::default();
+        assert!(stays(usage, 0, &[1, 2], &[(2, 1)], &[0]));
+        assert!((1..10).all(|second| stays(usage, second, &[1, 2], &[(1, 10), (2, 1)], &[0])));
+        assert_eq!(announced(usage, &[1], |_| vec![(2, 5)]).len(), 990);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a monitor that has sent most packets passes for the clients")]
+    fn nor_one_that_has_sent_most_packets() {
+        let usage = &mut Usage::default();
+        assert!((0..10).all(|second| stays(usage, second, &[1, 2], &[(1, 3), (2, 5)], &[0])));
+        let seconds = announced(usage, &[1], |_| vec![(1, 3), (2, 5)]).len();
+        assert_eq!(seconds, 990, "known issue: a monitor that has sent most packets passes for the clients");
+    }
+
+    #[test]
+    fn a_reload_forgets_only_what_keeps_the_exit_away() {
+        let usage = &mut Usage { may_forget: true, ..bereft() };
+        assert_eq!(announced(usage, &[1], |_| vec![(2, 30)]).len(), 990);
+        assert!(!stays(usage, 1000, &[3], &[], &[0]));
+        usage.may_forget = true;
+        assert!(stays(usage, 1001, &[3], &[], &[0]));
+    }
+
+    /// A look at which the `firewall` marks each port's calls, and each of `packets` is for the port that equals its mark.
+    fn witness(usage: &mut Usage, open: &[u32], packets: &[(u32, u64)], firewall: fn(u16) -> u32) {
+        let call = |mark| Call { from: [10, 9, 0, 1].into(), to: [20, 0, 0, 1].into(), port: mark as u16 };
+        let open = open.iter().copied().map(Fate::Marked).collect();
+        let calls = usage.witnesses(&open, &packets.iter().copied().collect(), |mark| vec![call(mark)]);
+        usage.hear_witnesses(
+            &open,
+            &calls.into_iter().map(|it| (it, Fate::Marked(firewall(it.port)))).collect(),
+        );
+    }
+
+    #[test]
+    fn a_witness_whose_probe_never_had_its_mark_shows_no_failover() {
+        for (at_first, has_moved) in [(u32::from as fn(u16) -> u32, true), (|_| 2, false)] {
+            let usage = &mut bereft();
+            witness(usage, &[1, 2], &[(1, 500), (2, 30)], at_first);
+            witness(usage, &[2], &[], |_| 2);
+            assert_eq!(stays(usage, 10, &[2], &[(1, 50)], &[0]), has_moved);
+        }
     }
 
     #[test]
