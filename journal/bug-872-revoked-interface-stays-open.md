@@ -6,14 +6,14 @@
 
 **Cause.** The interfaces to close came from the present inventory. So did the keys, which had the same hole.
 
-**Fix.** With a policy, the ids file records every key and interface that has led to each node, and a revocation closes them all. What it lacks is read from the files in `--out`. Without either, the interface's usual name is closed on every node that has interfaces.
+**Fix.** With a policy, the ids file records every key and interface that has led to each node, and a revocation closes them all. What it lacks is read from the files in `--out`.
 
 **Not chosen.** A list of tunnels in the policy would outlast the loss of both files. But 0.4.0 refuses new keys there, and every new tunnel would need a new policy.
 
-**If both files are lost** in the edit that deletes a key, `neap fleet` writes no policy until that key is in `revoked_keys`. The test is `no_revocation_is_written_if_the_nodes_key_was_lost_with_the_files`. For a node that had `interface` tunnels it guesses only in a fleet that has no keys and no unusual names, and otherwise asks for the node's tunnels. The test is `no_tunnel_is_guessed_at_in_a_fleet_that_has_unusual_names`. A fleet's only unusual name, or one beside a neighbour's file that survived, still stays open until the roll-out. Refusing those too would hold up every such revocation.
+**If both files are lost** in the edit that deletes a key, `neap fleet` writes no policy until that key is in `revoked_keys`. The test is `no_revocation_is_written_if_the_nodes_key_was_lost_with_the_files`.
+
+For `interface` tunnels it then guessed the usual name. That missed a fleet's only unusual name, and one neighbour's surviving file passed for a record of all tunnels. The guess is gone. If the ids file and any possible neighbour's file are missing, no policy is written until the inventory has the node with its tunnels. `no_revocation_is_written_if_the_nodes_tunnels_were_lost_with_the_files` and `nor_if_the_fleets_only_unusual_name_was_among_them` failed before. Such a revocation costs one more edit, even where the guess would have been right.
 
 **Test.** `a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels`, `a_revocation_closes_the_nodes_former_tunnels_and_no_others`.
 
 **Cost.** The ids file grows with the tunnels. `revoked_ids` now also revokes that node's keys, unless another node has them.
-
-**A fix for the rest was built.** It guesses at no tunnel, and writes no policy until the inventory lists them. It passed in virtual time, but was finished too late to be checked, and is not in the product.

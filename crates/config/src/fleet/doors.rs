@@ -70,14 +70,15 @@ pub fn recover(
 }
 
 /// Fails if one of the `revoked` may have a door that nothing tells of any more. Its thief would need only another id.
-/// A guess at its tunnels `is_safe` if all those of the inventory are interfaces with their usual names.
+/// The ids file or the inventory has all doors of the `recorded` nodes, while one neighbour's file has only its own.
+/// Those that pass get a record, so that the next run needs no other file for them.
 pub fn check_known(
-    revoked: impl Iterator<Item = u16>,
+    revoked: &[u16],
     raw: &RawPolicy,
     last: Option<&Policy>,
     files: &BTreeMap<u16, Vec<PeerConfig>>,
-    known: &BTreeMap<u16, Doors>,
-    is_safe: bool,
+    known: &mut BTreeMap<u16, Doors>,
+    recorded: &BTreeSet<u16>,
 ) -> Result<(), String> {
     let may_have_key = |id: &u16| match last {
         Some(last) => {
@@ -90,24 +91,31 @@ pub fn check_known(
     let is_unknown = |id: &u16| known.get(id).is_none_or(|it| it.keys.is_empty() && it.interfaces.is_empty());
     let named = raw.revoked_keys.iter().filter_map(|it| PublicKey::parse(it.get_ref()));
     let named = named.filter(|key| last.is_none_or(|it| !it.revoked_keys.contains(key))).count();
-    let unknown = Vec::from_iter(revoked.filter(is_unknown));
+    let unknown = Vec::from_iter(revoked.iter().copied().filter(is_unknown));
     let with_interfaces =
         || last.iter().flat_map(|it| &it.nodes).filter(|it| it.1.has_interfaces).map(|it| it.0.0);
-    let may_have_interface = |&&id: &&u16| {
-        with_interfaces().any(|it| it == id)
-            && with_interfaces().any(|it| it != id && !files.contains_key(&it))
+    let may_have_interface = |&&id: &&u16| match last {
+        Some(_) => {
+            with_interfaces().any(|it| it == id)
+                && with_interfaces().any(|it| it != id && !files.contains_key(&it))
+        }
+        None => {
+            raw.follows_another()
+                && known.values().flat_map(Doors::tunnels).any(|it| !files.contains_key(&it.0))
+        }
     };
-    if let Some(id) = unknown.iter().find(may_have_interface).filter(|_| !is_safe) {
+    if let Some(id) = revoked.iter().filter(|it| !recorded.contains(it)).find(may_have_interface) {
         return Err(format!(
             "nothing tells which tunnels the revoked id {id} had, so it could return under another id; keep that node \
              and its tunnels in the inventory with `revoked = true`, or restore the ids file or those in --out"
         ));
     }
-    match unknown.into_iter().filter(may_have_key).nth(named).filter(|_| is_encrypted) {
-        None => Ok(()),
-        Some(id) => Err(format!(
+    if let Some(id) = unknown.into_iter().filter(may_have_key).nth(named).filter(|_| is_encrypted) {
+        return Err(format!(
             "nothing tells which key the revoked id {id} had, so it could return under another id; add that key to \
              `revoked_keys` from a neighbour's file, or restore the ids file or those in --out"
-        )),
+        ));
     }
+    revoked.iter().for_each(|&id| _ = known.entry(id).or_default());
+    Ok(())
 }

@@ -506,7 +506,7 @@ impl Inventory {
     }
 
     /// Adds to the `known` doors those of the inventory, and those in the `files` of the run that wrote the `last` policy.
-    /// Fails if a node is newly revoked whose doors were lost with those files, and cannot be guessed.
+    /// Fails if a node is newly revoked whose doors may have been lost with those files.
     fn record_doors(
         &self,
         raw: &RawPolicy,
@@ -517,20 +517,18 @@ impl Inventory {
     ) -> Result<(), String> {
         let former = Vec::from_iter(last.iter().flat_map(|it| &it.nodes).map(|(id, it)| (id.0, it)));
         let usual = |id, name| interface_to(self.usual_interface(), id, name);
-        let revoked = members.iter().filter(|it| it.node.revoked).map(|it| i64::from(it.id));
-        let revoked: BTreeSet<_> = revoked.chain(raw.revoked_ids.iter().map(|it| *it.get_ref())).collect();
-        let is_unrecorded = |id: u16| revoked.contains(&id.into()) && !known.contains_key(&id);
-        let unrecorded =
-            Vec::from_iter(former.iter().filter(|(id, it)| it.has_interfaces && is_unrecorded(*id)));
+        let listed = raw.revoked_ids.iter().filter_map(|it| u16::try_from(*it.get_ref()).ok());
+        let revoked =
+            Vec::from_iter(members.iter().filter(|it| it.node.revoked).map(|it| it.id).chain(listed));
+        let mut recorded = BTreeSet::from_iter(known.keys().copied());
         for far in members {
             let doors = known.entry(far.id).or_default();
             doors.keys.extend(far.node.keys().map(|key| key.to_string()));
         }
-        let mut is_guess_safe = members.iter().all(|it| it.node.public_key.is_none());
         for near in members {
             for (&(far, label), end) in &near.peers {
+                recorded.insert(members[far].id);
                 if let Some(name) = self.interface([near, &members[far]], label, end) {
-                    is_guess_safe &= name == usual(members[far].id, members[far].name);
                     known.entry(members[far].id).or_default().add_interface(near.id, &name);
                 }
             }
@@ -539,21 +537,7 @@ impl Inventory {
             former.iter().map(|(id, it)| (*id, &*it.name)).chain(members.iter().map(|it| (it.id, it.name)));
         let named = nodes.flat_map(|(id, name)| [(name.to_owned(), id), (usual(id, name), id)]);
         doors::recover(known, files, &named.collect());
-        doors::check_known(
-            revoked.into_iter().filter_map(|id| id.try_into().ok()),
-            raw,
-            last,
-            files,
-            known,
-            is_guess_safe,
-        )?;
-        // With neither a record nor a file, a tunnel to a node that is revoked now can only be guessed from its usual name.
-        for &(id, far) in unrecorded {
-            let unread = former.iter().filter(|(near, it)| it.has_interfaces && !files.contains_key(near));
-            let (doors, name) = (known.entry(id).or_default(), usual(id, &far.name));
-            unread.for_each(|&(near, _)| doors.add_interface(near, &name));
-        }
-        Ok(())
+        doors::check_known(&revoked, raw, last, files, known, &recorded)
     }
 
     /// A tunnel that is encrypted, or that could never be configured, has no interface.

@@ -129,10 +129,8 @@ fn an_old_file_gives_a_retired_key_no_power() {
 #[test]
 fn a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels() {
     for is_encrypted in [false, true] {
-        let losses: [&[&str]; 4] =
-            [&[], &["fleet.toml.ids"], &["out/node2.toml"], &["fleet.toml.ids", "out/node2.toml"]];
-        // Nothing else knows a key once both files are lost.
-        for lost in &losses[..if is_encrypted { 3 } else { 4 }] {
+        let losses: [&[&str]; 3] = [&[], &["fleet.toml.ids"], &["out/node2.toml"]];
+        for lost in losses {
             for stays_listed in [false, true] {
                 let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], is_encrypted);
                 lost.iter().for_each(|file| fs::remove_file(fleet.path(file)).unwrap());
@@ -301,11 +299,36 @@ fn no_tunnel_is_guessed_at_in_a_fleet_that_has_unusual_names() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an interface's unusual name is lost with the files")]
-fn a_revocation_closes_the_only_unusually_named_tunnel_though_all_files_were_lost() {
+fn no_revocation_is_written_if_the_nodes_tunnels_were_lost_with_the_files() {
+    for (lost, has_policy) in [("out/node1.toml", true), ("out/node2.toml", true), ("out", false)] {
+        let mut fleet = Fleet::running(3, &[(1, 2), (1, 3), (2, 3)], false);
+        let (whole, signing) = (fleet.inventory.clone(), fleet.signing.clone() + "\nversion = 2");
+        fs::remove_file(fleet.path("fleet.toml.ids")).unwrap();
+        fs::rename(fleet.path(lost), fleet.path("lost")).unwrap();
+        fleet.inventory = Fleet::new(2, &[(1, 2)], false).inventory;
+        fleet.signing += if has_policy { "\nrevoked_ids = [3]" } else { "\nversion = 2\nrevoked_ids = [3]" };
+        let error = fleet.plan().err().expect("the revocation may leave a tunnel open");
+        assert!(error.contains("which tunnels the revoked id 3 had"), "{error}");
+        (fleet.inventory, fleet.signing) = (whole, signing);
+        fleet.set(3, "revoked = true");
+        assert!(stays_out(fleet), "{lost}");
+    }
+}
+
+#[test]
+fn nor_if_the_fleets_only_unusual_name_was_among_them() {
     assert!(stays_out(with_a_lost_tunnel(&ALL_FILES[1..], false)));
-    assert!(
-        stays_out(with_a_lost_tunnel(&ALL_FILES, false)),
-        "known issue: an interface's unusual name is lost with the files"
-    );
+    let error = with_a_lost_tunnel(&ALL_FILES, false).plan().err().expect("it leaves the tunnel open");
+    assert!(error.contains("which tunnels the revoked id 3 had"), "{error}");
+}
+
+#[test]
+fn an_old_revocation_needs_only_the_ids_file_or_only_the_policy() {
+    let mut fleet = with_a_lost_tunnel(&[], false);
+    fleet.signing += "\nversion = 2";
+    for lost in ["fleet.toml.ids", "out/fleet.policy"] {
+        fleet.write();
+        ALL_FILES[1..].iter().chain([&lost]).for_each(|file| fs::remove_file(fleet.path(file)).unwrap());
+    }
+    assert_eq!(fleet.write().revoked_ids.len(), 1);
 }
