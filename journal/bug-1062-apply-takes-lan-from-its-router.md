@@ -10,6 +10,8 @@
 
 **Test.** `a_network_is_taken_from_one_of_its_gateways_unforced_only_if_it_does_not_send_through_that`, which failed before.
 
-**Cost.** One errand for each such node. An exit or anycast node with running connections needs `--force` too. A LAN that has sent nothing for 10 s is not known to use that router.
+**Cost.** One errand for each such node. An exit or anycast node with running connections needs `--force` too.
 
-**A fix for a quiet LAN was built.** It needs `--force` unless another gateway is seen to send from that LAN. It passed in virtual time, but was finished too late to be checked, and is not in the product. `nor_is_a_quiet_one_taken_from_its_router` is expected to fail.
+**A quiet LAN** was still taken from its router, as silence passed for proof. The gateways that keep it are now asked too, and `--force` is needed unless one of them is seen to send from it. `a_quiet_network_may_send_through_any_of_its_gateways` failed before. So taking a quiet LAN from its standby needs `--force` as well.
+
+**Left.** Some machines may use each router, and those of one be quiet. Only asking for `--force` always would cover that, also for every plain standby. `so_may_its_quiet_machines_while_others_send_through_another` is expected to fail.

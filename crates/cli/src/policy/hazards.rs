@@ -75,18 +75,20 @@ impl Survey {
         lines
     }
 
-    /// By live node, the prefixes that it would no longer announce, while another still does.
-    pub fn left_to_others(&self, new: &Policy) -> BTreeMap<u16, BTreeSet<IpNet>> {
+    /// Each prefix that a live node would no longer announce, with that node and the others that still would.
+    pub fn left_to_others(&self, new: &Policy) -> Vec<(IpNet, u16, Vec<u16>)> {
         let revoked = self.revoked(new);
         let announced = self.announced(new, |id| !revoked.contains(&id));
-        let (kept, mut left) = (kept_prefixes(&announced), BTreeMap::<_, BTreeSet<_>>::new());
+        let mut keepers = BTreeMap::<_, Vec<_>>::new();
+        announced
+            .iter()
+            .filter(|it| it.is_kept)
+            .for_each(|it| keepers.entry(it.prefix).or_default().push(it.id));
         let was_allowed = |it: &Announced<'_>| {
             self.held.as_ref().is_none_or(|held| held.origins.allow(NodeId(it.id), it.prefix))
         };
-        for it in announced.iter().filter(|it| !it.is_kept && kept.contains(&it.prefix) && was_allowed(it)) {
-            left.entry(it.id).or_default().insert(it.prefix);
-        }
-        left
+        let taken = announced.iter().filter(|it| !it.is_kept && was_allowed(it));
+        taken.filter_map(|it| Some((it.prefix, it.id, keepers.get(&it.prefix)?.clone()))).collect()
     }
 
     /// A first policy parts nothing if the daemon has those tenants already, from its former file, or carries no

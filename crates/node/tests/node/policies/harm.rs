@@ -225,6 +225,41 @@ fn a_network_is_taken_from_one_of_its_gateways_unforced_only_if_it_does_not_send
     }
 }
 
+#[test]
+fn a_quiet_network_may_send_through_any_of_its_gateways() {
+    for (prefix, hazards) in [("10.1.0.0/24", 1), ("0.0.0.0/0", 0)] {
+        let (mut fleet, line) =
+            (Fleet::running(3, &[(1, 2), (1, 3)], true), format!("config.announce = ['{prefix}']"));
+        fleet.set(2, &line);
+        let without_the_third = fleet.inventory.clone();
+        fleet.set(3, &line);
+        fleet.applied("");
+        fleet.network.run_for(Span::secs(5));
+        fleet.inventory = without_the_third;
+        let report = fleet.apply_on(1, "");
+        assert_eq!((report.applied, report.hazards.len()), (hazards == 0, hazards), "{prefix}");
+        assert!(report.hazards.iter().all(|it| it.starts_with("10.1.0.0/24 may send through node3")));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: quiet machines lose their router")]
+fn so_may_its_quiet_machines_while_others_send_through_another() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], true);
+    fleet.set(2, LAN);
+    let without_the_third = fleet.inventory.clone();
+    fleet.set(3, LAN);
+    fleet.applied("");
+    for (router, seconds) in [(2, 1), (3, 60)] {
+        let stream = fleet.network.stream(router, 1, 100);
+        fleet.network[stream].source = [10, 1, 0, router as u8].into();
+        fleet.network[stream].every = Span::secs(seconds);
+    }
+    fleet.network.run_for(Span::secs(30));
+    fleet.inventory = without_the_third;
+    assert!(!fleet.apply_on(1, "").applied, "known issue: quiet machines lose their router");
+}
+
 /// The LAN has the gateways 2 and 3, and sends through one. The inventory no longer gives it to node 3.
 fn with_a_shared_lan(router: usize, every: Span) -> Fleet {
     let mut fleet = Fleet::running(3, &[(1, 2), (1, 3)], true);
@@ -240,12 +275,8 @@ fn with_a_shared_lan(router: usize, every: Span) -> Fleet {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a quiet LAN loses its router")]
 fn nor_is_a_quiet_one_taken_from_its_router() {
-    assert!(
-        !with_a_shared_lan(3, Span::secs(60)).apply_on(1, "").applied,
-        "known issue: a quiet LAN loses its router"
-    );
+    assert!(!with_a_shared_lan(3, Span::secs(60)).apply_on(1, "").applied);
 }
 
 #[test]
