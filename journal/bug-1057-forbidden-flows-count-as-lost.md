@@ -20,4 +20,4 @@
 
 **The tester of this fix,** a Claude model, showed that a busy node counted all refusals after an edit and a restart, as the state had only the tenants' digest. That now takes tenants with over 2,048 entries.
 
-**A fix for the rest was built.** It counts for each site the refused packets that are no loss, and names them below the table. It passed in virtual time, but was finished too late to be checked, and is not in the product. `after_an_hour_it_is_still_told` and `so_it_is_if_the_state_does_not_have_the_former_tenants` are expected to fail.
+**After that hour, or with an unknown edit, the refused packets were in no answer at all.** Counting them as lost for good would bring this bug back for every edit that was meant, and calling them unknown would do so in a fleet without a fault. So each refused packet that is no loss is now counted for its site, stored with its minute, and named below the table. `after_an_hour_it_is_told_as_forbidden` and `so_it_is_at_once_if_the_state_does_not_have_the_former_tenants` fail without the count. On real daemons an edit with the upgrade shows, and 0.4.0 still reads the files. It costs a byte for each site and minute.

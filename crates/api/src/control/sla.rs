@@ -1,5 +1,7 @@
 //! What this node's own traffic has met on its way to each far site.
 
+use std::collections::BTreeMap;
+
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +28,9 @@ pub struct Sla {
     /// Some packets since this time still await their reports, and are in no row.
     pub awaited_since: Option<Timestamp>,
     pub rows: Vec<Row>,
+    /// By site, the packets that this node's own tenants forbade, and that are in no row.
+    #[serde(default)]
+    pub forbidden_packets: BTreeMap<String, u64>,
     /// The minutes that are in any of the `lacking`.
     pub lacking_minutes: u64,
     /// The earliest first. Only the latest thousand are listed.

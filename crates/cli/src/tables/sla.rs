@@ -83,6 +83,12 @@ pub fn sla(sla: &Sla, zone: &TimeZone) -> String {
             Plain(class)
         ));
     }
+    for (site, packets) in &sla.forbidden_packets {
+        let site = Plain(site);
+        lines.push(format!(
+            "{site}: this node's tenants forbade {packets} further packets, which are in no figure."
+        ));
+    }
     let is_partial = |it: &Row| it.loss.or(it.most_loss).and(it.longest_gap_ms.or(it.most_gap_ms)).is_none();
     if sla.rows.iter().any(|it| it.packets > 0 && is_partial(it)) {
         lines.push("* Only of what was counted. The lacking minutes may have been much worse.".into());

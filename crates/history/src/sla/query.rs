@@ -36,7 +36,9 @@ impl Store {
             (Err(why), _) => Answer::refused(why),
             // A misspelt name must not pass for a quiet month.
             (Ok(sla), Some(refusal))
-                if sla.rows.is_empty() && sla.lacking.iter().all(|it| it.site.is_none()) =>
+                if sla.rows.is_empty()
+                    && sla.forbidden_packets.is_empty()
+                    && sla.lacking.iter().all(|it| it.site.is_none()) =>
             {
                 refusal
             }
@@ -102,11 +104,13 @@ impl Store {
             .awaited
             .iter()
             .filter(|(name, _)| sites.as_ref().is_none_or(|it| it.contains(name.as_str())));
+        let forbidden = totals.sites.iter().filter(|(_, site)| site.forbidden > 0);
         Ok(Sla {
             since,
             until,
             awaited_since: awaited.map(|it| *it.1).min().filter(|&it| it < until),
             rows,
+            forbidden_packets: forbidden.map(|(name, site)| (name.clone(), site.forbidden)).collect(),
             lacking_minutes: lacking_minutes(totals.sites.values()),
             lacking,
             earlier_lacking,

@@ -31,6 +31,8 @@ pub struct Update {
     /// For how long before that the daemon has been running.
     pub watched: Span,
     pub figures: Vec<Dated>,
+    /// Sites, each with the packets for it that the node's tenants have forbidden.
+    pub forbidden: Vec<(String, u64)>,
     /// The minutes that are incomplete for a site, or for all.
     pub lacking: Vec<(Timestamp, Option<String>, Reason)>,
     /// By site, when the oldest packets were sent that have no report yet.
@@ -81,6 +83,9 @@ impl Recent {
                 totals.shrink(MOST_ROWS / 2, *minute);
             }
             totals.add(site, class, figures);
+        }
+        for (site, packets) in &update.forbidden {
+            self.record(minute_of(update.time)).totals.forbid(site, *packets);
         }
         for (time, site, reason) in &update.lacking {
             self.record(minute_of(*time)).totals.lack(

@@ -1,7 +1,8 @@
 //! The stored form of a minute, or of an hour's summary.
 //!
 //! A file is a row of frames. Each has [`MAGIC`], the length and the CRC-32 of its body, and the body, which is a
-//! [`Record`] in postcard's encoding, deflated. Lists of its rows' possible gaps and busiest minutes may follow it.
+//! [`Record`] in postcard's encoding, deflated. Lists of its rows' possible gaps and busiest minutes, and of its
+//! sites' forbidden packets, may follow it.
 //! A reader skips whatever is no sound frame, so a torn write or a later version's frame costs only its own minute.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -42,7 +43,7 @@ impl Record {
     pub fn frame(&self) -> Vec<u8> {
         let rows = self.totals.sites.values().flat_map(|site| site.classes.values());
         let lists: (Vec<_>, Vec<_>) = rows.map(|it| (it.possible_gap_ms, it.busiest_minute)).unzip();
-        let whole = (self, lists);
+        let whole = (self, lists, Vec::from_iter(self.totals.sites.values().map(|it| it.forbidden)));
         let body = compress_to_vec(&postcard::to_stdvec(&whole).expect("a record has only plain fields"), 3);
         [&MAGIC[..], &(body.len() as u32).to_le_bytes(), &crc32fast::hash(&body).to_le_bytes(), &body]
             .concat()
@@ -81,6 +82,8 @@ fn parse(bytes: &[u8]) -> Option<(Record, &[u8])> {
         rows.zip(values).for_each(|(row, value)| *field(row) = value);
         lists = further;
     }
+    let forbidden = postcard::from_bytes::<Vec<u64>>(lists).unwrap_or_default();
+    record.totals.sites.values_mut().zip(forbidden).for_each(|(site, packets)| site.forbidden = packets);
     Some((record, rest))
 }
 

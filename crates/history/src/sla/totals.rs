@@ -84,6 +84,9 @@ impl Minutes {
 pub(super) struct Site {
     pub classes: BTreeMap<String, Figures>,
     pub lacking: BTreeMap<Reason, Minutes>,
+    /// The packets that the node's tenants forbade, and that are in no class. A frame stores it behind its rows' lists.
+    #[serde(skip)]
+    pub forbidden: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -120,6 +123,12 @@ impl Totals {
         named(&mut self.sites, site).lacking.entry(reason).or_default().extend([minute]);
     }
 
+    pub fn forbid(&mut self, site: &str, packets: u64) {
+        if packets > 0 {
+            named(&mut self.sites, site).forbidden += packets;
+        }
+    }
+
     /// Adds all of `other`, or what bears on `only` some sites.
     pub fn merge(&mut self, other: Self, only: Option<&BTreeSet<&str>>) {
         for (name, site) in other
@@ -127,6 +136,7 @@ impl Totals {
             .into_iter()
             .filter(|(name, _)| name.is_empty() || only.is_none_or(|it| it.contains(name.as_str())))
         {
+            self.forbid(&name, site.forbidden);
             for (class, mut figures) in site.classes {
                 if figures.busiest_minute == 0 {
                     figures.busiest_minute = figures.packets + figures.unknown_packets;
@@ -155,6 +165,10 @@ impl Totals {
         for (site, reason) in lacking.chain(rest.iter().map(|it| (it.0, Reason::TooMany))) {
             let has_room = self.sites.len() < most || self.sites.contains_key(site);
             self.lack(if has_room { site } else { "" }, reason, minute);
+        }
+        for (name, site) in &sites {
+            let has_room = self.sites.len() < most || self.sites.contains_key(name);
+            self.forbid(if has_room { name } else { OTHER }, site.forbidden);
         }
     }
 }

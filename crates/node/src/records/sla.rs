@@ -185,6 +185,8 @@ impl Sla {
             );
             update.figures.push((sent, site, class, figures));
         }
+        let forbidden = cx.plane.traffic.blocks.take_forbidden().into_iter();
+        update.forbidden = forbidden.map(|(dest, packets)| (self.far_ends.site(cx, dest), packets)).collect();
         update.unreported = awaited.iter().map(|(dest, it)| self.label(cx, now, *dest, it)).collect();
         for ((_, site, ..), (_, outcome)) in update.unreported.iter().zip(&awaited) {
             let earliest = update.awaited.entry(site.clone()).or_insert(time);

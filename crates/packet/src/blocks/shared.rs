@@ -1,10 +1,11 @@
 //! The blocks that the forwarding threads and the control thread share.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::NodeId;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use super::arrived::ArrivedBlocks;
 use super::clock::BlockClock;
@@ -17,9 +18,15 @@ pub struct Blocks {
     pub sent: SentBlocks,
     pub arrived: ArrivedBlocks,
     lost_nodes: RwLock<PrefixMap<NodeId>>,
+    pub(super) forbidden: Mutex<BTreeMap<NodeId, u64>>,
 }
 
 impl Blocks {
+    /// By destination, the host's packets since the last call that the tenants forbade, and that are in no block.
+    pub fn take_forbidden(&self) -> BTreeMap<NodeId, u64> {
+        std::mem::take(&mut self.forbidden.lock())
+    }
+
     /// Takes the prefixes of the destinations that have no route, so that packets for those count as their loss.
     pub fn set_lost_nodes(&self, prefixes: impl Iterator<Item = (IpNet, NodeId)>) {
         let mut map = PrefixMap::default();

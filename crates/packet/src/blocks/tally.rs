@@ -32,6 +32,8 @@ pub(crate) struct Tally {
     /// The departed packets that have a low TTL.
     probes: Vec<Probe>,
     stripped: Vec<(NodeId, Time)>,
+    /// The destination of each packet that the tenants forbade.
+    pub forbidden: Vec<NodeId>,
 }
 
 impl Tally {
@@ -100,6 +102,10 @@ impl Tally {
         for (run, packets) in self.arrivals.drain(..) {
             blocks.arrived.add(&blocks.clock, run, &flows[..packets]);
             flows = &flows[packets..];
+        }
+        if !self.forbidden.is_empty() {
+            let mut counts = blocks.forbidden.lock();
+            self.forbidden.drain(..).for_each(|dest| *counts.entry(dest).or_default() += 1);
         }
         self.departed.clear();
         self.arrived.clear();

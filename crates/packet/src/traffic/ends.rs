@@ -85,13 +85,13 @@ impl Recorder {
     #[cold]
     pub(crate) fn count_unsent(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>) {
         let (blocks, address) = (&self.traffic.blocks, packet.destination());
-        if let Some(dest) = view.prefixes.lookup(address).or_else(|| blocks.lost_node(address))
-            && let Some(tenancy) = self.checker.whose_loss(&self.traffic.tenants, view, packet)
-        {
-            let Placement { class, flow, .. } = self.place(now, dest, &Dissection::of(packet), tenancy, None);
-            let key = blocks::key(dest, class, false);
-            self.blocks.depart(&self.traffic.blocks, now, key, Departure::Dropped, (flow, packet));
-        }
+        let Some(dest) = view.prefixes.lookup(address).or_else(|| blocks.lost_node(address)) else { return };
+        let Some(tenancy) = self.checker.whose_loss(&self.traffic.tenants, view, packet) else {
+            return self.blocks.forbidden.push(dest);
+        };
+        let Placement { class, flow, .. } = self.place(now, dest, &Dissection::of(packet), tenancy, None);
+        let key = blocks::key(dest, class, false);
+        self.blocks.depart(&self.traffic.blocks, now, key, Departure::Dropped, (flow, packet));
     }
 
     /// Says whether this packet is to be followed by one that tests a path, and if so counts that.

@@ -96,18 +96,19 @@ fn traffic_that_an_edit_cuts_off_is_lost_through_restarts_and_so_is_that_of_new_
     );
 }
 
+/// Each packet of the game that did not arrive is told of, as lost or else as forbidden.
 #[track_caller]
 fn assert_all_are_told(network: &mut Network, game: StreamId) {
     let (row, _) = finish(network, game);
-    assert!(
-        row.lost + row.unknown_packets >= lost(network, game),
-        "known issue: cut-off packets are in no figure"
-    );
+    let (sla, lost) = (ask(network, "node3"), lost(network, game));
+    let forbidden = sla.forbidden_packets.get("lon").copied().unwrap_or(0);
+    assert!((row.lost..=row.lost + row.unknown_packets).contains(&(lost - forbidden)), "{lost}: {sla:?}");
+    let text = neap_cli::tables::sla(&sla, &jiff::tz::TimeZone::UTC);
+    assert!(text.contains(&format!("lon: this node's tenants forbade {forbidden} further")), "{text}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: cut-off packets are in no figure")]
-fn after_an_hour_it_is_still_told() {
+fn after_an_hour_it_is_told_as_forbidden() {
     let (mut network, game) = line_with_tenants("");
     network.configure(1, OTHER_TENANT[1]);
     network.reload(1);
@@ -117,8 +118,7 @@ fn after_an_hour_it_is_still_told() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: cut-off packets are in no figure")]
-fn so_it_is_if_the_state_does_not_have_the_former_tenants() {
+fn so_it_is_at_once_if_the_state_does_not_have_the_former_tenants() {
     let (mut network, game) = line_with_tenants("");
     network.stop(1);
     network[1].disk.file = None;
