@@ -14,6 +14,4 @@ A first fix took the worst share of those ends in the last minute. Its tester, a
 
 **Cost.** A sender lists 80 lossy classes, where it listed 200.
 
-A second tester, also a Claude model, showed that loss which the drain mends then excused loss which it causes. Counts cannot tell flows apart, so loss is now set off only if the check has shown that the other gateway refuses nothing new. Beside one of 0.4.0 this bug therefore remains. The test is `nor_do_those_that_the_drain_mends_…`.
-
-`nor_for_old_ones_if_the_other_gateway_cannot_be_asked` shows what remains, and is expected to fail.
+A second tester, also a Claude model, showed that loss which the drain mends then excused loss which it causes. Counts cannot tell flows apart, so loss is now set off only if the check has shown that the other gateway refuses nothing new. Beside one of 0.4.0 this bug therefore remains, and `nor_do_old_ones` is expected to fail. The test is `nor_do_those_that_the_drain_mends_…`.

@@ -8,6 +8,8 @@
 
 **Test.** `a_repeated_drain_fails_while_the_other_gateway_refuses_the_traffic`, which failed before.
 
-**Cost.** It also fails for such traffic that has always gone to the other gateway. The repeated drain of a relay or a tunnel still watches only the tunnels.
+**Cost.** It also fails for such traffic that has always gone to the other gateway.
 
-**A fix for that was built.** It asks the senders about the traffic that would have an equally short way across what is drained. It passed in virtual time, but was finished too late to be checked, and is not in the product. `a_repeated_drain_fails_while_another_relay_refuses_the_traffic` is expected to fail.
+**The repeated drain of a relay or a tunnel** still watched only the tunnels, so it passed while another relay or gateway refused everything. No node remembers what the first drain moved. It is now taken to be the traffic that would have a sound way across what is drained, about as short as its present one. That must not be lost on its way, nor refused by a gateway that has taken another's place. `a_repeated_drain_fails_while_another_relay_refuses_the_traffic` and `a_relays_repeated_drain_fails_…` failed before, and so did the first case on real daemons.
+
+It costs a question to up to 256 nodes, and a few seconds for their reports. A repeated drain also fails for loss in the far end's host, and for any refusals of a gateway of 0.4.0. It undoes nothing.

@@ -1,11 +1,13 @@
-# Bug 1109: a drain misses two kinds of refusal at the other gateway
+# Bug 1109: a drain missed two kinds of refusal at the other gateway
 
-**Found by** a Claude model, by reading the drain's checks. It is open.
+**Found by** a Claude model, by reading, while it fixed the rest of [bug 1019](bug-1019-earlier-refusals-undo-a-drain.md).
 
-**How it shows.** `neap drain --check` passes though the other exit takes the destination for a third node's. And a drain stays in force while the other gateway refuses a new flow of under 2% of its class.
+**How it showed.** `neap drain --check` passed though the other exit took the destination for a third node's, and so would refuse it. And a drain stayed in force while the other gateway refused under 2% of a class.
 
-**Cause.** A gateway is asked only about sources and tenants. The watch allows 2% for chance, though no refusal comes by chance.
+**Cause.** A gateway was asked only about sources and tenants, and only if those differed. The watch allowed 2% for chance, though no refusal comes by chance.
 
-**A fix was built.** It asks about destinations too, and allows no new refusals in a class that had none. It passed in virtual time, but was finished too late to be checked, and is not in the product.
+**Fix.** The question covers the destination, and a gateway that is no stricter gets a sample of the addresses. If a class had lost nothing, any lasting refusal undoes the drain, unless the former gateway would make it too.
 
-**Tests.** `a_check_finds_that_the_other_gateway_takes_the_destination_for_a_third_nodes` and `but_it_is_for_a_trickle_that_only_the_other_gateway_refuses` are expected to fail.
+**Tests.** `but_it_is_for_a_trickle_that_only_the_other_gateway_refuses`, which failed before, and `a_check_finds_that_the_other_gateway_takes_the_destination_for_a_third_nodes`.
+
+**Cost.** Up to twelve more errands in a check. The sample has at most 36 pairs of addresses, of the heaviest senders.

@@ -37,6 +37,19 @@ pub enum Drain {
 
 impl Drain {
     pub(super) const NOTHING: Self = Self::Tunnels(BTreeSet::new());
+
+    pub(super) fn is_node(&self, node: u16) -> bool {
+        matches!(*self, Self::Node(it) if it == node)
+    }
+
+    /// The ways across what is drained: where each begins and ends, and its delay in milliseconds.
+    pub(super) fn crossings(&self, map: &FleetMap) -> Vec<(u16, u16, f64)> {
+        let crossing = |it: &Tunnel| Some((it.from_id, it.to_id?, delay_ms(it)));
+        match self {
+            &Self::Node(node) => vec![(node, node, 0.0)],
+            Self::Tunnels(tunnels) => tunnels.iter().filter_map(|&it| crossing(&map.tunnels[it])).collect(),
+        }
+    }
 }
 
 /// The tunnels that traffic may use while a drain is in force, by their places in the map's list.
@@ -51,8 +64,7 @@ impl Open {
             .nodes
             .iter()
             .filter(|it| !it.drained && !it.never_transit && it.state != NodeState::Unreachable);
-        let relays: BTreeSet<_> =
-            relays.map(|it| it.id).filter(|&id| !matches!(*drain, Drain::Node(it) if it == id)).collect();
+        let relays: BTreeSet<_> = relays.map(|it| it.id).filter(|&id| !drain.is_node(id)).collect();
         let is_sound = |(index, it): (usize, &Tunnel)| {
             !it.drained
                 && !it.lossy
@@ -240,17 +252,12 @@ pub fn would_return(
     mut ends: impl Iterator<Item = [u16; 2]>,
 ) -> bool {
     let network = Network::new(&map.tunnels, |_| true);
-    let (node, drained) = match drain {
-        Drain::Node(node) => (Some(*node), Vec::new()),
-        Drain::Tunnels(tunnels) => (None, tunnels.iter().map(|&it| &map.tunnels[it]).collect()),
-    };
-    let crossings = drained.iter().filter_map(|it| Some((it.from_id, it.to_id?, delay_ms(it))));
-    let crossings: Vec<_> = crossings.chain(node.map(|node| (node, node, 0.0))).collect();
+    let crossings = drain.crossings(map);
     let distance = |from, to| {
         let is_open = |it: &Tunnel| {
             !it.drained
                 && (it.from_id, it.link) != (losing.from_id, losing.link)
-                && (it.from_id == from || Some(it.from_id) != node)
+                && (it.from_id == from || !drain.is_node(it.from_id))
         };
         let path = network.shortest(from, to, |tunnel| is_open(&map.tunnels[tunnel]).then_some(0.0));
         path.map_or(f64::INFINITY, |path| path.iter().map(|&it| delay_ms(&map.tunnels[it])).sum())

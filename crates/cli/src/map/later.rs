@@ -50,7 +50,7 @@ impl Later {
             BTreeSet::from_iter(map.nodes.iter().filter(|it| is_meant(it)).map(|it| it.id))
         };
         let (up, drained) = (nodes(|it| it.state == NodeState::Up), nodes(|it| it.drained));
-        let is_leaving = |node| matches!(*drain, Drain::Node(it) if it == node);
+        let is_leaving = |node| drain.is_node(node);
         let mut sharing = sharing_nodes(daemon, own)?;
         sharing.retain(|&node| up.contains(&node) && !is_leaving(node));
 

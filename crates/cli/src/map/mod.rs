@@ -1,5 +1,6 @@
 //! What the commands make of the map of the fleet: tables, a page, a scenario, and the checks of a drain.
 
+mod displaced;
 mod export;
 pub mod fit;
 mod later;

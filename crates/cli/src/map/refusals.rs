@@ -1,7 +1,7 @@
 //! Finds the traffic that a gateway accepts, and that the one which gets it after a drain would refuse.
 //!
-//! An heir with the same tenants and the same trust in a sender refuses nothing more. Any other is asked about the
-//! addresses that the sender uses.
+//! An heir is asked about the addresses that the sender uses. One with the same tenants and the same trust in that sender
+//! can only take a destination for a third node's, so a sample is enough for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +14,8 @@ use super::questions::{MOST_LISTED, name};
 
 /// An heir answers errands at a bounded rate, and is asked to measure tunnels next.
 const MOST_QUESTIONS: usize = 16;
+/// It gets so many questions if no heir is stricter.
+const SAMPLES: usize = 4;
 /// So many pairs of addresses fit a request.
 const MOST_PAIRS: usize = 9;
 
@@ -33,12 +35,15 @@ pub(super) struct Refusals {
     pub certain: Vec<String>,
     /// The heirs that are stricter than the present gateway, or do not say, and that could not be asked about everything.
     pub possible: Vec<String>,
+    /// The senders and heirs of all traffic that has not been found to be accepted.
+    pub ends: BTreeSet<[u16; 2]>,
 }
 
-/// Traffic that would go to an heir which may be stricter.
+/// Traffic that would go to one heir.
 struct Suspect<'a> {
     heir: u16,
     has_tenants: bool,
+    may_be_stricter: bool,
     traffic: &'a Succession,
 }
 
@@ -57,6 +62,7 @@ fn suspects<'a>(daemon: &dyn Daemon, map: &FleetMap, senders: &'a [Succession]) 
         all.extend(BTreeSet::from_iter(heirs).into_iter().map(|heir| Suspect {
             heir,
             has_tenants: tenants.contains_key(&heir),
+            may_be_stricter: true,
             traffic,
         }));
     }
@@ -64,23 +70,25 @@ fn suspects<'a>(daemon: &dyn Daemon, map: &FleetMap, senders: &'a [Succession]) 
     let ask = |&node: &u16| Some((node, control::ask_node(daemon, Some(node), Errand::Distrust).ok()?));
     let distrust: BTreeMap<_, Distrust> =
         control::for_each(daemon, &nodes, ask).into_iter().flatten().collect();
-    all.retain(|&Suspect { heir, traffic: &Succession { from, gateway, .. }, .. }| {
+    for suspect in &mut all {
+        let (heir, &Succession { from, gateway, .. }) = (suspect.heir, suspect.traffic);
         let has_other_tenants = tenants
             .get(&heir)
             .is_some_and(|its| [gateway, from].iter().all(|node| tenants.get(node) != Some(its)));
-        has_other_tenants
+        suspect.may_be_stricter = has_other_tenants
             || distrust.get(&gateway).zip(distrust.get(&heir)).is_none_or(|(ours, its)| {
                 !ours.unchecked.is_subset(&its.unchecked)
                     || its.refused.difference(&ours.refused).any(|it| it.0 == from)
-            })
-    });
+            });
+    }
+    all.sort_by_key(|it| !it.may_be_stricter);
     all
 }
 
 /// Puts at most so many `questions` to the heir.
 fn examine(daemon: &dyn Daemon, suspect: &Suspect<'_>, questions: usize) -> Result<Finding, control::Error> {
-    let &Suspect { heir, has_tenants, traffic: &Succession { from, gateway, receiver, ref servers } } =
-        suspect;
+    let &Suspect { heir, has_tenants, may_be_stricter, traffic } = suspect;
+    let &Succession { from, gateway, receiver, ref servers, .. } = traffic;
     let ask = |node, errand| control::ask_node::<Vec<FlowEnds>>(daemon, Some(node), errand);
     let mut pairs = ask(from, Errand::AddressPairs { node: receiver })?;
     let has_all = pairs.len() < MOST_ADDRESS_PAIRS;
@@ -97,32 +105,37 @@ fn examine(daemon: &dyn Daemon, suspect: &Suspect<'_>, questions: usize) -> Resu
             return Ok(Finding::Refused(pair));
         }
     }
-    Ok(if has_all && pairs.len() <= questions * MOST_PAIRS { Finding::Accepted } else { Finding::Unknown })
+    let has_all = has_all && pairs.len() <= questions * MOST_PAIRS;
+    Ok(if has_all || !may_be_stricter { Finding::Accepted } else { Finding::Unknown })
 }
 
 /// The heaviest `senders` come first.
 pub(super) fn by_heirs(daemon: &dyn Daemon, map: &FleetMap, senders: &[Succession]) -> Refusals {
     let suspects = suspects(daemon, map, senders);
-    let asked = &suspects[..suspects.len().min(MOST_QUESTIONS)];
+    let stricter = suspects.iter().filter(|it| it.may_be_stricter).count();
+    let (heirs, questions) =
+        if stricter > 0 { (stricter, MOST_QUESTIONS) } else { (suspects.len(), SAMPLES) };
+    let asked = &suspects[..heirs.min(questions)];
     let mut findings =
-        control::for_each(daemon, asked, |it| examine(daemon, it, MOST_QUESTIONS / asked.len()).ok())
-            .into_iter();
-    let Refusals { mut certain, mut possible } = Refusals::default();
+        control::for_each(daemon, asked, |it| examine(daemon, it, questions / asked.len()).ok()).into_iter();
+    let Refusals { mut certain, mut possible, mut ends } = Refusals::default();
     for it in &suspects {
         let (heir, from) = (name(map, it.heir), name(map, it.traffic.from));
         match findings.next().flatten() {
-            Some(Finding::Accepted) => {}
+            Some(Finding::Accepted) => continue,
             Some(Finding::Refused(([source, destination], vni))) => {
                 let vni = vni.map(|it| format!(" with VNI {it}")).unwrap_or_default();
                 certain.push(format!(
                     "{heir} would refuse what {from} sends from {source} to {destination}{vni}"
                 ));
             }
+            None if !it.may_be_stricter => {}
             Some(Finding::Unknown) | None => {
                 possible.push(format!("{heir} may refuse some of what {from} sends"))
             }
         }
+        ends.insert([it.traffic.from, it.heir]);
     }
     [&mut certain, &mut possible].into_iter().for_each(|it| it.truncate(MOST_LISTED));
-    Refusals { certain, possible }
+    Refusals { certain, possible, ends }
 }

@@ -7,10 +7,12 @@ use std::time::{Duration, Instant};
 use ipnet::IpNet;
 use neap_api::control::errand::{Errand, Losses, LostShares, Senders};
 use neap_api::control::{self, DEFAULT_TIMEOUT, Daemon, Error, Request, Route, Status};
-use neap_api::map::{FleetMap, Tunnel};
+use neap_api::map::{FleetMap, NodeState, Tunnel};
 
+use super::displaced::{Displacement, without_losses};
 use super::fit::{Demand, Drain, TAKEN, would_return};
 use super::questions::{FAR_SENDERS, Key, MOST_LISTED, census, key, name};
+use super::refusals::{self, Succession};
 use super::shared::MOST_ASKED;
 use crate::columns::mbit;
 
@@ -57,6 +59,26 @@ impl Taker {
     }
 }
 
+/// One class of the traffic that the drain may have moved.
+struct Moved<'a> {
+    /// Where it enters and leaves now, and where it may have before.
+    ends: [u16; 2],
+    former: Vec<[u16; 2]>,
+    losses: &'a Losses,
+}
+
+impl Moved<'_> {
+    /// Whether its far end has refused some of the latest block.
+    fn is_refused(&self) -> bool {
+        self.losses.all.latest.first() > self.losses.on_the_way.latest.first()
+    }
+
+    /// The other nodes that its sender may have sent it to.
+    fn gateways(&self) -> impl Iterator<Item = u16> {
+        self.former.iter().map(|it| it[1]).filter(|&node| node != self.ends[1])
+    }
+}
+
 /// Each node's prefixes.
 struct Prefixes(BTreeMap<u16, BTreeSet<IpNet>>);
 
@@ -74,6 +96,15 @@ impl Prefixes {
     /// Whether traffic may have gone from the one node to the other, as between two gateways of a network.
     fn may_stand_in(&self, a: u16, b: u16) -> bool {
         a == b || self.0.get(&a).zip(self.0.get(&b)).is_some_and(|(a, b)| !a.is_disjoint(b))
+    }
+
+    /// The sender's traffic that has gone over from the `gateway` to the receiver.
+    fn succession(&self, [from, receiver]: [u16; 2], gateway: u16) -> Succession {
+        let of = |node| self.0.get(&node).into_iter().flatten().copied();
+        let shared = BTreeSet::from_iter(of(gateway));
+        // What only the receiver announces has not moved, though it may lie inside a prefix that has.
+        let server = |prefix| (prefix, if shared.contains(&prefix) { receiver } else { gateway });
+        Succession { from, gateway, receiver, servers: of(receiver).map(server).collect() }
     }
 }
 
@@ -153,34 +184,66 @@ impl Watch {
     /// Gives in words the moved traffic that its far end goes on missing since the drain `began`. A tunnel shows nothing
     /// of what a node refuses, for its tenants or its source. A sender that does not say is taken to lose nothing.
     pub fn undelivered(&self, daemon: &dyn Daemon, began: Instant) -> Result<Vec<String>, Error> {
-        let prefixes = Prefixes::ask(daemon)?;
-        let mut senders = Vec::from_iter(self.moving.iter().map(|&[from, _]| from));
-        senders.dedup();
-        senders.truncate(MOST_ASKED);
-        let mut answers = BTreeMap::new();
+        let (prefixes, sound) = (Prefixes::ask(daemon)?, without_losses(&self.before));
+        let mut displacement =
+            self.is_repeated().then(|| Displacement::new(&self.before, &sound, &self.drain));
+        let mut former_ends = |ends @ [from, to]: [u16; 2]| match &mut displacement {
+            None => Vec::from_iter(self.former_ends(&prefixes, ends).copied()),
+            Some(displacement) => {
+                let nodes = self
+                    .before
+                    .nodes
+                    .iter()
+                    .filter(|it| it.id == to || !it.drained || self.drain.is_node(it.id));
+                let former =
+                    nodes.filter(|it| prefixes.may_stand_in(to, it.id) && displacement.has_left(ends, it.id));
+                former.map(|it| [from, it.id]).collect()
+            }
+        };
+        let (mut senders, mut answers, mut is_cleared) = (self.senders(), BTreeMap::new(), BTreeMap::new());
         loop {
             let ask = |&from: &u16| {
                 let errand = Errand::Losses { since_ms: (daemon.now() - began).as_millis() as u32 };
                 (from, control::ask_node::<Vec<Losses>>(daemon, Some(from), errand).unwrap_or_default())
             };
             answers.extend(control::for_each(daemon, &senders, ask));
-            let all = senders.iter().flat_map(|&from| answers[&from].iter().map(move |it| (from, it)));
-            let mut doubtful = Vec::from_iter(
-                all.filter_map(|(from, it)| Some((from, it, self.blamed(&prefixes, &answers, from, it)?))),
+            let all =
+                senders.iter().flat_map(|&from| answers[&from].iter().map(move |it| ([from, it.to], it)));
+            let all = all.map(|(ends, losses)| Moved { ends, former: former_ends(ends), losses });
+            let moved = Vec::from_iter(all.filter(|it| !it.former.is_empty()));
+
+            let unasked = moved.iter().filter(|it| it.is_refused() && !is_cleared.contains_key(&it.ends));
+            let changes =
+                BTreeSet::from_iter(unasked.flat_map(|it| it.gateways().map(|node| (it.ends, node))));
+            let successions =
+                Vec::from_iter(changes.iter().map(|&(ends, node)| prefixes.succession(ends, node)));
+            let refusals = refusals::by_heirs(daemon, &self.before, &successions);
+            // A repeated drain has no counts that could excuse the senders which a sample leaves out.
+            let trusts_sample = self.is_repeated() && refusals.possible.is_empty();
+            is_cleared.extend(
+                changes.iter().map(|(ends, _)| (*ends, trusts_sample || !refusals.ends.contains(ends))),
             );
-            doubtful.retain(|(.., it)| it.latest.first().is_none_or(|&lost| lost > it.before + HARM));
-            let words = |(from, it, LostShares { before, latest, .. }): &(u16, &Losses, LostShares)| {
+
+            let (mut harm, mut awaited) = (refusals.certain, BTreeSet::new());
+            // Only the counts show whether that is new.
+            harm.retain(|_| self.is_repeated());
+            for it in &moved {
+                let (latest, allowed) = self.blamed(&answers, it, is_cleared.get(&it.ends).copied());
                 let least = latest.iter().copied().fold(1.0, f64::min);
-                let [from, to] = [*from, it.to].map(|node| name(&self.before, node));
-                (latest.len() >= Losses::REPORTS && least > before + HARM).then(|| {
-                    format!(
-                        "{:.0}% of the packets from {from} to {to} are no longer delivered",
-                        least * 100.0
-                    )
-                })
-            };
-            let harm: Vec<_> = doubtful.iter().filter_map(words).take(MOST_LISTED).collect();
-            senders.retain(|sender| doubtful.iter().any(|(from, it, _)| from == sender && it.is_awaited));
+                if latest.len() >= Losses::REPORTS && least > allowed {
+                    let [from, to] = it.ends.map(|node| name(&self.before, node));
+                    let percent = (least * 100.0).ceil();
+                    harm.push(format!(
+                        "{percent}% of the packets from {from} to {to} are no longer delivered"
+                    ));
+                }
+                let is_doubtful = latest.first().is_none_or(|&lost| lost > allowed);
+                // A sender soon forgets a flow that it knows a relay to refuse.
+                let is_sending = it.losses.is_awaited || self.is_repeated() && it.losses.all.lost_before > 0;
+                awaited.extend((is_doubtful && is_sending).then_some(it.ends[0]));
+            }
+            harm.truncate(MOST_LISTED);
+            senders.retain(|it| awaited.contains(it));
             if !harm.is_empty() || senders.is_empty() || daemon.now() - began >= REPORTED_WITHIN {
                 return Ok(harm);
             }
@@ -188,34 +251,59 @@ impl Watch {
         }
     }
 
+    /// Whether all traffic had moved before this command, so that nothing is known of the time before.
+    fn is_repeated(&self) -> bool {
+        self.has_begun && self.moving.is_empty()
+    }
+
+    /// Those whose traffic may have moved. If that is not known, they are the nearest nodes.
+    fn senders(&self) -> Vec<u16> {
+        let nodes = self.before.nodes.iter().filter(|it| self.is_repeated() && it.state == NodeState::Up);
+        let mut nearest = Vec::from_iter(nodes.map(|it| (it.metric_ms.unwrap_or(0.0), it.id)));
+        nearest.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let moving = BTreeSet::from_iter(self.moving.iter().map(|&[from, _]| from));
+        moving.into_iter().chain(nearest.into_iter().map(|it| it.1)).take(MOST_ASKED).collect()
+    }
+
     fn has_moved(&self, prefixes: &Prefixes, ends: [u16; 2]) -> bool {
         self.former_ends(prefixes, ends).next().is_some()
     }
 
-    /// The losses that the drain may be to blame for, unless it has not moved this traffic. `answers` has all senders'.
-    fn blamed(
+    /// The latest lost shares that the drain may be to blame for, and the greatest that is no harm. `answers` has all
+    /// senders'. A new gateway that refuses some of the traffic `is_cleared` if the former one would refuse that too.
+    fn blamed<'a>(
         &self,
-        prefixes: &Prefixes,
         answers: &BTreeMap<u16, Vec<Losses>>,
-        from: u16,
-        losses: &Losses,
-    ) -> Option<LostShares> {
-        let ends = [from, losses.to];
-        let former = Vec::from_iter(self.former_ends(prefixes, ends).copied());
+        &Moved { ends, ref former, losses }: &Moved<'a>,
+        is_cleared: Option<bool>,
+    ) -> (&'a [f64], f64) {
+        if self.is_repeated() {
+            let shares = if is_cleared == Some(false) { &losses.all } else { &losses.on_the_way };
+            return (&shares.latest, HARM);
+        }
         // A far end refuses the same by any path.
-        let mut shares = if former == [ends] { &losses.on_the_way } else { &losses.all }.clone();
-        // The packets that were being lost are a greater share once the others have left, or have come from other ends.
-        let others = former.iter().filter(|&&it| it != ends && self.trusts_heirs).flat_map(|&[from, to]| {
+        let refuses_the_same =
+            former.iter().all(|&it| it == ends || it[0] == ends[0] && is_cleared == Some(true));
+        let counted: fn(&Losses) -> &LostShares =
+            if refuses_the_same { |it| &it.on_the_way } else { |it| &it.all };
+        let shares = counted(losses);
+        let others = former.iter().filter(|&&it| it != ends).flat_map(|&[from, to]| {
             answers.get(&from).into_iter().flatten().filter(move |it| it.to == to && it.class == losses.class)
         });
-        let no_longer_lost = |Losses { all, .. }: &Losses| {
-            (all.lost_before as f64 - all.latest.first().map_or(0.0, |share| share * all.packets as f64))
+        // Refusals do not come by chance, so any are too many where there were none.
+        if is_cleared == Some(false) && others.clone().chain([losses]).all(|it| it.all.before == 0.0) {
+            return (&shares.latest, 0.0);
+        }
+        // The packets that were being lost are a greater share once the others have left, or have come from other ends.
+        let no_longer_lost = |it: &LostShares| {
+            (it.lost_before as f64 - it.latest.first().map_or(0.0, |share| share * it.packets as f64))
                 .max(0.0)
         };
+        let others = others.filter(|_| self.trusts_heirs).map(counted);
         let expected = shares.lost_before as f64 + others.map(no_longer_lost).sum::<f64>();
         // The count varies by chance from block to block.
-        shares.before = shares.before.max((expected + 2.0 * expected.sqrt()) / shares.packets.max(1) as f64);
-        (!former.is_empty()).then_some(shares)
+        let before = shares.before.max((expected + 2.0 * expected.sqrt()) / shares.packets.max(1) as f64);
+        (&shares.latest, before + HARM)
     }
 
     /// Where the moved traffic may have entered and left that now runs between these two.

@@ -53,12 +53,14 @@ impl View<'_> {
         Distrust { refused, unchecked: filter.accept_sources.iter().copied().collect() }
     }
 
-    /// Those of the pairs that this node would refuse from that one, for their source or its tenants.
+    /// Those of the pairs that this node would refuse from that one, for their source, their destination or its tenants.
     pub fn refusals(&self, from: NodeId, mut pairs: Vec<FlowEnds>) -> Result<Vec<FlowEnds>, &'static str> {
         self.cx.router.record(from).ok_or("it does not know that node yet")?;
         let (table, tenants) = (self.prefixes.directory().table(), self.cx.plane.traffic.tenants.rules());
         pairs.retain(|&(it, vni)| {
-            !table.accepts(self.cx.config.id, from, it[0]) || tenants.between(it, vni).is_err()
+            table.lookup(it[1]) != Some(self.cx.config.id)
+                || !table.accepts(self.cx.config.id, from, it[0])
+                || tenants.between(it, vni).is_err()
         });
         Ok(pairs)
     }

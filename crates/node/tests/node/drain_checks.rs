@@ -326,8 +326,8 @@ fn a_check_finds_that_another_gateway_would_refuse_a_vni() {
     }
 }
 
-#[test]
-fn a_relays_drain_asks_the_gateway_that_it_would_send_the_traffic_to() {
+/// The same, but the way to node 2 leads through node 4.
+fn beside_a_way_to_a_stricter_gateway() -> (Network, StreamId) {
     let mut network = Network::new(4, &[(1, 4), (4, 2)]);
     network.plug_delayed(&[(1, 3, 5), (3, 2, 20)]);
     [2, 3].into_iter().for_each(|node| network.configure(node, "announce = ['10.7.0.0/24']"));
@@ -338,6 +338,12 @@ fn a_relays_drain_asks_the_gateway_that_it_would_send_the_traffic_to() {
     let stream = network.stream_to(1, 2, "10.7.0.1");
     network[stream].source = [10, 1, 0, 1].into();
     network.run_for(Span::secs(10));
+    (network, stream)
+}
+
+#[test]
+fn a_relays_drain_asks_the_gateway_that_it_would_send_the_traffic_to() {
+    let (mut network, stream) = beside_a_way_to_a_stricter_gateway();
     for command in ["drain --check", "drain", "drain to2"] {
         network.refused(4, command, "node3 would refuse what node1 sends from 10.1.0.1");
     }
@@ -477,67 +483,7 @@ fn a_check_of_a_trickle_knows_that_it_fits() {
     }
 }
 
-/// If the other gateway cannot be asked, that is as if it ran 0.4.0.
-fn with_accepted_traffic(can_be_asked: bool) -> (Network, StreamId) {
-    let (mut network, stream) = beside_a_stricter_gateway();
-    network[stream].source = [10, 9, 0, 1].into();
-    if !can_be_asked {
-        network.wire(2, 1).alter(|it| crate::tenants::relays::garble(&mut it.bytes, "refusals"));
-    }
-    network.run_for(Span::secs(20));
-    (network, stream)
-}
-
-fn drain_as_refusals_begin() -> Result<String, String> {
-    let (mut network, _) = with_accepted_traffic(true);
-    let drain = network.spawn_neap(2, "drain");
-    network.until("it is drained", |network| network.status(2).drained);
-    let refused = network.stream_to(1, 2, "10.7.0.1");
-    (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(10));
-    network.finish(drain)
-}
-
 #[test]
-#[should_panic(expected = "known issue: refusals that begin with a drain undo it")]
-fn a_gateways_drain_is_not_undone_for_refusals_that_only_begin_with_it() {
-    let outcome = drain_as_refusals_begin();
-    assert!(
-        !outcome.as_ref().is_err_and(|it| it.contains("are no longer delivered")),
-        "known issue: refusals that begin with a drain undo it"
-    );
-    outcome.unwrap();
-}
-
-#[test]
-#[should_panic(expected = "known issue: old refusals")]
-fn nor_for_old_ones_if_the_other_gateway_cannot_be_asked() {
-    let (mut network, _) = with_accepted_traffic(false);
-    let refused = network.stream_to(1, 2, "10.7.0.1");
-    (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(10));
-    network.run_for(Span::secs(70));
-    let outcome = network.try_neap(2, "drain");
-    let is_undone = outcome.as_ref().is_err_and(|it| it.contains("are no longer delivered"));
-    assert!(!is_undone, "known issue: old refusals undo a drain beside a gateway of 0.4.0");
-    outcome.unwrap();
-}
-
-#[test]
-#[should_panic(expected = "known issue: a refused trickle undoes no drain")]
-fn but_it_is_for_a_trickle_that_only_the_other_gateway_refuses() {
-    for can_be_asked in [true, false] {
-        let (mut network, stream) = with_accepted_traffic(can_be_asked);
-        let drain = network.spawn_neap(2, "drain");
-        network.until("it is drained", |network| network.status(2).drained);
-        let trickle = network.stream_to(1, 2, "10.7.0.1");
-        (network[trickle].source, network[trickle].every) =
-            ([10, 1, 0, 1].into(), network[stream].every * 100);
-        let error = network.finish(drain).expect_err("known issue: a refused trickle undoes no drain");
-        assert!(error.contains("has been undone"), "{error}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a repeated drain checks only the tunnels")]
 fn a_repeated_drain_fails_while_another_relay_refuses_the_traffic() {
     for command in ["drain", "drain to4"] {
         for is_refused in [false, true] {
@@ -552,11 +498,7 @@ fn a_repeated_drain_fails_while_another_relay_refuses_the_traffic() {
             network.neap(2, format!("{command} --force --wait 0").leak());
             network.run_for(Span::secs(90));
             if is_refused {
-                assert!(network[stream].sent.len() > network[stream].arrived.len() + 1000);
-                assert!(
-                    network.try_neap(2, command).is_err(),
-                    "known issue: a repeated drain checks only the tunnels"
-                );
+                network.refused(2, command, "100% of the packets from node1 to node4");
             } else {
                 network.neap(2, command);
             }
@@ -566,7 +508,71 @@ fn a_repeated_drain_fails_while_another_relay_refuses_the_traffic() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a check asks about no destination")]
+fn but_not_for_the_loss_of_traffic_that_it_has_not_moved() {
+    let mut network = ring(5);
+    network[3].config += ACME;
+    network.add_address(1, "10.1.0.1");
+    network.start_all();
+    network.until_way_is(1, 2, 4);
+    let [_, refused] = [4, 5].map(|to| network.stream(1, to, 100));
+    network[refused].source = [10, 1, 0, 1].into();
+    network.neap(2, "drain --force --wait 0");
+    network.run_for(Span::secs(20));
+    network.neap(2, "drain");
+    assert!(network[refused].arrived.is_empty());
+}
+
+#[test]
+fn a_relays_repeated_drain_fails_while_the_gateway_that_it_has_sent_the_traffic_to_refuses_it() {
+    for command in ["drain", "drain to2"] {
+        let (mut network, stream) = beside_a_way_to_a_stricter_gateway();
+        network.neap(4, format!("{command} --force --wait 0").leak());
+        network.run_for(Span::secs(70));
+        assert!(network[stream].sent.len() > network[stream].arrived.len() + 1000);
+        network.refused(4, command, "node3 would refuse what node1 sends from 10.1.0.1");
+    }
+}
+
+/// Both gateways accept the stream. If the other cannot be asked, that is as if it ran 0.4.0.
+fn with_accepted_traffic(can_be_asked: bool) -> (Network, StreamId) {
+    let (mut network, stream) = beside_a_stricter_gateway();
+    network[stream].source = [10, 9, 0, 1].into();
+    if !can_be_asked {
+        network.wire(2, 1).alter(|it| crate::tenants::relays::garble(&mut it.bytes, "refusals"));
+    }
+    network.run_for(Span::secs(20));
+    (network, stream)
+}
+
+fn drain_as_refusals_begin(can_be_asked: bool) -> Result<String, String> {
+    let (mut network, _) = with_accepted_traffic(can_be_asked);
+    let drain = network.spawn_neap(2, "drain");
+    network.until("it is drained", |network| network.status(2).drained);
+    let refused = network.stream_to(1, 2, "10.7.0.1");
+    (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(10));
+    network.finish(drain)
+}
+
+#[test]
+fn a_gateways_drain_is_not_undone_for_refusals_that_only_begin_with_it() {
+    drain_as_refusals_begin(true).unwrap();
+}
+
+#[test]
+fn but_it_is_for_a_trickle_that_only_the_other_gateway_refuses() {
+    for can_be_asked in [true, false] {
+        let (mut network, stream) = with_accepted_traffic(can_be_asked);
+        let drain = network.spawn_neap(2, "drain");
+        network.until("it is drained", |network| network.status(2).drained);
+        let trickle = network.stream_to(1, 2, "10.7.0.1");
+        (network[trickle].source, network[trickle].every) =
+            ([10, 1, 0, 1].into(), network[stream].every * 100);
+        let error = network.finish(drain).unwrap_err();
+        assert!(error.contains("has been undone"), "{error}");
+    }
+}
+
+#[test]
 fn a_check_finds_that_the_other_gateway_takes_the_destination_for_a_third_nodes() {
     let mut network = Network::new(4, &[(1, 2), (3, 4)]);
     network.plug_delayed(&[(1, 3, 5)]);
@@ -580,5 +586,37 @@ fn a_check_finds_that_the_other_gateway_takes_the_destination_for_a_third_nodes(
     let stream = network.stream_to(1, 2, "20.7.0.1");
     network.run_for(Span::secs(10));
     assert_eq!(network.lost(&[stream]), 0);
-    assert!(network.try_neap(2, "drain --check").is_err(), "known issue: a check asks about no destination");
+    network.refused(2, "drain --check", "node3 would refuse what node1 sends from 10.9.0.1 to 20.7.0.1");
+}
+
+#[test]
+#[should_panic(expected = "known issue: refusals that begin with a drain")]
+fn refusals_that_begin_with_a_drain_do_not_undo_it_even_if_the_other_gateway_cannot_be_asked() {
+    let outcome = drain_as_refusals_begin(false);
+    let is_undone = outcome.as_ref().is_err_and(|it| it.contains("are no longer delivered"));
+    assert!(!is_undone, "known issue: refusals that begin with a drain are blamed on it");
+    outcome.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "known issue: old refusals")]
+fn nor_do_old_ones() {
+    let (mut network, _) = with_accepted_traffic(false);
+    let refused = network.stream_to(1, 2, "10.7.0.1");
+    (network[refused].source, network[refused].every) = ([172, 16, 0, 1].into(), Span::millis(10));
+    network.run_for(Span::secs(70));
+    let outcome = network.try_neap(2, "drain");
+    let is_undone = outcome.as_ref().is_err_and(|it| it.contains("are no longer delivered"));
+    assert!(!is_undone, "known issue: old refusals undo a drain beside a gateway of 0.4.0");
+    outcome.unwrap();
+}
+
+#[test]
+fn a_repeated_drain_fails_while_a_gateway_that_cannot_be_asked_refuses_the_traffic() {
+    let (mut network, stream) = with_accepted_traffic(false);
+    network.neap(2, "drain");
+    network.neap(2, "drain");
+    network[stream].source = [10, 1, 0, 1].into();
+    network.run_for(Span::secs(20));
+    network.refused(2, "drain", "from node1 to node3");
 }
