@@ -1,9 +1,13 @@
-# Bug 1113: `neap apply` gives part of a LAN to its other gateway without `--force`
+# Bug 1113: `neap apply` gave part of a LAN to its other gateway without `--force`
 
-**Found by** a tester, a Claude model that had not written the code, on real daemons. 0.4.0 has it too. It is open, and no fix was tried.
+**Found by** a tester, a Claude model that had not written the code, on real daemons. 0.4.0 has it too.
 
-**How it shows.** All that this part sends through its router is then refused for its source.
+**How it showed.** All that this part sent through its router was then refused for its source.
 
-**Cause,** by reading. A narrower prefix is no hazard at any node that serves the wider one.
+**Cause.** A narrower prefix was no hazard at any node that served the wider one.
 
-**Test.** `nor_is_a_part_of_one_given_to_its_other_gateway`, expected to fail.
+**Fix.** It is one unless every live gateway of the wider prefix gets it too. A gateway's own address is exempt, as that sends through no other.
+
+**Test.** `nor_is_a_part_of_one_given_to_only_one_of_its_gateways`, which failed before. The tester's script passes.
+
+**Cost.** Steering a part of a LAN to one gateway needs `--force`, even if that is its router.

@@ -191,18 +191,22 @@ impl Survey {
         let offered = offered.flat_map(|(id, name, prefixes)| prefixes.iter().map(move |&it| (id, name, it)));
         let allowed =
             offered.filter(|&(id, _, it)| !was_allowed(id, it) && new.origins.allow(NodeId(id), it));
+        let begun = BTreeSet::from_iter(given.chain(allowed));
+        let gains = BTreeSet::from_iter(begun.iter().map(|&(id, _, network)| (id, network)));
         let describe = |(id, name, network): (u16, &String, IpNet)| {
             let serving =
                 around(network).take_while(|&it| !is_default(it)).find_map(|it| servers.get(&it))?;
-            let (name, Announced { prefix, name: owner, .. }) = (Plain(name), serving[0]);
-            serving.iter().all(|it| it.id != id).then(|| {
-                format!(
-                    "{network} at {name} would draw traffic from {prefix}, which is live at {}",
-                    Plain(owner)
-                )
-            })
+            // A gateway that is left without the narrower prefix no longer speaks for the machines in it.
+            let is_gateway = serving.iter().any(|it| it.id == id);
+            let keeps = |it: &Announced<'_>| {
+                it.prefix == network || gains.contains(&(it.id, network)) || has_address(new, id, network)
+            };
+            let Announced { prefix, name: owner, .. } =
+                serving.iter().find(|it| !is_gateway || !keeps(it))?;
+            let (name, owner) = (Plain(name), Plain(owner));
+            Some(format!("{network} at {name} would draw traffic from {prefix}, which is live at {owner}"))
         };
-        BTreeSet::from_iter(given.chain(allowed)).into_iter().filter_map(describe).collect()
+        begun.into_iter().filter_map(describe).collect()
     }
 
     /// A newly revoked key may be that of any live node which has not said what its own is.
@@ -279,6 +283,10 @@ fn without_a_way(held: &Policy, new: &Policy, announced: &[Announced<'_>]) -> Ve
 /// Whether the policy tells the node to announce the network.
 fn gives(policy: &Policy, id: u16, network: IpNet) -> bool {
     policy.nodes.get(&NodeId(id)).is_some_and(|member| member.networks().any(|it| it == network))
+}
+
+fn has_address(policy: &Policy, id: u16, address: IpNet) -> bool {
+    policy.nodes.get(&NodeId(id)).is_some_and(|member| member.addresses.contains(&address))
 }
 
 /// The prefix, and then each shorter one that contains it.

@@ -280,9 +280,19 @@ fn nor_is_a_quiet_one_taken_from_its_router() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: part of a LAN loses its router")]
-fn nor_is_a_part_of_one_given_to_its_other_gateway() {
+fn nor_is_a_part_of_one_given_to_only_one_of_its_gateways() {
+    let with_part = "config.announce = ['10.1.0.0/24', '10.1.0.0/25']";
     let mut fleet = with_a_shared_lan(2, Span::millis(100));
-    fleet.set(3, "config.announce = ['10.1.0.0/24', '10.1.0.0/25']");
-    assert!(!fleet.apply_on(1, "").applied, "known issue: part of a LAN loses its router");
+    fleet.set(3, with_part);
+    let error = fleet.refused("");
+    assert!(
+        error.contains("10.1.0.0/25 at node3 would draw traffic from 10.1.0.0/24, which is live at node2")
+    );
+
+    fleet.inventory = fleet.inventory.replace(LAN, with_part);
+    fleet.applied("");
+    let stream = fleet.network.stream(2, 1, 100);
+    fleet.network[stream].source = [10, 1, 0, 9].into();
+    fleet.network.run_for(Span::secs(5));
+    assert_eq!(fleet.network.lost(&[stream]), 0);
 }
