@@ -172,7 +172,7 @@ impl Survey {
         theirs.chain(allowed).collect()
     }
 
-    /// The networks that a node would begin to serve, and that would draw traffic from another node's live prefix.
+    /// The networks and addresses that a node would begin to serve, and that would draw traffic from another node's live prefix.
     fn diverted(&self, new: &Policy, announced: &[Announced<'_>]) -> Vec<String> {
         let (own, held) = (&self.status, self.held.as_ref());
         let was_allowed = |id, prefix| held.is_none_or(|it| it.origins.allow(NodeId(id), prefix));
@@ -185,6 +185,12 @@ impl Survey {
         let given =
             new.nodes.iter().flat_map(|(id, it)| it.networks().map(move |network| (id.0, &it.name, network)));
         let given = given.filter(|&(id, _, network)| !held.is_some_and(|it| gives(it, id, network)));
+        let addresses = new
+            .nodes
+            .iter()
+            .flat_map(|(id, it)| it.addresses.iter().map(move |&address| (id.0, &it.name, address)));
+        let given =
+            given.chain(addresses.filter(|&(id, _, it)| !held.is_some_and(|held| has_address(held, id, it))));
         let routes = self.routes.iter().filter(|it| !it.next_hops.is_empty());
         let offered =
             routes.map(|it| (it.id, &it.name, &it.refused)).chain([(own.id, &own.name, &own.prefixes)]);

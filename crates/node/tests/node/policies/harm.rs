@@ -296,3 +296,18 @@ fn nor_is_a_part_of_one_given_to_only_one_of_its_gateways() {
     fleet.network.run_for(Span::secs(5));
     assert_eq!(fleet.network.lost(&[stream]), 0);
 }
+
+#[test]
+fn an_address_inside_a_live_lan_must_be_meant_unless_it_is_a_gateways() {
+    for (node, hazards) in [(4, 1), (1, 1), (2, 0)] {
+        let mut fleet = with_a_shared_lan(2, Span::millis(100));
+        fleet.set(3, LAN);
+        fleet.inventory += "[[node]]\nname = 'node4'\n#4\n[[tunnel]]\na = 'node1'\nb = 'node4'\n";
+        fleet.set(node, "config.addresses = ['10.1.0.53/32']");
+        let found = fleet.apply_on(1, "--check").hazards;
+        assert_eq!(found.iter().filter(|it| it.starts_with("10.1.0.53/32 at")).count(), hazards, "{found:?}");
+        fleet.apply_on(1, "--force --wait 1");
+        fleet.set(1, "config.announce = ['10.2.0.0/24']");
+        assert!(fleet.apply_on(1, "--check").hazards.iter().all(|it| !it.contains("10.1.0.53")));
+    }
+}
