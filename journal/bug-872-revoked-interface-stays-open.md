@@ -16,4 +16,4 @@ For `interface` tunnels it then guessed the usual name. That missed a fleet's on
 
 **Test.** `a_revoked_node_stays_out_though_the_same_edit_removes_its_tunnels`, `a_revocation_closes_the_nodes_former_tunnels_and_no_others`.
 
-**Cost.** The ids file grows with the tunnels. `revoked_ids` now also revokes that node's keys, unless another node has them.
+**Cost.** The ids file grows with the tunnels. `revoked_ids` now also revokes that node's keys, and [no other node may keep them](bug-1116-revoked-id-leaves-key-valid.md).

@@ -533,8 +533,9 @@ impl Inventory {
                 }
             }
         }
+        // A name in those files means the node that had it then.
         let nodes =
-            former.iter().map(|(id, it)| (*id, &*it.name)).chain(members.iter().map(|it| (it.id, it.name)));
+            members.iter().map(|it| (it.id, it.name)).chain(former.iter().map(|(id, it)| (*id, &*it.name)));
         let named = nodes.flat_map(|(id, name)| [(name.to_owned(), id), (usual(id, name), id)]);
         doors::recover(known, files, &named.collect());
         doors::check_known(&revoked, raw, last, files, known, &recorded)

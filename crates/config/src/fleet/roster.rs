@@ -53,13 +53,22 @@ impl Source<'_> {
             )),
             None => Ok(()),
         };
+        let keys_of =
+            |id| doors.get(&id).into_iter().flat_map(|it| &it.keys).filter_map(|it| PublicKey::parse(it));
         let (mut revoked_ids, mut revoked_keys) = (BTreeMap::new(), BTreeSet::new());
         let mut revoked_prefixes = BTreeMap::new();
         for id in &raw.revoked_ids {
             self.check("policy.revoked_ids", id, |id| {
                 let id = within(1..=u16::MAX)(id)?;
                 revoked_ids.insert(id, last.and_then(|it| last_name(it, NodeId(id))).unwrap_or_default());
-                unused(nodes.get(&id))
+                unused(nodes.get(&id))?;
+                keys_of(id).find_map(|key| owners.get(&key)).map_or(Ok(()), |node| {
+                    Err(format!(
+                        "had the key that {} has, so a thief could return as that node; give it a new key, or \
+                         take the key out of the ids file if it was listed by mistake",
+                        Plain(&node.config.name)
+                    ))
+                })
             })?;
         }
         for key in &raw.revoked_keys {
@@ -94,9 +103,7 @@ impl Source<'_> {
                 last.iter().flat_map(|it| it.prefixes_of(NodeId(id))).filter(|&it| listed.insert(it)),
             );
             revoked_prefixes.extend((!prefixes.is_empty()).then_some((id, prefixes)));
-            let keys =
-                doors.get(&id).into_iter().flat_map(|it| &it.keys).filter_map(|it| PublicKey::parse(it));
-            revoked_keys.extend(keys.filter(|key| !owners.contains_key(key)));
+            revoked_keys.extend(keys_of(id).filter(|key| !owners.contains_key(key)));
         }
         let is_new = |id: &&u16| last.is_none_or(|it| !it.revoked_ids.contains_key(&NodeId(**id)));
         let unknown = revoked_ids.keys().find(is_new).map(|_| &UNKNOWN);

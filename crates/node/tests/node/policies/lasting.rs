@@ -5,6 +5,7 @@ use std::fs;
 
 use neap_api::control::Request;
 use neap_cli::apply::Reason;
+use neap_config::keys::PrivateKey;
 use neap_core::Span;
 use neap_core::wire::PolicyFrame;
 
@@ -331,4 +332,29 @@ fn an_old_revocation_needs_only_the_ids_file_or_only_the_policy() {
         ALL_FILES[1..].iter().chain([&lost]).for_each(|file| fs::remove_file(fleet.path(file)).unwrap());
     }
     assert_eq!(fleet.write().revoked_ids.len(), 1);
+}
+
+#[test]
+fn a_node_that_is_rebuilt_under_a_new_id_must_not_keep_its_key() {
+    for is_one_edit in [true, false] {
+        let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+        fleet.inventory = fleet.inventory.replace("id = 3", "id = 9");
+        if !is_one_edit {
+            fleet.write();
+        }
+        fleet.signing += "\nrevoked_ids = [3]";
+        let error = fleet.plan().err().expect("the stolen key stays valid");
+        assert!(error.contains("had the key that node3 has"), "{error}");
+    }
+}
+
+#[test]
+fn its_old_key_is_revoked_though_the_ids_file_was_lost() {
+    let mut fleet = Fleet::running(3, &[(1, 2), (2, 3)], true);
+    fs::remove_file(fleet.path("fleet.toml.ids")).unwrap();
+    fs::remove_file(fleet.path("out/node3.toml")).unwrap();
+    let [stolen, fresh] = [&fleet.network[3].key, &PrivateKey::new([99; 32])].map(|it| it.public.to_string());
+    fleet.inventory = fleet.inventory.replace("id = 3", "id = 9").replace(&stolen, &fresh);
+    fleet.signing += "\nrevoked_ids = [3]";
+    assert_eq!(Vec::from_iter(fleet.write().revoked_keys.iter().map(ToString::to_string)), [stolen]);
 }
